@@ -1,0 +1,124 @@
+//! Flat, zeroed arrays for the tables that packets touch.
+//!
+//! A `Vec` would do but for two things: it cannot ask for huge pages, and it writes every page when its
+//! elements are aligned to cache lines. A node that becomes a backup in the middle of a failover cannot wait
+//! for that, so here making an array and faulting it in are separate steps.
+#![allow(unsafe_code)]
+
+use std::alloc::{Layout, alloc_zeroed, dealloc, handle_alloc_error};
+use std::ops::{Deref, DerefMut};
+use std::ptr::{self, NonNull};
+
+use zerocopy::FromZeros;
+
+const PAGE: usize = 4096;
+/// Smaller arrays come from the heap, where they cost no system call.
+const MAPPED_FROM: usize = 64 * 1024;
+
+/// An array of fixed length that starts as all zeros.
+pub struct Flat<T: FromZeros + Copy> {
+    start: NonNull<T>,
+    len: usize,
+}
+
+// SAFETY: a `Flat` is the only owner of its elements, as a `Box<[T]>` is.
+unsafe impl<T: FromZeros + Copy + Send> Send for Flat<T> {}
+
+impl<T: FromZeros + Copy> Flat<T> {
+    /// Reserves `len` elements. A large array takes no memory until it is written or [touched](Self::touch).
+    pub fn zeroed(len: usize) -> Self {
+        let layout = Self::layout(len);
+        let start = if layout.size() < MAPPED_FROM {
+            // SAFETY: `layout` never has size zero.
+            unsafe { alloc_zeroed(layout) }
+        } else {
+            map(layout.size())
+        };
+        Self { start: NonNull::new(start.cast()).unwrap_or_else(|| handle_alloc_error(layout)), len }
+    }
+
+    /// Faults in every page now, so that no packet has to wait for one.
+    pub fn touch(&mut self) {
+        let bytes = self.start.as_ptr().cast::<std::mem::MaybeUninit<u8>>();
+        for offset in (0..self.len * size_of::<T>()).step_by(PAGE) {
+            // SAFETY: the offset lies inside the array, and the byte is written back unchanged.
+            unsafe { bytes.add(offset).write_volatile(bytes.add(offset).read()) };
+        }
+    }
+
+    fn layout(len: usize) -> Layout {
+        const { assert!(size_of::<T>() > 0 && align_of::<T>() <= PAGE) };
+        Layout::array::<T>(len.max(1)).expect("a table is smaller than the address space")
+    }
+}
+
+/// Returns null on failure.
+fn map(bytes: usize) -> *mut u8 {
+    let (protection, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+    // SAFETY: a new anonymous mapping overlaps nothing.
+    let start = unsafe { libc::mmap(ptr::null_mut(), bytes, protection, flags, -1, 0) };
+    if start == libc::MAP_FAILED {
+        return ptr::null_mut();
+    }
+    // SAFETY: advice on the mapping just made. If it is refused, the pages are merely small.
+    unsafe { libc::madvise(start, bytes, libc::MADV_HUGEPAGE) };
+    start.cast()
+}
+
+impl<T: FromZeros + Copy> Drop for Flat<T> {
+    fn drop(&mut self) {
+        let layout = Self::layout(self.len);
+        if layout.size() < MAPPED_FROM {
+            // SAFETY: `zeroed` took this block from the heap with the same layout.
+            unsafe { dealloc(self.start.as_ptr().cast(), layout) };
+        } else {
+            // SAFETY: `zeroed` mapped exactly this range, and no borrow of it outlives `self`.
+            unsafe { libc::munmap(self.start.as_ptr().cast(), layout.size()) };
+        }
+    }
+}
+
+impl<T: FromZeros + Copy> Deref for Flat<T> {
+    type Target = [T];
+
+    fn deref(&self) -> &[T] {
+        // SAFETY: `start` points at `len` aligned elements, and zeros are a valid `T`.
+        unsafe { std::slice::from_raw_parts(self.start.as_ptr(), self.len) }
+    }
+}
+
+impl<T: FromZeros + Copy> DerefMut for Flat<T> {
+    fn deref_mut(&mut self) -> &mut [T] {
+        // SAFETY: as in `deref`, and `&mut self` makes the borrow exclusive.
+        unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr(), self.len) }
+    }
+}
+
+/// Starts loading `value` into the cache, and returns at once.
+#[inline(always)]
+pub fn prefetch<T>(value: &T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch changes nothing that a program can see, and every x86-64 processor has it.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(ptr::from_ref(value).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = value;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn starts_zeroed_and_touching_keeps_what_was_written() {
+        for len in [0, 3, 1 << 20] {
+            let mut array = Flat::<u64>::zeroed(len);
+            assert!(array.iter().all(|&word| word == 0));
+            array.fill(u64::MAX);
+            array.touch();
+            assert_eq!(array.iter().filter(|&&word| word == u64::MAX).count(), len);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! What the state layer counts.
+
+use strum::{IntoStaticStr, VariantArray};
+
+use crate::Reason;
+
+/// Something that happened to a packet or a message. A network function counts its own drops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum Event {
+    /// A packet passed the gate.
+    PacketsReleased,
+    /// A packet was sent on towards its shard's owner.
+    PacketsHandedOff,
+    /// The map names no owner for the packet's shard, or none that has a complete copy.
+    DropNoOwner,
+    /// The packet went from node to node without finding its owner.
+    DropTooManyHops,
+    /// The shard lost its state, and its ports are resting (rule 11).
+    DropShardResting,
+    /// The shard holds as many packets as it may.
+    DropGateFull,
+    /// The shard's backups are too far behind.
+    DropLogFull,
+    /// Too many packets wait for a change of owner to finish.
+    DropWaitingFull,
+    /// The packet waited too long (rule 10).
+    DropStale,
+    /// The packet was held when its owner was replaced, or lost the backup that it waited for.
+    DropUnacknowledged,
+    /// A batch was added to a log.
+    BatchesSealed,
+    /// A batch was sent again.
+    BatchesResent,
+    /// A batch arrived before an earlier one, and will be asked for again.
+    BatchesOutOfOrder,
+    /// A record went to a new backup in the background copy.
+    RecordsCopied,
+    /// A record reached its deadline.
+    RecordsExpired,
+    /// A message belongs to another epoch, or its sender has no such role in this one (rule 2).
+    MessagesFenced,
+    /// A message could not be decoded, or makes no sense.
+    MessagesMalformed,
+}
+
+impl Reason for Event {
+    fn index(self) -> usize {
+        self as usize
+    }
+}

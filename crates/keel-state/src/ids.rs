@@ -1,0 +1,84 @@
+//! Names for the things that nodes talk about. Each is its own type, so that one cannot stand in for another.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A set of subscribers with all their state: the unit of ownership, replication and threading.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShardId(pub u16);
+
+impl ShardId {
+    /// The shard's place in a table of all shards.
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+
+    /// Which of a node's `workers` runs this shard.
+    pub fn worker(self, workers: usize) -> usize {
+        self.index() % workers
+    }
+}
+
+/// A server's number in the cluster. It stays the same across restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u16);
+
+impl NodeId {
+    /// The node's place in a table of all nodes.
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// One run of a node's process. A node that restarts, however fast, is a different member (rule 4).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Member {
+    /// The server.
+    pub node: NodeId,
+    /// Grows with every start.
+    pub incarnation: u64,
+}
+
+/// Counts the rewrites of one shard's entry in the map. The first entry has epoch 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch(pub u32);
+
+impl Epoch {
+    /// The epoch of the entry that replaces this one.
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// A batch's place in a shard's log. The first batch is 1, so 0 means "none yet".
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Seq(pub u64);
+
+impl Seq {
+    /// The batch after this one.
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// A record's place in its shard's table. It is the same on every copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Slot(pub u32);
+
+impl Slot {
+    pub(crate) fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+macro_rules! display_as_number {
+    ($($name:ty),*) => {$(
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    )*};
+}
+display_as_number!(ShardId, NodeId, Epoch, Seq);

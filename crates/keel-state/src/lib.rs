@@ -1,0 +1,48 @@
+//! The state layer: primary-backup replication with output commit, for any network function.
+//!
+//! An [`Engine`] runs one worker's shards. It has no sockets, clocks or threads. Its caller feeds it packets,
+//! messages, map entries and the time, and it answers through an [`Output`]. "Rule N" in the comments is the
+//! rule of that number in `ARCHITECTURE.md`.
+//!
+//! | To learn | Read |
+//! |---|---|
+//! | what a network function must provide | `function`, `transaction` |
+//! | how a packet travels | `engine::packets`, then `owner`, then `owner::gate` |
+//! | how state travels | `log`, `message`, `owner::follower`, `backup` |
+//! | what a change of the map does | `map`, `engine::roles` |
+
+#[cfg(target_endian = "big")]
+compile_error!("records travel between nodes as they lie in memory, which must be little-endian");
+
+mod backup;
+mod changes;
+mod engine;
+mod event;
+mod function;
+mod ids;
+mod log;
+mod map;
+mod message;
+mod output;
+mod owner;
+mod queue;
+mod replica;
+mod settings;
+mod store;
+mod tally;
+pub mod testing;
+mod time;
+mod transaction;
+
+pub use engine::{Engine, Report, Standing, Stores};
+pub use event::Event;
+pub use function::{Classified, Derived, Key, NetworkFunction, Record, Side};
+pub use ids::{Epoch, Member, NodeId, Seq, ShardId, Slot};
+pub use map::{Cause, Entry, Holder, MAX_BACKUPS};
+pub use output::{Channel, Output};
+pub use owner::Released;
+pub use settings::Settings;
+pub use store::{HashKey, MAX_RECORDS, Store};
+pub use tally::{Reason, Tally};
+pub use time::{ShardTime, Time};
+pub use transaction::Transaction;

@@ -1,0 +1,31 @@
+//! Where an engine's packets and messages go.
+
+use crate::{Event, Member, Released, Settings, ShardId, Tally, Time};
+
+/// The two kinds of traffic between workers. They are kept apart so that a flood of packets cannot crowd out
+/// the acknowledgements that would release them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Channel {
+    /// Batches and acknowledgements.
+    Log,
+    /// Packets on their way to an owner.
+    HandOff,
+}
+
+/// The network, as an engine sees it. It may lose, delay, repeat or reorder anything.
+pub trait Output {
+    /// Sends one message, `head` followed by `body`, to the worker of `to` that runs `shard`. Messages may
+    /// share a datagram, and a datagram may be padded with zeros.
+    fn send(&mut self, to: Member, shard: ShardId, channel: Channel, head: &[u8], body: &[u8]);
+
+    /// Puts a packet on the wire.
+    fn transmit(&mut self, packet: Released<'_>);
+}
+
+/// What every step of the protocol needs to hand.
+pub(crate) struct Context<'a, O> {
+    pub now: Time,
+    pub settings: &'a Settings,
+    pub tally: &'a mut Tally<Event>,
+    pub output: &'a mut O,
+}

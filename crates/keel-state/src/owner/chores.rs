@@ -1,0 +1,54 @@
+//! What an owner writes to its log with no packet to prompt it: expiries, and the copy for a new backup.
+
+use super::Owner;
+use crate::log::WINDOW;
+use crate::transaction::GRACE_MS;
+use crate::{Derived, Record, ShardTime, Slot, Transaction};
+
+impl<R: Record, D: Derived<R>> Owner<R, D> {
+    /// Looks at up to `most` due alarms, which it leaves in `due`, and returns how many records expired.
+    pub fn expire(
+        &mut self,
+        most: usize,
+        due: &mut Vec<Slot>,
+        mut expire: impl FnMut(&mut Transaction<'_, R, D>, Slot),
+    ) -> usize {
+        let grace = if self.replica.store.short_of_room() { 0 } else { GRACE_MS };
+        let horizon = self.writer.time.minus_millis(grace);
+        self.replica.store.ring(horizon, most, due);
+        let mut expired = 0;
+        for &slot in due.iter() {
+            if self.replica.store.get(slot).is_some_and(|record| horizon.millis_since(record.deadline()) >= 0)
+            {
+                self.writer.transact(&mut self.replica, self.term, |state| expire(state, slot));
+                expired += 1;
+            }
+            self.replica.store.rearm(slot, ShardTime(horizon.0.wrapping_add(1)));
+        }
+        expired
+    }
+
+    /// Whether a backup is still being filled.
+    pub fn is_copying(&self) -> bool {
+        self.copy_from.is_some()
+    }
+
+    /// Passes up to `most` records for the background copy, and returns how many it had to send (rule 8).
+    pub fn copy(&mut self, most: &mut usize) -> usize {
+        let mut sent = 0;
+        // Half the window is left to live traffic, whose packets wait behind whatever is written here.
+        while *most > 0
+            && (self.replica.log.uncommitted() as u64) < WINDOW / 2
+            && let Some(from) = self.copy_from
+        {
+            *most -= 1;
+            let next = self.replica.store.records_from(from).next().map(|(slot, record)| (slot, *record));
+            self.copy_from = next.map(|(slot, _)| Slot(slot.0 + 1));
+            self.writer.transact(&mut self.replica, self.term, |state| match next {
+                Some((slot, record)) => sent += usize::from(state.changes.read(slot, &record)),
+                None => state.changes.end_copy(),
+            });
+        }
+        sent
+    }
+}

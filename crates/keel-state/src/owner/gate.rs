@@ -1,0 +1,106 @@
+//! The output gate: the only place where a packet becomes fit for the wire.
+
+use std::time::Duration;
+
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::output::Context;
+use crate::queue::PacketQueue;
+use crate::{Event, Output, Seq, Side, Time};
+
+/// A packet whose state is on two nodes. Only the gate can make one, and a wire sends nothing else.
+#[derive(Debug)]
+pub struct Released<'a> {
+    side: Side,
+    bytes: &'a [u8],
+    stale_at: Time,
+}
+
+impl<'a> Released<'a> {
+    /// The side it leaves by.
+    pub fn side(&self) -> Side {
+        self.side
+    }
+
+    /// The packet, as the network function left it.
+    pub fn bytes(&self) -> &'a [u8] {
+        self.bytes
+    }
+
+    /// The wire must drop the packet rather than send it after this time (rule 10).
+    pub fn stale_at(&self) -> Time {
+        self.stale_at
+    }
+}
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C, packed)]
+struct Held {
+    needs: u64,
+    stale_at: u64,
+    side: u8,
+}
+
+pub(super) struct Gate {
+    held: PacketQueue<Held>,
+    hold: Duration,
+    /// The batch that the newest packet waits for.
+    needs: Seq,
+}
+
+impl Gate {
+    pub fn new(bytes: usize, hold: Duration) -> Self {
+        Self { held: PacketQueue::new(bytes), hold, needs: Seq(0) }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty()
+    }
+
+    pub fn has_room_for(&self, packet: &[u8]) -> bool {
+        self.held.has_room_for(packet)
+    }
+
+    /// Whether any packet waits for a batch after `last`.
+    pub fn waits_beyond(&self, last: Seq) -> bool {
+        self.needs > last
+    }
+
+    /// Has `process` rewrite a copy of the packet in place, and holds it for the batch that `process` names.
+    #[inline]
+    pub fn hold<E>(
+        &mut self,
+        now: Time,
+        packet: &[u8],
+        process: impl FnOnce(&mut [u8]) -> Result<(Side, Seq), E>,
+    ) -> Result<(), E> {
+        self.held.push(packet, |copy| {
+            let (side, needs) = process(copy)?;
+            self.needs = needs;
+            Ok(Held { needs: needs.0, stale_at: (now + self.hold).as_nanos(), side: side as u8 })
+        })
+    }
+
+    /// Releases, in order, the packets whose batch every backup has applied. Time only ever drops a packet.
+    pub fn release(&mut self, committed: Seq, context: &mut Context<'_, impl Output>) {
+        self.held.pop_while(|held, bytes| {
+            let stale_at = Time::from_nanos(held.stale_at);
+            if context.now > stale_at {
+                context.tally.count(Event::DropStale);
+            } else if Seq(held.needs) <= committed {
+                context.tally.count(Event::PacketsReleased);
+                context.output.transmit(Released { side: Side::from_bit(held.side), bytes, stale_at });
+            } else {
+                return false;
+            }
+            true
+        });
+    }
+
+    /// Drops every packet, and returns how many there were.
+    pub fn clear(&mut self) -> usize {
+        let packets = self.held.iter().count();
+        self.held.pop_while(|_, _| true);
+        packets
+    }
+}

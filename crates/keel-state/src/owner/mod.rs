@@ -1,0 +1,164 @@
+//! The owner of a shard: runs the network function, writes the log, and holds packets until it is safe.
+
+mod chores;
+mod follower;
+mod gate;
+mod succession;
+mod writer;
+
+use std::time::Duration;
+
+use self::follower::Follower;
+use self::gate::Gate;
+pub use self::gate::Released;
+use self::writer::Writer;
+use crate::message::{Message, Term};
+use crate::output::Context;
+use crate::replica::Replica;
+use crate::{Derived, Event, Member, Output, Record, Side, Slot, Time, Transaction};
+
+/// With this many batches unacknowledged, the next one waits until it is full.
+const SMALL_BATCHES_IN_FLIGHT: usize = 8;
+/// An idle shard sends an empty batch this often, to keep its backups' clocks in step.
+const IDLE_BATCH: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// New to the role, and finding out which surviving copy is furthest ahead (rule 7).
+    Levelling,
+    Serving,
+    /// About to hand over: takes no more packets, and lets the log drain (rule 5).
+    Stopped,
+}
+
+pub(crate) struct Owner<R: Record, D> {
+    pub replica: Replica<R, D>,
+    term: Term,
+    phase: Phase,
+    opens_at: Duration,
+    followers: Vec<Follower>,
+    writer: Writer,
+    gate: Gate,
+    /// Where the background copy goes on, while there is one.
+    copy_from: Option<Slot>,
+}
+
+impl<R: Record, D: Derived<R>> Owner<R, D> {
+    /// Whether packets can be processed now. If not, they had better wait: it is a matter of a round trip.
+    pub fn is_serving(&self) -> bool {
+        self.phase == Phase::Serving
+    }
+
+    /// Whether the shard lost its state not long ago, and forwards nothing yet (rule 11).
+    pub fn is_resting(&self) -> bool {
+        self.writer.age < self.opens_at
+    }
+
+    /// Whether every backup has acknowledged the whole log, and no more will be written.
+    pub fn is_drained(&self) -> bool {
+        self.phase == Phase::Stopped && self.is_idle()
+    }
+
+    /// Whether nothing waits to be sent, acknowledged or released.
+    pub fn is_idle(&self) -> bool {
+        self.phase != Phase::Levelling
+            && self.copy_from.is_none()
+            && self.replica.log.uncommitted() == 0
+            && self.writer.changes.bytes().is_empty()
+            && self.gate.is_empty()
+    }
+
+    /// One bit for each backup, in the entry's order, whose copy is known to be complete and level.
+    pub fn complete_backups(&self) -> u8 {
+        let level = self.phase != Phase::Levelling;
+        self.followers.iter().rev().fold(0, |bits, follower| bits << 1 | u8::from(level && follower.complete))
+    }
+
+    /// Reads the shard's clock, for the transactions that follow.
+    pub fn set_time(&mut self, now: Time) {
+        self.writer.age = self.replica.clock.age(now);
+        self.writer.time = self.replica.clock.time(now);
+    }
+
+    /// Checks that there is room to process a packet. Nothing may change for a packet that cannot be held.
+    #[inline]
+    pub fn admit(&self, packet: &[u8], log_bytes: usize) -> Result<(), Event> {
+        if self.is_resting() {
+            Err(Event::DropShardResting)
+        } else if self.replica.log.bytes() >= log_bytes {
+            Err(Event::DropLogFull)
+        } else if !self.gate.has_room_for(packet) {
+            Err(Event::DropGateFull)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Runs an admitted packet's transaction and holds the result.
+    ///
+    /// The packet waits for a batch that has not been sent yet, even if it changed nothing (rule 1). That is
+    /// what silences an owner who has been replaced without knowing it.
+    #[inline]
+    pub fn process<E>(
+        &mut self,
+        now: Time,
+        packet: &[u8],
+        run: impl FnOnce(&mut Transaction<'_, R, D>, &mut [u8]) -> Result<Side, E>,
+    ) -> Result<(), E> {
+        self.gate.hold(now, packet, |copy| {
+            let (verdict, needs) =
+                self.writer.transact(&mut self.replica, self.term, |state| run(state, copy));
+            Ok((verdict?, needs))
+        })
+    }
+
+    /// The caller has checked that the message belongs to this epoch.
+    pub fn handle(
+        &mut self,
+        from: Member,
+        message: Message<'_>,
+        context: &mut Context<'_, impl Output>,
+    ) -> Result<(), Event> {
+        let follower = self.followers.iter_mut().find(|follower| follower.holder.member == from);
+        let follower = follower.ok_or(Event::MessagesFenced)?;
+        let levelling = self.phase == Phase::Levelling;
+        match message {
+            Message::Ack(ack) if levelling || ack.applied <= Some(self.replica.log.last()) => {
+                follower.handle_ack(ack, context);
+                Ok(())
+            }
+            Message::Batch(batch) => self.catch_up(context.now, &batch),
+            Message::Ack(_) | Message::Probe(_) => Err(Event::MessagesMalformed),
+        }
+    }
+
+    /// Releases what has been acknowledged, and sends what has not.
+    pub fn flush(&mut self, context: &mut Context<'_, impl Output>) {
+        if self.phase == Phase::Levelling && !self.level(context) {
+            return;
+        }
+        // `None` sorts first, so one backup that has acknowledged nothing holds everything back.
+        if let Some(everywhere) = self.followers.iter().map(|follower| follower.acked).min().flatten() {
+            self.replica.log.commit(everywhere);
+        }
+        self.gate.release(self.replica.log.committed(), context);
+        if self.batch_is_due() {
+            self.writer.seal(&mut self.replica);
+        }
+        context.tally.add(Event::BatchesSealed, std::mem::take(&mut self.writer.sealed));
+        for follower in &mut self.followers {
+            follower.feed(&self.replica, self.term, context);
+        }
+    }
+
+    fn batch_is_due(&self) -> bool {
+        let log = &self.replica.log;
+        if !self.writer.changes.bytes().is_empty() || self.gate.waits_beyond(log.last()) {
+            log.uncommitted() < SMALL_BATCHES_IN_FLIGHT
+        } else {
+            self.is_serving()
+                && log.uncommitted() == 0
+                && self.writer.age >= self.writer.sealed_at + IDLE_BATCH
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! A bounded queue of packets, in one buffer.
+
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+/// Packets in the order they came, each with a label of type `L`.
+pub(crate) struct PacketQueue<L> {
+    /// For each packet its length, its label and its bytes.
+    bytes: Vec<u8>,
+    head: usize,
+    limit: usize,
+    labels: std::marker::PhantomData<L>,
+}
+
+impl<L: FromBytes + IntoBytes + Immutable> PacketQueue<L> {
+    const OVERHEAD: usize = size_of::<u16>() + size_of::<L>();
+
+    /// The buffer grows to the most that was ever queued, which is far below `limit` in normal times.
+    pub fn new(limit: usize) -> Self {
+        Self { bytes: Vec::new(), head: 0, limit, labels: std::marker::PhantomData }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    pub fn has_room_for(&self, packet: &[u8]) -> bool {
+        packet.len() <= u16::MAX.into()
+            && self.bytes.len() - self.head + Self::OVERHEAD + packet.len() <= self.limit
+    }
+
+    /// Queues a copy of `packet`. `label` may change the copy, and withdraws it by returning an error.
+    #[inline]
+    pub fn push<E>(&mut self, packet: &[u8], label: impl FnOnce(&mut [u8]) -> Result<L, E>) -> Result<(), E> {
+        debug_assert!(self.has_room_for(packet));
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&(packet.len() as u16).to_le_bytes());
+        self.bytes.resize(start + Self::OVERHEAD, 0);
+        self.bytes.extend_from_slice(packet);
+        let (overhead, copy) = self.bytes[start..].split_at_mut(Self::OVERHEAD);
+        match label(copy) {
+            Ok(label) => overhead[size_of::<u16>()..].copy_from_slice(label.as_bytes()),
+            Err(error) => {
+                self.bytes.truncate(start);
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// The packets, oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = (L, &[u8])> {
+        let mut rest = &self.bytes[self.head..];
+        std::iter::from_fn(move || {
+            let (len, after) = rest.split_first_chunk()?;
+            let (label, after) = L::read_from_prefix(after).ok()?;
+            let (packet, after) = after.split_at(u16::from_le_bytes(*len).into());
+            rest = after;
+            Some((label, packet))
+        })
+    }
+
+    /// Removes packets from the front for as long as `take` returns true.
+    #[inline]
+    pub fn pop_while(&mut self, mut take: impl FnMut(L, &[u8]) -> bool) {
+        let mut taken = 0;
+        for (label, packet) in self.iter() {
+            if !take(label, packet) {
+                break;
+            }
+            taken += Self::OVERHEAD + packet.len();
+        }
+        self.head += taken;
+        // Going back to the start keeps the buffer in the cache. Waiting until little is left makes it cheap.
+        if self.head >= 4 * (self.bytes.len() - self.head) {
+            self.bytes.drain(..self.head);
+            self.head = 0;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_order_and_its_bound() {
+        let mut queue = PacketQueue::<u8>::new(40);
+        let mut next = 0..;
+        let mut seen = Vec::new();
+        for _ in 0..50 {
+            while queue.has_room_for(&[0; 7]) {
+                assert_eq!(queue.push(&[0; 7], |_| Err("withdrawn")), Err("withdrawn"));
+                queue.push(&[0; 7], |_| next.next().ok_or(())).unwrap();
+            }
+            assert_eq!(queue.iter().count(), 4);
+            let wanted = seen.len() + 3;
+            queue.pop_while(|label, _| seen.len() < wanted && (seen.push(label), true).1);
+        }
+        assert_eq!(seen, (0..150).collect::<Vec<u8>>());
+    }
+}

@@ -1,0 +1,65 @@
+//! One node's copy of one shard. It outlives changes of role for as long as the map says that it may.
+
+use crate::changes::Change;
+use crate::log::Log;
+use crate::message::{Batch, Malformed, Message, Term};
+use crate::time::ShardClock;
+use crate::{Derived, Epoch, Member, Output, Record, Seq, Store, Time};
+
+pub(crate) struct Replica<R: Record, D> {
+    pub store: Store<R, D>,
+    pub log: Log,
+    pub clock: ShardClock,
+    /// The `since` of the entry under which this copy was begun.
+    pub since: Epoch,
+    /// Whether it has every record. Only a complete copy may lead (rule 5).
+    pub complete: bool,
+}
+
+impl<R: Record, D: Derived<R>> Replica<R, D> {
+    pub fn empty(store: Store<R, D>, since: Epoch, now: Time) -> Self {
+        Self { store, log: Log::default(), clock: ShardClock::starting(now), since, complete: false }
+    }
+
+    /// Applies the batch that starts or continues this copy's log, whole or not at all (rule 3).
+    pub fn apply(&mut self, now: Time, batch: &Batch<'_>) -> Result<(), Malformed> {
+        self.check(batch.changes)?;
+        if self.log.last() == Seq(0) {
+            self.log = Log::starting_at(batch.seq);
+        }
+        assert_eq!(batch.seq, self.log.last().next(), "batches apply in order");
+        let mut rest = batch.changes;
+        while let Ok(change) = Change::read(&mut rest) {
+            match change {
+                Change::Put(slot, record) => self.store.put(slot, &record),
+                Change::Remove(slot) => self.store.remove(slot),
+                Change::CopyBegins(_) => {}
+                Change::CopyEnds => self.complete = true,
+            }
+        }
+        self.clock.observe(now, batch.age);
+        self.log.push(batch.age, batch.changes);
+        Ok(())
+    }
+
+    /// Sends a batch from the log's tail, if it is still there.
+    pub fn send_batch(&self, seq: Seq, to: Member, term: Term, output: &mut impl Output) {
+        if let Some((age, changes)) = self.log.get(seq) {
+            Message::Batch(Batch { seq, committed: self.log.committed(), age, changes })
+                .send(to, term, output);
+        }
+    }
+
+    /// Makes sure that every change can be applied, and meanwhile fetches the records that they change.
+    fn check(&self, mut changes: &[u8]) -> Result<(), Malformed> {
+        while !changes.is_empty() {
+            if let Change::<R>::Put(slot, _) | Change::Remove(slot) = Change::read(&mut changes)? {
+                if slot.index() >= self.store.capacity() {
+                    return Err(Malformed);
+                }
+                self.store.prefetch_record(slot);
+            }
+        }
+        Ok(())
+    }
+}

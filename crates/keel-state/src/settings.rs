@@ -1,0 +1,43 @@
+//! The bounds that an engine works within.
+
+use std::time::Duration;
+
+/// How one worker's engine is sized and paced. No setting can make it release a packet early.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// Shards in the cluster.
+    pub shards: usize,
+    /// Which of the node's workers this is.
+    pub worker: usize,
+    /// Workers on the node.
+    pub workers: usize,
+    /// The longest message that fits in one datagram.
+    pub message_bytes: usize,
+    /// A packet that has waited this long is dropped (rule 10).
+    pub hold: Duration,
+    /// Room in each shard for waiting packets.
+    pub held_bytes: usize,
+    /// Room in each shard for unacknowledged changes.
+    pub log_bytes: usize,
+    /// How long to wait for an acknowledgement before asking again.
+    pub retransmit: Duration,
+    /// Records a second that the worker copies to new backups, beside those that packets touch.
+    pub copy_rate: u32,
+}
+
+impl Settings {
+    /// The usual bounds, for a node with one worker on a network with a 1500-byte MTU.
+    pub fn new(shards: usize) -> Self {
+        Self {
+            shards,
+            worker: 0,
+            workers: 1,
+            message_bytes: 1400,
+            hold: Duration::from_millis(200),
+            held_bytes: 4 << 20,
+            log_bytes: 2 << 20,
+            retransmit: Duration::from_millis(5),
+            copy_rate: 500_000,
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! One bit for each slot.
+
+use keel_memory::Flat;
+
+pub(crate) struct Bitmap {
+    words: Flat<u64>,
+    len: usize,
+}
+
+impl Bitmap {
+    pub fn new(len: usize) -> Self {
+        Self { words: Flat::zeroed(len.div_ceil(64)), len }
+    }
+
+    pub fn touch(&mut self) {
+        self.words.touch();
+    }
+
+    #[inline]
+    pub fn get(&self, bit: usize) -> bool {
+        self.words[bit / 64] >> (bit % 64) & 1 == 1
+    }
+
+    #[inline]
+    pub fn set(&mut self, bit: usize, value: bool) {
+        let word = &mut self.words[bit / 64];
+        *word = *word & !(1 << (bit % 64)) | u64::from(value) << (bit % 64);
+    }
+
+    /// The first bit at or after `from` that has `value`.
+    pub fn next(&self, from: usize, value: bool) -> Option<usize> {
+        let invert = if value { 0 } else { u64::MAX };
+        let mut wanted = u64::MAX << (from % 64);
+        for (index, word) in self.words.iter().enumerate().skip(from / 64) {
+            let hits = (word ^ invert) & wanted;
+            if hits != 0 {
+                return Some(index * 64 + hits.trailing_zeros() as usize).filter(|&bit| bit < self.len);
+            }
+            wanted = u64::MAX;
+        }
+        None
+    }
+}

@@ -1,0 +1,110 @@
+//! Finds a record's slot from the hash of its key, almost always in one cache line.
+//!
+//! A library's hash table would not let a burst prefetch its buckets, and would now and then rehash in the
+//! middle of traffic to clear its tombstones. This one has a fixed size and no tombstones: each bucket counts
+//! the entries that passed it by when it was full, and a search goes on only while that count is not zero.
+
+use keel_memory::{Flat, prefetch};
+use zerocopy::FromZeros;
+
+use crate::Slot;
+
+const WAYS: usize = 15;
+/// Entries for each bucket when the table is full. About one bucket in ten then overflows.
+const FILL: usize = 11;
+
+#[derive(Clone, Copy, FromZeros)]
+#[repr(C, align(64))]
+struct Bucket {
+    /// The slot in the low bits and a tag from the hash in the rest; zero when free.
+    entries: [u32; WAYS],
+    passed_by: u32,
+}
+
+impl Bucket {
+    /// One bit for each way whose entry has `value` under `mask`.
+    #[inline]
+    fn ways(&self, mask: u32, value: u32) -> u32 {
+        (0..WAYS).fold(0, |ways, way| ways | u32::from(self.entries[way] & mask == value) << way)
+    }
+}
+
+pub(super) struct Index {
+    buckets: Flat<Bucket>,
+    tag_mask: u32,
+}
+
+impl Index {
+    pub fn new(capacity: usize) -> Self {
+        let tag_mask = !(capacity.next_power_of_two() as u32 - 1);
+        Self { buckets: Flat::zeroed(capacity.div_ceil(FILL)), tag_mask }
+    }
+
+    pub fn touch(&mut self) {
+        self.buckets.touch();
+    }
+
+    #[inline]
+    pub fn prefetch(&self, hash: u64) {
+        prefetch(&self.buckets[self.home(hash)]);
+    }
+
+    /// The first slot under `hash` that `is_match` accepts.
+    #[inline]
+    pub fn find(&self, hash: u64, mut is_match: impl FnMut(Slot) -> bool) -> Option<Slot> {
+        for at in self.path(hash) {
+            let bucket = &self.buckets[at];
+            let mut ways = bucket.ways(self.tag_mask, self.tag(hash));
+            while ways != 0 {
+                let slot = Slot(bucket.entries[ways.trailing_zeros() as usize] & !self.tag_mask);
+                if is_match(slot) {
+                    return Some(slot);
+                }
+                ways &= ways - 1;
+            }
+            if bucket.passed_by == 0 {
+                break;
+            }
+        }
+        None
+    }
+
+    pub fn insert(&mut self, hash: u64, slot: Slot) {
+        self.replace(hash, 0, self.tag(hash) | slot.0, 1);
+    }
+
+    pub fn remove(&mut self, hash: u64, slot: Slot) {
+        self.replace(hash, self.tag(hash) | slot.0, 0, -1);
+    }
+
+    fn replace(&mut self, hash: u64, old: u32, new: u32, passing: i32) {
+        for at in self.path(hash) {
+            let bucket = &mut self.buckets[at];
+            let ways = bucket.ways(u32::MAX, old);
+            if ways != 0 {
+                bucket.entries[ways.trailing_zeros() as usize] = new;
+                return;
+            }
+            bucket.passed_by = bucket.passed_by.wrapping_add_signed(passing);
+        }
+        unreachable!("an index has more entries than its table has slots, and one for every record");
+    }
+
+    /// Every bucket once, from the one that `hash` belongs in.
+    #[inline]
+    fn path(&self, hash: u64) -> impl Iterator<Item = usize> + use<> {
+        let (home, len) = (self.home(hash), self.buckets.len());
+        (home..home + len).map(move |at| if at < len { at } else { at - len })
+    }
+
+    #[inline]
+    fn home(&self, hash: u64) -> usize {
+        (((hash >> 32) * self.buckets.len() as u64) >> 32) as usize
+    }
+
+    /// Never zero, so that no entry looks free.
+    #[inline]
+    fn tag(&self, hash: u64) -> u32 {
+        hash as u32 & self.tag_mask | 1 << 31
+    }
+}

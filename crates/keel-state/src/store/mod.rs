@@ -1,0 +1,198 @@
+//! One copy of one shard's state: a flat table of records, and everything that follows from them.
+//!
+//! The owner and its backups change a store through the same two calls, [`Store::put`] and [`Store::remove`].
+//! A backup therefore has its indexes, timers and derived state ready at all times, and a takeover has nothing
+//! to rebuild.
+
+mod bitmap;
+mod index;
+#[cfg(test)]
+mod tests;
+mod timers;
+
+use std::hash::Hasher;
+
+use keel_memory::{Flat, prefetch};
+use siphasher::sip::SipHasher13;
+
+pub(crate) use self::bitmap::Bitmap;
+use self::index::Index;
+use self::timers::Timers;
+use crate::{Derived, Key, Record, ShardId, ShardTime, Slot};
+
+/// A secret for hashing keys, since subscribers choose them and could otherwise aim at one bucket.
+#[derive(Clone, Copy)]
+pub struct HashKey(pub [u64; 2]);
+
+/// A shard's records of type `R`, and the state `D` that is derived from them.
+pub struct Store<R: Record, D> {
+    records: Flat<R>,
+    occupied: Bitmap,
+    len: usize,
+    /// Where the search for a vacant slot goes on. Flows that open together so lie together.
+    last_filled: usize,
+    indexes: Vec<Index>,
+    timers: Timers,
+    hash_key: HashKey,
+    derived: D,
+}
+
+/// The most records that one shard can hold. An index entry needs its other bits for a tag.
+pub const MAX_RECORDS: usize = 1 << 26;
+
+impl<R: Record, D: Derived<R>> Store<R, D> {
+    /// An empty store with room for `capacity` records, which every copy of a shard must agree on.
+    pub fn new(capacity: usize, hash_key: HashKey, derived: D) -> Self {
+        assert!((1..=MAX_RECORDS).contains(&capacity), "a shard cannot hold {capacity} records");
+        Self {
+            records: Flat::zeroed(capacity),
+            occupied: Bitmap::new(capacity),
+            len: 0,
+            last_filled: 0,
+            indexes: (0..R::INDEXES).map(|_| Index::new(capacity)).collect(),
+            timers: Timers::new(capacity),
+            hash_key,
+            derived,
+        }
+    }
+
+    /// Faults in all the store's memory. This takes a while, so do it away from the packet path.
+    pub fn touch(&mut self) {
+        self.records.touch();
+        self.occupied.touch();
+        self.indexes.iter_mut().for_each(Index::touch);
+        self.timers.touch();
+        self.derived.touch();
+    }
+
+    /// The state that follows from the records.
+    pub fn derived(&self) -> &D {
+        &self.derived
+    }
+
+    /// How many flows the records stand for.
+    pub fn flows(&self) -> usize {
+        self.derived.flows(self.len)
+    }
+
+    /// The records in slot order, from `first` on.
+    pub fn records_from(&self, first: Slot) -> impl Iterator<Item = (Slot, &R)> {
+        let next = |from| self.occupied.next(from, true);
+        std::iter::successors(next(first.index()), move |at| next(at + 1))
+            .map(|at| (Slot(at as u32), &self.records[at]))
+    }
+
+    pub(crate) fn assign(&mut self, shard: ShardId) {
+        self.derived.assign(shard);
+    }
+
+    pub(crate) fn capacity(&self) -> usize {
+        self.records.len()
+    }
+
+    pub(crate) fn short_of_room(&self) -> bool {
+        self.len > self.capacity() / 8 * 7 || self.derived.short_of_room()
+    }
+
+    #[inline]
+    pub(crate) fn get(&self, slot: Slot) -> Option<&R> {
+        self.occupied.get(slot.index()).then(|| &self.records[slot.index()])
+    }
+
+    #[inline]
+    pub(crate) fn hash(&self, key: Key) -> u64 {
+        let mut hasher = SipHasher13::new_with_keys(self.hash_key.0[0], self.hash_key.0[1]);
+        hasher.write_u64(key.0 as u64);
+        hasher.write_u64((key.0 >> 64) as u64);
+        hasher.finish()
+    }
+
+    #[inline]
+    pub(crate) fn find(&self, index: usize, key: Key, hash: u64) -> Option<Slot> {
+        self.indexes[index].find(hash, |slot| self.records[slot.index()].key(index) == key)
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_bucket(&self, index: usize, hash: u64) {
+        self.indexes[index].prefetch(hash);
+    }
+
+    /// Prefetches the record that `find` will most likely return. The bucket should be in the cache by now.
+    #[inline]
+    pub(crate) fn prefetch_match(&self, index: usize, hash: u64) {
+        if let Some(slot) = self.indexes[index].find(hash, |_| true) {
+            self.prefetch_record(slot);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_record(&self, slot: Slot) {
+        prefetch(&self.records[slot.index()]);
+    }
+
+    pub(crate) fn vacant_slot(&self) -> Option<Slot> {
+        if self.len == self.capacity() {
+            return None;
+        }
+        let at = self.occupied.next(self.last_filled, false).or_else(|| self.occupied.next(0, false))?;
+        Some(Slot(at as u32))
+    }
+
+    /// Creates or replaces the record in `slot`.
+    #[inline]
+    pub(crate) fn put(&mut self, slot: Slot, new: &R) {
+        let old = self.get(slot).copied();
+        for index in 0..R::INDEXES {
+            let (old_key, new_key) = (old.map(|old| old.key(index)), new.key(index));
+            if old_key != Some(new_key) {
+                self.reindex(index, slot, old_key, Some(new_key));
+            }
+        }
+        if old.is_none_or(|old| new.deadline().millis_since(old.deadline()) < 0) {
+            self.timers.set(slot, new.deadline());
+        }
+        if old.is_none() {
+            self.occupied.set(slot.index(), true);
+            self.len += 1;
+            self.last_filled = slot.index();
+        }
+        self.derived.observe(old.as_ref(), Some(new));
+        self.records[slot.index()] = *new;
+    }
+
+    /// A backup that is still filling may be told to remove a record that it never had.
+    pub(crate) fn remove(&mut self, slot: Slot) {
+        let Some(old) = self.get(slot).copied() else { return };
+        for index in 0..R::INDEXES {
+            self.reindex(index, slot, Some(old.key(index)), None);
+        }
+        self.timers.clear(slot);
+        self.occupied.set(slot.index(), false);
+        self.len -= 1;
+        self.derived.observe(Some(&old), None);
+    }
+
+    /// Fills `due` with up to `most` slots whose deadline may have come by `now`. The caller must
+    /// [`rearm`](Self::rearm) each that it does not remove.
+    pub(crate) fn ring(&mut self, now: ShardTime, most: usize, due: &mut Vec<Slot>) {
+        due.clear();
+        self.timers.ring(now, most, due);
+        due.iter().for_each(|&slot| self.prefetch_record(slot));
+    }
+
+    /// Sets the slot's alarm for its record's deadline, or for `earliest` if that is later.
+    pub(crate) fn rearm(&mut self, slot: Slot, earliest: ShardTime) {
+        if let Some(deadline) = self.get(slot).map(R::deadline) {
+            self.timers.set(slot, if deadline.millis_since(earliest) > 0 { deadline } else { earliest });
+        }
+    }
+
+    fn reindex(&mut self, index: usize, slot: Slot, old: Option<Key>, new: Option<Key>) {
+        if let Some(hash) = old.map(|key| self.hash(key)) {
+            self.indexes[index].remove(hash, slot);
+        }
+        if let Some(hash) = new.map(|key| self.hash(key)) {
+            self.indexes[index].insert(hash, slot);
+        }
+    }
+}

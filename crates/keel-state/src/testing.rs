@@ -1,0 +1,209 @@
+//! Engines joined in memory, for testing the protocol and the network functions that run on it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::{
+    Cause, Channel, Engine, Entry, Epoch, Holder, Member, NetworkFunction, NodeId, Output, Released,
+    Settings, ShardId, Side, Store, Stores, Time,
+};
+
+/// A message on its way.
+#[derive(Clone, Debug)]
+pub struct Datagram {
+    /// The sender's place in [`Network::engines`].
+    pub from: usize,
+    /// The receiver's.
+    pub to: usize,
+    /// What kind of traffic it is.
+    pub channel: Channel,
+    /// The message.
+    pub bytes: Vec<u8>,
+}
+
+/// Some engines, a clock, and a network that delivers only when told to.
+pub struct Network<F: NetworkFunction> {
+    /// Engine `n` is [`member`]`(n)`.
+    pub engines: Vec<Engine<F>>,
+    /// Messages sent and not yet delivered, oldest first.
+    pub in_flight: VecDeque<Datagram>,
+    /// Packets that have left, each with the engine that released it and the side it left by.
+    pub emitted: Vec<(usize, Side, Vec<u8>)>,
+    /// Engines that neither run nor receive.
+    pub down: Vec<usize>,
+    /// The time on every engine.
+    pub now: Time,
+}
+
+/// The member that engine `n` is.
+pub fn member(n: usize) -> Member {
+    Member { node: NodeId(n as u16), incarnation: 1 }
+}
+
+/// An entry whose holders are given as `(engine, since)`, the owner first.
+pub fn entry(epoch: u32, holders: &[(usize, u32)]) -> Entry {
+    let holder = |&(n, since): &(usize, u32)| Holder { member: member(n), since: Epoch(since) };
+    let (owner, backups) = (holder(&holders[0]), holders[1..].iter().map(holder).collect());
+    Entry { epoch: Epoch(epoch), owner, backups, cause: Cause::Move, losses: 0, opens_at_ms: 0 }
+}
+
+struct Port<'a> {
+    from: usize,
+    in_flight: &'a mut VecDeque<Datagram>,
+    emitted: &'a mut Vec<(usize, Side, Vec<u8>)>,
+}
+
+impl Output for Port<'_> {
+    fn send(&mut self, to: Member, _: ShardId, channel: Channel, head: &[u8], body: &[u8]) {
+        let bytes = [head, body].concat();
+        self.in_flight.push_back(Datagram { from: self.from, to: to.node.index(), channel, bytes });
+    }
+
+    fn transmit(&mut self, packet: Released<'_>) {
+        self.emitted.push((self.from, packet.side(), packet.bytes().to_vec()));
+    }
+}
+
+impl<F: NetworkFunction> Network<F> {
+    /// `nodes` engines that know no map yet.
+    pub fn new(
+        nodes: usize,
+        settings: Settings,
+        mut function: impl FnMut() -> F,
+        stores: impl Stores<F::Record, F::Derived> + Clone + 'static,
+    ) -> Self {
+        let engines =
+            (0..nodes).map(|n| Engine::new(member(n), settings, function(), stores.clone())).collect();
+        Self {
+            engines,
+            in_flight: VecDeque::new(),
+            emitted: Vec::new(),
+            down: Vec::new(),
+            now: Time::default(),
+        }
+    }
+
+    /// Has one engine adopt an entry.
+    pub fn adopt(&mut self, n: usize, shard: ShardId, entry: &Entry) {
+        self.round(n, |engine, now, _| engine.adopt(now, shard, entry));
+    }
+
+    /// Gives one engine a packet from the wire.
+    pub fn inject(&mut self, n: usize, side: Side, packet: &[u8]) {
+        self.round(n, |engine, now, port| engine.handle_packets(now, [(side, packet)], port));
+    }
+
+    /// Delivers one message, which need not be in flight.
+    pub fn deliver(&mut self, Datagram { from, to, channel, bytes }: &Datagram) {
+        self.round(*to, |engine, now, port| {
+            engine.handle_datagram(now, member(*from), *channel, bytes, port)
+        });
+    }
+
+    /// Delivers messages, except those that `passes` rejects, until none is in flight.
+    pub fn settle_with(&mut self, mut passes: impl FnMut(&Datagram) -> bool) {
+        while let Some(datagram) = self.in_flight.pop_front() {
+            if passes(&datagram) {
+                self.deliver(&datagram);
+            }
+        }
+    }
+
+    /// Delivers messages until none is in flight.
+    pub fn settle(&mut self) {
+        self.settle_with(|_| true);
+    }
+
+    /// Moves the clock on in one step, and gives every engine a round.
+    pub fn advance(&mut self, duration: Duration) {
+        self.now = self.now + duration;
+        (0..self.engines.len()).for_each(|n| self.round(n, |_, _, _| {}));
+    }
+
+    /// Delivers messages and lets milliseconds pass, until no engine has work that cannot wait.
+    pub fn finish_work(&mut self) {
+        loop {
+            self.settle();
+            let soon = self.now + Duration::from_millis(1);
+            let mut running = self.engines.iter().enumerate().filter(|(n, _)| !self.down.contains(n));
+            match running.any(|(_, engine)| engine.deadline() <= soon) {
+                true => self.advance(Duration::from_millis(1)),
+                false => return,
+            }
+        }
+    }
+
+    fn round(&mut self, n: usize, input: impl FnOnce(&mut Engine<F>, Time, &mut Port<'_>)) {
+        if self.down.contains(&n) {
+            return;
+        }
+        let mut port = Port { from: n, in_flight: &mut self.in_flight, emitted: &mut self.emitted };
+        let engine = &mut self.engines[n];
+        engine.tick(self.now);
+        input(engine, self.now, &mut port);
+        engine.flush(self.now, &mut port);
+        engine.poll_report().for_each(drop);
+    }
+}
+
+/// One owner and one backup of every shard, for tests that care about a network function and not the protocol.
+pub struct Pair<F: NetworkFunction> {
+    network: Network<F>,
+    shards: u16,
+    epoch: u32,
+}
+
+impl<F: NetworkFunction> Pair<F> {
+    /// A pair that is ready for packets.
+    pub fn new(
+        shards: u16,
+        function: impl FnMut() -> F,
+        store: impl FnMut() -> Store<F::Record, F::Derived> + Clone + Send + 'static,
+    ) -> Self {
+        let network = Network::new(3, Settings::new(shards.into()), function, store);
+        let mut pair = Self { network, shards, epoch: 1 };
+        pair.publish(1);
+        pair
+    }
+
+    /// Sends a packet through, and returns what left and by which side.
+    pub fn send(&mut self, side: Side, packet: &[u8]) -> Option<(Side, Vec<u8>)> {
+        self.network.inject(self.holder(0), side, packet);
+        self.network.settle();
+        self.network.emitted.pop().map(|(_, side, packet)| (side, packet))
+    }
+
+    /// Lets time pass in one step, and records expire.
+    pub fn advance(&mut self, duration: Duration) {
+        self.network.advance(duration);
+        self.network.finish_work();
+    }
+
+    /// The backup becomes the owner, and a node with no state becomes its backup and is filled.
+    pub fn take_over(&mut self) {
+        self.epoch += 1;
+        self.publish(self.epoch - 1);
+    }
+
+    /// The present owner.
+    pub fn owner(&self) -> &Engine<F> {
+        &self.network.engines[self.holder(0)]
+    }
+
+    /// The present backup.
+    pub fn backup(&self) -> &Engine<F> {
+        &self.network.engines[self.holder(1)]
+    }
+
+    fn holder(&self, place: usize) -> usize {
+        (self.epoch as usize + place) % 3
+    }
+
+    fn publish(&mut self, owner_since: u32) {
+        let entry = entry(self.epoch, &[(self.holder(0), owner_since), (self.holder(1), self.epoch)]);
+        for shard in (0..self.shards).map(ShardId) {
+            (0..3).for_each(|n| self.network.adopt(n, shard, &entry));
+        }
+        self.network.finish_work();
+    }
+}

@@ -1,0 +1,129 @@
+//! Two kinds of time: a node's own, and a shard's, which travels with its log.
+
+use std::ops::Add;
+use std::time::Duration;
+
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+/// A reading of one node's clock, which never goes back and keeps running while the node is paused.
+/// Readings from different nodes cannot be compared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Time(u64);
+
+impl Time {
+    /// The time `nanos` after the clock's arbitrary start.
+    pub const fn from_nanos(nanos: u64) -> Self {
+        Self(nanos)
+    }
+
+    /// Nanoseconds since the clock's arbitrary start.
+    pub const fn as_nanos(self) -> u64 {
+        self.0
+    }
+
+    /// Zero if `earlier` is in fact later.
+    pub fn since(self, earlier: Self) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl Add<Duration> for Time {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0 + duration.as_nanos() as u64)
+    }
+}
+
+/// A shard's own time in milliseconds, in the four bytes that a record can spare.
+///
+/// It wraps every 49 days, so it has no `Ord`: only times within [`ShardTime::MAX_SPAN`] of the present can
+/// be compared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(transparent)]
+pub struct ShardTime(pub u32);
+
+impl ShardTime {
+    /// The furthest ahead that a deadline may lie: 12 days.
+    pub const MAX_SPAN: Duration = Duration::from_millis(1 << 30);
+
+    /// A deadline that is reached no sooner than `duration` from now.
+    pub fn after(self, duration: Duration) -> Self {
+        // `self` was rounded down, by up to a millisecond.
+        let millis = duration.as_secs() as u32 * 1000 + duration.subsec_nanos().div_ceil(1_000_000) + 1;
+        Self(self.0.wrapping_add(millis))
+    }
+
+    /// Milliseconds from `earlier` to this time; negative if `earlier` is in fact later.
+    pub fn millis_since(self, earlier: Self) -> i32 {
+        self.0.wrapping_sub(earlier.0) as i32
+    }
+
+    pub(crate) fn minus_millis(self, millis: u32) -> Self {
+        Self(self.0.wrapping_sub(millis))
+    }
+}
+
+/// Tells a shard's age from a node's own clock, with no wall clock involved (rule 9).
+///
+/// A backup sets it from the batches it applies. A batch takes time to arrive, so the backup's clock is
+/// behind the owner's, and after a takeover flows expire a little late but never early.
+#[derive(Clone, Copy, Debug, Hash)]
+pub(crate) struct ShardClock {
+    age: Duration,
+    at: Time,
+}
+
+impl ShardClock {
+    pub fn starting(now: Time) -> Self {
+        Self { age: Duration::ZERO, at: now }
+    }
+
+    pub fn age(&self, now: Time) -> Duration {
+        self.age + now.since(self.at)
+    }
+
+    pub fn time(&self, now: Time) -> ShardTime {
+        ShardTime(self.age(now).as_millis() as u32)
+    }
+
+    /// Learns that the shard was at least `age` old at `now`.
+    pub fn observe(&mut self, now: Time, age: Duration) {
+        // A batch that was long delayed must not set the clock back, so the best reading so far is kept. It
+        // is run a thousandth slow, which is more than any two crystals differ.
+        let elapsed = now.since(self.at);
+        *self = Self { age: age.max(self.age + elapsed - elapsed / 1000), at: now };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(millis: u64) -> Time {
+        Time::from_nanos(millis * 1_000_000)
+    }
+
+    #[test]
+    fn deadlines_compare_across_the_wrap() {
+        let now = ShardTime(u32::MAX - 5);
+        assert_eq!(now.after(Duration::from_secs(1)).millis_since(now), 1001);
+    }
+
+    #[test]
+    fn a_delayed_batch_does_not_set_the_clock_back() {
+        let mut clock = ShardClock::starting(at(7_000));
+        clock.observe(at(7_000), Duration::from_secs(100));
+        clock.observe(at(12_000), Duration::from_millis(100_001));
+        assert_eq!(clock.time(at(12_000)), ShardTime(104_995));
+    }
+
+    #[test]
+    fn a_fast_crystal_does_not_run_ahead_of_the_owner() {
+        let mut clock = ShardClock::starting(at(0));
+        for second in 1..10_000 {
+            clock.observe(at(second * 1000 + second / 2), Duration::from_secs(second));
+        }
+        assert!(clock.age <= Duration::from_secs(9_999));
+    }
+}

@@ -1,0 +1,74 @@
+//! A network function's only way to a shard's state.
+
+use crate::changes::Changes;
+use crate::{Derived, Key, Record, ShardId, ShardTime, Slot, Store};
+
+/// How long a record outlives its deadline while there is room, so that a packet which was sent in time and
+/// delayed on the way still finds its flow.
+pub(crate) const GRACE_MS: u32 = 100;
+
+/// The reads and writes of one packet, or of one expiry. They reach a backup together or not at all.
+pub struct Transaction<'a, R: Record, D> {
+    pub(crate) store: &'a mut Store<R, D>,
+    pub(crate) changes: &'a mut Changes,
+    pub(crate) shard: ShardId,
+    pub(crate) now: ShardTime,
+}
+
+impl<R: Record, D: Derived<R>> Transaction<'_, R, D> {
+    /// The most records that one transaction may read or write, so that it always fits in a batch.
+    pub const MAX_RECORDS: usize = 8;
+
+    /// The shard that this is the state of.
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    /// The shard's own time, which carries on across a takeover.
+    pub fn now(&self) -> ShardTime {
+        self.now
+    }
+
+    /// What follows from the records. It changes only when they do.
+    pub fn derived(&self) -> &D {
+        self.store.derived()
+    }
+
+    /// The slot of the record with this key.
+    pub fn find(&self, index: usize, key: Key) -> Option<Slot> {
+        self.store.find(index, key, self.store.hash(key))
+    }
+
+    /// The record in a slot that was found or filled in this transaction.
+    #[inline]
+    pub fn get(&mut self, slot: Slot) -> R {
+        let record = *self.store.get(slot).expect("the slot holds a record");
+        self.changes.read(slot, &record);
+        record
+    }
+
+    /// Whether a record is past its deadline and its grace, and only waits for its turn to expire.
+    pub fn is_overdue(&self, record: &R) -> bool {
+        self.now.millis_since(record.deadline()) > GRACE_MS as i32
+    }
+
+    /// Adds a record, unless the table is full. Nothing is ever evicted to make room.
+    pub fn insert(&mut self, record: &R) -> Option<Slot> {
+        let slot = self.store.vacant_slot()?;
+        self.update(slot, record);
+        Some(slot)
+    }
+
+    /// Replaces the record in a slot.
+    #[inline]
+    pub fn update(&mut self, slot: Slot, record: &R) {
+        self.changes.put(slot, record);
+        self.store.put(slot, record);
+    }
+
+    /// Removes the record in a slot.
+    pub fn remove(&mut self, slot: Slot) {
+        self.changes.remove(slot);
+        self.store.remove(slot);
+    }
+}

@@ -1,0 +1,134 @@
+//! A network function that counts each flow's packets, and writes the count into the packet.
+
+use std::time::Duration;
+
+use keel_state::testing::{Network, entry};
+use keel_state::*;
+use strum::{IntoStaticStr, VariantArray};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+pub const SHARD: ShardId = ShardId(0);
+pub const IDLE: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Count {
+    pub flow: u32,
+    pub packets: u32,
+    deadline: ShardTime,
+}
+
+impl Record for Count {
+    const INDEXES: usize = 1;
+
+    fn key(&self, _: usize) -> Key {
+        Key(self.flow.into())
+    }
+
+    fn deadline(&self) -> ShardTime {
+        self.deadline
+    }
+}
+
+#[derive(Clone, Copy, IntoStaticStr, VariantArray)]
+pub enum Refused {
+    Full,
+}
+
+impl Reason for Refused {
+    fn index(self) -> usize {
+        self as usize
+    }
+}
+
+/// A packet is a flow's number and room for the count. One from outside only reads the count.
+pub struct Counting;
+
+impl NetworkFunction for Counting {
+    type Record = Count;
+    type Derived = ();
+    type Parsed = (Side, u32);
+    type Drop = Refused;
+
+    fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Self::Parsed>, Refused> {
+        let (flow, _) = u32::read_from_prefix(packet).unwrap();
+        Ok(Classified { shard: SHARD, index: 0, key: Key(flow.into()), parsed: (side, flow) })
+    }
+
+    fn process(
+        &mut self,
+        state: &mut Transaction<'_, Count, ()>,
+        &(side, flow): &Self::Parsed,
+        found: Option<Slot>,
+        packet: &mut [u8],
+    ) -> Result<Side, Refused> {
+        let packets = found.map_or(0, |slot| state.get(slot).packets) + u32::from(side == Side::Inside);
+        let count = Count { flow, packets, deadline: state.now().after(IDLE) };
+        match found {
+            _ if side == Side::Outside => {}
+            Some(slot) => state.update(slot, &count),
+            None => drop(state.insert(&count).ok_or(Refused::Full)?),
+        }
+        packet[4..].copy_from_slice(packets.as_bytes());
+        Ok(side.opposite())
+    }
+}
+
+/// Four nodes and one shard.
+pub struct Story(pub Network<Counting>);
+
+impl Story {
+    /// Node 0 owns the shard, and `backups` have complete copies.
+    pub fn new(backups: &[usize]) -> Self {
+        Self::with(Settings::new(1), backups)
+    }
+
+    pub fn with(settings: Settings, backups: &[usize]) -> Self {
+        let mut story =
+            Self(Network::new(4, settings, || Counting, || Store::new(10_000, HashKey([1, 2]), ())));
+        let holders: Vec<_> = [0].iter().chain(backups).map(|&node| (node, 1)).collect();
+        story.adopt(&[0, 1, 2, 3], 1, &holders);
+        story.0.finish_work();
+        story
+    }
+
+    /// Holders are `(node, since)`, the owner first.
+    pub fn adopt(&mut self, nodes: &[usize], epoch: u32, holders: &[(usize, u32)]) {
+        nodes.iter().for_each(|&node| self.0.adopt(node, SHARD, &entry(epoch, holders)));
+    }
+
+    pub fn count(&mut self, node: usize, flow: u32) {
+        self.0.inject(node, Side::Inside, [flow, 0].as_bytes());
+    }
+
+    pub fn read(&mut self, node: usize, flow: u32) {
+        self.0.inject(node, Side::Outside, [flow, 0].as_bytes());
+    }
+
+    /// The flow and count of each packet that has left since the last call.
+    pub fn emitted(&mut self) -> Vec<[u32; 2]> {
+        self.0.emitted.drain(..).map(|(_, _, packet)| <[u32; 2]>::read_from_bytes(&packet).unwrap()).collect()
+    }
+
+    pub fn records(&self, node: usize) -> Vec<Count> {
+        self.0.engines[node].store(SHARD).unwrap().records_from(Slot(0)).map(|(_, count)| *count).collect()
+    }
+
+    pub fn standing(&self, node: usize) -> Option<Standing> {
+        self.0.engines[node].standings().next().map(|report| report.standing)
+    }
+
+    pub fn events(&self, node: usize, event: Event) -> u64 {
+        self.0.engines[node].events().get(event)
+    }
+
+    /// Lets time pass with every message delivered.
+    pub fn run(&mut self, millis: u64) {
+        for _ in 0..millis {
+            self.0.settle();
+            self.0.advance(Duration::from_millis(1));
+        }
+    }
+}
+
+pub const NOTHING: [[u32; 2]; 0] = [];

@@ -1,0 +1,8 @@
+//! Stories about the protocol, told with a network function that only counts. Each expects what the world sees.
+
+mod bounds;
+mod commit;
+mod counting;
+mod expiry;
+mod new_backup;
+mod succession;

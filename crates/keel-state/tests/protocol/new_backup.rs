@@ -1,0 +1,67 @@
+//! Rule 8: the second copy.
+
+use keel_state::Standing;
+
+use crate::counting::{NOTHING, Story};
+
+fn with_flows() -> Story {
+    let mut story = Story::new(&[1]);
+    for flow in 0..5000 {
+        story.count(0, flow);
+        story.0.settle();
+    }
+    story.emitted();
+    story.0.down.push(1);
+    story
+}
+
+#[test]
+fn traffic_does_not_wait_for_the_copy_and_takes_its_own_state_along() {
+    let mut story = with_flows();
+    story.adopt(&[0, 2], 2, &[(0, 1), (2, 2)]);
+    story.read(0, 4998);
+    story.count(0, 4999);
+    story.0.settle();
+    assert_eq!(story.emitted(), [[4998, 1], [4999, 2]]);
+    assert_eq!(story.standing(2), Some(Standing::Filling));
+    assert!(story.records(2).ends_with(&story.records(0)[4998..]));
+
+    story.0.finish_work();
+    assert_eq!(story.standing(2), Some(Standing::Complete));
+    assert_eq!(story.records(0), story.records(2));
+}
+
+#[test]
+fn packets_that_waited_for_the_old_backup_are_not_released_by_the_new() {
+    let mut story = with_flows();
+    (0..100).for_each(|_| story.count(0, 4999));
+    story.adopt(&[0, 2], 2, &[(0, 1), (2, 2)]);
+    story.run(50);
+    assert_eq!(story.emitted(), NOTHING);
+    assert_eq!(story.records(0), story.records(2));
+}
+
+#[test]
+fn a_backup_that_missed_an_epoch_starts_empty() {
+    let mut story = with_flows();
+    story.adopt(&[0, 2], 2, &[(0, 1), (2, 2)]);
+    story.count(0, 7);
+    story.0.finish_work();
+    story.0.down.clear();
+    story.adopt(&[1], 3, &[(0, 1), (1, 3)]);
+    assert_eq!(story.records(1), []);
+    story.adopt(&[0], 3, &[(0, 1), (1, 3)]);
+    story.0.finish_work();
+    assert_eq!(story.records(0), story.records(1));
+}
+
+#[test]
+fn a_partial_copy_never_leads() {
+    let mut story = with_flows();
+    story.adopt(&[0, 2], 2, &[(0, 1), (2, 2)]);
+    story.run(2);
+    story.adopt(&[2, 3], 3, &[(2, 2), (3, 3)]);
+    story.count(2, 4999);
+    story.run(50);
+    assert_eq!(story.emitted(), NOTHING);
+}

@@ -1,0 +1,53 @@
+//! Rules 5 and 7: how a shard changes hands.
+
+use keel_state::{Epoch, Standing};
+
+use crate::counting::{NOTHING, SHARD, Story};
+
+#[test]
+fn a_new_owner_is_never_behind_a_packet_that_left() {
+    let mut story = Story::new(&[1]);
+    story.count(0, 7);
+    story.0.settle();
+    story.0.down.push(0);
+    story.adopt(&[1, 2], 2, &[(1, 1), (2, 2)]);
+    story.count(1, 7);
+    story.0.settle();
+    assert_eq!(story.emitted(), [[7, 1], [7, 2]]);
+}
+
+#[test]
+fn survivors_level_their_logs_whichever_is_ahead() {
+    for ahead in [1, 2] {
+        let mut story = Story::new(&[1, 2]);
+        (0..3).for_each(|flow| story.count(0, flow));
+        story.0.settle_with(|message| message.to == ahead);
+        story.0.down.push(0);
+        story.adopt(&[1, 2], 2, &[(1, 1), (2, 1)]);
+        story.count(1, 2);
+        story.run(20);
+        assert_eq!(story.emitted(), [[2, 2]]);
+        assert_eq!(story.records(1), story.records(2));
+    }
+}
+
+#[test]
+fn a_planned_handover_loses_no_packet_and_keeps_both_copies() {
+    let mut story = Story::new(&[1]);
+    story.count(0, 7);
+    story.0.engines[0].stop(SHARD, Epoch(1));
+    story.count(0, 7);
+    assert!(matches!(story.standing(0), Some(Standing::Owner { drained: false, .. })));
+    story.0.settle();
+    assert!(matches!(story.standing(0), Some(Standing::Owner { drained: true, .. })));
+    assert_eq!(story.emitted(), [[7, 1]]);
+
+    // The heir is the last to hear of it.
+    story.adopt(&[0], 2, &[(1, 1), (0, 1)]);
+    story.0.settle();
+    assert_eq!((story.emitted(), story.standing(0)), (NOTHING.into(), Some(Standing::Complete)));
+    story.adopt(&[1], 2, &[(1, 1), (0, 1)]);
+    story.0.settle();
+    assert_eq!(story.emitted(), [[7, 2]]);
+    assert_eq!(story.records(0), story.records(1));
+}
