@@ -1,0 +1,84 @@
+//! Why a packet was dropped. Each reason has its own counter.
+
+use keel_packet::Refusal;
+use keel_state::Reason;
+use strum::{IntoStaticStr, VariantArray};
+
+/// Why a packet was dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum DropReason {
+    /// It ends inside a header.
+    MalformedTruncated,
+    /// It is not IPv4.
+    MalformedVersion,
+    /// A length in a header disagrees with the packet.
+    MalformedLength,
+    /// The IP header's checksum is wrong.
+    MalformedIpChecksum,
+    /// An IP option overruns the header.
+    MalformedIpOptions,
+    /// No TCP sends this combination of flags.
+    MalformedTcpFlags,
+    /// The TCP checksum is wrong.
+    MalformedTcpChecksum,
+    /// It names its own route.
+    SourceRoute,
+    /// It is a fragment, and those are not supported.
+    Fragment,
+    /// It is an ICMP error, and those are not supported.
+    IcmpError,
+    /// It is not TCP, UDP or an ICMP echo.
+    UnsupportedProtocol,
+    /// It may pass no more routers.
+    TtlExpired,
+    /// Its inside end is in no subscriber prefix.
+    NotASubscriber,
+    /// It came from outside, for an address that is not in the pool.
+    NotInPool,
+    /// Its remote end is not one host.
+    NotUnicast,
+    /// It came from outside, yet claims a subscriber's or the pool's address.
+    SpoofedSource,
+    /// It came from inside, for a subscriber's or the pool's address, and that is not supported.
+    Hairpin,
+    /// It belongs to no flow, and cannot open one.
+    NoFlow,
+    /// The firewall's rules do not let it open a flow.
+    Rule,
+    /// It does not fit its TCP connection.
+    OutOfWindow,
+    /// Its subscriber has as many flows as it may.
+    Quota,
+    /// Its subscriber's external address has no port for it.
+    PoolFull,
+    /// Its shard has no room for another flow.
+    TableFull,
+    /// Its shard has no room for another subscriber.
+    SubscribersFull,
+}
+
+impl Reason for DropReason {
+    #[inline]
+    fn index(self) -> usize {
+        self as usize
+    }
+}
+
+impl From<Refusal> for DropReason {
+    #[inline]
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Truncated => Self::MalformedTruncated,
+            Refusal::Version => Self::MalformedVersion,
+            Refusal::Length => Self::MalformedLength,
+            Refusal::IpChecksum => Self::MalformedIpChecksum,
+            Refusal::IpOptions => Self::MalformedIpOptions,
+            Refusal::TcpFlags => Self::MalformedTcpFlags,
+            Refusal::SourceRoute => Self::SourceRoute,
+            Refusal::Fragment => Self::Fragment,
+            Refusal::IcmpError => Self::IcmpError,
+            Refusal::Protocol => Self::UnsupportedProtocol,
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! The record of one flow, which is all the state that is replicated.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use keel_packet::{Headers, Protocol, Transport};
+use keel_state::{Key, Record, ShardTime, Side};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::tcp::Connection;
+
+/// Bits of [`Flow::flags`].
+const OPENED_FROM_OUTSIDE: u8 = 1 << 0;
+const ANSWERED: u8 = 1 << 1;
+const RESTING: u8 = 1 << 2;
+
+/// One flow, in one cache line. What a packet changes comes first, in whole 32-bit words.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct Flow {
+    packets: u64,
+    bytes: u64,
+    pub(crate) deadline: ShardTime,
+    /// All zeros unless the protocol is TCP.
+    pub(crate) tcp: Connection,
+    inside_address: u32,
+    external_address: u32,
+    remote_address: u32,
+    inside_port: u16,
+    external_port: u16,
+    remote_port: u16,
+    protocol: u8,
+    flags: u8,
+}
+
+const _: () = assert!(size_of::<Flow>() == 64);
+
+impl Flow {
+    /// The flow that a packet from `side` opens, before that packet is counted.
+    pub(crate) fn opened_by(side: Side, headers: &Headers, external: SocketAddrV4) -> Self {
+        let (inside, remote) = local_and_remote(side, headers);
+        Self {
+            packets: 0,
+            bytes: 0,
+            deadline: ShardTime::default(),
+            tcp: match &headers.transport {
+                Transport::Tcp(syn) => Connection::opened_by(side, syn),
+                _ => Connection::default(),
+            },
+            inside_address: inside.ip().to_bits(),
+            external_address: external.ip().to_bits(),
+            remote_address: remote.ip().to_bits(),
+            inside_port: inside.port(),
+            external_port: external.port(),
+            remote_port: remote.port(),
+            protocol: headers.protocol() as u8,
+            flags: if side == Side::Outside { OPENED_FROM_OUTSIDE } else { 0 },
+        }
+    }
+
+    /// The flow's protocol.
+    #[inline]
+    pub fn protocol(&self) -> Protocol {
+        Protocol::from_number(self.protocol).unwrap_or(Protocol::Icmp)
+    }
+
+    /// The subscriber's end. In ICMP, the identifier is the port of the end that asks; the other's is 0.
+    #[inline]
+    pub fn inside(&self) -> SocketAddrV4 {
+        SocketAddrV4::new(Ipv4Addr::from_bits(self.inside_address), self.inside_port)
+    }
+
+    /// The subscriber's end as the outside sees it. Without NAT, that is the same as [`inside`](Self::inside).
+    #[inline]
+    pub fn external(&self) -> SocketAddrV4 {
+        SocketAddrV4::new(Ipv4Addr::from_bits(self.external_address), self.external_port)
+    }
+
+    /// The other end.
+    #[inline]
+    pub fn remote(&self) -> SocketAddrV4 {
+        SocketAddrV4::new(Ipv4Addr::from_bits(self.remote_address), self.remote_port)
+    }
+
+    /// Packets accepted, in both directions together.
+    pub fn packets(&self) -> u64 {
+        self.packets
+    }
+
+    /// The bytes of those packets, from the IP header on.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Whether the flow is over, and is kept only so that its port is not given out too soon.
+    #[inline]
+    pub fn is_resting(&self) -> bool {
+        self.flags & RESTING != 0
+    }
+
+    /// `resting`; or for TCP `opening`, `established`, `closing`, `closed` or `reset`; or for the other
+    /// protocols `unanswered` or `answered`.
+    pub fn state_name(&self) -> &'static str {
+        match self.protocol() {
+            _ if self.is_resting() => "resting",
+            Protocol::Tcp => self.tcp.phase().into(),
+            _ if self.flags & ANSWERED != 0 => "answered",
+            _ => "unanswered",
+        }
+    }
+
+    /// Counts an accepted packet of `len` bytes that came from `side`.
+    #[inline]
+    pub(crate) fn count(&mut self, side: Side, len: usize) {
+        self.packets = self.packets.wrapping_add(1);
+        self.bytes = self.bytes.wrapping_add(len as u64);
+        if side != self.opener() {
+            self.flags |= ANSWERED;
+        }
+    }
+
+    pub(crate) fn rest_until(&mut self, deadline: ShardTime) {
+        self.flags |= RESTING;
+        self.deadline = deadline;
+    }
+
+    /// Whether the two give the same port to the same subscriber.
+    #[inline]
+    pub(crate) fn has_mapping_of(&self, other: &Self) -> bool {
+        let mapping =
+            |flow: &Self| (flow.inside_address, flow.external_address, flow.external_port, flow.protocol);
+        mapping(self) == mapping(other)
+    }
+
+    #[inline]
+    fn opener(&self) -> Side {
+        if self.flags & OPENED_FROM_OUTSIDE == 0 { Side::Inside } else { Side::Outside }
+    }
+}
+
+impl Record for Flow {
+    /// One for packets from each side.
+    const INDEXES: usize = 2;
+
+    #[inline]
+    fn key(&self, index: usize) -> Key {
+        let local = if index == index_for(Side::Inside) { self.inside() } else { self.external() };
+        let inbound_ping = self.protocol == Protocol::Icmp as u8 && self.opener() == Side::Outside;
+        pack(self.protocol, local, self.remote(), inbound_ping)
+    }
+
+    #[inline]
+    fn deadline(&self) -> ShardTime {
+        self.deadline
+    }
+}
+
+/// The index in which packets from `side` find their flow.
+#[inline]
+pub(crate) fn index_for(side: Side) -> usize {
+    side as usize
+}
+
+/// The key of the flow that a packet from `side` belongs to.
+#[inline]
+pub(crate) fn key_for(side: Side, headers: &Headers) -> Key {
+    let (local, remote) = local_and_remote(side, headers);
+    let inbound_ping = matches!(
+        (side, headers.transport),
+        (Side::Outside, Transport::EchoRequest) | (Side::Inside, Transport::EchoReply)
+    );
+    pack(headers.protocol() as u8, local, remote, inbound_ping)
+}
+
+/// The two ends of a packet from `side`: the subscriber's, as that side knows it, and the other.
+#[inline]
+pub(crate) fn local_and_remote(side: Side, headers: &Headers) -> (SocketAddrV4, SocketAddrV4) {
+    match side {
+        Side::Inside => (headers.source, headers.destination),
+        Side::Outside => (headers.destination, headers.source),
+    }
+}
+
+/// Who pings whom is part of the key, so that a subscriber's ping lets in replies and never requests.
+#[inline]
+fn pack(protocol: u8, local: SocketAddrV4, remote: SocketAddrV4, inbound_ping: bool) -> Key {
+    let half = |end: SocketAddrV4, extra: u8| {
+        u128::from(u64::from(extra) << 48 | u64::from(end.port()) << 32 | u64::from(end.ip().to_bits()))
+    };
+    Key(half(local, protocol) << 64 | half(remote, inbound_ping.into()))
+}

@@ -1,0 +1,60 @@
+//! The NAT: which external address and port a new flow gets, and how its packets are rewritten.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use keel_packet::{Protocol, Rewrite};
+use keel_state::Side;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::plan::NatPlan;
+use crate::{DropReason, Flow, Occupancy};
+
+/// Chooses ports, and remembers none: a port is taken by storing the flow that has it.
+pub(crate) struct PortChooser {
+    /// Cryptographic, so that the ports seen do not give away the next (RFC 6056, section 3).
+    random: StdRng,
+}
+
+impl PortChooser {
+    pub fn new(seed: [u8; 32]) -> Self {
+        Self { random: StdRng::from_seed(seed) }
+    }
+
+    /// A free external address and port for a subscriber's next flow.
+    pub fn choose(
+        &mut self,
+        nat: &NatPlan,
+        occupancy: &Occupancy,
+        subscriber: Ipv4Addr,
+        protocol: Protocol,
+    ) -> Result<SocketAddrV4, DropReason> {
+        // A subscriber keeps to one address, and is refused if that is full (RFC 7857, section 4).
+        let (address, own_block) = match occupancy.holding(subscriber) {
+            Some(holding) => (holding.address(), holding.block_with_room(protocol)),
+            None => (first_address(occupancy, subscriber), None),
+        };
+        let ports = occupancy.ports();
+        let block = own_block.or_else(|| ports.free_blocks().draw(address, &mut self.random));
+        let port = ports.draw_port(address, block.ok_or(DropReason::PoolFull)?, protocol, &mut self.random);
+        Ok(SocketAddrV4::new(nat.pool.get(occupancy.addresses().start + address as u64), port))
+    }
+}
+
+/// The address for a subscriber that has no flows: always the same one, unless that is nearly out of ports.
+fn first_address(occupancy: &Occupancy, subscriber: Ipv4Addr) -> usize {
+    let (home, free) = (occupancy.home_address(subscriber), occupancy.ports().free_blocks());
+    if !free.is_crowded(home) {
+        return home;
+    }
+    (0..occupancy.addresses().count()).max_by_key(|&address| free.count(address)).unwrap_or(home)
+}
+
+/// Rewrites a packet of `flow` that came from `side`.
+#[inline]
+pub(crate) fn translate(flow: &Flow, side: Side, packet: &mut Rewrite<'_>) {
+    match side {
+        Side::Inside => packet.set_source(flow.external()),
+        Side::Outside => packet.set_destination(flow.inside()),
+    }
+}

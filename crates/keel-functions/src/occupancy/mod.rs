@@ -1,0 +1,151 @@
+//! Who has what in a shard, worked out from its flows.
+//!
+//! None of this is replicated, and nothing changes it but [`Derived::observe`]. Each change depends only on
+//! the record that was added or removed, so a new backup may see any of the records, in any order. Copies
+//! then agree on what is taken and by whom, and may differ only in which free port they would choose next.
+
+mod free_blocks;
+mod ports;
+mod ring;
+mod subscribers;
+
+use std::net::Ipv4Addr;
+use std::ops::Range;
+use std::sync::Arc;
+
+use keel_state::{Derived, ShardId};
+
+pub(crate) use self::ports::{Holding, MAX_ADDRESSES, PORTS, Ports};
+use self::subscribers::Subscribers;
+use crate::{DropReason, Flow, Plan};
+
+/// One copy of a shard's subscribers, blocks and ports.
+pub struct Occupancy {
+    plan: Arc<Plan>,
+    /// The numbers in the pool of the shard's addresses.
+    addresses: Range<u64>,
+    subscribers: Subscribers,
+    /// Of no addresses, without NAT.
+    ports: Ports,
+    live_flows: usize,
+}
+
+impl Occupancy {
+    /// An empty one, large enough for any shard. It takes next to no memory until it is used or touched.
+    pub fn new(plan: Arc<Plan>) -> Self {
+        Self {
+            addresses: plan.sharding.addresses_of(ShardId(0)),
+            subscribers: Subscribers::new(plan.subscribers_per_shard()),
+            ports: match &plan.nat {
+                Some(nat) => Ports::new(plan.sharding.most_addresses(), nat.port_block),
+                None => Ports::new(0, PORTS),
+            },
+            live_flows: 0,
+            plan,
+        }
+    }
+
+    /// Whether a subscriber may have one more live flow.
+    pub(crate) fn check_room_for(&self, subscriber: Ipv4Addr) -> Result<(), DropReason> {
+        match self.subscribers.get(subscriber) {
+            Some(known) if known.live_flows >= self.plan.flow_limit => Err(DropReason::Quota),
+            None if self.subscribers.is_full() => Err(DropReason::SubscribersFull),
+            _ => Ok(()),
+        }
+    }
+
+    /// A subscriber's part of the pool, if it has any record.
+    pub(crate) fn holding(&self, subscriber: Ipv4Addr) -> Option<&Holding> {
+        self.subscribers.get(subscriber).map(|known| &known.holding)
+    }
+
+    pub(crate) fn ports(&self) -> &Ports {
+        &self.ports
+    }
+
+    /// The numbers in the pool of the shard's addresses. [`Ports`] counts from the first of them.
+    pub(crate) fn addresses(&self) -> Range<u64> {
+        self.addresses.clone()
+    }
+
+    /// Which of the shard's addresses a subscriber starts on.
+    pub(crate) fn home_address(&self, subscriber: Ipv4Addr) -> usize {
+        self.plan.sharding.home(subscriber)
+    }
+
+    fn change(&mut self, old: Option<&Flow>, new: Option<&Flow>) {
+        if let Some(old) = old {
+            self.remove(old);
+        }
+        if let Some(new) = new {
+            self.add(new);
+        }
+    }
+
+    fn add(&mut self, flow: &Flow) {
+        let is_live = !flow.is_resting();
+        self.live_flows += usize::from(is_live);
+        let subscriber = self.subscribers.add_record(*flow.inside().ip());
+        subscriber.live_flows += u32::from(is_live);
+        if let Some(nat) = &self.plan.nat {
+            let number = nat.pool.number_of(*flow.external().ip()).filter(|at| self.addresses.contains(at));
+            let address = number.expect("a flow has an address of its own shard") - self.addresses.start;
+            self.ports.take(
+                &mut subscriber.holding,
+                address as usize,
+                flow.protocol(),
+                flow.external().port(),
+            );
+        }
+    }
+
+    fn remove(&mut self, flow: &Flow) {
+        let is_live = !flow.is_resting();
+        self.live_flows -= usize::from(is_live);
+        self.subscribers.remove_record(*flow.inside().ip(), |subscriber| {
+            subscriber.live_flows -= u32::from(is_live);
+            if self.plan.nat.is_some() {
+                self.ports.give_back(&mut subscriber.holding, flow.protocol(), flow.external().port());
+            }
+        });
+    }
+
+    /// A flow has begun to rest, or has been opened again. Its port stays where it is.
+    fn set_live(&mut self, subscriber: Ipv4Addr, is_live: bool) {
+        let step = if is_live { 1 } else { -1 };
+        self.live_flows = self.live_flows.strict_add_signed(step as isize);
+        let subscriber = self.subscribers.get_mut(subscriber);
+        subscriber.live_flows = subscriber.live_flows.strict_add_signed(step);
+    }
+}
+
+impl Derived<Flow> for Occupancy {
+    fn assign(&mut self, shard: ShardId) {
+        self.addresses = self.plan.sharding.addresses_of(shard);
+    }
+
+    #[inline]
+    fn observe(&mut self, old: Option<&Flow>, new: Option<&Flow>) {
+        match (old, new) {
+            (Some(old), Some(new)) if old.has_mapping_of(new) => {
+                if old.is_resting() != new.is_resting() {
+                    self.set_live(*new.inside().ip(), !new.is_resting());
+                }
+            }
+            _ => self.change(old, new),
+        }
+    }
+
+    fn short_of_room(&self) -> bool {
+        self.ports.free_blocks().any_is_crowded() || self.subscribers.is_nearly_full()
+    }
+
+    fn flows(&self, _records: usize) -> usize {
+        self.live_flows
+    }
+
+    fn touch(&mut self) {
+        self.subscribers.touch();
+        self.ports.touch();
+    }
+}

@@ -1,0 +1,126 @@
+//! The subscribers that have records in a shard.
+
+use std::hash::{BuildHasher, RandomState};
+use std::net::Ipv4Addr;
+
+use keel_memory::Flat;
+use zerocopy::FromZeros;
+
+use super::ports::Holding;
+
+/// What one subscriber has.
+#[derive(Clone, Copy, FromZeros)]
+pub(crate) struct Subscriber {
+    address: u32,
+    /// Where the search for it begins, kept so that moving it needs no hashing.
+    home: u32,
+    /// Live and resting. Zero marks a vacant entry.
+    records: u32,
+    pub live_flows: u32,
+    pub holding: Holding,
+}
+
+/// A hash table with linear probing. It has no tombstones, so it never has to rehash.
+pub(super) struct Subscribers {
+    entries: Flat<Subscriber>,
+    len: usize,
+    capacity: usize,
+    /// Secret, so that nobody can aim at one entry. It decides where an entry lies and nothing else, so
+    /// copies need not agree on it, and it cannot make two runs differ.
+    hasher: RandomState,
+}
+
+impl Subscribers {
+    pub fn new(capacity: usize) -> Self {
+        Self {
+            entries: Flat::zeroed(capacity + capacity / 2 + 1),
+            len: 0,
+            capacity,
+            hasher: RandomState::new(),
+        }
+    }
+
+    pub fn touch(&mut self) {
+        self.entries.touch();
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.len >= self.capacity
+    }
+
+    pub fn is_nearly_full(&self) -> bool {
+        self.len * 8 > self.capacity * 7
+    }
+
+    pub fn get(&self, address: Ipv4Addr) -> Option<&Subscriber> {
+        Some(&self.entries[self.find(address, self.home(address))]).filter(|entry| entry.records > 0)
+    }
+
+    /// Counts one more record for a subscriber, who is added if it is the first.
+    pub fn add_record(&mut self, address: Ipv4Addr) -> &mut Subscriber {
+        let home = self.home(address);
+        let at = self.find(address, home);
+        if self.entries[at].records == 0 {
+            assert!(!self.is_full(), "an owner admitted more than {} subscribers", self.capacity);
+            self.entries[at] =
+                Subscriber { address: address.to_bits(), home: home as u32, ..FromZeros::new_zeroed() };
+            self.len += 1;
+        }
+        self.entries[at].records += 1;
+        &mut self.entries[at]
+    }
+
+    /// A subscriber that is known to have a record.
+    pub fn get_mut(&mut self, address: Ipv4Addr) -> &mut Subscriber {
+        let at = self.find_known(address);
+        &mut self.entries[at]
+    }
+
+    /// Lets a subscriber `give_back` what one record held, and forgets the subscriber if that was its last.
+    pub fn remove_record(&mut self, address: Ipv4Addr, give_back: impl FnOnce(&mut Subscriber)) {
+        let at = self.find_known(address);
+        give_back(&mut self.entries[at]);
+        self.entries[at].records -= 1;
+        if self.entries[at].records == 0 {
+            self.len -= 1;
+            self.close_gap(at);
+        }
+    }
+
+    fn find_known(&self, address: Ipv4Addr) -> usize {
+        let at = self.find(address, self.home(address));
+        assert!(self.entries[at].records > 0, "{address} has a record that was never counted");
+        at
+    }
+
+    /// Moves back every entry whose search would otherwise stop at the vacant entry `gap`.
+    fn close_gap(&mut self, mut gap: usize) {
+        let size = self.entries.len();
+        let steps = |from: usize, to: usize| if from <= to { to - from } else { to + size - from };
+        let mut at = self.next(gap);
+        while self.entries[at].records > 0 {
+            if steps(self.entries[at].home as usize, at) >= steps(gap, at) {
+                self.entries.swap(gap, at);
+                gap = at;
+            }
+            at = self.next(at);
+        }
+    }
+
+    /// The subscriber's entry, or else the vacant one that it would get. There is always a vacant one.
+    fn find(&self, address: Ipv4Addr, home: usize) -> usize {
+        let mut at = home;
+        while self.entries[at].records > 0 && self.entries[at].address != address.to_bits() {
+            at = self.next(at);
+        }
+        at
+    }
+
+    fn home(&self, address: Ipv4Addr) -> usize {
+        (((self.hasher.hash_one(address.to_bits()) >> 32) * self.entries.len() as u64) >> 32) as usize
+    }
+
+    fn next(&self, at: usize) -> usize {
+        if at + 1 == self.entries.len() { 0 } else { at + 1 }
+    }
+}

@@ -1,0 +1,72 @@
+//! What makes settings unusable, in words that an operator can act on.
+
+use std::time::Duration;
+
+use ipnet::Ipv4Net;
+use keel_packet::Protocol;
+use keel_state::ShardTime;
+
+use super::Addresses;
+use crate::{AddressRange, Rule};
+
+/// A setting that cannot be used: its name, its value, the limit and the remedy.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("`{setting}` {problem}; {remedy}")]
+pub struct SettingsError {
+    setting: String,
+    problem: String,
+    remedy: String,
+}
+
+pub(super) fn error(setting: &str, problem: impl Into<String>, remedy: impl Into<String>) -> SettingsError {
+    SettingsError { setting: setting.to_owned(), problem: problem.into(), remedy: remedy.into() }
+}
+
+pub(super) fn count(setting: &str, value: usize, most: usize) -> Result<usize, SettingsError> {
+    match value {
+        0 => Err(error(setting, "is 0", "set it to 1 or more")),
+        _ if value > most => {
+            Err(error(setting, format!("is {value}"), format!("lower it to {most} or less")))
+        }
+        _ => Ok(value),
+    }
+}
+
+pub(super) fn seconds(setting: &str, value: f64, least: f64) -> Result<Duration, SettingsError> {
+    let most = ShardTime::MAX_SPAN.as_secs() as f64;
+    if !(least..=most).contains(&value) {
+        return Err(error(setting, format!("is {value}"), format!("choose from {least} to {most} seconds")));
+    }
+    Ok(Duration::from_secs_f64(value))
+}
+
+/// A prefix with stray bits is more likely a slip than a wish for the whole network.
+pub(super) fn prefix(setting: &str, prefix: Ipv4Net) -> Result<AddressRange, SettingsError> {
+    if prefix != prefix.trunc() {
+        let problem = format!("has {prefix}, which has bits set beyond its length");
+        return Err(error(setting, problem, format!("write {} or {}/32", prefix.trunc(), prefix.addr())));
+    }
+    Ok(prefix.into())
+}
+
+pub(super) fn addresses(setting: &str, ranges: Vec<AddressRange>) -> Result<Addresses, SettingsError> {
+    if ranges.is_empty() {
+        return Err(error(setting, "is empty", "list at least one prefix"));
+    }
+    Addresses::new(ranges)
+        .map_err(|[a, b]| error(setting, format!("has {a} and {b}, which overlap"), "list each address once"))
+}
+
+pub(super) fn rule(index: usize, rule: &Rule) -> Result<(), SettingsError> {
+    let setting = |key: &str| format!("firewall.rules[{index}].{key}");
+    for (key, value) in [("source", rule.source), ("destination", rule.destination)] {
+        value.map(|value| prefix(&setting(key), value)).transpose()?;
+    }
+    for (key, ports) in [("source_ports", rule.source_ports), ("destination_ports", rule.destination_ports)] {
+        if let (Some(ports), Some(Protocol::Icmp)) = (ports, rule.protocol) {
+            let problem = format!("is \"{ports}\", but icmp has no ports");
+            return Err(error(&setting(key), problem, "remove it, or change the rule's `protocol`"));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,89 @@
+//! Which shard has which external addresses, and which subscribers.
+//!
+//! Every node must come to the same answers, so a change here cannot be rolled through a running cluster.
+
+use std::net::Ipv4Addr;
+use std::ops::Range;
+
+use keel_state::ShardId;
+
+/// 2^32 divided by the golden ratio. Steps of that fraction of a circle spread more evenly than any others.
+const GOLDEN: u64 = 0x9e37_79b9;
+
+/// Each shard has a run of the pool's addresses, and subscribers in proportion to it.
+#[derive(Debug)]
+pub(crate) struct Sharding {
+    shards: u64,
+    addresses: u64,
+    /// From one subscriber's address to its neighbour's. It visits every address before it repeats.
+    stride: u64,
+    /// By the low 16 bits of a subscriber, so that a router can do the same with one mask and one look-up.
+    table: Box<[ShardId]>,
+}
+
+impl Sharding {
+    /// There must be at least one shard, and an address for each.
+    pub fn new(shards: u16, addresses: u64) -> Self {
+        let stride = ((addresses * GOLDEN) >> 32..).find(|&stride| gcd(stride, addresses) == 1);
+        let stride = stride.expect("a number is coprime to its successor");
+        let mut sharding = Self { shards: shards.into(), addresses, stride, table: Box::default() };
+        sharding.table = (0..=u16::MAX).map(|low| sharding.of_address(sharding.address_for(low))).collect();
+        sharding
+    }
+
+    pub fn shards(&self) -> usize {
+        self.shards as usize
+    }
+
+    #[inline]
+    pub fn of_subscriber(&self, subscriber: Ipv4Addr) -> ShardId {
+        self.table[usize::from(subscriber.to_bits() as u16)]
+    }
+
+    /// The shard that has the pool's address of this number.
+    #[inline]
+    pub fn of_address(&self, number: u64) -> ShardId {
+        ShardId((number * self.shards / self.addresses) as u16)
+    }
+
+    /// The numbers of a shard's addresses.
+    pub fn addresses_of(&self, shard: ShardId) -> Range<u64> {
+        let first = |shard: u64| (shard * self.addresses).div_ceil(self.shards);
+        first(shard.0.into())..first(u64::from(shard.0) + 1)
+    }
+
+    /// How many addresses the shards with the most have.
+    pub fn most_addresses(&self) -> usize {
+        self.addresses.div_ceil(self.shards) as usize
+    }
+
+    /// How many of `subscribers` such a shard has, if they are spread evenly.
+    pub fn largest_share(&self, subscribers: usize) -> usize {
+        (subscribers as u128 * self.most_addresses() as u128).div_ceil(self.addresses.into()) as usize
+    }
+
+    /// Which of its shard's addresses a subscriber starts on, counting from the shard's first.
+    pub fn home(&self, subscriber: Ipv4Addr) -> usize {
+        let Range { start, end } = self.addresses_of(self.of_subscriber(subscriber));
+        let (high, low) = (subscriber.to_bits() >> 16, subscriber.to_bits() as u16);
+        ((self.address_for(low) - start + scatter(high.into())) % (end - start)) as usize
+    }
+
+    /// Each row of as many subscribers as there are addresses covers every address once. The rows are turned
+    /// against each other, so that subscribers a fixed distance apart do not all meet on a few addresses.
+    fn address_for(&self, low: u16) -> u64 {
+        let low = u64::from(low);
+        (low * self.stride + scatter(low / self.addresses)) % self.addresses
+    }
+}
+
+/// A fixed hash of 32 bits.
+fn scatter(value: u64) -> u64 {
+    let round = |value: u64| (value ^ value >> 16).wrapping_mul(GOLDEN) & u64::from(u32::MAX);
+    let mixed = round(round(value));
+    mixed ^ mixed >> 16
+}
+
+fn gcd(a: u64, b: u64) -> u64 {
+    if b == 0 { a } else { gcd(b, a % b) }
+}

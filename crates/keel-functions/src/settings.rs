@@ -1,0 +1,139 @@
+//! The sections of a configuration file that belong to the network functions, as written. A
+//! [`Plan`](crate::Plan) checks them.
+
+use ipnet::Ipv4Net;
+use serde::{Deserialize, Serialize};
+
+use crate::{AddressRange, Rule};
+
+/// All the sections.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// `[subscribers]`
+    pub subscribers: SubscriberSettings,
+    /// `[flows]`
+    #[serde(default)]
+    pub flows: FlowSettings,
+    /// `[timeouts]`
+    #[serde(default)]
+    pub timeouts: Timeouts,
+    /// `[nat]`
+    #[serde(default)]
+    pub nat: NatSettings,
+    /// `[firewall]`
+    #[serde(default)]
+    pub firewall: FirewallSettings,
+}
+
+/// Who is inside.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SubscriberSettings {
+    /// Each address in these is one subscriber.
+    pub prefixes: Vec<Ipv4Net>,
+    /// Subscribers with flows at one time, in the whole cluster.
+    #[serde(default = "SubscriberSettings::default_max")]
+    pub max: usize,
+    /// Live flows for each subscriber.
+    #[serde(default = "SubscriberSettings::default_flow_limit")]
+    pub flow_limit: u32,
+}
+
+impl SubscriberSettings {
+    fn default_max() -> usize {
+        500_000
+    }
+
+    fn default_flow_limit() -> u32 {
+        4096
+    }
+}
+
+/// The size of the flow table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FlowSettings {
+    /// Live and resting flows in the whole cluster, split evenly over the shards.
+    pub max: usize,
+}
+
+impl Default for FlowSettings {
+    fn default() -> Self {
+        Self { max: 4_000_000 }
+    }
+}
+
+/// How many seconds a flow may be idle.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Timeouts {
+    /// UDP. The default is that of RFC 4787, REQ-5.
+    pub udp_s: f64,
+    /// Established TCP. The default is that of RFC 5382, REQ-5.
+    pub tcp_s: f64,
+    /// TCP that is half open or has seen a FIN or an RST. The default is that of RFC 5382, REQ-5.
+    pub tcp_transitory_s: f64,
+    /// ICMP echo. The default is that of RFC 5508, REQ-2.
+    pub icmp_s: f64,
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        Self { udp_s: 300.0, tcp_s: 7440.0, tcp_transitory_s: 240.0, icmp_s: 60.0 }
+    }
+}
+
+/// The NAT.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NatSettings {
+    /// Whether packets are translated.
+    pub enabled: bool,
+    /// The external addresses.
+    pub pool: Vec<AddressRange>,
+    /// Ports given to a subscriber at a time. Those left over after an address's last whole block are not used.
+    pub port_block: u32,
+    /// Seconds before a freed port goes to another flow. The default is that of RFC 6888, REQ-8.
+    pub port_rest_s: f64,
+    /// Which flows share an external port.
+    pub mapping: Mapping,
+}
+
+impl Default for NatSettings {
+    fn default() -> Self {
+        Self {
+            enabled: true,
+            pool: Vec::new(),
+            port_block: 64,
+            port_rest_s: 120.0,
+            mapping: Mapping::PerFlow,
+        }
+    }
+}
+
+/// Which flows share an external port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Mapping {
+    /// None do.
+    PerFlow,
+    /// Those of one inside address and port do (RFC 4787, REQ-1). A [`Plan`](crate::Plan) refuses this.
+    EndpointIndependent,
+}
+
+/// The firewall.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FirewallSettings {
+    /// Whether the rules and TCP's windows are enforced.
+    pub enabled: bool,
+    /// The first rule that matches a flow's first packet decides.
+    pub rules: Vec<Rule>,
+}
+
+impl Default for FirewallSettings {
+    fn default() -> Self {
+        Self { enabled: true, rules: Vec::new() }
+    }
+}

@@ -1,0 +1,151 @@
+//! What is known of one end of a connection, and the arithmetic on its sequence numbers.
+
+use keel_packet::tcp::{Kind, Segment};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+/// It has sent a SYN, so its numbers mean something.
+pub const SYN_SENT: u8 = 1 << 0;
+/// The other end has acknowledged that SYN.
+pub const SYN_ACKED: u8 = 1 << 1;
+/// It has sent SYNs with different sequence numbers, and the other end may have taken any of them.
+pub const SYN_AMBIGUOUS: u8 = 1 << 2;
+/// Its SYN offered window scaling.
+pub const SCALES: u8 = 1 << 3;
+/// It has sent more than its SYN, whether or not the tracker saw that.
+pub const PAST_SYN: u8 = 1 << 4;
+/// It has sent a FIN.
+pub const FIN_SENT: u8 = 1 << 5;
+/// There has been an RST, from either end, and this end has not carried on since.
+pub const RESET: u8 = 1 << 6;
+/// Its last segment was a SYN of some other connection, so it seems to have forgotten this one.
+pub const STARTING_OVER: u8 = 1 << 7;
+
+/// Neither a segment, nor a window without scaling, is larger.
+const UNSCALED: u32 = u16::MAX as u32;
+
+/// One end of a connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct Peer {
+    /// The sequence number after all that it has sent.
+    end: u32,
+    /// The furthest that the other end has ever let it send. Before its SYN, this counts from an `end` of 0.
+    limit: u32,
+    /// The largest window that it has advertised after its SYN, as sent.
+    largest_window: u16,
+    /// The shift that it offered.
+    scale: u8,
+    flags: u8,
+}
+
+impl Peer {
+    #[inline]
+    pub fn has(&self, flag: u8) -> bool {
+        self.flags & flag != 0
+    }
+
+    #[inline]
+    pub fn set(&mut self, flag: u8) {
+        self.flags |= flag;
+    }
+
+    /// Takes this end's numbers from its SYN, whose window is never scaled (RFC 7323, section 2.2).
+    pub fn start(&mut self, receiver: &mut Self, syn: &Segment) {
+        self.move_to(syn.end());
+        self.flags &= !SCALES;
+        self.set(if self.has(SYN_SENT) { SYN_AMBIGUOUS } else { SYN_SENT });
+        if let Kind::Syn { window_scale: Some(scale) } = syn.kind {
+            self.scale = scale;
+            self.set(SCALES);
+        }
+        receiver.limit = receiver.end.wrapping_add(syn.window.into());
+        if syn.acknowledgement.is_some() {
+            receiver.set(SYN_ACKED);
+        }
+        self.sent(syn);
+    }
+
+    /// Shifts this end's numbers, and keeps the room that it was given.
+    pub fn move_to(&mut self, end: u32) {
+        self.limit = end.wrapping_add(self.limit.wrapping_sub(self.end));
+        self.end = end;
+    }
+
+    /// Notes a segment of this connection, other than an RST, that this end sent.
+    #[inline]
+    pub fn sent(&mut self, segment: &Segment) {
+        let end = later(self.end, segment.end());
+        if end != self.end || segment.payload_len > 0 {
+            self.set(PAST_SYN);
+        }
+        self.end = end;
+        self.flags &= !(RESET | STARTING_OVER);
+        if segment.kind == Kind::Fin {
+            self.set(FIN_SENT);
+        }
+    }
+
+    /// Notes that this end offered `window` from `acknowledgement` on. An offer is never taken back, since the
+    /// receiver may not hear of a later one.
+    #[inline]
+    pub fn advertised(&mut self, receiver: &mut Self, acknowledgement: u32, window: u16) {
+        self.largest_window = self.largest_window.max(window);
+        receiver.limit = later(receiver.limit, acknowledgement.wrapping_add(self.scaled(receiver, window)));
+        receiver.set(SYN_ACKED);
+    }
+
+    /// Whether this end could be sending `segment`.
+    #[inline]
+    pub fn may_send(&self, receiver: &Self, segment: &Segment) -> bool {
+        // A segment need only begin at the limit, as a probe of a zero window does. It then carries `end` past
+        // the limit, and later segments without data have that number.
+        let highest = if segment.payload_len == 0 { later(self.limit, self.end) } else { self.limit };
+        is_within(self.oldest(receiver), segment.sequence, highest)
+    }
+
+    /// Whether this end has sent all before `number`, and so lately that some may be unacknowledged.
+    #[inline]
+    pub fn sent_lately(&self, receiver: &Self, number: u32) -> bool {
+        is_within(self.oldest(receiver), number, self.end)
+    }
+
+    /// Whether `number` is the one after this end's SYN, or after some of the data that followed.
+    pub fn follows_syn(&self, number: u32) -> bool {
+        let data = if self.has(PAST_SYN) { 2 * UNSCALED } else { 0 };
+        self.has(SYN_SENT) && is_within(self.end.wrapping_sub(data), number, self.end)
+    }
+
+    /// Whether this end may have sent `syn` before.
+    pub fn repeats(&self, receiver: &Self, syn: &Segment) -> bool {
+        let next = syn.sequence.wrapping_add(1);
+        let is_open = self.has(SYN_ACKED) && receiver.has(SYN_ACKED);
+        if is_open { self.sent_lately(receiver, next) } else { self.follows_syn(next) }
+    }
+
+    /// The lowest number that this end may still have to send again.
+    ///
+    /// It counts back from what was sent, not on from what was acknowledged, because an acknowledgement can be
+    /// lost after it is tracked. No sender has more than a window outstanding. One more segment allows for one
+    /// that ran past the limit, and for keep-alives, which use an old number.
+    #[inline]
+    fn oldest(&self, receiver: &Self) -> u32 {
+        let window = receiver.scaled(self, receiver.largest_window).max(UNSCALED);
+        self.end.wrapping_sub(window + UNSCALED)
+    }
+
+    /// This end's `window` in bytes. Scaling needs an offer from both ends (RFC 7323, section 2.2).
+    #[inline]
+    fn scaled(&self, other: &Self, window: u16) -> u32 {
+        u32::from(window) << if self.has(SCALES) && other.has(SCALES) { self.scale } else { 0 }
+    }
+}
+
+#[inline]
+fn later(a: u32, b: u32) -> u32 {
+    if b.wrapping_sub(a) as i32 > 0 { b } else { a }
+}
+
+#[inline]
+fn is_within(lowest: u32, number: u32, highest: u32) -> bool {
+    number.wrapping_sub(lowest) <= highest.wrapping_sub(lowest)
+}

@@ -1,0 +1,18 @@
+//! The NAT and the firewall as the two sides see them, running on an owner and a backup.
+
+mod backup;
+mod blocks;
+mod hostile;
+mod limits;
+mod overdue;
+mod rig;
+mod rules;
+mod settings;
+mod sharding;
+mod tcp_close;
+mod tcp_lossy;
+mod tcp_open;
+mod tcp_windows;
+mod timeouts;
+mod translation;
+mod wire;

@@ -1,0 +1,46 @@
+//! When expiry falls behind, a flow that only waits for its turn is treated as ended.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_functions::{Middlebox, Occupancy, Plan};
+use keel_state::testing::{Network, entry};
+use keel_state::{HashKey, Settings, ShardId, Side, Slot, Store};
+
+use crate::rig::settings;
+use crate::wire::{SERVER, ends, subscriber, udp};
+
+/// Many more than expire in one round.
+const FLOWS: u16 = 4000;
+
+#[test]
+fn it_lets_nothing_in_and_its_own_ends_open_it_afresh() {
+    let plan = Arc::new(Plan::new(settings(&format!("subscribers.flow_limit = {FLOWS}")), 1).unwrap());
+    let shared = plan.clone();
+    let store =
+        move || Store::new(shared.records_per_shard(), HashKey([1, 2]), Occupancy::new(shared.clone()));
+    let mut network = Network::new(2, Settings::new(1), || Middlebox::new(plan.clone(), [1; 32]), store);
+    (0..2).for_each(|n| network.adopt(n, ShardId(0), &entry(1, &[(0, 1), (1, 1)])));
+    network.finish_work();
+    let flow = |network: &Network<Middlebox>| {
+        let mut records = network.engines[0].store(ShardId(0)).unwrap().records_from(Slot(0));
+        *records.find(|(_, flow)| flow.inside().port() == FLOWS / 2).unwrap().1
+    };
+    for port in 0..FLOWS {
+        network.inject(0, Side::Inside, &udp(subscriber(1, port), SERVER));
+        network.settle();
+    }
+    network.emitted.clear();
+    let old = flow(&network);
+
+    // No message is delivered for now, since each would give expiry another round.
+    network.now = network.now + Duration::from_secs(301);
+    network.inject(0, Side::Outside, &udp(SERVER, old.external()));
+    assert_eq!(flow(&network), old);
+    network.inject(0, Side::Inside, &udp(old.inside(), SERVER));
+    network.finish_work();
+    let emitted: Vec<_> = network.emitted.iter().map(|(_, _, packet)| ends(packet)).collect();
+    assert_eq!(emitted, [(old.external(), SERVER)]);
+    assert_eq!(flow(&network).packets(), 1);
+    assert_eq!(network.engines[0].store(ShardId(0)).unwrap().flows(), 1);
+}

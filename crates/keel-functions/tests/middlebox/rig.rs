@@ -1,0 +1,141 @@
+//! A replicated middlebox, and a TCP connection through it.
+
+use std::net::SocketAddrV4;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_functions::{DropReason, Flow, Middlebox, Occupancy, Plan, Settings};
+use keel_state::testing::Pair;
+use keel_state::{Engine, HashKey, ShardId, Side, Slot, Store};
+use strum::VariantArray;
+
+use crate::wire::{self, CLIENT, SERVER, Tcp};
+
+/// Small tables and one external address, with the settings in `changes` put over them.
+pub fn settings(changes: &str) -> Settings {
+    let base = "subscribers = { prefixes = ['100.64.0.0/10'], max = 2000 }
+                flows = { max = 70000 }
+                nat = { pool = ['198.18.0.1'] }";
+    let mut all: toml::Table = base.parse().unwrap();
+    for (name, changed) in changes.parse::<toml::Table>().unwrap() {
+        let section = all.entry(name).or_insert(toml::Table::new().into());
+        section.as_table_mut().unwrap().extend(changed.as_table().unwrap().clone());
+    }
+    all.try_into().unwrap()
+}
+
+pub struct Rig {
+    pub pair: Pair<Middlebox>,
+    shards: u16,
+}
+
+impl Rig {
+    pub fn new(changes: &str) -> Self {
+        Self::sharded(1, changes)
+    }
+
+    pub fn sharded(shards: u16, changes: &str) -> Self {
+        let plan = Arc::new(Plan::new(settings(changes), shards).unwrap());
+        let (function_plan, mut seed) = (plan.clone(), 0);
+        let function = move || {
+            seed += 1;
+            Middlebox::new(function_plan.clone(), [seed; 32])
+        };
+        let store =
+            move || Store::new(plan.records_per_shard(), HashKey([1, 2]), Occupancy::new(plan.clone()));
+        Self { pair: Pair::new(shards, function, store), shards }
+    }
+
+    /// The packet as it leaves by the other side, or the one reason that was counted for it.
+    pub fn send(&mut self, side: Side, packet: &[u8]) -> Result<Vec<u8>, DropReason> {
+        let before = self.pair.owner().drops().clone();
+        if let Some((left_by, packet)) = self.pair.send(side, packet) {
+            assert_eq!(left_by, side.opposite());
+            return Ok(packet);
+        }
+        let counted = |reason: &&DropReason| self.pair.owner().drops().get(**reason) > before.get(**reason);
+        Err(*DropReason::VARIANTS.iter().find(counted).expect("every drop is counted"))
+    }
+
+    /// Sends a packet from inside, and returns the source that it leaves with.
+    pub fn outbound(&mut self, packet: &[u8]) -> Result<SocketAddrV4, DropReason> {
+        self.send(Side::Inside, packet).map(|packet| wire::ends(&packet).0)
+    }
+
+    /// Sends a packet from outside, and returns the destination that it leaves with.
+    pub fn inbound(&mut self, packet: &[u8]) -> Result<SocketAddrV4, DropReason> {
+        self.send(Side::Outside, packet).map(|packet| wire::ends(&packet).1)
+    }
+
+    /// Sends a UDP packet to the server, and returns its external end.
+    pub fn open(&mut self, from: SocketAddrV4) -> Result<SocketAddrV4, DropReason> {
+        self.outbound(&wire::udp(from, SERVER))
+    }
+
+    pub fn wait(&mut self, seconds: f64) {
+        self.pair.advance(Duration::from_secs_f64(seconds));
+    }
+
+    /// Every record, which must be the same on the backup.
+    pub fn records(&self) -> Vec<Flow> {
+        let of = |engine| -> Vec<Flow> {
+            self.stores(engine).flat_map(|store| store.records_from(Slot(0))).map(|(_, flow)| *flow).collect()
+        };
+        let records = of(self.pair.owner());
+        assert_eq!(records, of(self.pair.backup()));
+        records
+    }
+
+    /// The number of flows that is reported, which must be the same on the backup.
+    pub fn live_flows(&self) -> usize {
+        let of = |engine| self.stores(engine).map(Store::flows).sum();
+        assert_eq!(of(self.pair.owner()), of(self.pair.backup()));
+        of(self.pair.owner())
+    }
+
+    fn stores<'a>(&self, engine: &'a Engine<Middlebox>) -> impl Iterator<Item = &'a Store<Flow, Occupancy>> {
+        (0..self.shards).map(|shard| engine.store(ShardId(shard)).unwrap())
+    }
+}
+
+pub const PASS: Result<(), DropReason> = Ok(());
+pub const OUT_OF_WINDOW: Result<(), DropReason> = Err(DropReason::OutOfWindow);
+
+/// The TCP flow between [`CLIENT`] and [`SERVER`].
+pub struct Connection {
+    pub rig: Rig,
+    external: SocketAddrV4,
+}
+
+impl Connection {
+    pub fn new(changes: &str) -> Self {
+        Self { rig: Rig::new(changes), external: CLIENT }
+    }
+
+    /// After a handshake: the client is at 1,000,001, the server at 5,000,001, and each window is 10,000.
+    pub fn established(changes: &str) -> Self {
+        let mut connection = Self::new(changes);
+        assert_eq!(connection.client(Tcp::syn(1_000_000)), PASS);
+        assert_eq!(connection.server(Tcp::syn(5_000_000).ack(1_000_001)), PASS);
+        assert_eq!(connection.client(Tcp::at(1_000_001).ack(5_000_001)), PASS);
+        connection
+    }
+
+    pub fn client(&mut self, segment: Tcp) -> Result<(), DropReason> {
+        self.external = self.rig.outbound(&segment.between(CLIENT, SERVER))?;
+        Ok(())
+    }
+
+    pub fn server(&mut self, segment: Tcp) -> Result<(), DropReason> {
+        self.rig.inbound(&segment.between(SERVER, self.external)).map(|to| assert_eq!(to, CLIENT))
+    }
+
+    pub fn flow(&self) -> Flow {
+        let [flow] = self.rig.records()[..] else { panic!("there is not exactly one record") };
+        flow
+    }
+
+    pub fn state(&self) -> &'static str {
+        self.flow().state_name()
+    }
+}

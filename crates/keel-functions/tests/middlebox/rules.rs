@@ -1,0 +1,86 @@
+//! Which flows may open.
+
+use keel_functions::DropReason::{NoFlow, Rule};
+
+use crate::rig::Rig;
+use crate::wire::{CLIENT, SERVER, Tcp, ping, pong, subscriber, udp, with_port};
+
+#[test]
+fn the_first_rule_that_matches_decides() {
+    let mut rig = Rig::new(
+        "firewall.rules = [
+            { action = 'accept', source = '100.64.0.7/32', source_ports = '5000' },
+            { action = 'drop', direction = 'out', protocol = 'udp', destination_ports = '400-443' },
+            { action = 'drop', protocol = 'tcp', destination = '192.0.2.128/25' },
+        ]",
+    );
+    let other = with_port(CLIENT, 5001);
+    assert!(rig.open(CLIENT).is_ok());
+    assert_eq!(rig.open(other), Err(Rule));
+    assert_eq!(rig.open(subscriber(8, 5000)), Err(Rule));
+    assert!(rig.outbound(&udp(other, with_port(SERVER, 444))).is_ok());
+    assert!(rig.outbound(&Tcp::syn(1).between(other, SERVER)).is_ok());
+    assert_eq!(rig.outbound(&Tcp::syn(1).between(other, "192.0.2.200:80".parse().unwrap())), Err(Rule));
+    assert_eq!(rig.live_flows(), 3);
+}
+
+#[test]
+fn a_rule_with_ports_does_not_match_an_echo_identifier() {
+    let mut rig = Rig::new("firewall.rules = [{ action = 'drop', source_ports = '0-65535' }]");
+    assert_eq!(rig.open(CLIENT), Err(Rule));
+    assert!(rig.outbound(&ping(CLIENT, SERVER)).is_ok());
+}
+
+#[test]
+fn the_nat_alone_applies_no_rules() {
+    assert!(Rig::new("firewall = { enabled = false, rules = [{ action = 'drop' }] }").open(CLIENT).is_ok());
+}
+
+#[test]
+fn a_flow_opened_from_outside_keeps_its_verdict_in_both_directions() {
+    let mut rig = Rig::sharded(
+        4,
+        "nat.enabled = false
+         firewall.rules = [{ action = 'accept', direction = 'in', destination_ports = '5000' },
+                           { action = 'drop' }]",
+    );
+    assert_eq!(rig.outbound(&udp(CLIENT, SERVER)), Err(Rule));
+    assert_eq!(rig.inbound(&udp(SERVER, with_port(CLIENT, 5001))), Err(Rule));
+    assert_eq!(rig.inbound(&udp(SERVER, CLIENT)), Ok(CLIENT));
+    rig.pair.take_over();
+    assert_eq!(rig.outbound(&udp(CLIENT, SERVER)), Ok(CLIENT));
+}
+
+#[test]
+fn no_rule_opens_a_flow_through_the_nat_from_outside() {
+    let mut rig = Rig::new("firewall.rules = [{ action = 'accept' }]");
+    assert_eq!(rig.inbound(&udp(SERVER, "198.18.0.1:5000".parse().unwrap())), Err(NoFlow));
+}
+
+#[test]
+fn a_ping_lets_in_replies_but_not_requests() {
+    // With identifier 0, both ends of a request in either direction have the same port.
+    for id in [0, 9] {
+        let mut rig = Rig::new("nat.enabled = false");
+        let (client, server) = (with_port(CLIENT, id), with_port(SERVER, id));
+        assert_eq!(rig.outbound(&ping(client, server)), Ok(client));
+        assert_eq!(rig.inbound(&pong(server, client)), Ok(client));
+        assert_eq!(rig.inbound(&ping(server, client)), Err(Rule));
+        assert_eq!(rig.outbound(&pong(client, server)), Err(NoFlow));
+    }
+}
+
+#[test]
+fn between_two_subscribers_each_has_its_own_flow_and_verdict() {
+    for shards in [1, 4] {
+        let rules = "firewall.rules = [{ action = 'accept', direction = 'in', destination_ports = '53' }]";
+        let mut rig = Rig::sharded(shards, &format!("nat.enabled = false\n{rules}"));
+        let mut there_and_in =
+            |from, to| rig.outbound(&udp(from, to)).and_then(|_| rig.inbound(&udp(from, to)));
+        let (open, closed) = (subscriber(8, 53), subscriber(8, 54));
+        assert_eq!(there_and_in(CLIENT, open), Ok(open));
+        assert_eq!(there_and_in(open, CLIENT), Ok(CLIENT));
+        assert_eq!(there_and_in(CLIENT, closed), Err(Rule));
+        assert_eq!(rig.live_flows(), 3);
+    }
+}

@@ -1,0 +1,74 @@
+//! Settings are read as the example writes them, and a bad one is named.
+
+use keel_functions::{AddressRange, Plan, PortRange, Settings};
+
+use crate::rig::settings;
+
+#[test]
+fn the_example_shows_the_real_defaults() {
+    let read = |text: &str| {
+        let mut sections: toml::Table = text.parse().unwrap();
+        sections.retain(|name, _| !["node", "cluster", "wire"].contains(&name));
+        sections.try_into::<Settings>().unwrap()
+    };
+    let example = include_str!("../../../../examples/keel.toml");
+    let uncomment =
+        |line: &'static str| line.strip_prefix("# ").filter(|rest| rest.contains(" = ")).unwrap_or(line);
+    let spelt_out = example.lines().map(uncomment).collect::<Vec<_>>().join("\n");
+    assert_eq!(format!("{:?}", read(example)), format!("{:?}", read(&spelt_out)));
+    assert_eq!(Plan::new(read(example), 48).unwrap().records_per_shard(), 83_334);
+}
+
+#[test]
+fn an_error_names_the_setting_and_its_value() {
+    for (changes, shards, beginning) in [
+        ("", 0, "`cluster.shards` is 0"),
+        ("", 2, "`cluster.shards` is 2, but each shard needs an address and `nat.pool` has 1"),
+        ("nat.enabled = false\nfirewall.enabled = false", 1, "`nat.enabled` and `firewall.enabled` are both"),
+        ("nat.pool = []", 1, "`nat.pool` is empty"),
+        ("nat.pool = ['10.0.0.0/8']", 1, "`nat.pool` has 16777216 addresses"),
+        (
+            "nat.pool = ['10.0.0.0/24', '10.0.0.9-10.0.1.9']",
+            1,
+            "`nat.pool` has 10.0.0.0/24 and 10.0.0.9-10.0.1.9",
+        ),
+        ("nat.pool = ['100.65.0.0/24']", 1, "`nat.pool` has 100.65.0.0/24, which overlaps 100.64.0.0/10"),
+        ("nat.port_block = 64513", 1, "`nat.port_block` is 64513; lower it to 64512"),
+        ("nat.port_rest_s = -1", 1, "`nat.port_rest_s` is -1"),
+        (
+            "nat.mapping = 'endpoint-independent'",
+            1,
+            "`nat.mapping` is \"endpoint-independent\", which is not",
+        ),
+        ("subscribers.prefixes = ['10.0.0.1/8']", 1, "`subscribers.prefixes` has 10.0.0.1/8"),
+        ("subscribers.max = 0", 1, "`subscribers.max` is 0"),
+        ("subscribers.flow_limit = 0", 1, "`subscribers.flow_limit` is 0"),
+        ("flows.max = 67108865", 1, "`flows.max` is 67108865, but a shard can hold 67108864"),
+        ("timeouts.tcp_s = 2000000", 1, "`timeouts.tcp_s` is 2000000; choose from 0.001 to 1073741"),
+        ("timeouts.udp_s = nan", 1, "`timeouts.udp_s` is NaN"),
+        (
+            "firewall.rules = [{ action = 'drop', protocol = 'icmp', source_ports = '1' }]",
+            1,
+            "`firewall.rules[0].source_ports`",
+        ),
+    ] {
+        let message = Plan::new(settings(changes), shards).unwrap_err().to_string();
+        assert!(message.starts_with(beginning), "{message}");
+    }
+}
+
+#[test]
+fn ranges_must_rise() {
+    assert!(
+        ["10.0.0.2-10.0.0.1", "10.0.0.1/24", "ten"].iter().all(|text| text.parse::<AddressRange>().is_err())
+    );
+    assert!(["2-1", "65536", ""].iter().all(|text| text.parse::<PortRange>().is_err()));
+}
+
+#[test]
+fn fixed_settings_do_not_depend_on_how_the_pool_is_written() {
+    let fixed = |pool| Plan::new(settings(&format!("nat.pool = {pool}")), 2).unwrap().fixed_settings();
+    let pieces = fixed("['10.0.0.128/25', '10.0.2.1-10.0.2.2', '10.0.0.0-10.0.0.127']");
+    assert_eq!(pieces, fixed("['10.0.0.0/24', '10.0.2.1', '10.0.2.2']"));
+    assert_eq!(pieces["nat.pool"], "10.0.0.0/24, 10.0.2.1-10.0.2.2");
+}

@@ -1,0 +1,84 @@
+//! Flows end late but never early, and their ports then rest.
+
+use keel_functions::DropReason::NoFlow;
+
+use crate::rig::{Connection, OUT_OF_WINDOW, PASS, Rig};
+use crate::wire::{CLIENT, SERVER, Tcp, ping, udp};
+
+fn assert_lives_for(rig: &mut Rig, seconds: f64) {
+    rig.wait(seconds);
+    assert_eq!(rig.live_flows(), 1, "it ended early");
+    rig.wait(0.5);
+    assert_eq!(rig.live_flows(), 0, "it ended late");
+}
+
+#[test]
+fn each_kind_of_flow_has_its_own_timeout() {
+    let syn = Tcp::syn(0).between(CLIENT, SERVER);
+    for (packet, seconds) in [(udp(CLIENT, SERVER), 300.0), (ping(CLIENT, SERVER), 60.0), (syn, 240.0)] {
+        let mut rig = Rig::new("");
+        rig.outbound(&packet).unwrap();
+        assert_lives_for(&mut rig, seconds);
+    }
+    assert_lives_for(&mut Connection::established("").rig, 7440.0);
+    for ending in [Tcp::fin(5_000_001).ack(1_000_001), Tcp::rst(5_000_001)] {
+        let mut tcp = Connection::established("timeouts.tcp_transitory_s = 0.25");
+        assert_eq!(tcp.server(ending), PASS);
+        assert_lives_for(&mut tcp.rig, 0.25);
+    }
+}
+
+#[test]
+fn a_packet_from_either_side_restarts_the_timer_on_both_copies() {
+    let mut rig = Rig::new("");
+    let external = rig.open(CLIENT).unwrap();
+    rig.wait(299.0);
+    assert_eq!(rig.open(CLIENT), Ok(external));
+    rig.wait(299.0);
+    assert_eq!(rig.inbound(&udp(SERVER, external)), Ok(CLIENT));
+    rig.pair.take_over();
+    rig.wait(299.0);
+    assert_eq!(rig.live_flows(), 1);
+}
+
+#[test]
+fn a_dropped_packet_changes_nothing() {
+    let mut tcp = Connection::established("");
+    let before = tcp.flow();
+    tcp.rig.wait(7000.0);
+    assert_eq!(tcp.server(Tcp::rst(1 << 30)), OUT_OF_WINDOW);
+    assert_eq!(tcp.flow(), before);
+}
+
+#[test]
+fn a_resting_flow_lets_nothing_in_and_is_removed_after_its_rest() {
+    let mut rig = Rig::new("");
+    let external = rig.open(CLIENT).unwrap();
+    rig.wait(301.0);
+    rig.pair.take_over();
+    assert_eq!(rig.inbound(&udp(SERVER, external)), Err(NoFlow));
+    rig.wait(119.0);
+    assert_eq!(rig.records()[0].state_name(), "resting");
+    rig.wait(2.0);
+    assert_eq!(rig.records(), []);
+}
+
+#[test]
+fn the_same_two_ends_get_their_resting_port_back() {
+    let mut rig = Rig::new("");
+    let external = rig.open(CLIENT).unwrap();
+    rig.wait(301.0);
+    assert_eq!(rig.open(CLIENT), Ok(external));
+    assert_eq!((rig.records().len(), rig.records()[0].packets()), (1, 1));
+    assert_lives_for(&mut rig, 300.0);
+}
+
+#[test]
+fn nothing_rests_without_a_rest_or_without_nat() {
+    for settings in ["nat.port_rest_s = 0", "nat.enabled = false"] {
+        let mut rig = Rig::new(settings);
+        rig.open(CLIENT).unwrap();
+        rig.wait(301.0);
+        assert_eq!(rig.records(), []);
+    }
+}

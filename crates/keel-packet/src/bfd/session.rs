@@ -1,0 +1,195 @@
+//! One end of a session (RFC 5880, section 6.8).
+
+use std::time::Duration;
+
+use super::{Control, Diagnostic, State};
+
+/// The least interval to advertise while not up (section 6.8.3).
+const SLOW_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Whether this end is fit to be a next hop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Permit {
+    /// The session comes up when it can.
+    Up,
+    /// A session that is up stays up, but no other comes up.
+    StayOnly,
+    /// The session goes down and stays there. It says Down, since routers ignore AdminDown (RFC 5882).
+    Down,
+}
+
+/// The other end's last packet, which is forgotten after the detection time.
+#[derive(Clone, Copy, Debug)]
+struct Heard {
+    at: Duration,
+    control: Control,
+}
+
+/// One end of a session. Times count from any start, on a clock that never goes back.
+///
+/// After any other call, and at the [`deadline`](Self::deadline), call [`poll`](Self::poll) until it returns
+/// nothing.
+#[derive(Clone, Debug)]
+pub struct Session {
+    discriminator: u32,
+    interval: Duration,
+    multiplier: u8,
+    permit: Permit,
+    state: State,
+    diagnostic: Diagnostic,
+    heard: Option<Heard>,
+    /// When the last periodic packet left. `None` makes the next one due at once.
+    sent_at: Option<Duration>,
+    /// Our packets ask for an answer, until one comes (section 6.5).
+    polling: bool,
+    owes_final: bool,
+    /// The state of a linear congruential generator. Jitter only has to keep sessions out of step.
+    jitter: u32,
+}
+
+impl Session {
+    /// A session that is held down until it is given a [`permit`](Self::permit). `discriminator` must be
+    /// unique on this node, and none of the three may be zero.
+    pub fn new(discriminator: u32, interval: Duration, multiplier: u8) -> Self {
+        Self {
+            discriminator,
+            interval,
+            multiplier,
+            permit: Permit::Down,
+            state: State::Down,
+            diagnostic: Diagnostic::NONE,
+            heard: None,
+            sent_at: None,
+            polling: false,
+            owes_final: false,
+            jitter: discriminator,
+        }
+    }
+
+    /// Whether each end hears the other.
+    pub fn is_up(&self) -> bool {
+        self.state == State::Up
+    }
+
+    /// Says whether the session may be up. Repeating the last permit does nothing.
+    pub fn permit(&mut self, permit: Permit) {
+        if std::mem::replace(&mut self.permit, permit) == permit {
+            return;
+        }
+        match (permit, self.state) {
+            (Permit::Up, State::Down) => self.announce(),
+            // The other end would come up on hearing Init.
+            (Permit::Down, State::Up) | (Permit::Down | Permit::StayOnly, State::Init) => {
+                self.enter(State::Down, Diagnostic::PATH_DOWN);
+            }
+            _ => {}
+        }
+    }
+
+    /// Restarts the detection timer. Call it after a stall, when the silence was ours.
+    pub fn excuse(&mut self, now: Duration) {
+        if let Some(heard) = &mut self.heard {
+            heard.at = now;
+        }
+    }
+
+    /// Takes in a packet from the other end.
+    pub fn handle(&mut self, now: Duration, control: &Control) {
+        if ![0, self.discriminator].contains(&control.your_discriminator) {
+            return;
+        }
+        self.heard = Some(Heard { at: now, control: *control });
+        self.polling &= !control.is_final;
+        self.owes_final |= control.poll;
+        match (self.state, control.state) {
+            (State::Down, _) if self.permit != Permit::Up => {}
+            (State::Down, State::Down) => self.enter(State::Init, self.diagnostic),
+            (State::Down, State::Init) | (State::Init, State::Init | State::Up) => {
+                self.enter(State::Up, Diagnostic::NONE);
+            }
+            (State::Init | State::Up, State::AdminDown) | (State::Up, State::Down) => {
+                self.enter(State::Down, Diagnostic::NEIGHBOUR_SIGNALLED_DOWN);
+            }
+            _ => {}
+        }
+    }
+
+    /// Runs the detection timer, and returns a packet to send if one is due.
+    pub fn poll(&mut self, now: Duration) -> Option<Control> {
+        if self.detection_deadline().is_some_and(|deadline| deadline <= now) {
+            self.heard = None;
+            if self.state != State::Down {
+                self.enter(State::Down, Diagnostic::DETECTION_TIME_EXPIRED);
+            }
+        }
+        // No packet may have both Poll and Final, so the answer goes by itself.
+        if std::mem::take(&mut self.owes_final) {
+            return Some(Control { poll: false, is_final: true, ..self.control() });
+        }
+        self.transmit_deadline().filter(|&deadline| deadline <= now)?;
+        self.sent_at = Some(now);
+        self.jitter = self.jitter.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+        Some(self.control())
+    }
+
+    /// When [`poll`](Self::poll) next has something to do. It may lie in the past.
+    pub fn deadline(&self) -> Duration {
+        let answer = self.owes_final.then_some(Duration::ZERO);
+        let deadlines = [answer, self.transmit_deadline(), self.detection_deadline()];
+        deadlines.into_iter().flatten().min().expect("packets are periodic unless the other end is heard")
+    }
+
+    fn enter(&mut self, state: State, diagnostic: Diagnostic) {
+        (self.state, self.diagnostic) = (state, diagnostic);
+        self.announce();
+    }
+
+    /// Sends at once, with Poll. A change of interval needs that (section 6.8.3), and at other times it draws
+    /// an answer from an end that would otherwise wait up to a second.
+    fn announce(&mut self) {
+        self.sent_at = None;
+        self.polling = true;
+    }
+
+    fn desired_min_tx(&self) -> Duration {
+        if self.is_up() { self.interval } else { self.interval.max(SLOW_INTERVAL) }
+    }
+
+    /// Section 6.8.4.
+    fn detection_deadline(&self) -> Option<Duration> {
+        let Heard { at, control } = self.heard?;
+        Some(at + self.interval.max(control.desired_min_tx) * control.multiplier.into())
+    }
+
+    /// Section 6.8.7.
+    fn transmit_deadline(&self) -> Option<Duration> {
+        let Some(sent_at) = self.sent_at else { return Some(Duration::ZERO) };
+        let mut interval = self.desired_min_tx();
+        if let Some(Heard { control, .. }) = self.heard {
+            let on_demand = control.demand && control.state == State::Up && self.is_up() && !self.polling;
+            if on_demand || control.required_min_rx.is_zero() {
+                return None;
+            }
+            interval = interval.max(control.required_min_rx);
+        }
+        // Where one late packet would end the session, every packet goes at least a tenth early.
+        let most_percent = if self.multiplier == 1 { 90 } else { 100 };
+        let percent = 75 + (self.jitter >> 16) % (most_percent - 75 + 1);
+        Some(sent_at + interval * percent / 100)
+    }
+
+    fn control(&self) -> Control {
+        Control {
+            state: self.state,
+            diagnostic: self.diagnostic,
+            poll: self.polling,
+            is_final: false,
+            demand: false,
+            multiplier: self.multiplier,
+            my_discriminator: self.discriminator,
+            your_discriminator: self.heard.map_or(0, |heard| heard.control.my_discriminator),
+            desired_min_tx: self.desired_min_tx(),
+            required_min_rx: self.interval,
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! The Internet checksum (RFC 1071), and how to update one without reading the data again (RFC 1624).
+
+use std::ops::Add;
+
+/// A one's complement sum.
+///
+/// Such a sum comes out the same in either byte order (RFC 1071, section 2), so words are added as they lie in
+/// memory, and carries are folded in only at the end.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sum(u64);
+
+impl Sum {
+    /// The sum of `bytes`, which must begin at an even offset in the data that the checksum covers.
+    #[inline]
+    pub fn of(bytes: &[u8]) -> Self {
+        let (words, rest) = bytes.as_chunks::<4>();
+        let last = match *rest {
+            [a] => [a, 0, 0, 0],
+            [a, b] => [a, b, 0, 0],
+            [a, b, c] => [a, b, c, 0],
+            _ => [0; 4],
+        };
+        let value = |word: &[u8; 4]| u64::from(u32::from_ne_bytes(*word));
+        Self(words.iter().map(value).sum::<u64>() + value(&last))
+    }
+
+    /// What a sum gains when a field changes from `old` to `new`.
+    #[inline]
+    pub fn change<const N: usize>(old: [u8; N], new: [u8; N]) -> Self {
+        const { assert!(N.is_multiple_of(2)) };
+        Self::of(&old.map(|byte| !byte)) + Self::of(&new)
+    }
+
+    /// The checksum to store, if the field was zero in the data that was summed.
+    #[inline]
+    pub fn checksum(self) -> [u8; 2] {
+        let (sum, carry) = (self.0 as u32).overflowing_add((self.0 >> 32) as u32);
+        let sum = sum + u32::from(carry);
+        let (sum, carry) = (sum as u16).overflowing_add((sum >> 16) as u16);
+        (!(sum + u16::from(carry))).to_ne_bytes()
+    }
+
+    /// Whether the data, summed together with its checksum, is intact.
+    #[inline]
+    pub fn is_valid(self) -> bool {
+        self.checksum() == [0; 2]
+    }
+
+    /// The checksum after this [change](Self::change), by equation 3 of RFC 1624. A wrong one stays wrong.
+    #[inline]
+    pub fn applied_to(self, checksum: [u8; 2]) -> [u8; 2] {
+        (self + Self::of(&checksum.map(|byte| !byte))).checksum()
+    }
+}
+
+impl Add for Sum {
+    type Output = Self;
+
+    #[inline]
+    fn add(self, other: Self) -> Self {
+        Self(self.0 + other.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_example_of_rfc_1071() {
+        assert_eq!(Sum::of(&[0x00, 0x01, 0xf2, 0x03, 0xf4, 0xf5, 0xf6, 0xf7]).checksum(), [!0xdd, !0xf2]);
+    }
+
+    #[test]
+    fn the_example_of_rfc_1624() {
+        assert_eq!(Sum::change([0x55, 0x55], [0x32, 0x85]).applied_to([0xdd, 0x2f]), [0, 0]);
+    }
+}

@@ -1,0 +1,143 @@
+//! The IPv4 header (RFC 791).
+
+use std::net::Ipv4Addr;
+
+use zerocopy::network_endian::U16;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::checksum::Sum;
+use crate::{Protocol, Refusal};
+
+const VERSION: u8 = 4;
+const DONT_FRAGMENT: u16 = 0x4000;
+const MORE_FRAGMENTS_AND_OFFSET: u16 = 0x3fff;
+
+const END_OF_OPTIONS: u8 = 0;
+const NO_OPERATION: u8 = 1;
+const LOOSE_SOURCE_ROUTE: u8 = 131;
+const STRICT_SOURCE_ROUTE: u8 = 137;
+
+/// The header without its options.
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct Header {
+    version_and_words: u8,
+    pub type_of_service: u8,
+    total_len: U16,
+    identification: U16,
+    fragment: U16,
+    pub ttl: u8,
+    pub protocol: u8,
+    pub checksum: [u8; 2],
+    pub source: [u8; 4],
+    pub destination: [u8; 4],
+}
+
+impl Header {
+    /// The header of a packet that may not be fragmented. Call [`seal`](Self::seal) after the last change.
+    pub fn new(source: Ipv4Addr, destination: Ipv4Addr, protocol: Protocol, ttl: u8, total_len: u16) -> Self {
+        Self {
+            version_and_words: VERSION << 4 | (size_of::<Self>() / 4) as u8,
+            type_of_service: 0,
+            total_len: total_len.into(),
+            identification: U16::ZERO,
+            fragment: DONT_FRAGMENT.into(),
+            ttl,
+            protocol: protocol as u8,
+            checksum: [0; 2],
+            source: source.octets(),
+            destination: destination.octets(),
+        }
+    }
+
+    /// Fills in the checksum of a new header.
+    pub fn seal(&mut self) {
+        self.checksum = Sum::of(self.as_bytes()).checksum();
+    }
+
+    /// The header and the payload of a sound packet that is not a fragment and has no padding.
+    #[inline]
+    pub fn parse(packet: &[u8]) -> Result<(&Self, &[u8]), Refusal> {
+        let (header, rest) = Self::ref_from_prefix(packet).map_err(|_| Refusal::Truncated)?;
+        if header.version_and_words >> 4 != VERSION {
+            return Err(Refusal::Version);
+        }
+        if usize::from(header.total_len.get()) != packet.len() {
+            return Err(Refusal::Length);
+        }
+        let header_len = usize::from(header.version_and_words & 0x0f) * 4;
+        let options_len = header_len.checked_sub(size_of::<Self>()).ok_or(Refusal::Length)?;
+        let (options, payload) = rest.split_at_checked(options_len).ok_or(Refusal::Truncated)?;
+        let mut sum = Sum::of(header.as_bytes());
+        if !options.is_empty() {
+            check_options(options)?;
+            sum = sum + Sum::of(options);
+        }
+        if !sum.is_valid() {
+            return Err(Refusal::IpChecksum);
+        }
+        if header.fragment.get() & MORE_FRAGMENTS_AND_OFFSET != 0 {
+            return Err(Refusal::Fragment);
+        }
+        Ok((header, payload))
+    }
+}
+
+/// The sum of the pseudo-header that TCP and UDP checksums cover (RFC 9293, section 3.1).
+#[inline]
+pub(crate) fn pseudo_header(source: Ipv4Addr, destination: Ipv4Addr, protocol: Protocol, len: usize) -> Sum {
+    let [high, low] = (len as u16).to_be_bytes();
+    Sum::of(&source.octets()) + Sum::of(&destination.octets()) + Sum::of(&[0, protocol as u8, high, low])
+}
+
+#[cold]
+fn check_options(options: &[u8]) -> Result<(), Refusal> {
+    each_option(options).try_for_each(|option| match option {
+        None => Err(Refusal::IpOptions),
+        Some((LOOSE_SOURCE_ROUTE | STRICT_SOURCE_ROUTE, _)) => Err(Refusal::SourceRoute),
+        Some(_) => Ok(()),
+    })
+}
+
+/// The kind and the data of each option, in the format that IP and TCP share. A broken one is a last `None`.
+pub(crate) fn each_option(mut options: &[u8]) -> impl Iterator<Item = Option<(u8, &[u8])>> {
+    std::iter::from_fn(move || {
+        while let [NO_OPERATION, rest @ ..] = options {
+            options = rest;
+        }
+        let (&kind, rest) = options.split_first().filter(|&(&kind, _)| kind != END_OF_OPTIONS)?;
+        // The length counts the kind and itself.
+        let data_and_rest = rest
+            .split_first()
+            .and_then(|(&len, rest)| rest.split_at_checked(usize::from(len).checked_sub(2)?));
+        options = data_and_rest.map_or(&[], |(_, rest)| rest);
+        Some(data_and_rest.map(|(data, _)| (kind, data)))
+    })
+}
+
+#[inline]
+fn peek(packet: &[u8]) -> Option<&Header> {
+    Header::ref_from_prefix(packet).ok().map(|(header, _)| header)
+}
+
+/// Cuts off the padding that a link added. A packet whose length cannot be right is returned as it is.
+#[inline]
+pub fn trim(payload: &[u8]) -> &[u8] {
+    peek(payload)
+        .map(|header| usize::from(header.total_len.get()))
+        .filter(|&total_len| total_len >= size_of::<Header>())
+        .and_then(|total_len| payload.get(..total_len))
+        .unwrap_or(payload)
+}
+
+/// The source address of a packet that is long enough to have a header. Nothing else is checked.
+#[inline]
+pub fn source(packet: &[u8]) -> Option<Ipv4Addr> {
+    peek(packet).map(|header| header.source.into())
+}
+
+/// The destination address of a packet that is long enough to have a header. Nothing else is checked.
+#[inline]
+pub fn destination(packet: &[u8]) -> Option<Ipv4Addr> {
+    peek(packet).map(|header| header.destination.into())
+}

@@ -1,0 +1,23 @@
+//! Packets as bytes: reading them, rewriting them, and the small protocols that a wire needs.
+//!
+//! Nothing here allocates, reads a clock or opens a socket, and no packet can make it panic.
+
+pub mod arp;
+pub mod bfd;
+pub mod checksum;
+pub mod ethernet;
+mod headers;
+mod icmp;
+pub mod ipv4;
+mod refusal;
+mod rewrite;
+pub mod tcp;
+mod udp;
+pub mod vxlan;
+
+pub use headers::{Headers, Protocol, Transport, UnknownProtocol};
+pub use refusal::Refusal;
+pub use rewrite::Rewrite;
+
+/// An Ethernet address.
+pub type Mac = [u8; 6];

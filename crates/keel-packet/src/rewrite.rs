@@ -1,0 +1,105 @@
+//! Changes to a packet in place, which keep its checksums right without reading its payload.
+
+use std::net::SocketAddrV4;
+
+use zerocopy::network_endian::U16;
+use zerocopy::{FromBytes, IntoBytes, KnownLayout};
+
+use crate::checksum::Sum;
+use crate::{Headers, Protocol, icmp, ipv4, tcp, udp};
+
+/// A packet that is being forwarded.
+pub struct Rewrite<'a> {
+    ip: &'a mut ipv4::Header,
+    protocol: Protocol,
+    transport: &'a mut [u8],
+}
+
+#[derive(Clone, Copy)]
+enum End {
+    Source,
+    Destination,
+}
+
+impl End {
+    #[inline]
+    fn pick<T>(self, source: T, destination: T) -> T {
+        match self {
+            Self::Source => source,
+            Self::Destination => destination,
+        }
+    }
+}
+
+impl<'a> Rewrite<'a> {
+    /// Opens a packet for changes.
+    ///
+    /// # Panics
+    /// This and the other methods may panic if `headers` were read from some other packet.
+    #[inline]
+    pub fn new(headers: &Headers, packet: &'a mut [u8]) -> Self {
+        let (ip, transport) = packet.split_at_mut(headers.transport_offset.into());
+        Self { ip: view(ip), protocol: headers.protocol(), transport }
+    }
+
+    /// Counts one hop.
+    #[inline]
+    pub fn decrement_ttl(&mut self) {
+        let ttl = self.ip.ttl.saturating_sub(1);
+        self.ip.checksum = Sum::change([self.ip.ttl, 0], [ttl, 0]).applied_to(self.ip.checksum);
+        self.ip.ttl = ttl;
+    }
+
+    /// Changes the source address and port. In an ICMP echo, the port is the identifier.
+    #[inline]
+    pub fn set_source(&mut self, source: SocketAddrV4) {
+        self.set(End::Source, source);
+    }
+
+    /// Changes the destination address and port. In an ICMP echo, the port is the identifier.
+    #[inline]
+    pub fn set_destination(&mut self, destination: SocketAddrV4) {
+        self.set(End::Destination, destination);
+    }
+
+    #[inline]
+    fn set(&mut self, end: End, new: SocketAddrV4) {
+        let field = end.pick(&mut self.ip.source, &mut self.ip.destination);
+        let address = Sum::change(std::mem::replace(field, new.ip().octets()), new.ip().octets());
+        self.ip.checksum = address.applied_to(self.ip.checksum);
+        match self.protocol {
+            Protocol::Tcp => {
+                let tcp: &mut tcp::Header = view(self.transport);
+                let port = replace(end.pick(&mut tcp.source_port, &mut tcp.destination_port), new.port());
+                tcp.checksum = (address + port).applied_to(tcp.checksum);
+            }
+            Protocol::Udp => {
+                let udp: &mut udp::Header = view(self.transport);
+                let port = replace(end.pick(&mut udp.source_port, &mut udp.destination_port), new.port());
+                if udp.checksum != udp::NO_CHECKSUM {
+                    udp.set_checksum((address + port).applied_to(udp.checksum));
+                }
+            }
+            Protocol::Icmp => {
+                // ICMP has no pseudo-header, so the address does not count.
+                let echo: &mut icmp::Echo = view(self.transport);
+                echo.checksum = replace(&mut echo.identifier, new.port()).applied_to(echo.checksum);
+                // A reply that is all zeros is valid only with all ones here, and any other with either.
+                if echo.checksum == [0; 2] && new.port() == 0 {
+                    echo.checksum = [0xff; 2];
+                }
+            }
+        }
+    }
+}
+
+#[inline]
+fn view<H: FromBytes + IntoBytes + KnownLayout>(bytes: &mut [u8]) -> &mut H {
+    let Ok((header, _)) = H::mut_from_prefix(bytes) else { panic!("the headers are not this packet's") };
+    header
+}
+
+#[inline]
+fn replace(port: &mut U16, new: u16) -> Sum {
+    Sum::change(std::mem::replace(port, new.into()).to_bytes(), new.to_be_bytes())
+}

@@ -1,0 +1,106 @@
+//! The TCP header (RFC 9293).
+
+use zerocopy::network_endian::{U16, U32};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::{Refusal, ipv4};
+
+const FIN: u8 = 0x01;
+const SYN: u8 = 0x02;
+const RST: u8 = 0x04;
+const ACK: u8 = 0x10;
+
+/// The option's kind (RFC 7323, section 2.2).
+const WINDOW_SCALE: u8 = 3;
+/// A larger shift is taken to be this one (RFC 7323, section 2.3).
+const MAX_WINDOW_SCALE: u8 = 14;
+
+/// The header without its options.
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct Header {
+    pub source_port: U16,
+    pub destination_port: U16,
+    sequence: U32,
+    acknowledgement: U32,
+    data_offset: u8,
+    flags: u8,
+    window: U16,
+    pub checksum: [u8; 2],
+    urgent_pointer: U16,
+}
+
+/// Which of SYN, FIN and RST a segment has. No valid segment has two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// None of them: data, or a bare acknowledgement.
+    Plain,
+    /// The sender's first segment.
+    Syn {
+        /// The shift that the sender offers to apply to its later windows.
+        window_scale: Option<u8>,
+    },
+    /// The sender's last segment.
+    Fin,
+    /// The sender gives up the connection, or knows of none.
+    Rst,
+}
+
+/// What a segment says about its connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Segment {
+    /// Its control flag.
+    pub kind: Kind,
+    /// The first sequence number that it takes up.
+    pub sequence: u32,
+    /// The next sequence number that its sender expects. Only a SYN or an RST may be without one.
+    pub acknowledgement: Option<u32>,
+    /// The window as sent, before any scaling.
+    pub window: u16,
+    /// Bytes of data.
+    pub payload_len: u16,
+}
+
+impl Segment {
+    /// The sequence number after it. A SYN and a FIN each take up one.
+    #[inline]
+    pub fn end(&self) -> u32 {
+        let flag = matches!(self.kind, Kind::Syn { .. } | Kind::Fin);
+        self.sequence.wrapping_add(u32::from(self.payload_len) + u32::from(flag))
+    }
+}
+
+impl Header {
+    /// Reads the payload of an IP packet. The checksum is not verified.
+    #[inline]
+    pub fn parse(bytes: &[u8]) -> Result<(&Self, Segment), Refusal> {
+        let (header, rest) = Self::ref_from_prefix(bytes).map_err(|_| Refusal::Truncated)?;
+        let header_len = usize::from(header.data_offset >> 4) * 4;
+        let options_len = header_len.checked_sub(size_of::<Self>()).ok_or(Refusal::Length)?;
+        let (options, payload) = rest.split_at_checked(options_len).ok_or(Refusal::Truncated)?;
+        let acknowledges = header.flags & ACK != 0;
+        let kind = match header.flags & (SYN | FIN | RST) {
+            0 if acknowledges => Kind::Plain,
+            FIN if acknowledges => Kind::Fin,
+            SYN => Kind::Syn { window_scale: window_scale(options) },
+            RST => Kind::Rst,
+            _ => return Err(Refusal::TcpFlags),
+        };
+        let segment = Segment {
+            kind,
+            sequence: header.sequence.get(),
+            acknowledgement: acknowledges.then_some(header.acknowledgement.get()),
+            window: header.window.get(),
+            payload_len: payload.len() as u16,
+        };
+        Ok((header, segment))
+    }
+}
+
+/// Like an endpoint, this reads up to the first broken option and believes the last offer.
+fn window_scale(options: &[u8]) -> Option<u8> {
+    ipv4::each_option(options).flatten().fold(None, |offer, option| match option {
+        (WINDOW_SCALE, &[shift]) => Some(shift.min(MAX_WINDOW_SCALE)),
+        _ => offer,
+    })
+}
