@@ -1,0 +1,377 @@
+//! One node's part in running the cluster: joins the detector, the map and the steward.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use keel_state::{Cause, Entry, Epoch, Member, NodeId, Report, ShardId, Time};
+use tracing::{error, info, warn};
+
+use crate::detector::Detector;
+use crate::heartbeat::{Heartbeat, View};
+use crate::steward::{Step, Steward};
+use crate::{Failover, Health, Map, Members, Placement, Proposal, Registration, Rewrite, Settings};
+
+/// A write that was sent to a dying etcd leader is never answered, so it is simply sent again, this often.
+const RETRY: Duration = Duration::from_millis(20);
+/// Once an election would long be over, retries slow down to this.
+const SLOW_RETRY: Duration = Duration::from_millis(500);
+/// Nodes are often started together. Planning waits this long after the last, so as to plan once.
+const CALM_AFTER: Duration = Duration::from_millis(400);
+/// etcd allows 128 operations in a transaction.
+const REWRITES_AT_ONCE: usize = 48;
+/// These two keep a heartbeat within one datagram.
+const ENTRIES_IN_HEARTBEAT: usize = 8;
+const STRANDED_IN_HEARTBEAT: usize = 32;
+
+/// Something that the node must do.
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// Send a heartbeat.
+    Send(Member, Vec<u8>),
+    /// Have every worker [adopt](keel_state::Engine::adopt) an entry.
+    Adopt(ShardId, Entry),
+    /// Have the shard's worker [stop](keel_state::Engine::stop) it.
+    Stop(ShardId, Epoch),
+    /// Give every worker these [detours](keel_state::Engine::set_detours).
+    Detour(Vec<(NodeId, Member)>),
+    /// Ask etcd for these changes, and pass back whatever entries it answers with.
+    Propose(Proposal),
+}
+
+/// Whether routers should send packets here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Readiness {
+    /// The node is in contact and knows the map.
+    Ready,
+    /// It may be out of date. It need not leave the routes, but must not enter them.
+    Unsure,
+    /// It can neither serve nor hand off.
+    Withdrawn,
+}
+
+/// Feed it inputs, call [`tick`](Self::tick), carry out its [actions](Self::poll_action), and sleep until more
+/// input or the [`deadline`](Self::deadline).
+pub struct Control {
+    me: Member,
+    settings: Settings,
+    members: Members,
+    members_changed_at: Time,
+    placement: Placement,
+    detector: Detector,
+    map: Map,
+    /// Whether etcd's map has been read whole, and then whether it was behind ours.
+    store_is_behind: Option<bool>,
+    reports: Vec<Option<Report>>,
+    stopped: Vec<Epoch>,
+    working: bool,
+    life: u32,
+    stranded: Vec<(ShardId, Epoch)>,
+    detours: Vec<(NodeId, Member)>,
+    beat_at: Time,
+    /// For each peer, the heartbeats in a row at which its map was behind ours.
+    lagging: BTreeMap<NodeId, usize>,
+    answers_due: Vec<NodeId>,
+    plan_at: Time,
+    /// The rewrites last asked for, when that was first done, and when last.
+    proposed: (Vec<Rewrite>, Time, Time),
+    actions: VecDeque<Action>,
+}
+
+impl Control {
+    /// For a node that has just registered as `me`.
+    pub fn new(me: &Registration, settings: Settings, now: Time) -> Self {
+        let mut control = Self {
+            me: me.member,
+            settings,
+            members: Members::default(),
+            members_changed_at: now,
+            placement: Placement::new([], settings.shards),
+            detector: Detector::new(me.member.node, &settings, now),
+            map: Map::new(settings.shards),
+            store_is_behind: None,
+            reports: vec![None; settings.shards],
+            stopped: vec![Epoch(0); settings.shards],
+            working: true,
+            life: 0,
+            stranded: Vec::new(),
+            detours: Vec::new(),
+            beat_at: now,
+            lagging: BTreeMap::new(),
+            answers_due: Vec::new(),
+            plan_at: now,
+            proposed: (Vec::new(), now, now),
+            actions: VecDeque::new(),
+        };
+        control.handle_registration(now, me);
+        control
+    }
+
+    /// Takes in a registration from etcd, and returns whether it was news.
+    pub fn handle_registration(&mut self, now: Time, registration: &Registration) -> bool {
+        if !self.members.learn(registration) {
+            return false;
+        }
+        let member = registration.member;
+        if registration.gone {
+            self.detector.forget(member.node);
+        } else if member.node != self.me.node {
+            self.detector.watch(now, member);
+        }
+        self.placement =
+            Placement::new(self.members.iter().map(|node| node.member.node), self.settings.shards);
+        (self.members_changed_at, self.plan_at) = (now, now);
+        true
+    }
+
+    /// Takes in an entry from etcd: from a watch, or the answer to a proposal.
+    pub fn handle_entry(&mut self, now: Time, shard: ShardId, entry: &Entry) {
+        if self.store_is_behind == Some(false) {
+            self.adopt(now, shard, entry);
+        }
+    }
+
+    /// Takes in all of etcd's entries, from a linearizable read that began at `asked_at`.
+    pub fn handle_snapshot(&mut self, now: Time, asked_at: Time, entries: &[(ShardId, Entry)]) {
+        let behind = self.map.is_ahead_of(asked_at, entries);
+        if self.store_is_behind.replace(behind) != Some(behind) && behind {
+            error!(
+                "etcd holds an older map than this node has seen; it is ignored, and no shard can change hands"
+            );
+        }
+        entries.iter().for_each(|(shard, entry)| self.handle_entry(now, *shard, entry));
+    }
+
+    /// Takes in a heartbeat that `from` is known to have sent. Returns false if it cannot be decoded.
+    pub fn handle_heartbeat(&mut self, now: Time, from: Member, bytes: &[u8]) -> bool {
+        let Some(heartbeat) = Heartbeat::decode(bytes) else { return false };
+        if self.detector.hear(now, from, &heartbeat) {
+            if heartbeat.urgent && !self.answers_due.contains(&from.node) {
+                self.answers_due.push(from.node);
+            }
+            heartbeat.entries.iter().for_each(|(shard, entry)| self.adopt(now, *shard, entry));
+        }
+        true
+    }
+
+    /// Takes in a worker's report.
+    pub fn handle_report(&mut self, now: Time, report: Report) {
+        self.reports[report.shard.index()] = Some(report);
+        self.plan_at = now;
+    }
+
+    /// Judges peers, plans, and beats. While the workers are not `working`, the node falls silent, so that the
+    /// others replace it.
+    pub fn tick(&mut self, now: Time, working: bool) {
+        self.working = working;
+        if !working {
+            self.beat_at = now + self.settings.heartbeat;
+            return;
+        }
+        let changes = self.detector.run(now);
+        let mut contact_changed = false;
+        for &(node, was) in &changes {
+            let health = self.health(node).expect("the detector has just judged it");
+            contact_changed |= was.in_contact() != health.in_contact();
+            info!(peer = self.members.name(node), "{was:?} -> {health:?}");
+        }
+        if !changes.is_empty() || now >= self.plan_at {
+            self.plan(now);
+        }
+        let detours = self.detector.detours();
+        if detours != self.detours {
+            self.detours.clone_from(&detours);
+            self.actions.push_back(Action::Detour(detours));
+        }
+        self.beat(now, contact_changed);
+    }
+
+    /// The next thing to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// When [`tick`](Self::tick) is next needed, if nothing arrives.
+    pub fn deadline(&self) -> Time {
+        match self.working {
+            true => self.detector.deadline().unwrap_or(self.beat_at).min(self.beat_at).min(self.plan_at),
+            false => self.beat_at,
+        }
+    }
+
+    /// Whether routers should send packets here.
+    pub fn readiness(&self) -> Readiness {
+        if !self.working || self.detector.in_contact().next().is_none() || !self.map.is_complete() {
+            Readiness::Withdrawn
+        } else if self.is_current() {
+            Readiness::Ready
+        } else {
+            Readiness::Unsure
+        }
+    }
+
+    /// Whether another process has registered under this node's name, or an operator has declared it gone.
+    pub fn is_replaced(&self) -> bool {
+        self.members.has_ended(self.me)
+    }
+
+    /// Whether etcd holds an older map than this node does.
+    pub fn store_is_behind(&self) -> bool {
+        self.store_is_behind == Some(true)
+    }
+
+    /// What this node thinks of a peer.
+    pub fn health(&self, node: NodeId) -> Option<Health> {
+        self.detector.peer(node).map(|peer| peer.health)
+    }
+
+    /// The nodes that have registered.
+    pub fn members(&self) -> &Members {
+        &self.members
+    }
+
+    /// The newest entries known.
+    pub fn map(&self) -> &Map {
+        &self.map
+    }
+
+    /// How many of the shards that this node owns have yet to reach their place.
+    pub fn misplaced(&self, now: Time) -> usize {
+        let steward = self.steward(now);
+        self.map
+            .iter()
+            .filter(|&(shard, entry)| entry.is_some_and(|entry| steward.is_misplaced(shard, entry)))
+            .count()
+    }
+
+    fn is_current(&self) -> bool {
+        self.detector.is_confirmed()
+            && self.detector.in_contact().all(|peer| peer.view.height <= self.map.height())
+    }
+
+    fn adopt(&mut self, now: Time, shard: ShardId, entry: &Entry) {
+        let held = self.map.get(shard).is_some_and(|old| old.holder(self.me).is_some());
+        if !self.map.learn(now, shard, entry) {
+            return;
+        }
+        let holds = entry.holder(self.me).is_some();
+        let owner = self.members.name(entry.owner.member.node);
+        match entry.cause {
+            Cause::Afresh if holds => {
+                error!(%shard, owner, "every copy of the shard was lost; it starts empty")
+            }
+            Cause::Takeover | Cause::BackupFailed if held && !holds => {
+                warn!(%shard, epoch = %entry.epoch, owner, "this node was replaced");
+                self.life += 1;
+            }
+            cause if held || holds => info!(%shard, epoch = %entry.epoch, owner, "{cause:?}"),
+            _ => {}
+        }
+        self.actions.push_back(Action::Adopt(shard, entry.clone()));
+        self.plan_at = now;
+    }
+
+    fn steward(&self, now: Time) -> Steward<'_> {
+        Steward {
+            me: self.me,
+            settings: &self.settings,
+            members: &self.members,
+            placement: &self.placement,
+            detector: &self.detector,
+            map: &self.map,
+            reports: &self.reports,
+            stopped: &self.stopped,
+            calm: now.since(self.members_changed_at) >= CALM_AFTER,
+        }
+    }
+
+    fn plan(&mut self, now: Time) {
+        self.plan_at = now + RETRY;
+        let steward = self.steward(now);
+        let stranded = |(shard, entry): (ShardId, Option<&Entry>)| {
+            entry.filter(|entry| steward.is_stranded(shard, entry)).map(|entry| (shard, entry.epoch))
+        };
+        let stranded = self.map.iter().filter_map(stranded).take(STRANDED_IN_HEARTBEAT).collect();
+        // Against a store that went backwards, a node with an old map would find its swaps succeed.
+        let trusted = self.store_is_behind == Some(false)
+            && self.is_current()
+            && !self.detector.in_contact().any(|peer| peer.view.store_is_behind);
+        let steps = if trusted && !self.is_replaced() { steward.steps() } else { Vec::new() };
+        self.stranded = stranded;
+
+        let mut rewrites = Vec::new();
+        for (shard, step) in steps {
+            match step {
+                Step::Write(new) => rewrites.push(Rewrite { shard, old: self.map.get(shard).cloned(), new }),
+                Step::Stop(epoch) => {
+                    self.stopped[shard.index()] = epoch;
+                    self.actions.push_back(Action::Stop(shard, epoch));
+                }
+            }
+        }
+        self.propose(now, rewrites);
+    }
+
+    fn propose(&mut self, now: Time, rewrites: Vec<Rewrite>) {
+        let (proposed, first_at, last_at) = &mut self.proposed;
+        let patience = if now.since(*first_at) < 2 * SLOW_RETRY { RETRY } else { SLOW_RETRY };
+        if rewrites.iter().any(|rewrite| !proposed.contains(rewrite)) {
+            *first_at = now;
+        } else if now.since(*last_at) < patience {
+            return;
+        }
+        (*proposed, *last_at) = (rewrites.clone(), now);
+        for rewrites in rewrites.chunks(REWRITES_AT_ONCE) {
+            let mut failovers: Vec<_> = rewrites.iter().flat_map(|rewrite| self.evictions(rewrite)).collect();
+            failovers.sort();
+            failovers.dedup();
+            self.actions.push_back(Action::Propose(Proposal { rewrites: rewrites.to_vec(), failovers }));
+        }
+    }
+
+    fn evictions(&self, rewrite: &Rewrite) -> Vec<Failover> {
+        let evicts = matches!(rewrite.new.cause, Cause::Takeover | Cause::BackupFailed);
+        let holders = rewrite.old.iter().flat_map(Entry::holders).map(|holder| holder.member);
+        let life = |member: Member| {
+            self.detector
+                .peer(member.node)
+                .filter(|peer| peer.member == member)
+                .map_or(0, |peer| peer.view.life)
+        };
+        let evicted = holders.filter(|&member| evicts && rewrite.new.holder(member).is_none());
+        evicted.map(|member| Failover { member, life: life(member) }).collect()
+    }
+
+    /// Sends heartbeats: to everyone when they are due or there is `news`, and otherwise to those who asked.
+    fn beat(&mut self, now: Time, news: bool) {
+        let regular = now >= self.beat_at;
+        if regular {
+            self.beat_at = now + self.settings.heartbeat;
+        } else if !news && self.answers_due.is_empty() {
+            return;
+        }
+        let view = View {
+            hears: self.detector.in_contact().map(|peer| peer.member.node).collect(),
+            height: self.map.height(),
+            store_is_behind: self.store_is_behind(),
+            ready: self.readiness() != Readiness::Withdrawn,
+            life: self.life,
+            stranded: self.stranded.clone(),
+        };
+        let mut heartbeat = Heartbeat { stamp: now.as_nanos(), urgent: news, view, ..Heartbeat::default() };
+        for peer in self.detector.peers() {
+            let node = peer.member.node;
+            if !(regular || news || self.answers_due.contains(&node)) {
+                continue;
+            }
+            let lagging = self.lagging.entry(node).or_default();
+            let behind = peer.health.in_contact() && peer.view.height < self.map.height();
+            *lagging = if behind { *lagging + usize::from(regular) } else { 0 };
+            heartbeat.echo = peer.stamp;
+            // Its own watch is usually quicker, so it is given two heartbeats' start.
+            heartbeat.entries =
+                lagging.checked_sub(2).map_or(Vec::new(), |page| self.map.page(page, ENTRIES_IN_HEARTBEAT));
+            self.actions.push_back(Action::Send(peer.member, heartbeat.encode()));
+        }
+        self.answers_due.clear();
+    }
+}

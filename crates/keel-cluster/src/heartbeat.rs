@@ -1,0 +1,64 @@
+//! What nodes tell each other many times a second.
+
+use keel_state::{Entry, Epoch, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    /// The sender's clock.
+    pub stamp: u64,
+    /// The newest stamp that the sender has had from the receiver. It proves that the link works both ways.
+    pub echo: Option<u64>,
+    /// The sender wants an answer at once.
+    pub urgent: bool,
+    pub view: View,
+    /// Part of the map, for a receiver that has fallen behind and may not be able to reach etcd.
+    pub entries: Vec<(ShardId, Entry)>,
+}
+
+/// The part that is the same for every receiver.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct View {
+    /// The nodes with which the sender is in contact.
+    pub hears: NodeSet,
+    /// The height of its map.
+    pub height: u64,
+    /// It has found that etcd's map went backwards.
+    pub store_is_behind: bool,
+    /// It is fit to be given shards.
+    pub ready: bool,
+    /// Changes after each eviction of the sender, so that its peers can tell one failover from the next.
+    pub life: u32,
+    /// Shards whose owner has ended, and of which the sender has no complete copy (rule 11).
+    pub stranded: Vec<(ShardId, Epoch)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct NodeSet(Vec<u8>);
+
+impl NodeSet {
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.0.get(node.index() / 8).is_some_and(|byte| byte >> (node.0 % 8) & 1 == 1)
+    }
+}
+
+impl FromIterator<NodeId> for NodeSet {
+    fn from_iter<I: IntoIterator<Item = NodeId>>(nodes: I) -> Self {
+        let mut bytes = Vec::new();
+        for node in nodes {
+            bytes.resize(bytes.len().max(node.index() / 8 + 1), 0);
+            bytes[node.index() / 8] |= 1 << (node.0 % 8);
+        }
+        Self(bytes)
+    }
+}
+
+impl Heartbeat {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_allocvec(self).expect("a heartbeat has nothing that cannot be encoded")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+}

@@ -1,0 +1,21 @@
+//! Who is alive, where shards should be, and which changes of the map get them there.
+//!
+//! [`Control`] is one node's part in this. Like the state layer it has no sockets, clocks or threads. Nothing
+//! here is trusted for safety except `steward`, which keeps rules 5, 7 and 11. A wrong suspicion costs time.
+
+mod control;
+mod detector;
+mod heartbeat;
+mod map;
+mod members;
+mod placement;
+mod settings;
+mod steward;
+
+pub use control::{Action, Control, Readiness};
+pub use detector::Health;
+pub use map::Map;
+pub use members::{Members, Registration};
+pub use placement::Placement;
+pub use settings::Settings;
+pub use steward::{Failover, Proposal, Rewrite};

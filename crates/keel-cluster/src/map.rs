@@ -1,0 +1,75 @@
+//! A node's knowledge of the map, which only ever moves forward.
+
+use keel_state::{Entry, ShardId, Time};
+
+/// The newest entry known for each shard.
+#[derive(Clone, Debug)]
+pub struct Map {
+    /// Each with the time it was learnt.
+    entries: Vec<Option<(Entry, Time)>>,
+    height: u64,
+}
+
+impl Map {
+    /// A map with no entries.
+    pub fn new(shards: usize) -> Self {
+        Self { entries: vec![None; shards], height: 0 }
+    }
+
+    /// Takes in a committed entry, and returns whether it was news.
+    pub fn learn(&mut self, now: Time, shard: ShardId, entry: &Entry) -> bool {
+        let Some(known) = self.entries.get_mut(shard.index()) else { return false };
+        let epoch = known.as_ref().map_or(0, |(known, _)| known.epoch.0);
+        let news = entry.epoch.0 > epoch && entry.is_well_formed();
+        if news {
+            self.height += u64::from(entry.epoch.0 - epoch);
+            *known = Some((entry.clone(), now));
+        }
+        news
+    }
+
+    /// A shard's entry.
+    pub fn get(&self, shard: ShardId) -> Option<&Entry> {
+        self.entries.get(shard.index())?.as_ref().map(|(entry, _)| entry)
+    }
+
+    /// Every shard, with its entry if it has one.
+    pub fn iter(&self) -> impl Iterator<Item = (ShardId, Option<&Entry>)> {
+        (0..self.entries.len() as u16).map(|shard| (ShardId(shard), self.get(ShardId(shard))))
+    }
+
+    /// The sum of the epochs. A node with a lower height than another is missing something.
+    pub fn height(&self) -> u64 {
+        self.height
+    }
+
+    /// Whether every shard has an entry.
+    pub fn is_complete(&self) -> bool {
+        self.entries.iter().all(Option::is_some)
+    }
+
+    /// Whether a linearizable read of the whole store, begun at `asked_at`, lacks something that was known by
+    /// then. That happens only if the store was restored from a backup, or wiped.
+    pub(crate) fn is_ahead_of(&self, asked_at: Time, stored: &[(ShardId, Entry)]) -> bool {
+        let mut by_shard = vec![None; self.entries.len()];
+        for (shard, entry) in stored.iter().filter(|(shard, _)| shard.index() < self.entries.len()) {
+            by_shard[shard.index()] = Some(entry);
+        }
+        self.entries.iter().zip(by_shard).any(|pair| match pair {
+            (None, _) => false,
+            (Some((known, _)), Some(stored)) if stored.epoch >= known.epoch => {
+                stored.epoch == known.epoch && stored != known
+            }
+            (Some((_, learnt_at)), _) => *learnt_at < asked_at,
+        })
+    }
+
+    /// The `page`th group of `len` entries, most recently learnt first, going round for ever.
+    pub(crate) fn page(&self, page: usize, len: usize) -> Vec<(ShardId, Entry)> {
+        let mut known: Vec<_> =
+            (0..).zip(&self.entries).filter_map(|(at, known)| Some((at, known.as_ref()?))).collect();
+        known.sort_by_key(|(_, (_, learnt_at))| std::cmp::Reverse(*learnt_at));
+        let chosen = known.chunks(len).nth(page % known.len().div_ceil(len).max(1)).unwrap_or_default();
+        chosen.iter().map(|(at, (entry, _))| (ShardId(*at), entry.clone())).collect()
+    }
+}

@@ -1,0 +1,18 @@
+//! The cluster's size and timers.
+
+use std::time::Duration;
+
+/// What a node's [`Control`](crate::Control) needs to be told.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// Shards in the cluster.
+    pub shards: usize,
+    /// Copies of each shard, the owner's included.
+    pub copies: usize,
+    /// Between heartbeats.
+    pub heartbeat: Duration,
+    /// A peer that has echoed no heartbeat this recent is suspected.
+    pub timeout: Duration,
+    /// How long a shard that lost its state stays closed (rule 11).
+    pub rest: Duration,
+}

@@ -1,0 +1,248 @@
+//! Decides how this node rewrites the map.
+//!
+//! There is no elected controller. Each node looks only at the shards that it may rewrite (rule 5), and works
+//! out one next step for each from what it knows now. It remembers nothing, so a write that is lost, late or
+//! beaten by another needs no handling: the next look starts from whatever the map has become.
+
+use keel_state::{Cause, Entry, Epoch, Holder, MAX_BACKUPS, Member, Report, ShardId, Standing};
+use serde::{Deserialize, Serialize};
+
+use crate::detector::Detector;
+use crate::{Health, Map, Members, Placement, Settings};
+
+/// Planned copies that one owner makes at a time. Each takes a third copy's worth of memory somewhere.
+const MOVES_AT_ONCE: usize = 2;
+
+/// Replace one entry, provided that it is still `old` (rule 6).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rewrite {
+    /// Whose entry.
+    pub shard: ShardId,
+    /// What it must still be.
+    pub old: Option<Entry>,
+    /// What it becomes.
+    pub new: Entry,
+}
+
+/// One eviction of one member. Every node that takes part names it alike, so it is counted once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Failover {
+    /// Who was evicted.
+    pub member: Member,
+    /// Tells this eviction from others of the same member.
+    pub life: u32,
+}
+
+/// Rewrites to make in one transaction. It is safe to send one many times, and at any later time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proposal {
+    /// The changes.
+    pub rewrites: Vec<Rewrite>,
+    /// To record along with them.
+    pub failovers: Vec<Failover>,
+}
+
+pub(crate) enum Step {
+    Write(Entry),
+    /// Have the worker stop the shard and drain its log.
+    Stop(Epoch),
+}
+
+/// Everything that a decision rests on.
+pub(crate) struct Steward<'a> {
+    pub me: Member,
+    pub settings: &'a Settings,
+    pub members: &'a Members,
+    pub placement: &'a Placement,
+    pub detector: &'a Detector,
+    pub map: &'a Map,
+    pub reports: &'a [Option<Report>],
+    /// The epoch in which each shard was last told to stop.
+    pub stopped: &'a [Epoch],
+    /// Whether the members have been the same for long enough to plan with.
+    pub calm: bool,
+}
+
+impl Steward<'_> {
+    pub fn steps(&self) -> Vec<(ShardId, Step)> {
+        let growing = self
+            .map
+            .iter()
+            .filter(|&(shard, entry)| entry.is_some_and(|entry| self.is_growing(shard, entry)));
+        let mut moves = MOVES_AT_ONCE.saturating_sub(growing.count());
+        let step = |(shard, entry): (ShardId, Option<&Entry>)| {
+            let Some(entry) = entry else { return Some((shard, Step::Write(self.create(shard, None)?))) };
+            let step = match self.standing(shard, entry) {
+                Some(Standing::Owner { complete_backups, drained, .. }) => self
+                    .replace_backups(shard, entry, complete_backups)
+                    .map(Step::Write)
+                    .or_else(|| self.walk(shard, entry, complete_backups, drained, &mut moves)),
+                Some(Standing::Complete) => self.take_over(shard, entry).map(Step::Write),
+                _ if self.is_lost(shard, entry) => self.create(shard, Some(entry)).map(Step::Write),
+                _ => None,
+            };
+            Some((shard, step?))
+        };
+        self.map.iter().filter_map(step).collect()
+    }
+
+    /// Whether this node is a backup that can never be completed, because the owner has ended.
+    pub fn is_stranded(&self, shard: ShardId, entry: &Entry) -> bool {
+        self.standing(shard, entry) == Some(Standing::Filling) && self.members.has_ended(entry.owner.member)
+    }
+
+    /// Whether this node owns the shard, and it is not where it should be.
+    pub fn is_misplaced(&self, shard: ShardId, entry: &Entry) -> bool {
+        let wanted = || self.reachable(shard).take(self.settings.copies);
+        entry.owner.member == self.me
+            && (wanted().next() != Some(self.me)
+                || entry.holders().count() != wanted().count()
+                || wanted().any(|member| entry.holder(member).is_none()))
+    }
+
+    /// A report from another epoch says nothing about this one.
+    fn standing(&self, shard: ShardId, entry: &Entry) -> Option<Standing> {
+        self.reports[shard.index()].filter(|report| report.epoch == entry.epoch).map(|report| report.standing)
+    }
+
+    fn health(&self, member: Member) -> Health {
+        match self.detector.peer(member.node) {
+            _ if member == self.me => Health::Settled,
+            _ if self.members.has_ended(member) => Health::Failed,
+            Some(peer) if peer.member == member => peer.health,
+            _ => Health::Suspected,
+        }
+    }
+
+    /// This node and those in contact with it, the best for `shard` first.
+    fn reachable(&self, shard: ShardId) -> impl Iterator<Item = Member> {
+        self.placement.ranking(shard).filter_map(|node| match self.detector.peer(node) {
+            Some(peer) => peer.health.in_contact().then_some(peer.member),
+            None => (node == self.me.node).then_some(self.me),
+        })
+    }
+
+    /// The entry after `old`, with this node as owner, `kept` carried over, and empty backups to make up the
+    /// number. With no backup to be had there is no entry: the shard stalls rather than run on one copy.
+    fn successor(&self, shard: ShardId, old: &Entry, mut kept: Vec<Holder>, cause: Cause) -> Option<Entry> {
+        let epoch = old.epoch.next();
+        let owner = old.holder(self.me).expect("only a holder writes a successor");
+        let taken =
+            |member: &Member| *member == self.me || kept.iter().any(|kept| kept.member.node == member.node);
+        let mut candidates: Vec<_> = self.reachable(shard).filter(|member| !taken(member)).collect();
+        candidates.sort_by_key(|&member| self.health(member) != Health::Settled);
+        let missing = (self.settings.copies - 1).saturating_sub(kept.len());
+        kept.extend(candidates.into_iter().take(missing).map(|member| Holder { member, since: epoch }));
+        (!kept.is_empty()).then_some(Entry { epoch, owner, backups: kept, cause, ..*old })
+    }
+
+    /// For a backup with a complete copy.
+    fn take_over(&self, shard: ShardId, entry: &Entry) -> Option<Entry> {
+        if self.health(entry.owner.member) != Health::Failed {
+            return None;
+        }
+        let survives =
+            |backup: &Holder| backup.member != self.me && self.health(backup.member) != Health::Failed;
+        self.successor(
+            shard,
+            entry,
+            entry.backups.iter().copied().filter(survives).collect(),
+            Cause::Takeover,
+        )
+    }
+
+    fn replace_backups(&self, shard: ShardId, entry: &Entry, complete: u8) -> Option<Entry> {
+        let stays = |&(at, backup): &(usize, &Holder)| match self.health(backup.member) {
+            Health::Failed => false,
+            // It would take the shard from us, but cannot without a complete copy.
+            Health::Outranks => complete >> at & 1 == 1,
+            _ => true,
+        };
+        let kept: Vec<_> =
+            entry.backups.iter().enumerate().filter(stays).map(|(_, backup)| *backup).collect();
+        if kept.len() == entry.backups.len() {
+            return None;
+        }
+        self.successor(shard, entry, kept, Cause::BackupFailed)
+    }
+
+    fn is_growing(&self, shard: ShardId, entry: &Entry) -> bool {
+        entry.owner.member == self.me
+            && match self.standing(shard, entry) {
+                Some(Standing::Owner { complete_backups, .. }) => !all_complete(entry, complete_backups),
+                _ => true,
+            }
+    }
+
+    /// One step towards the placement: add a backup, hand over, or drop a backup. None of them leaves fewer
+    /// complete copies than are wanted (rule 8).
+    fn walk(
+        &self,
+        shard: ShardId,
+        entry: &Entry,
+        complete: u8,
+        drained: bool,
+        moves: &mut usize,
+    ) -> Option<Step> {
+        let stopped = self.stopped[shard.index()] == entry.epoch;
+        let steady = entry.holders().all(|holder| self.health(holder.member).in_contact());
+        if !(stopped || self.calm && steady && all_complete(entry, complete)) {
+            return None;
+        }
+        let fit =
+            |member: &Member| entry.holder(*member).is_some() || self.health(*member) == Health::Settled;
+        let wanted: Vec<_> = self.reachable(shard).filter(fit).take(self.settings.copies).collect();
+        let mut next = Entry { epoch: entry.epoch.next(), cause: Cause::Move, ..entry.clone() };
+        let heir = entry.backups.iter().position(|backup| Some(&backup.member) == wanted.first());
+        let heir = heir.filter(|&at| self.health(entry.backups[at].member) == Health::Settled);
+        if stopped {
+            // A shard never starts again in the epoch in which it stopped, since the write that hands it over
+            // may yet land. If there is no heir after all, the same entry with a new epoch ends the stop.
+            if let Some(heir) = heir {
+                drained.then(|| std::mem::swap(&mut next.owner, &mut next.backups[heir]))?;
+            }
+        } else if let Some(&member) = wanted.iter().find(|&&member| entry.holder(member).is_none())
+            && entry.backups.len() < MAX_BACKUPS
+        {
+            *moves = moves.checked_sub(1)?;
+            next.backups.push(Holder { member, since: next.epoch });
+        } else if heir.is_some() {
+            return Some(Step::Stop(entry.epoch));
+        } else {
+            let surplus = entry.backups.iter().position(|backup| !wanted.contains(&backup.member))?;
+            (entry.holders().count() > self.settings.copies).then(|| next.backups.remove(surplus))?;
+        }
+        Some(Step::Write(next))
+    }
+
+    /// Rule 11: whether every holder has ended or has said that it has no complete copy. One that is merely
+    /// out of reach is waited for, however long it takes.
+    fn is_lost(&self, shard: ShardId, entry: &Entry) -> bool {
+        entry.holders().all(|holder| match self.detector.peer(holder.member.node) {
+            _ if holder.member == self.me => self.is_stranded(shard, entry),
+            _ if self.members.has_ended(holder.member) => true,
+            Some(peer) => peer.member == holder.member && peer.view.stranded.contains(&(shard, entry.epoch)),
+            None => false,
+        })
+    }
+
+    /// An empty shard, for a new cluster or in place of one that is `lost`.
+    fn create(&self, shard: ShardId, lost: Option<&Entry>) -> Option<Entry> {
+        let epoch = lost.map_or(Epoch(1), |lost| lost.epoch.next());
+        let mut holders =
+            self.reachable(shard).take(self.settings.copies).map(|member| Holder { member, since: epoch });
+        let owner = holders.next().filter(|owner| owner.member == self.me && self.calm)?;
+        let backups: Vec<_> = holders.collect();
+        let (cause, losses, opens_at_ms) = match lost {
+            Some(lost) => {
+                (Cause::Afresh, lost.losses.saturating_add(1), self.settings.rest.as_millis() as u64)
+            }
+            None => (Cause::Created, 0, 0),
+        };
+        (!backups.is_empty()).then_some(Entry { epoch, owner, backups, cause, losses, opens_at_ms })
+    }
+}
+
+fn all_complete(entry: &Entry, complete: u8) -> bool {
+    complete.count_ones() as usize == entry.backups.len()
+}

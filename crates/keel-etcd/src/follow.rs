@@ -1,0 +1,72 @@
+//! Keeps a node up to date. Every member is watched, so that the death of one delays nothing.
+
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use etcd_client::{Client, EventType, WatchOptions};
+
+use crate::layout::Layout;
+use crate::{Contents, Error, Etcd, in_time, read};
+
+/// How often a quiet watch is checked. A member that is cut off says nothing, and neither does a healthy one.
+const CHECK: Duration = Duration::from_secs(1);
+const RECONNECT: Duration = Duration::from_millis(200);
+
+/// News from one of etcd's members. The same change usually comes from each of them.
+#[derive(Debug)]
+pub enum Update {
+    /// The member has been reached, and this is everything, by a linearizable read that began at that time.
+    Whole(Instant, Contents),
+    /// These keys have changed.
+    Changed(Contents),
+    /// The member is out of reach until the next `Whole`.
+    Lost(Error),
+}
+
+impl Etcd {
+    /// Passes updates to `deliver`, with the number of the member they came from, until the runtime ends.
+    pub fn follow(&self, deliver: impl Fn(usize, Update) + Clone + Send + Sync + 'static) {
+        for at in 0..self.members.len() {
+            let (etcd, deliver) = (self.clone(), deliver.clone());
+            tokio::spawn(async move {
+                loop {
+                    let member = &etcd.members[at];
+                    let Err(error) =
+                        follow(member.client(), &etcd.layout, |update| deliver(at, update)).await;
+                    deliver(at, Update::Lost(error));
+                    member.reconnect().await;
+                    tokio::time::sleep(RECONNECT).await;
+                }
+            });
+        }
+    }
+}
+
+async fn follow(mut client: Client, layout: &Layout, deliver: impl Fn(Update)) -> Result<Infallible, Error> {
+    let start_over = |why: &str| Err(Error::Refused(why.to_owned()));
+    let asked_at = Instant::now();
+    let (contents, revision) = in_time(read(&client, layout)).await?;
+    deliver(Update::Whole(asked_at, contents));
+
+    let options = WatchOptions::new().with_prefix().with_start_revision(revision + 1);
+    let mut watch = in_time(async { Ok(client.watch(layout.prefix(), Some(options)).await?) }).await?;
+    let watching = async {
+        while let Some(news) = watch.message().await?.filter(|news| !news.canceled()) {
+            if news.events().iter().any(|event| event.event_type() == EventType::Delete) {
+                return start_over("keys were deleted");
+            }
+            deliver(Update::Changed(layout.decode(news.events().iter().filter_map(|event| event.kv()))?));
+        }
+        start_over("the watch ended")
+    };
+    let checking = async {
+        loop {
+            tokio::time::sleep(CHECK).await;
+            in_time(async { Ok(client.get(layout.charter(), None).await?) }).await?;
+        }
+    };
+    tokio::select! {
+        ended = watching => ended,
+        failed = checking => failed,
+    }
+}

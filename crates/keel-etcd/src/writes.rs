@@ -1,0 +1,78 @@
+//! Every write that Keel makes. Each is a compare-and-swap, so sending it twice does no harm (rule 6).
+
+use etcd_client::{Compare, CompareOp, Txn, TxnOp, TxnOpResponse};
+use keel_cluster::{Proposal, Registration};
+use serde::Serialize;
+
+use crate::layout::encode;
+use crate::{Charter, Contents, Error, Etcd};
+
+/// A key, what it must hold now, and what it will hold.
+struct Swap {
+    key: String,
+    old: Option<Vec<u8>>,
+    new: Vec<u8>,
+}
+
+impl Swap {
+    fn new<T: Serialize>(key: String, old: Option<&T>, new: &T) -> Self {
+        Self { key, old: old.map(encode), new: encode(new) }
+    }
+
+    /// Values are compared, not revisions, because a restored etcd gives old revisions new meanings.
+    fn condition(&self) -> Compare {
+        match &self.old {
+            Some(old) => Compare::value(self.key.as_str(), CompareOp::Equal, old.as_slice()),
+            None => Compare::version(self.key.as_str(), CompareOp::Equal, 0),
+        }
+    }
+}
+
+impl Etcd {
+    /// Stores `charter` if the cluster has none, and returns the one that it has.
+    pub async fn establish(&self, charter: &Charter) -> Result<Charter, Error> {
+        let now = self.swap(&[Swap::new(self.layout.charter(), None, charter)], Vec::new()).await?;
+        now.charter.ok_or_else(|| Error::Refused("the charter was not stored".to_owned()))
+    }
+
+    /// Replaces a node's registration if it is still `old`, and returns whether it is now `new`.
+    pub async fn register(&self, old: Option<&Registration>, new: &Registration) -> Result<bool, Error> {
+        let now = self.swap(&[Swap::new(self.layout.node(new.member.node), old, new)], Vec::new()).await?;
+        Ok(now.registrations.contains(new))
+    }
+
+    /// Makes all the rewrites or none, and returns the shards' entries as they are afterwards.
+    pub async fn propose(&self, proposal: &Proposal) -> Result<Contents, Error> {
+        let swaps = proposal
+            .rewrites
+            .iter()
+            .map(|rewrite| Swap::new(self.layout.shard(rewrite.shard), rewrite.old.as_ref(), &rewrite.new));
+        let notes = proposal
+            .failovers
+            .iter()
+            .map(|&note| TxnOp::put(self.layout.failover(note), encode(&note), None));
+        self.swap(&swaps.collect::<Vec<_>>(), notes.collect()).await
+    }
+
+    /// Reads the keys back in the same transaction. Whether it succeeded tells nothing: it may have failed
+    /// because its own twin, sent to another member, came first.
+    async fn swap(&self, swaps: &[Swap], also: Vec<TxnOp>) -> Result<Contents, Error> {
+        let puts = swaps.iter().map(|swap| TxnOp::put(swap.key.as_str(), swap.new.as_slice(), None));
+        let gets = || swaps.iter().map(|swap| TxnOp::get(swap.key.as_str(), None));
+        let transaction = Txn::new()
+            .when(swaps.iter().map(Swap::condition).collect::<Vec<_>>())
+            .and_then(puts.chain(also).chain(gets()).collect::<Vec<_>>())
+            .or_else(gets().collect::<Vec<_>>());
+        self.race(|mut client, layout| {
+            let transaction = transaction.clone();
+            async move {
+                let answers = client.txn(transaction).await?.op_responses();
+                layout.decode(answers.iter().flat_map(|answer| match answer {
+                    TxnOpResponse::Get(answer) => answer.kvs(),
+                    _ => &[],
+                }))
+            }
+        })
+        .await
+    }
+}
