@@ -1,0 +1,62 @@
+//! Has the kernel choose, by a datagram's contents, among sockets that share a port.
+#![allow(unsafe_code)]
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+
+use crate::Socket;
+
+/// One instruction of a classic BPF program. Offsets count from the start of the UDP payload.
+#[derive(Clone, Copy, Debug)]
+pub enum Instruction {
+    /// Loads one byte.
+    Byte(u32),
+    /// Loads two bytes, big-endian.
+    Short(u32),
+    /// Loads four bytes, big-endian.
+    Word(u32),
+    /// Loads the datagram's UDP source port, taking its IP header to have no options.
+    SourcePort,
+    /// Skips this many instructions if what was loaded equals the value.
+    SkipIfEqual(u32, u8),
+    /// Takes the remainder of what was loaded.
+    Modulo(u32),
+    /// Chooses the socket whose number was loaded or computed.
+    ChooseLoaded,
+    /// Chooses this socket.
+    Choose(u32),
+}
+
+/// Attaches `program` to the group that `socket` is in. Sockets are numbered in the order they were bound. A
+/// datagram that is too short for the program goes to the first.
+pub fn steer(socket: &Socket, program: &[Instruction]) -> io::Result<()> {
+    use libc::{
+        BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_H, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_MOD, BPF_RET, BPF_W,
+    };
+    let encode = |instruction: &Instruction| {
+        let (code, jt, k) = match *instruction {
+            Instruction::Byte(at) => (BPF_LD | BPF_B | BPF_ABS, 0, at),
+            Instruction::Short(at) => (BPF_LD | BPF_H | BPF_ABS, 0, at),
+            Instruction::Word(at) => (BPF_LD | BPF_W | BPF_ABS, 0, at),
+            Instruction::SourcePort => (BPF_LD | BPF_H | BPF_ABS, 0, (libc::SKF_NET_OFF + 20) as u32),
+            Instruction::SkipIfEqual(value, skip) => (BPF_JMP | BPF_JEQ | BPF_K, skip, value),
+            Instruction::Modulo(divisor) => (BPF_ALU | BPF_MOD | BPF_K, 0, divisor),
+            Instruction::ChooseLoaded => (BPF_RET | BPF_A, 0, 0),
+            Instruction::Choose(socket) => (BPF_RET | BPF_K, 0, socket),
+        };
+        libc::sock_filter { code: code as u16, jt, jf: 0, k }
+    };
+    let mut filter: Vec<_> = program.iter().map(encode).collect();
+    let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
+    // SAFETY: `program` points at `len` instructions, which the kernel copies before the call returns.
+    let result = unsafe {
+        libc::setsockopt(
+            socket.as_fd().as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_ATTACH_REUSEPORT_CBPF,
+            (&raw const program).cast(),
+            size_of_val(&program) as libc::socklen_t,
+        )
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}

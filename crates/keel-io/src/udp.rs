@@ -1,0 +1,225 @@
+//! UDP with segmentation offload both ways.
+//!
+//! A trip through the kernel's UDP stack costs microseconds whatever it carries. So datagrams of equal size to
+//! one address travel as a *train*: one buffer and one trip, cut up by the network card or not at all.
+#![allow(unsafe_code)]
+
+use std::io;
+use std::mem::zeroed;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+
+use nix::sys::socket::{setsockopt, sockopt};
+use socket2::{Domain, Type};
+
+/// The most that one UDP send may carry.
+pub const MAX_TRAIN_BYTES: usize = 65_507;
+/// The most datagrams in a train on every kernel that has the offload.
+pub const MAX_TRAIN_SEGMENTS: usize = 64;
+/// Trains taken by one system call.
+const SLOTS: usize = 32;
+/// A little over 64 KiB, so that the first lines of the slots do not all compete for the same cache set.
+const SLOT_BYTES: usize = 65_536 + 192;
+
+/// A control message that carries one small integer, laid out as the kernel wants it.
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct Control<T> {
+    header: libc::cmsghdr,
+    value: T,
+}
+
+/// A non-blocking UDP socket.
+pub struct Socket(socket2::Socket);
+
+impl Socket {
+    /// Binds a socket that has `address` to itself, and asks for buffers of `buffer_bytes` each way.
+    pub fn bind(address: SocketAddrV4, buffer_bytes: usize) -> io::Result<Self> {
+        Self::open(address, buffer_bytes, false)
+    }
+
+    /// Binds one of a group of sockets that share `address`.
+    pub fn bind_shared(address: SocketAddrV4, buffer_bytes: usize) -> io::Result<Self> {
+        Self::open(address, buffer_bytes, true)
+    }
+
+    fn open(address: SocketAddrV4, buffer_bytes: usize, shared: bool) -> io::Result<Self> {
+        let socket = socket2::Socket::new(Domain::IPV4, Type::DGRAM.nonblocking(), None)?;
+        socket.set_reuse_port(shared)?;
+        // Without privileges, the sizes are capped by `net.core.rmem_max` and `wmem_max`.
+        if setsockopt(&socket, sockopt::RcvBufForce, &buffer_bytes).is_err() {
+            socket.set_recv_buffer_size(buffer_bytes)?;
+        }
+        if setsockopt(&socket, sockopt::SndBufForce, &buffer_bytes).is_err() {
+            socket.set_send_buffer_size(buffer_bytes)?;
+        }
+        setsockopt(&socket, sockopt::UdpGroSegment, &true)?;
+        socket.bind(&SocketAddr::V4(address).into())?;
+        Ok(Self(socket))
+    }
+
+    /// Another handle on the same socket.
+    pub fn try_clone(&self) -> io::Result<Self> {
+        self.0.try_clone().map(Self)
+    }
+
+    /// The address that it is bound to.
+    pub fn address(&self) -> io::Result<SocketAddrV4> {
+        self.0.local_addr()?.as_socket_ipv4().ok_or_else(|| io::Error::other("not an IPv4 socket"))
+    }
+
+    /// The size of receive buffer that the kernel granted.
+    pub fn buffer_bytes(&self) -> io::Result<usize> {
+        // The kernel reports twice what was asked for, the rest being for its own bookkeeping.
+        Ok(self.0.recv_buffer_size()? / 2)
+    }
+
+    /// Sends `bytes` as datagrams of `segment` bytes each. The last may be shorter.
+    pub fn send(&self, to: SocketAddrV4, bytes: &[u8], segment: usize) -> io::Result<()> {
+        match self.send_train(to, bytes, segment) {
+            // The segments exceed the path's MTU, or the device cannot do the offload. One at a time they can
+            // still be sent, in fragments if need be.
+            Err(error)
+                if bytes.len() > segment
+                    && matches!(error.raw_os_error(), Some(libc::EINVAL | libc::EMSGSIZE | libc::EIO)) =>
+            {
+                bytes.chunks(segment).try_for_each(|datagram| self.send_train(to, datagram, segment))
+            }
+            result => result,
+        }
+    }
+
+    fn send_train(&self, to: SocketAddrV4, bytes: &[u8], segment: usize) -> io::Result<()> {
+        let to = socket2::SockAddr::from(to);
+        let mut buffer = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
+        // SAFETY: zeros are valid for these plain C structures.
+        let (mut message, mut control): (libc::msghdr, Control<u16>) = unsafe { zeroed() };
+        (message.msg_name, message.msg_namelen) = (to.as_ptr().cast_mut().cast(), to.len());
+        (message.msg_iov, message.msg_iovlen) = (&raw mut buffer, 1);
+        if bytes.len() > segment {
+            control.header.cmsg_len = size_of::<libc::cmsghdr>() + size_of::<u16>();
+            (control.header.cmsg_level, control.header.cmsg_type) = (libc::SOL_UDP, libc::UDP_SEGMENT);
+            control.value = segment as u16;
+            (message.msg_control, message.msg_controllen) =
+                ((&raw mut control).cast(), size_of_val(&control));
+        }
+        // SAFETY: every pointer in `message` is to memory that outlives the call, which only reads it.
+        let sent = unsafe { libc::sendmsg(self.0.as_raw_fd(), &message, 0) };
+        if sent < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+    }
+
+    /// Replaces what `inbox` holds with the trains that are waiting, and returns whether more may be.
+    pub fn receive(&self, inbox: &mut Inbox) -> bool {
+        // SAFETY: zeros are valid for these plain C structures.
+        let (mut messages, mut buffers, mut sources, mut controls): (
+            [libc::mmsghdr; SLOTS],
+            [libc::iovec; SLOTS],
+            [libc::sockaddr_in; SLOTS],
+            [Control<libc::c_int>; SLOTS],
+        ) = unsafe { zeroed() };
+        let parts = buffers.iter_mut().zip(&mut sources).zip(&mut controls);
+        let slots = inbox.bytes.chunks_exact_mut(SLOT_BYTES);
+        for ((message, slot), ((buffer, source), control)) in messages.iter_mut().zip(slots).zip(parts) {
+            *buffer = libc::iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot.len() };
+            let header = &mut message.msg_hdr;
+            (header.msg_namelen, header.msg_controllen) = (size_of_val(source) as u32, size_of_val(control));
+            (header.msg_name, header.msg_control) = ((&raw mut *source).cast(), (&raw mut *control).cast());
+            (header.msg_iov, header.msg_iovlen) = (buffer, 1);
+        }
+        let (socket, no_timeout) = (self.0.as_raw_fd(), std::ptr::null_mut());
+        // SAFETY: each message points at its own buffer, address and control space, of the lengths it states.
+        let count = unsafe { libc::recvmmsg(socket, messages.as_mut_ptr(), SLOTS as u32, 0, no_timeout) };
+
+        inbox.arrivals.clear();
+        for at in 0..count.max(0) as usize {
+            let (len, source, control) = (messages[at].msg_len as usize, sources[at], controls[at]);
+            let from = SocketAddrV4::new(
+                Ipv4Addr::from(u32::from_be(source.sin_addr.s_addr)),
+                u16::from_be(source.sin_port),
+            );
+            let segment =
+                if control.header.cmsg_type == libc::UDP_GRO { control.value as usize } else { len };
+            inbox.arrivals.push(Arrival { from, len, segment: segment.max(1) });
+        }
+        inbox.arrivals.len() == SLOTS
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+struct Arrival {
+    from: SocketAddrV4,
+    len: usize,
+    segment: usize,
+}
+
+/// Room for what one call of [`Socket::receive`] returns.
+pub struct Inbox {
+    bytes: Vec<u8>,
+    arrivals: Vec<Arrival>,
+}
+
+/// Datagrams that came together from one sender.
+pub struct Train<'a> {
+    /// The sender.
+    pub from: SocketAddrV4,
+    /// The datagrams.
+    pub datagrams: std::slice::ChunksMut<'a, u8>,
+}
+
+impl Default for Inbox {
+    fn default() -> Self {
+        Self { bytes: vec![0; SLOTS * SLOT_BYTES], arrivals: Vec::with_capacity(SLOTS) }
+    }
+}
+
+impl Inbox {
+    /// What was last received, oldest first.
+    pub fn trains(&mut self) -> impl Iterator<Item = Train<'_>> {
+        let slots = self.bytes.chunks_exact_mut(SLOT_BYTES);
+        self.arrivals.iter().zip(slots).map(|(arrival, slot)| Train {
+            from: arrival.from,
+            datagrams: slot[..arrival.len].chunks_mut(arrival.segment),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::{Instruction, steer, wait_readable};
+
+    const ANY: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0);
+
+    fn next_train(socket: &Socket) -> Vec<Vec<u8>> {
+        let mut inbox = Inbox::default();
+        wait_readable([socket.as_fd()], Duration::from_secs(10));
+        socket.receive(&mut inbox);
+        inbox.trains().next().unwrap().datagrams.map(|datagram| datagram.to_vec()).collect()
+    }
+
+    #[test]
+    fn a_train_arrives_as_one_and_is_cut_where_it_was_joined() {
+        let socket = Socket::bind(ANY, 1 << 16).unwrap();
+        socket.send(socket.address().unwrap(), b"aaabbbc", 3).unwrap();
+        assert_eq!(next_train(&socket), [&b"aaa"[..], b"bbb", b"c"]);
+    }
+
+    #[test]
+    fn a_program_chooses_the_socket() {
+        let first = Socket::bind_shared(ANY, 1 << 16).unwrap();
+        let address = first.address().unwrap();
+        let second = Socket::bind_shared(address, 1 << 16).unwrap();
+        steer(&first, &[Instruction::Byte(0), Instruction::Modulo(2), Instruction::ChooseLoaded]).unwrap();
+        for byte in 0..8 {
+            first.send(address, &[byte], 1).unwrap();
+            assert_eq!(next_train(if byte % 2 == 0 { &first } else { &second }), [[byte]]);
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Sleeping until there is something to do.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
+
+use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::eventfd::{EfdFlags, EventFd};
+
+/// Wakes a thread that is in [`wait_readable`].
+pub struct Bell(EventFd);
+
+impl Bell {
+    /// A bell that has not rung.
+    pub fn new() -> io::Result<Self> {
+        Ok(Self(EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?))
+    }
+
+    /// Makes the bell readable until it is silenced.
+    pub fn ring(&self) {
+        // It can fail only if it has been rung 2^64 times already.
+        let _ = self.0.write(1);
+    }
+
+    /// Call this before looking for what the ringer left, so that no ring is missed.
+    pub fn silence(&self) {
+        let _ = self.0.read();
+    }
+}
+
+impl AsFd for Bell {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+/// Waits up to `timeout` for any of `sources` to have input, and says which do.
+pub fn wait_readable<const N: usize>(sources: [BorrowedFd<'_>; N], timeout: Duration) -> [bool; N] {
+    let mut polled = sources.map(|source| PollFd::new(source, PollFlags::POLLIN));
+    // An interrupted wait reports nothing readable, and the caller's loop comes round again.
+    let _ = ppoll(&mut polled, Some(timeout.into()), None);
+    polled.map(|source| source.any().unwrap_or(false))
+}

@@ -1,0 +1,12 @@
+//! Encryption and authentication between nodes, under one cluster key.
+//!
+//! Every sender has its own AES-256-GCM key for every receiver, derived from the cluster key and the names of
+//! both ends. A name includes the run of the process, so a counter is a safe nonce, and nothing recorded can be
+//! played to a node that has restarted since.
+
+mod key;
+mod replay;
+mod stream;
+
+pub use key::{ClusterKey, KeyError};
+pub use stream::{Endpoint, FORMAT, HEADER_LEN, OVERHEAD, Opener, Rejected, Sealer, sender};

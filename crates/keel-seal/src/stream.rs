@@ -1,0 +1,210 @@
+//! Sealed datagrams from one endpoint to another.
+//!
+//! A datagram is a header in the clear, the encrypted payload, and a tag that covers both.
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use zerocopy::little_endian::{U16, U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::ClusterKey;
+use crate::replay::Window;
+
+/// The version of everything that nodes send each other, records included. Nodes that differ cannot talk.
+pub const FORMAT: u8 = 1;
+/// The bytes before the payload.
+pub const HEADER_LEN: usize = size_of::<Header>();
+/// The bytes before and after the payload.
+pub const OVERHEAD: usize = HEADER_LEN + TAG_LEN;
+const TAG_LEN: usize = 16;
+/// A key seals 2^22 datagrams, at most 275 GB, which is within what TLS 1.3 allows for this cipher.
+const GENERATION_SHIFT: u32 = 22;
+
+/// One socket of one run of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Endpoint {
+    /// The node's number.
+    pub node: u16,
+    /// Must never repeat for a node.
+    pub incarnation: u64,
+    /// Which of the node's sockets.
+    pub lane: u8,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Header {
+    format: u8,
+    lane: u8,
+    node: U16,
+    /// Only so that a datagram from or for another run is not mistaken for a forgery.
+    runs: U32,
+    counter: U64,
+}
+
+/// Why a datagram was ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejected {
+    /// It is in another version of the format.
+    Format,
+    /// Its sender is not a member, or it was meant for an earlier run of the receiver.
+    Stranger,
+    /// It was not sealed with the cluster key for this receiver, or was changed on the way.
+    Forged,
+    /// It is genuine, but has been seen before.
+    Replayed,
+}
+
+/// The node and lane that a datagram claims to be from.
+pub fn sender(datagram: &[u8]) -> Result<(u16, u8), Rejected> {
+    header(datagram).map(|header| (header.node.get(), header.lane))
+}
+
+fn header(datagram: &[u8]) -> Result<Header, Rejected> {
+    match Header::read_from_prefix(datagram) {
+        Ok((header, _)) if header.format != FORMAT => Err(Rejected::Format),
+        Ok((header, rest)) if rest.len() >= TAG_LEN => Ok(header),
+        _ => Err(Rejected::Forged),
+    }
+}
+
+/// The keys of one direction between two endpoints.
+struct Keys {
+    cluster: ClusterKey,
+    from: Endpoint,
+    to: Endpoint,
+    current: Option<(u64, LessSafeKey)>,
+}
+
+impl Keys {
+    fn runs(&self) -> U32 {
+        ((self.from.incarnation ^ self.to.incarnation) as u32).into()
+    }
+
+    /// Runs `operation` with the key for `counter`, and keeps that key if it succeeds.
+    fn with<T, E>(
+        &mut self,
+        counter: u64,
+        operation: impl FnOnce(&LessSafeKey, Nonce) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let mut nonce = [0; 12];
+        nonce[..8].copy_from_slice(&counter.to_le_bytes());
+        let (nonce, generation) = (Nonce::assume_unique_for_key(nonce), counter >> GENERATION_SHIFT);
+        if let Some((_, key)) = self.current.as_ref().filter(|(current, _)| *current == generation) {
+            return operation(key, nonce);
+        }
+        let end = |end: Endpoint| [end.node.into(), end.incarnation, end.lane.into()];
+        let context = [end(self.from), end(self.to), [FORMAT.into(), generation, 0]];
+        let secret = self.cluster.derive("datagrams", context.as_bytes());
+        let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &secret).expect("the secret is 32 bytes"));
+        let result = operation(&key, nonce)?;
+        self.current = Some((generation, key));
+        Ok(result)
+    }
+}
+
+/// Seals datagrams for one receiver. There must only ever be one for each pair of endpoints.
+pub struct Sealer {
+    keys: Keys,
+    counter: u64,
+}
+
+impl Sealer {
+    /// The sending half of a stream.
+    pub fn new(cluster: &ClusterKey, from: Endpoint, to: Endpoint) -> Self {
+        Self { keys: Keys { cluster: cluster.clone(), from, to, current: None }, counter: 0 }
+    }
+
+    /// Seals in place a datagram whose payload lies [`HEADER_LEN`] bytes in, with [`OVERHEAD`] bytes around it.
+    pub fn seal(&mut self, datagram: &mut [u8]) {
+        let Endpoint { node, lane, .. } = self.keys.from;
+        let (runs, counter) = (self.keys.runs(), self.counter.into());
+        let (header, rest) = datagram.split_at_mut(HEADER_LEN);
+        header.copy_from_slice(Header { format: FORMAT, lane, node: node.into(), runs, counter }.as_bytes());
+        let (payload, tag) = rest.split_at_mut(rest.len() - TAG_LEN);
+        let sealed = self.keys.with(self.counter, |key, nonce| {
+            key.seal_in_place_separate_tag(nonce, Aad::from(&*header), payload)
+        });
+        tag.copy_from_slice(sealed.expect("a datagram is not too long to seal").as_ref());
+        self.counter += 1;
+    }
+}
+
+/// Opens datagrams from one sender.
+pub struct Opener {
+    keys: Keys,
+    window: Window,
+}
+
+impl Opener {
+    /// The receiving half of a stream.
+    pub fn new(cluster: &ClusterKey, from: Endpoint, to: Endpoint) -> Self {
+        Self { keys: Keys { cluster: cluster.clone(), from, to, current: None }, window: Window::default() }
+    }
+
+    /// Decrypts in place, and returns the payload.
+    pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Result<&'a [u8], Rejected> {
+        let Header { runs, counter, .. } = header(datagram)?;
+        if runs != self.keys.runs() {
+            return Err(Rejected::Stranger);
+        }
+        let (header, rest) = datagram.split_at_mut(HEADER_LEN);
+        let opened =
+            self.keys.with(counter.get(), |key, nonce| key.open_in_place(nonce, Aad::from(&*header), rest));
+        let payload = opened.map_err(|_| Rejected::Forged)?;
+        // Only now: a forged counter must not move the window.
+        if self.window.admit(counter.get()) { Ok(payload) } else { Err(Rejected::Replayed) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const A: Endpoint = Endpoint { node: 0, incarnation: 7, lane: 1 };
+    const B: Endpoint = Endpoint { node: 1, incarnation: 9, lane: 1 };
+
+    fn key(digit: &str) -> ClusterKey {
+        digit.repeat(64).parse().unwrap()
+    }
+
+    fn sealed(sealer: &mut Sealer) -> Vec<u8> {
+        let mut datagram = [&[0; HEADER_LEN][..], b"subscriber", &[0; TAG_LEN]].concat();
+        sealer.seal(&mut datagram);
+        assert!(!datagram.windows(10).any(|window| window == b"subscriber"));
+        datagram
+    }
+
+    #[test]
+    fn opens_each_datagram_once_in_any_order_and_across_a_change_of_key() {
+        let (mut sealer, mut opener) = (Sealer::new(&key("a"), A, B), Opener::new(&key("a"), A, B));
+        sealer.counter = (1 << GENERATION_SHIFT) - 2;
+        let datagrams: Vec<_> = (0..200).map(|_| sealed(&mut sealer)).collect();
+        for at in [2, 0, 3, 1, 199] {
+            assert_eq!(opener.open(&mut datagrams[at].clone()), Ok(&b"subscriber"[..]));
+            assert_eq!(opener.open(&mut datagrams[at].clone()), Err(Rejected::Replayed));
+        }
+        assert_eq!(opener.open(&mut datagrams[3].clone()), Err(Rejected::Replayed));
+    }
+
+    #[test]
+    fn any_changed_or_missing_byte_is_noticed() {
+        let datagram = sealed(&mut Sealer::new(&key("a"), A, B));
+        let mut opener = Opener::new(&key("a"), A, B);
+        for at in 0..datagram.len() {
+            let mut changed = datagram.clone();
+            changed[at] ^= 0x40;
+            assert!(opener.open(&mut changed).is_err());
+            assert!(opener.open(&mut datagram[..at].to_vec()).is_err());
+        }
+        assert!(opener.open(&mut datagram.clone()).is_ok());
+    }
+
+    #[test]
+    fn only_the_run_it_was_meant_for_can_open_it() {
+        let datagram = sealed(&mut Sealer::new(&key("a"), A, B));
+        let restarted = Endpoint { incarnation: B.incarnation + (1 << 32), ..B };
+        for (key, to) in [(key("b"), B), (key("a"), restarted), (key("a"), Endpoint { lane: 2, ..B })] {
+            assert_eq!(Opener::new(&key, A, to).open(&mut datagram.clone()), Err(Rejected::Forged));
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! Asks a whole cluster, some of which may be dead.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use keel_cluster::Registration;
+use keel_etcd::Etcd;
+use keel_functions::Flow;
+use keel_seal::ClusterKey;
+use keel_state::{Record, ShardId, ShardTime, Slot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout, timeout_at};
+use zerocopy::FromBytes;
+
+use super::connection::{Connection, Fault};
+use super::{Filter, NodeStatus, Request, Response, Summary};
+use crate::config::Config;
+
+/// For a node that others can still hear.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// For one that none of them can.
+const ROUND: Duration = Duration::from_millis(100);
+
+/// A flow, as its owner has it.
+#[derive(Clone, Copy)]
+pub struct FoundFlow<'a> {
+    /// Its record.
+    pub flow: Flow,
+    /// Until its deadline.
+    pub expires_in: Duration,
+    /// Its shard.
+    pub shard: ShardId,
+    /// The name of the shard's owner.
+    pub node: &'a str,
+}
+
+/// A way to every node of a cluster.
+pub struct Client {
+    key: ClusterKey,
+    shards: usize,
+    members: Vec<Registration>,
+}
+
+impl Client {
+    /// Finds the nodes through etcd or through the node that `config` describes, whichever answers first.
+    pub async fn find(config: &Config) -> Result<Self> {
+        let from_etcd = async { Etcd::new(&config.cluster.etcd, &config.cluster.name).await?.read().await };
+        let from_node = timeout(PATIENCE, status(config.address(), config.key.clone()));
+        tokio::pin!(from_etcd, from_node);
+        let from_node = tokio::select! {
+            Ok(contents) = &mut from_etcd => Err(contents),
+            Ok(Ok(status)) = &mut from_node => Ok(status),
+            else => bail!("{}; the node at {} does not answer either, or has another `cluster.key_file`", config.etcd_unreachable(), config.address()),
+        };
+        let (shards, members) = match from_node {
+            Ok(status) => (status.view.map.len(), status.view.members),
+            Err(contents) => {
+                let charter = contents.charter.with_context(|| {
+                    format!(
+                        "etcd knows no cluster {:?}; check `cluster.name`, or start a node",
+                        config.cluster.name
+                    )
+                })?;
+                config.check_access(&charter)?;
+                (
+                    config.cluster.shards.into(),
+                    contents.registrations.into_iter().filter(|node| !node.gone).collect(),
+                )
+            }
+        };
+        Ok(Self { key: config.key.clone(), shards, members })
+    }
+
+    /// Asks every node how it is, and puts the answers together.
+    pub async fn summary(&self) -> Summary {
+        let give_up_at = Instant::now() + PATIENCE;
+        let ask = |node: &Registration| status(node.address, self.key.clone());
+        let mut asking: JoinSet<_> = self.members.iter().map(ask).collect();
+        let mut answers = BTreeMap::new();
+        loop {
+            let round_ends = Instant::now() + ROUND;
+            while let Ok(Some(answer)) = timeout_at(round_ends, asking.join_next()).await {
+                answers.extend(
+                    answer.ok().and_then(Result::ok).map(|answer| (answer.view.me.member.node, answer)),
+                );
+            }
+            let mut heard = answers.values().flat_map(|answer| &answer.view.health);
+            let hopeful = answers.is_empty()
+                || heard.any(|(node, health)| health.in_contact() && !answers.contains_key(node));
+            if asking.is_empty() || !hopeful || round_ends >= give_up_at {
+                return Summary::new(self.shards, &self.members, &answers.into_values().collect::<Vec<_>>());
+            }
+            // The silent node may have died just now. Its peers will know in a moment.
+            answers.values().for_each(|answer| drop(asking.spawn(ask(&answer.view.me))));
+        }
+    }
+
+    /// Shows `visit` the flows of `shards` that pass `filter`, until it breaks off. Returns the shards that could
+    /// not be listed in full, because their owner is out of reach or changed meanwhile.
+    pub async fn flows(
+        &self,
+        shards: impl Fn(ShardId) -> bool,
+        filter: &Filter,
+        mut visit: impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
+    ) -> Vec<ShardId> {
+        let summary = self.summary().await;
+        let mut missing = Vec::new();
+        for place in summary.map.iter().filter(|place| shards(place.shard)) {
+            let reachable =
+                summary.nodes.iter().any(|node| Some(&node.name) == place.owner.as_ref() && node.answered());
+            let owner =
+                self.members.iter().find(|node| reachable && Some(&node.name) == place.owner.as_ref());
+            let listed = match owner {
+                Some(owner) => self.list(owner, place.shard, filter, &mut visit).await.ok(),
+                None => None,
+            };
+            match listed {
+                Some(ControlFlow::Break(())) => break,
+                Some(ControlFlow::Continue(())) => {}
+                None => missing.push(place.shard),
+            }
+        }
+        missing
+    }
+
+    async fn list(
+        &self,
+        owner: &Registration,
+        shard: ShardId,
+        filter: &Filter,
+        visit: &mut impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
+    ) -> Result<ControlFlow<()>, Fault> {
+        let mut connection = timeout(PATIENCE, Connection::connect(owner.address, &self.key)).await??;
+        let mut next = Some(Slot(0));
+        while let Some(from) = next {
+            connection.send(&Request::Flows { shard, from, filter: filter.clone() }).await?;
+            let Response::Flows(Some(page)) = timeout(PATIENCE, connection.receive()).await?? else {
+                return Err(Fault::Malformed);
+            };
+            for record in page.records.chunks(size_of::<Flow>()) {
+                let flow = Flow::read_from_bytes(record).map_err(|_| Fault::Malformed)?;
+                let expires_in =
+                    Duration::from_millis(flow.deadline().millis_since(ShardTime(page.now_ms)).max(0) as u64);
+                if visit(FoundFlow { flow, expires_in, shard, node: &owner.name }).is_break() {
+                    return Ok(ControlFlow::Break(()));
+                }
+            }
+            next = page.next;
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+}
+
+async fn status(address: SocketAddrV4, key: ClusterKey) -> Result<NodeStatus, Fault> {
+    let mut connection = Connection::connect(address, &key).await?;
+    connection.send(&Request::Status).await?;
+    match connection.receive().await? {
+        Response::Status(status) => Ok(*status),
+        Response::Flows(_) => Err(Fault::Malformed),
+    }
+}

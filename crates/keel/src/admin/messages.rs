@@ -1,0 +1,101 @@
+//! What a command can ask a node, and what it hears back.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use ipnet::Ipv4Net;
+use keel_cluster::{Health, Registration};
+use keel_functions::{Flow, Protocol};
+use keel_state::{Entry, NodeId, Report, ShardId, Slot};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    Status,
+    Flows { shard: ShardId, from: Slot, filter: Filter },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Response {
+    Status(Box<NodeStatus>),
+    /// `None` if the node does not own the shard.
+    Flows(Option<FlowPage>),
+}
+
+/// One node's account of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// What it knows of the cluster.
+    pub view: NodeView,
+    /// The shards that it has a copy of, each with its flows.
+    pub shards: Vec<(Report, usize)>,
+    /// Everything that it has counted since it started.
+    pub counters: BTreeMap<String, u64>,
+}
+
+/// The cluster as one node sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeView {
+    /// The node.
+    pub me: Registration,
+    /// Whether it offers itself to the routers.
+    pub serving: bool,
+    /// Every node, this one included.
+    pub members: Vec<Registration>,
+    /// What it thinks of the others.
+    pub health: BTreeMap<NodeId, Health>,
+    /// The newest entry that it knows for each shard.
+    pub map: Vec<Option<Entry>>,
+    /// Shards that it owns and that have yet to reach their place.
+    pub misplaced: usize,
+    /// Evictions since the cluster was created.
+    pub failovers: usize,
+    /// Whether any member of etcd answers it.
+    pub reaches_etcd: bool,
+    /// Whether etcd holds an older map than it does.
+    pub etcd_is_behind: bool,
+    /// The routers with which its BFD is down.
+    pub routers_down: Vec<SocketAddrV4>,
+}
+
+/// Some of a shard's flows.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FlowPage {
+    /// The shard's own time.
+    pub now_ms: u32,
+    /// [`Flow`]s, end to end.
+    #[serde(with = "serde_bytes")]
+    pub records: Vec<u8>,
+    /// Where the next page starts, if there is one.
+    pub next: Option<Slot>,
+}
+
+/// Which flows to list. A flow must match every part that is given.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Filter {
+    /// Its inside address is in this prefix.
+    pub subscriber: Option<Ipv4Net>,
+    /// It has this external address, and port.
+    pub external: Option<(Ipv4Addr, Option<u16>)>,
+    /// It has this remote address, and port.
+    pub remote: Option<(Ipv4Addr, Option<u16>)>,
+    /// It is of this protocol.
+    pub protocol: Option<Protocol>,
+    /// Flows that have ended, and whose port is resting, are listed too.
+    pub resting: bool,
+}
+
+impl Filter {
+    pub(crate) fn admits(&self, flow: &Flow) -> bool {
+        let is = |end: SocketAddrV4| {
+            move |(address, port): (Ipv4Addr, Option<u16>)| {
+                address == *end.ip() && port.is_none_or(|port| port == end.port())
+            }
+        };
+        (self.resting || !flow.is_resting())
+            && self.subscriber.is_none_or(|prefix| prefix.contains(flow.inside().ip()))
+            && self.external.is_none_or(is(flow.external()))
+            && self.remote.is_none_or(is(flow.remote()))
+            && self.protocol.is_none_or(|protocol| protocol == flow.protocol())
+    }
+}

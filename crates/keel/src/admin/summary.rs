@@ -1,0 +1,239 @@
+//! The state of the cluster, put together from the nodes that answered. This is what `keel status --json` prints.
+
+use std::collections::BTreeMap;
+
+use keel_cluster::Registration;
+use keel_state::{Entry, Holder, Member, Report, ShardId, Standing};
+use serde::Serialize;
+
+use super::NodeStatus;
+
+/// The whole cluster.
+#[derive(Clone, Debug, Serialize)]
+pub struct Summary {
+    /// Live flows on the owners that answered.
+    pub flows: usize,
+    /// Shards in the cluster.
+    pub shards: usize,
+    /// Shards that lack two complete copies on nodes that answered and hear each other.
+    pub shards_unprotected: usize,
+    /// Shards that are on their way to another node.
+    pub shards_moving: usize,
+    /// Times that a node was evicted from its shards, since the cluster was created.
+    pub failovers: usize,
+    /// What an operator should know.
+    pub warnings: Vec<String>,
+    /// The nodes, by name.
+    pub nodes: Vec<NodeSummary>,
+    /// The shards, in order.
+    pub map: Vec<ShardSummary>,
+}
+
+/// One node.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct NodeSummary {
+    /// Its name.
+    pub name: String,
+    /// `serving`, `joining` or `unreachable`.
+    pub state: &'static str,
+    /// Live flows in the shards that it owns.
+    pub flows_owned: usize,
+    /// Live flows in the shards that it backs up.
+    pub flows_backed_up: usize,
+    /// Shards that it owns.
+    pub shards_owned: usize,
+    /// Shards that it backs up.
+    pub shards_backed_up: usize,
+    /// Everything that it has counted since it started.
+    pub counters: BTreeMap<String, u64>,
+}
+
+/// One shard.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ShardSummary {
+    /// Its number.
+    pub shard: ShardId,
+    /// Zero until it has an entry.
+    pub epoch: u32,
+    /// The name of its owner.
+    pub owner: Option<String>,
+    /// The names of its backups.
+    pub backups: Vec<String>,
+    /// Whether it would survive a failure now.
+    pub protected: bool,
+    /// How many times it has lost all its state.
+    pub losses: u32,
+}
+
+impl NodeSummary {
+    /// Whether the node could be asked.
+    pub fn answered(&self) -> bool {
+        self.state != "unreachable"
+    }
+}
+
+struct Answers<'a> {
+    members: &'a [Registration],
+    answers: &'a [NodeStatus],
+    /// The newest entry that anyone knows for each shard.
+    map: Vec<Option<&'a Entry>>,
+}
+
+impl Summary {
+    pub(super) fn new(shards: usize, members: &[Registration], answers: &[NodeStatus]) -> Self {
+        let newest = |shard: usize| {
+            answers
+                .iter()
+                .filter_map(|answer| answer.view.map.get(shard)?.as_ref())
+                .max_by_key(|entry| entry.epoch)
+        };
+        let all = Answers { members, answers, map: (0..shards).map(newest).collect() };
+        let mut nodes: Vec<_> = members.iter().map(|node| all.node(node)).collect();
+        nodes.sort_by(|one, other| (one.name.len(), &one.name).cmp(&(other.name.len(), &other.name)));
+        let map: Vec<_> = (0..shards as u16).map(|shard| all.shard(ShardId(shard))).collect();
+        Self {
+            flows: nodes.iter().map(|node| node.flows_owned).sum(),
+            shards,
+            shards_unprotected: map.iter().filter(|shard| !shard.protected).count(),
+            shards_moving: answers.iter().map(|answer| answer.view.misplaced).sum(),
+            failovers: answers.iter().map(|answer| answer.view.failovers).max().unwrap_or(0),
+            warnings: all.warnings(),
+            nodes,
+            map,
+        }
+    }
+}
+
+impl Answers<'_> {
+    fn of(&self, member: Member) -> Option<&NodeStatus> {
+        self.answers.iter().find(|answer| answer.view.me.member == member)
+    }
+
+    fn name(&self, member: Member) -> String {
+        let node = self.members.iter().find(|node| node.member.node == member.node);
+        node.map_or_else(|| format!("#{}", member.node), |node| node.name.clone())
+    }
+
+    /// Whether the newest entry still gives the node the copy that it reports.
+    fn is_current(&self, member: Member, report: &Report) -> bool {
+        let owns = matches!(report.standing, Standing::Owner { .. });
+        let entry = self.map.get(report.shard.index()).copied().flatten();
+        entry.is_some_and(|entry| entry.holder(member).is_some() && owns == (entry.owner.member == member))
+    }
+
+    fn standing(&self, shard: ShardId, member: Member) -> Option<Standing> {
+        let mut reports = self.of(member)?.shards.iter().map(|(report, _)| report);
+        reports.find(|report| report.shard == shard).map(|report| report.standing)
+    }
+
+    fn node(&self, node: &Registration) -> NodeSummary {
+        let mut summary =
+            NodeSummary { name: node.name.clone(), state: "unreachable", ..NodeSummary::default() };
+        let Some(answer) = self.answers.iter().find(|answer| answer.view.me.name == node.name) else {
+            return summary;
+        };
+        summary.state = if answer.view.serving { "serving" } else { "joining" };
+        summary.counters.clone_from(&answer.counters);
+        for (report, flows) in
+            answer.shards.iter().filter(|(report, _)| self.is_current(answer.view.me.member, report))
+        {
+            let (shards, total) = match report.standing {
+                Standing::Owner { .. } => (&mut summary.shards_owned, &mut summary.flows_owned),
+                _ => (&mut summary.shards_backed_up, &mut summary.flows_backed_up),
+            };
+            *shards += 1;
+            *total += flows;
+        }
+        summary
+    }
+
+    fn shard(&self, shard: ShardId) -> ShardSummary {
+        let Some(entry) = self.map[shard.index()] else {
+            return ShardSummary { shard, ..ShardSummary::default() };
+        };
+        // A report from an earlier epoch will do if the copy was carried over, as it is throughout a planned move.
+        let complete = |holder: &&Holder| {
+            let mut reports = self.of(holder.member).into_iter().flat_map(|answer| &answer.shards);
+            reports.any(|(report, _)| {
+                report.shard == shard && report.epoch >= holder.since && report.standing != Standing::Filling
+            })
+        };
+        let heard = |holder: &&Holder| {
+            let health =
+                self.of(entry.owner.member).and_then(|owner| owner.view.health.get(&holder.member.node));
+            health.is_some_and(|health| health.in_contact())
+        };
+        ShardSummary {
+            shard,
+            epoch: entry.epoch.0,
+            owner: Some(self.name(entry.owner.member)),
+            backups: entry.backups.iter().map(|backup| self.name(backup.member)).collect(),
+            protected: complete(&&entry.owner)
+                && entry.backups.iter().filter(heard).any(|backup| complete(&backup)),
+            losses: entry.losses,
+        }
+    }
+
+    fn warnings(&self) -> Vec<String> {
+        let mut warnings = Vec::new();
+        let mut warn = |applies: bool, warning: String| warnings.extend(applies.then_some(warning));
+        let nodes = |test: &dyn Fn(&NodeStatus) -> bool| {
+            let names =
+                self.answers.iter().filter(|answer| test(answer)).map(|answer| answer.view.me.name.as_str());
+            let mut names: Vec<_> = names.collect();
+            names.sort_unstable();
+            names.join(", ")
+        };
+        let shards = |test: &dyn Fn(ShardId, &Entry) -> bool| {
+            (0..)
+                .zip(&self.map)
+                .filter(|(shard, entry)| entry.is_some_and(|entry| test(ShardId(*shard), entry)))
+                .count()
+        };
+
+        let up = self.answers.len();
+        warn(
+            up < 3,
+            format!(
+                "{up} nodes answer; it takes 3 to go on forwarding after a failure, and 2 to forward at all"
+            ),
+        );
+        let cut_off = nodes(&|answer| !answer.view.reaches_etcd);
+        warn(
+            !cut_off.is_empty(),
+            format!(
+                "etcd is out of reach of {cut_off}, so a failure now would stall shards; check `cluster.etcd`"
+            ),
+        );
+        let ahead = nodes(&|answer| answer.view.etcd_is_behind);
+        warn(
+            !ahead.is_empty(),
+            format!(
+                "etcd holds an older map than {ahead}: it was restored or wiped, and no shard can change hands"
+            ),
+        );
+        let unrouted = nodes(&|answer| answer.view.serving && !answer.view.routers_down.is_empty());
+        warn(!unrouted.is_empty(), format!("BFD is down between a router and {unrouted}"));
+        let closed = shards(&|shard, entry| {
+            !entry
+                .holders()
+                .any(|holder| self.standing(shard, holder.member).is_some_and(|it| it != Standing::Filling))
+        });
+        warn(
+            closed > 0,
+            format!(
+                "{closed} shards are closed until a node with a complete copy returns; if none will, run `keel forget NODE` for each of their holders"
+            ),
+        );
+        let resting = shards(&|shard, entry| {
+            matches!(self.standing(shard, entry.owner.member), Some(Standing::Owner { resting: true, .. }))
+        });
+        warn(
+            resting > 0,
+            format!(
+                "{resting} shards lost every copy of their flows, and stay closed until their ports have rested"
+            ),
+        );
+        warnings
+    }
+}

@@ -1,0 +1,151 @@
+//! `keel flows`. There may be tens of millions, so they are written as they come.
+
+use std::io::{self, BufWriter, Write};
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::ControlFlow;
+
+use anyhow::{Result, ensure};
+use ipnet::Ipv4Net;
+use keel_functions::Protocol;
+use keel_state::ShardId;
+
+use crate::admin::{Client, Filter, FoundFlow};
+use crate::config::Config;
+
+/// The arguments of `keel flows`.
+#[derive(clap::Args)]
+pub struct Flows {
+    /// Only flows of this subscriber, or of the subscribers in this prefix.
+    #[arg(long, value_name = "ADDRESS|PREFIX", value_parser = prefix)]
+    subscriber: Option<Ipv4Net>,
+    /// Only flows that are seen outside with this address and port.
+    #[arg(long, value_name = "ADDRESS[:PORT]", value_parser = end)]
+    external: Option<(Ipv4Addr, Option<u16>)>,
+    /// Only flows with this far end.
+    #[arg(long, value_name = "ADDRESS[:PORT]", value_parser = end)]
+    remote: Option<(Ipv4Addr, Option<u16>)>,
+    /// Only flows of this protocol: tcp, udp or icmp.
+    #[arg(long)]
+    protocol: Option<Protocol>,
+    /// Also flows that have ended and whose port is resting.
+    #[arg(long)]
+    resting: bool,
+    /// Stop after this many.
+    #[arg(long, value_name = "N")]
+    limit: Option<usize>,
+    /// Print one JSON document.
+    #[arg(long)]
+    json: bool,
+}
+
+impl Flows {
+    /// Runs the command.
+    pub fn run(&self, config: &Config) -> Result<()> {
+        let Self { subscriber, external, remote, protocol, resting, limit, json } = *self;
+        let filter = Filter { subscriber, external, remote, protocol, resting };
+        let only = subscriber
+            .filter(|prefix| prefix.prefix_len() == 32)
+            .map(|one| config.plan.shard_of_subscriber(one.addr()));
+        let only = only.or_else(|| config.plan.shard_of_external(external?.0));
+
+        let mut out = BufWriter::new(io::stdout().lock());
+        let missing = super::block_on(async {
+            let client = Client::find(config).await?;
+            write_opening(&mut out, json)?;
+            let (mut listed, mut written) = (0, Ok(()));
+            let visit = |found: FoundFlow<'_>| {
+                if Some(listed) == limit || written.is_err() {
+                    return ControlFlow::Break(());
+                }
+                written = if json {
+                    write_json(&mut out, &found, listed == 0)
+                } else {
+                    write_row(&mut out, &found)
+                };
+                listed += 1;
+                ControlFlow::Continue(())
+            };
+            let missing = client.flows(|shard| only.is_none_or(|only| only == shard), &filter, visit).await;
+            Ok(written.map(|()| missing)?)
+        })?;
+        let numbers = missing.iter().map(ShardId::to_string).collect::<Vec<_>>().join(", ");
+        if json {
+            writeln!(out, "\n], \"shards_missing\": [{numbers}]}}")?;
+        }
+        out.flush()?;
+        ensure!(
+            missing.is_empty(),
+            "the owners of shards {numbers} did not answer, so flows may be missing; try again, or see `keel status`"
+        );
+        Ok(())
+    }
+}
+
+fn write_opening(out: &mut impl Write, json: bool) -> io::Result<()> {
+    if json {
+        return write!(out, "{{\"flows\": [");
+    }
+    write_columns(
+        out,
+        [&"PROTO", &"INSIDE", &"EXTERNAL", &"REMOTE", &"STATE", &"PACKETS", &"BYTES", &"EXPIRES", &"NODE"],
+    )
+}
+
+fn write_row(
+    out: &mut impl Write,
+    FoundFlow { flow, expires_in, node, .. }: &FoundFlow<'_>,
+) -> io::Result<()> {
+    let (protocol, expires) = (flow.protocol().to_string(), format!("{}s", expires_in.as_secs()));
+    let (inside, external, remote) = (flow.inside(), flow.external(), flow.remote());
+    write_columns(
+        out,
+        [
+            &protocol,
+            &inside,
+            &external,
+            &remote,
+            &flow.state_name(),
+            &flow.packets(),
+            &flow.bytes(),
+            &expires,
+            node,
+        ],
+    )
+}
+
+fn write_columns(
+    out: &mut impl Write,
+    [a, b, c, d, e, f, g, h, i]: [&dyn std::fmt::Display; 9],
+) -> io::Result<()> {
+    writeln!(out, "{a:5} {b:21} {c:21} {d:21} {e:12} {f:>9} {g:>12} {h:>7} {i}")
+}
+
+fn write_json(out: &mut impl Write, found: &FoundFlow<'_>, first: bool) -> io::Result<()> {
+    let flow = &found.flow;
+    let object = serde_json::json!({
+        "protocol": flow.protocol(),
+        "inside": flow.inside(),
+        "external": flow.external(),
+        "remote": flow.remote(),
+        "state": flow.state_name(),
+        "packets": flow.packets(),
+        "bytes": flow.bytes(),
+        "expires_in_s": found.expires_in.as_secs_f64(),
+        "shard": found.shard,
+        "node": found.node,
+    });
+    write!(out, "{}\n  {object}", if first { "" } else { "," })
+}
+
+fn prefix(text: &str) -> Result<Ipv4Net, &'static str> {
+    let one = text.parse::<Ipv4Addr>().map(Ipv4Net::from);
+    one.or_else(|_| text.parse())
+        .map_err(|_| "write an address such as 100.64.0.7, or a prefix such as 100.64.0.0/24")
+}
+
+fn end(text: &str) -> Result<(Ipv4Addr, Option<u16>), &'static str> {
+    let with_port = text.parse::<SocketAddrV4>().map(|end| (*end.ip(), Some(end.port())));
+    with_port
+        .or_else(|_| text.parse().map(|address| (address, None)))
+        .map_err(|_| "write 198.18.0.7 or 198.18.0.7:1024")
+}

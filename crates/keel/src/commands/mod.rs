@@ -1,0 +1,35 @@
+//! The operator's commands.
+
+mod flows;
+mod forget;
+mod status;
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+
+pub use self::flows::Flows;
+pub use self::forget::Forget;
+pub use self::status::Status;
+use crate::config::Config;
+
+/// `keel check-config`. To have loaded a configuration is to have checked it.
+pub fn check_config(config: &Config) -> Result<()> {
+    let mut out = io::stdout().lock();
+    writeln!(out, "The configuration of node {:?} is valid. Every node must agree on:", config.node.name)?;
+    let charter = config.charter();
+    writeln!(out, "  the key with fingerprint {}", charter.key_fingerprint)?;
+    for (setting, value) in charter.settings {
+        writeln!(out, "  {setting} = {value}")?;
+    }
+    Ok(())
+}
+
+/// Whether a command failed only because its output was closed.
+pub fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+}
+
+pub(crate) fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+}

@@ -1,0 +1,79 @@
+//! `keel status`.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use comfy_table::{CellAlignment, Table, presets};
+
+use crate::admin::{Client, Summary};
+use crate::config::Config;
+
+/// The arguments of `keel status`.
+#[derive(clap::Args)]
+pub struct Status {
+    /// Print one JSON document, with the map and every counter as well.
+    #[arg(long)]
+    json: bool,
+    /// List each node's counters too.
+    #[arg(long)]
+    counters: bool,
+}
+
+impl Status {
+    /// Runs the command.
+    pub fn run(&self, config: &Config) -> Result<()> {
+        let summary = super::block_on(async { Ok(Client::find(config).await?.summary().await) })?;
+        let mut out = io::stdout().lock();
+        if self.json {
+            return Ok(writeln!(out, "{}", serde_json::to_string_pretty(&summary)?)?);
+        }
+        let Summary { flows, shards, shards_unprotected, shards_moving, failovers, .. } = summary;
+        writeln!(
+            out,
+            "{flows} flows in {shards} shards: {shards_unprotected} unprotected, {shards_moving} moving. Failovers: {failovers}.\n"
+        )?;
+        writeln!(out, "{}", nodes(&summary))?;
+        if self.counters {
+            writeln!(out, "\n{}", counters(&summary))?;
+        }
+        for warning in &summary.warnings {
+            writeln!(out, "\nwarning: {warning}")?;
+        }
+        Ok(())
+    }
+}
+
+fn nodes(summary: &Summary) -> String {
+    let header =
+        ["NODE", "STATE", "SHARDS OWNED", "BACKED UP", "FLOWS OWNED", "BACKED UP"].map(str::to_owned);
+    let rows = summary.nodes.iter().map(|node| {
+        let numbers = [node.shards_owned, node.shards_backed_up, node.flows_owned, node.flows_backed_up];
+        let numbers = numbers.map(|number| if node.answered() { number.to_string() } else { "-".to_owned() });
+        [node.name.clone(), node.state.to_owned()].into_iter().chain(numbers).collect()
+    });
+    table(header.into(), rows, 2)
+}
+
+/// Leaves out the counters that are zero everywhere.
+fn counters(summary: &Summary) -> String {
+    let header =
+        std::iter::once("COUNTER".to_owned()).chain(summary.nodes.iter().map(|node| node.name.clone()));
+    let counted = summary.nodes.iter().flat_map(|node| &node.counters).filter(|(_, count)| **count > 0);
+    let names: std::collections::BTreeSet<_> = counted.map(|(name, _)| name).collect();
+    let rows = names.into_iter().map(|name| {
+        let counts =
+            summary.nodes.iter().map(|node| node.counters.get(name).map_or("-".to_owned(), u64::to_string));
+        std::iter::once(name.clone()).chain(counts).collect()
+    });
+    table(header.collect(), rows, 1)
+}
+
+fn table(header: Vec<String>, rows: impl Iterator<Item = Vec<String>>, first_number: usize) -> String {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).set_header(header).add_rows(rows);
+    table
+        .column_iter_mut()
+        .skip(first_number)
+        .for_each(|column| column.set_cell_alignment(CellAlignment::Right));
+    table.trim_fmt()
+}

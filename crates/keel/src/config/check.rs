@@ -1,0 +1,95 @@
+//! What makes a well-formed file unusable. The network functions check their own sections.
+
+use std::fmt::Display;
+use std::net::Ipv4Addr;
+use std::ops::RangeInclusive;
+
+use anyhow::{Result, ensure};
+
+use super::{Cluster, Node, Wire};
+
+/// A node's sockets are numbered in one byte, and each worker has two.
+const MAX_WORKERS: usize = 127;
+
+pub(super) fn node(node: &Node) -> Result<()> {
+    name("node.name", &node.name)?;
+    unicast("node.address", node.address)?;
+    within("node.workers", node.workers, 1..=MAX_WORKERS)?;
+    within("node.port", node.port, 1..=u16::MAX - 2 * node.workers as u16)?;
+    ensure!(
+        node.cpus.is_empty() || node.cpus.len() == node.workers,
+        "`node.cpus` lists {} CPUs but `node.workers` is {}; list one for each worker, or none",
+        node.cpus.len(),
+        node.workers
+    );
+    Ok(())
+}
+
+pub(super) fn cluster(cluster: &Cluster) -> Result<()> {
+    name("cluster.name", &cluster.name)?;
+    ensure!(!cluster.etcd.is_empty(), "`cluster.etcd` is empty; list a URL for each of etcd's members");
+    for url in &cluster.etcd {
+        let port = url.strip_prefix("http://").and_then(|rest| rest.rsplit_once(':')?.1.parse::<u16>().ok());
+        ensure!(port.is_some(), "`cluster.etcd` has {url:?}; write each member as \"http://HOST:PORT\"");
+    }
+    within("cluster.shards", cluster.shards, 1..=16_384)?;
+    within("cluster.mtu", cluster.mtu, 1200..=65_000)?;
+    within("cluster.heartbeat_ms", cluster.heartbeat_ms, 1..=1000)?;
+    // An echo is up to two heartbeats old just before the next one comes.
+    within("cluster.failure_timeout_ms", cluster.failure_timeout_ms, 3 * cluster.heartbeat_ms..=60_000)?;
+    within("cluster.hold_ms", cluster.hold_ms, 10..=900)
+}
+
+pub(super) fn wire(wire: &Wire) -> Result<()> {
+    within("wire.bfd_interval_ms", wire.bfd_interval_ms, 1..=10_000)?;
+    within("wire.bfd_multiplier", wire.bfd_multiplier, 2..=u8::MAX)?;
+    ensure!(
+        wire.inside.vni != wire.outside.vni,
+        "`wire.inside.vni` and `wire.outside.vni` are both {}; give each side its own",
+        wire.inside.vni
+    );
+    for (section, network) in [("wire.inside", &wire.inside), ("wire.outside", &wire.outside)] {
+        within(&format!("{section}.vni"), network.vni, 0..=0xff_ffff)?;
+        unicast(&format!("{section}.address"), network.address)?;
+        ensure!(
+            !network.routers.is_empty(),
+            "`{section}.routers` is empty; add a [[{section}.routers]] section"
+        );
+        for (at, router) in network.routers.iter().enumerate() {
+            unicast(&format!("{section}.routers.tunnel"), *router.tunnel.ip())?;
+            unicast(&format!("{section}.routers.address"), router.address)?;
+            let earlier = network.routers[..at].iter().map(|other| other.address);
+            ensure!(
+                earlier.chain([network.address]).all(|other| other != router.address),
+                "`{section}` uses the address {} twice; give this node and each router its own",
+                router.address
+            );
+        }
+    }
+    Ok(())
+}
+
+fn within<T: PartialOrd + Display>(setting: &str, value: T, range: RangeInclusive<T>) -> Result<()> {
+    ensure!(
+        range.contains(&value),
+        "`{setting}` is {value}; set it between {} and {}",
+        range.start(),
+        range.end()
+    );
+    Ok(())
+}
+
+fn name(setting: &str, name: &str) -> Result<()> {
+    let plain = name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_.".contains(letter));
+    ensure!(
+        plain && (1..=63).contains(&name.len()),
+        "`{setting}` is {name:?}; use 1 to 63 letters, digits, '-', '_' or '.'"
+    );
+    Ok(())
+}
+
+fn unicast(setting: &str, address: Ipv4Addr) -> Result<()> {
+    let many = address.is_unspecified() || address.is_broadcast() || address.is_multicast();
+    ensure!(!many, "`{setting}` is {address}; use the address of one host");
+    Ok(())
+}

@@ -1,0 +1,142 @@
+//! The configuration file as it is written. `examples/keel.toml` explains every setting.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::path::PathBuf;
+
+use ipnet::Ipv4Net;
+use keel_functions::{FirewallSettings, FlowSettings, NatSettings, SubscriberSettings, Timeouts};
+use keel_state::Side;
+use serde::Deserialize;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct File {
+    pub node: Node,
+    pub cluster: Cluster,
+    pub wire: Wire,
+    pub subscribers: SubscriberSettings,
+    #[serde(default)]
+    pub flows: FlowSettings,
+    #[serde(default)]
+    pub timeouts: Timeouts,
+    #[serde(default)]
+    pub nat: NatSettings,
+    #[serde(default)]
+    pub firewall: FirewallSettings,
+}
+
+/// `[node]`: this server.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Node {
+    /// Unique in the cluster.
+    pub name: String,
+    /// Where other nodes reach it.
+    pub address: Ipv4Addr,
+    /// The first of its ports.
+    #[serde(default = "number::<_, 7400>")]
+    pub port: u16,
+    /// Threads that handle packets.
+    #[serde(default = "number::<_, 1>")]
+    pub workers: usize,
+    /// A CPU for each worker, or none.
+    #[serde(default)]
+    pub cpus: Vec<usize>,
+}
+
+/// `[cluster]`: how the nodes work together.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cluster {
+    /// Keeps clusters apart in one etcd.
+    #[serde(default = "cluster_name")]
+    pub name: String,
+    /// A URL for each of etcd's members.
+    pub etcd: Vec<String>,
+    /// Holds the cluster key. A relative path starts from the configuration's folder.
+    pub key_file: PathBuf,
+    /// How many parts the state is split into.
+    #[serde(default = "number::<_, 48>")]
+    pub shards: u16,
+    /// Of the network between the nodes.
+    #[serde(default = "number::<_, 1500>")]
+    pub mtu: usize,
+    /// Between heartbeats.
+    #[serde(default = "number::<_, 10>")]
+    pub heartbeat_ms: u64,
+    /// The silence after which a peer is suspected.
+    #[serde(default = "number::<_, 60>")]
+    pub failure_timeout_ms: u64,
+    /// The longest that a packet may wait.
+    #[serde(default = "number::<_, 200>")]
+    pub hold_ms: u64,
+}
+
+/// `[wire]`: how packets come and go.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Wire {
+    /// This end of the VXLAN tunnels.
+    pub listen: SocketAddrV4,
+    /// Between BFD packets.
+    #[serde(default = "number::<_, 20>")]
+    pub bfd_interval_ms: u64,
+    /// BFD packets that may be missed.
+    #[serde(default = "number::<_, 3>")]
+    pub bfd_multiplier: u8,
+    /// Towards the subscribers.
+    pub inside: Network,
+    /// Towards the Internet.
+    pub outside: Network,
+}
+
+impl Wire {
+    /// Both networks, in the order of [`Side`]'s variants.
+    pub fn networks(&self) -> [(Side, &Network); 2] {
+        [(Side::Inside, &self.inside), (Side::Outside, &self.outside)]
+    }
+
+    /// Every router with its network, the inside ones first. A router's place in this order is its number.
+    pub fn routers(&self) -> impl Iterator<Item = (Side, &Network, &Router)> {
+        self.networks()
+            .into_iter()
+            .flat_map(|(side, network)| network.routers.iter().map(move |router| (side, network, router)))
+    }
+}
+
+/// `[wire.inside]` or `[wire.outside]`: one VXLAN network.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Network {
+    /// Its VXLAN network identifier.
+    pub vni: u32,
+    /// This node's address on it.
+    pub address: Ipv4Addr,
+    /// The only senders that are listened to.
+    pub routers: Vec<Router>,
+}
+
+/// A router on one network.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Router {
+    /// Its end of the tunnel.
+    pub tunnel: SocketAddrV4,
+    /// Its address inside the tunnel.
+    pub address: Ipv4Addr,
+    /// The destinations behind it.
+    #[serde(default = "everywhere")]
+    pub routes: Vec<Ipv4Net>,
+}
+
+fn number<T: TryFrom<u16, Error: std::fmt::Debug>, const N: u16>() -> T {
+    N.try_into().expect("a default fits its setting")
+}
+
+fn cluster_name() -> String {
+    "keel".to_owned()
+}
+
+fn everywhere() -> Vec<Ipv4Net> {
+    vec![Ipv4Net::default()]
+}

@@ -1,0 +1,197 @@
+//! A node's configuration, checked, and what follows from it.
+
+mod check;
+mod file;
+
+use std::net::SocketAddrV4;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use keel_etcd::Charter;
+use keel_functions::Plan;
+use keel_seal::ClusterKey;
+
+use self::file::File;
+pub use self::file::{Cluster, Network, Node, Router, Wire};
+
+/// The IPv4 and UDP headers.
+const UDP_OVERHEAD: usize = 28;
+
+/// Everything that a node or a command needs to be told.
+#[derive(Clone)]
+pub struct Config {
+    /// This server.
+    pub node: Node,
+    /// How the nodes work together.
+    pub cluster: Cluster,
+    /// How packets come and go.
+    pub wire: Wire,
+    /// What the network functions do.
+    pub plan: Arc<Plan>,
+    /// Read from `cluster.key_file`.
+    pub key: ClusterKey,
+}
+
+impl Config {
+    /// Reads and checks a file, and the key that it names.
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = std::fs::read_to_string(path).with_context(|| {
+            format!(
+                "cannot read the configuration {}; name another with --config or KEEL_CONFIG",
+                path.display()
+            )
+        })?;
+        let read_key = |file: &Path| {
+            let file = path.parent().unwrap_or(Path::new("")).join(file);
+            let key = std::fs::read_to_string(&file)
+                .map_err(anyhow::Error::from)
+                .and_then(|text| Ok(text.parse()?));
+            key.with_context(|| {
+                format!(
+                    "`cluster.key_file` must name a copy of the cluster's key, and {} is not one",
+                    file.display()
+                )
+            })
+        };
+        Self::parse(&text, read_key).with_context(|| path.display().to_string())
+    }
+
+    /// Checks the text of a file. `read_key` is given `cluster.key_file`.
+    pub fn parse(text: &str, read_key: impl FnOnce(&Path) -> Result<ClusterKey>) -> Result<Self> {
+        let File { node, cluster, wire, subscribers, flows, timeouts, nat, firewall } = toml::from_str(text)?;
+        check::node(&node)?;
+        check::cluster(&cluster)?;
+        check::wire(&wire)?;
+        let functions = keel_functions::Settings { subscribers, flows, timeouts, nat, firewall };
+        let plan = Arc::new(Plan::new(functions, cluster.shards)?);
+        Ok(Self { key: read_key(&cluster.key_file)?, node, cluster, wire, plan })
+    }
+
+    /// Where this node takes heartbeats and commands.
+    pub fn address(&self) -> SocketAddrV4 {
+        SocketAddrV4::new(self.node.address, self.node.port)
+    }
+
+    /// The charter of a cluster created from this configuration.
+    pub fn charter(&self) -> Charter {
+        let mut settings = self.plan.fixed_settings();
+        settings.insert("cluster.shards".to_owned(), self.cluster.shards.to_string());
+        Charter { format: keel_seal::FORMAT, key_fingerprint: self.key.fingerprint(), settings }
+    }
+
+    /// Checks that this configuration can talk to a cluster that has `charter`.
+    pub fn check_access(&self, charter: &Charter) -> Result<()> {
+        ensure!(
+            charter.format == keel_seal::FORMAT,
+            "cluster {:?} speaks format {} and this program speaks {}; use the same version of Keel as its nodes",
+            self.cluster.name,
+            charter.format,
+            keel_seal::FORMAT
+        );
+        ensure!(charter.key_fingerprint == self.key.fingerprint(), self.wrong_key());
+        Ok(())
+    }
+
+    /// Checks that a node with this configuration would lay out its state as the cluster does.
+    pub fn check_fixed_settings(&self, charter: &Charter) -> Result<()> {
+        for (setting, ours) in &self.charter().settings {
+            if let Some(theirs) = charter.settings.get(setting).filter(|theirs| *theirs != ours) {
+                bail!(
+                    "`{setting}` is {ours} here, but cluster {:?} was created with {theirs}; use that value, or \
+                     create a new cluster under another `cluster.name`",
+                    self.cluster.name
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// What to tell someone whose key is not the cluster's.
+    pub fn wrong_key(&self) -> String {
+        format!(
+            "`cluster.key_file` ({}) does not hold the key of cluster {:?}; copy the file from one of its nodes",
+            self.cluster.key_file.display(),
+            self.cluster.name
+        )
+    }
+
+    /// What to tell someone whose etcd does not answer.
+    pub fn etcd_unreachable(&self) -> String {
+        format!(
+            "cannot use etcd at {}; check `cluster.etcd`, and that most of its members are running",
+            self.cluster.etcd.join(", ")
+        )
+    }
+
+    pub(crate) fn datagram_bytes(&self) -> usize {
+        self.cluster.mtu - UDP_OVERHEAD
+    }
+
+    pub(crate) fn control_settings(&self) -> keel_cluster::Settings {
+        keel_cluster::Settings {
+            shards: self.cluster.shards.into(),
+            copies: 2,
+            heartbeat: Duration::from_millis(self.cluster.heartbeat_ms),
+            timeout: Duration::from_millis(self.cluster.failure_timeout_ms),
+            rest: self.plan.port_rest(),
+        }
+    }
+
+    pub(crate) fn engine_settings(&self, worker: usize) -> keel_state::Settings {
+        keel_state::Settings {
+            worker,
+            workers: self.node.workers,
+            message_bytes: self.datagram_bytes() - keel_seal::OVERHEAD,
+            hold: Duration::from_millis(self.cluster.hold_ms),
+            ..keel_state::Settings::new(self.cluster.shards.into())
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EXAMPLE: &str = include_str!("../../../../examples/keel.toml");
+
+    fn parse(text: &str) -> Result<Config> {
+        Config::parse(text, |_| Ok("0".repeat(64).parse()?))
+    }
+
+    #[test]
+    fn the_defaults_in_the_example_are_the_real_ones() {
+        let is_default = |line: &&str| line.split(' ').nth(1) == Some("=");
+        let lines = EXAMPLE.lines().map(|line| line.strip_prefix("# ").filter(is_default).unwrap_or(line));
+        let (spelt_out, plain) =
+            (parse(&lines.collect::<Vec<_>>().join("\n")).unwrap(), parse(EXAMPLE).unwrap());
+        let settings = |config: &Config| {
+            format!("{:?}", (&config.node, &config.cluster, &config.wire, config.charter()))
+        };
+        assert_eq!(settings(&spelt_out), settings(&plain));
+    }
+
+    #[test]
+    fn a_mistake_is_named() {
+        for (right, wrong, named) in [
+            ("# workers = 1", "workers = 0", "node.workers"),
+            ("# workers = 1", "wrokers = 2", "wrokers"),
+            ("# failure_timeout_ms = 60", "failure_timeout_ms = 20", "cluster.failure_timeout_ms"),
+            ("# shards = 48", "shards = 300", "cluster.shards"),
+            ("http://192.0.2.10:2379", "192.0.2.10", "cluster.etcd"),
+            ("vni = 200", "vni = 100", "wire.outside.vni"),
+            ("\"203.0.113.1\"", "\"203.0.113.10\"", "wire.inside"),
+        ] {
+            let error = format!("{:#}", parse(&EXAMPLE.replace(right, wrong)).err().expect(wrong));
+            assert!(error.contains(named), "{wrong}: {error}");
+        }
+    }
+
+    #[test]
+    fn a_node_that_would_lay_out_state_differently_is_refused() {
+        let charter = parse(EXAMPLE).unwrap().charter();
+        let other = parse(&EXAMPLE.replace("# port_block = 64", "port_block = 32")).unwrap();
+        assert!(other.check_fixed_settings(&charter).unwrap_err().to_string().contains("nat.port_block"));
+    }
+}

@@ -1,0 +1,64 @@
+//! What a node counts at its sockets. The state layer and the network functions count for themselves.
+
+use keel_seal::Rejected;
+use keel_state::Reason;
+use strum::{IntoStaticStr, VariantArray};
+
+/// Something that happened on the wire or between nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum Counter {
+    /// An IPv4 packet came from a router.
+    PacketsIn,
+    /// A packet went to a router.
+    PacketsOut,
+    /// A tunnel packet came from an address that is not a router of its network.
+    DropUnknownRouter,
+    /// A tunnel packet was cut short, was for another Ethernet address, or carried neither IPv4 nor ARP.
+    DropBadFrame,
+    /// No router is known for the packet's destination.
+    DropNoRoute,
+    /// The packet was released in time, but the node stalled before it could be sent (rule 10).
+    DropStaleAtWire,
+    /// The packet could not be sent, usually because the socket's buffer was full.
+    DropSendFailed,
+    /// A datagram had queued up while the node was stalled (rule 10).
+    DropQueuedInStall,
+    /// A frame came to the wrong thread, which could not pass it on.
+    DropMisdirected,
+    /// Bytes of batches and acknowledgements sent, with their Ethernet, IP and UDP headers.
+    LogBytes,
+    /// Bytes of handed-off packets sent, likewise.
+    HandOffBytes,
+    /// Bytes of heartbeats sent, likewise.
+    HeartbeatBytes,
+    /// A message was for a node that has since restarted or gone, or its datagram could not be sent.
+    MessagesUnsent,
+    /// A datagram was in another version of the format.
+    MessagesWrongFormat,
+    /// A datagram was from or for a run of a node that is not the current one.
+    MessagesFromStranger,
+    /// A datagram failed authentication.
+    MessagesForged,
+    /// A genuine datagram came a second time.
+    MessagesReplayed,
+    /// A genuine heartbeat could not be decoded.
+    MessagesMalformed,
+}
+
+impl Reason for Counter {
+    fn index(self) -> usize {
+        self as usize
+    }
+}
+
+impl From<Rejected> for Counter {
+    fn from(rejected: Rejected) -> Self {
+        match rejected {
+            Rejected::Format => Self::MessagesWrongFormat,
+            Rejected::Stranger => Self::MessagesFromStranger,
+            Rejected::Forged => Self::MessagesForged,
+            Rejected::Replayed => Self::MessagesReplayed,
+        }
+    }
+}

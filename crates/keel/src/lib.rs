@@ -1,0 +1,17 @@
+//! The Keel node and the operator's commands: the sockets, threads and clocks around the pure crates.
+
+pub mod admin;
+pub mod commands;
+pub mod config;
+mod counters;
+mod link;
+pub mod node;
+pub mod wire;
+
+pub use counters::Counter;
+use keel_state::Time;
+
+/// Reads the node's clock.
+pub fn now() -> Time {
+    Time::from_nanos(keel_io::uptime().as_nanos() as u64)
+}

@@ -1,0 +1,230 @@
+//! One socket between nodes: packs messages into sealed datagrams, and opens those that arrive.
+
+use std::net::SocketAddrV4;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use anyhow::{Context, Result};
+use keel_cluster::Registration;
+use keel_io::{MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket};
+use keel_seal::{ClusterKey, Endpoint, HEADER_LEN, OVERHEAD, Opener, Rejected, Sealer};
+use keel_state::{Channel, Member, ShardId, Tally};
+
+use crate::Counter;
+use crate::config::Config;
+
+/// Room for every window of batches that peers may have in flight, and for a few milliseconds of packets.
+pub(crate) const SOCKET_BUFFER: usize = 16 << 20;
+/// The Ethernet, IPv4 and UDP headers of a datagram.
+const HEADERS: usize = 42;
+
+/// What a socket carries. A node's sockets are its *lanes*, and lane `n` is at `node.port + n`.
+#[derive(Clone, Copy)]
+pub(crate) enum Traffic {
+    Heartbeats,
+    Worker(Channel),
+}
+
+impl Traffic {
+    fn lane(self, worker: usize) -> u8 {
+        match self {
+            Self::Heartbeats => 0,
+            Self::Worker(Channel::Log) => 1 + 2 * worker as u8,
+            Self::Worker(Channel::HandOff) => 2 + 2 * worker as u8,
+        }
+    }
+
+    /// The inverse of `lane`, for a lane of this kind.
+    fn worker(lane: u8) -> usize {
+        usize::from(lane.saturating_sub(1) / 2)
+    }
+
+    fn counter(self) -> Counter {
+        match self {
+            Self::Heartbeats => Counter::HeartbeatBytes,
+            Self::Worker(Channel::Log) => Counter::LogBytes,
+            Self::Worker(Channel::HandOff) => Counter::HandOffBytes,
+        }
+    }
+}
+
+/// A socket that is bound, for a node that has not registered yet.
+pub(crate) struct Bound {
+    socket: Socket,
+    traffic: Traffic,
+    lane: u8,
+}
+
+impl Bound {
+    pub fn new(config: &Config, traffic: Traffic, worker: usize) -> Result<Self> {
+        let lane = traffic.lane(worker);
+        let address = SocketAddrV4::new(config.node.address, config.node.port + u16::from(lane));
+        let socket = Socket::bind(address, SOCKET_BUFFER).with_context(|| {
+            format!("cannot listen on {address}; `node.address` must be this machine's, and `node.port` and the ports above it free")
+        })?;
+        Ok(Self { socket, traffic, lane })
+    }
+
+    pub fn into_link(self, config: &Config, me: Member) -> Link {
+        Link {
+            sender: Sender {
+                socket: self.socket,
+                traffic: self.traffic,
+                stride: config.datagram_bytes(),
+                tally: Tally::default(),
+            },
+            key: config.key.clone(),
+            me: endpoint(me, self.lane),
+            peers: Vec::new(),
+            unsent: Vec::new(),
+        }
+    }
+}
+
+pub(crate) struct Link {
+    sender: Sender,
+    key: ClusterKey,
+    me: Endpoint,
+    /// By node id.
+    peers: Vec<Option<Peer>>,
+    /// The node and worker of each stream that has messages waiting.
+    unsent: Vec<(usize, usize)>,
+}
+
+struct Sender {
+    socket: Socket,
+    traffic: Traffic,
+    /// The length of every datagram of a train but the last.
+    stride: usize,
+    tally: Tally<Counter>,
+}
+
+struct Peer {
+    member: Member,
+    /// One for each of its workers.
+    streams: Vec<Stream>,
+}
+
+struct Stream {
+    address: SocketAddrV4,
+    sealer: Sealer,
+    opener: Opener,
+    /// Datagrams not yet sealed. The last is still open, and has no room for its tag yet.
+    train: Vec<u8>,
+    /// Where the last starts.
+    open: usize,
+}
+
+fn endpoint(member: Member, lane: u8) -> Endpoint {
+    Endpoint { node: member.node.0, incarnation: member.incarnation, lane }
+}
+
+impl Link {
+    /// Call this once for each registration. A second stream to the same run would repeat its nonces.
+    pub fn meet(&mut self, registration: &Registration) {
+        let Registration { member, address, workers, gone, .. } = *registration;
+        let stream = |worker| {
+            let lane = self.sender.traffic.lane(worker);
+            Stream {
+                address: SocketAddrV4::new(*address.ip(), address.port().wrapping_add(lane.into())),
+                sealer: Sealer::new(&self.key, self.me, endpoint(member, lane)),
+                opener: Opener::new(&self.key, endpoint(member, lane), self.me),
+                train: Vec::new(),
+                open: 0,
+            }
+        };
+        let streams =
+            if matches!(self.sender.traffic, Traffic::Heartbeats) { 1 } else { workers.clamp(1, 127) };
+        let peer = (!gone).then(|| Peer { member, streams: (0..streams).map(stream).collect() });
+        self.flush();
+        self.peers.resize_with(self.peers.len().max(member.node.index() + 1), || None);
+        self.peers[member.node.index()] = peer;
+    }
+
+    /// Queues a message for the worker of `to` that runs `shard`.
+    #[inline]
+    pub fn send(&mut self, to: Member, shard: ShardId, head: &[u8], body: &[u8]) {
+        let peer =
+            self.peers.get_mut(to.node.index()).and_then(Option::as_mut).filter(|peer| peer.member == to);
+        let Some(peer) = peer else { return self.sender.tally.count(Counter::MessagesUnsent) };
+        let worker = shard.worker(peer.streams.len());
+        let stream = &mut peer.streams[worker];
+        if stream.train.is_empty() {
+            self.unsent.push((to.node.index(), worker));
+        }
+        self.sender.make_room(stream, head.len() + body.len());
+        stream.train.extend_from_slice(head);
+        stream.train.extend_from_slice(body);
+    }
+
+    /// Sends all that is queued.
+    pub fn flush(&mut self) {
+        for (node, worker) in self.unsent.drain(..) {
+            if let Some(peer) = &mut self.peers[node] {
+                self.sender.send(&mut peer.streams[worker]);
+            }
+        }
+    }
+
+    /// Returns who sent a datagram and what it says, if it is genuine and new.
+    pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Option<(Member, &'a [u8])> {
+        let opened = keel_seal::sender(datagram).and_then(|(node, lane)| {
+            let peer =
+                self.peers.get_mut(usize::from(node)).and_then(Option::as_mut).ok_or(Rejected::Stranger)?;
+            let stream = peer.streams.get_mut(Traffic::worker(lane)).ok_or(Rejected::Stranger)?;
+            Ok((peer.member, stream.opener.open(datagram)?))
+        });
+        opened.inspect_err(|&rejected| self.sender.tally.count(rejected.into())).ok()
+    }
+
+    pub fn socket(&self) -> &Socket {
+        &self.sender.socket
+    }
+
+    pub fn tally(&self) -> &Tally<Counter> {
+        &self.sender.tally
+    }
+}
+
+impl AsFd for Link {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket().as_fd()
+    }
+}
+
+impl Sender {
+    /// Leaves the stream with an open datagram that can take `len` more bytes. A message that no datagram can
+    /// take, a full-size packet on a network without jumbo frames, travels alone and is fragmented.
+    #[inline]
+    fn make_room(&mut self, stream: &mut Stream, len: usize) {
+        let used = stream.train.len() - stream.open + (OVERHEAD - HEADER_LEN);
+        if !stream.train.is_empty() {
+            if used + len <= self.stride {
+                return;
+            }
+            let datagrams = stream.open / self.stride + 2;
+            let oversize = used.max(OVERHEAD + len) > self.stride;
+            if oversize || datagrams > MAX_TRAIN_SEGMENTS || datagrams * self.stride > MAX_TRAIN_BYTES {
+                self.send(stream);
+            } else {
+                stream.open += self.stride;
+            }
+        }
+        stream.train.resize(stream.open + HEADER_LEN, 0);
+    }
+
+    fn send(&mut self, stream: &mut Stream) {
+        if stream.train.is_empty() {
+            return;
+        }
+        stream.train.resize(stream.train.len() + OVERHEAD - HEADER_LEN, 0);
+        let stride = if stream.open == 0 { stream.train.len() } else { self.stride };
+        stream.train.chunks_mut(stride).for_each(|datagram| stream.sealer.seal(datagram));
+        let datagrams = stream.train.len().div_ceil(stride);
+        match self.socket.send(stream.address, &stream.train, stride) {
+            Ok(()) => self.tally.add(self.traffic.counter(), stream.train.len() + datagrams * HEADERS),
+            Err(_) => self.tally.add(Counter::MessagesUnsent, datagrams),
+        }
+        stream.train.clear();
+        stream.open = 0;
+    }
+}

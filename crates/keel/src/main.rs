@@ -1,0 +1,59 @@
+//! The `keel` command.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use keel::commands;
+use keel::config::Config;
+
+/// A carrier-grade NAT and stateful firewall whose connections survive the death of a node.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    /// The configuration of any node of the cluster.
+    #[arg(
+        long,
+        global = true,
+        env = "KEEL_CONFIG",
+        default_value = "/etc/keel/keel.toml",
+        value_name = "FILE"
+    )]
+    config: PathBuf,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a node until it is killed.
+    Node,
+    /// Show the nodes, their flows, and whether every shard is protected.
+    Status(commands::Status),
+    /// List flows.
+    Flows(commands::Flows),
+    /// Declare that a node is dead for good, so that shards which waited for it can start afresh.
+    Forget(commands::Forget),
+    /// Check a configuration and its key without starting anything.
+    CheckConfig,
+}
+
+fn main() -> ExitCode {
+    let Arguments { config, command } = Arguments::parse();
+    let result = Config::load(&config).and_then(|config| match command {
+        Command::Node => keel::node::run(config),
+        Command::Status(command) => command.run(&config),
+        Command::Flows(command) => command.run(&config),
+        Command::Forget(command) => command.run(&config),
+        Command::CheckConfig => commands::check_config(&config),
+    });
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        // Whoever was reading, `head` for instance, has seen enough.
+        Err(error) if commands::is_broken_pipe(&error) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("keel: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

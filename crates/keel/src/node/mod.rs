@@ -1,0 +1,115 @@
+//! `keel node`: starts the threads, and joins them to each other.
+//!
+//! | Thread | Does |
+//! |---|---|
+//! | `worker` (any number) | packets, batches and acknowledgements for its shards |
+//! | `pulse` | heartbeats, BFD and every decision about the map |
+//! | `spares` | makes and frees the shards' tables |
+//! | the main thread | etcd and the operator's commands, which may both take their time |
+
+mod join;
+mod mailbox;
+mod pulse;
+mod spares;
+mod survey;
+mod worker;
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use keel_etcd::{Etcd, Update};
+use keel_state::Channel;
+use tokio::net::TcpListener;
+use tracing::{info, warn};
+
+use self::mailbox::mailbox;
+use self::pulse::Pulse;
+use self::spares::Spares;
+use self::survey::Survey;
+use self::worker::{Progress, Worker};
+use crate::config::Config;
+use crate::link::{Bound, SOCKET_BUFFER, Traffic};
+use crate::{admin, wire};
+
+/// Proposals that may wait for the main thread. One that is dropped is made again.
+const PROPOSALS: usize = 64;
+
+/// Runs a node. It returns only with an error.
+pub fn run(config: Config) -> Result<()> {
+    // A slow terminal or disk must not hold up the thread that sends heartbeats.
+    let (log, _flush_on_exit) = tracing_appender::non_blocking::NonBlockingBuilder::default()
+        .buffered_lines_limit(4096)
+        .finish(std::io::stderr());
+    tracing_subscriber::fmt().with_writer(log).with_ansi(false).with_target(false).init();
+    crate::commands::block_on(serve(config))
+}
+
+async fn serve(config: Config) -> Result<()> {
+    // Sockets come first. A second process started by mistake then fails here, before it can register in place
+    // of the one that is running.
+    let heartbeats = Bound::new(&config, Traffic::Heartbeats, 0)?;
+    let lanes = |worker| -> Result<_> {
+        let bind = |channel| Bound::new(&config, Traffic::Worker(channel), worker);
+        Ok([bind(Channel::Log)?, bind(Channel::HandOff)?])
+    };
+    let lanes = (0..config.node.workers).map(lanes).collect::<Result<Vec<_>>>()?;
+    let commands = TcpListener::bind(config.address()).await;
+    let commands = commands
+        .with_context(|| format!("cannot listen on {}; choose a free `node.port`", config.address()))?;
+    let (tunnels, neighbours) = wire::bind(&config.wire, config.node.workers)?;
+    if neighbours.buffer_bytes()? < SOCKET_BUFFER {
+        warn!("socket buffers are small, and bursts will be lost; set net.core.rmem_max to {SOCKET_BUFFER}");
+    }
+
+    let etcd = Etcd::new(&config.cluster.etcd, &config.cluster.name)
+        .await
+        .with_context(|| config.etcd_unreachable())?;
+    let (me, nodes) = join::register(&config, &etcd).await?;
+    info!(name = me.name, id = %me.member.node, workers = me.workers, "registered with cluster {:?}", config.cluster.name);
+    let spares = Spares::start(&config, nodes)?;
+
+    let capacity = 1024 + 4 * usize::from(config.cluster.shards);
+    let (to_pulse, pulse_mail) = mailbox(capacity)?;
+    let mut workers = Vec::new();
+    for (number, (lanes, tunnel)) in lanes.into_iter().zip(tunnels).enumerate() {
+        let (to_worker, mail) = mailbox(capacity)?;
+        let progress = Arc::new(Progress::default());
+        let links = lanes.map(|lane| lane.into_link(&config, me.member));
+        let ends = worker::Ends { links, tunnel, mail, pulse: to_pulse.clone(), progress: progress.clone() };
+        let worker = Worker::new(&config, me.member, number, ends, spares.clone())?;
+        let cpu = config.node.cpus.get(number).copied();
+        spawn(format!("worker-{number}"), move || worker.run(cpu))?;
+        workers.push((to_worker, progress));
+    }
+    let survey = Survey {
+        pulse: to_pulse.clone(),
+        workers: workers.iter().map(|(worker, _)| worker.clone()).collect(),
+    };
+    let (proposals, mut proposed) = tokio::sync::mpsc::channel(PROPOSALS);
+    let heartbeats = heartbeats.into_link(&config, me.member);
+    let ends = pulse::Ends { heartbeats, neighbours, mail: pulse_mail, workers, proposals, spares };
+    let pulse = Pulse::new(&config, &me, ends);
+    spawn("pulse".to_owned(), move || pulse.run())?;
+
+    tokio::spawn(admin::serve(commands, config.key.clone(), survey));
+    let news = to_pulse.clone();
+    etcd.follow(move |member, update| news.send(pulse::Input::Etcd(Some(member), update)));
+    while let Some(proposal) = proposed.recv().await {
+        let (etcd, news) = (etcd.clone(), to_pulse.clone());
+        tokio::spawn(async move {
+            // With no answer there is nothing to do: the proposal is made again until the map says otherwise.
+            if let Ok(entries) = etcd.propose(&proposal).await {
+                news.send(pulse::Input::Etcd(None, Update::Changed(entries)));
+            }
+        });
+    }
+    bail!(
+        "another process has registered as {:?}, or an operator declared this one gone; give each node its own `node.name`",
+        me.name
+    )
+}
+
+fn spawn(name: String, run: impl FnOnce() + Send + 'static) -> Result<()> {
+    std::thread::Builder::new().name(name).spawn(run).context("cannot start a thread")?;
+    Ok(())
+}

@@ -1,0 +1,239 @@
+//! The pulse thread: everything that tells the world that this node is alive, and what follows when another is not.
+//!
+//! It runs ahead of all ordinary threads and never touches a subscriber's packet, so load does not look like death.
+
+use std::collections::BTreeSet;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_cluster::{Action, Control, Failover, Proposal, Readiness, Registration};
+use keel_etcd::{Contents, Update};
+use keel_io::{Inbox, Socket, wait_readable};
+use keel_packet::bfd::Permit;
+use keel_state::{Report, ShardId, Tally, Time};
+use tracing::{info, warn};
+
+use super::mailbox::{Mailbox, Sender};
+use super::spares::Spares;
+use super::worker::{Command, Progress};
+use crate::Counter;
+use crate::admin::NodeView;
+use crate::config::Config;
+use crate::link::Link;
+use crate::wire::{Ingress, LinkFrame, Neighbours};
+
+/// A worker that has begun no round for this long is stuck. An idle one begins a round every 50 ms, and a busy
+/// one was seen to wait 40 ms for a processor.
+const STUCK: Duration = Duration::from_millis(250);
+
+pub(super) enum Input {
+    /// From this member of etcd, or in answer to a proposal.
+    Etcd(Option<usize>, Update),
+    Report(Report),
+    /// ARP or BFD that came to a worker's socket.
+    Frame(LinkFrame),
+    Inspect(Box<dyn FnOnce(&Pulse) + Send>),
+}
+
+/// What joins the pulse thread to the rest of the node.
+pub(super) struct Ends {
+    pub heartbeats: Link,
+    pub neighbours: Socket,
+    pub mail: Mailbox<Input>,
+    pub workers: Vec<(Sender<Command>, Arc<Progress>)>,
+    pub proposals: tokio::sync::mpsc::Sender<Proposal>,
+    pub spares: Spares,
+}
+
+pub(super) struct Pulse {
+    me: Registration,
+    control: Control,
+    heartbeats: Link,
+    ingress: Ingress,
+    neighbours: Neighbours,
+    inbox: Inbox,
+    mail: Mailbox<Input>,
+    workers: Vec<(Sender<Command>, Arc<Progress>)>,
+    proposals: tokio::sync::mpsc::Sender<Proposal>,
+    spares: Spares,
+    failovers: BTreeSet<Failover>,
+    /// The members of etcd that are within reach.
+    etcd: BTreeSet<usize>,
+    /// A longer gap between two rounds means that the whole node was stalled.
+    stall: Duration,
+    woke_at: Time,
+    tally: Tally<Counter>,
+}
+
+impl Pulse {
+    pub fn new(config: &Config, me: &Registration, ends: Ends) -> Self {
+        let Ends { heartbeats, neighbours, mail, workers, proposals, spares } = ends;
+        let (settings, now) = (config.control_settings(), crate::now());
+        let pulse = Self {
+            me: me.clone(),
+            control: Control::new(me, settings, now),
+            heartbeats,
+            ingress: Ingress::new(&config.wire),
+            neighbours: Neighbours::new(&config.wire, neighbours),
+            inbox: Inbox::default(),
+            mail,
+            workers,
+            proposals,
+            spares,
+            failovers: BTreeSet::new(),
+            etcd: BTreeSet::new(),
+            stall: settings.timeout / 2,
+            woke_at: now,
+            tally: Tally::default(),
+        };
+        // A worker hands packets to the node's other workers as it does to any others.
+        pulse.tell_workers(|| Command::Meet(me.clone()));
+        pulse
+    }
+
+    /// Returns when this run of the node has been replaced.
+    pub fn run(mut self) {
+        if let Err(error) = keel_io::hurry() {
+            warn!(
+                "heartbeats run at ordinary priority ({error}), so load may cause failovers; grant CAP_SYS_NICE"
+            );
+        }
+        let mut last = crate::now();
+        while !self.control.is_replaced() {
+            let deadline = self.neighbours.deadline().into_iter().fold(self.control.deadline(), Time::min);
+            let sources = [self.mail.as_fd(), self.heartbeats.as_fd(), self.neighbours.socket().as_fd()];
+            let [mail, heartbeats, frames] = wait_readable(sources, deadline.since(crate::now()));
+            let now = crate::now();
+            if now.since(std::mem::replace(&mut last, now)) > self.stall {
+                self.woke_at = now;
+                self.neighbours.excuse(now);
+            }
+            if mail {
+                self.mail.collect().into_iter().for_each(|input| self.handle(now, input));
+            }
+            if heartbeats {
+                self.read_heartbeats(now);
+            }
+            if frames {
+                self.read_frames(now);
+            }
+            self.act(now);
+        }
+    }
+
+    pub fn view(&self) -> NodeView {
+        let control = &self.control;
+        let health = |node: &Registration| Some((node.member.node, control.health(node.member.node)?));
+        NodeView {
+            me: self.me.clone(),
+            serving: control.readiness() != Readiness::Withdrawn,
+            members: control.members().iter().cloned().collect(),
+            health: control.members().iter().filter_map(health).collect(),
+            map: control.map().iter().map(|(_, entry)| entry.cloned()).collect(),
+            misplaced: control.misplaced(crate::now()),
+            failovers: self.failovers.len(),
+            reaches_etcd: !self.etcd.is_empty(),
+            etcd_is_behind: control.store_is_behind(),
+            routers_down: self.neighbours.down(),
+        }
+    }
+
+    pub fn counters(&self) -> impl Iterator<Item = (String, u64)> {
+        let tallies = [&self.tally, self.heartbeats.tally(), self.ingress.tally()];
+        tallies.into_iter().flat_map(Tally::iter).map(|(name, count)| (name.to_owned(), count))
+    }
+
+    fn handle(&mut self, now: Time, input: Input) {
+        match input {
+            Input::Etcd(member, Update::Whole(asked_at, contents)) => {
+                if self.etcd.is_empty() {
+                    info!("etcd is within reach");
+                }
+                self.etcd.extend(member);
+                self.learn_members(now, &contents);
+                let asked_at =
+                    Time::from_nanos(now.as_nanos().saturating_sub(asked_at.elapsed().as_nanos() as u64));
+                self.control.handle_snapshot(now, asked_at, &contents.entries);
+            }
+            Input::Etcd(_, Update::Changed(contents)) => {
+                self.learn_members(now, &contents);
+                contents
+                    .entries
+                    .iter()
+                    .for_each(|(shard, entry)| self.control.handle_entry(now, *shard, entry));
+            }
+            Input::Etcd(member, Update::Lost(error)) => {
+                if member.is_some_and(|member| self.etcd.remove(&member)) && self.etcd.is_empty() {
+                    warn!(
+                        "etcd is out of reach ({error}); forwarding goes on, but no shard can change hands"
+                    );
+                }
+            }
+            Input::Report(report) => self.control.handle_report(now, report),
+            Input::Frame(frame) => self.neighbours.handle(now, &frame),
+            Input::Inspect(look) => look(self),
+        }
+    }
+
+    fn learn_members(&mut self, now: Time, contents: &Contents) {
+        self.failovers.extend(&contents.failovers);
+        for node in &contents.registrations {
+            if self.control.handle_registration(now, node) {
+                self.heartbeats.meet(node);
+                self.tell_workers(|| Command::Meet(node.clone()));
+                self.spares.set_nodes(self.control.members().iter().count());
+            }
+        }
+    }
+
+    fn read_heartbeats(&mut self, now: Time) {
+        self.heartbeats.socket().receive(&mut self.inbox);
+        for datagram in self.inbox.trains().flat_map(|train| train.datagrams) {
+            if let Some((from, heartbeat)) = self.heartbeats.open(datagram)
+                && !self.control.handle_heartbeat(now, from, heartbeat)
+            {
+                self.tally.count(Counter::MessagesMalformed);
+            }
+        }
+    }
+
+    fn read_frames(&mut self, now: Time) {
+        self.neighbours.socket().receive(&mut self.inbox);
+        let strays =
+            self.ingress.packets(self.inbox.trains(), |frame| self.neighbours.handle(now, &frame)).count();
+        self.tally.add(Counter::DropMisdirected, strays);
+    }
+
+    fn act(&mut self, now: Time) {
+        let working =
+            self.workers.iter().all(|(_, progress)| now.since(progress.last().max(self.woke_at)) < STUCK);
+        self.control.tick(now, working);
+        while let Some(action) = self.control.poll_action() {
+            match action {
+                Action::Send(to, heartbeat) => {
+                    self.heartbeats.send(to, ShardId(0), &heartbeat, &[]);
+                    self.heartbeats.flush();
+                }
+                Action::Adopt(shard, entry) => self.tell_workers(|| Command::Adopt(shard, entry.clone())),
+                Action::Stop(shard, epoch) => {
+                    self.workers[shard.worker(self.workers.len())].0.send(Command::Stop(shard, epoch))
+                }
+                Action::Detour(detours) => self.tell_workers(|| Command::Detour(detours.clone())),
+                Action::Propose(proposal) => drop(self.proposals.try_send(proposal)),
+            }
+        }
+        let permit = match self.control.readiness() {
+            Readiness::Ready => Permit::Up,
+            Readiness::Unsure => Permit::StayOnly,
+            Readiness::Withdrawn => Permit::Down,
+        };
+        if let Some(next_hops) = self.neighbours.run(now, permit) {
+            self.tell_workers(|| Command::NextHops(next_hops.clone()));
+        }
+    }
+
+    fn tell_workers(&self, command: impl Fn() -> Command) {
+        self.workers.iter().for_each(|(worker, _)| worker.send(command()));
+    }
+}

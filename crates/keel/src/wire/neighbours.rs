@@ -1,0 +1,156 @@
+//! ARP and BFD with the routers.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use keel_io::Socket;
+use keel_packet::arp::{Arp, Operation};
+use keel_packet::bfd::{Control, Permit, Session};
+use keel_packet::{Mac, ethernet};
+use keel_state::{Side, Time};
+use tracing::info;
+
+use super::{LinkFrame, framing, mac_for};
+use crate::config::{Network, Router, Wire};
+
+/// How often a router is asked for its Ethernet address while its BFD is down. BFD's own frames carry it after that.
+const ASK_AGAIN: Duration = Duration::from_millis(500);
+/// RFC 5881, 4: any fixed port from this one up.
+const BFD_SOURCE_PORT: u16 = 49_152;
+/// Without its check sequence.
+const SHORTEST_FRAME: usize = 60;
+
+/// What is known of a router.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct NextHop {
+    /// Its Ethernet address.
+    pub mac: Option<Mac>,
+    /// Whether the BFD session with it is up.
+    pub up: bool,
+}
+
+struct Neighbour {
+    side: Side,
+    network: Network,
+    router: Router,
+    hop: NextHop,
+    session: Session,
+    ask_at: Time,
+}
+
+/// The node's dealings with all its routers.
+pub struct Neighbours {
+    socket: Socket,
+    neighbours: Vec<Neighbour>,
+    changed: bool,
+}
+
+fn since_start(now: Time) -> Duration {
+    now.since(Time::default())
+}
+
+impl Neighbours {
+    /// Sessions start down, and stay so until they are [permitted](Self::run) to come up.
+    pub fn new(wire: &Wire, socket: Socket) -> Self {
+        let interval = Duration::from_millis(wire.bfd_interval_ms);
+        let neighbour = |(side, network, router): (Side, &Network, &Router)| Neighbour {
+            side,
+            network: network.clone(),
+            router: router.clone(),
+            hop: NextHop::default(),
+            session: Session::new(rand::random_range(1..=u32::MAX), interval, wire.bfd_multiplier),
+            ask_at: Time::default(),
+        };
+        Self { socket, neighbours: wire.routers().map(neighbour).collect(), changed: false }
+    }
+
+    /// The socket that the routers' ARP and BFD come to.
+    pub fn socket(&self) -> &Socket {
+        &self.socket
+    }
+
+    /// Takes in one frame.
+    pub fn handle(&mut self, now: Time, frame: &LinkFrame) {
+        let (sender, target, arp, control) = if frame.ether_type == ethernet::ARP {
+            let Some(arp) = Arp::parse(&frame.payload) else { return };
+            (arp.sender, arp.target, Some(arp), None)
+        } else {
+            let Some((source, destination, control)) = Control::parse_ip(&frame.payload) else { return };
+            (source, destination, None, Some(control))
+        };
+        let mut neighbours = self.neighbours.iter_mut();
+        let neighbour =
+            neighbours.find(|neighbour| neighbour.side == frame.side && neighbour.router.address == sender);
+        let Some(neighbour) = neighbour else { return };
+        self.changed |= neighbour.hop.mac.replace(frame.source) != Some(frame.source);
+        if target != neighbour.network.address {
+            return;
+        }
+        if arp.is_some_and(|arp| arp.operation == Operation::Request) {
+            neighbour.send_arp(&self.socket, Operation::Reply, frame.source);
+        }
+        if let Some(control) = control {
+            neighbour.session.handle(since_start(now), &control);
+        }
+    }
+
+    /// Tells the sessions that this node was stalled, and that the silence was not the routers' fault.
+    pub fn excuse(&mut self, now: Time) {
+        self.neighbours.iter_mut().for_each(|neighbour| neighbour.session.excuse(since_start(now)));
+    }
+
+    /// Sends what is due, and returns the next hops if they have changed.
+    pub fn run(&mut self, now: Time, permit: Permit) -> Option<Vec<NextHop>> {
+        for neighbour in &mut self.neighbours {
+            neighbour.session.permit(permit);
+            while let Some(control) = neighbour.session.poll(since_start(now)) {
+                let packet =
+                    control.to_ip(neighbour.network.address, neighbour.router.address, BFD_SOURCE_PORT);
+                if let Some(mac) = neighbour.hop.mac {
+                    neighbour.send(&self.socket, mac, ethernet::IPV4, &packet);
+                }
+            }
+            let up = neighbour.session.is_up();
+            if std::mem::replace(&mut neighbour.hop.up, up) != up {
+                info!(router = %neighbour.router.address, "BFD is {}", if up { "up" } else { "down" });
+                self.changed = true;
+            }
+            if !up && now >= neighbour.ask_at {
+                neighbour.ask_at = now + ASK_AGAIN;
+                neighbour.send_arp(&self.socket, Operation::Request, ethernet::BROADCAST);
+            }
+        }
+        std::mem::take(&mut self.changed)
+            .then(|| self.neighbours.iter().map(|neighbour| neighbour.hop).collect())
+    }
+
+    /// When [`run`](Self::run) next has BFD to send or to miss.
+    pub fn deadline(&self) -> Option<Time> {
+        self.neighbours.iter().map(|neighbour| Time::default() + neighbour.session.deadline()).min()
+    }
+
+    /// The tunnel address of each router whose BFD is down.
+    pub fn down(&self) -> Vec<SocketAddrV4> {
+        self.neighbours
+            .iter()
+            .filter(|neighbour| !neighbour.hop.up)
+            .map(|neighbour| neighbour.router.tunnel)
+            .collect()
+    }
+}
+
+impl Neighbour {
+    fn send_arp(&self, socket: &Socket, operation: Operation, to: Mac) {
+        let (sender, target) = (self.network.address, self.router.address);
+        let target_mac = if operation == Operation::Reply { to } else { [0; 6] };
+        let arp = Arp { operation, sender_mac: mac_for(sender), sender, target_mac, target };
+        self.send(socket, to, ethernet::ARP, &arp.to_bytes());
+    }
+
+    fn send(&self, socket: &Socket, to: Mac, ether_type: u16, payload: &[u8]) {
+        let mut datagram = [&framing(&self.network, to, ether_type), payload].concat();
+        datagram.resize(datagram.len().max(keel_packet::vxlan::HEADER_LEN + SHORTEST_FRAME), 0);
+        // Both protocols repeat themselves, so a failed send needs no remedy.
+        let _ = socket.send(self.router.tunnel, &datagram, datagram.len());
+    }
+}
