@@ -1,0 +1,155 @@
+//! The address plan. Infrastructure keeps to documentation and link-local ranges, which leaves the
+//! subscribers, the servers and the pool wholly to traffic.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use anyhow::{Result, ensure};
+use ipnet::Ipv4Net;
+
+/// Every one of these addresses is local to the inside host.
+pub const SUBSCRIBERS: Ipv4Net = network(100, 64, 0, 10);
+/// Every one of these addresses is local to the outside host.
+pub const SERVERS: Ipv4Net = network(198, 19, 0, 16);
+/// The external addresses, unless the lab is given others.
+pub const DEFAULT_POOL: Ipv4Net = network(198, 18, 0, 24);
+/// The most nodes that the plan has room for.
+pub const NODES_MAX: usize = 100;
+
+/// Between a router and its host. Both sides use the same one, since it is never routed.
+pub(crate) const HOST_LINK: Ipv4Net = network(169, 254, 0, 30);
+const OVERLAYS: Ipv4Net = network(203, 0, 113, 24);
+const FIRST_NODE_HOST: usize = 10;
+const VXLAN_PORT: u16 = 4789;
+
+/// One of the two bridges that every node is plugged into.
+#[derive(Clone, Copy, Debug)]
+pub enum Network {
+    /// Replication, heartbeats, etcd and the operator's commands.
+    Cluster,
+    /// VXLAN between the routers and the nodes.
+    Wire,
+}
+
+impl Network {
+    /// Both of them.
+    pub const ALL: [Self; 2] = [Self::Cluster, Self::Wire];
+    /// Jumbo frames, so that a 1500-byte packet fits with any wrapping.
+    pub const MTU: u32 = 9000;
+
+    /// The name of the bridge, and of each namespace's interface on it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Cluster => "cluster",
+            Self::Wire => "wire",
+        }
+    }
+
+    /// Its addresses.
+    pub fn prefix(self) -> Ipv4Net {
+        match self {
+            Self::Cluster => network(192, 0, 2, 24),
+            Self::Wire => network(198, 51, 100, 24),
+        }
+    }
+
+    /// A node's address on it.
+    pub fn node(self, node: usize) -> Ipv4Addr {
+        host(self.prefix(), FIRST_NODE_HOST + node)
+    }
+}
+
+/// A side of the NAT.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    /// Toward the subscribers.
+    Inside,
+    /// Toward the servers.
+    Outside,
+}
+
+impl Side {
+    /// Both of them.
+    pub const ALL: [Self; 2] = [Self::Inside, Self::Outside];
+
+    /// As in a node's configuration, and in the name of the host's namespace.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Inside => "inside",
+            Self::Outside => "outside",
+        }
+    }
+
+    /// The VXLAN network identifier.
+    pub fn vni(self) -> u32 {
+        match self {
+            Self::Inside => 100,
+            Self::Outside => 200,
+        }
+    }
+
+    /// The addresses inside the tunnel.
+    pub fn overlay(self) -> Ipv4Net {
+        match self {
+            Self::Inside => network(203, 0, 113, 25),
+            Self::Outside => Ipv4Net::new_assert(Ipv4Addr::new(203, 0, 113, 128), 25),
+        }
+    }
+
+    /// A node's address inside the tunnel: the router's next hop.
+    pub fn node(self, node: usize) -> Ipv4Addr {
+        host(self.overlay(), FIRST_NODE_HOST + node)
+    }
+
+    /// The addresses that are local to this side's host.
+    pub fn hosts(self) -> Ipv4Net {
+        match self {
+            Self::Inside => SUBSCRIBERS,
+            Self::Outside => SERVERS,
+        }
+    }
+}
+
+/// Where a node receives VXLAN.
+pub fn node_tunnel(node: usize) -> SocketAddrV4 {
+    SocketAddrV4::new(Network::Wire.node(node), VXLAN_PORT)
+}
+
+/// Where a side's router receives VXLAN.
+pub fn router_tunnel(side: Side) -> SocketAddrV4 {
+    let index = match side {
+        Side::Inside => 1,
+        Side::Outside => 2,
+    };
+    SocketAddrV4::new(host(Network::Wire.prefix(), index), VXLAN_PORT)
+}
+
+/// The address `index` places into `prefix`.
+pub fn host(prefix: Ipv4Net, index: usize) -> Ipv4Addr {
+    let address = Ipv4Addr::from_bits(prefix.network().to_bits() + index as u32);
+    assert!(prefix.contains(&address), "{prefix} has no host {index}");
+    address
+}
+
+/// The MAC of the interface with this address. Because it is known beforehand, neighbour entries can be
+/// permanent, and a healed link carries traffic at once instead of after the next ARP retry.
+pub(crate) fn mac(address: Ipv4Addr) -> String {
+    let [a, b, c, d] = address.octets();
+    format!("02:4c:{a:02x}:{b:02x}:{c:02x}:{d:02x}")
+}
+
+/// Refuses a pool that overlaps addresses which the lab has another use for.
+pub(crate) fn check_pool(pool: Ipv4Net) -> Result<()> {
+    let taken =
+        [SUBSCRIBERS, SERVERS, HOST_LINK, OVERLAYS, Network::Cluster.prefix(), Network::Wire.prefix()];
+    for prefix in taken {
+        ensure!(
+            !prefix.contains(&pool) && !pool.contains(&prefix),
+            "--pool {pool} overlaps {prefix}, which the lab uses itself; choose a part of 198.18.0.0/16"
+        );
+    }
+    Ok(())
+}
+
+const fn network(a: u8, b: u8, c: u8, length: u8) -> Ipv4Net {
+    Ipv4Net::new_assert(Ipv4Addr::new(a, b, c, 0), length)
+}

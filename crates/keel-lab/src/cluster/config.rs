@@ -1,0 +1,162 @@
+//! The nodes' configuration files. `examples/keel.toml` describes the format.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::os::unix::fs::OpenOptionsExt;
+use std::str::FromStr;
+
+use anyhow::{Context, Error, Result, ensure};
+use ipnet::Ipv4Net;
+use toml::{Table, Value, toml};
+
+use super::{Cluster, Spec, node_name};
+use crate::addresses::{Network, SUBSCRIBERS, Side, node_tunnel};
+
+const KEY_FILE: &str = "key";
+const SHARDS_PER_NODE: usize = 12;
+const SHARDS_PER_NODE_MAX: usize = 16;
+
+/// A router that the nodes are told about.
+#[derive(Clone, Copy, Debug)]
+pub struct Router {
+    /// The side that it serves.
+    pub side: Side,
+    /// Where it receives VXLAN.
+    pub tunnel: SocketAddrV4,
+    /// Its address inside the tunnel.
+    pub address: Ipv4Addr,
+}
+
+/// `KEY=VALUE`: a dotted path into the configuration, and a TOML value or else a bare string.
+#[derive(Clone, Debug)]
+pub struct Setting {
+    key: String,
+    value: Value,
+}
+
+impl FromStr for Setting {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (key, value) = text.split_once('=').unwrap_or_default();
+        ensure!(
+            key.split('.').all(|part| !part.trim().is_empty()),
+            "{text:?} is not KEY=VALUE; an example is node.workers=2"
+        );
+        let value = value.trim();
+        Ok(Self { key: key.trim().into(), value: value.parse().unwrap_or_else(|_| value.into()) })
+    }
+}
+
+impl Setting {
+    /// Puts the value into `config`, making the tables on the way to it.
+    pub fn apply(&self, config: &mut Table) -> Result<()> {
+        let mut parts = self.key.split('.');
+        let last = parts.next_back().expect("split yields at least one part");
+        let mut table = config;
+        for part in parts {
+            table = table.entry(part).or_insert_with(|| Table::new().into()).as_table_mut().with_context(
+                || format!("cannot set {}: `{part}` is not a table; set it as a whole", self.key),
+            )?;
+        }
+        table.insert(last.into(), self.value.clone());
+        Ok(())
+    }
+}
+
+impl Cluster {
+    pub(super) fn write_configs(&self, spec: &Spec, routers: &[Router]) -> Result<()> {
+        let mut key_file =
+            File::options().write(true).create_new(true).mode(0o600).open(self.site.path(KEY_FILE))?;
+        writeln!(key_file, "{}", hex::encode(rand::random::<[u8; 32]>()))?;
+        for node in 0..spec.nodes {
+            let mut config = self.base_config(node, spec, routers);
+            spec.settings.iter().try_for_each(|setting| setting.apply(&mut config))?;
+            fs::write(self.config_file(node), config.to_string())?;
+        }
+        Ok(())
+    }
+
+    fn base_config(&self, node: usize, spec: &Spec, routers: &[Router]) -> Table {
+        toml! {
+            [node]
+            name = (node_name(node))
+            address = (Network::Cluster.node(node).to_string())
+
+            [cluster]
+            etcd = (self.etcd_endpoints())
+            key_file = (self.site.path(KEY_FILE).display().to_string())
+            shards = (shard_count(spec.nodes, spec.pool) as i64)
+            mtu = (Network::MTU)
+
+            [wire]
+            listen = (node_tunnel(node).to_string())
+            inside = (side_config(Side::Inside, node, routers))
+            outside = (side_config(Side::Outside, node, routers))
+
+            [subscribers]
+            prefixes = [(SUBSCRIBERS.to_string())]
+
+            [nat]
+            pool = [(spec.pool.to_string())]
+        }
+    }
+}
+
+fn side_config(side: Side, node: usize, routers: &[Router]) -> Table {
+    let routers = routers.iter().filter(|router| router.side == side).map(|router| {
+        toml! {
+            tunnel = (router.tunnel.to_string())
+            address = (router.address.to_string())
+        }
+    });
+    toml! {
+        vni = (side.vni())
+        address = (side.node(node).to_string())
+        routers = (routers.collect::<Vec<_>>())
+    }
+}
+
+/// About a dozen for each node. Where it can be, that is a multiple of the number of its peers, so that
+/// each of them takes an equal part when it fails.
+fn shard_count(nodes: usize, pool: Ipv4Net) -> usize {
+    let peers = nodes - 1;
+    let per_node = (peers..=SHARDS_PER_NODE_MAX)
+        .step_by(peers)
+        .min_by_key(|count| count.abs_diff(SHARDS_PER_NODE))
+        .unwrap_or(SHARDS_PER_NODE);
+    let addresses = 1usize << (pool.max_prefix_len() - pool.prefix_len());
+    (nodes * per_node).min(addresses)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::addresses::DEFAULT_POOL;
+
+    #[test]
+    fn shards_divide_evenly_and_fit_the_pool() {
+        assert_eq!(
+            [2, 3, 4, 6, 17, 20, 100].map(|n| shard_count(n, DEFAULT_POOL)),
+            [24, 36, 48, 60, 256, 240, 256]
+        );
+        assert_eq!(shard_count(3, "198.18.0.0/30".parse().unwrap()), 4);
+    }
+
+    #[test]
+    fn a_setting_is_toml_or_else_a_string() {
+        let mut config = Table::new();
+        for text in ["node.workers=3", "nat.mapping=per-flow", "nat.pool=[\"198.18.0.0/25\"]"] {
+            text.parse::<Setting>().unwrap().apply(&mut config).unwrap();
+        }
+        let expected = toml! {
+            node.workers = 3
+            nat.mapping = "per-flow"
+            nat.pool = ["198.18.0.0/25"]
+        };
+        assert_eq!(config, expected);
+        assert!("node.workers.more=1".parse::<Setting>().unwrap().apply(&mut config).is_err());
+        assert!("node.workers".parse::<Setting>().is_err());
+    }
+}

@@ -1,0 +1,97 @@
+//! Faults. Each is in force when its call returns, and nobody is told: routers and nodes have to notice.
+
+use anyhow::{Result, ensure};
+use nix::sys::signal::Signal;
+
+use super::Cluster;
+use super::switch::Links;
+use crate::system::Daemon;
+
+impl Cluster {
+    /// The server loses power. Its links go first, or its kernel would announce the death with resets.
+    pub fn kill(&self, node: usize) -> Result<()> {
+        self.change_links(&[node], |links| links.powered_off.extend([node]))?;
+        self.signal(node, Signal::SIGKILL)
+    }
+
+    /// Freezes the node and its etcd member. Packets go on piling up in their sockets.
+    pub fn pause(&self, node: usize) -> Result<()> {
+        self.check_alive(node)?;
+        self.signal(node, Signal::SIGSTOP)
+    }
+
+    /// Ends a pause.
+    pub fn resume(&self, node: usize) -> Result<()> {
+        self.check_alive(node)?;
+        self.signal(node, Signal::SIGCONT)
+    }
+
+    /// Cuts all the node's links.
+    pub fn isolate(&self, node: usize) -> Result<()> {
+        self.change_links(&[node], |links| links.isolated.extend([node]))
+    }
+
+    /// Parts the node from the other nodes and their etcd members. The routers still reach it.
+    pub fn cut(&self, node: usize) -> Result<()> {
+        self.change_links(&[node], |links| links.cut.extend([node]))
+    }
+
+    /// Loses what `from` sends to `to` on the cluster network, and nothing else.
+    pub fn cut_one_way(&self, from: usize, to: usize) -> Result<()> {
+        self.change_links(&[from, to], |links| links.blocked.extend([(from, to)]))
+    }
+
+    /// Parts two nodes from each other. Both still reach all the others.
+    pub fn cut_pair(&self, one: usize, other: usize) -> Result<()> {
+        self.split(&[one], &[other])
+    }
+
+    /// Parts each node of `left` from each node of `right` on the cluster network.
+    pub fn split(&self, left: &[usize], right: &[usize]) -> Result<()> {
+        let paths =
+            left.iter().flat_map(|&one| right.iter().flat_map(move |&other| [(one, other), (other, one)]));
+        self.change_links(&[left, right].concat(), |links| links.blocked.extend(paths))
+    }
+
+    /// Ends the node's isolation, and every cut that involves it.
+    pub fn heal(&self, node: usize) -> Result<()> {
+        self.change_links(&[node], |links| links.heal(node))
+    }
+
+    /// Cycles the server's power, whatever its state. It comes back with no flows, working links, and its
+    /// etcd member's disk.
+    pub fn restart(&self, node: usize) -> Result<()> {
+        self.kill(node)?;
+        self.change_links(&[node], |links| {
+            links.powered_off.remove(&node);
+            links.heal(node);
+        })?;
+        self.start_etcd(node)?;
+        self.start_node(node)
+    }
+
+    fn change_links(&self, nodes: &[usize], edit: impl FnOnce(&mut Links)) -> Result<()> {
+        nodes.iter().try_for_each(|&node| self.check_exists(node))?;
+        self.switch().change(edit)
+    }
+
+    fn signal(&self, node: usize, signal: Signal) -> Result<()> {
+        Daemon::signal_all(&self.daemons(node), signal)
+    }
+
+    fn check_exists(&self, node: usize) -> Result<()> {
+        let (name, nodes) = (self.site.name(), self.nodes());
+        ensure!(node < nodes, "lab {name} has no node {node}; its nodes are 0 to {}", nodes - 1);
+        Ok(())
+    }
+
+    fn check_alive(&self, node: usize) -> Result<()> {
+        self.check_exists(node)?;
+        ensure!(
+            self.node_daemon(node).pid().is_some(),
+            "node {node} is not running; start it with `keel-lab restart --name {} {node}`",
+            self.site.name()
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,204 @@
+//! The lab's first layer: the nodes, etcd, the switch between them, and the faults that can befall them.
+
+mod config;
+mod etcd;
+mod faults;
+mod reports;
+mod switch;
+
+use std::ffi::OsStr;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+use std::{env, fs};
+
+use anyhow::{Context, Result, ensure};
+use ipnet::Ipv4Net;
+use serde::{Deserialize, Serialize};
+
+pub use config::{Router, Setting};
+pub use reports::{Flow, NodeState, NodeStatus, ShardStatus, Status};
+pub use switch::Switch;
+
+use crate::addresses::{self, DEFAULT_POOL, NODES_MAX, Network};
+use crate::system::{Daemon, Namespace, Site, command, require_tools, run, wait};
+
+const MANIFEST_FILE: &str = "cluster.json";
+
+/// What cluster to build.
+#[derive(Clone, Debug)]
+pub struct Spec {
+    /// How many nodes.
+    pub nodes: usize,
+    /// The external addresses.
+    pub pool: Ipv4Net,
+    /// Changes to every node's configuration, applied in order.
+    pub settings: Vec<Setting>,
+    /// The `keel` program.
+    pub keel: PathBuf,
+}
+
+impl Spec {
+    /// A cluster with the default pool and settings, of the `keel` that lies beside this program.
+    pub fn new(nodes: usize) -> Result<Self> {
+        let keel = env::current_exe()?.with_file_name("keel");
+        Ok(Self { nodes, pool: DEFAULT_POOL, settings: Vec::new(), keel })
+    }
+
+    fn check(&self) -> Result<()> {
+        let Self { nodes, keel, .. } = self;
+        ensure!(
+            *nodes != 1,
+            "one node has nowhere to keep a second copy, so it forwards nothing; use --nodes 3"
+        );
+        ensure!((2..=NODES_MAX).contains(nodes), "--nodes {nodes} is out of range; use 2 to {NODES_MAX}");
+        ensure!(keel.is_file(), "{} does not exist; `make build` builds it", keel.display());
+        addresses::check_pool(self.pool)
+    }
+}
+
+/// What later commands need to know of a cluster.
+#[derive(Debug, Serialize, Deserialize)]
+struct Manifest {
+    nodes: usize,
+    keel: PathBuf,
+}
+
+/// A handle on a cluster. Its state is all on the machine, so any process can open it.
+#[derive(Debug)]
+pub struct Cluster {
+    site: Site,
+    manifest: Manifest,
+}
+
+/// What a node is called, in its configuration and in reports.
+pub fn node_name(node: usize) -> String {
+    format!("n{node}")
+}
+
+impl Cluster {
+    /// Writes and checks the configurations, then builds the network. Nothing runs until [`Self::start`].
+    pub fn create(site: &Site, spec: &Spec, routers: &[Router]) -> Result<Self> {
+        spec.check()?;
+        require_tools(&["etcd", "nft"])?;
+        let manifest = Manifest { nodes: spec.nodes, keel: spec.keel.clone() };
+        let cluster = Self { site: site.clone(), manifest };
+        cluster.write_configs(spec, routers)?;
+        run(command(&spec.keel).args(["check-config", "--config"]).arg(cluster.config_file(0)))
+            .context("keel refuses this configuration; check --set and --pool")?;
+        cluster.build_network(routers)?;
+        fs::write(site.path(MANIFEST_FILE), serde_json::to_string(&cluster.manifest)?)?;
+        Ok(cluster)
+    }
+
+    /// The cluster of a lab that is up.
+    pub fn open(site: &Site) -> Result<Self> {
+        let manifest = fs::read(site.path(MANIFEST_FILE)).with_context(|| {
+            format!("lab {0} is not up; start it with `keel-lab up --name {0} --nodes 3`", site.name())
+        })?;
+        Ok(Self { site: site.clone(), manifest: serde_json::from_slice(&manifest)? })
+    }
+
+    /// Starts etcd and then the nodes.
+    pub fn start(&self) -> Result<()> {
+        self.etcd_hosts().try_for_each(|node| self.start_etcd(node))?;
+        self.wait_for_etcd_leader()?;
+        (0..self.nodes()).try_for_each(|node| self.start_node(node))
+    }
+
+    /// Waits until every node serves, and every shard is protected and where placement wants it.
+    pub fn wait_until_settled(&self) -> Result<Status> {
+        // The nodes of a large lab share a few cores while they touch their tables.
+        let limit = wait::PATIENCE + Duration::from_secs(self.nodes() as u64);
+        wait::until_within(limit, "the cluster to settle", || {
+            (0..self.nodes())
+                .flat_map(|node| self.daemons(node))
+                .try_for_each(|daemon| daemon.check_alive())?;
+            let status = self.status()?;
+            status.check_settled(self.nodes())?;
+            Ok(status)
+        })
+    }
+
+    /// Waits until the other nodes hold two complete copies of every shard.
+    pub fn wait_until_protected_without(&self, node: usize) -> Result<Status> {
+        let name = node_name(node);
+        wait::until(&format!("two copies of every shard without {name}"), || {
+            let status = self.status()?;
+            status.check_protected_without(&name)?;
+            Ok(status)
+        })
+    }
+
+    /// How many nodes it has.
+    pub fn nodes(&self) -> usize {
+        self.manifest.nodes
+    }
+
+    /// Its directory and namespaces.
+    pub fn site(&self) -> &Site {
+        &self.site
+    }
+
+    /// The switch that its nodes and routers are plugged into.
+    pub fn switch(&self) -> Switch<'_> {
+        Switch::of(&self.site)
+    }
+
+    /// The operator's namespace, on the cluster network.
+    pub fn admin(&self) -> Namespace {
+        self.site.namespace("admin")
+    }
+
+    /// A node's namespace.
+    pub fn node_namespace(&self, node: usize) -> Namespace {
+        self.site.namespace(&node_name(node))
+    }
+
+    /// A node's `keel node` process.
+    pub fn node_daemon(&self, node: usize) -> Daemon {
+        self.site.daemon(&node_name(node))
+    }
+
+    /// A node's configuration.
+    pub fn config_file(&self, node: usize) -> PathBuf {
+        self.site.path(&format!("{}.toml", node_name(node)))
+    }
+
+    /// A `keel` command to run in [`Self::admin`], with the configuration of a healthy node if there is one.
+    pub fn keel(&self) -> Result<Command> {
+        let links = self.switch().links()?;
+        let is_healthy = |&node: &usize| links.reaches(node) && self.node_daemon(node).is_running();
+        let mut keel = command(&self.manifest.keel);
+        keel.env("KEEL_CONFIG", self.config_file((0..self.nodes()).find(is_healthy).unwrap_or(0)));
+        Ok(keel)
+    }
+
+    /// All that runs on a node's server, and so shares its faults.
+    fn daemons(&self, node: usize) -> Vec<Daemon> {
+        [self.node_daemon(node)].into_iter().chain(self.etcd_daemon(node)).collect()
+    }
+
+    fn start_node(&self, node: usize) -> Result<()> {
+        let config = self.config_file(node);
+        let words: [&OsStr; 4] =
+            [self.manifest.keel.as_ref(), "node".as_ref(), "--config".as_ref(), config.as_ref()];
+        self.node_daemon(node).start(&self.node_namespace(node), &words)
+    }
+
+    fn build_network(&self, routers: &[Router]) -> Result<()> {
+        let switch = Switch::create(&self.site)?;
+        let addresses_on = |network: Network| (0..self.nodes()).map(move |node| network.node(node));
+        let admin = addresses::host(Network::Cluster.prefix(), 1);
+        let on_cluster: Vec<_> = addresses_on(Network::Cluster).chain([admin]).collect();
+        let tunnels: Vec<_> = routers.iter().map(|router| *router.tunnel.ip()).collect();
+
+        switch.plug(&self.site.add_namespace("admin")?, Network::Cluster, admin, &on_cluster)?;
+        for node in 0..self.nodes() {
+            let namespace = self.site.add_namespace(&node_name(node))?;
+            switch.plug(&namespace, Network::Cluster, Network::Cluster.node(node), &on_cluster)?;
+            switch.plug(&namespace, Network::Wire, Network::Wire.node(node), &tunnels)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! What `keel status` and `keel flows` report, read the way that an operator's script would read it.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use super::Cluster;
+
+/// The cluster as `keel status` sees it.
+#[derive(Debug, Deserialize)]
+pub struct Status {
+    /// Live flows.
+    pub flows: u64,
+    /// Shards without two complete copies.
+    pub shards_unprotected: usize,
+    /// Shards not yet where placement wants them.
+    pub shards_moving: usize,
+    /// Every member.
+    pub nodes: Vec<NodeStatus>,
+    /// Every shard.
+    pub map: Vec<ShardStatus>,
+}
+
+/// One node's line in the status.
+#[derive(Debug, Deserialize)]
+pub struct NodeStatus {
+    /// Its name.
+    pub name: String,
+    /// Whether it serves.
+    pub state: NodeState,
+    /// Flows in the shards that it owns.
+    pub flows_owned: u64,
+    /// Events since it started, by name.
+    pub counters: BTreeMap<String, u64>,
+}
+
+/// What a node is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    /// Forwarding.
+    Serving,
+    /// Catching up.
+    Joining,
+    /// Not answering.
+    Unreachable,
+}
+
+/// One shard's line in the map.
+#[derive(Debug, Deserialize)]
+pub struct ShardStatus {
+    /// Its number.
+    pub shard: u32,
+    /// The node that runs it.
+    pub owner: String,
+    /// The nodes that hold its other copies.
+    pub backups: Vec<String>,
+}
+
+/// One line of `keel flows`.
+#[derive(Debug, Deserialize)]
+pub struct Flow {
+    /// `tcp`, `udp` or `icmp`.
+    pub protocol: String,
+    /// The subscriber's end.
+    pub inside: SocketAddrV4,
+    /// What the subscriber's end is translated to.
+    pub external: SocketAddrV4,
+    /// The server's end.
+    pub remote: SocketAddrV4,
+    /// In both directions.
+    pub packets: u64,
+    /// In both directions.
+    pub bytes: u64,
+    /// Its owner.
+    pub node: String,
+}
+
+#[derive(Deserialize)]
+struct FlowList {
+    flows: Vec<Flow>,
+    shards_missing: Vec<u32>,
+}
+
+impl Cluster {
+    /// Runs `keel status`.
+    pub fn status(&self) -> Result<Status> {
+        self.report("status", &[])
+    }
+
+    /// Runs `keel flows` with these filters. It is an error if any shard did not answer.
+    pub fn flows(&self, filters: &[&str]) -> Result<Vec<Flow>> {
+        let FlowList { flows, shards_missing } = self.report("flows", filters)?;
+        ensure!(shards_missing.is_empty(), "`keel flows` had no answer from shards {shards_missing:?}");
+        Ok(flows)
+    }
+
+    fn report<T: DeserializeOwned>(&self, subcommand: &str, arguments: &[&str]) -> Result<T> {
+        let json = self.admin().run(self.keel()?.args([subcommand, "--json"]).args(arguments))?;
+        serde_json::from_str(&json)
+            .with_context(|| format!("cannot read the output of `keel {subcommand} --json`"))
+    }
+}
+
+impl Status {
+    /// A counter's total over the nodes that answered.
+    pub fn counter(&self, name: &str) -> u64 {
+        self.nodes.iter().filter_map(|node| node.counters.get(name)).sum()
+    }
+
+    pub(super) fn check_settled(&self, nodes: usize) -> Result<()> {
+        let serving = self.nodes.iter().filter(|node| node.state == NodeState::Serving).count();
+        ensure!(serving == nodes, "only {serving} of {nodes} nodes are serving");
+        self.check_protected()?;
+        ensure!(self.shards_moving == 0, "{} shards are still moving", self.shards_moving);
+        Ok(())
+    }
+
+    pub(super) fn check_protected_without(&self, node: &str) -> Result<()> {
+        let holds =
+            |shard: &&ShardStatus| shard.owner == node || shard.backups.iter().any(|name| name == node);
+        let held = self.map.iter().filter(holds).count();
+        ensure!(held == 0, "{node} still holds {held} shards");
+        self.check_protected()
+    }
+
+    fn check_protected(&self) -> Result<()> {
+        ensure!(!self.map.is_empty(), "there is no shard map yet");
+        ensure!(self.shards_unprotected == 0, "{} shards are unprotected", self.shards_unprotected);
+        Ok(())
+    }
+}

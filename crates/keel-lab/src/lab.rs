@@ -1,0 +1,96 @@
+//! The lab's second layer: a cluster with a Linux router and a Linux host on each side.
+
+use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+
+use crate::addresses::Side;
+use crate::cluster::{Cluster, Spec, Status};
+use crate::router;
+use crate::system::wait::{self, Hopeless};
+use crate::system::{Namespace, Site, Teardown, require_tools};
+
+/// The probe's one flow stays in the table, so it uses the last address of each range, out of everyone's way.
+const PROBE_CLIENT: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(100, 127, 255, 254), 7);
+const PROBE_SERVER: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(198, 19, 255, 254), 7);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// A running lab. Dropping it takes it down.
+#[derive(Debug)]
+pub struct Lab {
+    cluster: Cluster,
+    teardown: Teardown,
+}
+
+impl Lab {
+    /// Builds a lab, and returns once every shard is protected and a packet has been there and back.
+    pub fn up(name: &str, spec: &Spec) -> Result<Self> {
+        let site = Site::named(name)?;
+        require_tools(&["bird", "bridge", "ethtool"])?;
+        let teardown = site.claim()?;
+        let lab = Self { cluster: Cluster::create(&site, spec, &Side::ALL.map(router::identity))?, teardown };
+        Side::ALL.into_iter().try_for_each(|side| router::build(&lab.cluster, side))?;
+        lab.cluster.start()?;
+        match lab.wait_until_settled().and_then(|_| lab.probe()) {
+            Ok(()) => Ok(lab),
+            Err(error) if error.is::<Hopeless>() => Err(error),
+            // The logs are about to go with the rest of the lab.
+            Err(error) => Err(anyhow!("{error:#}\n{}", lab.log_tails())),
+        }
+    }
+
+    /// Leaves the lab running, until `keel-lab down`.
+    pub fn keep(self) {
+        self.teardown.cancel();
+    }
+
+    /// Its nodes.
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Where the subscribers or the servers live.
+    pub fn host(&self, side: Side) -> Namespace {
+        self.cluster.site().namespace(side.name())
+    }
+
+    /// A side's router.
+    pub fn router(&self, side: Side) -> Namespace {
+        router::namespace(self.cluster.site(), side)
+    }
+
+    /// Waits until the cluster has settled and both routers use every node.
+    pub fn wait_until_settled(&self) -> Result<Status> {
+        let status = self.cluster.wait_until_settled()?;
+        wait::until("the routers to use every node", || {
+            Side::ALL.into_iter().try_for_each(|side| router::check_next_hops(&self.cluster, side))
+        })?;
+        Ok(status)
+    }
+
+    /// The end of each node's log.
+    pub fn log_tails(&self) -> String {
+        let tails = (0..self.cluster.nodes()).map(|node| self.cluster.node_daemon(node).log_tail());
+        tails.collect::<Vec<_>>().join("\n")
+    }
+
+    fn probe(&self) -> Result<()> {
+        let bind = |side, address| {
+            self.host(side).enter(|| {
+                let socket = UdpSocket::bind(address)?;
+                socket.set_read_timeout(Some(PROBE_TIMEOUT))?;
+                Ok(socket)
+            })
+        };
+        let (client, server) = (bind(Side::Inside, PROBE_CLIENT)?, bind(Side::Outside, PROBE_SERVER)?);
+        let what = format!("UDP from {PROBE_CLIENT} to {PROBE_SERVER} and back, which any rules must allow");
+        wait::until(&what, || {
+            let mut payload = *b"probe";
+            client.send_to(&payload, PROBE_SERVER)?;
+            let (_, external) = server.recv_from(&mut payload).context("nothing came out")?;
+            server.send_to(&payload, external)?;
+            client.recv(&mut payload).context("the answer did not get in").map(drop)
+        })
+    }
+}

@@ -1,0 +1,166 @@
+//! The `keel-lab` command.
+
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Parser, Subcommand, ValueEnum};
+use ipnet::Ipv4Net;
+use keel_lab::addresses::{DEFAULT_POOL, SERVERS, SUBSCRIBERS};
+use keel_lab::cluster::Setting;
+use keel_lab::system::{Site, wait};
+use keel_lab::{Cluster, Lab, Spec, demo};
+
+/// A Keel cluster between real Linux hosts, in network namespaces on this machine. Needs root.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Build a lab, and return once traffic flows and every shard is protected
+    Up(Up),
+    /// End every process in a lab's namespaces and remove it
+    Down(Name),
+    /// Cut a node's power, silently. Its etcd member dies with it
+    Kill(Target),
+    /// Freeze a node and its etcd member
+    Pause(Target),
+    /// End a pause
+    Resume(Target),
+    /// Cut all of a node's links, silently
+    Isolate(Target),
+    /// Part a node from the other nodes and etcd; the routers still reach it
+    Cut(Target),
+    /// End an isolation or a cut
+    Heal(Target),
+    /// Start a node again, with no flows and working links
+    Restart(Target),
+    /// Run `keel ARGS` against a lab's cluster
+    Keel {
+        #[command(flatten)]
+        lab: Name,
+        /// For example: -- status --json
+        #[arg(required = true, trailing_var_arg = true, allow_hyphen_values = true)]
+        args: Vec<OsString>,
+    },
+    /// Stream real TCP and UDP through a cluster, kill a node, and show what happened
+    Demo(demo::Options),
+}
+
+#[derive(Args)]
+struct Name {
+    /// The lab's name, which starts the names of its namespaces
+    #[arg(long)]
+    name: String,
+}
+
+#[derive(Args)]
+struct Target {
+    #[command(flatten)]
+    lab: Name,
+    /// The node's number, counting from 0
+    node: usize,
+}
+
+#[derive(Args)]
+struct Up {
+    #[command(flatten)]
+    lab: Name,
+    /// How many nodes; it takes 3 to survive a failure
+    #[arg(long)]
+    nodes: usize,
+    /// The external addresses
+    #[arg(long, value_name = "CIDR", default_value_t = DEFAULT_POOL)]
+    pool: Ipv4Net,
+    /// What carries packets between the routers and the nodes
+    #[arg(long, value_enum, default_value_t = Wire::Vxlan)]
+    wire: Wire,
+    /// How the routers choose a node
+    #[arg(long, value_enum, default_value_t = Steering::Ecmp)]
+    steering: Steering,
+    /// Change every node's configuration, as in node.workers=2
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<Setting>,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Wire {
+    Vxlan,
+    Xdp,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Steering {
+    Ecmp,
+    Direct,
+}
+
+fn main() -> ExitCode {
+    match Cli::parse().action.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("keel-lab: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+impl Action {
+    fn run(self) -> Result<()> {
+        // Also for the commands that never wait: it keeps Ctrl-C from stopping one of them half way.
+        wait::catch_interrupts()?;
+        match self {
+            Self::Up(up) => up.run(),
+            Self::Down(lab) => Site::named(&lab.name)?.remove(),
+            Self::Kill(target) => target.suffer(Cluster::kill),
+            Self::Pause(target) => target.suffer(Cluster::pause),
+            Self::Resume(target) => target.suffer(Cluster::resume),
+            Self::Isolate(target) => target.suffer(Cluster::isolate),
+            Self::Cut(target) => target.suffer(Cluster::cut),
+            Self::Heal(target) => target.suffer(Cluster::heal),
+            Self::Restart(target) => target.suffer(Cluster::restart),
+            Self::Keel { lab, args } => {
+                let cluster = lab.open()?;
+                let mut keel = cluster.keel()?;
+                cluster.admin().enter(|| Err(keel.args(args).exec()).context("cannot run keel"))
+            }
+            Self::Demo(options) => demo::run(&options),
+        }
+    }
+}
+
+impl Name {
+    fn open(&self) -> Result<Cluster> {
+        Cluster::open(&Site::named(&self.name)?)
+    }
+}
+
+impl Target {
+    fn suffer(&self, fault: fn(&Cluster, usize) -> Result<()>) -> Result<()> {
+        fault(&self.lab.open()?, self.node)
+    }
+}
+
+impl Up {
+    fn run(self) -> Result<()> {
+        let Self { lab: Name { name }, nodes, pool, wire, steering, settings } = self;
+        ensure!(wire == Wire::Vxlan, "--wire xdp is not supported yet; use --wire vxlan");
+        ensure!(steering == Steering::Ecmp, "--steering direct is not supported yet; use --steering ecmp");
+        if nodes == 2 {
+            eprintln!("keel-lab: with 2 nodes, forwarding stops when either fails; it takes 3 to go on");
+        }
+        Lab::up(&name, &Spec { pool, settings, ..Spec::new(nodes)? })?.keep();
+        println!(
+            "Lab {name} is up: {nodes} nodes translate {SUBSCRIBERS} to {pool}, toward servers in {SERVERS}.
+  ip netns exec {name}-inside ping 198.19.0.1
+  keel-lab keel --name {name} -- status
+  keel-lab down --name {name}"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! One side's router and the host behind it: the kernel's VXLAN and ECMP, with BIRD watching each node by BFD.
+
+use std::fmt::Write;
+use std::fs;
+
+use anyhow::{Result, ensure};
+
+use crate::addresses::{HOST_LINK, Network, Side, host, mac, router_tunnel};
+use crate::cluster::{Cluster, Router};
+use crate::system::{Namespace, Site, command};
+
+/// How the nodes know this side's router.
+pub(crate) fn identity(side: Side) -> Router {
+    Router { side, tunnel: router_tunnel(side), address: host(side.overlay(), 1) }
+}
+
+pub(crate) fn namespace(site: &Site, side: Side) -> Namespace {
+    site.namespace(role(side))
+}
+
+pub(crate) fn build(cluster: &Cluster, side: Side) -> Result<()> {
+    let site = cluster.site();
+    let router = site.add_namespace(role(side))?;
+    router.sysctl(&[
+        ("ipv4/ip_forward", 1),
+        // By ports too, so that one subscriber's flows arrive at different nodes.
+        ("ipv4/fib_multipath_hash_policy", 1),
+        ("ipv4/conf/all/send_redirects", 0),
+        ("ipv4/conf/default/send_redirects", 0),
+    ])?;
+    add_tunnel(cluster, &router, side)?;
+    add_host(&router, &site.add_namespace(side.name())?, side)?;
+    start_bird(cluster, &router, side)
+}
+
+/// Fails unless the router spreads packets over every node.
+pub(crate) fn check_next_hops(cluster: &Cluster, side: Side) -> Result<()> {
+    cluster.site().daemon(role(side)).check_alive()?;
+    let routes = namespace(cluster.site(), side).ip("route show default")?;
+    let is_missing = |&node: &usize| !routes.contains(&format!("via {} ", side.node(node)));
+    let missing: Vec<_> = (0..cluster.nodes()).filter(is_missing).collect();
+    ensure!(missing.is_empty(), "the {} router has no BFD session with nodes {missing:?}", side.name());
+    Ok(())
+}
+
+/// No role has a hyphen, or two labs' namespaces could have the same name.
+fn role(side: Side) -> &'static str {
+    match side {
+        Side::Inside => "irouter",
+        Side::Outside => "orouter",
+    }
+}
+
+fn add_tunnel(cluster: &Cluster, router: &Namespace, side: Side) -> Result<()> {
+    let Router { tunnel, address, .. } = identity(side);
+    let nodes: Vec<_> = (0..cluster.nodes()).map(|node| Network::Wire.node(node)).collect();
+    cluster.switch().plug(router, Network::Wire, *tunnel.ip(), &nodes)?;
+    // The blackhole lies under BIRD's route. Without it, a router with no node left would answer with ICMP
+    // errors, and the hosts would give up on connections that are only stalled.
+    router.ip(&format!(
+        "link add name overlay mtu 1500 address {mac} type vxlan id {vni} local {local} dstport {port}
+         address add {address}/{length} dev overlay
+         link set dev overlay up
+         route add blackhole default metric 1000",
+        mac = mac(address),
+        vni = side.vni(),
+        local = tunnel.ip(),
+        port = tunnel.port(),
+        length = side.overlay().prefix_len(),
+    ))?;
+    // A veth never finishes what offload leaves undone, so a node's socket would otherwise get frames of
+    // up to 64 KB with incomplete checksums, which no real wire carries.
+    router.run(command("ethtool").args(["--offload", "overlay", "tx", "off"]))?;
+    let mut flood = String::new();
+    for node in nodes {
+        writeln!(flood, "fdb append 00:00:00:00:00:00 dev overlay dst {node}")?;
+    }
+    router.script("bridge", &["-batch", "-"], &flood).map(drop)
+}
+
+/// All that is not local to the host goes to the cluster. On the outside that is more than the pool, so
+/// that a firewall without NAT works too, and so that only Keel stands between a stranger and a subscriber.
+fn add_host(router: &Namespace, behind: &Namespace, side: Side) -> Result<()> {
+    let (near, far, length) = (host(HOST_LINK, 1), host(HOST_LINK, 2), HOST_LINK.prefix_len());
+    let hosts = side.hosts();
+    router.ip(&format!(
+        "link add name host type veth peer name uplink netns {}
+         address add {near}/{length} dev host
+         link set dev host up
+         route add {hosts} via {far}",
+        behind.name(),
+    ))?;
+    // `src` is for programs that do not choose an address of their own.
+    behind.ip(&format!(
+        "address add {far}/{length} dev uplink
+         link set dev uplink up
+         route add local {hosts} dev lo
+         route add default via {near} src {}",
+        host(hosts, 1),
+    ))?;
+    Ok(())
+}
+
+fn start_bird(cluster: &Cluster, router: &Namespace, side: Side) -> Result<()> {
+    let next_hops: String =
+        (0..cluster.nodes()).map(|node| format!(" via {} bfd", side.node(node))).collect();
+    let config = format!(
+        r#"router id {id};
+log stderr all;
+protocol device {{}}
+protocol kernel {{ ipv4 {{ export all; }}; }}
+protocol bfd {{
+    debug {{ events }};
+    interface "overlay" {{ interval 20 ms; multiplier 3; idle tx interval 200 ms; }};
+}}
+protocol static {{ ipv4; route 0.0.0.0/0{next_hops}; }}
+"#,
+        id = identity(side).address,
+    );
+    let site = cluster.site();
+    let [config_file, socket] = ["conf", "socket"].map(|kind| site.path(&format!("{}.{kind}", role(side))));
+    fs::write(&config_file, config)?;
+    let words = ["bird".into(), "-f".into(), "-c".into(), config_file, "-s".into(), socket];
+    site.daemon(role(side)).start(router, &words)
+}

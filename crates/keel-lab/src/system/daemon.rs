@@ -1,0 +1,78 @@
+//! Programs that outlive the command that started them.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::thread;
+
+use anyhow::{Context, Result};
+use nix::sys::signal::Signal;
+
+use super::process::{Process, signal_all};
+use super::wait::Hopeless;
+use super::{Namespace, command};
+
+const LOG_TAIL_LINES: usize = 12;
+
+/// A daemon of a lab, running or not. Its log and its process id are files in the lab's directory.
+#[derive(Clone, Debug)]
+pub struct Daemon {
+    name: String,
+    log_file: PathBuf,
+    process_file: PathBuf,
+}
+
+impl Daemon {
+    pub(super) fn new(name: &str, log_file: PathBuf, process_file: PathBuf) -> Self {
+        Self { name: name.into(), log_file, process_file }
+    }
+
+    /// Starts a program and its arguments in `namespace`, with no tie to our terminal or our output.
+    pub fn start(&self, namespace: &Namespace, words: &[impl AsRef<OsStr>]) -> Result<()> {
+        let log = File::options().create(true).append(true).open(&self.log_file)?;
+        // `setsid` forks only if it leads a process group. Here it does not, so the id stays the daemon's.
+        let mut setsid = command("setsid");
+        setsid.args(words).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let mut child = namespace.enter(|| Ok(setsid.spawn()?))?;
+        let process = Process::find(child.id()).with_context(|| format!("{} is not in /proc", self.name))?;
+        thread::spawn(move || child.wait());
+        Ok(fs::write(&self.process_file, serde_json::to_string(&process)?)?)
+    }
+
+    /// Its process id, if it is running or paused.
+    pub fn pid(&self) -> Option<u32> {
+        self.process().map(|process| process.pid)
+    }
+
+    /// Whether it is alive and not paused.
+    pub fn is_running(&self) -> bool {
+        self.process().is_some_and(|process| !process.is_stopped())
+    }
+
+    /// Fails, with the end of its log, if it has exited.
+    pub fn check_alive(&self) -> Result<(), Hopeless> {
+        match self.process() {
+            Some(_) => Ok(()),
+            None => Err(Hopeless(format!("{} has exited\n{}", self.name, self.log_tail()))),
+        }
+    }
+
+    /// The last lines of its log, under a heading.
+    pub fn log_tail(&self) -> String {
+        let log = fs::read_to_string(&self.log_file).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        let tail = &lines[lines.len().saturating_sub(LOG_TAIL_LINES)..];
+        format!("The log of {} ends:\n    {}", self.name, tail.join("\n    "))
+    }
+
+    /// Signals those of `daemons` that are alive, and returns once the signal is in force.
+    pub(crate) fn signal_all(daemons: &[Self], signal: Signal) -> Result<()> {
+        signal_all(&daemons.iter().filter_map(Self::process).collect::<Vec<_>>(), signal)
+    }
+
+    fn process(&self) -> Option<Process> {
+        let process: Process = serde_json::from_slice(&fs::read(&self.process_file).ok()?).ok()?;
+        process.is_alive().then_some(process)
+    }
+}

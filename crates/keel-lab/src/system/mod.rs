@@ -1,0 +1,14 @@
+//! What a lab needs from Linux: namespaces, processes, a directory, and leaving none of them behind.
+
+mod daemon;
+mod namespace;
+mod process;
+mod site;
+mod tool;
+pub mod wait;
+
+pub use daemon::Daemon;
+pub use namespace::Namespace;
+pub use site::{Site, Teardown};
+pub(crate) use tool::require_tools;
+pub use tool::{command, run};

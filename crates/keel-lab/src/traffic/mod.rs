@@ -1,0 +1,126 @@
+//! Real kernel TCP and UDP through a lab, with a record of what each end saw, and a verdict drawn from it.
+//!
+//! Subscribers send numbered messages and a server echoes them. At the end all fall silent, and the server
+//! calls back every flow that it ever saw. The call has to come from outside: a packet from inside would
+//! quietly make a new mapping in place of a lost one.
+
+mod clients;
+mod ledger;
+mod message;
+mod server;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::runtime::{self, Runtime};
+use tokio::sync::watch;
+
+pub use ledger::{Breaches, FlowRecord, Outcome, Protocol, Stalls};
+
+use self::ledger::Ledger;
+use crate::Lab;
+use crate::addresses::Side;
+use crate::system::{Namespace, wait};
+
+/// How often a UDP stream sends, and so the resolution of its stalls.
+pub const UDP_INTERVAL: Duration = Duration::from_millis(5);
+/// How often a TCP stream sends.
+pub const TCP_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What to send.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    /// TCP connections that send all the time.
+    pub tcp_streams: usize,
+    /// UDP flows that send all the time.
+    pub udp_streams: usize,
+    /// How often to open one more flow, which sends one message and then only listens.
+    pub new_flow_every: Option<Duration>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Sending,
+    CallingBack,
+}
+
+/// What every task of one run shares.
+#[derive(Clone)]
+struct Shared {
+    ledger: Arc<Ledger>,
+    phase: watch::Receiver<Phase>,
+    server: SocketAddr,
+}
+
+impl Shared {
+    fn is_sending(&self) -> bool {
+        *self.phase.borrow() == Phase::Sending
+    }
+
+    async fn calling_back(&self) {
+        // An error means that the run is over, and this task is about to be dropped.
+        let _ = self.phase.clone().wait_for(|&phase| phase == Phase::CallingBack).await;
+    }
+}
+
+/// Traffic that is flowing. Dropping it stops it.
+pub struct Traffic {
+    ledger: Arc<Ledger>,
+    phase: watch::Sender<Phase>,
+    _runtimes: [Runtime; 2],
+}
+
+impl Traffic {
+    /// Starts the traffic, and returns once every stream has had an echo.
+    pub fn start(lab: &Lab, load: Load) -> Result<Self> {
+        let (_, open_files_max) = getrlimit(Resource::RLIMIT_NOFILE)?;
+        setrlimit(Resource::RLIMIT_NOFILE, open_files_max, open_files_max)?;
+
+        let (inside, outside) = (runtime_in(&lab.host(Side::Inside))?, runtime_in(&lab.host(Side::Outside))?);
+        let sockets = outside.block_on(outside.spawn(server::Sockets::bind()))??;
+        let (phase, phase_receiver) = watch::channel(Phase::Sending);
+        let shared = Shared { ledger: Arc::default(), phase: phase_receiver, server: sockets.address()? };
+        outside.spawn(server::serve(sockets, shared.clone()));
+        inside.block_on(inside.spawn(clients::open(load, shared.clone())))?;
+
+        let traffic = Self { ledger: shared.ledger, phase, _runtimes: [inside, outside] };
+        traffic.wait_until_flowing()?;
+        traffic.take_stalls();
+        Ok(traffic)
+    }
+
+    /// Waits until each stream that is not broken has had an echo of something sent after this call.
+    pub fn wait_until_flowing(&self) -> Result<()> {
+        let marks = self.ledger.sent_so_far();
+        wait::until("every stream to flow", || self.ledger.check_echoed_beyond(&marks))
+    }
+
+    /// Waits until a flow opened after this call has had its echo.
+    pub fn wait_for_a_new_flow(&self) -> Result<()> {
+        let first = self.ledger.sent_so_far().len();
+        wait::until("a new flow to open", || self.ledger.check_any_echoed_from(first))
+    }
+
+    /// The longest that any stream has gone without an echo since the last call.
+    pub fn take_stalls(&self) -> Stalls {
+        self.ledger.take_stalls(Instant::now())
+    }
+
+    /// Stops sending, calls every flow back from outside, and judges the record.
+    pub fn finish(self) -> Result<Outcome> {
+        self.phase.send_replace(Phase::CallingBack);
+        // A flow that never answers is a breach to report, not an error.
+        if wait::until("every flow to be reached", || self.ledger.check_called_back()).is_err() {
+            wait::check_interrupt()?;
+        }
+        self.ledger.outcome()
+    }
+}
+
+/// A runtime whose one worker thread is born in `namespace`, so that its tasks' sockets belong there.
+fn runtime_in(namespace: &Namespace) -> Result<Runtime> {
+    namespace.enter(|| Ok(runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?))
+}

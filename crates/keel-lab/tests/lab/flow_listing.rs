@@ -1,0 +1,87 @@
+//! `keel flows` shows what the hosts see, and its filters pick the right flows.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use keel_lab::addresses::Side;
+use keel_lab::system::command;
+
+use crate::support::sockets::{TcpFlow, UdpFlow, receive};
+use crate::support::{TestLab, server, subscriber};
+
+const UDP_HEADERS: u64 = 28;
+
+#[test]
+fn filters_pick_flows() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let first = UdpFlow::open(&lab, subscriber(1, 1), server(1, 53))?;
+    let second = UdpFlow::open(&lab, subscriber(1, 2), server(2, 53))?;
+    UdpFlow::open(&lab, subscriber(2, 3), server(2, 54))?;
+    let _connection = TcpFlow::open(&lab, subscriber(9, 4), server(1, 443))?;
+    lab.host(Side::Inside).run(command("ping").args([
+        "-c",
+        "1",
+        "-w",
+        "60",
+        "-I",
+        "100.64.1.1",
+        "198.19.0.3",
+    ]))?;
+    assert_eq!(first.external.ip(), second.external.ip(), "a subscriber has one external address");
+
+    // Each flow above has an inside port of its own, by which it is known here.
+    let ports = |filters: &str| -> Result<Vec<u16>> {
+        let flows = lab.cluster().flows(&filters.split(' ').collect::<Vec<_>>())?;
+        Ok(flows.iter().map(|flow| flow.inside.port()).collect::<BTreeSet<_>>().into_iter().collect())
+    };
+    assert_eq!(ports("--subscriber 100.64.0.1")?, [1, 2]);
+    assert_eq!(ports("--subscriber 100.64.0.0/29")?, [1, 2, 3]);
+    assert_eq!(ports("--subscriber 100.64.0.200")?, [0; 0]);
+    assert_eq!(ports(&format!("--external {}", second.external))?, [2]);
+    assert_eq!(ports(&format!("--external {} --subscriber 100.64.0.1", second.external.ip()))?, [1, 2]);
+    assert_eq!(ports("--remote 198.19.0.2")?, [2, 3]);
+    assert_eq!(ports("--remote 198.19.0.2:54")?, [3]);
+    assert_eq!(ports("--protocol tcp")?, [4]);
+    assert_eq!(ports("--protocol udp --remote 198.19.0.1")?, [1]);
+    assert_eq!(ports("--protocol icmp")?.len(), 1);
+    assert_eq!(ports("--subscriber 100.64.0.0/24 --limit 2")?.len(), 2);
+    assert_eq!(lab.cluster().status()?.flows, lab.cluster().flows(&[])?.len() as u64);
+    Ok(())
+}
+
+#[test]
+fn counters_follow_the_packets_and_survive_a_takeover() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 53))?;
+    let counters = || -> Result<(u64, u64)> {
+        let listed = &lab.cluster().flows(&["--subscriber", "100.64.0.1"])?[0];
+        assert_eq!(
+            (listed.inside, listed.external, listed.remote),
+            (flow.inside, flow.external, flow.remote)
+        );
+        Ok((listed.packets, listed.bytes))
+    };
+    let (packets_before, bytes_before) = counters()?;
+    let (payload, sent) = ([7; 40], 20);
+    let mut delivered = 0;
+    for _ in 0..sent / 2 {
+        flow.client.send_to(&payload, flow.remote)?;
+        flow.server.send_to(&payload, flow.external)?;
+        delivered +=
+            [&flow.server, &flow.client].into_iter().filter_map(|end| receive(end, &payload)).count() as u64;
+    }
+
+    let (packets, bytes) = counters()?;
+    let counted = packets - packets_before;
+    assert!(
+        (delivered.max(1)..=sent).contains(&counted),
+        "{counted} counted, {delivered} of {sent} delivered"
+    );
+    assert_eq!(bytes - bytes_before, counted * (payload.len() as u64 + UDP_HEADERS));
+
+    let owner = lab.owner_of(flow.inside)?;
+    lab.cluster().kill(owner)?;
+    lab.cluster().wait_until_protected_without(owner)?;
+    assert_eq!(counters()?, (packets, bytes));
+    Ok(())
+}

@@ -1,0 +1,19 @@
+//! The real `keel` between real Linux hosts. These tests need root, and `cargo build --release` first.
+//!
+//! They assert promises and eventual recovery, never how long anything took. They are one program, so that
+//! they can share the machine: see [`support::Turn`].
+
+mod support;
+
+mod everyday_tools;
+mod fail_closed;
+mod flow_listing;
+mod forged_tcp;
+mod functions_alone;
+mod lab_lifecycle;
+mod node_faults;
+mod partitions;
+mod rules;
+mod start_up_errors;
+mod unsolicited;
+mod untrusted_senders;

@@ -1,0 +1,45 @@
+//! Links between nodes fail while every node stays up.
+
+use anyhow::{Context, Result};
+use keel_lab::Cluster;
+use keel_lab::system::wait;
+
+use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+use crate::support::{QUIET, TestLab};
+
+#[test]
+fn traffic_goes_on_when_two_nodes_lose_each_other() -> Result<()> {
+    cut_each_pair(Cluster::cut_pair)
+}
+
+#[test]
+fn traffic_goes_on_when_a_link_works_one_way_only() -> Result<()> {
+    cut_each_pair(Cluster::cut_one_way)
+}
+
+fn cut_each_pair(cut: fn(&Cluster, usize, usize) -> Result<()>) -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let traffic = start_load(&lab)?;
+    for (one, other) in [(0, 1), (1, 2), (2, 0)] {
+        cut(lab.cluster(), one, other)?;
+        expect_service(&traffic).with_context(|| format!("with {one} cut from {other}"))?;
+        lab.cluster().heal(one)?;
+        lab.wait_until_settled()?;
+        expect_service(&traffic).with_context(|| format!("with {one} and {other} healed"))?;
+    }
+    expect_promises_kept(&lab, traffic)
+}
+
+/// Shards with both copies on the side without etcd's majority may stall, but must lose nothing.
+#[test]
+fn flows_survive_a_split_down_the_middle() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let traffic = start_load(&lab)?;
+    lab.cluster().split(&[0, 1], &[2, 3])?;
+    traffic.wait_for_a_new_flow()?;
+    wait::sleep(QUIET)?;
+    [0, 1].into_iter().try_for_each(|node| lab.cluster().heal(node))?;
+    lab.wait_until_settled()?;
+    expect_service(&traffic)?;
+    expect_promises_kept(&lab, traffic)
+}

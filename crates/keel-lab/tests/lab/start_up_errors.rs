@@ -1,0 +1,68 @@
+//! A wrong key or an unreachable etcd gets one message that names the setting.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::Result;
+use keel_lab::cluster::Setting;
+use keel_lab::system::{Namespace, command};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use toml::Table;
+
+use crate::support::{TestLab, spec};
+
+const NODE: usize = 3;
+/// What `timeout` exits with when it had to end the program.
+const TIMED_OUT: i32 = 124;
+
+#[test]
+fn a_wrong_key_is_named() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let key_file = lab.cluster().site().path("wrong-key");
+    fs::copy(lab.cluster().site().path("key"), &key_file)?;
+    fs::write(&key_file, "5a".repeat(32))?;
+    expect_named(&lab, "cluster.key_file", &key_file.display().to_string())
+}
+
+#[test]
+fn an_unreachable_etcd_is_named() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    expect_named(&lab, "cluster.etcd", r#"["http://192.0.2.250:2379"]"#)
+}
+
+/// Stops the one node that hosts no etcd member, and tries its configuration with `key` spoiled.
+fn expect_named(lab: &TestLab, key: &str, value: &str) -> Result<()> {
+    let cluster = lab.cluster();
+    let config = spoiled_config(lab, &format!("{key}={value}").parse()?)?;
+    let pid = cluster.node_daemon(NODE).pid().expect("the node is running");
+    // Not the lab's kill, which would take the links too.
+    kill(Pid::from_raw(pid.cast_signed()), Signal::SIGKILL)?;
+    cluster.wait_until_protected_without(NODE)?;
+
+    for (namespace, subcommand) in [(cluster.node_namespace(NODE), "node"), (cluster.admin(), "status")] {
+        let mut keel = command("timeout");
+        keel.arg("60").arg(spec(3, &[])?.keel).args([subcommand, "--config"]).arg(&config);
+        let errors = expect_failure(&namespace, &mut keel)?;
+        let mentions = errors.lines().filter(|line| line.contains(key)).count();
+        assert_eq!(mentions, 1, "`keel {subcommand}` should name {key} once, but said:\n{errors}");
+    }
+    Ok(())
+}
+
+fn spoiled_config(lab: &TestLab, setting: &Setting) -> Result<PathBuf> {
+    let mut config: Table = fs::read_to_string(lab.cluster().config_file(NODE))?.parse()?;
+    setting.apply(&mut config)?;
+    let file = lab.cluster().site().path("spoiled.toml");
+    fs::write(&file, config.to_string())?;
+    Ok(file)
+}
+
+fn expect_failure(namespace: &Namespace, command: &mut Command) -> Result<String> {
+    let output = namespace.enter(|| Ok(command.output()?))?;
+    let errors = String::from_utf8_lossy(&output.stderr).into_owned();
+    let gave_up = output.status.code().is_some_and(|code| code != 0 && code != TIMED_OUT);
+    assert!(gave_up, "{command:?} ended with {}:\n{errors}", output.status);
+    Ok(errors)
+}

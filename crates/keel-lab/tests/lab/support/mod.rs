@@ -1,0 +1,116 @@
+//! What the tests share.
+
+pub mod packets;
+pub mod promises;
+pub mod sockets;
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::Deref;
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Condvar, Mutex, Once};
+use std::time::Duration;
+use std::{process, thread};
+
+use anyhow::{Context, Result, ensure};
+use keel_lab::cluster::node_name;
+use keel_lab::system::wait;
+use keel_lab::{Lab, Spec};
+
+pub const KEEL_LAB: &str = env!("CARGO_BIN_EXE_keel-lab");
+/// The default table would take gigabytes for each lab.
+pub const SMALL_TABLE: &str = "flows.max=200000";
+/// How long to go on listening for a packet that must not come. It is well over `cluster.hold_ms`.
+pub const QUIET: Duration = Duration::from_millis(600);
+
+pub fn subscriber(host: u8, port: u16) -> SocketAddrV4 {
+    SocketAddrV4::new(Ipv4Addr::new(100, 64, 0, host), port)
+}
+
+pub fn server(host: u8, port: u16) -> SocketAddrV4 {
+    SocketAddrV4::new(Ipv4Addr::new(198, 19, 0, host), port)
+}
+
+/// A name that no other lab on this machine has.
+pub fn unique_name() -> String {
+    static NEXT: AtomicUsize = AtomicUsize::new(0);
+    format!("test{}x{}", process::id(), NEXT.fetch_add(1, Ordering::Relaxed))
+}
+
+/// The right to run a lab. A lab keeps a few cores busy, so only so many tests have one at a time.
+pub struct Turn(());
+
+static TURNS_TAKEN: Mutex<usize> = Mutex::new(0);
+static TURN_ENDED: Condvar = Condvar::new();
+
+impl Turn {
+    pub fn take() -> Result<Self> {
+        static CATCH: Once = Once::new();
+        CATCH.call_once(|| wait::catch_interrupts().expect("these signals can be caught"));
+        // The upper limit is for open files: every flow of every test is a socket of this process.
+        let limit = (thread::available_parallelism()?.get() / 4).clamp(1, 3);
+        *TURN_ENDED.wait_while(TURNS_TAKEN.lock().unwrap(), |taken| *taken >= limit).unwrap() += 1;
+        Ok(Self(()))
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *TURNS_TAKEN.lock().unwrap() -= 1;
+        TURN_ENDED.notify_one();
+    }
+}
+
+/// A lab for one test. If the test fails, its output ends with the nodes' logs.
+pub struct TestLab {
+    lab: Lab,
+    _turn: Turn,
+}
+
+impl TestLab {
+    pub fn up(nodes: usize, settings: &[&str]) -> Result<Self> {
+        let turn = Turn::take()?;
+        Ok(Self { lab: Lab::up(&unique_name(), &spec(nodes, settings)?)?, _turn: turn })
+    }
+
+    /// The node that owns the flow from this subscriber's address and port.
+    pub fn owner_of(&self, inside: SocketAddrV4) -> Result<usize> {
+        let flows = self.cluster().flows(&["--subscriber", &inside.ip().to_string()])?;
+        let flow = flows.iter().find(|flow| flow.inside == inside).context("the flow is not listed")?;
+        (0..self.cluster().nodes()).find(|&node| node_name(node) == flow.node).context("unknown owner")
+    }
+
+    pub fn counter(&self, name: &str) -> Result<u64> {
+        Ok(self.cluster().status()?.counter(name))
+    }
+
+    /// Repeats `provoke` until the counter has risen.
+    pub fn expect_counted(&self, name: &str, mut provoke: impl FnMut() -> Result<()>) -> Result<()> {
+        let before = self.counter(name)?;
+        wait::until(&format!("`{name}` to rise"), || {
+            provoke()?;
+            ensure!(self.counter(name)? > before, "it is still {before}");
+            Ok(())
+        })
+    }
+}
+
+impl Deref for TestLab {
+    type Target = Lab;
+
+    fn deref(&self) -> &Lab {
+        &self.lab
+    }
+}
+
+impl Drop for TestLab {
+    fn drop(&mut self) {
+        // The test harness shows this only for a test that failed.
+        println!("{}", self.log_tails());
+    }
+}
+
+pub fn spec(nodes: usize, settings: &[&str]) -> Result<Spec> {
+    let settings = [SMALL_TABLE].iter().chain(settings).map(|text| text.parse()).collect::<Result<_>>()?;
+    Ok(Spec { settings, keel: Path::new(KEEL_LAB).with_file_name("keel"), ..Spec::new(nodes)? })
+}

@@ -1,0 +1,130 @@
+//! Forging and watching packets.
+
+use std::io::Read;
+use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
+
+use anyhow::{Context, Result};
+use etherparse::{IpNumber, PacketBuilder, SlicedPacket, TcpHeader, TransportSlice};
+use keel_lab::Lab;
+use keel_lab::addresses::{Side, node_tunnel};
+use keel_lab::system::Namespace;
+use socket2::{Domain, Protocol, Socket, Type};
+
+const ETHERTYPE_IPV4: u16 = 0x0800;
+const IPPROTO_RAW: i32 = 255;
+const TTL: u8 = 64;
+const VXLAN_HAS_VNI: u32 = 1 << 27;
+
+pub fn udp_packet(from: SocketAddrV4, to: SocketAddrV4, payload: &[u8]) -> Result<Vec<u8>> {
+    let mut packet = Vec::new();
+    let builder = PacketBuilder::ipv4(from.ip().octets(), to.ip().octets(), TTL);
+    builder.udp(from.port(), to.port()).write(&mut packet, payload)?;
+    Ok(packet)
+}
+
+pub fn tcp_packet(from: Ipv4Addr, to: Ipv4Addr, header: TcpHeader, payload: &[u8]) -> Result<Vec<u8>> {
+    let mut packet = Vec::new();
+    PacketBuilder::ipv4(from.octets(), to.octets(), TTL).tcp_header(header).write(&mut packet, payload)?;
+    Ok(packet)
+}
+
+/// Sends IPv4 packets just as they are given.
+pub struct Forger(Socket);
+
+impl Forger {
+    pub fn new(namespace: &Namespace) -> Result<Self> {
+        namespace.enter(|| Ok(Self(Socket::new(Domain::IPV4, Type::RAW, Some(IPPROTO_RAW.into()))?)))
+    }
+
+    pub fn send(&self, packet: &[u8]) -> Result<()> {
+        let to = Captured::parse(packet).context("not TCP or UDP")?.to;
+        self.0.send_to(packet, &SocketAddrV4::new(*to.ip(), 0).into())?;
+        Ok(())
+    }
+}
+
+/// Hands packets to one node through its tunnel, whatever the routers think of that node.
+pub struct Injector {
+    socket: UdpSocket,
+    headers: Vec<u8>,
+}
+
+impl Injector {
+    /// The frames are exactly those of the side's router, but they are sent from `sender`.
+    pub fn new(lab: &Lab, sender: &Namespace, side: Side, node: usize) -> Result<Self> {
+        let socket = sender.enter(|| Ok(UdpSocket::bind("0.0.0.0:0")?))?;
+        socket.connect(node_tunnel(node))?;
+        let router = lab.router(side);
+        let headers = [
+            &VXLAN_HAS_VNI.to_be_bytes()[..],
+            &(side.vni() << 8).to_be_bytes(),
+            &mac_after("lladdr", &router.ip(&format!("neighbour show {}", side.node(node)))?)?,
+            &mac_after("link/ether", &router.ip("link show dev overlay")?)?,
+            &ETHERTYPE_IPV4.to_be_bytes(),
+        ];
+        Ok(Self { socket, headers: headers.concat() })
+    }
+
+    pub fn send(&self, packet: &[u8]) -> Result<()> {
+        self.socket.send(&[&self.headers, packet].concat())?;
+        Ok(())
+    }
+}
+
+fn mac_after(label: &str, text: &str) -> Result<Vec<u8>> {
+    let mac = text.split_whitespace().skip_while(|&word| word != label).nth(1);
+    Ok(hex::decode(mac.with_context(|| format!("no {label} in {text:?}"))?.replace(':', ""))?)
+}
+
+/// A TCP or UDP packet.
+#[derive(Debug)]
+pub struct Captured {
+    pub from: SocketAddrV4,
+    pub to: SocketAddrV4,
+    pub protocol: IpNumber,
+    pub tcp: Option<TcpHeader>,
+    pub payload: Vec<u8>,
+}
+
+impl Captured {
+    fn parse(bytes: &[u8]) -> Option<Self> {
+        let packet = SlicedPacket::from_ip(bytes).ok()?;
+        let ip = packet.net.as_ref()?.ipv4_ref()?.header();
+        let (from_port, to_port, tcp, payload) = match packet.transport.as_ref()? {
+            TransportSlice::Tcp(tcp) => {
+                (tcp.source_port(), tcp.destination_port(), Some(tcp.to_header()), tcp.payload())
+            }
+            TransportSlice::Udp(udp) => (udp.source_port(), udp.destination_port(), None, udp.payload()),
+            _ => return None,
+        };
+        Some(Self {
+            from: SocketAddrV4::new(ip.source_addr(), from_port),
+            to: SocketAddrV4::new(ip.destination_addr(), to_port),
+            protocol: ip.protocol(),
+            tcp,
+            payload: payload.to_vec(),
+        })
+    }
+}
+
+/// Sees what arrives in a namespace, whether or not a socket there wants it.
+pub struct Sniffer(Socket);
+
+impl Sniffer {
+    pub fn new(namespace: &Namespace) -> Result<Self> {
+        let protocol = Protocol::from(i32::from(ETHERTYPE_IPV4.to_be()));
+        let socket = namespace.enter(|| Ok(Socket::new(Domain::PACKET, Type::DGRAM, Some(protocol))?))?;
+        socket.set_nonblocking(true)?;
+        Ok(Self(socket))
+    }
+
+    /// The TCP and UDP that has arrived since the last call.
+    pub fn take(&self) -> Vec<Captured> {
+        let mut buffer = vec![0; 1 << 16];
+        let mut packets = Vec::new();
+        while let Ok(length) = (&self.0).read(&mut buffer) {
+            packets.extend(Captured::parse(&buffer[..length]));
+        }
+        packets
+    }
+}
