@@ -1,12 +1,14 @@
 //! The system calls that the packet path needs, behind safe types.
 
 mod clock;
+mod outbox;
 mod steering;
 mod thread;
 mod udp;
 mod wait;
 
 pub use clock::uptime;
+pub use outbox::Outbox;
 pub use steering::{Instruction, steer};
 pub use thread::{hurry, pin};
 pub use udp::{Inbox, MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket, Train};

@@ -17,6 +17,8 @@ pub enum Instruction {
     Word(u32),
     /// Loads the datagram's UDP source port, taking its IP header to have no options.
     SourcePort,
+    /// Loads the datagram's source address.
+    SourceAddress,
     /// Skips this many instructions if what was loaded equals the value.
     SkipIfEqual(u32, u8),
     /// Takes the remainder of what was loaded.
@@ -39,6 +41,7 @@ pub fn steer(socket: &Socket, program: &[Instruction]) -> io::Result<()> {
             Instruction::Short(at) => (BPF_LD | BPF_H | BPF_ABS, 0, at),
             Instruction::Word(at) => (BPF_LD | BPF_W | BPF_ABS, 0, at),
             Instruction::SourcePort => (BPF_LD | BPF_H | BPF_ABS, 0, (libc::SKF_NET_OFF + 20) as u32),
+            Instruction::SourceAddress => (BPF_LD | BPF_W | BPF_ABS, 0, (libc::SKF_NET_OFF + 12) as u32),
             Instruction::SkipIfEqual(value, skip) => (BPF_JMP | BPF_JEQ | BPF_K, skip, value),
             Instruction::Modulo(divisor) => (BPF_ALU | BPF_MOD | BPF_K, 0, divisor),
             Instruction::ChooseLoaded => (BPF_RET | BPF_A, 0, 0),

@@ -74,6 +74,16 @@ impl Socket {
         Ok(self.0.recv_buffer_size()? / 2)
     }
 
+    /// How many trains the kernel has dropped because the receive buffer was full.
+    pub fn dropped(&self) -> u64 {
+        let mut figures = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
+        let mut len = size_of_val(&figures) as libc::socklen_t;
+        let (socket, into) = (self.0.as_raw_fd(), figures.as_mut_ptr().cast());
+        // SAFETY: the kernel writes at most `len` bytes into `figures`. If the call fails they stay zero.
+        unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_MEMINFO, into, &mut len) };
+        figures[libc::SK_MEMINFO_DROPS as usize].into()
+    }
+
     /// Sends `bytes` as datagrams of `segment` bytes each. The last may be shorter.
     pub fn send(&self, to: SocketAddrV4, bytes: &[u8], segment: usize) -> io::Result<()> {
         match self.send_train(to, bytes, segment) {

@@ -3,25 +3,20 @@
 use std::net::SocketAddrV4;
 
 use ipnet::Ipv4Net;
-use keel_io::{MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket};
+use keel_io::{Outbox, Socket};
 use keel_packet::{ethernet, ipv4};
 use keel_state::{Released, Side, Tally, Time};
 
 use super::{FRAMING, NextHop, framing};
 use crate::Counter;
-use crate::config::Wire;
-
-/// A train's frames are all one size, which Ethernet's padding can make up. This much is cheaper than a send.
-const MAX_PADDING: usize = 128;
+use crate::config::{Router, Wire};
 
 /// The frames that wait to go to one router.
 struct Train {
     tunnel: SocketAddrV4,
     framing: [u8; FRAMING],
-    bytes: Vec<u8>,
-    frames: usize,
-    stride: usize,
-    shortest: usize,
+    outbox: Outbox,
+    /// Of its oldest packet.
     stale_at: Time,
 }
 
@@ -39,13 +34,10 @@ pub struct Egress {
 impl Egress {
     /// It drops everything until it is given next hops.
     pub fn new(wire: &Wire, socket: Socket) -> Self {
-        let train = |(_, _, router): (_, _, &crate::config::Router)| Train {
+        let train = |(_, _, router): (_, _, &Router)| Train {
             tunnel: router.tunnel,
             framing: [0; FRAMING],
-            bytes: Vec::with_capacity(MAX_TRAIN_BYTES),
-            frames: 0,
-            stride: 0,
-            shortest: 0,
+            outbox: Outbox::default(),
             stale_at: Time::default(),
         };
         let trains = wire.routers().map(train).collect();
@@ -81,7 +73,7 @@ impl Egress {
             return self.tally.count(Counter::DropNoRoute);
         };
         let train = &mut self.trains[router];
-        if !train.can_take(FRAMING + packet.bytes().len()) {
+        if !train.outbox.can_take(FRAMING + packet.bytes().len()) {
             train.send(&self.socket, &mut self.tally);
         }
         train.push(packet);
@@ -112,52 +104,25 @@ impl Egress {
 
 impl Train {
     #[inline]
-    fn can_take(&self, len: usize) -> bool {
-        let stride = self.stride.max(len);
-        self.frames < MAX_TRAIN_SEGMENTS
-            && stride - self.shortest.min(len) <= MAX_PADDING
-            && stride * (self.frames + 1) <= MAX_TRAIN_BYTES
-    }
-
-    #[inline]
     fn push(&mut self, packet: &Released<'_>) {
-        let len = FRAMING + packet.bytes().len();
-        if self.frames == 0 {
-            (self.stride, self.shortest, self.stale_at) = (len, len, packet.stale_at());
-        } else if len > self.stride {
-            self.widen(len);
-        }
-        self.shortest = self.shortest.min(len);
-        self.stale_at = self.stale_at.min(packet.stale_at());
-        // The frame before is padded only now, since the last of a train need not be.
-        self.bytes.resize(self.frames * self.stride, 0);
-        self.bytes.extend_from_slice(&self.framing);
-        self.bytes.extend_from_slice(packet.bytes());
-        self.frames += 1;
-    }
-
-    /// Moves the frames apart. The gaps are zeroed, or they would show one subscriber another's bytes.
-    fn widen(&mut self, stride: usize) {
-        self.bytes.resize(self.frames * stride, 0);
-        for frame in (0..self.frames).rev() {
-            self.bytes.copy_within(frame * self.stride..(frame + 1) * self.stride, frame * stride);
-            self.bytes[frame * stride + self.stride..(frame + 1) * stride].fill(0);
-        }
-        self.stride = stride;
+        let first = self.outbox.frames() == 0;
+        self.stale_at = if first { packet.stale_at() } else { self.stale_at.min(packet.stale_at()) };
+        self.outbox.push(&self.framing, packet.bytes());
     }
 
     fn send(&mut self, socket: &Socket, tally: &mut Tally<Counter>) {
-        if self.frames == 0 {
+        let frames = self.outbox.frames();
+        if frames == 0 {
             return;
         }
         let outcome = if crate::now() > self.stale_at {
+            self.outbox.clear();
             Counter::DropStaleAtWire
-        } else if socket.send(self.tunnel, &self.bytes, self.stride).is_err() {
+        } else if self.outbox.send(socket, self.tunnel).is_err() {
             Counter::DropSendFailed
         } else {
             Counter::PacketsOut
         };
-        tally.add(outcome, std::mem::take(&mut self.frames));
-        self.bytes.clear();
+        tally.add(outcome, frames);
     }
 }

@@ -20,16 +20,17 @@ use crate::config::{Network, Wire};
 use crate::link::SOCKET_BUFFER;
 
 /// The VXLAN and Ethernet headers.
-const FRAMING: usize = vxlan::HEADER_LEN + ethernet::HEADER_LEN;
+pub const FRAMING: usize = vxlan::HEADER_LEN + ethernet::HEADER_LEN;
 
 /// A node's Ethernet address on the network where it has `address`. It is the same after a restart, so a router
 /// need not ask again.
-pub fn mac_for(address: Ipv4Addr) -> Mac {
+fn mac_for(address: Ipv4Addr) -> Mac {
     let [a, b, c, d] = address.octets();
     [0x02, b'k', a, b, c, d]
 }
 
-fn framing(network: &Network, to: Mac, ether_type: u16) -> [u8; FRAMING] {
+/// The headers of a frame from this node to `to`.
+pub fn framing(network: &Network, to: Mac, ether_type: u16) -> [u8; FRAMING] {
     let mut bytes = [0; FRAMING];
     bytes[..vxlan::HEADER_LEN].copy_from_slice(&vxlan::header(network.vni));
     bytes[vxlan::HEADER_LEN..].copy_from_slice(&ethernet::header(to, mac_for(network.address), ether_type));

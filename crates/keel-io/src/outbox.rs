@@ -1,0 +1,88 @@
+//! Gathers frames of about the same size into a train, padding them with zeros to make them equal.
+
+use std::io;
+use std::net::SocketAddrV4;
+
+use crate::{MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket};
+
+/// This much padding is cheaper than another send.
+const MAX_PADDING: usize = 128;
+
+/// Frames that wait to go to one address.
+#[derive(Default)]
+pub struct Outbox {
+    bytes: Vec<u8>,
+    frames: usize,
+    stride: usize,
+    shortest: usize,
+}
+
+impl Outbox {
+    /// How many frames wait.
+    pub fn frames(&self) -> usize {
+        self.frames
+    }
+
+    /// Whether a frame of `len` bytes can join them.
+    #[inline]
+    pub fn can_take(&self, len: usize) -> bool {
+        let stride = self.stride.max(len);
+        self.frames == 0
+            || self.frames < MAX_TRAIN_SEGMENTS
+                && stride - self.shortest.min(len) <= MAX_PADDING
+                && stride * (self.frames + 1) <= MAX_TRAIN_BYTES
+    }
+
+    /// Adds the frame that is `head` followed by `body`.
+    #[inline]
+    pub fn push(&mut self, head: &[u8], body: &[u8]) {
+        let len = head.len() + body.len();
+        if self.frames == 0 {
+            (self.stride, self.shortest) = (len, len);
+        } else if len > self.stride {
+            self.widen(len);
+        }
+        self.shortest = self.shortest.min(len);
+        // The frame before is padded only now, since the last of a train need not be.
+        self.bytes.resize(self.frames * self.stride, 0);
+        self.bytes.extend_from_slice(head);
+        self.bytes.extend_from_slice(body);
+        self.frames += 1;
+    }
+
+    /// Sends the frames, if there are any. They are gone even if that fails.
+    pub fn send(&mut self, socket: &Socket, to: SocketAddrV4) -> io::Result<()> {
+        let sent = if self.frames > 0 { socket.send(to, &self.bytes, self.stride) } else { Ok(()) };
+        self.clear();
+        sent
+    }
+
+    /// Drops the frames.
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.frames = 0;
+    }
+
+    /// Moves the frames apart. The gaps are zeroed, or they would show one receiver another's bytes.
+    fn widen(&mut self, stride: usize) {
+        self.bytes.resize(self.frames * stride, 0);
+        for frame in (0..self.frames).rev() {
+            self.bytes.copy_within(frame * self.stride..(frame + 1) * self.stride, frame * stride);
+            self.bytes[frame * stride + self.stride..(frame + 1) * stride].fill(0);
+        }
+        self.stride = stride;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_are_padded_with_zeros_and_nothing_else() {
+        let mut outbox = Outbox::default();
+        [&b"a"[..], b"bb", b"c", b"dddd", b"e"].iter().for_each(|body| outbox.push(b"-", body));
+        assert_eq!(outbox.bytes, b"-a\0\0\0-bb\0\0-c\0\0\0-dddd-e");
+        assert!(!outbox.can_take(3 + MAX_PADDING));
+    }
+}

@@ -1,0 +1,255 @@
+//! From a record to figures, and from figures to the limits that were missed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use serde::Serialize;
+
+use crate::record::Slice;
+use crate::timeline::{BEFORE_FAULT, Phase, Timeline};
+use crate::{Breaches, MILLISECOND, Nanos, Record, Scenario};
+
+/// All that can be told from the traffic alone.
+#[derive(Clone, Debug, Serialize)]
+pub struct Findings {
+    /// Wrong answers.
+    pub breaches: Breaches,
+    /// The first few, in words.
+    pub breach_examples: Vec<String>,
+    /// Why the run says nothing about the middlebox's speed, if the generator was the one overloaded.
+    pub void_because: Option<String>,
+    /// The limits that some phase missed.
+    #[serde(skip)]
+    pub missed: BTreeSet<&'static str>,
+    /// Delivered.
+    pub packets_per_s: f64,
+    /// That became live.
+    pub connections_per_s: f64,
+    /// Delivered, as Ethernet frames.
+    pub gbit_per_s: f64,
+    /// On average.
+    pub live_flows: u64,
+    /// The worst of each figure over the phases.
+    #[serde(flatten)]
+    pub worst: PhaseFindings,
+    /// Each phase's own.
+    pub phases: Vec<PhaseFindings>,
+    /// Packets that were delivered twice.
+    pub duplicates: u64,
+    /// Subscribers that had live flows on two external addresses at once.
+    pub subscribers_on_several_addresses: u64,
+    /// Flows that the sweep reached from outside and then from inside.
+    pub flows_swept: usize,
+    /// Hostile packets sent, by kind.
+    pub hostile_sent: BTreeMap<String, u64>,
+    /// For plots.
+    #[serde(skip)]
+    pub points: Vec<Point>,
+    /// When each outage began, in seconds from time 0, and its length.
+    #[serde(skip)]
+    outages_ms: Vec<(f64, f64)>,
+}
+
+/// The figures that have limits.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[expect(missing_docs, reason = "these are the workload format's limits")]
+pub struct PhaseFindings {
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub loss: f64,
+    pub refused: f64,
+    pub reordered: u64,
+    pub outage_ms: f64,
+    /// The part of `p99_ms` that may be the generator's own lateness.
+    pub generator_p99_ms: f64,
+}
+
+/// One step of the run. Nothing is left out of these, not even the moments around a fault.
+#[derive(Clone, Copy, Debug)]
+pub struct Point {
+    /// From time 0, so negative in the warm-up.
+    pub at_s: f64,
+    /// Delivered.
+    pub packets_per_s: f64,
+    /// Of the packets that were delivered.
+    pub p50_ms: f64,
+    /// Likewise.
+    pub p99_ms: f64,
+    /// As in the limit.
+    pub loss: f64,
+    /// As in the limit.
+    pub refused: f64,
+    /// At the end of the step.
+    pub live_flows: u64,
+}
+
+impl Findings {
+    /// `clock_error` is how far apart the clocks of the generator's machines may be.
+    pub fn new(scenario: &Scenario, mut record: Record, clock_error: Nanos) -> Self {
+        record.check_ports(clock_error);
+        let timeline = &scenario.timeline;
+        let whole = total(&record, timeline, timeline.start..timeline.end, |_| true);
+        let seconds = (timeline.end - timeline.start) as f64 / 1e9;
+        let phases: Vec<_> =
+            timeline.phases.iter().map(|phase| PhaseFindings::new(&record, timeline, phase)).collect();
+        let missed =
+            timeline.phases.iter().zip(&phases).flat_map(|(phase, found)| found.missed(phase)).collect();
+        let points = points(&record, timeline);
+        let live = points.iter().filter(|point| point.at_s >= 0.0).map(|point| point.live_flows);
+        let outage = |(slice, &span)| {
+            ((timeline.span_of(slice).start as f64 - timeline.start as f64) / 1e9, span as f64 / 1e6)
+        };
+        Self {
+            outages_ms: record.outages.iter().enumerate().map(outage).collect(),
+            breaches: record.breaches,
+            void_because: void_because(&record, timeline, &whole, &phases),
+            missed,
+            packets_per_s: whole.delivered as f64 / seconds,
+            connections_per_s: whole.opened as f64 / seconds,
+            gbit_per_s: whole.delivered_bytes as f64 * 8.0 / seconds / 1e9,
+            live_flows: live.clone().sum::<u64>() / live.count().max(1) as u64,
+            worst: phases.iter().fold(PhaseFindings::default(), PhaseFindings::worse),
+            phases,
+            duplicates: whole.duplicates,
+            subscribers_on_several_addresses: record.subscribers_on_several_addresses,
+            flows_swept: record.survivors.len(),
+            breach_examples: record.examples,
+            hostile_sent: record.hostile,
+            points,
+        }
+    }
+
+    /// The longest outage that is due to a fault at `from_s`, if the next is at `to_s`.
+    pub fn outage_ms_between(&self, from_s: f64, to_s: f64) -> f64 {
+        let early = (BEFORE_FAULT + MILLISECOND) as f64 / 1e9;
+        let between =
+            self.outages_ms.iter().filter(|(at_s, _)| (from_s - early..to_s - early).contains(at_s));
+        between.map(|&(_, millis)| millis).fold(0.0, f64::max)
+    }
+}
+
+impl Scenario {
+    /// From when the system has to restore two copies after a fault at `at`, and in how many seconds.
+    pub fn reprotection_due(&self, at: Nanos) -> (Nanos, f64) {
+        let limits = self.timeline.phase_at(at).map_or(self.workload.limits, |phase| phase.limits);
+        (self.timeline.split_until(at).unwrap_or(at), limits.reprotect_s)
+    }
+}
+
+impl PhaseFindings {
+    fn new(record: &Record, timeline: &Timeline, phase: &Phase) -> Self {
+        let unsplit = |span: &Range<Nanos>| timeline.split_until(span.start).is_none();
+        let calm = |span: &Range<Nanos>| unsplit(span) && !timeline.is_near_fault(span.start);
+        let steady = |span: &Range<Nanos>| {
+            !record.changes.iter().any(|&(from, to)| from < span.end && span.start <= to)
+        };
+        let judged = total(record, timeline, phase.span.clone(), calm);
+        let outages = slices(timeline, phase.span.clone(), unsplit).map(|slice| record.outages[slice]);
+        Self {
+            p50_ms: judged.latency.millis_at(0.5),
+            p99_ms: judged.latency.millis_at(0.99),
+            p999_ms: judged.latency.millis_at(0.999),
+            loss: share(judged.lost, judged.followers),
+            refused: share(judged.refused, judged.firsts),
+            reordered: total(record, timeline, phase.span.clone(), |span| calm(span) && steady(span))
+                .reordered,
+            outage_ms: outages.max().unwrap_or(0) as f64 / 1e6,
+            generator_p99_ms: judged.lag.millis_at(0.99),
+        }
+    }
+
+    fn missed(&self, phase: &Phase) -> impl Iterator<Item = &'static str> + use<> {
+        let limits = phase.limits;
+        let figures = [
+            ("p99_ms", self.p99_ms, limits.p99_ms),
+            ("loss", self.loss, limits.loss),
+            ("refused", self.refused, limits.refused),
+            ("outage_ms", self.outage_ms, limits.outage_ms),
+            ("reordered", self.reordered as f64, limits.reordered),
+        ];
+        figures.into_iter().filter(|(_, found, most)| found > most).map(|(name, ..)| name)
+    }
+
+    fn worse(self, other: &Self) -> Self {
+        Self {
+            p50_ms: self.p50_ms.max(other.p50_ms),
+            p99_ms: self.p99_ms.max(other.p99_ms),
+            p999_ms: self.p999_ms.max(other.p999_ms),
+            loss: self.loss.max(other.loss),
+            refused: self.refused.max(other.refused),
+            reordered: self.reordered.max(other.reordered),
+            outage_ms: self.outage_ms.max(other.outage_ms),
+            generator_p99_ms: self.generator_p99_ms.max(other.generator_p99_ms),
+        }
+    }
+}
+
+/// A limit that the generator alone would have missed is not held against the middlebox. Nor is it passed.
+fn void_because(
+    record: &Record,
+    timeline: &Timeline,
+    whole: &Slice,
+    phases: &[PhaseFindings],
+) -> Option<String> {
+    let behind = share(whole.sent_late, whole.sent) + share(record.unreached, timeline.end - timeline.start);
+    if behind > 0.01 {
+        return Some(format!("the generator fell behind on {:.1}% of its schedule", 100.0 * behind.min(1.0)));
+    }
+    timeline.phases.iter().zip(phases).find_map(|(phase, found)| {
+        let (limits, dropped) = (phase.limits, record.dropped_by_generator);
+        if found.generator_p99_ms > limits.p99_ms {
+            Some(format!(
+                "the generator itself was {} ms late at the 99th percentile",
+                found.generator_p99_ms
+            ))
+        } else if found.loss > limits.loss && share(dropped, whole.sent) > limits.loss {
+            Some(format!("the generator's own queues dropped {dropped} packets or trains"))
+        } else {
+            None
+        }
+    })
+}
+
+fn points(record: &Record, timeline: &Timeline) -> Vec<Point> {
+    let mut live = 0;
+    let point = |from: Nanos| {
+        let to = timeline.end.min(from + timeline.step);
+        let step = total(record, timeline, from..to, |_| true);
+        live = (live + step.opened).saturating_sub(step.closed);
+        Point {
+            at_s: (from as f64 - timeline.start as f64) / 1e9,
+            packets_per_s: step.delivered as f64 * 1e9 / (to - from) as f64,
+            p50_ms: step.latency.millis_at(0.5),
+            p99_ms: step.latency.millis_at(0.99),
+            loss: share(step.lost, step.followers),
+            refused: share(step.refused, step.firsts),
+            live_flows: live,
+        }
+    };
+    (0..timeline.end).step_by(timeline.step as usize).map(point).collect()
+}
+
+fn slices(
+    timeline: &Timeline,
+    span: Range<Nanos>,
+    wanted: impl Fn(&Range<Nanos>) -> bool,
+) -> impl Iterator<Item = usize> {
+    (timeline.slice_at(span.start)..timeline.slice_at(span.end))
+        .filter(move |&slice| wanted(&timeline.span_of(slice)))
+}
+
+fn total(
+    record: &Record,
+    timeline: &Timeline,
+    span: Range<Nanos>,
+    wanted: impl Fn(&Range<Nanos>) -> bool,
+) -> Slice {
+    let mut total = Slice::default();
+    slices(timeline, span, wanted).for_each(|slice| total += record.slices[slice].clone());
+    total
+}
+
+fn share(part: u64, whole: u64) -> f64 {
+    part as f64 / whole.max(1) as f64
+}

@@ -1,0 +1,325 @@
+//! Writes the generator's IPv4 packets, and reads them when they come back.
+//!
+//! Each carries a six-byte tag that leads back to the moment it was sent. The tag starts the payload; a TCP
+//! segment with no data has it in an option, where it takes up no sequence numbers.
+
+use crate::Side;
+
+/// What Ethernet adds to an IP packet, its check sequence included.
+pub const ETHERNET_BYTES: u16 = 18;
+/// Of the Ethernet frames that a workload may ask for.
+pub const LARGEST_FRAME: usize = 8900;
+/// The IP length of a 64-byte frame.
+pub const SMALLEST: u16 = 64 - ETHERNET_BYTES;
+/// The IP length of a SYN, the longest packet that a workload counts as 64 bytes.
+pub const SYN_LEN: u16 = HEADERS + 12;
+/// The IP length of any other segment with no data.
+pub const BARE_LEN: u16 = HEADERS + 8;
+/// IP and TCP, without options.
+pub const HEADERS: u16 = 40;
+
+/// TCP's flags.
+#[expect(missing_docs, reason = "RFC 9293, section 3.1")]
+pub mod flag {
+    pub const FIN: u8 = 0x01;
+    pub const SYN: u8 = 0x02;
+    pub const RST: u8 = 0x04;
+    pub const PSH: u8 = 0x08;
+    pub const ACK: u8 = 0x10;
+}
+
+/// What each end may send beyond an acknowledgement.
+pub(crate) const WINDOW: u32 = 1 << 20;
+/// A SYN's window is never scaled (RFC 7323, section 2.2).
+pub(crate) const SYN_WINDOW: u32 = 65_535;
+const WINDOW_SCALE: u8 = 5;
+const SCALE_OPTION: [u8; 4] = [1, 3, 3, WINDOW_SCALE];
+/// For experiments (RFC 4727).
+const TAG_OPTION: [u8; 2] = [253, 8];
+const TAG_LEN: usize = 6;
+const GENUINE: u8 = 0xa7;
+const FORBIDDEN: u8 = 0x5c;
+const TCP: u8 = 6;
+const UDP: u8 = 17;
+
+/// What follows the tag in every payload.
+static FILLING: [u8; LARGEST_FRAME] = {
+    let (mut bytes, mut at) = ([0; LARGEST_FRAME], 0);
+    while at < LARGEST_FRAME {
+        bytes[at] = (at * 167 + at / 251 + 13) as u8;
+        at += 1;
+    }
+    bytes
+};
+
+/// The sum of RFC 1071 over each prefix of the filling.
+static FILLING_SUMS: [u32; LARGEST_FRAME] = {
+    let (mut sums, mut len) = ([0; LARGEST_FRAME], 1);
+    while len < LARGEST_FRAME {
+        sums[len] = sums[len - 1] + ((FILLING[len - 1] as u32) << (len % 2 * 8));
+        len += 1;
+    }
+    sums
+};
+
+/// An address and a port.
+pub type End = (u32, u16);
+
+/// The fields of a packet that the generator sets, and expects to see again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Packet {
+    /// Its sender.
+    pub source: End,
+    /// Its receiver.
+    pub destination: End,
+    /// TCP's flags, or 0 for UDP. A segment has data only if it has `PSH`.
+    pub flags: u8,
+    /// 0 for UDP.
+    pub sequence: u32,
+    /// 0 for UDP.
+    pub acknowledgement: u32,
+    /// From the IP header on.
+    pub len: u16,
+}
+
+/// Says which packet this is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tag {
+    /// The `ticket`th that a lane sent.
+    Genuine {
+        /// The lane's number on its machine.
+        lane: u8,
+        /// Wraps.
+        ticket: u32,
+    },
+    /// One that must be dropped.
+    Forbidden,
+}
+
+/// A genuine packet that has come out of the middlebox in one piece.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sighting {
+    /// As it is now.
+    pub packet: Packet,
+    /// From its tag.
+    pub ticket: u32,
+    /// Where it came out.
+    pub side: Side,
+    /// When.
+    pub at: crate::Nanos,
+}
+
+/// What a packet from the middlebox turns out to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reading {
+    /// One of ours, with correct checksums and its payload unchanged.
+    Intact(Packet, Tag),
+    /// Not as any of ours was sent. It may have been one that was sent damaged on purpose.
+    Corrupt {
+        /// It has the tag of a packet that must be dropped.
+        forbidden: bool,
+    },
+    /// Neither TCP nor UDP, so the middlebox's own: an ICMP error, say.
+    Foreign,
+}
+
+impl Packet {
+    /// How many sequence numbers it takes up.
+    pub(crate) fn span(&self) -> u32 {
+        let data = if self.flags & flag::PSH != 0 { self.len - HEADERS } else { 0 };
+        u32::from(data) + u32::from(self.flags & (flag::SYN | flag::FIN) != 0)
+    }
+
+    /// Fills `bytes`, which is `self.len` long.
+    #[inline]
+    pub fn write(&self, tag: Tag, bytes: &mut [u8]) {
+        let protocol = if self.flags == 0 { UDP } else { TCP };
+        let (ip, rest) = bytes.split_first_chunk_mut::<20>().expect("a packet is longer than its header");
+        ip[..12].copy_from_slice(&[
+            0x45,
+            0,
+            (self.len >> 8) as u8,
+            self.len as u8,
+            0,
+            0,
+            0x40,
+            0,
+            64,
+            protocol,
+            0,
+            0,
+        ]);
+        ip[12..16].copy_from_slice(&self.source.0.to_be_bytes());
+        ip[16..].copy_from_slice(&self.destination.0.to_be_bytes());
+        rest[..2].copy_from_slice(&self.source.1.to_be_bytes());
+        rest[2..4].copy_from_slice(&self.destination.1.to_be_bytes());
+
+        let Layout { tag_at, filled, checksum_at } = Layout::of(self.flags);
+        // The checksum is added up from the fields: reading back what was just written would stall the processor.
+        let mut total = u64::from(self.source.1) + u64::from(self.destination.1);
+        if protocol == UDP {
+            rest[4..8].copy_from_slice(&(u32::from(self.len - 20) << 16).to_be_bytes());
+            total += u64::from(self.len - 20);
+        } else {
+            rest[4..8].copy_from_slice(&self.sequence.to_be_bytes());
+            rest[8..12].copy_from_slice(&self.acknowledgement.to_be_bytes());
+            rest[12..20].copy_from_slice(&self.constant_fields());
+            total += u64::from(self.sequence)
+                + u64::from(self.acknowledgement)
+                + (u64::from_be_bytes(self.constant_fields()) >> 32);
+        }
+        if filled {
+            let payload = &mut rest[tag_at + TAG_LEN..];
+            payload.copy_from_slice(&FILLING[..payload.len()]);
+            total += u64::from(FILLING_SUMS[payload.len()]);
+        } else {
+            rest[20..22].copy_from_slice(&TAG_OPTION);
+            total += u64::from(u16::from_be_bytes(TAG_OPTION));
+            if self.len == SYN_LEN {
+                rest[28..].copy_from_slice(&SCALE_OPTION);
+                total += u64::from(u32::from_be_bytes(SCALE_OPTION));
+            }
+        }
+        let (mark, lane, ticket) = match tag {
+            Tag::Genuine { lane, ticket } => (GENUINE, lane, ticket),
+            Tag::Forbidden => (FORBIDDEN, 0, 0),
+        };
+        let [a, b, c, d] = ticket.to_le_bytes();
+        rest[tag_at..tag_at + TAG_LEN].copy_from_slice(&[mark, lane, a, b, c, d]);
+
+        total += u64::from(u16::from_be_bytes([mark, lane])) + u64::from(ticket.swap_bytes());
+
+        let addresses = self.address_sum();
+        let header = addresses + 0x4500 + u64::from(self.len) + 0x4000 + (64 << 8 | u64::from(protocol));
+        ip[10..12].copy_from_slice(&(!fold(header)).to_be_bytes());
+        let checksum = !fold(addresses + u64::from(protocol) + rest.len() as u64 + total);
+        let checksum = if checksum == 0 && protocol == UDP { 0xffff } else { checksum };
+        rest[checksum_at..checksum_at + 2].copy_from_slice(&checksum.to_be_bytes());
+    }
+
+    /// Checks a packet, which may be followed by a link's padding.
+    #[inline]
+    pub fn read(bytes: &[u8]) -> Reading {
+        let Some((ip, rest)) = bytes.split_first_chunk::<20>() else {
+            return Reading::Corrupt { forbidden: true };
+        };
+        let (protocol, len) = (ip[9], u16::from_be_bytes([ip[2], ip[3]]));
+        if protocol != TCP && protocol != UDP {
+            // One of ours whose protocol was overwritten gives itself away by its checksum.
+            let whole = ip[0] != 0x45 || fold(sum(ip)) == 0xffff;
+            return if whole { Reading::Foreign } else { Reading::Corrupt { forbidden: false } };
+        }
+        if rest.len() < usize::from(SMALLEST) - 20 {
+            return Reading::Corrupt { forbidden: true };
+        }
+        let word = |bytes: &[u8], at: usize| {
+            u32::from_be_bytes([bytes[at], bytes[at + 1], bytes[at + 2], bytes[at + 3]])
+        };
+        let ports = word(rest, 0);
+        let (source, destination) = ((word(ip, 12), (ports >> 16) as u16), (word(ip, 16), ports as u16));
+        let mut packet = Self { source, destination, len, ..Self::default() };
+        if protocol == TCP {
+            (packet.sequence, packet.acknowledgement, packet.flags) =
+                (word(rest, 4), word(rest, 8), rest[13]);
+        }
+        let Layout { tag_at, filled, .. } = Layout::of(packet.flags);
+        let Some(&[mark, lane, a, b, c, d]) = rest.get(tag_at..tag_at + TAG_LEN) else {
+            return Reading::Corrupt { forbidden: false };
+        };
+        let corrupt = Reading::Corrupt { forbidden: mark == FORBIDDEN };
+        let Some(rest) =
+            rest.get(..usize::from(len).wrapping_sub(20)).filter(|rest| rest.len() >= tag_at + TAG_LEN)
+        else {
+            return corrupt;
+        };
+        let after_tag = &rest[tag_at + TAG_LEN..];
+        let intact = ip[0] == 0x45
+            && fold(sum(ip)) == 0xffff
+            && fold(packet.address_sum() + u64::from(protocol) + rest.len() as u64 + sum(rest)) == 0xffff
+            && (!filled || is_filling(after_tag))
+            && match protocol {
+                UDP => word(rest, 4) >> 16 == rest.len() as u32,
+                _ => packet.flags != 0 && rest[12..16] == packet.constant_fields()[..4],
+            };
+        match mark {
+            GENUINE if intact => {
+                Reading::Intact(packet, Tag::Genuine { lane, ticket: u32::from_le_bytes([a, b, c, d]) })
+            }
+            FORBIDDEN if intact => Reading::Intact(packet, Tag::Forbidden),
+            _ => corrupt,
+        }
+    }
+
+    /// TCP's header length, flags, window, an empty checksum and the urgent pointer.
+    #[inline]
+    fn constant_fields(&self) -> [u8; 8] {
+        let header = if self.flags & flag::PSH != 0 { 20 } else { self.len.wrapping_sub(20) as u8 };
+        let window = if self.flags & flag::SYN != 0 { SYN_WINDOW } else { WINDOW >> WINDOW_SCALE };
+        [header << 2, self.flags, (window >> 8) as u8, window as u8, 0, 0, 0, 0]
+    }
+
+    #[inline]
+    fn address_sum(&self) -> u64 {
+        u64::from(self.source.0) + u64::from(self.destination.0)
+    }
+}
+
+/// Offsets from the end of the IP header.
+struct Layout {
+    tag_at: usize,
+    checksum_at: usize,
+    /// Whether there is a payload.
+    filled: bool,
+}
+
+impl Layout {
+    #[inline]
+    fn of(flags: u8) -> Self {
+        match flags {
+            0 => Self { tag_at: 8, checksum_at: 6, filled: true },
+            _ if flags & flag::PSH != 0 => Self { tag_at: 20, checksum_at: 16, filled: true },
+            _ => Self { tag_at: 22, checksum_at: 16, filled: false },
+        }
+    }
+}
+
+/// A library call would cost more than the dozen bytes that there usually are.
+#[inline]
+fn is_filling(bytes: &[u8]) -> bool {
+    bytes.len() <= FILLING.len()
+        && bytes.iter().zip(&FILLING).fold(0, |differs, (one, other)| differs | one ^ other) == 0
+}
+
+/// The sum of RFC 1071, not yet folded. It is taken in this machine's byte order and swapped once.
+#[inline]
+fn sum(bytes: &[u8]) -> u64 {
+    let (words, rest) = bytes.as_chunks::<4>();
+    let rest = rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+    let total: u64 = words.iter().map(|&word| u64::from(u32::from_le_bytes(word))).sum();
+    fold(total + rest).swap_bytes().into()
+}
+
+#[inline]
+fn fold(sum: u64) -> u16 {
+    let sum = (sum & 0xffff_ffff) + (sum >> 32);
+    let sum = (sum & 0xffff) + (sum >> 16);
+    let sum = (sum & 0xffff) + (sum >> 16);
+    ((sum & 0xffff) + (sum >> 16)) as u16
+}
+
+/// Damages a segment that is otherwise correct, in the `way`th of three ways.
+pub(crate) fn damage(bytes: &mut [u8], way: u32) {
+    let mut set_len = |len: u16| {
+        bytes[2..4].copy_from_slice(&len.to_be_bytes());
+        bytes[10..12].fill(0);
+        let checksum = !fold(sum(&bytes[..20]));
+        bytes[10..12].copy_from_slice(&checksum.to_be_bytes());
+    };
+    match way {
+        // The TCP header is cut short.
+        0 => set_len(30),
+        // The packet claims to be longer than any frame that it could be padded to.
+        1 => set_len(1400),
+        _ => bytes[10] ^= 0x55,
+    }
+}

@@ -1,0 +1,178 @@
+//! Packets that must be dropped, and floods of SYNs that may be.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rand::prelude::*;
+
+use super::arrivals::Poisson;
+use super::flow::Flow;
+use super::subscribers::Subscribers;
+use super::{Lane, Place, Wire};
+use crate::frame::{self, Packet, Tag, flag};
+use crate::scenario::STRANGERS;
+use crate::workload::HostileKind;
+use crate::{MILLISECOND, Nanos, SECOND, Scenario, Side, nanos};
+
+/// How long after its timeout a flow's packet is sent again.
+const EXPIRED_FOR: std::ops::Range<Nanos> = 2 * SECOND..10 * SECOND;
+/// Expired flows are remembered no more often than this.
+const REMEMBER_EVERY: Nanos = MILLISECOND / 2;
+/// Places tried in search of a flow to aim at.
+const DRAWS: usize = 64;
+
+struct Attack {
+    kind: HostileKind,
+    stream: Poisson,
+    until: Nanos,
+    per_s: f64,
+    sent: u64,
+}
+
+pub(super) struct Hostility {
+    attacks: Vec<Attack>,
+    /// When each timed out, and an inbound packet of it. Oldest first.
+    expired: VecDeque<(Nanos, Packet)>,
+}
+
+impl Hostility {
+    pub fn new(scenario: &Scenario, place: Place, subscribers: &Subscribers) -> Self {
+        let mut random =
+            SmallRng::seed_from_u64(!scenario.parameters.seed ^ (place.part * 256 + place.lane) as u64);
+        let even = if subscribers.share > 0.0 { 1.0 / (place.parts * place.lanes) as f64 } else { 0.0 };
+        let attacks =
+            scenario.workload.hostile.iter().zip(&subscribers.flooders).map(|(hostile, &(_, flooders))| {
+                let per_s = scenario.rate(hostile.per_s)
+                    * if hostile.kind == HostileKind::SynFlood { flooders } else { even };
+                let stream = Poisson::new(scenario.start() + nanos(hostile.from_s), per_s, &mut random);
+                let until = hostile.to_s.map_or(Nanos::MAX, |to_s| scenario.start() + nanos(to_s));
+                Attack { kind: hostile.kind, stream, until, per_s, sent: 0 }
+            });
+        Self { attacks: attacks.collect(), expired: VecDeque::new() }
+    }
+
+    pub fn flood_per_s(&self) -> f64 {
+        self.attacks
+            .iter()
+            .filter(|attack| attack.kind == HostileKind::SynFlood)
+            .map(|attack| attack.per_s)
+            .sum()
+    }
+
+    /// Takes note of a flow that has just timed out. If any of its packets was lost, the middlebox may rightly
+    /// be counting from a later one, so only flows that lost none will do.
+    #[inline]
+    pub fn remember(&mut self, flow: &Flow) {
+        let is_time = self.expired.back().is_none_or(|&(last, _)| flow.live_until >= last + REMEMBER_EVERY);
+        if is_time && flow.sent == flow.delivered && !flow.floods {
+            self.expired.push_back((
+                flow.live_until,
+                flow.packet(Side::Outside, flag::ACK | flag::PSH, frame::SMALLEST),
+            ));
+            while self.expired.pop_front_if(|(at, _)| *at + EXPIRED_FOR.end < flow.live_until).is_some() {}
+        }
+    }
+
+    pub fn sent(&self) -> BTreeMap<String, u64> {
+        let mut sent = BTreeMap::new();
+        for attack in &self.attacks {
+            *sent.entry(<&str>::from(attack.kind).to_owned()).or_default() += attack.sent;
+        }
+        sent
+    }
+}
+
+impl Lane {
+    pub(super) fn attack(&mut self, before: Nanos, wire: &mut impl Wire) {
+        for number in 0..self.hostility.attacks.len() {
+            let Attack { kind, until, .. } = self.hostility.attacks[number];
+            while let Some(at) =
+                self.hostility.attacks[number].stream.take(before.min(until), &mut self.random)
+            {
+                let sent = match kind {
+                    HostileKind::Unsolicited => self.unsolicited(at, wire),
+                    HostileKind::OutOfWindow => self.out_of_window(at, wire),
+                    HostileKind::Expired => self.expired(at, wire),
+                    HostileKind::Malformed => self.malformed(at, wire),
+                    HostileKind::SynFlood => {
+                        let flooder = self.subscribers.flooders[number].0.choose(&mut self.random).copied();
+                        flooder.map(|flooder| self.open(at, flooder, None, wire))
+                    }
+                };
+                self.hostility.attacks[number].sent += u64::from(sent.is_some());
+            }
+        }
+    }
+
+    fn unsolicited(&mut self, at: Nanos, wire: &mut impl Wire) -> Option<()> {
+        let mapping = if self.random.random() { self.any_live(at, |_| true) } else { None };
+        let (destination, tcp) = mapping.map_or_else(
+            || {
+                (
+                    (
+                        self.random.random_range(self.scenario.pool.clone()),
+                        self.random.random_range(1024..=u16::MAX),
+                    ),
+                    self.random.random(),
+                )
+            },
+            |flow| (flow.external, flow.tcp),
+        );
+        let source = (self.random.random_range(STRANGERS), self.random.random_range(1..=u16::MAX));
+        let datagram = Packet { source, destination, len: frame::SMALLEST, ..Packet::default() };
+        let syn =
+            Packet { flags: flag::SYN, sequence: self.random.random(), len: frame::SYN_LEN, ..datagram };
+        forbidden(Side::Outside, if tcp { &syn } else { &datagram }, wire)
+    }
+
+    fn out_of_window(&mut self, at: Nanos, wire: &mut impl Wire) -> Option<()> {
+        let flow = self.any_live(at, is_open)?;
+        let mut packet = match self.random.random() {
+            true => flow.packet(Side::Outside, flag::ACK | flag::RST, frame::BARE_LEN),
+            false => flow.packet(Side::Outside, flag::ACK | flag::PSH, frame::SMALLEST),
+        };
+        packet.sequence = packet.sequence.wrapping_add(1 << 30);
+        forbidden(Side::Outside, &packet, wire)
+    }
+
+    fn expired(&mut self, at: Nanos, wire: &mut impl Wire) -> Option<()> {
+        let expired = &self.hostility.expired;
+        let older_than = |age| expired.partition_point(|(timed_out, _)| timed_out + age <= at);
+        let choices = older_than(EXPIRED_FOR.end)..older_than(EXPIRED_FOR.start);
+        let (_, packet) = expired[(!choices.is_empty()).then(|| self.random.random_range(choices))?];
+        forbidden(Side::Outside, &packet, wire)
+    }
+
+    /// A segment that a live connection would accept, but for one flaw.
+    fn malformed(&mut self, at: Nanos, wire: &mut impl Wire) -> Option<()> {
+        let from = if self.random.random() { Side::Inside } else { Side::Outside };
+        let (flow, way) = (
+            self.any_live(at, is_open).or_else(|| self.any_live(at, |_| true))?,
+            self.random.random_range(0..4),
+        );
+        if way == 3 {
+            let flow = Flow { tcp: true, ..flow };
+            return forbidden(from, &flow.packet(from, flag::SYN | flag::FIN, frame::SYN_LEN), wire);
+        }
+        let packet = flow.packet(from, flag::ACK | flag::PSH, frame::SMALLEST);
+        wire.send(from, &packet, |bytes| {
+            packet.write(Tag::Forbidden, bytes);
+            frame::damage(bytes, way);
+        });
+        Some(())
+    }
+
+    fn any_live(&mut self, at: Nanos, wanted: impl Fn(&Flow) -> bool) -> Option<Flow> {
+        let places = (self.flows.used > 0).then_some(0..self.flows.used as usize)?;
+        let mut drawn = (0..DRAWS).map(|_| &self.flows.table[self.random.random_range(places.clone())]);
+        drawn.find(|flow| flow.is_live(at) && wanted(flow)).copied()
+    }
+}
+
+fn is_open(flow: &Flow) -> bool {
+    flow.established && !flow.closing
+}
+
+fn forbidden(from: Side, packet: &Packet, wire: &mut impl Wire) -> Option<()> {
+    wire.send(from, packet, |bytes| packet.write(Tag::Forbidden, bytes));
+    Some(())
+}

@@ -1,0 +1,53 @@
+//! A carrier's traffic, generated and judged from outside.
+//!
+//! The generator plays the subscribers, the servers and the routers, and knows only what they would. It shares
+//! no parsing, translation or tracking with Keel. `workloads/README.md` defines the traffic and the judging.
+//!
+//! A [`Workload`] and a run's [`Parameters`] make a [`Scenario`]. Each [`Lane`] plays and checks a share of its
+//! subscribers, with no I/O, and leaves a [`Record`]. [`net`] runs lanes on threads and real sockets. The
+//! records, merged, give the [`Findings`].
+
+mod findings;
+pub mod frame;
+mod lane;
+pub mod net;
+mod record;
+mod scenario;
+mod timeline;
+pub mod workload;
+
+pub use findings::{Findings, PhaseFindings, Point};
+pub use lane::{Lane, Place, Wire};
+pub use record::{Breaches, FlowKey, Record};
+pub use scenario::{Parameters, SERVERS, Scenario};
+pub use workload::Workload;
+
+/// A time since the warm-up began, or a length of time, in nanoseconds.
+pub type Nanos = u64;
+
+/// In [`Nanos`].
+pub const MILLISECOND: Nanos = 1_000_000;
+/// In [`Nanos`].
+pub const SECOND: Nanos = 1_000_000_000;
+
+/// Seconds as [`Nanos`].
+pub fn nanos(seconds: f64) -> Nanos {
+    (seconds * 1e9).round() as Nanos
+}
+
+/// Where a packet is sent from, or seen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Side {
+    /// Among the subscribers.
+    #[default]
+    Inside,
+    /// Among the servers.
+    Outside,
+}
+
+impl Side {
+    /// The side that a packet from this one should arrive on.
+    pub fn opposite(self) -> Self {
+        if self == Self::Inside { Self::Outside } else { Self::Inside }
+    }
+}

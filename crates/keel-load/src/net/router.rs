@@ -1,0 +1,179 @@
+//! What routers do besides forwarding: find their next hops with ARP, and watch them with BFD.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::os::fd::AsFd;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use keel_io::{Inbox, Socket, uptime, wait_readable};
+use keel_packet::arp::{Arp, Operation};
+use keel_packet::bfd::{Control, Permit, Session};
+use keel_packet::{Mac, ethernet, vxlan};
+
+use super::routes::Hop;
+use super::{Network, Setup, Shared, framing};
+use crate::Side;
+
+const ASK_AGAIN: Duration = Duration::from_millis(200);
+/// Also how long a frame that came to a lane may wait.
+const LONGEST_SLEEP: Duration = Duration::from_millis(5);
+/// A longer gap between two rounds is the generator's own stall, and no node is to blame for it.
+const STALL: Duration = Duration::from_millis(20);
+const BFD_SOURCE_PORT: u16 = 49_152;
+
+pub(super) fn mac(network: &Network) -> Mac {
+    let [a, b, c, d] = network.address.octets();
+    [0x02, b'r', a, b, c, d]
+}
+
+struct NextHop {
+    side: Side,
+    address: Ipv4Addr,
+    found: Option<Hop>,
+    session: Option<Session>,
+}
+
+pub(super) struct Router {
+    setup: Setup,
+    socket: Socket,
+    strays: mpsc::Receiver<(SocketAddrV4, Vec<u8>)>,
+    next_hops: Vec<NextHop>,
+    shared: Arc<Shared>,
+}
+
+impl Router {
+    pub fn new(
+        setup: &Setup,
+        socket: Socket,
+        strays: mpsc::Receiver<(SocketAddrV4, Vec<u8>)>,
+        shared: Arc<Shared>,
+    ) -> Self {
+        let session = |(interval, multiplier)| {
+            let mut session = Session::new(rand::random_range(1..=u32::MAX), interval, multiplier);
+            session.permit(Permit::Up);
+            session
+        };
+        let next_hops = [Side::Inside, Side::Outside].into_iter().flat_map(|side| {
+            let next_hop =
+                move |&address| NextHop { side, address, found: None, session: setup.bfd.map(session) };
+            setup.networks[side as usize].next_hops.iter().map(next_hop)
+        });
+        Self { next_hops: next_hops.collect(), setup: setup.clone(), socket, strays, shared }
+    }
+
+    pub fn run(mut self) {
+        // A real router does this in hardware. Without the privilege it is merely less punctual.
+        let _ = keel_io::hurry();
+        let (mut inbox, mut ask_at, mut last) = (Inbox::default(), Duration::ZERO, uptime());
+        while !self.shared.stop.load(Relaxed) {
+            let deadline = self.sessions().map(|session| session.deadline()).min().unwrap_or(Duration::MAX);
+            wait_readable([self.socket.as_fd()], deadline.saturating_sub(uptime()).min(LONGEST_SLEEP));
+            let now = uptime();
+            if now - std::mem::replace(&mut last, now) > STALL {
+                self.sessions().for_each(|session| session.excuse(now));
+            }
+            self.socket.receive(&mut inbox);
+            for train in inbox.trains() {
+                train.datagrams.for_each(|datagram| _ = self.handle(now, train.from, datagram));
+            }
+            while let Ok((from, datagram)) = self.strays.try_recv() {
+                self.handle(now, from, &datagram);
+            }
+            if now >= ask_at {
+                ask_at = now + ASK_AGAIN;
+                self.ask();
+            }
+            self.watch(now);
+        }
+    }
+
+    fn sessions(&mut self) -> impl Iterator<Item = &mut Session> {
+        self.next_hops.iter_mut().filter_map(|next_hop| next_hop.session.as_mut())
+    }
+
+    fn handle(&mut self, now: Duration, from: SocketAddrV4, datagram: &[u8]) -> Option<()> {
+        let node = self.setup.nodes.iter().position(|node| node.ip() == from.ip())?;
+        let (vni, frame) = vxlan::parse(datagram)?;
+        let side = self.setup.networks.iter().position(|network| network.vni == vni)?;
+        let frame = ethernet::parse(frame)?;
+        let next_hop = |address| {
+            self.next_hops.iter().position(|hop| hop.side as usize == side && hop.address == address)
+        };
+        if frame.ether_type != ethernet::ARP {
+            let (source, _, control) = Control::parse_ip(frame.payload)?;
+            let at = next_hop(source)?;
+            self.next_hops[at].session.as_mut()?.handle(now, &control);
+            return Some(());
+        }
+        let arp = Arp::parse(frame.payload)?;
+        if let Some(at) = next_hop(arp.sender) {
+            self.next_hops[at].found = Some(Hop { node, mac: arp.sender_mac });
+        }
+        let network = &self.setup.networks[side];
+        if arp.operation == Operation::Request && arp.target == network.address {
+            let (sender_mac, sender) = (mac(network), network.address);
+            let reply = Arp {
+                operation: Operation::Reply,
+                sender_mac,
+                sender,
+                target_mac: arp.sender_mac,
+                target: arp.sender,
+            };
+            self.send(network, Hop { node, mac: arp.sender_mac }, ethernet::ARP, &reply.to_bytes());
+        }
+        Some(())
+    }
+
+    fn ask(&self) {
+        for next_hop in self.next_hops.iter().filter(|next_hop| next_hop.found.is_none()) {
+            let network = &self.setup.networks[next_hop.side as usize];
+            let (sender_mac, sender) = (mac(network), network.address);
+            let request = Arp {
+                operation: Operation::Request,
+                sender_mac,
+                sender,
+                target_mac: [0; 6],
+                target: next_hop.address,
+            };
+            for node in 0..self.setup.nodes.len() {
+                self.send(
+                    network,
+                    Hop { node, mac: ethernet::BROADCAST },
+                    ethernet::ARP,
+                    &request.to_bytes(),
+                );
+            }
+        }
+    }
+
+    fn watch(&mut self, now: Duration) {
+        for at in 0..self.next_hops.len() {
+            while let Some(control) =
+                self.next_hops[at].session.as_mut().and_then(|session| session.poll(now))
+            {
+                let NextHop { side, address, found: Some(hop), .. } = self.next_hops[at] else { continue };
+                let network = &self.setup.networks[side as usize];
+                self.send(
+                    network,
+                    hop,
+                    ethernet::IPV4,
+                    &control.to_ip(network.address, address, BFD_SOURCE_PORT),
+                );
+            }
+        }
+        for side in [Side::Inside, Side::Outside] {
+            let up = self
+                .next_hops
+                .iter()
+                .filter(|hop| hop.side == side && hop.session.as_ref().is_none_or(Session::is_up));
+            self.shared.routes.set_hops(self.shared.now(), side, up.filter_map(|hop| hop.found).collect());
+        }
+    }
+
+    fn send(&self, network: &Network, to: Hop, ether_type: u16, payload: &[u8]) {
+        let datagram = [&framing(network, to.mac, ether_type), payload].concat();
+        // Both protocols repeat themselves.
+        let _ = self.socket.send(self.setup.nodes[to.node], &datagram, datagram.len());
+    }
+}

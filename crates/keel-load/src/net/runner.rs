@@ -1,0 +1,176 @@
+//! A lane's thread. Any lane may receive any packet, and passes what it saw to the lane that sent it.
+
+use std::net::SocketAddrV4;
+use std::os::fd::AsFd;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use keel_io::{Inbox, Socket, wait_readable};
+use keel_packet::{ethernet, ipv4, vxlan};
+use rtrb::{Consumer, Producer, RingBuffer};
+
+use super::trains::Trains;
+use super::{Setup, Shared};
+use crate::frame::Sighting;
+use crate::{Lane, Nanos, Place, Record, Scenario, Side};
+
+/// Packets gather for this long before they are sent, as they would behind a network card's interrupt. The wait
+/// is part of every latency that is reported.
+const TICK: Nanos = 50_000;
+/// How long a lane without a CPU of its own sleeps when it has nothing to read.
+const NAP: Duration = Duration::from_micros(100);
+
+pub(super) struct Ends {
+    pub input: Socket,
+    pub outputs: Vec<Socket>,
+    /// By lane.
+    pub to_others: Vec<Producer<Sighting>>,
+    pub from_others: Vec<Consumer<Sighting>>,
+    /// For ARP and BFD that came in a train of packets.
+    pub frames: mpsc::SyncSender<(SocketAddrV4, Vec<u8>)>,
+}
+
+/// Makes a queue, and leaves its far end among `ends`.
+pub(super) fn queue(capacity: usize, ends: &mut Vec<Consumer<Sighting>>) -> Producer<Sighting> {
+    let (producer, consumer) = RingBuffer::new(capacity);
+    ends.push(consumer);
+    producer
+}
+
+pub(super) struct Runner {
+    lane: Lane,
+    number: usize,
+    setup: Setup,
+    pinned: bool,
+    trains: Trains,
+    input: Socket,
+    to_others: Vec<Producer<Sighting>>,
+    from_others: Vec<Consumer<Sighting>>,
+    frames: mpsc::SyncSender<(SocketAddrV4, Vec<u8>)>,
+    /// By lane.
+    sorted: Vec<Vec<Sighting>>,
+    shared: Arc<Shared>,
+}
+
+impl Runner {
+    pub fn new(
+        scenario: Arc<Scenario>,
+        setup: &Setup,
+        place: Place,
+        ends: Ends,
+        shared: Arc<Shared>,
+    ) -> Self {
+        let Ends { input, outputs, to_others, from_others, frames } = ends;
+        Self {
+            pinned: setup.cpus.get(place.lane).is_some_and(|&cpu| keel_io::pin(cpu).is_ok()),
+            lane: Lane::new(scenario, place),
+            number: place.lane,
+            setup: setup.clone(),
+            trains: Trains::new(setup, outputs),
+            input,
+            to_others,
+            from_others,
+            frames,
+            sorted: vec![Vec::new(); place.lanes],
+            shared,
+        }
+    }
+
+    pub fn run(mut self) -> Record {
+        while self.shared.now() == 0 && !self.shared.stop.load(Relaxed) {
+            std::thread::sleep(NAP);
+        }
+        let (mut inbox, mut version, mut send_at, mut done) = (Inbox::default(), 0, 0, false);
+        // A lane that is done goes on receiving for the others.
+        while !self.shared.stop.load(Relaxed)
+            && self.shared.lanes_done.load(Relaxed) < self.sorted.len() as u64
+        {
+            let more = self.receive(&mut inbox);
+            self.observe();
+            let now = self.shared.now();
+            // Reading comes first, or a backlog here would look like delay in the middlebox.
+            if now >= send_at + if more { 4 * TICK } else { 0 } {
+                send_at = now + TICK;
+                if let Some(table) = self.shared.routes.newer_than(&mut version) {
+                    self.trains.set_routes(&table);
+                }
+                self.lane.step(now, &mut self.trains);
+                self.trains.flush();
+                self.shared.progress[self.number]
+                    .iter()
+                    .zip(self.lane.progress())
+                    .for_each(|(cell, count)| cell.store(count, Relaxed));
+                if self.lane.is_done() && !std::mem::replace(&mut done, true) {
+                    self.shared.lanes_done.fetch_add(1, Relaxed);
+                }
+            }
+            if !self.pinned && !more && self.shared.now() < send_at {
+                wait_readable([self.input.as_fd()], NAP);
+            }
+        }
+        self.lane.record.dropped_by_generator += self.trains.unsent + self.input.dropped();
+        self.lane.finish()
+    }
+
+    /// Returns whether more may be waiting.
+    fn receive(&mut self, inbox: &mut Inbox) -> bool {
+        let more = self.input.receive(inbox);
+        let at = self.shared.now();
+        for train in inbox.trains() {
+            if let Some(node) = self.setup.nodes.iter().position(|node| node.ip() == train.from.ip()) {
+                self.shared.emitted[node].fetch_add(train.datagrams.len() as u64, Relaxed);
+            }
+            train.datagrams.for_each(|datagram| self.read(at, train.from, datagram));
+        }
+        for (lane, sightings) in self.sorted.iter_mut().enumerate() {
+            if lane != self.number && !sightings.is_empty() {
+                let (_, left) = self.to_others[lane].push_partial_slice(sightings);
+                self.lane.record.dropped_by_generator += left.len() as u64;
+                sightings.clear();
+            }
+        }
+        more
+    }
+
+    #[inline]
+    fn read(&mut self, at: Nanos, from: SocketAddrV4, datagram: &[u8]) {
+        let unwrapped = vxlan::parse(datagram).and_then(|(vni, frame)| {
+            Some((
+                self.setup.networks.iter().position(|network| network.vni == vni)?,
+                ethernet::parse(frame)?,
+            ))
+        });
+        let record = &mut self.lane.record;
+        let Some((network, frame)) = unwrapped else {
+            return record.breach(
+                |all| &mut all.misdelivered,
+                || format!("{from} sent a datagram that is not a frame of either network"),
+            );
+        };
+        if frame.ether_type != ethernet::IPV4
+            || ipv4::destination(frame.payload) == Some(self.setup.networks[network].address)
+        {
+            return drop(self.frames.try_send((from, datagram.to_vec())));
+        }
+        let side = if network == 0 { Side::Inside } else { Side::Outside };
+        if let Some((lane, sighting)) = record.sight(side, at, frame.payload, self.sorted.len()) {
+            self.sorted[lane].push(sighting);
+        }
+    }
+
+    fn observe(&mut self) {
+        let now = self.shared.now();
+        self.lane.observe(now, &self.sorted[self.number], &mut self.trains);
+        self.sorted[self.number].clear();
+        for other in &mut self.from_others {
+            if let Ok(chunk) = other.read_chunk(other.slots()) {
+                let (first, second) = chunk.as_slices();
+                for sightings in [first, second].into_iter().filter(|sightings| !sightings.is_empty()) {
+                    self.lane.observe(now, sightings, &mut self.trains);
+                }
+                chunk.commit_all();
+            }
+        }
+    }
+}

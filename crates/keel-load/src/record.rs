@@ -1,0 +1,267 @@
+//! What the lanes saw. Records from any number of threads and machines merge into one.
+
+use std::collections::BTreeMap;
+use std::ops::AddAssign;
+
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::frame::{End, Packet, Reading, Sighting, Tag};
+use crate::{MILLISECOND, Nanos, Side};
+
+/// Wrong answers. Any one of them fails a run, at any load.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, derive_more::AddAssign)]
+pub struct Breaches {
+    /// Packets of a live flow that came out with another external address or port.
+    pub remapped: u64,
+    /// Flows that had the external address and port of another live flow.
+    pub duplicate_port: u64,
+    /// Packets that came out corrupt, or for the wrong end.
+    pub misdelivered: u64,
+    /// Packets that came out although they must be dropped.
+    pub leaked: u64,
+    /// Live flows that the sweep could not get through.
+    pub lost_flows: u64,
+    /// Flows whose packet counter was below the packets delivered, or above the packets sent.
+    pub counter_behind: u64,
+}
+
+/// Microseconds, to within 1%.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+pub(crate) struct Histogram(hdrhistogram::Histogram<u64>);
+
+impl Default for Histogram {
+    fn default() -> Self {
+        Self(hdrhistogram::Histogram::new(2).expect("two digits are allowed"))
+    }
+}
+
+impl Histogram {
+    #[inline]
+    pub fn record(&mut self, micros: u32) {
+        self.0 += u64::from(micros);
+    }
+
+    pub fn millis_at(&self, quantile: f64) -> f64 {
+        self.0.value_at_quantile(quantile) as f64 / 1e3
+    }
+}
+
+impl AddAssign for Histogram {
+    fn add_assign(&mut self, other: Self) {
+        self.0 += other.0;
+    }
+}
+
+impl From<Histogram> for Vec<(u64, u64)> {
+    fn from(histogram: Histogram) -> Self {
+        histogram.0.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value())).collect()
+    }
+}
+
+impl From<Vec<(u64, u64)>> for Histogram {
+    fn from(counts: Vec<(u64, u64)>) -> Self {
+        let mut histogram = Self::default();
+        counts
+            .into_iter()
+            .for_each(|(value, count)| histogram.0.record_n(value, count).expect("it grows as needed"));
+        histogram
+    }
+}
+
+/// The packets that were due in one slice of the run. Hostile ones are not among them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, derive_more::AddAssign)]
+pub(crate) struct Slice {
+    pub sent: u64,
+    /// Sent so long after their time that they were no longer the load that was asked for.
+    pub sent_late: u64,
+    pub delivered: u64,
+    pub delivered_bytes: u64,
+    /// All but the tries of a flow's first packet, and how many of them were lost.
+    pub followers: u64,
+    pub lost: u64,
+    /// First tries that had a right to a port, and how many of them were lost.
+    pub firsts: u64,
+    pub refused: u64,
+    /// Flows that became live, and that ceased to be.
+    pub opened: u64,
+    pub closed: u64,
+    pub reordered: u64,
+    pub duplicates: u64,
+    /// From when a packet was due to when it was delivered.
+    pub latency: Histogram,
+    /// From when a packet was due to when the generator got to it.
+    pub lag: Histogram,
+}
+
+/// A flow's time on its external address and port, in whole milliseconds that lie inside it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Holding {
+    /// The protocol, address and port.
+    pub port: u64,
+    pub from_ms: u32,
+    pub until_ms: u32,
+}
+
+impl Holding {
+    pub fn new(tcp: bool, (address, port): End, from: Nanos, until: Nanos) -> Self {
+        let port = u64::from(tcp) << 48 | u64::from(address) << 16 | u64::from(port);
+        let millis = |millis: Nanos| millis.try_into().unwrap_or(u32::MAX);
+        Self { port, from_ms: millis(from.div_ceil(MILLISECOND)), until_ms: millis(until / MILLISECOND) }
+    }
+}
+
+/// A flow, as its two ends know it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FlowKey {
+    /// The subscriber's end.
+    pub inside: End,
+    /// The server's.
+    pub remote: End,
+    /// Otherwise UDP.
+    pub tcp: bool,
+}
+
+/// A flow that passed the sweep.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Survivor {
+    pub key: FlowKey,
+    pub delivered: u32,
+    pub sent: u32,
+    pub live_until: Nanos,
+}
+
+/// Everything that a run's findings are worked out from.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Record {
+    /// So far. Ports and counters are checked only at the end.
+    pub breaches: Breaches,
+    /// The first few breaches, in words.
+    pub examples: Vec<String>,
+    /// Packets that the generator's own sockets and queues dropped.
+    pub dropped_by_generator: u64,
+    /// When the routers' next hops or the shards' owners were changing.
+    pub changes: Vec<(Nanos, Nanos)>,
+    pub(crate) slices: Vec<Slice>,
+    /// For each slice, the longest outage that began in it.
+    pub(crate) outages: Vec<Nanos>,
+    pub(crate) holdings: Vec<Vec<Holding>>,
+    pub(crate) survivors: Vec<Survivor>,
+    pub(crate) hostile: BTreeMap<String, u64>,
+    pub(crate) subscribers_on_several_addresses: u64,
+    /// How much of the schedule had not been reached when the run ended, in each lane that fell short.
+    pub(crate) unreached: Nanos,
+}
+
+impl Record {
+    const EXAMPLES: usize = 10;
+
+    /// Counts a breach.
+    #[cold]
+    pub fn breach(&mut self, kind: fn(&mut Breaches) -> &mut u64, example: impl FnOnce() -> String) {
+        let count = kind(&mut self.breaches);
+        *count += 1;
+        if *count <= 2 && self.examples.len() < Self::EXAMPLES {
+            self.examples.push(example());
+        }
+    }
+
+    /// Reads a packet that came out on `side`. If it is for one of the `lanes` to judge, returns which.
+    #[inline]
+    pub fn sight(&mut self, side: Side, at: Nanos, bytes: &[u8], lanes: usize) -> Option<(usize, Sighting)> {
+        let example = |what: &str| {
+            format!(
+                "{what} came out {side:?} at {} ms: {:02x?}",
+                at / MILLISECOND,
+                &bytes[..bytes.len().min(52)]
+            )
+        };
+        match Packet::read(bytes) {
+            Reading::Intact(packet, Tag::Genuine { lane, ticket }) if usize::from(lane) < lanes => {
+                return Some((lane.into(), Sighting { packet, ticket, side, at }));
+            }
+            Reading::Intact(_, Tag::Forbidden) | Reading::Corrupt { forbidden: true } => {
+                self.breach(|all| &mut all.leaked, || example("a packet that must be dropped"));
+            }
+            Reading::Intact(..) | Reading::Corrupt { .. } => {
+                self.breach(|all| &mut all.misdelivered, || example("a corrupt packet"))
+            }
+            Reading::Foreign => {}
+        }
+        None
+    }
+
+    /// Adds another lane's or machine's record of the same scenario.
+    pub fn merge(&mut self, other: Self) {
+        self.breaches += other.breaches;
+        self.examples.extend(other.examples);
+        self.examples.truncate(Self::EXAMPLES);
+        self.dropped_by_generator += other.dropped_by_generator;
+        self.changes.extend(other.changes);
+        self.slices.resize_with(self.slices.len().max(other.slices.len()), Slice::default);
+        self.slices.iter_mut().zip(other.slices).for_each(|(ours, theirs)| *ours += theirs);
+        self.outages.resize(self.slices.len(), 0);
+        self.outages.iter_mut().zip(other.outages).for_each(|(ours, theirs)| *ours = theirs.max(*ours));
+        self.holdings.extend(other.holdings);
+        self.survivors.extend(other.survivors);
+        other.hostile.into_iter().for_each(|(kind, count)| *self.hostile.entry(kind).or_default() += count);
+        self.subscribers_on_several_addresses += other.subscribers_on_several_addresses;
+        self.unreached = self.unreached.max(other.unreached);
+    }
+
+    /// Compares the middlebox's packet counters, all read by `read_by`, with what was sent and delivered. A flow
+    /// that may have expired by then need not be listed.
+    pub fn check_counters(&mut self, mut counters: Vec<(FlowKey, u64)>, read_by: Nanos) {
+        counters.par_sort_unstable();
+        let mut survivors = std::mem::take(&mut self.survivors);
+        survivors.par_sort_unstable_by_key(|survivor| survivor.key);
+        let mut counters = counters.into_iter().peekable();
+        for &Survivor { key, delivered, sent, live_until } in &survivors {
+            while counters.next_if(|(listed, _)| *listed < key).is_some() {}
+            let counter = counters.next_if(|(listed, _)| *listed == key).map(|(_, packets)| packets);
+            if counter
+                .map_or(live_until > read_by, |packets| !(delivered.into()..=sent.into()).contains(&packets))
+            {
+                self.breach(
+                    |all| &mut all.counter_behind,
+                    || {
+                        format!(
+                            "{key} counts {counter:?} packets, with {delivered} delivered and {sent} sent"
+                        )
+                    },
+                );
+            }
+        }
+        self.survivors = survivors;
+    }
+
+    /// Finds flows that had the same port at the same time, by more than the machines' clocks may differ.
+    pub(crate) fn check_ports(&mut self, clock_error: Nanos) {
+        let mut holdings = std::mem::take(&mut self.holdings).into_iter().flatten().collect::<Vec<_>>();
+        holdings.par_sort_unstable();
+        for same_port in holdings.chunk_by(|one, other| one.port == other.port) {
+            let mut held_until = 0;
+            for &Holding { port, from_ms, until_ms } in same_port {
+                if Nanos::from(held_until.min(until_ms).saturating_sub(from_ms)) * MILLISECOND > clock_error {
+                    let end = show(((port >> 16) as u32, port as u16));
+                    self.breach(
+                        |all| &mut all.duplicate_port,
+                        || format!("{end} was given out at {from_ms} ms while held until {held_until} ms"),
+                    );
+                }
+                held_until = held_until.max(until_ms);
+            }
+        }
+    }
+}
+
+pub(crate) fn show((address, port): End) -> std::net::SocketAddrV4 {
+    std::net::SocketAddrV4::new(address.into(), port)
+}
+
+impl std::fmt::Display for FlowKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} {} to {}", if self.tcp { "tcp" } else { "udp" }, show(self.inside), show(self.remote))
+    }
+}

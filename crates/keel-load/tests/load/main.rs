@@ -1,0 +1,14 @@
+//! The generator and its judge, in memory and on a virtual clock, against a middlebox that is right or is wrong
+//! on purpose.
+
+mod nat;
+mod parsed;
+mod rig;
+
+mod breaches;
+mod correct;
+mod files;
+mod leaks;
+mod limits;
+mod traffic;
+mod void;
