@@ -19,7 +19,7 @@ pub const NODES_MAX: usize = 100;
 pub(crate) const HOST_LINK: Ipv4Net = network(169, 254, 0, 30);
 const OVERLAYS: Ipv4Net = network(203, 0, 113, 24);
 const FIRST_NODE_HOST: usize = 10;
-const VXLAN_PORT: u16 = 4789;
+pub(crate) const VXLAN_PORT: u16 = 4789;
 
 /// One of the two bridges that every node is plugged into.
 #[derive(Clone, Copy, Debug)]

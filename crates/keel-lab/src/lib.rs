@@ -12,6 +12,7 @@
 //! routers and hosts.
 
 pub mod addresses;
+pub mod bench;
 pub mod cluster;
 pub mod demo;
 mod lab;

@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
@@ -10,7 +11,7 @@ use ipnet::Ipv4Net;
 use keel_lab::addresses::{DEFAULT_POOL, SERVERS, SUBSCRIBERS};
 use keel_lab::cluster::Setting;
 use keel_lab::system::{Site, wait};
-use keel_lab::{Cluster, Lab, Spec, demo};
+use keel_lab::{Cluster, Lab, Spec, bench, demo};
 
 /// A Keel cluster between real Linux hosts, in network namespaces on this machine. Needs root.
 #[derive(Parser)]
@@ -50,6 +51,11 @@ enum Action {
     },
     /// Stream real TCP and UDP through a cluster, kill a node, and show what happened
     Demo(demo::Options),
+    /// Run a workload against a cluster, and judge every packet
+    Bench(Box<bench::Options>),
+    /// One node of `bench --subject bare`
+    #[command(hide = true)]
+    Forward { config: PathBuf },
 }
 
 #[derive(Args)]
@@ -102,7 +108,7 @@ enum Steering {
 
 fn main() -> ExitCode {
     match Cli::parse().action.run() {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(code) => code,
         Err(error) => {
             eprintln!("keel-lab: {error:#}");
             ExitCode::FAILURE
@@ -111,10 +117,10 @@ fn main() -> ExitCode {
 }
 
 impl Action {
-    fn run(self) -> Result<()> {
+    fn run(self) -> Result<ExitCode> {
         // Also for the commands that never wait: it keeps Ctrl-C from stopping one of them half way.
         wait::catch_interrupts()?;
-        match self {
+        let done = match self {
             Self::Up(up) => up.run(),
             Self::Down(lab) => Site::named(&lab.name)?.remove(),
             Self::Kill(target) => target.suffer(Cluster::kill),
@@ -130,7 +136,10 @@ impl Action {
                 cluster.admin().enter(|| Err(keel.args(args).exec()).context("cannot run keel"))
             }
             Self::Demo(options) => demo::run(&options),
-        }
+            Self::Bench(options) => return bench::run(&options),
+            Self::Forward { config } => bench::yardstick::forward(&config),
+        };
+        done.map(|()| ExitCode::SUCCESS)
     }
 }
 

@@ -4,18 +4,27 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, ensure};
-use ipnet::Ipv4Net;
 use toml::{Table, Value, toml};
 
-use super::{Cluster, Spec, node_name};
-use crate::addresses::{Network, SUBSCRIBERS, Side, node_tunnel};
+use super::{Spec, etcd, node_name};
+use crate::addresses::{Network, SUBSCRIBERS, Side};
 
 const KEY_FILE: &str = "key";
 const SHARDS_PER_NODE: usize = 12;
 const SHARDS_PER_NODE_MAX: usize = 16;
+
+/// Where a node is.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Host {
+    /// On the cluster network.
+    pub address: Ipv4Addr,
+    /// Where it receives VXLAN.
+    pub tunnel: SocketAddrV4,
+}
 
 /// A router that the nodes are told about.
 #[derive(Clone, Copy, Debug)]
@@ -65,42 +74,49 @@ impl Setting {
     }
 }
 
-impl Cluster {
-    pub(super) fn write_configs(&self, spec: &Spec, routers: &[Router]) -> Result<()> {
-        let mut key_file =
-            File::options().write(true).create_new(true).mode(0o600).open(self.site.path(KEY_FILE))?;
-        writeln!(key_file, "{}", hex::encode(rand::random::<[u8; 32]>()))?;
-        for node in 0..spec.nodes {
-            let mut config = self.base_config(node, spec, routers);
-            spec.settings.iter().try_for_each(|setting| setting.apply(&mut config))?;
-            fs::write(self.config_file(node), config.to_string())?;
-        }
-        Ok(())
+/// Where [`write_configs`] puts a node's configuration.
+pub(crate) fn config_path(directory: &Path, node: usize) -> PathBuf {
+    directory.join(format!("{}.toml", node_name(node)))
+}
+
+/// Writes a new key, and a configuration for each of `hosts`.
+pub(crate) fn write_configs(directory: &Path, spec: &Spec, hosts: &[Host], routers: &[Router]) -> Result<()> {
+    let mut key_file =
+        File::options().write(true).create_new(true).mode(0o600).open(directory.join(KEY_FILE))?;
+    writeln!(key_file, "{}", hex::encode(rand::random::<[u8; 32]>()))?;
+    for node in 0..spec.nodes {
+        let mut config = base_config(directory, node, spec, hosts, routers);
+        spec.settings.iter().try_for_each(|setting| setting.apply(&mut config))?;
+        fs::write(config_path(directory, node), config.to_string())?;
     }
+    Ok(())
+}
 
-    fn base_config(&self, node: usize, spec: &Spec, routers: &[Router]) -> Table {
-        toml! {
-            [node]
-            name = (node_name(node))
-            address = (Network::Cluster.node(node).to_string())
+fn base_config(directory: &Path, node: usize, spec: &Spec, hosts: &[Host], routers: &[Router]) -> Table {
+    let addresses = 1 << (spec.pool.max_prefix_len() - spec.pool.prefix_len());
+    let cpus = spec.cpus.chunks((spec.cpus.len() / spec.nodes).max(1)).nth(node).unwrap_or_default();
+    toml! {
+        [node]
+        name = (node_name(node))
+        address = (hosts[node].address.to_string())
+        cpus = (cpus.iter().map(|&cpu| cpu as i64).collect::<Vec<_>>())
 
-            [cluster]
-            etcd = (self.etcd_endpoints())
-            key_file = (self.site.path(KEY_FILE).display().to_string())
-            shards = (shard_count(spec.nodes, spec.pool) as i64)
-            mtu = (Network::MTU)
+        [cluster]
+        etcd = (etcd::endpoints(hosts.iter().map(|host| host.address)))
+        key_file = (directory.join(KEY_FILE).display().to_string())
+        shards = (shard_count(spec.nodes, 1, addresses) as i64)
+        mtu = (Network::MTU)
 
-            [wire]
-            listen = (node_tunnel(node).to_string())
-            inside = (side_config(Side::Inside, node, routers))
-            outside = (side_config(Side::Outside, node, routers))
+        [wire]
+        listen = (hosts[node].tunnel.to_string())
+        inside = (side_config(Side::Inside, node, routers))
+        outside = (side_config(Side::Outside, node, routers))
 
-            [subscribers]
-            prefixes = [(SUBSCRIBERS.to_string())]
+        [subscribers]
+        prefixes = [(SUBSCRIBERS.to_string())]
 
-            [nat]
-            pool = [(spec.pool.to_string())]
-        }
+        [nat]
+        pool = [(spec.pool.to_string())]
     }
 }
 
@@ -119,29 +135,27 @@ fn side_config(side: Side, node: usize, routers: &[Router]) -> Table {
 }
 
 /// About a dozen for each node. Where it can be, that is a multiple of the number of its peers, so that
-/// each of them takes an equal part when it fails.
-fn shard_count(nodes: usize, pool: Ipv4Net) -> usize {
+/// each of them takes an equal part when it fails. It is always a multiple of the node's `workers`.
+pub fn shard_count(nodes: usize, workers: usize, addresses: usize) -> usize {
     let peers = nodes - 1;
     let per_node = (peers..=SHARDS_PER_NODE_MAX)
         .step_by(peers)
         .min_by_key(|count| count.abs_diff(SHARDS_PER_NODE))
         .unwrap_or(SHARDS_PER_NODE);
-    let addresses = 1usize << (pool.max_prefix_len() - pool.prefix_len());
-    (nodes * per_node).min(addresses)
+    (nodes * per_node.next_multiple_of(workers)).min(addresses)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::addresses::DEFAULT_POOL;
 
     #[test]
     fn shards_divide_evenly_and_fit_the_pool() {
         assert_eq!(
-            [2, 3, 4, 6, 17, 20, 100].map(|n| shard_count(n, DEFAULT_POOL)),
+            [2, 3, 4, 6, 17, 20, 100].map(|n| shard_count(n, 1, 256)),
             [24, 36, 48, 60, 256, 240, 256]
         );
-        assert_eq!(shard_count(3, "198.18.0.0/30".parse().unwrap()), 4);
+        assert_eq!(shard_count(3, 1, 4), 4);
     }
 
     #[test]

@@ -1,8 +1,9 @@
 //! The etcd members, which live on the first three nodes' servers.
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{Ipv4Addr, TcpStream};
 use std::ops::Range;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -11,7 +12,7 @@ use super::{Cluster, node_name};
 use crate::addresses::Network;
 use crate::system::{Daemon, wait};
 
-const MEMBERS: usize = 3;
+pub const MEMBERS: usize = 3;
 const CLIENT_PORT: u16 = 2379;
 const PEER_PORT: u16 = 2380;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -41,9 +42,7 @@ impl Cluster {
             let is_running = |node| self.etcd_daemon(node).is_some_and(|member| member.is_running());
             self.etcd_hosts()
                 .filter(|&node| links.reaches(node) && is_running(node))
-                .find(|&node| {
-                    self.etcd_metrics(node).is_ok_and(|text| text.contains("\netcd_server_is_leader 1"))
-                })
+                .find(|&node| self.admin().enter(|| Ok(leads(Network::Cluster.node(node)))).unwrap_or(false))
                 .with_context(|| self.etcd_log_tails())
         })
     }
@@ -52,37 +51,11 @@ impl Cluster {
         0..self.nodes().min(MEMBERS)
     }
 
-    pub(super) fn etcd_endpoints(&self) -> Vec<String> {
-        self.etcd_hosts().map(|node| url(node, CLIENT_PORT)).collect()
-    }
-
     /// Starts the node's member, if it hosts one. A member that finds its disk ignores `--initial-*`.
     pub(super) fn start_etcd(&self, node: usize) -> Result<()> {
         let Some(daemon) = self.etcd_daemon(node) else { return Ok(()) };
-        let name = node_name(node);
-        let members = self.etcd_hosts().map(|host| format!("{}={}", node_name(host), url(host, PEER_PORT)));
-        let mut words = vec![
-            "etcd".to_owned(),
-            format!("--name={name}"),
-            format!("--data-dir={}", self.site.path(&format!("{name}-etcd")).display()),
-            format!("--listen-client-urls={}", url(node, CLIENT_PORT)),
-            format!("--advertise-client-urls={}", url(node, CLIENT_PORT)),
-            format!("--listen-peer-urls={}", url(node, PEER_PORT)),
-            format!("--initial-advertise-peer-urls={}", url(node, PEER_PORT)),
-            format!("--initial-cluster={}", members.collect::<Vec<_>>().join(",")),
-        ];
-        words.extend(TUNING.map(String::from));
-        daemon.start(&self.node_namespace(node), &words)
-    }
-
-    fn etcd_metrics(&self, node: usize) -> Result<String> {
-        let address = SocketAddr::from((Network::Cluster.node(node), CLIENT_PORT));
-        let mut stream = self.admin().enter(|| Ok(TcpStream::connect_timeout(&address, QUERY_TIMEOUT)?))?;
-        stream.set_read_timeout(Some(QUERY_TIMEOUT))?;
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
-        let mut response = String::new();
-        stream.read_to_string(&mut response)?;
-        Ok(response)
+        let hosts: Vec<_> = self.etcd_hosts().map(|host| Network::Cluster.node(host)).collect();
+        daemon.start(&self.node_namespace(node), &command_line(&hosts, node, self.site.directory()))
     }
 
     fn etcd_log_tails(&self) -> String {
@@ -91,6 +64,44 @@ impl Cluster {
     }
 }
 
-fn url(node: usize, port: u16) -> String {
-    format!("http://{}:{port}", Network::Cluster.node(node))
+/// The members' URLs for clients, given every node's address.
+pub fn endpoints(nodes: impl Iterator<Item = Ipv4Addr>) -> Vec<String> {
+    nodes.take(MEMBERS).map(|host| url(host, CLIENT_PORT)).collect()
+}
+
+/// What starts the member on one of `nodes`, with its disk under `directory`.
+pub fn command_line(nodes: &[Ipv4Addr], node: usize, directory: &Path) -> Vec<String> {
+    let (name, host) = (node_name(node), nodes[node]);
+    let member = |(node, &host)| format!("{}={}", node_name(node), url(host, PEER_PORT));
+    let members: Vec<_> = nodes.iter().take(MEMBERS).enumerate().map(member).collect();
+    let mut words = vec![
+        "etcd".to_owned(),
+        format!("--name={name}"),
+        format!("--data-dir={}", directory.join(format!("{name}-etcd")).display()),
+        format!("--listen-client-urls={}", url(host, CLIENT_PORT)),
+        format!("--advertise-client-urls={}", url(host, CLIENT_PORT)),
+        format!("--listen-peer-urls={}", url(host, PEER_PORT)),
+        format!("--initial-advertise-peer-urls={}", url(host, PEER_PORT)),
+        format!("--initial-cluster={}", members.join(",")),
+    ];
+    words.extend(TUNING.map(String::from));
+    words
+}
+
+/// Whether the member on `host` answers, and claims to be the leader.
+pub fn leads(host: Ipv4Addr) -> bool {
+    metrics(host).is_ok_and(|text| text.contains("\netcd_server_is_leader 1"))
+}
+
+fn metrics(host: Ipv4Addr) -> Result<String> {
+    let mut stream = TcpStream::connect_timeout(&(host, CLIENT_PORT).into(), QUERY_TIMEOUT)?;
+    stream.set_read_timeout(Some(QUERY_TIMEOUT))?;
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response)?;
+    Ok(response)
+}
+
+fn url(host: Ipv4Addr, port: u16) -> String {
+    format!("http://{host}:{port}")
 }

@@ -36,9 +36,10 @@ impl Cluster {
         self.change_links(&[node], |links| links.cut.extend([node]))
     }
 
-    /// Loses what `from` sends to `to` on the cluster network, and nothing else.
-    pub fn cut_one_way(&self, from: usize, to: usize) -> Result<()> {
-        self.change_links(&[from, to], |links| links.blocked.extend([(from, to)]))
+    /// Loses what the nodes `from` send to the nodes `to` on the cluster network, and nothing else.
+    pub fn cut_one_way(&self, from: &[usize], to: &[usize]) -> Result<()> {
+        let paths = from.iter().flat_map(|&sender| to.iter().map(move |&receiver| (sender, receiver)));
+        self.change_links(&[from, to].concat(), |links| links.blocked.extend(paths))
     }
 
     /// Parts two nodes from each other. Both still reach all the others.
@@ -56,6 +57,11 @@ impl Cluster {
     /// Ends the node's isolation, and every cut that involves it.
     pub fn heal(&self, node: usize) -> Result<()> {
         self.change_links(&[node], |links| links.heal(node))
+    }
+
+    /// Ends every isolation and every cut.
+    pub fn heal_all(&self) -> Result<()> {
+        self.switch().change(|links| (0..self.nodes()).for_each(|node| links.heal(node)))
     }
 
     /// Cycles the server's power, whatever its state. It comes back with no flows, working links, and its

@@ -1,7 +1,7 @@
 //! The lab's first layer: the nodes, etcd, the switch between them, and the faults that can befall them.
 
 mod config;
-mod etcd;
+pub(crate) mod etcd;
 mod faults;
 mod reports;
 mod switch;
@@ -16,7 +16,8 @@ use anyhow::{Context, Result, ensure};
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
-pub use config::{Router, Setting};
+pub(crate) use config::{Host, config_path, write_configs};
+pub use config::{Router, Setting, shard_count};
 pub use reports::{Flow, NodeState, NodeStatus, ShardStatus, Status};
 pub use switch::Switch;
 
@@ -34,6 +35,8 @@ pub struct Spec {
     pub pool: Ipv4Net,
     /// Changes to every node's configuration, applied in order.
     pub settings: Vec<Setting>,
+    /// A CPU for each worker, node by node, or none.
+    pub cpus: Vec<usize>,
     /// The `keel` program.
     pub keel: PathBuf,
 }
@@ -42,7 +45,7 @@ impl Spec {
     /// A cluster with the default pool and settings, of the `keel` that lies beside this program.
     pub fn new(nodes: usize) -> Result<Self> {
         let keel = env::current_exe()?.with_file_name("keel");
-        Ok(Self { nodes, pool: DEFAULT_POOL, settings: Vec::new(), keel })
+        Ok(Self { nodes, pool: DEFAULT_POOL, settings: Vec::new(), cpus: Vec::new(), keel })
     }
 
     fn check(&self) -> Result<()> {
@@ -83,7 +86,8 @@ impl Cluster {
         require_tools(&["etcd", "nft"])?;
         let manifest = Manifest { nodes: spec.nodes, keel: spec.keel.clone() };
         let cluster = Self { site: site.clone(), manifest };
-        cluster.write_configs(spec, routers)?;
+        let host = |node| Host { address: Network::Cluster.node(node), tunnel: addresses::node_tunnel(node) };
+        write_configs(site.directory(), spec, &(0..spec.nodes).map(host).collect::<Vec<_>>(), routers)?;
         run(command(&spec.keel).args(["check-config", "--config"]).arg(cluster.config_file(0)))
             .context("keel refuses this configuration; check --set and --pool")?;
         cluster.build_network(routers)?;
@@ -162,7 +166,7 @@ impl Cluster {
 
     /// A node's configuration.
     pub fn config_file(&self, node: usize) -> PathBuf {
-        self.site.path(&format!("{}.toml", node_name(node)))
+        config_path(self.site.directory(), node)
     }
 
     /// A `keel` command to run in [`Self::admin`], with the configuration of a healthy node if there is one.
@@ -175,7 +179,7 @@ impl Cluster {
     }
 
     /// All that runs on a node's server, and so shares its faults.
-    fn daemons(&self, node: usize) -> Vec<Daemon> {
+    pub fn daemons(&self, node: usize) -> Vec<Daemon> {
         [self.node_daemon(node)].into_iter().chain(self.etcd_daemon(node)).collect()
     }
 
@@ -191,7 +195,8 @@ impl Cluster {
         let addresses_on = |network: Network| (0..self.nodes()).map(move |node| network.node(node));
         let admin = addresses::host(Network::Cluster.prefix(), 1);
         let on_cluster: Vec<_> = addresses_on(Network::Cluster).chain([admin]).collect();
-        let tunnels: Vec<_> = routers.iter().map(|router| *router.tunnel.ip()).collect();
+        let mut tunnels: Vec<_> = routers.iter().map(|router| *router.tunnel.ip()).collect();
+        tunnels.dedup();
 
         switch.plug(&self.site.add_namespace("admin")?, Network::Cluster, admin, &on_cluster)?;
         for node in 0..self.nodes() {

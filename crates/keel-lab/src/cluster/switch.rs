@@ -33,7 +33,7 @@ pub struct Switch<'a> {
 
 /// Which links are broken, by node.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Links {
+pub(crate) struct Links {
     /// Apart from `isolated`, so that healing a dead server does not let its kernel answer with resets.
     pub powered_off: BTreeSet<usize>,
     pub isolated: BTreeSet<usize>,
@@ -44,11 +44,11 @@ pub(super) struct Links {
 }
 
 impl<'a> Switch<'a> {
-    pub(super) fn of(site: &'a Site) -> Self {
+    pub(crate) fn of(site: &'a Site) -> Self {
         Self { site }
     }
 
-    pub(super) fn create(site: &'a Site) -> Result<Self> {
+    pub(crate) fn create(site: &'a Site) -> Result<Self> {
         let namespace = site.add_namespace("switch")?;
         // Otherwise every bridged frame takes a trip through the IP firewall's hooks.
         namespace.sysctl(&[("bridge/bridge-nf-call-iptables", 0), ("bridge/bridge-nf-call-arptables", 0)])?;
@@ -87,7 +87,7 @@ impl<'a> Switch<'a> {
         namespace.ip(&script).map(drop)
     }
 
-    pub(super) fn links(&self) -> Result<Links> {
+    pub(crate) fn links(&self) -> Result<Links> {
         let file = File::open(self.site.path(LINKS_FILE))?;
         file.lock_shared()?;
         Ok(serde_json::from_reader(&file)?)
@@ -95,7 +95,7 @@ impl<'a> Switch<'a> {
 
     /// Changes any number of links in one transaction. Cutting a node's links one after the other would
     /// give it a moment with some of them, which is a different fault.
-    pub(super) fn change(&self, edit: impl FnOnce(&mut Links)) -> Result<()> {
+    pub(crate) fn change(&self, edit: impl FnOnce(&mut Links)) -> Result<()> {
         let path = self.site.path(LINKS_FILE);
         let file = File::open(&path)?;
         file.lock()?;

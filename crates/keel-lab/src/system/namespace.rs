@@ -9,8 +9,9 @@ use std::{panic, thread};
 
 use anyhow::{Context, Result};
 use nix::sched::{CloneFlags, setns};
+use nix::sys::signal::Signal;
 
-use super::process::Process;
+use super::process::{Process, signal_all};
 use super::tool::{command, run, run_with_input};
 
 /// A network namespace, by name.
@@ -71,6 +72,16 @@ impl Namespace {
             }
             Ok(())
         })
+    }
+
+    /// The ids of the other processes that live inside.
+    pub(crate) fn pids(&self) -> Result<Vec<u32>> {
+        Ok(self.processes()?.iter().map(|process| process.pid).collect())
+    }
+
+    /// Signals those processes, and returns once the signal is in force.
+    pub(crate) fn signal(&self, signal: Signal) -> Result<()> {
+        signal_all(&self.processes()?, signal)
     }
 
     pub(super) fn exists(&self) -> bool {

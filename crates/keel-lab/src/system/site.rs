@@ -65,6 +65,11 @@ impl Site {
         &self.name
     }
 
+    /// The lab's directory.
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
     /// A file in the lab's directory.
     pub fn path(&self, file: &str) -> PathBuf {
         self.directory.join(file)

@@ -1,6 +1,5 @@
 //! The `keel-lab` command: labs keep to themselves, and leave nothing behind however they end.
 
-use std::fs;
 use std::process::{Command, Stdio};
 
 use anyhow::{Result, ensure};
@@ -12,7 +11,9 @@ use nix::unistd::Pid;
 use serde_json::Value;
 
 use crate::support::sockets::UdpFlow;
-use crate::support::{KEEL_LAB, SMALL_TABLE, TestLab, Turn, server, spec, subscriber, unique_name};
+use crate::support::{
+    KEEL_LAB, SMALL_TABLE, TestLab, Turn, expect_nothing_left, server, spec, subscriber, unique_name,
+};
 
 #[test]
 fn every_command_works_and_down_leaves_nothing() -> Result<()> {
@@ -135,17 +136,7 @@ impl CommandLine {
     }
 
     fn expect_nothing_left(&self) -> Result<()> {
-        let name = self.site.name();
-        let entries = |directory| fs::read_dir(directory).into_iter().flatten().flatten();
-        let files = entries("/run/netns")
-            .chain(entries("/run/keel-lab"))
-            .map(|file| file.path().display().to_string());
-        // Every daemon has the lab's directory on its command line.
-        let processes =
-            entries("/proc").filter_map(|process| fs::read_to_string(process.path().join("cmdline")).ok());
-        let left: Vec<_> = files.chain(processes).filter(|text| text.contains(name)).collect();
-        ensure!(left.is_empty(), "left behind: {left:?}");
-        Ok(())
+        expect_nothing_left(self.site.name())
     }
 }
 

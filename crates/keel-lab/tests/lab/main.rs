@@ -5,6 +5,7 @@
 
 mod support;
 
+mod bench;
 mod everyday_tools;
 mod fail_closed;
 mod flow_listing;
@@ -13,6 +14,8 @@ mod functions_alone;
 mod lab_lifecycle;
 mod node_faults;
 mod partitions;
+mod peer;
+mod remote;
 mod rules;
 mod start_up_errors;
 mod unsolicited;

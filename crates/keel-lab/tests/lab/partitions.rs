@@ -14,7 +14,7 @@ fn traffic_goes_on_when_two_nodes_lose_each_other() -> Result<()> {
 
 #[test]
 fn traffic_goes_on_when_a_link_works_one_way_only() -> Result<()> {
-    cut_each_pair(Cluster::cut_one_way)
+    cut_each_pair(|cluster, from, to| cluster.cut_one_way(&[from], &[to]))
 }
 
 fn cut_each_pair(cut: fn(&Cluster, usize, usize) -> Result<()>) -> Result<()> {

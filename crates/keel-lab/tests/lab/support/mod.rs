@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Condvar, Mutex, Once};
 use std::time::Duration;
-use std::{process, thread};
+use std::{fs, process, thread};
 
 use anyhow::{Context, Result, ensure};
 use keel_lab::cluster::node_name;
@@ -35,6 +35,23 @@ pub fn server(host: u8, port: u16) -> SocketAddrV4 {
 pub fn unique_name() -> String {
     static NEXT: AtomicUsize = AtomicUsize::new(0);
     format!("test{}x{}", process::id(), NEXT.fetch_add(1, Ordering::Relaxed))
+}
+
+/// The namespaces, files and command lines that have a lab's name in them.
+pub fn traces_of(name: &str) -> Vec<String> {
+    let entries = |directory| fs::read_dir(directory).into_iter().flatten().flatten();
+    let files =
+        entries("/run/netns").chain(entries("/run/keel-lab")).map(|file| file.path().display().to_string());
+    // Every daemon has the lab's directory on its command line.
+    let processes =
+        entries("/proc").filter_map(|process| fs::read_to_string(process.path().join("cmdline")).ok());
+    files.chain(processes).filter(|text| text.contains(name)).collect()
+}
+
+pub fn expect_nothing_left(name: &str) -> Result<()> {
+    let left = traces_of(name);
+    ensure!(left.is_empty(), "left behind: {left:?}");
+    Ok(())
 }
 
 /// The right to run a lab. A lab keeps a few cores busy, so only so many tests have one at a time.

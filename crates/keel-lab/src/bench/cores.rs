@@ -1,0 +1,48 @@
+//! Shares out this machine's CPUs, so that the generator and its subject do not take turns on one.
+
+use anyhow::Result;
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::unistd::Pid;
+
+/// What one lane is trusted with. It can do more, but is then less punctual.
+const PACKETS_PER_LANE: f64 = 1.4e6;
+/// For etcd, heartbeats and the bench itself.
+const SPARE: usize = 2;
+
+/// Dropping this lets the calling thread run anywhere again.
+pub struct Cores {
+    pub lanes: usize,
+    /// One for each lane, or none if there are too few to go round.
+    pub for_lanes: Vec<usize>,
+    /// One for each worker of each node, or none.
+    pub for_workers: Vec<usize>,
+    before: CpuSet,
+}
+
+impl Cores {
+    /// Also confines the calling thread, and so all that it starts, to the CPUs that are left over.
+    pub fn share_out(lanes: Option<usize>, packets_per_s: f64, workers: usize) -> Result<Self> {
+        let this_thread = Pid::from_raw(0);
+        let before = sched_getaffinity(this_thread)?;
+        let mut free: Vec<_> = (0..CpuSet::count()).filter(|&cpu| before.is_set(cpu) == Ok(true)).collect();
+        let lanes = lanes.unwrap_or(
+            ((packets_per_s / PACKETS_PER_LANE).ceil() as usize).clamp(1, (free.len() * 3 / 8).max(1)),
+        );
+        // A light load is better served by the scheduler, which can also make room for other labs.
+        let heavy = packets_per_s >= PACKETS_PER_LANE / 8.0;
+        let mut reserve = |count: usize| {
+            if heavy && free.len() >= count + SPARE { free.split_off(free.len() - count) } else { Vec::new() }
+        };
+        let (for_lanes, for_workers) = (reserve(lanes), reserve(workers));
+        let mut rest = CpuSet::new();
+        free.iter().try_for_each(|&cpu| rest.set(cpu))?;
+        sched_setaffinity(this_thread, &rest)?;
+        Ok(Self { lanes, for_lanes, for_workers, before })
+    }
+}
+
+impl Drop for Cores {
+    fn drop(&mut self) {
+        let _ = sched_setaffinity(Pid::from_raw(0), &self.before);
+    }
+}

@@ -1,0 +1,58 @@
+//! `keel-lab bench`: a workload, run against a real cluster and judged.
+//!
+//! `keel-load` makes and checks the traffic. This module sets up the [`Subject`] that the traffic goes through,
+//! injects the faults, watches the subject's own health and cost, and reports.
+
+mod cores;
+mod faults;
+mod html;
+mod keel;
+mod options;
+mod pace;
+mod peer;
+mod plot;
+mod remote;
+mod report;
+mod run;
+mod subject;
+mod summary;
+mod watch;
+pub mod yardstick;
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use keel_load::Workload;
+
+pub use self::options::Options;
+use self::report::Report;
+
+/// The exit status of a run with no breach that was void or missed a limit.
+const MISSED: u8 = 3;
+
+/// Runs the command.
+pub fn run(options: &Options) -> Result<ExitCode> {
+    let workload = Workload::load(&options.file)?;
+    let run_at = |pace| run::run(options, workload.clone(), pace);
+    let report = if !options.remote.at.is_empty() {
+        let Some(report) = remote::run(options, workload)? else { return Ok(ExitCode::SUCCESS) };
+        report
+    } else if options.find_pace {
+        pace::find(run_at)?
+    } else {
+        run_at(options.pace)?
+    };
+    if let Some(path) = &options.html {
+        std::fs::write(path, html::page(&report)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    println!(
+        "{}",
+        if options.json { serde_json::to_string_pretty(&report)? } else { summary::text(&report) }
+    );
+    Ok(match report {
+        Report { pass: true, .. } => ExitCode::SUCCESS,
+        _ if report.has_breach() => ExitCode::FAILURE,
+        _ => MISSED.into(),
+    })
+}

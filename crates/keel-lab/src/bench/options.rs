@@ -1,0 +1,86 @@
+//! The command line of `keel-lab bench`.
+
+use std::path::PathBuf;
+
+use clap::{Args, ValueEnum};
+use serde::Serialize;
+
+use super::remote::Remote;
+use crate::cluster::Setting;
+
+/// Exits with 0 on a pass, 1 on a breach or an error, and 3 if the run only missed a limit or was void.
+#[derive(Args, Clone, Debug)]
+pub struct Options {
+    /// The workload, as in workloads/README.md
+    pub file: PathBuf,
+    /// How many nodes. The workload's figures are for each
+    #[arg(long, value_parser = clap::value_parser!(u16).range(3..=100))]
+    pub nodes: u16,
+    /// The traffic is drawn from it
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Multiplies subscribers, addresses and rates: a larger or smaller carrier
+    #[arg(long, default_value_t = 1.0, value_name = "X")]
+    pub scale: f64,
+    /// Multiplies rates and divides gaps and timeouts: the same table, faster or slower
+    #[arg(long, default_value_t = 1.0, value_name = "X")]
+    pub pace: f64,
+    /// Run again and again, to find the highest pace that passes
+    #[arg(long, conflicts_with = "pace")]
+    pub find_pace: bool,
+    /// How the routers choose a node
+    #[arg(long, value_enum, default_value_t = Steering::Ecmp)]
+    pub steering: Steering,
+    /// Worker threads on each node
+    #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=127))]
+    pub workers: u8,
+    /// Seconds of warm-up, in place of the workload's
+    #[arg(long, value_name = "S")]
+    pub warmup: Option<f64>,
+    /// End the run this long after the warm-up
+    #[arg(long, value_name = "S")]
+    pub seconds: Option<f64>,
+    /// Change every node's configuration, as in cluster.mtu=1500
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    pub settings: Vec<Setting>,
+    /// Print one JSON document
+    #[arg(long)]
+    pub json: bool,
+    /// Also write a page with plots over time
+    #[arg(long, value_name = "FILE")]
+    pub html: Option<PathBuf>,
+    /// What the traffic goes through
+    #[arg(long, value_enum, default_value_t = SubjectKind::Keel)]
+    pub subject: SubjectKind,
+    /// The generator's threads [default: enough for the load]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    pub threads: Option<u8>,
+    /// For nodes on other machines
+    #[command(flatten)]
+    pub remote: Remote,
+}
+
+/// How the routers choose a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Steering {
+    /// Hash each flow over the nodes whose BFD is up
+    Ecmp,
+    /// Follow the map, with a route for each shard
+    Direct,
+}
+
+/// What the traffic goes through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum SubjectKind {
+    /// Keel, as it is installed
+    Keel,
+    /// A yardstick that only rewrites an address and sends. Hostile traffic is left out
+    Bare,
+    /// A yardstick: Keel's own packet path with replication left out. `make yardsticks` builds it
+    Unreplicated,
+    /// A pair of Linux NATs, with conntrackd and keepalived. --nodes only sizes the traffic, and --workers is the
+    /// CPUs that forward
+    Peer,
+}

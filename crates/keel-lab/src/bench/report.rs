@@ -1,0 +1,209 @@
+//! A run's result. This is what `--json` prints.
+
+use std::collections::BTreeMap;
+
+use keel_load::workload::Action;
+use keel_load::{Breaches, Findings, Nanos, SECOND, Scenario};
+use serde::Serialize;
+
+use super::faults::Struck;
+use super::options::{Options, Steering, SubjectKind};
+use super::remote::Machines;
+use super::watch::Sample;
+
+/// A failover this soon after a fault may be that fault's doing.
+const AFTERMATH: Nanos = 3 * SECOND;
+
+/// What was seen of the subject itself.
+pub struct Observed {
+    pub samples: Vec<Sample>,
+    pub faults: Vec<Struck>,
+    pub lanes: usize,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub pass: bool,
+    pub void: bool,
+    pub missed: Vec<&'static str>,
+    pub workload: String,
+    pub subject: SubjectKind,
+    pub nodes: usize,
+    pub workers: usize,
+    pub scale: f64,
+    pub pace: f64,
+    pub seed: u64,
+    pub wire: &'static str,
+    /// Null for a lab on one machine.
+    pub machines: Option<Machines>,
+    pub steering: Steering,
+    pub warmup_s: f64,
+    pub seconds: f64,
+    /// Whether `--seconds` ended the run before its last phase did.
+    pub cut_short: bool,
+    /// What a 64-byte frame was grown to, to hold its tag.
+    pub smallest_frame_bytes: u16,
+    pub generator_threads: usize,
+    #[serde(flatten)]
+    pub traffic: Findings,
+    /// These are null where the subject cannot be measured, or has no such thing.
+    pub cores: Option<f64>,
+    pub packets_per_core_s: Option<f64>,
+    pub resident_bytes: Option<u64>,
+    pub bytes_per_flow_copy: Option<f64>,
+    pub replication_bytes_per_packet: Option<f64>,
+    pub hand_off_bytes_per_packet: Option<f64>,
+    /// Of the worst fault.
+    pub reprotect_s: f64,
+    pub false_failovers: usize,
+    pub faults: Vec<FaultReport>,
+    /// The subject's own, summed over its nodes, from time 0 to the end.
+    pub counters: BTreeMap<String, u64>,
+    /// For plots: seconds from time 0, the share of state that was unprotected, and resident memory.
+    #[serde(skip)]
+    pub health: Vec<(f64, Option<f64>, u64)>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct FaultReport {
+    pub at_s: f64,
+    pub what: String,
+    /// The longest that began between this fault and the next.
+    pub outage_ms: f64,
+    /// Until the subject said that all its state was on two nodes. If it never did, until the run ended.
+    pub reprotect_s: f64,
+    pub reprotected: bool,
+}
+
+impl Report {
+    pub fn new(options: &Options, scenario: &Scenario, traffic: Findings, observed: &Observed) -> Self {
+        let since_start = |time: Nanos| (time as f64 - scenario.start() as f64) / 1e9;
+        let seconds = since_start(scenario.end());
+        let nearest = |time: Nanos| {
+            observed.samples.iter().min_by_key(|sample| sample.asked_at.abs_diff(time)).cloned()
+        };
+        let (first, last) =
+            (nearest(scenario.start()).unwrap_or_default(), nearest(scenario.end()).unwrap_or_default());
+        let sampled_s = (last.asked_at - first.asked_at) as f64 / 1e9;
+        let cores = Some((last.cpu - first.cpu).as_secs_f64() / sampled_s).filter(|cores| *cores > 0.0);
+        let measured = observed.samples.iter().filter(|sample| (first.at..=last.at).contains(&sample.at));
+        let resident_bytes = measured.map(|sample| sample.resident_bytes).max().filter(|bytes| *bytes > 0);
+        let copies = if last.unprotected.is_some() { 2 } else { 1 };
+        let grown =
+            |(name, count): (&String, &u64)| (name.clone(), count - first.counters.get(name).unwrap_or(&0));
+        let counters: BTreeMap<_, _> =
+            last.counters.iter().map(grown).filter(|(_, count)| *count > 0).collect();
+        let per_packet =
+            |name| counters.get(name).map(|&bytes| bytes as f64 / sampled_s / traffic.packets_per_s);
+
+        let mut missed = traffic.missed.clone();
+        let mut faults = Vec::new();
+        for (number, fault) in observed.faults.iter().enumerate() {
+            let next = observed.faults.get(number + 1).map_or(Nanos::MAX, |next| next.at);
+            let (counts_from, limit_s) = scenario.reprotection_due(fault.at);
+            let (protected_at, reprotected) = observed.protected_again(fault.at, next);
+            let reprotect_s = protected_at.saturating_sub(counts_from) as f64 / 1e9;
+            missed.extend((reprotect_s > limit_s).then_some("reprotect_s"));
+            let outage_ms = traffic.outage_ms_between(since_start(fault.at), since_start(next));
+            faults.push(FaultReport {
+                at_s: since_start(fault.at),
+                what: fault.to_string(),
+                outage_ms,
+                reprotect_s,
+                reprotected,
+            });
+        }
+        let false_failovers = observed.false_failovers(options.nodes.into());
+        missed.extend((false_failovers > 0).then_some("false_failovers"));
+        let void = traffic.void_because.is_some();
+        Self {
+            pass: !void && missed.is_empty() && traffic.breaches == Breaches::default(),
+            void,
+            missed: missed.into_iter().collect(),
+            workload: options.file.file_name().unwrap_or_default().to_string_lossy().into_owned(),
+            subject: options.subject,
+            nodes: options.nodes.into(),
+            workers: options.workers.into(),
+            scale: options.scale,
+            pace: scenario.parameters.pace,
+            seed: options.seed,
+            wire: "vxlan",
+            machines: None,
+            steering: options.steering,
+            warmup_s: scenario.start() as f64 / 1e9,
+            seconds,
+            cut_short: scenario.is_cut_short(),
+            smallest_frame_bytes: keel_load::frame::SYN_LEN + keel_load::frame::ETHERNET_BYTES,
+            generator_threads: observed.lanes,
+            cores,
+            packets_per_core_s: cores.map(|cores| traffic.packets_per_s / cores),
+            resident_bytes,
+            bytes_per_flow_copy: resident_bytes
+                .map(|bytes| bytes as f64 / (copies * traffic.live_flows.max(1)) as f64),
+            replication_bytes_per_packet: per_packet("log_bytes"),
+            hand_off_bytes_per_packet: per_packet("hand_off_bytes"),
+            reprotect_s: faults.iter().map(|fault| fault.reprotect_s).fold(0.0, f64::max),
+            false_failovers,
+            faults,
+            counters,
+            health: observed
+                .samples
+                .iter()
+                .map(|sample| (since_start(sample.at), sample.unprotected, sample.resident_bytes))
+                .collect(),
+            traffic,
+        }
+    }
+
+    pub fn has_breach(&self) -> bool {
+        self.traffic.breaches != Breaches::default()
+    }
+}
+
+impl Observed {
+    /// The spans in which state changed hands.
+    pub fn changes(&self) -> impl Iterator<Item = (Nanos, Nanos)> {
+        self.samples
+            .windows(2)
+            .filter(|pair| pair[0].layout != pair[1].layout)
+            .map(|pair| (pair[0].asked_at, pair[1].at))
+    }
+
+    /// When the subject reported two copies after the last time, before `next`, that it reported fewer.
+    fn protected_again(&self, fault: Nanos, next: Nanos) -> (Nanos, bool) {
+        let exposed = |sample: &Sample| sample.unprotected.is_some_and(|share| share > 0.0);
+        let during = |sample: &Sample| sample.at > fault && sample.at < next;
+        // Two copies can be lost and regained between two looks, with only the failover to show for it.
+        let hurt = |pair: &[Sample]| exposed(&pair[1]) || pair[1].failovers > pair[0].failovers;
+        let Some(before) = self.samples.windows(2).rposition(|pair| during(&pair[1]) && hurt(pair)) else {
+            return (fault, true);
+        };
+        match self.samples[before + 1..].iter().find(|sample| !exposed(sample)) {
+            Some(sample) => (sample.at, true),
+            None => (self.samples.last().map_or(fault, |sample| sample.at), false),
+        }
+    }
+
+    /// Failovers beyond what the faults account for: one node each, or any number for a split and its heal.
+    fn false_failovers(&self, nodes: usize) -> usize {
+        let allowance = |fault: &Struck| match fault.action {
+            Action::Split => nodes,
+            Action::Resume | Action::Heal => 0,
+            _ => 1,
+        };
+        let mut allowed: Vec<_> = self.faults.iter().map(|fault| (fault.at, allowance(fault))).collect();
+        let mut unexplained = 0;
+        for pair in self.samples.windows(2) {
+            for _ in pair[0].failovers..pair[1].failovers {
+                let explains = |(at, left): &&mut (Nanos, usize)| {
+                    *left > 0 && *at <= pair[1].at && pair[0].asked_at < at + AFTERMATH
+                };
+                match allowed.iter_mut().find(explains) {
+                    Some((_, left)) => *left -= 1,
+                    None => unexplained += 1,
+                }
+            }
+        }
+        unexplained
+    }
+}

@@ -1,0 +1,151 @@
+//! One run, from an empty machine to a report and back.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use keel::config::Config;
+use keel_load::net::{Generator, Network, Setup};
+use keel_load::{Findings, Parameters, Scenario, Workload};
+
+use super::cores::Cores;
+use super::keel::{Local, Operator, settings_for, shard_of};
+use super::options::{Options, Steering, SubjectKind};
+use super::report::{Observed, Report};
+use super::subject::Subject;
+use super::{faults, peer, watch, yardstick};
+use crate::addresses::{self, Side, node_tunnel, router_tunnel};
+use crate::cluster::{Router, shard_count};
+use crate::system::{Site, wait};
+use crate::{Cluster, Spec};
+
+/// For the nodes to finish touching their spare tables.
+const SETTLE: Duration = Duration::from_millis(500);
+
+pub fn run(options: &Options, workload: Workload, pace: f64) -> Result<Report> {
+    let scenario = Arc::new(scenario(options, workload, pace)?);
+    let (nodes, workers) = (usize::from(options.nodes), usize::from(options.workers));
+    let load = scenario.peak_packets_per_s();
+    let (load, cpus) = match options.subject {
+        SubjectKind::Peer => (peer::GENERATOR_COST * load, peer::cpus_wanted(workers)),
+        _ => (load, nodes * workers),
+    };
+    let cores = Cores::share_out(options.threads.map(usize::from), load, cpus)?;
+
+    let site = Site::named(&format!("bench-{}-{:04x}", std::process::id(), rand::random::<u16>()))?;
+    let _teardown = site.claim()?;
+    let (subject, setup) = build(options, &scenario, &site, &cores)?;
+    let namespace = site.add_namespace("generator")?;
+    let tunnels: Vec<_> = setup.nodes.iter().map(|node| *node.ip()).collect();
+    crate::cluster::Switch::of(&site).plug(
+        &namespace,
+        addresses::Network::Wire,
+        *setup.tunnel.ip(),
+        &tunnels,
+    )?;
+    let mut generator = namespace.enter(|| Generator::new(&scenario, &setup))?;
+    subject.wait_until_ready(&generator)?;
+    generator.begin(Instant::now() + SETTLE);
+
+    let observed = observe(&scenario, &*subject, &generator, cores.lanes)?;
+    let mut record = generator.take_record();
+    drop(cores);
+    if let Some(counters) = subject.counters()? {
+        record.check_counters(counters, generator.now());
+    }
+    wait::check_interrupt()?;
+    record.changes.extend(observed.changes());
+    Ok(Report::new(options, &scenario, Findings::new(&scenario, record, 0), &observed))
+}
+
+/// Injects the faults and watches the subject, until the generator is done.
+pub fn observe(
+    scenario: &Scenario,
+    subject: &dyn Subject,
+    generator: &Generator,
+    lanes: usize,
+) -> Result<Observed> {
+    let (samples, faults) = std::thread::scope(|scope| {
+        let faults =
+            scope.spawn(|| faults::inject(scenario, subject, generator).inspect_err(|_| generator.stop()));
+        (watch::watch(scenario, subject, generator), faults.join().expect("injecting does not panic"))
+    });
+    Ok(Observed { faults: faults?, samples: samples?, lanes })
+}
+
+pub fn scenario(options: &Options, mut workload: Workload, pace: f64) -> Result<Scenario> {
+    let &Options { seed, scale, warmup: warmup_s, seconds, subject, .. } = options;
+    let yardstick = matches!(subject, SubjectKind::Bare | SubjectKind::Unreplicated);
+    ensure!(
+        !yardstick || workload.faults.is_empty(),
+        "a yardstick cannot survive faults; choose a workload with none"
+    );
+    if subject == SubjectKind::Bare {
+        workload.hostile.clear();
+    }
+    let mut scenario = Scenario::new(
+        workload,
+        Parameters { nodes: options.nodes.into(), seed, scale, pace, warmup_s, seconds },
+    )?;
+    if subject == SubjectKind::Bare {
+        scenario.pool = yardstick::pool_for(&scenario.subscribers);
+    }
+    Ok(scenario)
+}
+
+/// Builds the subject's network and configuration, and says how the generator is to reach it.
+fn build(
+    options: &Options,
+    scenario: &Scenario,
+    site: &Site,
+    cores: &Cores,
+) -> Result<(Box<dyn Subject>, Setup)> {
+    if options.subject == SubjectKind::Peer {
+        ensure!(
+            options.settings.is_empty() && options.steering == Steering::Ecmp,
+            "--set and --steering configure Keel; leave them out for the peer"
+        );
+        return peer::build(scenario, site, cores);
+    }
+    let (nodes, workers) = (usize::from(options.nodes), usize::from(options.workers));
+    let mut spec = Spec { cpus: cores.for_workers.clone(), ..Spec::new(nodes)? };
+    if options.subject != SubjectKind::Bare {
+        spec.settings = settings_for(scenario, shard_count(nodes, workers, scenario.pool.len()))?;
+    }
+    if options.subject == SubjectKind::Unreplicated {
+        spec.keel.set_file_name("keel-unreplicated");
+        ensure!(spec.keel.is_file(), "{} does not exist; `make yardsticks` builds it", spec.keel.display());
+    }
+    spec.settings.push(format!("node.workers={workers}").parse()?);
+    spec.settings.extend(options.settings.iter().cloned());
+    let tunnel = router_tunnel(Side::Inside);
+    let routers = Side::ALL.map(|side| Router { side, tunnel, address: addresses::host(side.overlay(), 1) });
+    let cluster = Cluster::create(site, &spec, &routers)?;
+
+    let config = Config::load(&cluster.config_file(0))?;
+    let direct = options.steering == Steering::Direct && options.subject != SubjectKind::Bare;
+    let network = |Router { side, address, .. }| Network {
+        vni: side.vni(),
+        address,
+        next_hops: (0..nodes).map(|node| side.node(node)).collect(),
+    };
+    let setup = Setup {
+        tunnel,
+        nodes: (0..nodes).map(node_tunnel).collect(),
+        networks: routers.map(network),
+        bfd: Some((Duration::from_millis(config.wire.bfd_interval_ms), config.wire.bfd_multiplier)),
+        direct: direct.then(|| shard_of(&config)),
+        part: (0, 1),
+        lanes: cores.lanes,
+        cpus: cores.for_lanes.clone(),
+        spread: config.node.workers,
+    };
+    if options.subject == SubjectKind::Bare {
+        return Ok((Box::new(yardstick::Bare(cluster)), setup));
+    }
+    let operator = cluster.admin().enter(|| Operator::new(config, nodes))?;
+    Ok((
+        Box::new(Local { cluster, operator, direct, replicates: options.subject == SubjectKind::Keel }),
+        setup,
+    ))
+}

@@ -1,0 +1,66 @@
+//! What the bench needs from whatever it measures.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use keel_load::FlowKey;
+use keel_load::net::Generator;
+use keel_load::workload::Direction;
+
+/// A fault with its roles resolved to nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Blow {
+    Kill(usize),
+    Restart(usize),
+    Pause(usize),
+    Resume(usize),
+    /// From the rest of the system, but not from the routers.
+    Isolate(usize, Direction),
+    /// The target, its peer, and the direction as the target sees it.
+    Cut(usize, usize, Direction),
+    Split,
+    Heal,
+}
+
+/// What a subject says of itself at one moment.
+#[derive(Clone, Debug, Default)]
+pub struct Health {
+    /// The share of its state that is not on two reachable nodes.
+    pub unprotected: f64,
+    /// Since it started.
+    pub failovers: usize,
+    /// Changes whenever state changes hands.
+    pub layout: u64,
+    /// For each part of its state, the nodes that hold it.
+    pub holders: Vec<Vec<usize>>,
+    /// By node: what it has counted since it started, if it answered.
+    pub counters: Vec<BTreeMap<String, u64>>,
+}
+
+/// A middlebox, running.
+pub trait Subject: Sync {
+    /// Returns once it is ready for traffic. The generator's routers are running.
+    fn wait_until_ready(&self, generator: &Generator) -> Result<()>;
+
+    /// Injects a fault, and announces it to nobody.
+    fn suffer(&self, blow: Blow) -> Result<()>;
+
+    /// The node that hosts the leader of whatever it agrees by.
+    fn leader(&self) -> Result<usize>;
+
+    /// `None` if it has no replication to report on.
+    fn health(&self) -> Option<Health>;
+
+    /// The processes whose CPU time and memory it is charged with.
+    fn processes(&self) -> Vec<u32>;
+
+    /// The CPU time so far, and the bytes of memory, that it uses outside any process. `None` if that cannot be
+    /// measured, and so neither can its cost.
+    fn kernel_usage(&self) -> Option<(Duration, u64)> {
+        Some((Duration::ZERO, 0))
+    }
+
+    /// Each flow's packet counter, or `None` if it keeps none.
+    fn counters(&self) -> Result<Option<Vec<(FlowKey, u64)>>>;
+}

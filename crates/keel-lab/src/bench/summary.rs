@@ -1,0 +1,143 @@
+//! A report in words.
+
+use std::fmt::Write;
+
+use super::Report;
+
+/// One line.
+pub fn verdict(report: &Report) -> String {
+    match &report.traffic.void_because {
+        _ if report.has_breach() => "FAILED with a breach".to_owned(),
+        Some(reason) => format!("VOID: {reason}"),
+        None if report.pass => "PASSED".to_owned(),
+        None => format!("MISSED {}", report.missed.join(", ")),
+    }
+}
+
+/// What was run.
+pub fn title(report: &Report) -> String {
+    let Report {
+        workload,
+        subject,
+        nodes,
+        workers,
+        steering,
+        wire,
+        scale,
+        pace,
+        seed,
+        warmup_s,
+        seconds,
+        ..
+    } = report;
+    let cut = if report.cut_short { " (cut short)" } else { "" };
+    let what = match subject {
+        super::options::SubjectKind::Peer => {
+            format!(
+                "the peer, a pair with the traffic of {nodes} nodes, {workers} CPUs forwarding, on {wire}"
+            )
+        }
+        _ => format!("{subject:?}, {nodes} nodes × {workers} workers, {steering:?} on {wire}").to_lowercase(),
+    };
+    format!(
+        "{workload} through {what}; scale {scale}, pace {pace}, seed {seed}; {warmup_s} s warm-up, {seconds} s{cut}"
+    )
+}
+
+/// Each figure's label, and the figure.
+pub fn rows(report: &Report) -> Vec<(String, String)> {
+    let (traffic, worst) = (&report.traffic, &report.traffic.worst);
+    let mut rows = Vec::new();
+    let mut row = |label: &str, figure: String| rows.push((label.to_owned(), figure));
+    let breaches = serde_json::to_value(traffic.breaches).unwrap_or_default();
+    let breaches = breaches
+        .as_object()
+        .into_iter()
+        .flatten()
+        .map(|(kind, count)| format!("{count} {}", kind.replace('_', " ")));
+    row("breaches", breaches.collect::<Vec<_>>().join(", "));
+    traffic.breach_examples.iter().for_each(|example| row("", example.clone()));
+    row(
+        "delivered",
+        format!(
+            "{:.3} M packets/s, {:.0} connections/s, {:.2} Gbit/s, {} live flows",
+            traffic.packets_per_s / 1e6,
+            traffic.connections_per_s,
+            traffic.gbit_per_s,
+            traffic.live_flows
+        ),
+    );
+    row(
+        "latency",
+        format!(
+            "p50 {} ms, p99 {} ms, p99.9 {} ms (the generator's own p99: {} ms)",
+            worst.p50_ms, worst.p99_ms, worst.p999_ms, worst.generator_p99_ms
+        ),
+    );
+    row(
+        "packets",
+        format!(
+            "{:.5}% lost, {:.5}% of flows refused, {} reordered, {} duplicated, longest outage {:.0} ms",
+            100.0 * worst.loss,
+            100.0 * worst.refused,
+            worst.reordered,
+            traffic.duplicates,
+            worst.outage_ms
+        ),
+    );
+    for fault in &report.faults {
+        let copies = if fault.reprotected { "two copies after" } else { "still unprotected after" };
+        row(
+            &format!("at {} s", fault.at_s),
+            format!("{}: outage {:.0} ms, {copies} {:.1} s", fault.what, fault.outage_ms, fault.reprotect_s),
+        );
+    }
+    row("failovers", format!("{} with no fault", report.false_failovers));
+    if let (Some(cores), Some(bytes), Some(each)) =
+        (report.cores, report.resident_bytes, report.bytes_per_flow_copy)
+    {
+        row(
+            "cost",
+            format!("{cores:.2} cores, {} MB, {each:.0} bytes for each copy of a flow", bytes / 1_000_000),
+        );
+    }
+    if let Some(log) = report.replication_bytes_per_packet {
+        let hand_off = report.hand_off_bytes_per_packet.unwrap_or(0.0);
+        row(
+            "between nodes",
+            format!("{log:.1} bytes of replication and {hand_off:.1} of hand-off for each packet"),
+        );
+    }
+    let drops = report
+        .counters
+        .iter()
+        .filter_map(|(name, count)| Some(format!("{count} {}", name.strip_prefix("drop_")?)));
+    row("its own drops", drops.collect::<Vec<_>>().join(", "));
+    let hostile = traffic.hostile_sent.iter().map(|(kind, count)| format!("{count} {kind}"));
+    row("hostile sent", hostile.collect::<Vec<_>>().join(", "));
+    row(
+        "checked",
+        format!(
+            "{} flows swept, {} subscribers on several addresses; {} generator threads, 64-byte frames grown to {}",
+            traffic.flows_swept,
+            traffic.subscribers_on_several_addresses,
+            report.generator_threads,
+            report.smallest_frame_bytes
+        ),
+    );
+    report.machines.iter().for_each(|machines| row("machines", machines.to_string()));
+    rows.retain(|(_, figure)| !figure.is_empty());
+    rows
+}
+
+/// The whole report. Its last line is the project's number.
+pub fn text(report: &Report) -> String {
+    let mut text = format!("{}\n\n", title(report));
+    rows(report).iter().for_each(|(label, figure)| _ = writeln!(text, "  {label:14} {figure}"));
+    let _ = write!(text, "\n{}", verdict(report));
+    if let Some(number) = report.packets_per_core_s {
+        let protected = if report.subject == super::options::SubjectKind::Keel { "protected " } else { "" };
+        let _ = write!(text, "\n{number:.0} {protected}packets/s/core");
+    }
+    text
+}

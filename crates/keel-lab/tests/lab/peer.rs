@@ -1,0 +1,32 @@
+//! The bench's peer: Linux NAT with conntrackd and keepalived.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use keel_lab::system::command;
+use serde_json::Value;
+
+use crate::support::{KEEL_LAB, Turn};
+
+const HARBORLINE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/harborline.toml");
+
+#[test]
+fn the_peer_carries_a_small_workload_and_is_judged() -> Result<()> {
+    let _turn = Turn::take()?;
+    let backlog = || fs::read_to_string("/proc/sys/net/core/netdev_max_backlog");
+    let backlog_before = backlog()?;
+    let arguments = "--subject peer --nodes 3 --scale 0.001 --warmup 1 --seconds 2 --json".split(' ');
+    let output = command(KEEL_LAB).args(["bench", HARBORLINE]).args(arguments).output()?;
+    let report: Value = serde_json::from_slice(&output.stdout)
+        .with_context(|| format!("no report: {}", String::from_utf8_lossy(&output.stderr)))?;
+
+    assert_eq!(report["subject"], "peer");
+    assert!(report["flows_swept"].as_u64() > Some(100), "{report:#}");
+    assert!(report["hostile_sent"]["unsolicited"].as_u64() > Some(0), "{report:#}");
+    // Not `duplicate_port`: Linux gives one port to several flows if their servers differ.
+    for breach in ["remapped", "misdelivered", "leaked", "lost_flows", "counter_behind"] {
+        assert_eq!(report["breaches"][breach], 0, "{report:#}");
+    }
+    assert_eq!(backlog()?, backlog_before, "a machine-wide limit was left raised");
+    Ok(())
+}
