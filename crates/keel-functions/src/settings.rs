@@ -92,6 +92,8 @@ pub struct NatSettings {
     pub enabled: bool,
     /// The external addresses.
     pub pool: Vec<AddressRange>,
+    /// The lowest external port. The default keeps the well-known ones out (RFC 7422, section 2).
+    pub first_port: u16,
     /// Ports given to a subscriber at a time. Those left over after an address's last whole block are not used.
     pub port_block: u32,
     /// Seconds before a freed port goes to another flow. The default is that of RFC 6888, REQ-8.
@@ -105,6 +107,7 @@ impl Default for NatSettings {
         Self {
             enabled: true,
             pool: Vec::new(),
+            first_port: 1024,
             port_block: 64,
             port_rest_s: 120.0,
             mapping: Mapping::PerFlow,

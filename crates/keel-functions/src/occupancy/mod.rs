@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use keel_state::{Derived, ShardId};
 
-pub(crate) use self::ports::{Holding, MAX_ADDRESSES, PORTS, Ports};
+pub(crate) use self::ports::{Holding, MAX_ADDRESSES, Ports};
 use self::subscribers::Subscribers;
 use crate::{DropReason, Flow, Plan};
 
@@ -37,8 +37,8 @@ impl Occupancy {
             addresses: plan.sharding.addresses_of(ShardId(0)),
             subscribers: Subscribers::new(plan.subscribers_per_shard()),
             ports: match &plan.nat {
-                Some(nat) => Ports::new(plan.sharding.most_addresses(), nat.port_block),
-                None => Ports::new(0, PORTS),
+                Some(nat) => Ports::new(plan.sharding.most_addresses(), nat.first_port, nat.port_block),
+                None => Ports::new(0, u16::MAX, 1),
             },
             live_flows: 0,
             plan,

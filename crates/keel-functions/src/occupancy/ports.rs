@@ -13,10 +13,6 @@ use zerocopy::FromZeros;
 use super::free_blocks::FreeBlocks;
 use super::ring::{Links, Ring};
 
-/// The ports below are kept out of the blocks (RFC 7422, section 2).
-const FIRST_PORT: usize = 1024;
-/// How many ports an address has for each protocol.
-pub(crate) const PORTS: usize = (1 << 16) - FIRST_PORT;
 /// The most addresses in a shard, since a [`Holding`] names its own in two bytes.
 pub(crate) const MAX_ADDRESSES: usize = 1 << 16;
 
@@ -52,6 +48,9 @@ impl Holding {
 }
 
 pub(crate) struct Ports {
+    first_port: usize,
+    /// Of each address, for each protocol.
+    ports: usize,
     block_size: usize,
     blocks_per_address: usize,
     free: FreeBlocks,
@@ -64,15 +63,18 @@ pub(crate) struct Ports {
 }
 
 impl Ports {
-    pub(super) fn new(addresses: usize, block_size: usize) -> Self {
-        let blocks_per_address = PORTS / block_size;
+    pub(super) fn new(addresses: usize, first_port: u16, block_size: usize) -> Self {
+        let (first_port, ports) = (first_port.into(), (1 << 16) - usize::from(first_port));
+        let blocks_per_address = ports / block_size;
         Self {
+            first_port,
+            ports,
             block_size,
             blocks_per_address,
             free: FreeBlocks::new(addresses, blocks_per_address),
             held: Flat::zeroed(addresses * blocks_per_address),
             links: std::array::from_fn(|_| Flat::zeroed(addresses * blocks_per_address)),
-            taken: std::array::from_fn(|_| Flat::zeroed(addresses * PORTS / WORD)),
+            taken: std::array::from_fn(|_| Flat::zeroed((addresses * ports).div_ceil(WORD))),
         }
     }
 
@@ -92,13 +94,14 @@ impl Ports {
         let space = space_of(protocol);
         let held = self.held[self.blocks_of(address)][usize::from(block)][space];
         let mut skip = random.random_range(0..self.block_size as u32 - u32::from(held));
-        let first = address * PORTS + usize::from(block) * self.block_size;
+        let first = address * self.ports + usize::from(block) * self.block_size;
         // The last word may run on into the next block, but the search ends before it gets there.
         for word in first / WORD..(first + self.block_size).div_ceil(WORD) {
             let free = !self.taken[space][word] & u64::MAX << first.saturating_sub(word * WORD);
             if skip < free.count_ones() {
                 let rest = (0..skip).fold(free, |free, _| free & (free - 1));
-                return (FIRST_PORT + word * WORD + rest.trailing_zeros() as usize - address * PORTS) as u16;
+                return (self.first_port + word * WORD + rest.trailing_zeros() as usize - address * self.ports)
+                    as u16;
             }
             skip -= free.count_ones();
         }
@@ -142,7 +145,7 @@ impl Ports {
     }
 
     fn mark(&mut self, space: usize, address: usize, port: u16, taken: bool) {
-        let at = address * PORTS + usize::from(port) - FIRST_PORT;
+        let at = address * self.ports + usize::from(port) - self.first_port;
         let (word, bit) = (&mut self.taken[space][at / WORD], 1 << (at % WORD));
         // Invariant: no two records share a port. Carrying on would send one subscriber's traffic to another.
         assert_ne!(*word & bit != 0, taken, "port {port} of address {address} was taken or freed twice");
@@ -150,7 +153,7 @@ impl Ports {
     }
 
     fn block_of(&self, port: u16) -> u16 {
-        (port - FIRST_PORT as u16) / self.block_size as u16
+        (port - self.first_port as u16) / self.block_size as u16
     }
 
     fn blocks_of(&self, address: usize) -> Range<usize> {

@@ -16,7 +16,7 @@ pub use self::check::SettingsError;
 use self::check::error;
 use self::sharding::Sharding;
 use crate::firewall::Firewall;
-use crate::occupancy::{MAX_ADDRESSES, PORTS};
+use crate::occupancy::MAX_ADDRESSES;
 use crate::tcp::Phase;
 use crate::{DropReason, FirewallSettings, Flow, Mapping, NatSettings, Settings, Timeouts};
 
@@ -39,6 +39,7 @@ pub struct Plan {
 #[derive(Debug)]
 pub(crate) struct NatPlan {
     pub pool: Addresses,
+    pub first_port: u16,
     pub port_block: usize,
     port_rest: Duration,
 }
@@ -95,8 +96,11 @@ impl Plan {
             ("nat.enabled", self.nat.is_some().to_string()),
         ];
         if let Some(nat) = &self.nat {
-            fixed
-                .extend([("nat.pool", nat.pool.to_string()), ("nat.port_block", nat.port_block.to_string())]);
+            fixed.extend([
+                ("nat.pool", nat.pool.to_string()),
+                ("nat.first_port", nat.first_port.to_string()),
+                ("nat.port_block", nat.port_block.to_string()),
+            ]);
         }
         fixed.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
     }
@@ -177,9 +181,11 @@ impl NatPlan {
             let remedy = format!("shrink it, or raise `cluster.shards` from {shards} to {least_shards}");
             return Err(error("nat.pool", problem, remedy));
         }
+        let first_port = check::count("nat.first_port", settings.first_port.into(), usize::MAX)?;
         Ok(Self {
             pool,
-            port_block: check::count("nat.port_block", settings.port_block as usize, PORTS)?,
+            first_port: settings.first_port,
+            port_block: check::count("nat.port_block", settings.port_block as usize, (1 << 16) - first_port)?,
             port_rest: check::seconds("nat.port_rest_s", settings.port_rest_s, 0.0)?,
         })
     }

@@ -33,6 +33,7 @@ pub(super) fn cluster(cluster: &Cluster) -> Result<()> {
         ensure!(port.is_some(), "`cluster.etcd` has {url:?}; write each member as \"http://HOST:PORT\"");
     }
     within("cluster.shards", cluster.shards, 1..=16_384)?;
+    within("cluster.copies", cluster.copies, 2..=3)?;
     within("cluster.mtu", cluster.mtu, 1200..=65_000)?;
     within("cluster.heartbeat_ms", cluster.heartbeat_ms, 1..=1000)?;
     // An echo is up to two heartbeats old just before the next one comes.

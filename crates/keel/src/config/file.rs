@@ -58,6 +58,9 @@ pub struct Cluster {
     /// How many parts the state is split into.
     #[serde(default = "number::<_, 48>")]
     pub shards: u16,
+    /// Of each shard, the owner's included.
+    #[serde(default = "number::<_, 2>")]
+    pub copies: usize,
     /// Of the network between the nodes.
     #[serde(default = "number::<_, 1500>")]
     pub mtu: usize,

@@ -77,7 +77,7 @@ impl Config {
     /// The charter of a cluster created from this configuration.
     pub fn charter(&self) -> Charter {
         let mut settings = self.plan.fixed_settings();
-        settings.insert("cluster.shards".to_owned(), self.cluster.shards.to_string());
+        settings.insert("cluster.copies".to_owned(), self.cluster.copies.to_string());
         Charter { format: keel_seal::FORMAT, key_fingerprint: self.key.fingerprint(), settings }
     }
 
@@ -132,7 +132,7 @@ impl Config {
     pub(crate) fn control_settings(&self) -> keel_cluster::Settings {
         keel_cluster::Settings {
             shards: self.cluster.shards.into(),
-            copies: 2,
+            copies: self.cluster.copies,
             heartbeat: Duration::from_millis(self.cluster.heartbeat_ms),
             timeout: Duration::from_millis(self.cluster.failure_timeout_ms),
             rest: self.plan.port_rest(),
