@@ -62,7 +62,7 @@ pub struct Control {
     /// Whether etcd's map has been read whole, and then whether it was behind ours.
     store_is_behind: Option<bool>,
     reports: Vec<Option<Report>>,
-    stopped: Vec<Epoch>,
+    stopped: Vec<(Epoch, Time)>,
     working: bool,
     life: u32,
     stranded: Vec<(ShardId, Epoch)>,
@@ -90,7 +90,7 @@ impl Control {
             map: Map::new(settings.shards),
             store_is_behind: None,
             reports: vec![None; settings.shards],
-            stopped: vec![Epoch(0); settings.shards],
+            stopped: vec![(Epoch(0), now); settings.shards],
             working: true,
             life: 0,
             stranded: Vec::new(),
@@ -280,6 +280,7 @@ impl Control {
             map: &self.map,
             reports: &self.reports,
             stopped: &self.stopped,
+            now,
             calm: now.since(self.members_changed_at) >= CALM_AFTER,
         }
     }
@@ -303,7 +304,7 @@ impl Control {
             match step {
                 Step::Write(new) => rewrites.push(Rewrite { shard, old: self.map.get(shard).cloned(), new }),
                 Step::Stop(epoch) => {
-                    self.stopped[shard.index()] = epoch;
+                    self.stopped[shard.index()] = (epoch, now);
                     self.actions.push_back(Action::Stop(shard, epoch));
                 }
             }

@@ -4,7 +4,9 @@
 //! out one next step for each from what it knows now. It remembers nothing, so a write that is lost, late or
 //! beaten by another needs no handling: the next look starts from whatever the map has become.
 
-use keel_state::{Cause, Entry, Epoch, Holder, MAX_BACKUPS, Member, Report, ShardId, Standing};
+use std::time::Duration;
+
+use keel_state::{Cause, Entry, Epoch, Holder, MAX_BACKUPS, Member, Report, ShardId, Standing, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::detector::Detector;
@@ -12,6 +14,9 @@ use crate::{Health, Map, Members, Placement, Settings};
 
 /// Planned copies that one owner makes at a time. Each takes a third copy's worth of memory somewhere.
 const MOVES_AT_ONCE: usize = 2;
+
+/// A shard that has not drained by now is handed over all the same, at the cost of the packets that it holds.
+const DRAIN_PATIENCE: Duration = Duration::from_millis(100);
 
 /// Replace one entry, provided that it is still `old` (rule 6).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,8 +62,9 @@ pub(crate) struct Steward<'a> {
     pub detector: &'a Detector,
     pub map: &'a Map,
     pub reports: &'a [Option<Report>],
-    /// The epoch in which each shard was last told to stop.
-    pub stopped: &'a [Epoch],
+    /// The epoch in which each shard was last told to stop, and when.
+    pub stopped: &'a [(Epoch, Time)],
+    pub now: Time,
     /// Whether the members have been the same for long enough to plan with.
     pub calm: bool,
 }
@@ -184,7 +190,9 @@ impl Steward<'_> {
         drained: bool,
         moves: &mut usize,
     ) -> Option<Step> {
-        let stopped = self.stopped[shard.index()] == entry.epoch;
+        let (stopped_in, stopped_at) = self.stopped[shard.index()];
+        let stopped = stopped_in == entry.epoch;
+        let drained = drained || self.now.since(stopped_at) >= DRAIN_PATIENCE;
         let steady = entry.holders().all(|holder| self.health(holder.member).in_contact());
         if !(stopped || self.calm && steady && all_complete(entry, complete)) {
             return None;
@@ -196,8 +204,7 @@ impl Steward<'_> {
         let heir = entry.backups.iter().position(|backup| Some(&backup.member) == wanted.first());
         let heir = heir.filter(|&at| self.health(entry.backups[at].member) == Health::Settled);
         if stopped {
-            // A shard never starts again in the epoch in which it stopped, since the write that hands it over
-            // may yet land. If there is no heir after all, the same entry with a new epoch ends the stop.
+            // If there is no heir after all, the same entry with a new epoch ends the stop.
             if let Some(heir) = heir {
                 drained.then(|| std::mem::swap(&mut next.owner, &mut next.backups[heir]))?;
             }

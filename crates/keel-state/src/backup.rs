@@ -41,7 +41,7 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
             Message::Probe(theirs) => {
                 let last = self.replica.log.last().0.min(theirs.0.saturating_add(WINDOW));
                 for seq in theirs.0..last {
-                    self.replica.send_batch(Seq(seq).next(), from, self.term, context.output);
+                    self.replica.send_batch(Seq(seq).next(), from, self.term, context);
                 }
                 Ok(())
             }

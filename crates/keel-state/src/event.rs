@@ -34,6 +34,10 @@ pub enum Event {
     BatchesResent,
     /// A batch arrived before an earlier one, and will be asked for again.
     BatchesOutOfOrder,
+    /// A new owner fetched a batch from a backup that had got further (rule 7).
+    BatchesCaughtUp,
+    /// A shard stopped for a handover that did not come in time, and went on serving.
+    HandoversOverdue,
     /// A record went to a new backup in the background copy.
     RecordsCopied,
     /// A record reached its deadline.

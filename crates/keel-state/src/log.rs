@@ -4,23 +4,17 @@
 //! furthest ahead can bring the others level (rule 7).
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use crate::Seq;
 
 /// How many batches may be on their way to one node. It keeps a burst within the receiver's socket buffer.
 pub(crate) const WINDOW: u64 = 32;
 
-struct Kept {
-    age: Duration,
-    changes: Vec<u8>,
-}
-
 #[derive(Default)]
 pub(crate) struct Log {
     /// Every holder has applied the batches up to this one, and they are forgotten.
     committed: Seq,
-    tail: VecDeque<Kept>,
+    tail: VecDeque<Vec<u8>>,
     bytes: usize,
     /// Buffers of forgotten batches, to use again.
     spare: Vec<Vec<u8>>,
@@ -48,18 +42,17 @@ impl Log {
         self.bytes
     }
 
-    /// A batch's changes, and the shard's age when it was sealed.
-    pub fn get(&self, seq: Seq) -> Option<(Duration, &[u8])> {
-        let kept = self.tail.get(seq.0.checked_sub(self.committed.0 + 1)? as usize)?;
-        Some((kept.age, &kept.changes))
+    /// A batch's changes.
+    pub fn get(&self, seq: Seq) -> Option<&[u8]> {
+        Some(self.tail.get(seq.0.checked_sub(self.committed.0 + 1)? as usize)?)
     }
 
-    pub fn push(&mut self, age: Duration, changes: &[u8]) {
+    pub fn push(&mut self, changes: &[u8]) {
         let mut buffer = self.spare.pop().unwrap_or_default();
         buffer.clear();
         buffer.extend_from_slice(changes);
         self.bytes += changes.len();
-        self.tail.push_back(Kept { age, changes: buffer });
+        self.tail.push_back(buffer);
     }
 
     pub fn commit(&mut self, seq: Seq) {
@@ -67,9 +60,9 @@ impl Log {
             && let Some(kept) = self.tail.pop_front()
         {
             self.committed = self.committed.next();
-            self.bytes -= kept.changes.len();
+            self.bytes -= kept.len();
             if self.spare.len() < WINDOW as usize {
-                self.spare.push(kept.changes);
+                self.spare.push(kept);
             }
         }
     }

@@ -37,7 +37,7 @@ pub(crate) struct Batch<'a> {
     pub seq: Seq,
     /// Every holder has the log up to here.
     pub committed: Seq,
-    /// The shard's age when the batch was sealed.
+    /// The shard's age when the batch was sent.
     pub age: Duration,
     pub changes: &'a [u8],
 }

@@ -1,8 +1,11 @@
 //! One node's copy of one shard. It outlives changes of role for as long as the map says that it may.
 
+use std::time::Duration;
+
 use crate::changes::Change;
 use crate::log::Log;
 use crate::message::{Batch, Malformed, Message, Term};
+use crate::output::Context;
 use crate::time::ShardClock;
 use crate::{Derived, Epoch, Member, Output, Record, Seq, Store, Time};
 
@@ -18,7 +21,13 @@ pub(crate) struct Replica<R: Record, D> {
 
 impl<R: Record, D: Derived<R>> Replica<R, D> {
     pub fn empty(store: Store<R, D>, since: Epoch, now: Time) -> Self {
-        Self { store, log: Log::default(), clock: ShardClock::starting(now), since, complete: false }
+        Self {
+            store,
+            log: Log::default(),
+            clock: ShardClock::new(now, Duration::ZERO),
+            since,
+            complete: false,
+        }
     }
 
     /// Applies the batch that starts or continues this copy's log, whole or not at all (rule 3).
@@ -37,16 +46,20 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
                 Change::CopyEnds => self.complete = true,
             }
         }
-        self.clock.observe(now, batch.age);
-        self.log.push(batch.age, batch.changes);
+        self.clock = ShardClock::new(now, batch.age);
+        self.log.push(batch.changes);
         Ok(())
     }
 
     /// Sends a batch from the log's tail, if it is still there.
-    pub fn send_batch(&self, seq: Seq, to: Member, term: Term, output: &mut impl Output) {
-        if let Some((age, changes)) = self.log.get(seq) {
-            Message::Batch(Batch { seq, committed: self.log.committed(), age, changes })
-                .send(to, term, output);
+    pub fn send_batch(&self, seq: Seq, to: Member, term: Term, context: &mut Context<'_, impl Output>) {
+        if let Some(changes) = self.log.get(seq) {
+            let age = self.clock.age(context.now);
+            Message::Batch(Batch { seq, committed: self.log.committed(), age, changes }).send(
+                to,
+                term,
+                context.output,
+            );
         }
     }
 

@@ -66,7 +66,7 @@ impl ShardTime {
 
 /// Tells a shard's age from a node's own clock, with no wall clock involved (rule 9).
 ///
-/// A backup sets it from the batches it applies. A batch takes time to arrive, so the backup's clock is
+/// A backup sets it from each batch that it applies. A batch takes time to arrive, so the backup's clock is
 /// behind the owner's, and after a takeover flows expire a little late but never early.
 #[derive(Clone, Copy, Debug, Hash)]
 pub(crate) struct ShardClock {
@@ -75,8 +75,9 @@ pub(crate) struct ShardClock {
 }
 
 impl ShardClock {
-    pub fn starting(now: Time) -> Self {
-        Self { age: Duration::ZERO, at: now }
+    /// For a shard that is at least `age` old at `now`.
+    pub fn new(now: Time, age: Duration) -> Self {
+        Self { age, at: now }
     }
 
     pub fn age(&self, now: Time) -> Duration {
@@ -86,44 +87,15 @@ impl ShardClock {
     pub fn time(&self, now: Time) -> ShardTime {
         ShardTime(self.age(now).as_millis() as u32)
     }
-
-    /// Learns that the shard was at least `age` old at `now`.
-    pub fn observe(&mut self, now: Time, age: Duration) {
-        // A batch that was long delayed must not set the clock back, so the best reading so far is kept. It
-        // is run a thousandth slow, which is more than any two crystals differ.
-        let elapsed = now.since(self.at);
-        *self = Self { age: age.max(self.age + elapsed - elapsed / 1000), at: now };
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn at(millis: u64) -> Time {
-        Time::from_nanos(millis * 1_000_000)
-    }
-
     #[test]
     fn deadlines_compare_across_the_wrap() {
         let now = ShardTime(u32::MAX - 5);
         assert_eq!(now.after(Duration::from_secs(1)).millis_since(now), 1001);
-    }
-
-    #[test]
-    fn a_delayed_batch_does_not_set_the_clock_back() {
-        let mut clock = ShardClock::starting(at(7_000));
-        clock.observe(at(7_000), Duration::from_secs(100));
-        clock.observe(at(12_000), Duration::from_millis(100_001));
-        assert_eq!(clock.time(at(12_000)), ShardTime(104_995));
-    }
-
-    #[test]
-    fn a_fast_crystal_does_not_run_ahead_of_the_owner() {
-        let mut clock = ShardClock::starting(at(0));
-        for second in 1..10_000 {
-            clock.observe(at(second * 1000 + second / 2), Duration::from_secs(second));
-        }
-        assert!(clock.age <= Duration::from_secs(9_999));
     }
 }

@@ -74,13 +74,14 @@ impl<F: NetworkFunction> Engine<F> {
         self.activate(id);
     }
 
-    /// Stops serving a shard for the rest of `epoch`, so that it can be handed over once it has drained.
-    pub fn stop(&mut self, shard: ShardId, epoch: Epoch) {
+    /// Stops serving a shard that is still in `epoch`, so that it can be handed over once it has drained. If
+    /// that takes too long, it serves again before its waiting packets go stale.
+    pub fn stop(&mut self, now: Time, shard: ShardId, epoch: Epoch) {
         let shard = &mut self.shards[shard.index()];
         if let Role::Owner(owner) = &mut shard.role
             && shard.epoch == epoch
         {
-            owner.stop();
+            owner.stop(now + self.settings.hold / 4);
         }
     }
 

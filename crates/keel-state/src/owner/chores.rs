@@ -43,6 +43,11 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         {
             *most -= 1;
             let next = self.replica.store.records_from(from).next().map(|(slot, record)| (slot, *record));
+            // A new backup has none of the log from before its copy. If it were complete while another backup
+            // still lacked some of that, the two could not level their logs after a takeover.
+            if next.is_none() && self.replica.log.committed() < self.copy_began {
+                break;
+            }
             self.copy_from = next.map(|(slot, _)| Slot(slot.0 + 1));
             self.writer.transact(&mut self.replica, self.term, |state| match next {
                 Some((slot, record)) => sent += usize::from(state.changes.read(slot, &record)),

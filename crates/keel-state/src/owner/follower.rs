@@ -77,11 +77,11 @@ impl Follower {
             // It is more likely slow than deprived, and a whole window again would slow it further. The newest
             // batch alone draws either an acknowledgement or a complaint about what is missing.
             context.tally.count(Event::BatchesResent);
-            replica.send_batch(self.sent, self.holder.member, term, context.output);
+            replica.send_batch(self.sent, self.holder.member, term, context);
         }
         while self.sent < replica.log.last() && self.sent.0 - self.position().0 < WINDOW {
             self.sent = self.sent.next();
-            replica.send_batch(self.sent, self.holder.member, term, context.output);
+            replica.send_batch(self.sent, self.holder.member, term, context);
         }
     }
 

@@ -15,7 +15,7 @@ use self::writer::Writer;
 use crate::message::{Message, Term};
 use crate::output::Context;
 use crate::replica::Replica;
-use crate::{Derived, Event, Member, Output, Record, Side, Slot, Time, Transaction};
+use crate::{Derived, Event, Member, Output, Record, Seq, Side, Slot, Time, Transaction};
 
 /// With this many batches unacknowledged, the next one waits until it is full.
 const SMALL_BATCHES_IN_FLIGHT: usize = 8;
@@ -27,8 +27,10 @@ enum Phase {
     /// New to the role, and finding out which surviving copy is furthest ahead (rule 7).
     Levelling,
     Serving,
-    /// About to hand over: takes no more packets, and lets the log drain (rule 5).
-    Stopped,
+    /// About to hand over: takes no more packets, and lets the log drain so that none is lost (rule 5).
+    Stopped {
+        until: Time,
+    },
 }
 
 pub(crate) struct Owner<R: Record, D> {
@@ -41,6 +43,8 @@ pub(crate) struct Owner<R: Record, D> {
     gate: Gate,
     /// Where the background copy goes on, while there is one.
     copy_from: Option<Slot>,
+    /// The batch that the last copy began with.
+    copy_began: Seq,
 }
 
 impl<R: Record, D: Derived<R>> Owner<R, D> {
@@ -56,7 +60,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
 
     /// Whether every backup has acknowledged the whole log, and no more will be written.
     pub fn is_drained(&self) -> bool {
-        self.phase == Phase::Stopped && self.is_idle()
+        matches!(self.phase, Phase::Stopped { .. }) && self.is_idle()
     }
 
     /// Whether nothing waits to be sent, acknowledged or released.
@@ -127,7 +131,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
                 follower.handle_ack(ack, context);
                 Ok(())
             }
-            Message::Batch(batch) => self.catch_up(context.now, &batch),
+            Message::Batch(batch) => self.catch_up(&batch, context),
             Message::Ack(_) | Message::Probe(_) => Err(Event::MessagesMalformed),
         }
     }
@@ -136,6 +140,11 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
     pub fn flush(&mut self, context: &mut Context<'_, impl Output>) {
         if self.phase == Phase::Levelling && !self.level(context) {
             return;
+        }
+        if matches!(self.phase, Phase::Stopped { until } if context.now >= until) {
+            // etcd may be down. If the handover lands after all, the heir levels its log as after a takeover.
+            context.tally.count(Event::HandoversOverdue);
+            self.phase = Phase::Serving;
         }
         // `None` sorts first, so one backup that has acknowledged nothing holds everything back.
         if let Some(everywhere) = self.followers.iter().map(|follower| follower.acked).min().flatten() {

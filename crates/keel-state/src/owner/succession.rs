@@ -6,7 +6,7 @@ use super::{Follower, Gate, Owner, Phase, Writer};
 use crate::message::{Batch, Malformed, Term};
 use crate::output::Context;
 use crate::replica::Replica;
-use crate::{Derived, Entry, Event, Output, Record, Settings, Slot, Tally, Time};
+use crate::{Derived, Entry, Event, Output, Record, Seq, Settings, Slot, Tally, Time};
 
 impl<R: Record, D: Derived<R>> Owner<R, D> {
     /// Takes charge of a shard. It serves once its log is level with the other copies that were carried over.
@@ -21,6 +21,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             writer: Writer::new(settings.message_bytes),
             gate: Gate::new(settings.held_bytes, settings.hold),
             copy_from: None,
+            copy_began: Seq(0),
         };
         owner.set_time(now);
         owner
@@ -46,10 +47,10 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         }
     }
 
-    /// Takes no more packets in this epoch, so that the shard can be handed over.
-    pub fn stop(&mut self) {
+    /// Takes no packets `until` then, so that the shard can be handed over.
+    pub fn stop(&mut self, until: Time) {
         if self.is_serving() {
-            self.phase = Phase::Stopped;
+            self.phase = Phase::Stopped { until };
         }
     }
 
@@ -61,11 +62,16 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
     }
 
     /// Applies a batch from a backup that got further under the last owner than this node did.
-    pub(super) fn catch_up(&mut self, now: Time, batch: &Batch<'_>) -> Result<(), Event> {
+    pub(super) fn catch_up(
+        &mut self,
+        batch: &Batch<'_>,
+        context: &mut Context<'_, impl Output>,
+    ) -> Result<(), Event> {
         if self.phase != Phase::Levelling || batch.seq != self.replica.log.last().next() {
             return Ok(());
         }
-        self.replica.apply(now, batch).map_err(|Malformed| Event::MessagesMalformed)
+        context.tally.count(Event::BatchesCaughtUp);
+        self.replica.apply(context.now, batch).map_err(|Malformed| Event::MessagesMalformed)
     }
 
     /// Serves, and returns true, once no carried-over copy can be ahead of this one.
@@ -96,7 +102,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             self.writer.changes.begin_copy(self.term.epoch, self.replica.store.capacity());
             // At once, however many batches are outstanding: an empty backup acknowledges nothing before this.
             self.writer.seal(&mut self.replica);
-            self.copy_from = Some(Slot(0));
+            (self.copy_from, self.copy_began) = (Some(Slot(0)), self.replica.log.last());
         }
     }
 

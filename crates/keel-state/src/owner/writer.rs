@@ -55,7 +55,7 @@ impl Writer {
     }
 
     fn seal_first<R: Record, D>(&mut self, len: usize, replica: &mut Replica<R, D>) {
-        replica.log.push(self.age, &self.changes.bytes()[..len]);
+        replica.log.push(&self.changes.bytes()[..len]);
         self.changes.consume(len);
         self.sealed_at = self.age;
         self.sealed += 1;

@@ -35,7 +35,7 @@ fn survivors_level_their_logs_whichever_is_ahead() {
 fn a_planned_handover_loses_no_packet_and_keeps_both_copies() {
     let mut story = Story::new(&[1]);
     story.count(0, 7);
-    story.0.engines[0].stop(SHARD, Epoch(1));
+    story.0.engines[0].stop(story.0.now, SHARD, Epoch(1));
     story.count(0, 7);
     assert!(matches!(story.standing(0), Some(Standing::Owner { drained: false, .. })));
     story.0.settle();
@@ -50,4 +50,36 @@ fn a_planned_handover_loses_no_packet_and_keeps_both_copies() {
     story.0.settle();
     assert_eq!(story.emitted(), [[7, 2]]);
     assert_eq!(story.records(0), story.records(1));
+}
+
+#[test]
+fn a_handover_that_is_overdue_neither_stalls_the_shard_nor_loses_state() {
+    let mut story = Story::new(&[1]);
+    story.0.engines[0].stop(story.0.now, SHARD, Epoch(1));
+    story.count(0, 7);
+    story.run(150);
+    assert_eq!(story.emitted(), [[7, 1]]);
+
+    story.count(0, 7);
+    story.adopt(&[1, 0], 2, &[(1, 1), (0, 1)]);
+    story.count(1, 7);
+    story.run(20);
+    assert_eq!(story.emitted(), [[7, 3]]);
+    assert_eq!(story.records(0), story.records(1));
+}
+
+#[test]
+fn a_backup_that_joined_later_never_leaves_a_gap_between_the_survivors() {
+    let mut story = Story::new(&[1]);
+    story.0.down.push(1);
+    story.count(0, 7);
+    story.adopt(&[0, 2], 2, &[(0, 1), (1, 1), (2, 2)]);
+    story.run(20);
+
+    story.0.down = vec![0];
+    story.adopt(&[1, 2], 3, &[(1, 1), (2, 2)]);
+    story.count(1, 8);
+    story.run(20);
+    assert_eq!(story.emitted(), [[8, 1]]);
+    assert_eq!(story.records(1), story.records(2));
 }

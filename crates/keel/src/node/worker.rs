@@ -173,7 +173,7 @@ impl Worker {
         match command {
             Command::Meet(node) => self.sockets.links.iter_mut().for_each(|link| link.meet(&node)),
             Command::Adopt(shard, entry) => self.engine.adopt(now, shard, &entry),
-            Command::Stop(shard, epoch) => self.engine.stop(shard, epoch),
+            Command::Stop(shard, epoch) => self.engine.stop(now, shard, epoch),
             Command::Detour(detours) => self.engine.set_detours(detours),
             Command::NextHops(next_hops) => self.sockets.egress.set_next_hops(&next_hops),
             Command::Inspect(look) => look(self),
