@@ -1,0 +1,107 @@
+//! How often each rare situation was reached. A promise that held only because nothing tested it proves little.
+
+use keel_state::{Reason, Tally};
+use strum::{IntoStaticStr, VariantArray};
+
+/// Something that a run may or may not get to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+#[expect(missing_docs, reason = "the names are what is printed")]
+pub enum Situation {
+    SimulatedSeconds,
+    PacketsReleased,
+    // Faults.
+    Crash,
+    RestartBeforeDetection,
+    DeclaredGone,
+    Pause,
+    PauseOfOneWorker,
+    PauseWithClockStopped,
+    PauseAfterAcknowledgement,
+    PauseAfterRelease,
+    Isolation,
+    DeafNode,
+    MuteNode,
+    PairCut,
+    Split,
+    Flapping,
+    BadNetwork,
+    ClockJump,
+    EtcdDown,
+    EtcdSlow,
+    EtcdRestored,
+    FaultDuringTakeover,
+    FaultDuringNewCopy,
+    FaultDuringPlannedMove,
+    TwoCrashesSurvivedWithThreeCopies,
+    // The map.
+    Takeover,
+    BackupReplaced,
+    Handover,
+    HandoverOverdue,
+    StartedAfresh,
+    StartedAfreshWithPartialCopy,
+    WriteLostTheRace,
+    WriteAppliedWithoutAnswer,
+    WriteAppliedAfterWriterDied,
+    EntryLearntFromPeer,
+    OlderMapRefused,
+    DetourUsed,
+    // The log and the gate.
+    DeposedOwnerProcessedPacket,
+    OldOwnerReleasedAfterTakeover,
+    UnreleasedChangeLost,
+    NewOwnerWasAhead,
+    NewOwnerCaughtUp,
+    ReleasedWhileCopying,
+    MessageFenced,
+    BatchResent,
+    BatchOutOfOrder,
+    StalePacketDropped,
+    GateFull,
+    LogFull,
+    ClosedWhileResting,
+    // The network functions.
+    PoolFull,
+    QuotaReached,
+    TableFull,
+    PortReused,
+    FlowExpired,
+    ForgedSegmentDroppedAfterTakeover,
+}
+
+impl Reason for Situation {
+    fn index(self) -> usize {
+        self as usize
+    }
+}
+
+/// Counts over any number of runs.
+#[derive(Clone, Debug, Default)]
+pub struct Coverage(Tally<Situation>);
+
+impl Coverage {
+    pub(crate) fn add(&mut self, situation: Situation, times: u64) {
+        self.0.add(situation, times as usize);
+    }
+
+    pub(crate) fn reach(&mut self, situation: Situation) {
+        self.0.count(situation);
+    }
+
+    /// The sum of the two.
+    pub fn merged(mut self, other: &Self) -> Self {
+        Situation::VARIANTS.iter().for_each(|&situation| self.add(situation, other.0.get(situation)));
+        self
+    }
+
+    /// Every situation's name and count.
+    pub fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.0.iter()
+    }
+
+    /// The names of those that were never reached.
+    pub fn unreached(&self) -> Vec<&'static str> {
+        self.counts().filter(|&(_, count)| count == 0).map(|(name, _)| name).collect()
+    }
+}

@@ -1,0 +1,206 @@
+//! etcd, as its clients see it: one linearizable store, whose answers may be slow, lost or never given.
+
+use keel_cluster::{Proposal, Registration, Rewrite};
+use keel_state::{Cause, Entry, Member, NodeId, ShardId};
+use rand::prelude::*;
+
+use crate::node::Input;
+use crate::setup::Setup;
+use crate::world::{Event, World};
+use crate::{MILLISECOND, Nanos, Promise, SECOND, Situation, Verdict, broken};
+
+pub enum Request {
+    Propose(Member, Proposal),
+    /// Read everything, and watch from there. It was asked for at this reading of the node's clock.
+    Follow(Member, keel_state::Time),
+}
+
+#[derive(Clone)]
+pub enum News {
+    Whole(keel_state::Time, Contents),
+    Entries(Vec<(ShardId, Entry)>),
+    Registered(Registration),
+}
+
+#[derive(Clone)]
+pub struct Contents {
+    pub entries: Vec<Option<Entry>>,
+    pub registrations: Vec<Option<Registration>>,
+}
+
+pub struct Etcd {
+    pub contents: Contents,
+    /// For restoring.
+    pub backup: Contents,
+    /// How many faults have it down, and slow.
+    pub down: usize,
+    pub slow: usize,
+    /// Nodes that cannot reach it, once for each fault.
+    pub cut_off: Vec<usize>,
+    /// The members that watch, each with the time by which all its news so far will have arrived.
+    watchers: Vec<(Member, Nanos)>,
+    /// Evictions that have been sent and not yet served.
+    pub evictions_in_flight: usize,
+}
+
+impl Etcd {
+    pub fn new(setup: &Setup) -> Self {
+        let contents =
+            Contents { entries: vec![None; setup.control.shards], registrations: vec![None; setup.nodes] };
+        Self {
+            backup: contents.clone(),
+            contents,
+            down: 0,
+            slow: 0,
+            cut_off: vec![],
+            watchers: vec![],
+            evictions_in_flight: 0,
+        }
+    }
+
+    pub fn serves(&self, node: NodeId) -> bool {
+        self.down == 0 && !self.cut_off.contains(&node.index())
+    }
+
+    pub fn is_watched_by(&self, member: Member) -> bool {
+        self.watchers.iter().any(|(watcher, _)| *watcher == member)
+    }
+
+    pub fn drop_connections(&mut self) {
+        self.watchers.clear();
+    }
+}
+
+impl World {
+    pub fn ask_etcd(&mut self, request: Request) {
+        self.etcd.evictions_in_flight +=
+            usize::from(matches!(&request, Request::Propose(_, it) if !it.failovers.is_empty()));
+        let delay = self.etcd_delay();
+        self.schedule(delay, Event::Etcd(request));
+    }
+
+    pub fn serve(&mut self, request: Request) -> Verdict {
+        match request {
+            Request::Follow(member, asked_at)
+                if self.etcd.serves(member.node) && !self.etcd.is_watched_by(member) =>
+            {
+                let delay = self.etcd_delay();
+                self.etcd.watchers.push((member, self.now + delay));
+                let whole = News::Whole(asked_at, self.etcd.contents.clone());
+                self.schedule(delay, Event::Input(member, None, Input::Etcd(whole)));
+            }
+            Request::Follow(..) => {}
+            Request::Propose(member, proposal) => {
+                self.etcd.evictions_in_flight -= usize::from(!proposal.failovers.is_empty());
+                if self.etcd.serves(member.node) {
+                    self.swap(member, &proposal.rewrites)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn register(&mut self, registration: Registration) {
+        self.etcd.contents.registrations[registration.member.node.index()] = Some(registration.clone());
+        self.publish(&News::Registered(registration));
+    }
+
+    fn swap(&mut self, writer: Member, rewrites: &[Rewrite]) -> Verdict {
+        let stored =
+            |world: &Self, rewrite: &Rewrite| world.etcd.contents.entries[rewrite.shard.index()].clone();
+        let applies = rewrites.iter().all(|rewrite| stored(self, rewrite) == rewrite.old);
+        let rival = |rewrite: &Rewrite| {
+            stored(self, rewrite).is_some_and(|it| it.epoch == rewrite.new.epoch && it != rewrite.new)
+        };
+        let lost_race = rewrites.iter().any(rival);
+        self.coverage.add(Situation::WriteLostTheRace, lost_race.into());
+        for rewrite in rewrites.iter().filter(|_| applies) {
+            self.examine(writer, rewrite)?;
+            self.etcd.contents.entries[rewrite.shard.index()] = Some(rewrite.new.clone());
+        }
+        let entries: Vec<_> =
+            rewrites.iter().filter_map(|rewrite| Some((rewrite.shard, stored(self, rewrite)?))).collect();
+        let answered = self.random.random_ratio(if self.etcd.slow > 0 { 5 } else { 9 }, 10);
+        if applies {
+            self.publish(&News::Entries(entries.clone()));
+            self.coverage.add(Situation::WriteAppliedWithoutAnswer, (!answered).into());
+            self.coverage.add(Situation::WriteAppliedAfterWriterDied, self.process(writer).is_none().into());
+        }
+        if answered {
+            let delay = self.etcd_delay();
+            self.schedule(delay, Event::Input(writer, None, Input::Etcd(News::Entries(entries))));
+        }
+        Ok(())
+    }
+
+    /// Holds a change of the map against what its holders really have.
+    fn examine(&mut self, writer: Member, Rewrite { shard, old, new }: &Rewrite) -> Verdict {
+        let backups: Vec<_> = new
+            .backups
+            .iter()
+            .map(|backup| format!("{} since {}", backup.member.node, backup.since))
+            .collect();
+        self.note(format!(
+            "{} writes shard {shard} epoch {}: {:?}, owner {}, backups {backups:?}",
+            writer.node, new.epoch, new.cause, new.owner.member.node
+        ));
+        let Some(old) = old else { return Ok(()) };
+        let (had, has) = (self.complete_copies(*shard, old), self.complete_copies(*shard, new));
+        let all_alive = old.holders().all(|holder| self.process(holder.member).is_some());
+        let (situation, ambush) = match new.cause {
+            Cause::Takeover => (Some(Situation::Takeover), Situation::FaultDuringTakeover),
+            Cause::BackupFailed => (Some(Situation::BackupReplaced), Situation::FaultDuringNewCopy),
+            Cause::Move if has < had.min(self.setup.control.copies) && all_alive => {
+                return broken(
+                    Promise::Survival,
+                    format!("a planned move left shard {shard} with {has} complete copies of {had}"),
+                );
+            }
+            Cause::Move => {
+                ((new.owner != old.owner).then_some(Situation::Handover), Situation::FaultDuringPlannedMove)
+            }
+            Cause::Afresh | Cause::Created if !self.setup.chaos => {
+                return broken(
+                    Promise::Survival,
+                    format!("shard {shard} lost its flows to faults that it must survive"),
+                );
+            }
+            Cause::Afresh | Cause::Created if had > 0 => {
+                return broken(
+                    Promise::FailClosed,
+                    format!("shard {shard} started afresh although a complete copy exists"),
+                );
+            }
+            Cause::Afresh | Cause::Created => {
+                let partial = old.holders().any(|holder| self.process(holder.member).is_some());
+                self.coverage.add(Situation::StartedAfreshWithPartialCopy, partial.into());
+                self.judge.note_loss(self.now, *shard);
+                (Some(Situation::StartedAfresh), Situation::FaultDuringNewCopy)
+            }
+        };
+        situation.into_iter().for_each(|situation| self.coverage.reach(situation));
+        if self.random.random_ratio(1, 8) {
+            let victim =
+                old.holders().chain(new.holders()).choose(&mut self.random).expect("an entry has holders");
+            let delay = self.spread(MILLISECOND / 16, 16 * MILLISECOND);
+            self.schedule(delay, Event::Ambush(victim.member.node.index(), ambush));
+        }
+        Ok(())
+    }
+
+    /// A watcher that cannot be reached loses its watch, and has to read everything again.
+    fn publish(&mut self, news: &News) {
+        for (member, last) in std::mem::take(&mut self.etcd.watchers) {
+            if self.etcd.serves(member.node) && self.process(member).is_some() {
+                let at = last.max(self.now + self.etcd_delay());
+                self.schedule(at - self.now, Event::Input(member, None, Input::Etcd(news.clone())));
+                self.etcd.watchers.push((member, at));
+            }
+        }
+    }
+
+    fn etcd_delay(&mut self) -> Nanos {
+        let longest = if self.etcd.slow > 0 { SECOND } else { 2 * MILLISECOND };
+        self.spread(MILLISECOND / 4, longest)
+    }
+}

@@ -1,0 +1,355 @@
+//! Sees every record that any owner writes, and every packet that any gate releases.
+//!
+//! Each write makes a *version* of its flow, whose parent is the version that it replaced. Owners that fail or
+//! are replaced leave branches, which is fine so long as the released packets all lie on one line. The reference
+//! runs along each branch, so it knows what verdict was due from whatever state the owner really had.
+
+mod promises;
+mod reference;
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddrV4;
+
+use keel_functions::{DropReason, Flow};
+use keel_state::{Entry, Epoch, Member, NodeId, ShardId, Side, Slot};
+use zerocopy::transmute;
+
+use self::reference::Due;
+use crate::node::{Node, Process};
+use crate::packet::{Packet, PacketId};
+use crate::setup::{Setup, Timeouts};
+use crate::spy::Deed;
+use crate::{Coverage, Nanos, Promise, SECOND, Situation, Verdict, broken};
+
+type VersionId = usize;
+
+/// Where and when something happened.
+pub struct Scene<'a> {
+    pub now: Nanos,
+    pub member: Member,
+    pub worker: usize,
+    /// The map as the worker has it, and as etcd does.
+    pub adopted: &'a BTreeMap<ShardId, Entry>,
+    pub stored: &'a [Option<Entry>],
+    pub nodes: &'a [Node],
+    pub coverage: &'a mut Coverage,
+}
+
+impl Scene<'_> {
+    fn is_deposed(&self, shard: ShardId) -> bool {
+        self.stored[shard.index()].as_ref().is_none_or(|stored| stored.epoch != self.adopted[&shard].epoch)
+    }
+}
+
+struct Version {
+    flow: reference::Flow,
+    /// It has timed out, and its port rests.
+    ended: bool,
+    /// The packet that wrote it has left.
+    released: bool,
+    parent: Option<VersionId>,
+    shard: ShardId,
+    /// How many times the shard had lost its state.
+    era: u32,
+    writer: (Member, usize, Epoch),
+    /// When the last packet was processed, and how far clocks had jumped by then.
+    at: Nanos,
+    jumped: Nanos,
+    /// That packet's place in the order of arrival.
+    arrival: usize,
+    /// The nodes that are known to have applied it, or a later version.
+    applied_by: Vec<NodeId>,
+}
+
+struct Sent {
+    from: Side,
+    packet: Packet,
+    /// Its place in the order of arrivals, at the last worker that it came to.
+    arrival: usize,
+    /// What it wrote and when, if it was accepted.
+    version: Option<(VersionId, Nanos)>,
+}
+
+pub struct Judge {
+    timeouts: Timeouts,
+    hold: Nanos,
+    sent: Vec<Sent>,
+    arrivals: usize,
+    versions: Vec<Version>,
+    by_record: HashMap<[u8; 64], Vec<VersionId>>,
+    /// The newest version that a released packet wrote: by inside end, and by protocol and external end.
+    released: HashMap<SocketAddrV4, VersionId>,
+    ports: HashMap<(bool, SocketAddrV4), VersionId>,
+    /// By shard: each time that it lost its state, and how far clocks had jumped by then.
+    losses: Vec<Vec<(Nanos, Nanos)>>,
+    /// A clock that jumps ahead can end a flow that much early. One that stops, or a batch that is held up, can
+    /// end it that much late.
+    jumped: Nanos,
+    stopped: Nanos,
+    delayed: Nanos,
+    /// New flows for which there was no room.
+    pub refusals: usize,
+}
+
+impl Judge {
+    pub fn new(setup: &Setup) -> Self {
+        Self {
+            timeouts: setup.timeouts,
+            hold: setup.engine.hold.as_nanos() as Nanos,
+            sent: Vec::new(),
+            arrivals: 0,
+            versions: Vec::new(),
+            by_record: HashMap::new(),
+            released: HashMap::new(),
+            ports: HashMap::new(),
+            losses: vec![Vec::new(); setup.control.shards],
+            jumped: 0,
+            stopped: 0,
+            delayed: 0,
+            refusals: 0,
+        }
+    }
+
+    pub fn note_sent(&mut self, from: Side, packet: Packet) {
+        self.sent.push(Sent { from, packet, arrival: 0, version: None });
+    }
+
+    pub fn note_loss(&mut self, now: Nanos, shard: ShardId) {
+        self.losses[shard.index()].push((now, self.jumped));
+    }
+
+    pub fn note_jump(&mut self, by: Nanos) {
+        self.jumped += by;
+    }
+
+    pub fn note_stopped_clock(&mut self, lasts: Nanos) {
+        self.stopped += lasts;
+    }
+
+    pub fn note_delay(&mut self, lasts: Nanos) {
+        self.delayed += lasts;
+    }
+
+    /// When every shard that lost its state must be open again.
+    pub fn closed_until(&self) -> Nanos {
+        self.losses
+            .iter()
+            .flatten()
+            .map(|(at, _)| at + self.timeouts.rest + self.delayed + SECOND)
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// Whether a flow must still be there at `at`, with that mapping.
+    pub fn is_owed(&self, inside: SocketAddrV4, external: Option<SocketAddrV4>, at: Nanos) -> bool {
+        self.released.get(&inside).map(|&last| &self.versions[last]).is_some_and(|last| {
+            // A handshake that was held up can open a connection again after it has timed out. Its ends have moved on.
+            let reopened = self
+                .versions
+                .iter()
+                .any(|old| old.flow.inside == inside && old.released && last.flow.is_behind(&old.flow));
+            let current = !reopened && last.era as usize == self.losses[last.shard.index()].len();
+            current
+                && Some(last.flow.external) == external
+                && !last.flow.is_confused()
+                && at < self.surely_lives_until(self.released[&inside])
+        })
+    }
+
+    /// The last that was seen of the flow from `inside`.
+    pub fn describe(&self, inside: SocketAddrV4) -> String {
+        let last = self.versions.iter().rfind(|version| version.flow.inside == inside);
+        last.map_or(inside.to_string(), |last| {
+            format!("{:?}, last written at {} ms in shard {},", last.flow, last.at / 1_000_000, last.shard)
+        })
+    }
+
+    /// Notes which versions a process has in a shard: all of them, or those of the flow from `inside`.
+    pub fn look_at(&mut self, process: &Process, shard: ShardId, inside: Option<SocketAddrV4>) {
+        let worker = &process.workers[shard.worker(process.workers.len())];
+        let records = worker.engine.store(shard).into_iter().flat_map(|store| store.records_from(Slot(0)));
+        for (_, record) in records.filter(|(_, record)| inside.is_none_or(|inside| inside == record.inside()))
+        {
+            self.note_applied(process.member.node, worker.adopted[&shard].epoch, record);
+        }
+    }
+
+    /// `replayed` packets are those that a worker takes up again after making them wait.
+    pub fn witness(&mut self, deed: Deed, replayed: bool, scene: &mut Scene<'_>) -> Verdict {
+        match deed {
+            Deed::Met(id) => {
+                self.arrivals += 1;
+                if !replayed {
+                    self.sent[usize::from(id)].arrival = self.arrivals;
+                }
+                Ok(())
+            }
+            Deed::Ran { shard, packet, before, after } => {
+                let basis = before
+                    .map(|record| self.version_of(&record, scene.adopted[&shard].epoch).ok_or(record))
+                    .transpose();
+                let Ok(basis) = basis else {
+                    return broken(
+                        Promise::Survival,
+                        format!("node {} has a record that no owner wrote: {before:?}", scene.member.node),
+                    );
+                };
+                match packet {
+                    Some((id, verdict)) => self.witness_packet(shard, id, verdict, basis, after, scene),
+                    None => self.witness_expiry(basis.expect("only a record expires"), after, scene),
+                }
+            }
+        }
+    }
+
+    fn witness_expiry(&mut self, basis: VersionId, after: Option<Flow>, scene: &Scene<'_>) -> Verdict {
+        let old = &self.versions[basis];
+        if scene.now < self.lives_until(old) {
+            return broken(Promise::Survival, format!("{:?} expired early", old.flow));
+        }
+        if let Some(after) = after {
+            let writer = (scene.member, scene.worker, scene.adopted[&old.shard].epoch);
+            self.add(
+                &after,
+                Version {
+                    ended: true,
+                    parent: Some(basis),
+                    writer,
+                    applied_by: vec![scene.member.node],
+                    ..*old
+                },
+            );
+        }
+        Ok(())
+    }
+
+    fn witness_packet(
+        &mut self,
+        shard: ShardId,
+        id: PacketId,
+        verdict: Result<Side, DropReason>,
+        basis: Option<VersionId>,
+        after: Option<Flow>,
+        scene: &mut Scene<'_>,
+    ) -> Verdict {
+        let Sent { from, packet, arrival, .. } = self.sent[usize::from(id)];
+        let entry = &scene.adopted[&shard];
+        if scene.is_deposed(shard) {
+            scene.coverage.reach(Situation::DeposedOwnerProcessedPacket);
+        } else {
+            self.check_not_behind(from, &packet, basis, entry.losses, scene)?;
+        }
+        let old = basis.map(|basis| &self.versions[basis]).filter(|old| !old.ended);
+        let (must_live, may_live) = old
+            .map_or((false, false), |old| (scene.now < self.lives_until(old), scene.now < self.gone_by(old)));
+        let opened = after.is_some_and(|after| verdict.is_ok() && after.packets() == 1);
+        let (as_new, as_old) =
+            (reference::due_without_flow(from, &packet), old.map(|old| old.flow.due(from, &packet)));
+        let no_room = matches!(
+            verdict,
+            Err(DropReason::PoolFull
+                | DropReason::Quota
+                | DropReason::TableFull
+                | DropReason::SubscribersFull)
+        );
+        let confused = old.is_some_and(|old| old.flow.is_confused());
+        let right = match verdict {
+            Ok(_) if opened => as_new == Due::Pass && (!must_live || confused),
+            Ok(_) => {
+                may_live
+                    && as_old != Some(Due::Drop)
+                    && old.is_some_and(|old| old.flow.translate(from, &packet).is_some())
+            }
+            // Its state may be out of date, and dropping is all that it is entitled to do.
+            Err(_) if scene.is_deposed(shard) => true,
+            Err(_) => may_live && as_old != Some(Due::Pass) || !must_live && (as_new == Due::Drop || no_room),
+        };
+        if !right {
+            let flow = old.map(|old| (old.flow, old.at));
+            return broken(
+                Promise::Survival,
+                format!("node {} judged {packet:?} {verdict:?}, given {flow:?}", scene.member.node),
+            );
+        }
+        self.refusals += usize::from(no_room);
+        let inherited = old.is_some_and(|old| old.writer.0 != scene.member);
+        scene.coverage.add(
+            Situation::ForgedSegmentDroppedAfterTakeover,
+            (inherited && as_old == Some(Due::Drop)).into(),
+        );
+
+        let (Ok(_), Some(after)) = (verdict, after) else { return Ok(()) };
+        let flow = old
+            .filter(|_| !opened)
+            .map_or(reference::Flow::open(&packet, after.external()), |old| old.flow.after(from, &packet));
+        if after.packets() != flow.packets {
+            return broken(Promise::Order, format!("{flow:?} counts {} packets", after.packets()));
+        }
+        let (writer, applied_by) = ((scene.member, scene.worker, entry.epoch), vec![scene.member.node]);
+        if old.is_some_and(|old| old.writer == writer && old.arrival > arrival) {
+            return broken(
+                Promise::Order,
+                format!("{packet:?} was processed after a packet that reached the owner later"),
+            );
+        }
+        let (era, at, jumped) = (entry.losses, scene.now, self.jumped);
+        let version = self.add(
+            &after,
+            Version {
+                flow,
+                ended: false,
+                released: false,
+                parent: basis,
+                shard,
+                era,
+                writer,
+                at,
+                jumped,
+                arrival,
+                applied_by,
+            },
+        );
+        self.sent[usize::from(id)].version = Some((version, at));
+        Ok(())
+    }
+
+    fn add(&mut self, record: &Flow, version: Version) -> VersionId {
+        self.versions.push(version);
+        self.by_record.entry(transmute!(*record)).or_default().push(self.versions.len() - 1);
+        self.versions.len() - 1
+    }
+
+    /// An owner and the one that it replaced can make the very same record from two packets alike. A node has
+    /// the one from the latest `epoch` that it has adopted.
+    fn version_of(&self, record: &Flow, epoch: Epoch) -> Option<VersionId> {
+        let alike = self.by_record.get::<[u8; 64]>(&transmute!(*record))?.iter().copied();
+        alike.max_by_key(|&id| Some(self.versions[id].writer.2).filter(|&written_in| written_in <= epoch))
+    }
+
+    fn note_applied(&mut self, node: NodeId, epoch: Epoch, record: &Flow) {
+        let mut next = self.version_of(record, epoch);
+        while let Some(version) =
+            next.map(|at| &mut self.versions[at]).filter(|version| !version.applied_by.contains(&node))
+        {
+            version.applied_by.push(node);
+            next = version.parent;
+        }
+    }
+
+    /// Whether `later` is `earlier`, or was made from it.
+    fn descends(&self, later: VersionId, earlier: VersionId) -> bool {
+        std::iter::successors(Some(later), |&at| self.versions[at].parent)
+            .take_while(|&at| at >= earlier)
+            .any(|at| at == earlier)
+    }
+
+    /// The earliest that a flow may expire, if this is its last packet. Clocks drift by less than a thousandth.
+    fn lives_until(&self, version: &Version) -> Nanos {
+        let (least, _) = version.flow.timeout(&self.timeouts);
+        (version.at + least - least / 1000).saturating_sub(self.jumped - version.jumped)
+    }
+
+    fn gone_by(&self, version: &Version) -> Nanos {
+        version.at + version.flow.timeout(&self.timeouts).1 + SECOND + self.delayed
+    }
+}

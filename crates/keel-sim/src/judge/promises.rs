@@ -1,0 +1,191 @@
+//! The five promises, each checked for every packet that is released.
+
+use keel_state::{Side, Standing};
+
+use super::{Judge, Scene, Sent, Version, VersionId};
+use crate::hosts::TTL;
+use crate::packet::{Packet, id_of};
+use crate::{Nanos, Promise, Situation, Verdict, broken};
+
+impl Judge {
+    /// `heard_at` is when the newest message that the worker has had from another node was sent.
+    pub fn release(&mut self, side: Side, bytes: &[u8], heard_at: Nanos, scene: &mut Scene<'_>) -> Verdict {
+        let Sent { from, packet, version, .. } = &mut self.sent[usize::from(id_of(bytes))];
+        let (from, packet) = (*from, *packet);
+        let Some((version, processed_at)) = version.take() else {
+            return broken(
+                Promise::FailClosed,
+                format!("{packet:?} left without having been accepted, or left twice"),
+            );
+        };
+        self.check_output_commit(version, scene)?;
+        self.check_fail_closed(version, processed_at, heard_at, scene)?;
+        self.check_survival(version, from, &packet, side, bytes)?;
+        self.check_order(version)?;
+        self.check_uniqueness(version, scene)?;
+
+        self.versions[version].released = true;
+        let shard = self.versions[version].shard;
+        let stored = scene.stored[shard.index()].as_ref();
+        let standing =
+            |member: keel_state::Member| scene.nodes[member.node.index()].process.as_ref()?.standing(shard);
+        let filling = scene.adopted[&shard]
+            .backups
+            .iter()
+            .all(|backup| standing(backup.member).is_some_and(|it| it.standing == Standing::Filling));
+        scene.coverage.reach(Situation::PacketsReleased);
+        scene.coverage.add(Situation::ReleasedWhileCopying, filling.into());
+        scene.coverage.add(
+            Situation::OldOwnerReleasedAfterTakeover,
+            stored.is_some_and(|it| it.owner.member != scene.member).into(),
+        );
+        Ok(())
+    }
+
+    /// Promise 1: two nodes have applied what the packet wrote, and so all that it read.
+    fn check_output_commit(&mut self, id: VersionId, scene: &Scene<'_>) -> Verdict {
+        let Version { shard, flow, .. } = self.versions[id];
+        for process in scene.adopted[&shard]
+            .backups
+            .iter()
+            .filter_map(|backup| scene.nodes[backup.member.node.index()].process.as_ref())
+        {
+            self.look_at(process, shard, Some(flow.inside));
+        }
+        match self.versions[id].applied_by.len() {
+            2.. => Ok(()),
+            _ => broken(
+                Promise::OutputCommit,
+                format!("node {} released a packet of {flow:?}, which no other node has", scene.member.node),
+            ),
+        }
+    }
+
+    /// Promise 5: the owner has heard from another node since, the packet is not stale, and the shard is open.
+    fn check_fail_closed(&self, id: VersionId, at: Nanos, heard_at: Nanos, scene: &Scene<'_>) -> Verdict {
+        let Version { shard, era, flow, .. } = self.versions[id];
+        let rest = self.timeouts.rest - self.timeouts.rest / 1000;
+        let lost = era.checked_sub(1).map(|loss| self.losses[shard.index()][loss as usize]);
+        let fault = if heard_at < at {
+            "with no word from another node since it was processed"
+        } else if scene.now - at > self.hold + self.hold / 1000 + self.stopped {
+            "after holding it for too long"
+        } else if lost.is_some_and(|(lost_at, jumped)| at + (self.jumped - jumped) < lost_at + rest) {
+            "before the ports of the shard's lost flows had rested"
+        } else {
+            return Ok(());
+        };
+        broken(
+            Promise::FailClosed,
+            format!("node {} released a packet of {flow:?} {fault}", scene.member.node),
+        )
+    }
+
+    /// Promise 2: the packet is translated as the reference says, and its flow has the mapping that it had.
+    fn check_survival(
+        &self,
+        id: VersionId,
+        from: Side,
+        packet: &Packet,
+        side: Side,
+        bytes: &[u8],
+    ) -> Verdict {
+        let version = &self.versions[id];
+        let due = version.flow.translate(from, packet).map(|packet| packet.build(id_of(bytes), TTL - 1));
+        if side == from || due.as_deref() != Some(bytes) {
+            return broken(
+                Promise::Survival,
+                format!("{packet:?} of {:?} came out {side:?} as {bytes:02x?}", version.flow),
+            );
+        }
+        match self.rival(id, self.released.get(&version.flow.inside), 0) {
+            Some(rival) if rival.flow.external != version.flow.external => {
+                broken(Promise::Survival, format!("{:?} became {:?}", rival.flow, version.flow))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Promise 4: a flow's released packets all lie on one line of versions.
+    fn check_order(&mut self, id: VersionId) -> Verdict {
+        let flow = self.versions[id].flow;
+        if let Some(rival) = self.rival(id, self.released.get(&flow.inside), 0) {
+            return broken(
+                Promise::Order,
+                format!(
+                    "packets were released from both {:?} and {flow:?}, and neither follows from the other",
+                    rival.flow
+                ),
+            );
+        }
+        let newest = self.released.entry(flow.inside).or_insert(id);
+        *newest = id.max(*newest);
+        Ok(())
+    }
+
+    /// Promise 3: no other flow has the port, or had it within the rest period.
+    fn check_uniqueness(&mut self, id: VersionId, scene: &mut Scene<'_>) -> Verdict {
+        let flow = self.versions[id].flow;
+        let port = (flow.is_tcp(), flow.external);
+        let other = self.ports.get(&port).filter(|&&other| self.versions[other].flow.inside != flow.inside);
+        if let Some(rival) = self.rival(id, other, self.timeouts.rest - self.timeouts.rest / 1000) {
+            return broken(Promise::Uniqueness, format!("{flow:?} has the port of {:?}", rival.flow));
+        }
+        scene.coverage.add(Situation::PortReused, other.is_some().into());
+        let newest = self.ports.entry(port).or_insert(id);
+        *newest = id.max(*newest);
+        Ok(())
+    }
+
+    /// Promise 4 again, for packets that are dropped too: the rightful owner has all that was ever released.
+    pub(super) fn check_not_behind(
+        &self,
+        from: Side,
+        packet: &Packet,
+        basis: Option<VersionId>,
+        era: u32,
+        scene: &mut Scene<'_>,
+    ) -> Verdict {
+        let last = match from {
+            Side::Inside => self.released.get(&packet.source),
+            Side::Outside => self.ports.get(&(packet.is_tcp(), packet.destination)),
+        };
+        let Some((last, version)) = last.map(|&last| (last, &self.versions[last])) else { return Ok(()) };
+        if version.era != era
+            || version.flow.translate(from, packet).is_none()
+            || scene.now >= self.surely_lives_until(last)
+        {
+            return Ok(());
+        }
+        let Some(basis) = basis.filter(|&basis| self.descends(basis, last)) else {
+            let (node, has) = (scene.member.node, basis.map(|basis| self.versions[basis].flow));
+            return broken(
+                if has.is_some() { Promise::Order } else { Promise::Survival },
+                format!("{:?} has left, but owner {node} has {has:?}", version.flow),
+            );
+        };
+        if self.versions[basis].writer.0 != scene.member {
+            let lost = self.versions[basis + 1..].iter().any(|later| later.parent == Some(basis));
+            scene.coverage.add(Situation::NewOwnerWasAhead, (basis != last).into());
+            scene.coverage.add(Situation::UnreleasedChangeLost, lost.into());
+        }
+        Ok(())
+    }
+
+    /// `other`, if it is on a different line from `id` and the earlier of the two was live, or within `rest` of
+    /// that, when the later was written.
+    fn rival(&self, id: VersionId, other: Option<&VersionId>, rest: Nanos) -> Option<&Version> {
+        let (earlier, later) = (id.min(*other?), id.max(*other?));
+        let overlap = self.versions[earlier].era == self.versions[later].era
+            && !self.descends(later, earlier)
+            && self.versions[later].at < self.surely_lives_until(earlier) + rest;
+        overlap.then(|| &self.versions[*other.expect("it was just used")])
+    }
+
+    /// A later packet that was never released, a FIN, may have cut the flow's life short.
+    pub(super) fn surely_lives_until(&self, id: VersionId) -> Nanos {
+        let later =
+            self.versions[id..].iter().filter(|later| later.flow.inside == self.versions[id].flow.inside);
+        later.map(|version| self.lives_until(version)).min().expect("it is among them")
+    }
+}

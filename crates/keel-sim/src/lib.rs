@@ -1,0 +1,79 @@
+//! A whole Keel cluster in one thread, on simulated time, with every random choice drawn from one seed.
+//!
+//! The engines, the control logic, the NAT and the firewall are the real ones. The network (`network`), the
+//! clocks and threads (`node`) and etcd (`etcd`) are simulated, and `faults` abuses them while `hosts` send
+//! traffic. The `judge` sees everything, and holds each released packet against the five promises.
+
+mod coverage;
+mod etcd;
+mod faults;
+mod hosts;
+mod judge;
+mod network;
+mod node;
+mod packet;
+mod recovery;
+mod setup;
+mod spy;
+mod world;
+
+use std::fmt;
+
+pub use coverage::{Coverage, Situation};
+pub use setup::Overrides;
+
+/// Simulated time since the run began, or a length of it.
+type Nanos = u64;
+const MICROSECOND: Nanos = 1_000;
+const MILLISECOND: Nanos = 1_000_000;
+const SECOND: Nanos = 1_000_000_000;
+
+/// What can be broken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    /// A packet left before its state was on two nodes.
+    OutputCommit,
+    /// A flow lost its mapping, or a packet got the wrong verdict.
+    Survival,
+    /// Two flows had one port.
+    Uniqueness,
+    /// A flow's state went back, forked, or changed out of order.
+    Order,
+    /// A packet left when it should have waited or been dropped.
+    FailClosed,
+    /// The faults had stopped, and the cluster did not come back.
+    Recovery,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// Which.
+    pub promise: Promise,
+    /// How.
+    pub what: String,
+    /// The faults and changes of the map that led up to it.
+    pub history: Vec<String>,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{:?} was broken: {}", self.promise, self.what)?;
+        self.history.iter().try_for_each(|line| writeln!(f, "  {line}"))
+    }
+}
+
+type Verdict = Result<(), Violation>;
+
+fn broken(promise: Promise, what: String) -> Verdict {
+    Err(Violation { promise, what, history: Vec::new() })
+}
+
+/// Runs one seed, and returns what it got to see.
+pub fn simulate(seed: u64, overrides: Overrides) -> Result<Coverage, Violation> {
+    let mut world = world::World::new(seed, overrides);
+    match world.run() {
+        Ok(()) => Ok(world.coverage),
+        Err(violation) => Err(Violation { history: world.history(), ..violation }),
+    }
+}

@@ -1,0 +1,100 @@
+//! The `keel-sim` command.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::process::ExitCode;
+
+use clap::Parser;
+use keel_sim::{Coverage, Overrides, simulate};
+use rayon::prelude::*;
+
+/// Runs the real protocol, failure detector, NAT and firewall through seeded faults, and checks every promise.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    /// The seeds to run, as in 0..1000. The end is not included
+    #[arg(long, value_name = "A..B", value_parser = seeds)]
+    seeds: Range<u64>,
+    /// How many nodes [default: 3 to 6, by the seed]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(3..=1000))]
+    nodes: Option<u16>,
+    /// Copies of each shard [default: by the seed]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(2..=3))]
+    copies: Option<u8>,
+    /// Also fail if one of the rare situations was never reached
+    #[arg(long)]
+    require_coverage: bool,
+    /// Print one JSON document
+    #[arg(long)]
+    json: bool,
+}
+
+thread_local!(static SEED: Cell<u64> = const { Cell::new(0) });
+
+fn main() -> ExitCode {
+    let Arguments { seeds, nodes, copies, require_coverage, json } = Arguments::parse();
+    let overrides = Overrides { nodes: nodes.map(usize::from), copies: copies.map(usize::from) };
+    let flags: String = [("nodes", overrides.nodes), ("copies", overrides.copies)]
+        .iter()
+        .filter_map(|(flag, value)| Some(format!(" --{flag} {}", (*value)?)))
+        .collect();
+    let replay = move |seed: u64| format!("keel-sim --seeds {seed}..{}{flags}", seed + 1);
+    let (report_panic, replay_panic) = (std::panic::take_hook(), replay.clone());
+    std::panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        eprintln!("An invariant was broken. Replay it with: {}", replay_panic(SEED.get()));
+    }));
+
+    let run = |seed| {
+        SEED.set(seed);
+        simulate(seed, overrides).map_err(|violation| (seed, violation))
+    };
+    match seeds
+        .clone()
+        .into_par_iter()
+        .map(run)
+        .try_reduce(Coverage::default, |all, one| Ok(all.merged(&one)))
+    {
+        Ok(coverage) => {
+            let unreached = coverage.unreached();
+            if json {
+                let reached: serde_json::Map<_, _> =
+                    coverage.counts().map(|(name, count)| (name.into(), count.into())).collect();
+                println!(
+                    "{:#}",
+                    serde_json::json!({ "held": true, "seeds": seeds.count(), "reached": reached })
+                );
+            } else {
+                coverage
+                    .counts()
+                    .for_each(|(name, count)| println!("{count:>12}  {}", name.replace('_', " ")));
+                println!("Every promise held in {} seeds.", seeds.count());
+            }
+            if require_coverage && !unreached.is_empty() {
+                eprintln!("These situations were never reached: {}. Run more seeds.", unreached.join(", "));
+                return ExitCode::FAILURE;
+            }
+            ExitCode::SUCCESS
+        }
+        Err((seed, violation)) => {
+            if json {
+                let (promise, replay) = (format!("{:?}", violation.promise), replay(seed));
+                let (what, history) = (violation.what, violation.history);
+                println!(
+                    "{:#}",
+                    serde_json::json!({ "held": false, "seed": seed, "promise": promise, "what": what, "history": history, "replay": replay })
+                );
+            } else {
+                println!("Seed {seed}: {violation}Replay it with: {}", replay(seed));
+            }
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn seeds(text: &str) -> Result<Range<u64>, &'static str> {
+    let range = text.split_once("..").and_then(|(first, end)| Some(first.parse().ok()?..end.parse().ok()?));
+    range
+        .filter(|range| !range.is_empty())
+        .ok_or("write the first seed and the one after the last, as in 0..1000")
+}

@@ -1,0 +1,129 @@
+//! Once the faults stop, the cluster must come back. Dropping everything for ever would keep every other promise.
+
+use keel_state::{Holder, ShardId, Side, Slot, Time};
+
+use crate::packet::Kind;
+use crate::world::World;
+use crate::{MILLISECOND, Nanos, Promise, SECOND, Verdict, broken};
+
+/// More than the longest fault and the longest probation together.
+const PATIENCE: Nanos = 40 * SECOND;
+/// The network still loses a few packets.
+const TRIES: usize = 8;
+
+impl World {
+    /// Whether every node has the newest map, and finds its shards where they belong.
+    pub fn is_placed(&self) -> bool {
+        self.nodes.iter().flat_map(|node| &node.process).all(|process| {
+            let mut entries = process.control.map().iter().zip(&self.etcd.contents.entries);
+            entries.all(|((_, known), stored)| known == stored.as_ref())
+                && process.control.misplaced(Time::default()) == 0
+        })
+    }
+
+    pub fn recover(&mut self) -> Verdict {
+        let give_up_at = self.now + PATIENCE;
+        while !(self.is_whole() && self.is_placed()) {
+            if self.now >= give_up_at {
+                let what = if self.is_whole() { "are not where they belong" } else { "lack copies" };
+                self.note_standings();
+                return broken(Promise::Recovery, format!("long after the last fault, shards {what}"));
+            }
+            self.run_for(100 * MILLISECOND)?;
+        }
+        self.run_for(self.judge.closed_until().saturating_sub(self.now))?;
+        self.sweep()?;
+        self.open_new_flows()?;
+        self.compare_copies()?;
+        (0..self.nodes.len()).for_each(|node| self.end(node));
+        Ok(())
+    }
+
+    fn note_standings(&mut self) {
+        let mut lines = Vec::new();
+        for (shard, entry) in (0..).map(ShardId).zip(&self.etcd.contents.entries) {
+            let standing = |holder: &Holder| {
+                (holder.member.node.0, self.process(holder.member).map(|process| process.standing(shard)))
+            };
+            let entry =
+                entry.iter().filter(|entry| self.complete_copies(shard, entry) != self.setup.control.copies);
+            lines.extend(entry.map(|entry| {
+                format!(
+                    "shard {shard} in epoch {}: {:?}",
+                    entry.epoch,
+                    entry.holders().map(standing).collect::<Vec<_>>()
+                )
+            }));
+        }
+        lines.into_iter().for_each(|line| self.note(line));
+    }
+
+    /// Every flow that must still be live is reached from outside.
+    fn sweep(&mut self) -> Verdict {
+        for at in 0..self.hosts.conversations.len() {
+            let flow = self.hosts.conversations[at];
+            let is_owed =
+                |world: &Self| world.judge.is_owed(flow.inside, flow.external, world.now + 200 * MILLISECOND);
+            if matches!(flow.next, Kind::Datagram | Kind::Data)
+                && is_owed(self)
+                && !self.gets_through(at, Side::Outside)?
+                && is_owed(self)
+            {
+                return broken(
+                    Promise::Survival,
+                    format!("{} cannot be reached from outside", self.judge.describe(flow.inside)),
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Each subscriber opens a flow, or is refused because there is no room.
+    fn open_new_flows(&mut self) -> Verdict {
+        for subscriber in 0..self.setup.subscribers.min(30) {
+            let (at, refusals) = (self.converse(subscriber, false, 53), self.judge.refusals);
+            if !self.gets_through(at, Side::Inside)? && self.judge.refusals == refusals {
+                return broken(Promise::Recovery, format!("subscriber {subscriber} cannot open a flow"));
+            }
+        }
+        Ok(())
+    }
+
+    fn gets_through(&mut self, at: usize, from: Side) -> Result<bool, crate::Violation> {
+        let refusals = self.judge.refusals;
+        for _ in 0..TRIES {
+            let Some(id) = self.speak(at, from) else { break };
+            for _ in 0..20 {
+                self.run_for(MILLISECOND)?;
+                if self.hosts.has_arrived(id) || from == Side::Inside && self.judge.refusals > refusals {
+                    return Ok(self.hosts.has_arrived(id));
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Expiry keeps changing them, so they get a few chances to be caught equal.
+    fn compare_copies(&mut self) -> Verdict {
+        for shard in (0..self.setup.control.shards as u16).map(ShardId) {
+            let give_up_at = self.now + 2 * SECOND;
+            while !self.copies_agree(shard) {
+                if self.now >= give_up_at {
+                    return broken(Promise::OutputCommit, format!("the copies of shard {shard} differ"));
+                }
+                self.run_for(MILLISECOND)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn copies_agree(&self, shard: ShardId) -> bool {
+        let records =
+            |member| Some(self.process(member)?.store(shard)?.records_from(Slot(0)).collect::<Vec<_>>());
+        self.etcd.contents.entries[shard.index()].as_ref().is_some_and(|entry| {
+            entry.backups.iter().all(|backup| {
+                records(backup.member).is_some_and(|copy| Some(copy) == records(entry.owner.member))
+            })
+        })
+    }
+}

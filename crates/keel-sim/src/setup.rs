@@ -1,0 +1,96 @@
+//! What kind of cluster a seed gets. Everything is small, so that it fills up and is used again.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_functions::Plan;
+use rand::prelude::*;
+
+use crate::{MILLISECOND, Nanos};
+
+/// The firewall's one rule drops flows to this port.
+pub const BLOCKED_PORT: u16 = 25;
+pub const FIRST_SUBSCRIBER: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 1);
+const FIRST_EXTERNAL: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
+
+/// Choices that would otherwise be the seed's.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Overrides {
+    /// How many nodes.
+    pub nodes: Option<usize>,
+    /// Copies of each shard.
+    pub copies: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timeouts {
+    pub udp: Nanos,
+    pub tcp: Nanos,
+    pub transitory: Nanos,
+    pub rest: Nanos,
+}
+
+pub struct Setup {
+    pub nodes: usize,
+    pub subscribers: u32,
+    /// Faults come at any time, so flows may be lost. Otherwise no more come at once than the copies allow for.
+    pub chaos: bool,
+    pub timeouts: Timeouts,
+    pub plan: Arc<Plan>,
+    pub control: keel_cluster::Settings,
+    pub engine: keel_state::Settings,
+}
+
+impl Setup {
+    pub fn draw(random: &mut impl Rng, overrides: Overrides) -> Self {
+        let nodes = overrides.nodes.unwrap_or(random.random_range(3..=6));
+        let copies = overrides.copies.unwrap_or(if nodes > 3 && random.random_ratio(1, 3) { 3 } else { 2 });
+        let shards = random.random_range(nodes / 2 + 1..=nodes + 2);
+        let subscribers = 3 * shards as u32;
+        let mut pick = |choices: &[u64]| *choices.choose(random).expect("there are choices");
+        let timeouts = Timeouts {
+            udp: pick(&[500, 2000, 60_000]) * MILLISECOND,
+            tcp: pick(&[3000, 120_000]) * MILLISECOND,
+            transitory: pick(&[300, 1000]) * MILLISECOND,
+            rest: pick(&[0, 300, 1000]) * MILLISECOND,
+        };
+        let seconds = |time: Nanos| time as f64 / 1e9;
+        let last_external =
+            Ipv4Addr::from_bits(FIRST_EXTERNAL.to_bits() + (shards as u64 + pick(&[0, 0, 3])) as u32 - 1);
+        let settings = serde_json::json!({
+            "subscribers": { "prefixes": ["100.64.0.0/10"], "max": subscribers, "flow_limit": pick(&[12, 4096]) },
+            "flows": { "max": shards as u64 * pick(&[24, 200]) },
+            "timeouts": {
+                "udp_s": seconds(timeouts.udp), "tcp_s": seconds(timeouts.tcp), "tcp_transitory_s": seconds(timeouts.transitory)
+            },
+            "nat": {
+                "pool": [format!("{FIRST_EXTERNAL}-{last_external}")], "first_port": 65_536 - pick(&[16, 64]),
+                "port_block": pick(&[1, 4]), "port_rest_s": seconds(timeouts.rest)
+            },
+            "firewall": { "rules": [{ "action": "drop", "destination_ports": BLOCKED_PORT.to_string() }] },
+        });
+        let settings = serde_json::from_value(settings).expect("the settings are well formed");
+        let (heartbeat, timeout, rest) = (
+            Duration::from_millis(10),
+            Duration::from_millis(pick(&[40, 60])),
+            Duration::from_nanos(timeouts.rest),
+        );
+        Self {
+            nodes,
+            subscribers,
+            chaos: pick(&[0, 1]) == 1,
+            timeouts,
+            plan: Arc::new(Plan::new(settings, shards as u16).expect("the settings are valid")),
+            control: keel_cluster::Settings { shards, copies, heartbeat, timeout, rest },
+            engine: keel_state::Settings {
+                message_bytes: pick(&[200, 1400]) as usize,
+                held_bytes: pick(&[600, 1 << 20, 1 << 20]) as usize,
+                log_bytes: pick(&[400, 1 << 20, 1 << 20]) as usize,
+                // Slow enough for a fault to land in the middle of a copy.
+                copy_rate: pick(&[1000, 1000, 500_000]) as u32,
+                ..keel_state::Settings::new(shards)
+            },
+        }
+    }
+}

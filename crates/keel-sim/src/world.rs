@@ -1,0 +1,131 @@
+//! The event loop.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use keel_state::Member;
+use rand::prelude::*;
+
+use crate::etcd::{self, Etcd};
+use crate::faults::{Faults, Remedy};
+use crate::hosts::Hosts;
+use crate::judge::Judge;
+use crate::network::Network;
+use crate::node::{Input, Node};
+use crate::setup::Setup;
+use crate::{Coverage, Nanos, Overrides, SECOND, Situation, Verdict};
+
+/// Lines of history that a violation comes with.
+const HISTORY: usize = 40;
+
+pub enum Event {
+    /// For one thread of one run of a node: a worker by its number, or else the control thread.
+    Input(Member, Option<usize>, Input),
+    Etcd(etcd::Request),
+    Start(usize),
+    Traffic,
+    Fault,
+    /// A fault for this node, timed to land in the middle of something.
+    Ambush(usize, Situation),
+    Remedy(Remedy),
+}
+
+pub struct World {
+    pub now: Nanos,
+    pub random: SmallRng,
+    pub setup: Setup,
+    pub nodes: Vec<Node>,
+    pub network: Network,
+    pub etcd: Etcd,
+    pub faults: Faults,
+    pub hosts: Hosts,
+    pub judge: Judge,
+    pub coverage: Coverage,
+    /// By time, and then in the order they were scheduled.
+    agenda: BinaryHeap<Reverse<(Nanos, u64)>>,
+    events: BTreeMap<u64, Event>,
+    scheduled: u64,
+    history: Vec<String>,
+}
+
+impl World {
+    pub fn new(seed: u64, overrides: Overrides) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let setup = Setup::draw(&mut random, overrides);
+        Self {
+            now: 0,
+            nodes: (0..setup.nodes).map(|_| Node::new(&mut random)).collect(),
+            network: Network::new(&mut random),
+            etcd: Etcd::new(&setup),
+            faults: Faults::new(&mut random),
+            hosts: Hosts::default(),
+            judge: Judge::new(&setup),
+            coverage: Coverage::default(),
+            agenda: BinaryHeap::new(),
+            events: BTreeMap::new(),
+            scheduled: 0,
+            history: Vec::new(),
+            random,
+            setup,
+        }
+    }
+
+    pub fn run(&mut self) -> Verdict {
+        for node in 0..self.nodes.len() {
+            let delay = self.random.random_range(0..SECOND / 10);
+            self.schedule(delay, Event::Start(node));
+        }
+        self.schedule(SECOND / 2, Event::Traffic);
+        self.schedule(SECOND, Event::Fault);
+        self.run_for(self.faults.until)?;
+        self.recover()?;
+        self.coverage.add(Situation::SimulatedSeconds, self.now / SECOND);
+        Ok(())
+    }
+
+    pub fn run_for(&mut self, duration: Nanos) -> Verdict {
+        let until = self.now + duration;
+        while let Some(&Reverse((at, number))) = self.agenda.peek().filter(|Reverse((at, _))| *at <= until) {
+            self.agenda.pop();
+            self.now = at;
+            match self.events.remove(&number).expect("each is on the agenda once") {
+                Event::Input(member, thread, input) => self.deliver(member, thread, input)?,
+                Event::Etcd(request) => self.serve(request)?,
+                Event::Start(node) => self.start(node),
+                Event::Traffic => self.send_traffic(),
+                Event::Fault => self.next_fault(),
+                Event::Ambush(node, situation) => self.ambush(node, situation),
+                Event::Remedy(remedy) => self.remedy(remedy),
+            }
+        }
+        self.now = until;
+        Ok(())
+    }
+
+    pub fn schedule(&mut self, delay: Nanos, event: Event) {
+        self.scheduled += 1;
+        self.agenda.push(Reverse((self.now + delay, self.scheduled)));
+        self.events.insert(self.scheduled, event);
+    }
+
+    /// Any length of time between the two, with short ones as likely as long ones.
+    pub fn spread(&mut self, shortest: Nanos, longest: Nanos) -> Nanos {
+        let doublings = (longest / shortest).ilog2();
+        let low = shortest << self.random.random_range(0..=doublings);
+        self.random.random_range(low..=longest.min(2 * low))
+    }
+
+    pub fn note(&mut self, line: String) {
+        self.history.push(format!("{:9.4} s  {line}", self.now as f64 / 1e9));
+    }
+
+    pub fn history(&mut self) -> Vec<String> {
+        let Setup { nodes, chaos, control, .. } = &self.setup;
+        let mode = if *chaos { "overlapping faults" } else { "no more faults at once than it must survive" };
+        let heading = format!("{nodes} nodes, {} shards, {} copies, {mode}", control.shards, control.copies);
+        self.note("the violation".to_owned());
+        std::iter::once(heading)
+            .chain(self.history.split_off(self.history.len().saturating_sub(HISTORY)))
+            .collect()
+    }
+}
