@@ -1,20 +1,30 @@
 //! What a batch says: a sequence of changes, written by the owner and read by its backups.
 //!
-//! Each change starts with a 32-bit word, whose top two bits give its kind and whose rest gives a slot.
+//! Each change starts with a 32-bit word, whose top bits give its kind and whose rest gives a slot. A new record
+//! goes whole. A changed one goes as what was added to each of its 32-bit words, which for counters, deadlines
+//! and sequence numbers nearly always fits in 16 bits. So the state layer needs to know nothing of the fields.
 
 use crate::message::{Malformed, take};
 use crate::store::Bitmap;
 use crate::{Epoch, Record, Slot};
 
-const KIND_SHIFT: u32 = 30;
+const KIND_SHIFT: u32 = 29;
 const PUT: u32 = 0;
 const REMOVE: u32 = 1;
 const COPY_BEGINS: u32 = 2;
 const COPY_ENDS: u32 = 3;
+/// A bit for each word that changed, and then the low half of what was added to each.
+const ADD: u32 = 4;
+/// The same, then a bit for each word that needs a high half too, and those halves.
+const ADD_WIDE: u32 = 5;
+
+/// A record has no more words than a mask has bits.
+const MAX_WORDS: usize = u16::BITS as usize;
 
 /// One step of the log.
-pub(crate) enum Change<R> {
+pub(crate) enum Change<'a, R> {
     Put(Slot, R),
+    Add(Slot, Delta<'a>),
     Remove(Slot),
     /// From here on, the log carries every record whole at least once. An empty backup of this epoch starts
     /// here. It is always first in its batch.
@@ -23,19 +33,69 @@ pub(crate) enum Change<R> {
     CopyEnds,
 }
 
-impl<R: Record> Change<R> {
+/// The difference between two records.
+pub(crate) struct Delta<'a> {
+    low: Halves<'a>,
+    high: Halves<'a>,
+}
+
+/// A 16-bit number for each bit of `words`.
+#[derive(Clone, Copy, Default)]
+struct Halves<'a> {
+    words: u16,
+    values: &'a [[u8; 2]],
+}
+
+impl<'a, R: Record> Change<'a, R> {
     /// Takes one change off the front of `bytes`.
-    #[inline]
-    pub fn read(bytes: &mut &[u8]) -> Result<Self, Malformed> {
+    #[inline(always)]
+    pub fn read(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
         let word: u32 = take(bytes)?;
         let slot = Slot(word & ((1 << KIND_SHIFT) - 1));
         Ok(match word >> KIND_SHIFT {
+            ADD => Self::Add(slot, Delta { low: Halves::read::<R>(bytes)?, high: Halves::default() }),
+            ADD_WIDE => {
+                Self::Add(slot, Delta { low: Halves::read::<R>(bytes)?, high: Halves::read::<R>(bytes)? })
+            }
             PUT => Self::Put(slot, take(bytes)?),
             REMOVE => Self::Remove(slot),
             COPY_BEGINS => Self::CopyBegins(Epoch(take(bytes)?)),
-            _ => Self::CopyEnds,
+            COPY_ENDS => Self::CopyEnds,
+            _ => return Err(Malformed),
         })
     }
+}
+
+impl Delta<'_> {
+    #[inline]
+    pub fn add_to<R: Record>(&self, record: &mut R) {
+        let (words, _) = record.as_mut_bytes().as_chunks_mut::<4>();
+        for (halves, shift) in [(self.low, 0), (self.high, 16)] {
+            for (at, value) in bits(halves.words).zip(halves.values) {
+                let added = u32::from(u16::from_le_bytes(*value)) << shift;
+                words[at] = u32::from_le_bytes(words[at]).wrapping_add(added).to_le_bytes();
+            }
+        }
+    }
+}
+
+impl<'a> Halves<'a> {
+    #[inline(always)]
+    fn read<R: Record>(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let words: u16 = take(bytes)?;
+        let values = bytes.split_off(..2 * words.count_ones() as usize).ok_or(Malformed)?;
+        match u32::from(words) >> (size_of::<R>() / 4) {
+            0 => Ok(Self { words, values: values.as_chunks().0 }),
+            _ => Err(Malformed),
+        }
+    }
+}
+
+/// The places of the bits that are set, lowest first.
+#[inline]
+fn bits(mask: u16) -> impl Iterator<Item = usize> {
+    let masks = std::iter::successors(Some(mask), |mask| Some(mask & mask.wrapping_sub(1)));
+    masks.take_while(|&mask| mask != 0).map(|mask| mask.trailing_zeros() as usize % MAX_WORDS)
 }
 
 /// The changes that the owner has made since its last batch.
@@ -76,6 +136,24 @@ impl Changes {
         }
     }
 
+    #[inline]
+    pub fn replace<R: Record>(&mut self, slot: Slot, old: &R, new: &R) {
+        const { assert!(size_of::<R>() <= 4 * MAX_WORDS && size_of::<R>().is_multiple_of(4)) };
+        self.read(slot, old);
+        let (mut added, mut changed, mut wide) = ([0; MAX_WORDS], 0, 0);
+        let pairs = old.as_bytes().as_chunks().0.iter().zip(new.as_bytes().as_chunks().0);
+        for (at, (old, new)) in pairs.enumerate() {
+            added[at] = u32::from_le_bytes(*new).wrapping_sub(u32::from_le_bytes(*old));
+            changed |= u16::from(added[at] as u16 != 0) << at;
+            wide |= u16::from(added[at] >> 16 != 0) << at;
+        }
+        self.word(if wide == 0 { ADD } else { ADD_WIDE }, slot.0);
+        self.halves(changed, &added, 0);
+        if wide != 0 {
+            self.halves(wide, &added, 16);
+        }
+    }
+
     pub fn remove(&mut self, slot: Slot) {
         self.word(REMOVE, slot.0);
     }
@@ -90,6 +168,12 @@ impl Changes {
     pub fn end_copy(&mut self) {
         self.word(COPY_ENDS, 0);
         self.copied = None;
+    }
+
+    #[inline]
+    fn halves(&mut self, words: u16, added: &[u32; MAX_WORDS], shift: u32) {
+        self.bytes.extend_from_slice(&words.to_le_bytes());
+        bits(words).for_each(|at| self.bytes.extend_from_slice(&((added[at] >> shift) as u16).to_le_bytes()));
     }
 
     #[inline]

@@ -34,7 +34,7 @@ impl Side {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Key(pub u128);
 
-/// The unit of state: plain bytes of a fixed size, ideally one cache line.
+/// The unit of state: plain bytes of a fixed size, in whole 32-bit words and at most one cache line.
 pub trait Record: FromBytes + IntoBytes + Immutable + Copy + Send + 'static {
     /// How many keys a record can be found by.
     const INDEXES: usize;

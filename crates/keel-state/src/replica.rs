@@ -7,7 +7,7 @@ use crate::log::Log;
 use crate::message::{Batch, Malformed, Message, Term};
 use crate::output::Context;
 use crate::time::ShardClock;
-use crate::{Derived, Epoch, Member, Output, Record, Seq, Store, Time};
+use crate::{Derived, Epoch, Member, Output, Record, Seq, Slot, Store, Time};
 
 pub(crate) struct Replica<R: Record, D> {
     pub store: Store<R, D>,
@@ -41,6 +41,12 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
         while let Ok(change) = Change::read(&mut rest) {
             match change {
                 Change::Put(slot, record) => self.store.put(slot, &record),
+                Change::Add(slot, delta) => {
+                    if let Some(mut record) = self.store.get(slot).copied() {
+                        delta.add_to(&mut record);
+                        self.store.put(slot, &record);
+                    }
+                }
                 Change::Remove(slot) => self.store.remove(slot),
                 Change::CopyBegins(_) => {}
                 Change::CopyEnds => self.complete = true,
@@ -64,15 +70,31 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
     }
 
     /// Makes sure that every change can be applied, and meanwhile fetches the records that they change.
-    fn check(&self, mut changes: &[u8]) -> Result<(), Malformed> {
-        while !changes.is_empty() {
-            if let Change::<R>::Put(slot, _) | Change::Remove(slot) = Change::read(&mut changes)? {
-                if slot.index() >= self.store.capacity() {
-                    return Err(Malformed);
-                }
-                self.store.prefetch_record(slot);
+    fn check(&self, changes: &[u8]) -> Result<(), Malformed> {
+        let mut rest = changes;
+        while !rest.is_empty() {
+            let change = Change::<R>::read(&mut rest)?;
+            let (Change::Put(slot, _) | Change::Add(slot, _) | Change::Remove(slot)) = change else {
+                continue;
+            };
+            if slot.index() >= self.store.capacity() {
+                return Err(Malformed);
+            }
+            self.store.prefetch_record(slot);
+            // Adding to a record that is not here would mean that this copy has parted from the owner's.
+            if matches!(change, Change::Add(..))
+                && self.store.get(slot).is_none()
+                && !Self::puts(changes, slot)
+            {
+                return Err(Malformed);
             }
         }
         Ok(())
+    }
+
+    #[cold]
+    fn puts(mut changes: &[u8], slot: Slot) -> bool {
+        std::iter::from_fn(|| Change::<R>::read(&mut changes).ok())
+            .any(|change| matches!(change, Change::Put(put, _) if put == slot))
     }
 }

@@ -55,14 +55,15 @@ impl<R: Record, D: Derived<R>> Transaction<'_, R, D> {
     /// Adds a record, unless the table is full. Nothing is ever evicted to make room.
     pub fn insert(&mut self, record: &R) -> Option<Slot> {
         let slot = self.store.vacant_slot()?;
-        self.update(slot, record);
+        self.changes.put(slot, record);
+        self.store.put(slot, record);
         Some(slot)
     }
 
     /// Replaces the record in a slot.
     #[inline]
     pub fn update(&mut self, slot: Slot, record: &R) {
-        self.changes.put(slot, record);
+        self.changes.replace(slot, self.store.get(slot).expect("the slot holds a record"), record);
         self.store.put(slot, record);
     }
 
