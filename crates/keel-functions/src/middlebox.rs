@@ -110,6 +110,13 @@ impl NetworkFunction for Middlebox {
     }
 
     #[inline]
+    fn prepare(&self, occupancy: &Occupancy, parsed: &Parsed) {
+        if parsed.side == Side::Inside {
+            occupancy.prepare_for(*parsed.headers.source.ip());
+        }
+    }
+
+    #[inline]
     fn process(
         &mut self,
         state: &mut State<'_>,

@@ -59,10 +59,12 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
     }
 
     /// Sets early alarms again, so that a takeover finds few to deal with. Only the owner expires (rule 9).
-    pub fn tend_timers(&mut self, now: Time, most: usize, due: &mut Vec<Slot>) {
+    /// Returns whether there is more to do.
+    pub fn tend_timers(&mut self, now: Time, most: usize, due: &mut Vec<Slot>) -> bool {
         let now = self.replica.clock.time(now);
-        self.replica.store.ring(now.minus_millis(ALARM_LAG_MS), most, due);
+        let more = self.replica.store.ring(now.minus_millis(ALARM_LAG_MS), most, due);
         due.iter().for_each(|&slot| self.replica.store.rearm(slot, now));
+        more
     }
 
     fn applied(&self) -> Option<Seq> {

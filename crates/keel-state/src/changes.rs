@@ -67,6 +67,11 @@ impl<'a, R: Record> Change<'a, R> {
 }
 
 impl Delta<'_> {
+    /// Whether it does more than advance counters, and so may be worth preparing for.
+    pub fn is_wide(&self) -> bool {
+        self.high.words != 0
+    }
+
     #[inline]
     pub fn add_to<R: Record>(&self, record: &mut R) {
         let (words, _) = record.as_mut_bytes().as_chunks_mut::<4>();

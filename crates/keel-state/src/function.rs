@@ -57,6 +57,9 @@ pub trait Derived<R>: Send + 'static {
     /// A record was created, changed or removed. A new backup sees existing records in any order.
     fn observe(&mut self, old: Option<&R>, new: Option<&R>);
 
+    /// Says that `observe` is about to be shown this change, so that it can prefetch what it will touch.
+    fn prepare(&self, _old: Option<&R>, _new: Option<&R>) {}
+
     /// While true, records expire at their deadline exactly, without the usual grace.
     fn short_of_room(&self) -> bool {
         false
@@ -102,6 +105,9 @@ pub trait NetworkFunction {
     /// Checks a packet that came from `side`, and says where its state is. This runs on whichever node the
     /// packet reaches first, and again on the shard's owner.
     fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Self::Parsed>, Self::Drop>;
+
+    /// Says that a packet which has no record is about to be processed, so that it can prefetch what it will read.
+    fn prepare(&self, _derived: &Self::Derived, _parsed: &Self::Parsed) {}
 
     /// Judges and rewrites a packet, and returns the side it leaves by. `found` is the record that has the
     /// key from `classify`, if there is one. Changes to `state` stand even if the packet is dropped.

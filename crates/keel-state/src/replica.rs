@@ -69,24 +69,39 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
         }
     }
 
-    /// Makes sure that every change can be applied, and meanwhile fetches the records that they change.
+    /// Prefetches the records that a batch changes.
+    pub fn look_ahead(&self, mut changes: &[u8]) {
+        while let Ok(change) = Change::<R>::read(&mut changes) {
+            if let Change::Put(slot, _) | Change::Add(slot, _) | Change::Remove(slot) = change
+                && slot.index() < self.store.capacity()
+            {
+                self.store.prefetch_record(slot);
+            }
+        }
+    }
+
+    /// Makes sure that every change can be applied, and meanwhile prefetches what they touch besides records.
     fn check(&self, changes: &[u8]) -> Result<(), Malformed> {
         let mut rest = changes;
         while !rest.is_empty() {
-            let change = Change::<R>::read(&mut rest)?;
-            let (Change::Put(slot, _) | Change::Add(slot, _) | Change::Remove(slot)) = change else {
-                continue;
-            };
-            if slot.index() >= self.store.capacity() {
-                return Err(Malformed);
-            }
-            self.store.prefetch_record(slot);
-            // Adding to a record that is not here would mean that this copy has parted from the owner's.
-            if matches!(change, Change::Add(..))
-                && self.store.get(slot).is_none()
-                && !Self::puts(changes, slot)
-            {
-                return Err(Malformed);
+            match Change::<R>::read(&mut rest)? {
+                Change::Put(slot, _) | Change::Add(slot, _) | Change::Remove(slot)
+                    if slot.index() >= self.store.capacity() =>
+                {
+                    return Err(Malformed);
+                }
+                Change::Add(slot, delta) => match self.store.get(slot) {
+                    Some(&(mut record)) if delta.is_wide() => {
+                        delta.add_to(&mut record);
+                        self.store.prefetch_change(slot, Some(&record));
+                    }
+                    // Adding to a record that is not here would mean that this copy has parted from the owner's.
+                    None if !Self::puts(changes, slot) => return Err(Malformed),
+                    _ => {}
+                },
+                Change::Put(slot, record) => self.store.prefetch_change(slot, Some(&record)),
+                Change::Remove(slot) => self.store.prefetch_change(slot, None),
+                Change::CopyBegins(_) | Change::CopyEnds => {}
             }
         }
         Ok(())

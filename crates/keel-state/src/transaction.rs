@@ -57,6 +57,7 @@ impl<R: Record, D: Derived<R>> Transaction<'_, R, D> {
         let slot = self.store.vacant_slot()?;
         self.changes.put(slot, record);
         self.store.put(slot, record);
+        self.store.prefetch_vacancy();
         Some(slot)
     }
 

@@ -45,6 +45,12 @@ impl Occupancy {
         }
     }
 
+    /// Prefetches a subscriber.
+    #[inline]
+    pub(crate) fn prepare_for(&self, subscriber: Ipv4Addr) {
+        self.subscribers.prefetch(subscriber);
+    }
+
     /// Whether a subscriber may have one more live flow.
     pub(crate) fn check_room_for(&self, subscriber: Ipv4Addr) -> Result<(), DropReason> {
         match self.subscribers.get(subscriber) {
@@ -133,6 +139,28 @@ impl Derived<Flow> for Occupancy {
                 }
             }
             _ => self.change(old, new),
+        }
+    }
+
+    #[inline]
+    fn prepare(&self, old: Option<&Flow>, new: Option<&Flow>) {
+        match (old, new) {
+            (Some(old), Some(new)) if old.is_resting() != new.is_resting() => {
+                self.prepare_for(*new.inside().ip())
+            }
+            (Some(flow), None) | (None, Some(flow)) => {
+                self.prepare_for(*flow.inside().ip());
+                if let Some(number) =
+                    self.plan.nat.as_ref().and_then(|nat| nat.pool.number_of(*flow.external().ip()))
+                {
+                    self.ports.prefetch(
+                        number.saturating_sub(self.addresses.start) as usize,
+                        flow.protocol(),
+                        flow.external().port(),
+                    );
+                }
+            }
+            _ => {}
         }
     }
 

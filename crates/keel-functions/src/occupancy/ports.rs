@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use keel_memory::Flat;
+use keel_memory::{Flat, prefetch};
 use keel_packet::Protocol;
 use rand::Rng;
 use zerocopy::FromZeros;
@@ -92,9 +92,10 @@ impl Ports {
     /// Any of the free ports in a block that has one, all equally likely.
     pub fn draw_port(&self, address: usize, block: u16, protocol: Protocol, random: &mut impl Rng) -> u16 {
         let space = space_of(protocol);
+        let first = address * self.ports + usize::from(block) * self.block_size;
+        prefetch(&self.taken[space][first / WORD]);
         let held = self.held[self.blocks_of(address)][usize::from(block)][space];
         let mut skip = random.random_range(0..self.block_size as u32 - u32::from(held));
-        let first = address * self.ports + usize::from(block) * self.block_size;
         // The last word may run on into the next block, but the search ends before it gets there.
         for word in first / WORD..(first + self.block_size).div_ceil(WORD) {
             let free = !self.taken[space][word] & u64::MAX << first.saturating_sub(word * WORD);
@@ -106,6 +107,16 @@ impl Ports {
             skip -= free.count_ones();
         }
         unreachable!("block {block} of address {address} has more ports taken than the {held} it counts");
+    }
+
+    /// Prefetches what taking or giving back a port touches, if it is one of this shard's.
+    pub(super) fn prefetch(&self, address: usize, protocol: Protocol, port: u16) {
+        let (space, at) = (space_of(protocol), usize::from(port).saturating_sub(self.first_port));
+        self.taken[space].get((address * self.ports + at) / WORD).into_iter().for_each(prefetch);
+        self.held
+            .get(address * self.blocks_per_address + (at as u32 / self.block_size as u32) as usize)
+            .into_iter()
+            .for_each(prefetch);
     }
 
     /// Gives a free port to `holding`, and with it the port's block if that was nobody's.

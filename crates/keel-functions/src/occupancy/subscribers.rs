@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::net::Ipv4Addr;
 
-use keel_memory::Flat;
+use keel_memory::{Flat, prefetch};
 use zerocopy::FromZeros;
 
 use super::ports::Holding;
@@ -27,7 +27,7 @@ pub(super) struct Subscribers {
     capacity: usize,
     /// Secret, so that nobody can aim at one entry. It decides where an entry lies and nothing else, so
     /// copies need not agree on it, and it cannot make two runs differ.
-    hasher: RandomState,
+    secret: u64,
 }
 
 impl Subscribers {
@@ -36,7 +36,7 @@ impl Subscribers {
             entries: Flat::zeroed(capacity + capacity / 2 + 1),
             len: 0,
             capacity,
-            hasher: RandomState::new(),
+            secret: RandomState::new().hash_one(0),
         }
     }
 
@@ -50,6 +50,11 @@ impl Subscribers {
 
     pub fn is_nearly_full(&self) -> bool {
         self.len * 8 > self.capacity * 7
+    }
+
+    #[inline]
+    pub fn prefetch(&self, address: Ipv4Addr) {
+        prefetch(&self.entries[self.home(address)]);
     }
 
     pub fn get(&self, address: Ipv4Addr) -> Option<&Subscriber> {
@@ -117,7 +122,10 @@ impl Subscribers {
     }
 
     fn home(&self, address: Ipv4Addr) -> usize {
-        (((self.hasher.hash_one(address.to_bits()) >> 32) * self.entries.len() as u64) >> 32) as usize
+        // A subscriber does not choose its address, so this need not be as strong as the hash of a flow.
+        let hash = (u64::from(address.to_bits()) ^ self.secret).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        ((((hash ^ hash >> 32).wrapping_mul(self.secret | 1) >> 32) * self.entries.len() as u64) >> 32)
+            as usize
     }
 
     fn next(&self, at: usize) -> usize {

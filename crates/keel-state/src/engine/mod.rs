@@ -1,10 +1,10 @@
 //! One worker's share of the protocol: its shards, and the routes to all the others.
 
+mod chores;
 mod packets;
 mod roles;
 
-use std::time::Duration;
-
+use self::chores::Chores;
 use self::packets::Waiting;
 pub use self::roles::{Report, Standing};
 use crate::backup::Backup;
@@ -14,15 +14,8 @@ use crate::owner::Owner;
 use crate::queue::PacketQueue;
 use crate::{
     Channel, Epoch, Event, Member, NetworkFunction, NodeId, Output, Record, Settings, ShardId, ShardTime,
-    Slot, Store, Tally, Time, Transaction,
+    Store, Tally, Time,
 };
-
-/// How often expiry and the background copy run while the engine is busy.
-const CHORES: Duration = Duration::from_millis(1);
-/// And while it is idle.
-const IDLE_CHORES: Duration = Duration::from_millis(50);
-/// Alarms for each shard in one go, so that a mass expiry does not hold packets up.
-const ALARMS_AT_ONCE: usize = 128;
 
 /// Where an engine gets empty stores. Making and freeing one is slow, so a node has another thread do it.
 pub trait Stores<R: Record, D>: Send {
@@ -69,10 +62,7 @@ pub struct Engine<F: NetworkFunction> {
     active: Vec<ShardId>,
     /// For each node that cannot be reached directly, a member that can reach it.
     detours: Vec<(NodeId, Member)>,
-    chores_at: Time,
-    /// Whether the last chores left due alarms undone.
-    behind: bool,
-    due: Vec<Slot>,
+    chores: Chores,
     reports: Vec<Report>,
     events: Tally<Event>,
     drops: Tally<F::Drop>,
@@ -101,9 +91,7 @@ impl<F: NetworkFunction> Engine<F> {
             shards: (0..settings.shards).map(shard).collect(),
             active: Vec::new(),
             detours: Vec::new(),
-            chores_at: Time::default(),
-            behind: false,
-            due: Vec::with_capacity(ALARMS_AT_ONCE),
+            chores: Chores::default(),
             reports: Vec::new(),
             events: Tally::default(),
             drops: Tally::default(),
@@ -122,6 +110,7 @@ impl<F: NetworkFunction> Engine<F> {
         if channel == Channel::HandOff {
             return self.handle_handed_off(now, datagram, output);
         }
+        self.look_ahead(datagram);
         loop {
             let handled = match Message::read(&mut datagram) {
                 Ok(Some((term, message))) => self.handle_message(now, from, term, message, output),
@@ -129,35 +118,6 @@ impl<F: NetworkFunction> Engine<F> {
                 Err(_) => return self.events.count(Event::MessagesMalformed),
             };
             handled.unwrap_or_else(|event| self.events.count(event));
-        }
-    }
-
-    /// Expires records and advances background copies, if it is time to.
-    pub fn tick(&mut self, now: Time) {
-        let elapsed = now.since(self.chores_at);
-        if elapsed < CHORES && !self.behind {
-            return;
-        }
-        self.chores_at = now;
-        self.behind = false;
-        // Time that was not used is not saved up: a burst of copying would delay packets.
-        let mut copies = (elapsed.min(2 * CHORES) * self.settings.copy_rate).as_secs() as usize;
-        for &shard in &self.active {
-            self.due.clear();
-            match &mut self.shards[shard.index()].role {
-                Role::Owner(owner)
-                    if owner.is_serving() && owner.replica.log.bytes() < self.settings.log_bytes =>
-                {
-                    owner.set_time(now);
-                    let expire = |state: &mut Transaction<'_, _, _>, slot| self.function.expire(state, slot);
-                    self.events
-                        .add(Event::RecordsExpired, owner.expire(ALARMS_AT_ONCE, &mut self.due, expire));
-                    self.events.add(Event::RecordsCopied, owner.copy(&mut copies));
-                }
-                Role::Backup(backup) => backup.tend_timers(now, ALARMS_AT_ONCE, &mut self.due),
-                _ => {}
-            }
-            self.behind |= self.due.len() == ALARMS_AT_ONCE;
         }
     }
 
@@ -175,17 +135,6 @@ impl<F: NetworkFunction> Engine<F> {
             let shard = &self.shards[shard.index()];
             !matches!(shard.role, Role::Bystander) || !shard.waiting.is_empty()
         });
-    }
-
-    /// When the engine needs another round even if nothing arrives.
-    pub fn deadline(&self) -> Time {
-        let wait = |shard: &ShardId| match &self.shards[shard.index()].role {
-            _ if self.behind => Duration::ZERO,
-            Role::Owner(owner) if owner.is_copying() => CHORES,
-            Role::Owner(owner) if !owner.is_idle() => self.settings.retransmit,
-            _ => IDLE_CHORES,
-        };
-        self.chores_at + self.active.iter().map(wait).min().unwrap_or(IDLE_CHORES)
     }
 
     /// Says through which member to hand packets to each node that this one cannot reach.
@@ -218,6 +167,17 @@ impl<F: NetworkFunction> Engine<F> {
     /// The packets that the network function has dropped.
     pub fn drops(&self) -> &Tally<F::Drop> {
         &self.drops
+    }
+
+    /// Prefetches the records of every batch in a datagram. One batch alone is too short to hide the wait.
+    fn look_ahead(&self, mut datagram: &[u8]) {
+        while let Ok(Some((term, message))) = Message::read(&mut datagram) {
+            if let (Message::Batch(batch), Some(Role::Backup(backup))) =
+                (message, self.shards.get(term.shard.index()).map(|shard| &shard.role))
+            {
+                backup.replica.look_ahead(batch.changes);
+            }
+        }
     }
 
     fn handle_message(

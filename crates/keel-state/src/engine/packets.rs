@@ -151,8 +151,10 @@ impl<F: NetworkFunction> Engine<F> {
     #[inline]
     fn process(&mut self, now: Time, burst: &[Staged<'_, F::Parsed>]) {
         for Staged { class, hash, .. } in burst {
-            if let Role::Owner(owner) = &self.shards[class.shard.index()].role {
-                owner.replica.store.prefetch_match(class.index, *hash);
+            if let Role::Owner(owner) = &self.shards[class.shard.index()].role
+                && !owner.replica.store.prefetch_match(class.index, *hash)
+            {
+                self.function.prepare(owner.replica.store.derived(), &class.parsed);
             }
         }
         for Staged { packet, class, hash } in burst {

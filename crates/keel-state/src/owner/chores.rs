@@ -3,29 +3,34 @@
 use super::Owner;
 use crate::log::WINDOW;
 use crate::transaction::GRACE_MS;
-use crate::{Derived, Record, ShardTime, Slot, Transaction};
+use crate::{Derived, Record, ShardTime, Slot, Store, Transaction};
 
 impl<R: Record, D: Derived<R>> Owner<R, D> {
-    /// Looks at up to `most` due alarms, which it leaves in `due`, and returns how many records expired.
+    /// Looks at up to `most` due alarms, and returns how many records expired and whether there is more to do.
     pub fn expire(
         &mut self,
         most: usize,
         due: &mut Vec<Slot>,
         mut expire: impl FnMut(&mut Transaction<'_, R, D>, Slot),
-    ) -> usize {
+    ) -> (usize, bool) {
         let grace = if self.replica.store.short_of_room() { 0 } else { GRACE_MS };
         let horizon = self.writer.time.minus_millis(grace);
-        self.replica.store.ring(horizon, most, due);
+        let more = self.replica.store.ring(horizon, most, due);
+        let has_expired = |store: &Store<R, D>, slot| {
+            store.get(slot).is_some_and(|record| horizon.millis_since(record.deadline()) >= 0)
+        };
+        for &slot in due.iter().filter(|&&slot| has_expired(&self.replica.store, slot)) {
+            self.replica.store.prefetch_change(slot, None);
+        }
         let mut expired = 0;
         for &slot in due.iter() {
-            if self.replica.store.get(slot).is_some_and(|record| horizon.millis_since(record.deadline()) >= 0)
-            {
+            if has_expired(&self.replica.store, slot) {
                 self.writer.transact(&mut self.replica, self.term, |state| expire(state, slot));
                 expired += 1;
             }
             self.replica.store.rearm(slot, ShardTime(horizon.0.wrapping_add(1)));
         }
-        expired
+        (expired, more)
     }
 
     /// Whether a backup is still being filled.

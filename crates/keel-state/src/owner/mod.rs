@@ -84,6 +84,11 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         self.writer.time = self.replica.clock.time(now);
     }
 
+    /// Whether it may write to the log.
+    pub fn has_room(&self, log_bytes: usize) -> bool {
+        self.is_serving() && self.replica.log.bytes() < log_bytes
+    }
+
     /// Checks that there is room to process a packet. Nothing may change for a packet that cannot be held.
     #[inline]
     pub fn admit(&self, packet: &[u8], log_bytes: usize) -> Result<(), Event> {

@@ -117,12 +117,23 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         self.indexes[index].prefetch(hash);
     }
 
-    /// Prefetches the record that `find` will most likely return. The bucket should be in the cache by now.
+    /// Prefetches the record that `find` will most likely return, or returns false if there is none. The bucket
+    /// should be in the cache by now.
     #[inline]
-    pub(crate) fn prefetch_match(&self, index: usize, hash: u64) {
-        if let Some(slot) = self.indexes[index].find(hash, |_| true) {
-            self.prefetch_record(slot);
+    pub(crate) fn prefetch_match(&self, index: usize, hash: u64) -> bool {
+        self.indexes[index].find(hash, |_| true).inspect(|&slot| self.prefetch_record(slot)).is_some()
+    }
+
+    /// Prefetches all that replacing the slot's record with `new` would touch. A record that comes or goes misses
+    /// the cache half a dozen times, and one after the other those misses cost more than twenty packets.
+    #[inline]
+    pub(crate) fn prefetch_change(&self, slot: Slot, new: Option<&R>) {
+        let old = self.get(slot);
+        if let Some(record) = old.xor(new) {
+            (0..R::INDEXES).for_each(|index| self.prefetch_bucket(index, self.hash(record.key(index))));
         }
+        self.timers.prefetch(slot);
+        self.derived.prepare(old, new);
     }
 
     #[inline]
@@ -136,6 +147,14 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         }
         let at = self.occupied.next(self.last_filled, false).or_else(|| self.occupied.next(0, false))?;
         Some(Slot(at as u32))
+    }
+
+    /// Prefetches the slot that the next new record will get.
+    pub(crate) fn prefetch_vacancy(&self) {
+        if let Some(slot) = self.vacant_slot() {
+            self.prefetch_record(slot);
+            self.timers.prefetch(slot);
+        }
     }
 
     /// Creates or replaces the record in `slot`.
@@ -172,12 +191,13 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         self.derived.observe(Some(&old), None);
     }
 
-    /// Fills `due` with up to `most` slots whose deadline may have come by `now`. The caller must
-    /// [`rearm`](Self::rearm) each that it does not remove.
-    pub(crate) fn ring(&mut self, now: ShardTime, most: usize, due: &mut Vec<Slot>) {
+    /// Fills `due` with up to `most` slots whose deadline may have come by `now`, and returns whether there may
+    /// be more. The caller must [`rearm`](Self::rearm) each that it does not remove.
+    pub(crate) fn ring(&mut self, now: ShardTime, most: usize, due: &mut Vec<Slot>) -> bool {
         due.clear();
         self.timers.ring(now, most, due);
         due.iter().for_each(|&slot| self.prefetch_record(slot));
+        self.timers.is_ringing(now)
     }
 
     /// Sets the slot's alarm for its record's deadline, or for `earliest` if that is later.

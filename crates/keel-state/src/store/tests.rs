@@ -50,7 +50,7 @@ proptest! {
                 (None, None) => prop_assert_eq!(model.len(), capacity),
             }
             now = ShardTime(now.0.wrapping_add(step));
-            while { store.ring(now, 3, &mut due); !due.is_empty() } {
+            while store.ring(now, 3, &mut due) || !due.is_empty() {
                 for &slot in &due {
                     if now.millis_since(store.get(slot).unwrap().deadline) >= 0 {
                         store.remove(slot);

@@ -4,7 +4,9 @@
 //! node is no later than any of its sixteen children. A packet that only postpones its flow's deadline, as
 //! nearly all do, touches none of this: the alarm goes off early, and is set again then.
 
-use keel_memory::Flat;
+use keel_memory::{Flat, prefetch};
+
+use zerocopy::FromZeros;
 
 use crate::{ShardTime, Slot};
 
@@ -12,9 +14,15 @@ use crate::{ShardTime, Slot};
 const FAN: usize = 16;
 const OFF: u32 = 0;
 
+#[derive(Clone, Copy, FromZeros)]
+#[repr(C, align(64))]
+struct Group([u32; FAN]);
+
 pub(super) struct Timers {
     /// The slots' own alarms first, and last the level that is a single group.
-    levels: Vec<Flat<[u32; FAN]>>,
+    levels: Vec<Flat<Group>>,
+    /// The level and number of each group that a ring has looked at.
+    visited: Vec<(usize, usize)>,
 }
 
 impl Timers {
@@ -23,18 +31,23 @@ impl Timers {
         while let Some(groups @ 2..) = levels.last().map(|level| level.len()) {
             levels.push(Flat::zeroed(groups.div_ceil(FAN)));
         }
-        Self { levels }
+        Self { levels, visited: Vec::new() }
     }
 
     pub fn touch(&mut self) {
         self.levels.iter_mut().for_each(Flat::touch);
     }
 
+    #[inline]
+    pub fn prefetch(&self, slot: Slot) {
+        prefetch(&self.levels[0][slot.index() / FAN].0);
+    }
+
     /// Makes the slot's alarm go off at `time` or sooner.
     pub fn set(&mut self, slot: Slot, time: ShardTime) {
         let mut at = slot.index();
         for level in &mut self.levels {
-            let alarm = &mut level[at / FAN][at % FAN];
+            let alarm = &mut level[at / FAN].0[at % FAN];
             if wait(*alarm, time) <= 0 {
                 return;
             }
@@ -45,36 +58,59 @@ impl Timers {
 
     /// Turns the slot's alarm off. The levels above find out when they next ring.
     pub fn clear(&mut self, slot: Slot) {
-        self.levels[0][slot.index() / FAN][slot.index() % FAN] = OFF;
+        self.levels[0][slot.index() / FAN].0[slot.index() % FAN] = OFF;
     }
 
     /// Turns off alarms that are due at `now` and lists their slots, until `due` holds `most`.
+    ///
+    /// It goes down a level at a time, so that the groups of each level are fetched together.
     pub fn ring(&mut self, now: ShardTime, most: usize, due: &mut Vec<Slot>) {
-        self.ring_group(self.levels.len() - 1, 0, now, most, due);
+        let top = self.levels.len() - 1;
+        self.visited.clear();
+        self.visited.push((top, 0));
+        let (mut next, mut room) = (0, most);
+        while let Some(&(level, group)) = self.visited.get(next) {
+            if next > 0 && self.visited[next - 1].0 != level {
+                room = most;
+            }
+            next += 1;
+            let mut ringing = self.levels[level][group].ringing(now);
+            while ringing != 0 && room > 0 {
+                let child = ringing.trailing_zeros() as usize;
+                (ringing, room) = (ringing & (ringing - 1), room - 1);
+                if level == 0 {
+                    due.push(Slot((group * FAN + child) as u32));
+                    self.levels[0][group].0[child] = OFF;
+                } else {
+                    prefetch(&self.levels[level - 1][group * FAN + child]);
+                    self.visited.push((level - 1, group * FAN + child));
+                }
+            }
+        }
+        for &(level, group) in self.visited[1..].iter().rev() {
+            self.levels[level + 1][group / FAN].0[group % FAN] = self.levels[level][group].earliest(now);
+        }
     }
 
-    /// Returns the earliest alarm left in the group.
-    fn ring_group(
-        &mut self,
-        level: usize,
-        group: usize,
-        now: ShardTime,
-        most: usize,
-        due: &mut Vec<Slot>,
-    ) -> u32 {
-        for child in 0..FAN {
-            if wait(self.levels[level][group][child], now) > 0 || due.len() >= most {
-                continue;
-            }
-            let below = group * FAN + child;
-            self.levels[level][group][child] = if level == 0 {
-                due.push(Slot(below as u32));
-                OFF
-            } else {
-                self.ring_group(level - 1, below, now, most, due)
-            };
+    /// Whether any alarm may be due.
+    pub fn is_ringing(&self, now: ShardTime) -> bool {
+        self.levels[self.levels.len() - 1][0].ringing(now) != 0
+    }
+}
+
+impl Group {
+    /// A bit for each alarm that is due.
+    #[inline]
+    fn ringing(&self, now: ShardTime) -> u32 {
+        (0..FAN).fold(0, |bits, child| bits | u32::from(wait(self.0[child], now) <= 0) << child)
+    }
+
+    #[inline]
+    fn earliest(&self, now: ShardTime) -> u32 {
+        match self.0.iter().fold(i32::MAX, |least, &alarm| least.min(wait(alarm, now))) {
+            i32::MAX => OFF,
+            wait => now.0.wrapping_add_signed(wait),
         }
-        self.levels[level][group].into_iter().min_by_key(|&alarm| wait(alarm, now)).unwrap_or(OFF)
     }
 }
 

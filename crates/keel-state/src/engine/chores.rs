@@ -1,0 +1,87 @@
+//! Work that no packet asks for, cut into pieces small enough that no packet has to wait for it.
+
+use std::time::Duration;
+
+use super::{Engine, Role};
+use crate::{Event, NetworkFunction, ShardId, Slot, Time, Transaction};
+
+/// Each shard has its turn at expiry this often while the engine is busy.
+const TURN: Duration = Duration::from_millis(2);
+/// And this often while it is idle.
+const IDLE_TURN: Duration = Duration::from_millis(50);
+/// Between two pieces of work: the least, and the most while a copy is being made.
+const SHORTEST_STEP: Duration = Duration::from_micros(50);
+const COPY_STEP: Duration = Duration::from_millis(1);
+/// Alarms in one turn, so that a mass expiry does not hold packets up.
+const ALARMS_AT_ONCE: usize = 64;
+
+/// Where the work stands.
+#[derive(Default)]
+pub(super) struct Chores {
+    done_at: Time,
+    /// The place among the active shards of the one whose turn was last.
+    turn: usize,
+    /// Shards whose last turn left due alarms undone.
+    behind: Vec<ShardId>,
+    due: Vec<Slot>,
+}
+
+impl<F: NetworkFunction> Engine<F> {
+    /// Expires records and advances background copies, if it is time to.
+    pub fn tick(&mut self, now: Time) {
+        let elapsed = now.since(self.chores.done_at);
+        if elapsed < SHORTEST_STEP {
+            return;
+        }
+        self.chores.done_at = now;
+        if let Some(shard) = self.chores.behind.pop() {
+            self.expire(now, shard);
+        }
+        // Time that was not used is not saved up: a burst of either kind of work would delay packets.
+        let elapsed = elapsed.min(TURN);
+        for _ in
+            0..(self.active.len() * elapsed.subsec_nanos() as usize).div_ceil(TURN.subsec_nanos() as usize)
+        {
+            self.chores.turn = (self.chores.turn + 1) % self.active.len();
+            self.expire(now, self.active[self.chores.turn]);
+        }
+        let mut copies = (elapsed * self.settings.copy_rate).as_secs().max(1) as usize;
+        for &shard in &self.active {
+            if let Role::Owner(owner) = &mut self.shards[shard.index()].role
+                && owner.is_copying()
+                && owner.has_room(self.settings.log_bytes)
+            {
+                owner.set_time(now);
+                self.events.add(Event::RecordsCopied, owner.copy(&mut copies));
+            }
+        }
+    }
+
+    /// When the engine needs another round even if nothing arrives.
+    pub fn deadline(&self) -> Time {
+        let wait = |shard: &ShardId| match &self.shards[shard.index()].role {
+            _ if !self.chores.behind.is_empty() => SHORTEST_STEP,
+            Role::Owner(owner) if owner.is_copying() => COPY_STEP,
+            Role::Owner(owner) if !owner.is_idle() => self.settings.retransmit,
+            _ => IDLE_TURN,
+        };
+        self.chores.done_at + self.active.iter().map(wait).min().unwrap_or(IDLE_TURN)
+    }
+
+    fn expire(&mut self, now: Time, shard: ShardId) {
+        let more = match &mut self.shards[shard.index()].role {
+            Role::Owner(owner) if owner.has_room(self.settings.log_bytes) => {
+                owner.set_time(now);
+                let expire = |state: &mut Transaction<'_, _, _>, slot| self.function.expire(state, slot);
+                let (expired, more) = owner.expire(ALARMS_AT_ONCE, &mut self.chores.due, expire);
+                self.events.add(Event::RecordsExpired, expired);
+                more
+            }
+            Role::Backup(backup) => backup.tend_timers(now, ALARMS_AT_ONCE, &mut self.chores.due),
+            _ => false,
+        };
+        if more && !self.chores.behind.contains(&shard) {
+            self.chores.behind.insert(0, shard);
+        }
+    }
+}
