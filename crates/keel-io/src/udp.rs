@@ -188,6 +188,11 @@ impl Default for Inbox {
 }
 
 impl Inbox {
+    /// Whether the last call found nothing.
+    pub fn is_empty(&self) -> bool {
+        self.arrivals.is_empty()
+    }
+
     /// What was last received, oldest first.
     pub fn trains(&mut self) -> impl Iterator<Item = Train<'_>> {
         let slots = self.bytes.chunks_exact_mut(SLOT_BYTES);

@@ -343,7 +343,7 @@ impl World {
                 if channel == Channel::Log && from.node != member.node {
                     worker.heard_at = worker.heard_at.max(sent_at);
                 }
-                worker.engine.handle_datagram(now, from, channel, &bytes, &mut outbox);
+                worker.engine.handle_datagram(now, from, &bytes, &mut outbox);
             }
             Input::Adopt(shard, entry) => {
                 worker.engine.adopt(now, shard, &entry);

@@ -16,6 +16,8 @@ pub enum Event {
     DropNoOwner,
     /// The packet went from node to node without finding its owner.
     DropTooManyHops,
+    /// The packet was handed to a worker that is overloaded, or has just been stalled.
+    DropShed,
     /// The shard lost its state, and its ports are resting (rule 11).
     DropShardResting,
     /// The shard holds as many packets as it may.

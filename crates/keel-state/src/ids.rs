@@ -15,8 +15,9 @@ impl ShardId {
     }
 
     /// Which of a node's `workers` runs this shard.
+    #[inline]
     pub fn worker(self, workers: usize) -> usize {
-        self.index() % workers
+        if workers == 1 { 0 } else { (self.0 % workers as u16).into() }
     }
 }
 

@@ -97,9 +97,9 @@ impl<'a> Message<'a> {
         }
     }
 
-    /// Takes one message off the front of a datagram, or finds that only padding is left.
+    /// Takes one message off the front of a datagram, unless padding or a handed-off packet is there.
     pub fn read(datagram: &mut &'a [u8]) -> Result<Option<(Term, Self)>, Malformed> {
-        if datagram.first().is_none_or(|&kind| kind == PADDING) {
+        if datagram.first().is_none_or(|&kind| kind == PADDING || kind >= HAND_OFF) {
             return Ok(None);
         }
         let head: Head<()> = take(datagram)?;
@@ -137,8 +137,8 @@ pub(crate) struct Arrival {
 }
 
 impl Arrival {
-    /// To a node that no longer owns the shard, to a relay, to the owner, and one to spare.
-    const MAX_HOPS: u8 = 4;
+    /// To another worker, to a node that no longer owns the shard, to a relay, to the owner, and one to spare.
+    const MAX_HOPS: u8 = 5;
 
     pub fn from_wire(side: Side) -> Self {
         Self { route: side as u8, epoch: 0 }
@@ -165,17 +165,16 @@ impl Arrival {
         allowed
     }
 
-    /// Takes one handed-off packet off the front of a datagram, or finds that only padding is left.
+    /// Takes one handed-off packet off the front of a datagram, if one is there.
     #[inline]
     pub fn read<'a>(datagram: &mut &'a [u8]) -> Result<Option<(Self, &'a [u8])>, Malformed> {
         match datagram.first() {
-            None | Some(&PADDING) => Ok(None),
             Some(HAND_OFF..) => {
                 let [route, epoch, low, high] = take(datagram)?;
                 let packet = datagram.split_off(..u16::from_le_bytes([low, high]).into()).ok_or(Malformed)?;
                 Ok(Some((Self { route: route & !HAND_OFF, epoch }, packet)))
             }
-            Some(_) => Err(Malformed),
+            _ => Ok(None),
         }
     }
 

@@ -2,8 +2,7 @@
 
 use crate::{Event, Member, Released, Settings, ShardId, Tally, Time};
 
-/// The two kinds of traffic between workers. They are kept apart so that a flood of packets cannot crowd out
-/// the acknowledgements that would release them.
+/// The two kinds of message between workers. They may share a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Channel {
     /// Batches and acknowledgements.

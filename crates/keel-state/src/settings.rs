@@ -37,7 +37,7 @@ impl Settings {
             held_bytes: 4 << 20,
             log_bytes: 2 << 20,
             retransmit: Duration::from_millis(5),
-            copy_rate: 500_000,
+            copy_rate: 250_000,
         }
     }
 }

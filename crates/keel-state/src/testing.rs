@@ -94,10 +94,8 @@ impl<F: NetworkFunction> Network<F> {
     }
 
     /// Delivers one message, which need not be in flight.
-    pub fn deliver(&mut self, Datagram { from, to, channel, bytes }: &Datagram) {
-        self.round(*to, |engine, now, port| {
-            engine.handle_datagram(now, member(*from), *channel, bytes, port)
-        });
+    pub fn deliver(&mut self, Datagram { from, to, bytes, .. }: &Datagram) {
+        self.round(*to, |engine, now, port| engine.handle_datagram(now, member(*from), bytes, port));
     }
 
     /// Delivers messages, except those that `passes` rejects, until none is in flight.

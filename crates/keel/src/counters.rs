@@ -24,13 +24,15 @@ pub enum Counter {
     DropSendFailed,
     /// A datagram had queued up while the node was stalled (rule 10).
     DropQueuedInStall,
+    /// The queue to another worker of this node was full.
+    DropWorkerBehind,
     /// A frame came to the wrong thread, which could not pass it on.
     DropMisdirected,
-    /// Bytes of batches and acknowledgements sent, with their Ethernet, IP and UDP headers.
+    /// Bytes of batches and acknowledgements sent, with the padding and all the headers of their datagrams.
     LogBytes,
-    /// Bytes of handed-off packets sent, likewise.
+    /// Bytes of handed-off packets sent, with the headers of the datagrams that held nothing else.
     HandOffBytes,
-    /// Bytes of heartbeats sent, likewise.
+    /// Bytes of heartbeats sent, with all their headers.
     HeartbeatBytes,
     /// A message was for a node that has since restarted or gone, or its datagram could not be sent.
     MessagesUnsent,

@@ -14,61 +14,38 @@ use crate::config::Config;
 
 /// Room for every window of batches that peers may have in flight, and for a few milliseconds of packets.
 pub(crate) const SOCKET_BUFFER: usize = 16 << 20;
+/// A node's sockets are numbered in one byte.
+pub(crate) const MAX_WORKERS: usize = 254;
 /// The Ethernet, IPv4 and UDP headers of a datagram.
 const HEADERS: usize = 42;
 
-/// What a socket carries. A node's sockets are its *lanes*, and lane `n` is at `node.port + n`.
-#[derive(Clone, Copy)]
-pub(crate) enum Traffic {
-    Heartbeats,
-    Worker(Channel),
-}
-
-impl Traffic {
-    fn lane(self, worker: usize) -> u8 {
-        match self {
-            Self::Heartbeats => 0,
-            Self::Worker(Channel::Log) => 1 + 2 * worker as u8,
-            Self::Worker(Channel::HandOff) => 2 + 2 * worker as u8,
-        }
-    }
-
-    /// The inverse of `lane`, for a lane of this kind.
-    fn worker(lane: u8) -> usize {
-        usize::from(lane.saturating_sub(1) / 2)
-    }
-
-    fn counter(self) -> Counter {
-        match self {
-            Self::Heartbeats => Counter::HeartbeatBytes,
-            Self::Worker(Channel::Log) => Counter::LogBytes,
-            Self::Worker(Channel::HandOff) => Counter::HandOffBytes,
-        }
-    }
+/// Which of a node's sockets. Lane `n` is at `node.port + n`: the heartbeats' is 0, and the workers' follow.
+fn lane_of(worker: Option<usize>) -> u8 {
+    worker.map_or(0, |worker| 1 + worker as u8)
 }
 
 /// A socket that is bound, for a node that has not registered yet.
 pub(crate) struct Bound {
     socket: Socket,
-    traffic: Traffic,
     lane: u8,
 }
 
 impl Bound {
-    pub fn new(config: &Config, traffic: Traffic, worker: usize) -> Result<Self> {
-        let lane = traffic.lane(worker);
+    /// For a worker, or with none for heartbeats.
+    pub fn new(config: &Config, worker: Option<usize>) -> Result<Self> {
+        let lane = lane_of(worker);
         let address = SocketAddrV4::new(config.node.address, config.node.port + u16::from(lane));
         let socket = Socket::bind(address, SOCKET_BUFFER).with_context(|| {
             format!("cannot listen on {address}; `node.address` must be this machine's, and `node.port` and the ports above it free")
         })?;
-        Ok(Self { socket, traffic, lane })
+        Ok(Self { socket, lane })
     }
 
     pub fn into_link(self, config: &Config, me: Member) -> Link {
         Link {
             sender: Sender {
                 socket: self.socket,
-                traffic: self.traffic,
+                heartbeats: self.lane == lane_of(None),
                 stride: config.datagram_bytes(),
                 tally: Tally::default(),
             },
@@ -92,7 +69,7 @@ pub(crate) struct Link {
 
 struct Sender {
     socket: Socket,
-    traffic: Traffic,
+    heartbeats: bool,
     /// The length of every datagram of a train but the last.
     stride: usize,
     tally: Tally<Counter>,
@@ -112,6 +89,9 @@ struct Stream {
     train: Vec<u8>,
     /// Where the last starts.
     open: usize,
+    /// How many of the train's bytes are handed-off packets, and whether it has anything else.
+    handed_off: usize,
+    has_log: bool,
 }
 
 fn endpoint(member: Member, lane: u8) -> Endpoint {
@@ -123,17 +103,18 @@ impl Link {
     pub fn meet(&mut self, registration: &Registration) {
         let Registration { member, address, workers, gone, .. } = *registration;
         let stream = |worker| {
-            let lane = self.sender.traffic.lane(worker);
+            let lane = lane_of((!self.sender.heartbeats).then_some(worker));
             Stream {
                 address: SocketAddrV4::new(*address.ip(), address.port().wrapping_add(lane.into())),
                 sealer: Sealer::new(&self.key, self.me, endpoint(member, lane)),
                 opener: Opener::new(&self.key, endpoint(member, lane), self.me),
                 train: Vec::new(),
                 open: 0,
+                handed_off: 0,
+                has_log: false,
             }
         };
-        let streams =
-            if matches!(self.sender.traffic, Traffic::Heartbeats) { 1 } else { workers.clamp(1, 127) };
+        let streams = if self.sender.heartbeats { 1 } else { workers.clamp(1, MAX_WORKERS) };
         let peer = (!gone).then(|| Peer { member, streams: (0..streams).map(stream).collect() });
         self.flush();
         self.peers.resize_with(self.peers.len().max(member.node.index() + 1), || None);
@@ -142,7 +123,7 @@ impl Link {
 
     /// Queues a message for the worker of `to` that runs `shard`.
     #[inline]
-    pub fn send(&mut self, to: Member, shard: ShardId, head: &[u8], body: &[u8]) {
+    pub fn send(&mut self, to: Member, shard: ShardId, channel: Channel, head: &[u8], body: &[u8]) {
         let peer =
             self.peers.get_mut(to.node.index()).and_then(Option::as_mut).filter(|peer| peer.member == to);
         let Some(peer) = peer else { return self.sender.tally.count(Counter::MessagesUnsent) };
@@ -152,6 +133,10 @@ impl Link {
             self.unsent.push((to.node.index(), worker));
         }
         self.sender.make_room(stream, head.len() + body.len());
+        match channel {
+            Channel::HandOff => stream.handed_off += head.len() + body.len(),
+            Channel::Log => stream.has_log = true,
+        }
         stream.train.extend_from_slice(head);
         stream.train.extend_from_slice(body);
     }
@@ -170,7 +155,8 @@ impl Link {
         let opened = keel_seal::sender(datagram).and_then(|(node, lane)| {
             let peer =
                 self.peers.get_mut(usize::from(node)).and_then(Option::as_mut).ok_or(Rejected::Stranger)?;
-            let stream = peer.streams.get_mut(Traffic::worker(lane)).ok_or(Rejected::Stranger)?;
+            let stream =
+                peer.streams.get_mut(usize::from(lane.saturating_sub(1))).ok_or(Rejected::Stranger)?;
             Ok((peer.member, stream.opener.open(datagram)?))
         });
         opened.inspect_err(|&rejected| self.sender.tally.count(rejected.into())).ok()
@@ -221,10 +207,18 @@ impl Sender {
         stream.train.chunks_mut(stride).for_each(|datagram| stream.sealer.seal(datagram));
         let datagrams = stream.train.len().div_ceil(stride);
         match self.socket.send(stream.address, &stream.train, stride) {
-            Ok(()) => self.tally.add(self.traffic.counter(), stream.train.len() + datagrams * HEADERS),
+            Ok(()) => {
+                let bytes = stream.train.len() + datagrams * HEADERS;
+                let handed_off = if stream.has_log { stream.handed_off } else { bytes };
+                self.tally.add(Counter::HandOffBytes, handed_off);
+                self.tally.add(
+                    if self.heartbeats { Counter::HeartbeatBytes } else { Counter::LogBytes },
+                    bytes - handed_off,
+                );
+            }
             Err(_) => self.tally.add(Counter::MessagesUnsent, datagrams),
         }
         stream.train.clear();
-        stream.open = 0;
+        (stream.open, stream.handed_off, stream.has_log) = (0, 0, false);
     }
 }

@@ -11,7 +11,7 @@ use keel::config::Config;
 use keel_etcd::{Etcd, Update};
 use keel_functions::Protocol;
 use keel_load::net::{Generator, ShardOf};
-use keel_load::workload::Direction;
+use keel_load::workload::{Direction, HostileKind};
 use keel_load::{FlowKey, Scenario, Side};
 use tokio::runtime::Runtime;
 
@@ -20,16 +20,16 @@ use crate::Cluster;
 use crate::cluster::{Setting, node_name};
 use crate::system::wait;
 
-/// Room in the table beyond what the workload should need: for chance, and for shards that are busier than others.
-const HEADROOM: f64 = 1.25;
+/// Consecutive subscribers do not divide among the shards quite evenly.
+const UNEVEN: f64 = 1.02;
+/// Room for a shard that happens to have more of the busiest subscribers, in standard deviations.
+const BAD_LUCK: f64 = 5.0;
 
 /// The settings that a workload dictates, and tables of a size to suit it.
 pub fn settings_for(scenario: &Scenario, shards: usize) -> Result<Vec<Setting>> {
     let (workload, pace) = (&scenario.workload, scenario.parameters.pace);
     let (first, last) = (Ipv4Addr::from(scenario.pool.start), Ipv4Addr::from(scenario.pool.end - 1));
-    // A few subscribers may have most of the flows, and all be in one shard.
-    let flows = HEADROOM * scenario.most_flows(workload.port_rest_s + 0.1);
-    let flows = flows + (shards as f64 * 4.0 * f64::from(workload.port_limit)).min(8.0 * flows);
+    let flows = shards as f64 * flows_per_shard(scenario, shards);
     [
         format!("cluster.shards={shards}"),
         format!("nat.pool=[\"{first}-{last}\"]"),
@@ -37,7 +37,7 @@ pub fn settings_for(scenario: &Scenario, shards: usize) -> Result<Vec<Setting>> 
         format!("nat.port_rest_s={:?}", workload.port_rest_s),
         format!("subscribers.max={}", scenario.subscribers.len()),
         format!("subscribers.flow_limit={}", workload.port_limit),
-        format!("flows.max={}", flows.max(shards as f64) as u64),
+        format!("flows.max={}", flows.ceil() as u64),
         format!("timeouts.udp_s={:?}", workload.timeouts.udp_s / pace),
         format!("timeouts.tcp_s={:?}", workload.timeouts.tcp_s / pace),
         format!("timeouts.tcp_transitory_s={:?}", workload.timeouts.tcp_transitory_s / pace),
@@ -45,6 +45,27 @@ pub fn settings_for(scenario: &Scenario, shards: usize) -> Result<Vec<Setting>> 
     .iter()
     .map(|setting| setting.parse())
     .collect()
+}
+
+/// The most that any shard is likely to need.
+fn flows_per_shard(scenario: &Scenario, shards: usize) -> f64 {
+    let all = scenario.most_flows(scenario.workload.port_rest_s + 0.1);
+    let subscribers = scenario.subscribers.len() as f64;
+    let mut tiers = scenario.workload.skew.clone();
+    // A flood may be any share of the flows, and a block of subscribers carries a phase's extra load.
+    let floods = scenario.workload.hostile.iter().filter(|hostile| hostile.kind == HostileKind::SynFlood);
+    tiers.extend(floods.map(|flood| (flood.sources, 1.0)));
+    tiers.extend(
+        scenario.workload.phases.iter().filter(|phase| phase.load > 1.0).map(|phase| (phase.block, 1.0)),
+    );
+    let variance = |&(members, share): &(f64, f64)| {
+        let members = (members * subscribers).max(1.0);
+        let each = (share * all / members).min(2.0 * f64::from(scenario.workload.port_limit));
+        (members / shards as f64).max(1.0) * each * (each + 1.0)
+    };
+    let addresses = scenario.pool.len();
+    let mean = UNEVEN * all * addresses.div_ceil(shards) as f64 / addresses as f64;
+    1.0 + mean + BAD_LUCK * tiers.iter().map(variance).sum::<f64>().sqrt()
 }
 
 /// What a router needs for a route to each shard.

@@ -8,13 +8,13 @@ use self::chores::Chores;
 use self::packets::Waiting;
 pub use self::roles::{Report, Standing};
 use crate::backup::Backup;
-use crate::message::{Message, Term};
+use crate::message::{Malformed, Message, Term};
 use crate::output::Context;
 use crate::owner::Owner;
 use crate::queue::PacketQueue;
 use crate::{
-    Channel, Epoch, Event, Member, NetworkFunction, NodeId, Output, Record, Settings, ShardId, ShardTime,
-    Store, Tally, Time,
+    Epoch, Event, Member, NetworkFunction, NodeId, Output, Record, Settings, ShardId, ShardTime, Store,
+    Tally, Time,
 };
 
 /// Where an engine gets empty stores. Making and freeing one is slow, so a node has another thread do it.
@@ -39,6 +39,8 @@ enum Role<R: Record, D> {
 }
 
 struct Shard<R: Record, D> {
+    /// Whether this is the worker that has the shard, whenever its node does.
+    runs_here: bool,
     /// Of the newest entry adopted; zero before the first.
     epoch: Epoch,
     owner: Option<Member>,
@@ -63,6 +65,7 @@ pub struct Engine<F: NetworkFunction> {
     /// For each node that cannot be reached directly, a member that can reach it.
     detours: Vec<(NodeId, Member)>,
     chores: Chores,
+    shedding: bool,
     reports: Vec<Report>,
     events: Tally<Event>,
     drops: Tally<F::Drop>,
@@ -76,7 +79,8 @@ impl<F: NetworkFunction> Engine<F> {
         function: F,
         stores: impl Stores<F::Record, F::Derived> + 'static,
     ) -> Self {
-        let shard = |_| Shard {
+        let shard = |shard: usize| Shard {
+            runs_here: ShardId(shard as u16).worker(settings.workers) == settings.worker,
             epoch: Epoch(0),
             owner: None,
             role: Role::Bystander,
@@ -92,6 +96,7 @@ impl<F: NetworkFunction> Engine<F> {
             active: Vec::new(),
             detours: Vec::new(),
             chores: Chores::default(),
+            shedding: false,
             reports: Vec::new(),
             events: Tally::default(),
             drops: Tally::default(),
@@ -103,22 +108,22 @@ impl<F: NetworkFunction> Engine<F> {
         &mut self,
         now: Time,
         from: Member,
-        channel: Channel,
         mut datagram: &[u8],
         output: &mut impl Output,
     ) {
-        if channel == Channel::HandOff {
-            return self.handle_handed_off(now, datagram, output);
+        let mut left = usize::MAX;
+        while datagram.len() < std::mem::replace(&mut left, datagram.len()) {
+            let handled = self.handle_handed_off(now, &mut datagram, output);
+            if handled.and_then(|()| self.handle_messages(now, from, &mut datagram, output)).is_err() {
+                return self.events.count(Event::MessagesMalformed);
+            }
         }
-        self.look_ahead(datagram);
-        loop {
-            let handled = match Message::read(&mut datagram) {
-                Ok(Some((term, message))) => self.handle_message(now, from, term, message, output),
-                Ok(None) => return,
-                Err(_) => return self.events.count(Event::MessagesMalformed),
-            };
-            handled.unwrap_or_else(|event| self.events.count(event));
-        }
+    }
+
+    /// While this is set, handed-off packets are dropped unseen. A worker that cannot keep up so still gets to
+    /// the acknowledgements for the packets that it has already processed.
+    pub fn set_shedding(&mut self, shedding: bool) {
+        self.shedding = shedding;
     }
 
     /// Releases packets, and sends batches and acknowledgements. `now` must be a fresh reading (rule 10).
@@ -167,6 +172,22 @@ impl<F: NetworkFunction> Engine<F> {
     /// The packets that the network function has dropped.
     pub fn drops(&self) -> &Tally<F::Drop> {
         &self.drops
+    }
+
+    /// Takes the messages about logs that a datagram starts with.
+    fn handle_messages(
+        &mut self,
+        now: Time,
+        from: Member,
+        datagram: &mut &[u8],
+        output: &mut impl Output,
+    ) -> Result<(), Malformed> {
+        self.look_ahead(datagram);
+        while let Some((term, message)) = Message::read(datagram)? {
+            self.handle_message(now, from, term, message, output)
+                .unwrap_or_else(|event| self.events.count(event));
+        }
+        Ok(())
     }
 
     /// Prefetches the records of every batch in a datagram. One batch alone is too short to hide the wait.

@@ -4,7 +4,7 @@ use arrayvec::ArrayVec;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{Engine, Role};
-use crate::message::{Arrival, Term};
+use crate::message::{Arrival, Malformed, Term};
 use crate::queue::PacketQueue;
 use crate::{Classified, Event, NetworkFunction, Output, ShardId, Side, Time};
 
@@ -41,12 +41,23 @@ impl<F: NetworkFunction> Engine<F> {
         self.handle_arrivals(now, arrivals, output);
     }
 
-    pub(super) fn handle_handed_off(&mut self, now: Time, mut datagram: &[u8], output: &mut impl Output) {
-        let mut malformed = false;
-        let packets =
-            std::iter::from_fn(|| Arrival::read(&mut datagram).inspect_err(|_| malformed = true).ok()?);
-        self.handle_arrivals(now, packets, output);
-        self.events.add(Event::MessagesMalformed, malformed.into());
+    /// Takes the handed-off packets that a datagram starts with.
+    pub(super) fn handle_handed_off(
+        &mut self,
+        now: Time,
+        datagram: &mut &[u8],
+        output: &mut impl Output,
+    ) -> Result<(), Malformed> {
+        let mut result = Ok(());
+        let mut packets =
+            std::iter::from_fn(|| Arrival::read(datagram).map_err(|error| result = Err(error)).ok()?)
+                .peekable();
+        if self.shedding {
+            self.events.add(Event::DropShed, packets.count());
+        } else if packets.peek().is_some() {
+            self.handle_arrivals(now, packets, output);
+        }
+        result
     }
 
     /// Drops waiting packets that have gone stale, and routes the rest again if their wait is over. Returns
@@ -120,13 +131,14 @@ impl<F: NetworkFunction> Engine<F> {
                 return Some(Staged { packet, class, hash });
             }
             (Role::Owner(_), _) => self.wait(now, arrival, packet, class.shard),
-            _ if arrival.is_ahead_of(shard.epoch) && self.runs(class.shard) => {
+            _ if arrival.is_ahead_of(shard.epoch) && shard.runs_here => {
                 self.wait(now, arrival, packet, class.shard);
             }
             (_, None) => self.events.count(Event::DropNoOwner),
             (_, Some(owner)) => {
                 let detour = self.detours.iter().find(|(unreachable, _)| *unreachable == owner.node);
-                let to = detour.map_or(owner, |&(_, relay)| relay);
+                // By way of the worker here that runs the shard, whose trains to the owner are the full ones.
+                let to = if shard.runs_here { detour.map_or(owner, |&(_, relay)| relay) } else { self.me };
                 let sent =
                     arrival.hand_off(packet, to, Term { shard: class.shard, epoch: shard.epoch }, output);
                 self.events.count(if sent { Event::PacketsHandedOff } else { Event::DropTooManyHops });

@@ -50,7 +50,7 @@ impl<F: NetworkFunction> Engine<F> {
         let follows_on = entry.epoch == shard.epoch.next();
         (shard.epoch, shard.owner) = (entry.epoch, Some(entry.owner.member));
         let role = std::mem::replace(&mut shard.role, Role::Bystander);
-        if !self.runs(id) {
+        if !shard.runs_here {
             return;
         }
         let leads = entry.owner.member == self.me;
@@ -93,10 +93,6 @@ impl<F: NetworkFunction> Engine<F> {
     /// The latest standing of every shard that this worker has a copy of.
     pub fn standings(&self) -> impl Iterator<Item = Report> {
         self.active.iter().filter_map(|shard| self.shards[shard.index()].reported)
-    }
-
-    pub(super) fn runs(&self, shard: ShardId) -> bool {
-        shard.worker(self.settings.workers) == self.settings.worker
     }
 
     pub(super) fn report_changes(&mut self, id: ShardId) {

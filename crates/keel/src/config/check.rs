@@ -7,15 +7,13 @@ use std::ops::RangeInclusive;
 use anyhow::{Result, ensure};
 
 use super::{Cluster, Node, Wire};
-
-/// A node's sockets are numbered in one byte, and each worker has two.
-const MAX_WORKERS: usize = 127;
+use crate::link::MAX_WORKERS;
 
 pub(super) fn node(node: &Node) -> Result<()> {
     name("node.name", &node.name)?;
     unicast("node.address", node.address)?;
     within("node.workers", node.workers, 1..=MAX_WORKERS)?;
-    within("node.port", node.port, 1..=u16::MAX - 2 * node.workers as u16)?;
+    within("node.port", node.port, 1..=u16::MAX - node.workers as u16)?;
     ensure!(
         node.cpus.is_empty() || node.cpus.len() == node.workers,
         "`node.cpus` lists {} CPUs but `node.workers` is {}; list one for each worker, or none",

@@ -16,6 +16,9 @@ use keel_seal::ClusterKey;
 use self::file::File;
 pub use self::file::{Cluster, Network, Node, Router, Wire};
 
+/// A batch that does not fit in what is left of a datagram leaves that as padding, so it is kept well below a
+/// jumbo frame.
+const LONGEST_BATCH: usize = 2048;
 /// The IPv4 and UDP headers.
 const UDP_OVERHEAD: usize = 28;
 
@@ -143,7 +146,7 @@ impl Config {
         keel_state::Settings {
             worker,
             workers: self.node.workers,
-            message_bytes: self.datagram_bytes() - keel_seal::OVERHEAD,
+            message_bytes: (self.datagram_bytes() - keel_seal::OVERHEAD).min(LONGEST_BATCH),
             hold: Duration::from_millis(self.cluster.hold_ms),
             ..keel_state::Settings::new(self.cluster.shards.into())
         }

@@ -41,10 +41,19 @@ pub(super) struct Mailbox<T> {
 }
 
 impl<T> Mailbox<T> {
-    /// Everything that has come.
-    pub fn collect(&self) -> Vec<T> {
+    /// Call this after being woken by the mailbox, and before looking in it.
+    pub fn silence(&self) {
         self.bell.silence();
-        self.receiver.try_iter().collect()
+    }
+
+    /// The next letter, if one has come. It costs no system call.
+    pub fn take(&self) -> Option<T> {
+        self.receiver.try_recv().ok()
+    }
+
+    /// What wakes its thread.
+    pub fn bell(&self) -> Arc<Bell> {
+        self.bell.clone()
     }
 }
 

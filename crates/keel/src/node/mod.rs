@@ -10,6 +10,7 @@
 mod join;
 mod mailbox;
 mod pulse;
+mod siblings;
 mod spares;
 mod survey;
 mod worker;
@@ -18,17 +19,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use keel_etcd::{Etcd, Update};
-use keel_state::Channel;
 use tokio::net::TcpListener;
 use tracing::{info, warn};
 
 use self::mailbox::mailbox;
 use self::pulse::Pulse;
+use self::siblings::Siblings;
 use self::spares::Spares;
 use self::survey::Survey;
 use self::worker::{Progress, Worker};
 use crate::config::Config;
-use crate::link::{Bound, SOCKET_BUFFER, Traffic};
+use crate::link::{Bound, SOCKET_BUFFER};
 use crate::{admin, wire};
 
 /// Proposals that may wait for the main thread. One that is dropped is made again.
@@ -47,12 +48,10 @@ pub fn run(config: Config) -> Result<()> {
 async fn serve(config: Config) -> Result<()> {
     // Sockets come first. A second process started by mistake then fails here, before it can register in place
     // of the one that is running.
-    let heartbeats = Bound::new(&config, Traffic::Heartbeats, 0)?;
-    let lanes = |worker| -> Result<_> {
-        let bind = |channel| Bound::new(&config, Traffic::Worker(channel), worker);
-        Ok([bind(Channel::Log)?, bind(Channel::HandOff)?])
-    };
-    let lanes = (0..config.node.workers).map(lanes).collect::<Result<Vec<_>>>()?;
+    let heartbeats = Bound::new(&config, None)?;
+    let lanes = (0..config.node.workers)
+        .map(|worker| Bound::new(&config, Some(worker)))
+        .collect::<Result<Vec<_>>>()?;
     let commands = TcpListener::bind(config.address()).await;
     let commands = commands
         .with_context(|| format!("cannot listen on {}; choose a free `node.port`", config.address()))?;
@@ -71,14 +70,21 @@ async fn serve(config: Config) -> Result<()> {
     let capacity = 1024 + 4 * usize::from(config.cluster.shards);
     let (to_pulse, pulse_mail) = mailbox(capacity)?;
     let mut workers = Vec::new();
-    for (number, (lanes, tunnel)) in lanes.into_iter().zip(tunnels).enumerate() {
-        let (to_worker, mail) = mailbox(capacity)?;
-        let progress = Arc::new(Progress::default());
-        let links = lanes.map(|lane| lane.into_link(&config, me.member));
-        let ends = worker::Ends { links, tunnel, mail, pulse: to_pulse.clone(), progress: progress.clone() };
+    let mailboxes = lanes.iter().map(|_| mailbox(capacity)).collect::<Result<Vec<_>, _>>()?;
+    let siblings = Siblings::join(mailboxes.iter().map(|(_, mail)| mail.bell()).collect());
+    let parts = lanes.into_iter().zip(tunnels).zip(mailboxes.into_iter().zip(siblings));
+    for (number, ((lane, tunnel), ((to_worker, mail), siblings))) in parts.enumerate() {
+        let (link, progress) = (lane.into_link(&config, me.member), Arc::new(Progress::default()));
+        let ends = worker::Ends {
+            link,
+            siblings,
+            tunnel,
+            mail,
+            pulse: to_pulse.clone(),
+            progress: progress.clone(),
+        };
         let worker = Worker::new(&config, me.member, number, ends, spares.clone())?;
-        let cpu = config.node.cpus.get(number).copied();
-        spawn(format!("worker-{number}"), move || worker.run(cpu))?;
+        spawn(format!("worker-{number}"), move || worker.run())?;
         workers.push((to_worker, progress));
     }
     let survey = Survey {

@@ -11,7 +11,7 @@ use keel_cluster::{Action, Control, Failover, Proposal, Readiness, Registration}
 use keel_etcd::{Contents, Update};
 use keel_io::{Inbox, Socket, wait_readable};
 use keel_packet::bfd::Permit;
-use keel_state::{Report, ShardId, Tally, Time};
+use keel_state::{Channel, Report, ShardId, Tally, Time};
 use tracing::{info, warn};
 
 use super::mailbox::{Mailbox, Sender};
@@ -70,7 +70,7 @@ impl Pulse {
     pub fn new(config: &Config, me: &Registration, ends: Ends) -> Self {
         let Ends { heartbeats, neighbours, mail, workers, proposals, spares } = ends;
         let (settings, now) = (config.control_settings(), crate::now());
-        let pulse = Self {
+        Self {
             me: me.clone(),
             control: Control::new(me, settings, now),
             heartbeats,
@@ -86,10 +86,7 @@ impl Pulse {
             stall: settings.timeout / 2,
             woke_at: now,
             tally: Tally::default(),
-        };
-        // A worker hands packets to the node's other workers as it does to any others.
-        pulse.tell_workers(|| Command::Meet(me.clone()));
-        pulse
+        }
     }
 
     /// Returns when this run of the node has been replaced.
@@ -110,7 +107,10 @@ impl Pulse {
                 self.neighbours.excuse(now);
             }
             if mail {
-                self.mail.collect().into_iter().for_each(|input| self.handle(now, input));
+                self.mail.silence();
+                while let Some(input) = self.mail.take() {
+                    self.handle(now, input);
+                }
             }
             if heartbeats {
                 self.read_heartbeats(now);
@@ -212,7 +212,7 @@ impl Pulse {
         while let Some(action) = self.control.poll_action() {
             match action {
                 Action::Send(to, heartbeat) => {
-                    self.heartbeats.send(to, ShardId(0), &heartbeat, &[]);
+                    self.heartbeats.send(to, ShardId(0), Channel::Log, &heartbeat, &[]);
                     self.heartbeats.flush();
                 }
                 Action::Adopt(shard, entry) => self.tell_workers(|| Command::Adopt(shard, entry.clone())),

@@ -12,6 +12,9 @@ use crate::config::Config;
 
 type Store = keel_state::Store<Flow, Occupancy>;
 
+/// The most that a cluster is expected to have been created with.
+const SHARDS_PER_WORKER: usize = 16;
+
 /// Never more than one for each table, or for each registration.
 enum News {
     Nodes(usize),
@@ -28,15 +31,21 @@ pub(super) struct Spares {
 }
 
 impl Spares {
-    /// Starts making tables for a node's share in a cluster of `nodes`.
+    /// Returns once there are tables for a node's share in a cluster of `nodes`. A node that took shards sooner
+    /// would hold up their owners at every page fault.
     pub fn start(config: &Config, nodes: usize) -> Result<Self> {
         let (news, inbox) = mpsc::channel();
         let spares = Self { plan: config.plan.clone(), ready: Arc::default(), news };
         let keel_cluster::Settings { shards, copies, .. } = config.control_settings();
         // What a node holds once another has failed, and one more for a planned move.
-        let wanted = move |nodes: usize| ((copies * shards).div_ceil(nodes.max(3) - 1) + 1).min(shards);
+        // The first nodes of a large cluster expect the rest.
+        let least_nodes = (shards / (SHARDS_PER_WORKER * config.node.workers)).max(3);
+        let wanted =
+            move |nodes: usize| ((copies * shards).div_ceil(nodes.max(least_nodes) - 1) + 1).min(shards);
+        let tables = wanted(nodes);
+        (0..tables).for_each(|_| spares.add());
         let keeper = spares.clone();
-        super::spawn("spares".to_owned(), move || keeper.keep(&inbox, nodes, wanted))?;
+        super::spawn("spares".to_owned(), move || keeper.keep(&inbox, nodes, tables, wanted))?;
         Ok(spares)
     }
 
@@ -44,8 +53,13 @@ impl Spares {
         self.tell(News::Nodes(nodes));
     }
 
-    fn keep(&self, inbox: &mpsc::Receiver<News>, mut nodes: usize, wanted: impl Fn(usize) -> usize) {
-        let mut tables = 0;
+    fn keep(
+        &self,
+        inbox: &mpsc::Receiver<News>,
+        mut nodes: usize,
+        mut tables: usize,
+        wanted: impl Fn(usize) -> usize,
+    ) {
         loop {
             let news = if tables < wanted(nodes) { inbox.try_recv().ok() } else { inbox.recv().ok() };
             match news {
@@ -56,9 +70,7 @@ impl Spares {
                     tables -= 1;
                 }
                 None => {
-                    let mut store = self.make();
-                    store.touch();
-                    self.ready().push(store);
+                    self.add();
                     tables += 1;
                 }
             }
@@ -68,6 +80,12 @@ impl Spares {
                 tables -= 1;
             }
         }
+    }
+
+    fn add(&self) {
+        let mut store = self.make();
+        store.touch();
+        self.ready().push(store);
     }
 
     fn make(&self) -> Store {

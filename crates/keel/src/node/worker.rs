@@ -1,4 +1,4 @@
-//! A worker thread: an engine, its three sockets, and the loop that joins them.
+//! A worker thread: an engine, its two sockets, and the loop that joins them.
 
 use std::collections::BTreeMap;
 use std::os::fd::AsFd;
@@ -17,15 +17,17 @@ use tracing::warn;
 
 use super::mailbox::{Mailbox, Sender};
 use super::pulse;
+use super::siblings::Siblings;
 use super::spares::Spares;
 use crate::Counter;
 use crate::config::Config;
 use crate::link::Link;
 use crate::wire::{Egress, Ingress, NextHop};
 
-/// How many times in one round the log's socket is read, if it stays full. The others are read once, so under
-/// overload it is new packets that are lost and not the acknowledgements for those already processed.
-const LOG_READS: usize = 4;
+/// A worker with a CPU of its own polls for this long before it sleeps. Being woken costs both ends about as much.
+const POLL: Duration = Duration::from_micros(100);
+/// A worker whose peers' socket has not been empty for this long is overloaded, and not merely late.
+const OVERLOADED_AFTER: Duration = Duration::from_millis(20);
 /// Enough reads to empty a full socket, and a limit in case a flood keeps it full.
 const READS_TO_EMPTY: usize = 4096;
 
@@ -55,8 +57,8 @@ pub(super) enum Command {
 
 /// What joins a worker to the rest of the node.
 pub(super) struct Ends {
-    /// In the order of [`Channel`]'s variants.
-    pub links: [Link; 2],
+    pub link: Link,
+    pub siblings: Siblings,
     pub tunnel: Socket,
     pub mail: Mailbox<Command>,
     pub pulse: Sender<pulse::Input>,
@@ -64,14 +66,19 @@ pub(super) struct Ends {
 }
 
 struct Sockets {
-    links: [Link; 2],
+    me: Member,
+    link: Link,
+    siblings: Siblings,
     egress: Egress,
 }
 
 impl Output for Sockets {
     #[inline]
     fn send(&mut self, to: Member, shard: ShardId, channel: Channel, head: &[u8], body: &[u8]) {
-        self.links[channel as usize].send(to, shard, head, body);
+        match to == self.me {
+            true => self.siblings.send(shard, head, body),
+            false => self.link.send(to, shard, channel, head, body),
+        }
     }
 
     #[inline]
@@ -86,6 +93,11 @@ pub(super) struct Worker {
     tunnel: Socket,
     ingress: Ingress,
     inbox: Inbox,
+    from_siblings: Vec<u8>,
+    cpu: Option<usize>,
+    /// Whether the peers' socket had more than the last read took, and when it last did not.
+    behind: bool,
+    caught_up_at: Time,
     mail: Mailbox<Command>,
     pulse: Sender<pulse::Input>,
     /// The newest report of each shard that the pulse thread has not had yet.
@@ -99,15 +111,19 @@ pub(super) struct Worker {
 
 impl Worker {
     pub fn new(config: &Config, me: Member, number: usize, ends: Ends, spares: Spares) -> Result<Self> {
-        let Ends { links, tunnel, mail, pulse, progress } = ends;
+        let Ends { link, siblings, tunnel, mail, pulse, progress } = ends;
         let settings = config.engine_settings(number);
         progress.note(crate::now());
         Ok(Self {
             engine: Engine::new(me, settings, Middlebox::new(config.plan.clone(), rand::random()), spares),
-            sockets: Sockets { links, egress: Egress::new(&config.wire, tunnel.try_clone()?) },
+            sockets: Sockets { me, link, siblings, egress: Egress::new(&config.wire, tunnel.try_clone()?) },
             tunnel,
             ingress: Ingress::new(&config.wire),
             inbox: Inbox::default(),
+            from_siblings: Vec::new(),
+            cpu: config.node.cpus.get(number).copied(),
+            behind: false,
+            caught_up_at: crate::now(),
             mail,
             pulse,
             reports: BTreeMap::new(),
@@ -118,19 +134,22 @@ impl Worker {
         })
     }
 
-    pub fn run(mut self, cpu: Option<usize>) {
-        if let Some(Err(error)) = cpu.map(keel_io::pin) {
-            warn!("cannot pin a worker to CPU {cpu:?} ({error}); check `node.cpus`");
-        }
-        let mut began = crate::now();
+    pub fn run(mut self) {
+        let pinned = self.cpu.is_some_and(|cpu| {
+            keel_io::pin(cpu)
+                .inspect_err(|error| warn!("cannot pin a worker to CPU {cpu} ({error}); check `node.cpus`"))
+                .is_ok()
+        });
+        let (mut began, mut busy_at) = (crate::now(), Time::default());
         loop {
-            let deadline = self.engine.deadline();
-            let [log, hand_off] = &self.sockets.links;
-            let sources = [self.mail.as_fd(), log.as_fd(), hand_off.as_fd(), self.tunnel.as_fd()];
-            self.fresh_until = began.max(deadline) + self.hold;
-            let readable = wait_readable(sources, deadline.since(crate::now()));
+            self.fresh_until = began + self.hold;
+            if !pinned || began.since(busy_at) > POLL {
+                self.sleep(began);
+            }
             began = crate::now();
-            self.round(began, readable);
+            if self.round(began) {
+                busy_at = crate::now();
+            }
         }
     }
 
@@ -139,39 +158,48 @@ impl Worker {
     }
 
     pub fn counters(&self) -> impl Iterator<Item = (String, u64)> {
-        let [log, hand_off] = &self.sockets.links;
-        let at_sockets =
-            [&self.tally, log.tally(), hand_off.tally(), self.ingress.tally(), self.sockets.egress.tally()];
+        let Sockets { link, siblings, egress, .. } = &self.sockets;
+        let at_sockets = [&self.tally, link.tally(), &siblings.tally, self.ingress.tally(), egress.tally()];
         let named = at_sockets.into_iter().flat_map(Tally::iter).chain(self.engine.events().iter());
         let drops = self.engine.drops().iter().map(|(reason, count)| (format!("drop_{reason}"), count));
         named.map(|(name, count)| (name.to_owned(), count)).chain(drops)
     }
 
-    fn round(&mut self, now: Time, [mail, log, hand_off, tunnel]: [bool; 4]) {
+    /// Returns when there is input, or the engine has something to do.
+    fn sleep(&mut self, began: Time) {
+        let deadline = self.engine.deadline();
+        self.fresh_until = began.max(deadline) + self.hold;
+        let sources = [self.mail.as_fd(), self.sockets.link.as_fd(), self.tunnel.as_fd()];
+        if let Some([true, ..]) =
+            self.sockets.siblings.sleep(|| wait_readable(sources, deadline.since(crate::now())))
+        {
+            self.mail.silence();
+        }
+    }
+
+    /// Returns whether there was any input.
+    fn round(&mut self, now: Time) -> bool {
         self.progress.note(now);
-        if mail {
-            self.mail.collect().into_iter().for_each(|command| self.obey(now, command));
-            self.flush();
+        while let Some(command) = self.mail.take() {
+            self.obey(now, command);
         }
         self.engine.tick(now);
-        if log {
-            (0..LOG_READS).take_while(|_| self.read_link(Channel::Log)).for_each(drop);
-        }
-        if hand_off {
-            self.read_link(Channel::HandOff);
-        }
-        if tunnel {
-            self.read_tunnel();
+        let overloaded = now.since(self.caught_up_at) > OVERLOADED_AFTER && self.behind;
+        let mut busy = self.read_peers(overloaded) | self.read_siblings();
+        // Packets that other nodes have already spent time on come before new ones.
+        if !self.behind {
+            busy |= self.read_tunnel();
         }
         if crate::now() > self.fresh_until {
             self.discard_queued_packets();
         }
         self.flush();
+        busy
     }
 
     fn obey(&mut self, now: Time, command: Command) {
         match command {
-            Command::Meet(node) => self.sockets.links.iter_mut().for_each(|link| link.meet(&node)),
+            Command::Meet(node) => self.sockets.link.meet(&node),
             Command::Adopt(shard, entry) => self.engine.adopt(now, shard, &entry),
             Command::Stop(shard, epoch) => self.engine.stop(now, shard, epoch),
             Command::Detour(detours) => self.engine.set_detours(detours),
@@ -180,65 +208,69 @@ impl Worker {
         }
     }
 
-    /// Returns whether more may be waiting.
-    fn read_link(&mut self, channel: Channel) -> bool {
-        let more = self.sockets.links[channel as usize].socket().receive(&mut self.inbox);
+    fn read_peers(&mut self, overloaded: bool) -> bool {
+        let more = self.sockets.link.socket().receive(&mut self.inbox);
         let now = crate::now();
-        if channel == Channel::HandOff && self.discard_if_stalled(now) {
-            return more;
+        if !std::mem::replace(&mut self.behind, more) {
+            self.caught_up_at = now;
         }
+        self.engine.set_shedding(overloaded || now > self.fresh_until);
         for datagram in self.inbox.trains().flat_map(|train| train.datagrams) {
-            if let Some((from, payload)) = self.sockets.links[channel as usize].open(datagram) {
-                self.engine.handle_datagram(now, from, channel, payload, &mut self.sockets);
+            if let Some((from, payload)) = self.sockets.link.open(datagram) {
+                self.engine.handle_datagram(now, from, payload, &mut self.sockets);
             }
         }
-        more
+        !self.inbox.is_empty()
     }
 
-    fn read_tunnel(&mut self) {
-        self.tunnel.receive(&mut self.inbox);
+    fn read_siblings(&mut self) -> bool {
+        self.sockets.siblings.receive(&mut self.from_siblings);
+        if self.from_siblings.is_empty() {
+            return false;
+        }
         let now = crate::now();
-        if self.discard_if_stalled(now) {
-            return;
+        self.engine.set_shedding(now > self.fresh_until);
+        self.engine.handle_datagram(now, self.sockets.me, &self.from_siblings, &mut self.sockets);
+        true
+    }
+
+    fn read_tunnel(&mut self) -> bool {
+        self.tunnel.receive(&mut self.inbox);
+        if self.inbox.is_empty() {
+            return false;
+        }
+        let now = crate::now();
+        if now > self.fresh_until {
+            self.tally.add(
+                Counter::DropQueuedInStall,
+                self.inbox.trains().map(|train| train.datagrams.len()).sum(),
+            );
+            return true;
         }
         let packets = self.ingress.packets(self.inbox.trains(), |frame| {
             let passed_on = self.pulse.try_send(pulse::Input::Frame(frame));
             self.tally.add(Counter::DropMisdirected, usize::from(!passed_on));
         });
         self.engine.handle_packets(now, packets, &mut self.sockets);
-    }
-
-    fn discard_if_stalled(&mut self, now: Time) -> bool {
-        let stalled = now > self.fresh_until;
-        if stalled {
-            self.tally.add(Counter::DropQueuedInStall, datagrams(&mut self.inbox));
-        }
-        stalled
+        true
     }
 
     /// Rule 10: a packet that was sent long ago must not come out as if it were new.
     fn discard_queued_packets(&mut self) {
-        for socket in [&self.tunnel, self.sockets.links[Channel::HandOff as usize].socket()] {
-            for _ in 0..READS_TO_EMPTY {
-                let more = socket.receive(&mut self.inbox);
-                self.tally.add(Counter::DropQueuedInStall, datagrams(&mut self.inbox));
-                if !more {
-                    break;
-                }
+        for _ in 0..READS_TO_EMPTY {
+            if !(self.read_peers(true) | self.read_siblings() | self.read_tunnel()) {
+                break;
             }
         }
     }
 
     fn flush(&mut self) {
         self.engine.flush(crate::now(), &mut self.sockets);
-        self.sockets.links.iter_mut().for_each(Link::flush);
+        self.sockets.siblings.flush();
+        self.sockets.link.flush();
         self.sockets.egress.flush();
         // The pulse thread may be waiting for room in our mailbox, so we must not wait for room in its.
         self.reports.extend(self.engine.poll_report().map(|report| (report.shard, report)));
         self.reports.retain(|_, &mut report| !self.pulse.try_send(pulse::Input::Report(report)));
     }
-}
-
-fn datagrams(inbox: &mut Inbox) -> usize {
-    inbox.trains().map(|train| train.datagrams.len()).sum()
 }

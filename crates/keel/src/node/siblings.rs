@@ -1,0 +1,108 @@
+//! Queues between the workers of one node.
+//!
+//! A packet first goes to the worker here that runs its shard, and only from there to the shard's owner. If each
+//! worker sent straight to every worker of every node, its trains would be that many times shorter.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering, fence};
+
+use keel_io::Bell;
+use keel_state::{ShardId, Tally};
+use rtrb::{Consumer, Producer, RingBuffer};
+
+use crate::Counter;
+
+/// For all the queues that lead to one worker: tens of milliseconds of small packets.
+const BYTES: usize = 8 << 20;
+const LEAST_QUEUE_BYTES: usize = 256 << 10;
+
+/// How to wake a worker, and whether it needs it. Waking costs more than a hundred packets do.
+struct Sleeper {
+    asleep: AtomicBool,
+    bell: Arc<Bell>,
+}
+
+struct Way {
+    queue: Producer<u8>,
+    sleeper: Arc<Sleeper>,
+    /// Whole messages that go into the queue together, and how many they are.
+    unsent: (Vec<u8>, usize),
+}
+
+/// One worker's ends of the queues.
+pub(super) struct Siblings {
+    me: Arc<Sleeper>,
+    /// By worker. There is no way to oneself.
+    ways: Vec<Option<Way>>,
+    arrivals: Vec<Consumer<u8>>,
+    pub tally: Tally<Counter>,
+}
+
+impl Siblings {
+    /// Joins workers, each of which wakes when its bell rings.
+    pub fn join(bells: Vec<Arc<Bell>>) -> Vec<Self> {
+        let sleeper = |bell| Arc::new(Sleeper { asleep: AtomicBool::new(false), bell });
+        let alone = |me| Self { me, ways: Vec::new(), arrivals: Vec::new(), tally: Tally::default() };
+        let mut all: Vec<_> = bells.into_iter().map(sleeper).map(alone).collect();
+        let (workers, bytes) = (all.len(), (BYTES / all.len()).max(LEAST_QUEUE_BYTES));
+        for (from, to) in (0..workers).flat_map(|from| (0..workers).map(move |to| (from, to))) {
+            let way = (from != to).then(|| {
+                let (queue, arrivals) = RingBuffer::new(bytes);
+                all[to].arrivals.push(arrivals);
+                Way { queue, sleeper: all[to].me.clone(), unsent: Default::default() }
+            });
+            all[from].ways.push(way);
+        }
+        all
+    }
+
+    /// Queues a message for the worker that runs a shard.
+    #[inline]
+    pub fn send(&mut self, shard: ShardId, head: &[u8], body: &[u8]) {
+        let worker = shard.worker(self.ways.len());
+        if let Some(Way { unsent: (bytes, messages), .. }) = &mut self.ways[worker] {
+            bytes.extend_from_slice(head);
+            bytes.extend_from_slice(body);
+            *messages += 1;
+        }
+    }
+
+    pub fn flush(&mut self) {
+        for Way { queue, sleeper, unsent: (bytes, messages) } in
+            self.ways.iter_mut().flatten().filter(|way| way.unsent.1 > 0)
+        {
+            if queue.push_entire_slice(bytes).is_err() {
+                self.tally.add(Counter::DropWorkerBehind, *messages);
+            }
+            bytes.clear();
+            *messages = 0;
+            // Pairs with the fence in `sleep`: either it sees these bytes, or this sees that it sleeps.
+            fence(Ordering::SeqCst);
+            if sleeper.asleep.load(Ordering::Relaxed) && sleeper.asleep.swap(false, Ordering::Relaxed) {
+                sleeper.bell.ring();
+            }
+        }
+    }
+
+    /// Replaces what `into` holds with all the messages that have come.
+    pub fn receive(&mut self, into: &mut Vec<u8>) {
+        into.clear();
+        for queue in &mut self.arrivals {
+            if let Ok(chunk) = queue.read_chunk(queue.slots()) {
+                let (first, second) = chunk.as_slices();
+                into.extend_from_slice(first);
+                into.extend_from_slice(second);
+                chunk.commit_all();
+            }
+        }
+    }
+
+    /// Runs `wait`, which must end when this worker's bell rings, unless messages have come already.
+    pub fn sleep<T>(&self, wait: impl FnOnce() -> T) -> Option<T> {
+        self.me.asleep.store(true, Ordering::Relaxed);
+        fence(Ordering::SeqCst);
+        let woken = self.arrivals.iter().all(Consumer::is_empty).then(wait);
+        self.me.asleep.store(false, Ordering::Relaxed);
+        woken
+    }
+}
