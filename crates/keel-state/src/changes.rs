@@ -4,6 +4,9 @@
 //! goes whole. A changed one goes as what was added to each of its 32-bit words, which for counters, deadlines
 //! and sequence numbers nearly always fits in 16 bits. So the state layer needs to know nothing of the fields.
 
+use zerocopy::IntoBytes;
+
+use crate::lanes::{LANES, Lanes, bits};
 use crate::message::{Malformed, take};
 use crate::store::Bitmap;
 use crate::{Epoch, Record, Slot};
@@ -17,9 +20,6 @@ const COPY_ENDS: u32 = 3;
 const ADD: u32 = 4;
 /// The same, then a bit for each word that needs a high half too, and those halves.
 const ADD_WIDE: u32 = 5;
-
-/// A record has no more words than a mask has bits.
-const MAX_WORDS: usize = u16::BITS as usize;
 
 /// One step of the log.
 pub(crate) enum Change<'a, R> {
@@ -96,13 +96,6 @@ impl<'a> Halves<'a> {
     }
 }
 
-/// The places of the bits that are set, lowest first.
-#[inline]
-fn bits(mask: u16) -> impl Iterator<Item = usize> {
-    let masks = std::iter::successors(Some(mask), |mask| Some(mask & mask.wrapping_sub(1)));
-    masks.take_while(|&mask| mask != 0).map(|mask| mask.trailing_zeros() as usize % MAX_WORDS)
-}
-
 /// The changes that the owner has made since its last batch.
 #[derive(Default)]
 pub(crate) struct Changes {
@@ -143,15 +136,16 @@ impl Changes {
 
     #[inline]
     pub fn replace<R: Record>(&mut self, slot: Slot, old: &R, new: &R) {
-        const { assert!(size_of::<R>() <= 4 * MAX_WORDS && size_of::<R>().is_multiple_of(4)) };
+        const { assert!(size_of::<R>() <= 4 * LANES && size_of::<R>().is_multiple_of(4)) };
         self.read(slot, old);
-        let (mut added, mut changed, mut wide) = ([0; MAX_WORDS], 0, 0);
-        let pairs = old.as_bytes().as_chunks().0.iter().zip(new.as_bytes().as_chunks().0);
-        for (at, (old, new)) in pairs.enumerate() {
-            added[at] = u32::from_le_bytes(*new).wrapping_sub(u32::from_le_bytes(*old));
-            changed |= u16::from(added[at] as u16 != 0) << at;
-            wide |= u16::from(added[at] >> 16 != 0) << at;
-        }
+        let lanes = |record: &R| {
+            let mut words = [0; LANES];
+            words.as_mut_bytes()[..size_of::<R>()].copy_from_slice(record.as_bytes());
+            Lanes::new(words)
+        };
+        let added = lanes(new).minus(lanes(old));
+        let (changed, wide, added) =
+            (!added.matching(0xffff, 0), !added.matching(0xffff << 16, 0), added.words());
         self.word(if wide == 0 { ADD } else { ADD_WIDE }, slot.0);
         self.halves(changed, &added, 0);
         if wide != 0 {
@@ -176,9 +170,16 @@ impl Changes {
     }
 
     #[inline]
-    fn halves(&mut self, words: u16, added: &[u32; MAX_WORDS], shift: u32) {
-        self.bytes.extend_from_slice(&words.to_le_bytes());
-        bits(words).for_each(|at| self.bytes.extend_from_slice(&((added[at] >> shift) as u16).to_le_bytes()));
+    fn halves(&mut self, words: u16, added: &[u32; LANES], shift: u32) {
+        // Making room for the most that there could be is quicker than making it for each.
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&[0; 2 + 2 * LANES]);
+        let (halves, _) = self.bytes[start..].as_chunks_mut();
+        halves[0] = words.to_le_bytes();
+        for (half, at) in halves[1..].iter_mut().zip(bits(words)) {
+            *half = ((added[at] >> shift) as u16).to_le_bytes();
+        }
+        self.bytes.truncate(start + 2 + 2 * words.count_ones() as usize);
     }
 
     #[inline]

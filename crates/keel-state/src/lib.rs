@@ -20,6 +20,7 @@ mod engine;
 mod event;
 mod function;
 mod ids;
+mod lanes;
 mod log;
 mod map;
 mod message;

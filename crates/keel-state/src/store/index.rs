@@ -5,15 +5,16 @@
 //! the entries that passed it by when it was full, and a search goes on only while that count is not zero.
 
 use keel_memory::{Flat, prefetch};
-use zerocopy::FromZeros;
+use zerocopy::{FromBytes, IntoBytes, transmute};
 
 use crate::Slot;
+use crate::lanes::{LANES, Lanes};
 
-const WAYS: usize = 15;
+const WAYS: usize = LANES - 1;
 /// Entries for each bucket when the table is full. About one bucket in ten then overflows.
 const FILL: usize = 11;
 
-#[derive(Clone, Copy, FromZeros)]
+#[derive(Clone, Copy, FromBytes, IntoBytes)]
 #[repr(C, align(64))]
 struct Bucket {
     /// The slot in the low bits and a tag from the hash in the rest; zero when free.
@@ -25,7 +26,7 @@ impl Bucket {
     /// One bit for each way whose entry has `value` under `mask`.
     #[inline]
     fn ways(&self, mask: u32, value: u32) -> u32 {
-        (0..WAYS).fold(0, |ways, way| ways | u32::from(self.entries[way] & mask == value) << way)
+        u32::from(Lanes::new(transmute!(*self)).matching(mask, value)) & ((1 << WAYS) - 1)
     }
 }
 
@@ -52,7 +53,8 @@ impl Index {
     /// The first slot under `hash` that `is_match` accepts.
     #[inline]
     pub fn find(&self, hash: u64, mut is_match: impl FnMut(Slot) -> bool) -> Option<Slot> {
-        for at in self.path(hash) {
+        let mut at = self.home(hash);
+        for _ in 0..self.buckets.len() {
             let bucket = &self.buckets[at];
             let mut ways = bucket.ways(self.tag_mask, self.tag(hash));
             while ways != 0 {
@@ -65,6 +67,7 @@ impl Index {
             if bucket.passed_by == 0 {
                 break;
             }
+            at = self.after(at);
         }
         None
     }
@@ -78,7 +81,8 @@ impl Index {
     }
 
     fn replace(&mut self, hash: u64, old: u32, new: u32, passing: i32) {
-        for at in self.path(hash) {
+        let mut at = self.home(hash);
+        for _ in 0..self.buckets.len() {
             let bucket = &mut self.buckets[at];
             let ways = bucket.ways(u32::MAX, old);
             if ways != 0 {
@@ -86,15 +90,14 @@ impl Index {
                 return;
             }
             bucket.passed_by = bucket.passed_by.wrapping_add_signed(passing);
+            at = self.after(at);
         }
         unreachable!("an index has more entries than its table has slots, and one for every record");
     }
 
-    /// Every bucket once, from the one that `hash` belongs in.
     #[inline]
-    fn path(&self, hash: u64) -> impl Iterator<Item = usize> + use<> {
-        let (home, len) = (self.home(hash), self.buckets.len());
-        (home..home + len).map(move |at| if at < len { at } else { at - len })
+    fn after(&self, at: usize) -> usize {
+        if at + 1 == self.buckets.len() { 0 } else { at + 1 }
     }
 
     #[inline]

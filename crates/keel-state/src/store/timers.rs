@@ -8,10 +8,11 @@ use keel_memory::{Flat, prefetch};
 
 use zerocopy::FromZeros;
 
+use crate::lanes::{LANES, Lanes};
 use crate::{ShardTime, Slot};
 
 /// One cache line of alarms.
-const FAN: usize = 16;
+const FAN: usize = LANES;
 const OFF: u32 = 0;
 
 #[derive(Clone, Copy, FromZeros)]
@@ -102,7 +103,9 @@ impl Group {
     /// A bit for each alarm that is due.
     #[inline]
     fn ringing(&self, now: ShardTime) -> u32 {
-        (0..FAN).fold(0, |bits, child| bits | u32::from(wait(self.0[child], now) <= 0) << child)
+        let alarms = Lanes::new(self.0);
+        (alarms.minus(Lanes::splat(now.0.wrapping_add(1))).negative() & !alarms.matching(u32::MAX, OFF))
+            .into()
     }
 
     #[inline]
