@@ -1,0 +1,32 @@
+//! The simulator, on seeds that stay and on seeds that have never been run.
+
+use std::process::Command;
+
+use keel_sim::{Overrides, simulate};
+
+fn expect_promises_to_hold(first: u64, count: u64, flags: &[&str]) {
+    let mut keel_sim = Command::new(env!("CARGO_BIN_EXE_keel-sim"));
+    let output = keel_sim.args(["--seeds", &format!("{first}..{}", first + count)]).args(flags).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
+}
+
+#[test]
+fn fixed_seeds_hold_and_reach_every_rare_situation() {
+    expect_promises_to_hold(0, 1500, &["--require-coverage"]);
+}
+
+#[test]
+fn fresh_seeds_hold() {
+    expect_promises_to_hold(rand::random::<u32>().into(), 200, &[]);
+}
+
+#[test]
+fn three_copies_hold_on_a_larger_cluster() {
+    expect_promises_to_hold(0, 30, &["--nodes", "12", "--copies", "3"]);
+}
+
+#[test]
+fn a_seed_always_runs_the_same_way() {
+    let counts = |seed| simulate(seed, Overrides::default()).unwrap().counts().collect::<Vec<_>>();
+    (0..5).for_each(|seed| assert_eq!(counts(seed), counts(seed)));
+}
