@@ -18,7 +18,7 @@ const SLOW_RETRY: Duration = Duration::from_millis(500);
 /// Nodes are often started together. Planning waits this long after the last, so as to plan once.
 const CALM_AFTER: Duration = Duration::from_millis(400);
 /// etcd allows 128 operations in a transaction.
-const REWRITES_AT_ONCE: usize = 48;
+pub const REWRITES_AT_ONCE: usize = 48;
 /// These two keep a heartbeat within one datagram.
 const ENTRIES_IN_HEARTBEAT: usize = 8;
 const STRANDED_IN_HEARTBEAT: usize = 32;
@@ -32,6 +32,8 @@ pub enum Action {
     Adopt(ShardId, Entry),
     /// Have the shard's worker [stop](keel_state::Engine::stop) it.
     Stop(ShardId, Epoch),
+    /// Have the shard's worker [abandon](keel_state::Engine::abandon) it.
+    Abandon(ShardId, Epoch),
     /// Give every worker these [detours](keel_state::Engine::set_detours).
     Detour(Vec<(NodeId, Member)>),
     /// Ask etcd for these changes, and pass back whatever entries it answers with.
@@ -135,7 +137,8 @@ impl Control {
         let behind = self.map.is_ahead_of(asked_at, entries);
         if self.store_is_behind.replace(behind) != Some(behind) && behind {
             error!(
-                "etcd holds an older map than this node has seen; it is ignored, and no shard can change hands"
+                "etcd holds an older map than this node has seen; it is ignored, and no shard can change hands \
+                 until you run `keel restore-map`"
             );
         }
         entries.iter().for_each(|(shard, entry)| self.handle_entry(now, *shard, entry));
@@ -303,6 +306,7 @@ impl Control {
         for (shard, step) in steps {
             match step {
                 Step::Write(new) => rewrites.push(Rewrite { shard, old: self.map.get(shard).cloned(), new }),
+                Step::Abandon(epoch) => self.actions.push_back(Action::Abandon(shard, epoch)),
                 Step::Stop(epoch) => {
                     self.stopped[shard.index()] = (epoch, now);
                     self.actions.push_back(Action::Stop(shard, epoch));

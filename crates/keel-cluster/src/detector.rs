@@ -6,8 +6,8 @@ use std::time::Duration;
 use keel_state::{Member, NodeId, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::Settings;
 use crate::heartbeat::{Heartbeat, View};
+use crate::{Opinion, Opinions, Settings};
 
 /// How long a peer must be in contact before shards move to it. Each failure soon after a return doubles that.
 const PROBATION: Duration = Duration::from_millis(500);
@@ -58,6 +58,13 @@ pub(crate) struct Detector {
     last_run: Time,
     /// When this node last woke from a stall. Silence before then was its own doing.
     woke_at: Time,
+}
+
+impl Opinions for Detector {
+    fn peer(&self, node: NodeId) -> Option<Opinion<'_>> {
+        let peer = self.peers.get(&node)?;
+        Some(Opinion { member: peer.member, health: peer.health, stranded: &peer.view.stranded })
+    }
 }
 
 impl Detector {

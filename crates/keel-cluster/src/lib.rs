@@ -12,10 +12,10 @@ mod placement;
 mod settings;
 mod steward;
 
-pub use control::{Action, Control, Readiness};
+pub use control::{Action, Control, REWRITES_AT_ONCE, Readiness};
 pub use detector::Health;
 pub use map::Map;
 pub use members::{Members, Registration};
 pub use placement::Placement;
 pub use settings::Settings;
-pub use steward::{Failover, Proposal, Rewrite};
+pub use steward::{Failover, Opinion, Opinions, Proposal, Rewrite, Step, Steward};

@@ -21,6 +21,14 @@ pub struct Registration {
     pub gone: bool,
 }
 
+impl Registration {
+    /// Whether this is later news of the same node than `old`. An id is never given to a second name, except by
+    /// an etcd that has forgotten the first, whose node must not take that for its own replacement.
+    pub fn supersedes(&self, old: &Self) -> bool {
+        self.name == old.name && (self.member.incarnation, self.gone) > (old.member.incarnation, old.gone)
+    }
+}
+
 /// The newest registration of each node.
 #[derive(Clone, Debug, Default)]
 pub struct Members(BTreeMap<NodeId, Registration>);
@@ -28,8 +36,7 @@ pub struct Members(BTreeMap<NodeId, Registration>);
 impl Members {
     /// Takes in a registration, and returns whether it was news. They may come in any order.
     pub fn learn(&mut self, new: &Registration) -> bool {
-        let order = |registration: &Registration| (registration.member.incarnation, registration.gone);
-        let news = self.0.get(&new.member.node).is_none_or(|old| order(old) < order(new));
+        let news = self.0.get(&new.member.node).is_none_or(|old| new.supersedes(old));
         if news {
             self.0.insert(new.member.node, new.clone());
         }
@@ -38,7 +45,12 @@ impl Members {
 
     /// Every node that is not gone, in order of id.
     pub fn iter(&self) -> impl Iterator<Item = &Registration> {
-        self.0.values().filter(|registration| !registration.gone)
+        self.all().filter(|registration| !registration.gone)
+    }
+
+    /// Every node, even if it is gone.
+    pub fn all(&self) -> impl Iterator<Item = &Registration> {
+        self.0.values()
     }
 
     /// Whether this run of a node is known to be over. Unlike a suspicion, that is never wrong.
@@ -51,5 +63,25 @@ impl Members {
     /// A node's name, or its number if it has not registered.
     pub fn name(&self, node: NodeId) -> String {
         self.0.get(&node).map_or_else(|| format!("#{node}"), |registration| registration.name.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn run_of(name: &str, incarnation: u64) -> Registration {
+        let (member, address) = (Member { node: NodeId(0), incarnation }, "192.0.2.10:7400".parse().unwrap());
+        Registration { member, name: name.to_owned(), address, workers: 1, gone: false }
+    }
+
+    #[test]
+    fn a_node_is_not_ended_by_another_that_a_wiped_etcd_gave_its_id() {
+        let (mut members, running) = (Members::default(), run_of("n0", 1));
+        members.learn(&running);
+        members.learn(&run_of("n2", 2));
+        assert!(!members.has_ended(running.member));
+        members.learn(&run_of("n0", 2));
+        assert!(members.has_ended(running.member));
     }
 }

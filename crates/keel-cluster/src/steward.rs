@@ -6,10 +6,9 @@
 
 use std::time::Duration;
 
-use keel_state::{Cause, Entry, Epoch, Holder, MAX_BACKUPS, Member, Report, ShardId, Standing, Time};
+use keel_state::{Cause, Entry, Epoch, Holder, MAX_BACKUPS, Member, NodeId, Report, ShardId, Standing, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::detector::Detector;
 use crate::{Health, Map, Members, Placement, Settings};
 
 /// Planned copies that one owner makes at a time. Each takes a third copy's worth of memory somewhere.
@@ -47,29 +46,58 @@ pub struct Proposal {
     pub failovers: Vec<Failover>,
 }
 
-pub(crate) enum Step {
+/// What a node thinks of one peer. Only `stranded` has to be true.
+pub struct Opinion<'a> {
+    /// The run of the peer that it knows.
+    pub member: Member,
+    /// How that seems to be.
+    pub health: Health,
+    /// The shards of which it has said that its copy can never be completed.
+    pub stranded: &'a [(ShardId, Epoch)],
+}
+
+/// Where opinions come from: the failure detector, or a model checker that tries them all.
+pub trait Opinions {
+    /// `None` for this node itself, and for one that is unknown or gone.
+    fn peer(&self, node: NodeId) -> Option<Opinion<'_>>;
+}
+
+/// What to do next about one shard.
+pub enum Step {
+    /// Propose this in place of its entry.
     Write(Entry),
     /// Have the worker stop the shard and drain its log.
     Stop(Epoch),
+    /// Have the worker throw away its partial copy.
+    Abandon(Epoch),
 }
 
 /// Everything that a decision rests on.
-pub(crate) struct Steward<'a> {
+pub struct Steward<'a> {
+    /// This node.
     pub me: Member,
+    /// The cluster's settings.
     pub settings: &'a Settings,
+    /// The nodes that have registered.
     pub members: &'a Members,
+    /// Where shards should be.
     pub placement: &'a Placement,
-    pub detector: &'a Detector,
+    /// What this node thinks of the others.
+    pub detector: &'a dyn Opinions,
+    /// The newest entries known.
     pub map: &'a Map,
+    /// The workers' newest report on each shard.
     pub reports: &'a [Option<Report>],
     /// The epoch in which each shard was last told to stop, and when.
     pub stopped: &'a [(Epoch, Time)],
+    /// This node's clock.
     pub now: Time,
     /// Whether the members have been the same for long enough to plan with.
     pub calm: bool,
 }
 
 impl Steward<'_> {
+    /// The next step for each shard that needs one from this node.
     pub fn steps(&self) -> Vec<(ShardId, Step)> {
         let growing = self
             .map
@@ -84,6 +112,9 @@ impl Steward<'_> {
                     .map(Step::Write)
                     .or_else(|| self.walk(shard, entry, complete_backups, drained, &mut moves)),
                 Some(Standing::Complete) => self.take_over(shard, entry).map(Step::Write),
+                Some(Standing::Filling) if self.members.has_ended(entry.owner.member) => {
+                    Some(Step::Abandon(entry.epoch))
+                }
                 _ if self.is_lost(shard, entry) => self.create(shard, Some(entry)).map(Step::Write),
                 _ => None,
             };
@@ -92,9 +123,9 @@ impl Steward<'_> {
         self.map.iter().filter_map(step).collect()
     }
 
-    /// Whether this node is a backup that can never be completed, because the owner has ended.
+    /// Whether this node is a backup that has abandoned its copy.
     pub fn is_stranded(&self, shard: ShardId, entry: &Entry) -> bool {
-        self.standing(shard, entry) == Some(Standing::Filling) && self.members.has_ended(entry.owner.member)
+        self.standing(shard, entry) == Some(Standing::Bystander) && entry.holder(self.me).is_some()
     }
 
     /// Whether this node owns the shard, and it is not where it should be.
@@ -228,7 +259,7 @@ impl Steward<'_> {
         entry.holders().all(|holder| match self.detector.peer(holder.member.node) {
             _ if holder.member == self.me => self.is_stranded(shard, entry),
             _ if self.members.has_ended(holder.member) => true,
-            Some(peer) => peer.member == holder.member && peer.view.stranded.contains(&(shard, entry.epoch)),
+            Some(peer) => peer.member == holder.member && peer.stranded.contains(&(shard, entry.epoch)),
             None => false,
         })
     }

@@ -40,6 +40,7 @@ pub enum Input {
     },
     Adopt(ShardId, Entry),
     Stop(ShardId, Epoch),
+    Abandon(ShardId, Epoch),
     Detour(Vec<(NodeId, Member)>),
     /// The end of a worker's round.
     Flush,
@@ -311,6 +312,7 @@ impl World {
             Action::Propose(proposal) => return self.ask_etcd(Request::Propose(member, proposal)),
             Action::Adopt(shard, entry) => (Input::Adopt(shard, entry), None),
             Action::Stop(shard, epoch) => (Input::Stop(shard, epoch), Some(shard.worker(workers))),
+            Action::Abandon(shard, epoch) => (Input::Abandon(shard, epoch), Some(shard.worker(workers))),
             Action::Detour(detours) => {
                 self.coverage.add(Situation::DetourUsed, detours.len() as u64);
                 (Input::Detour(detours), None)
@@ -327,7 +329,7 @@ impl World {
         let acknowledged = matches!(input, Input::Datagram { channel: Channel::Log, .. });
         let process =
             self.nodes[member.node.index()].process.as_mut().expect("its input has just been delivered");
-        if let Input::Adopt(shard, _) = input {
+        if let Input::Adopt(shard, _) | Input::Abandon(shard, _) = input {
             self.judge.look_at(process, shard, None);
         }
         let worker = &mut process.workers[number];
@@ -350,6 +352,7 @@ impl World {
                 worker.adopted.insert(shard, entry);
             }
             Input::Stop(shard, epoch) => worker.engine.stop(now, shard, epoch),
+            Input::Abandon(shard, epoch) => worker.engine.abandon(shard, epoch),
             Input::Detour(detours) => worker.engine.set_detours(detours),
             Input::Flush => worker.engine.flush(now, &mut outbox),
             _ => {}

@@ -6,7 +6,8 @@ use keel_sim::{Overrides, simulate};
 
 fn expect_promises_to_hold(first: u64, count: u64, flags: &[&str]) {
     let mut keel_sim = Command::new(env!("CARGO_BIN_EXE_keel-sim"));
-    let output = keel_sim.args(["--seeds", &format!("{first}..{}", first + count)]).args(flags).output().unwrap();
+    let output =
+        keel_sim.args(["--seeds", &format!("{first}..{}", first + count)]).args(flags).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
 }
 

@@ -1,5 +1,7 @@
 //! The backup of a shard: applies the owner's batches in order, and says how far it has come.
 
+use std::hash::{Hash, Hasher};
+
 use crate::changes::Change;
 use crate::log::WINDOW;
 use crate::message::{Ack, Batch, Malformed, Message, Term};
@@ -87,5 +89,12 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
 
     fn begins_our_copy(&self, batch: &Batch<'_>) -> bool {
         matches!(Change::<R>::read(&mut &*batch.changes), Ok(Change::CopyBegins(epoch)) if epoch == self.term.epoch)
+    }
+}
+
+impl<R: Record, D: Derived<R>> Hash for Backup<R, D> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let Self { replica, term: _, owner, ack_due, gap } = self;
+        (replica, owner, ack_due, gap).hash(hasher);
     }
 }

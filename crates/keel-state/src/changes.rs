@@ -39,7 +39,7 @@ impl<R: Record> Change<R> {
 }
 
 /// The changes that the owner has made since its last batch.
-#[derive(Default)]
+#[derive(Default, Hash)]
 pub(crate) struct Changes {
     bytes: Vec<u8>,
     /// While a new backup fills: the slots that it already has, or will have from these changes.

@@ -34,7 +34,7 @@ pub mod testing;
 mod time;
 mod transaction;
 
-pub use engine::{Engine, Report, Standing, Stores};
+pub use engine::{Engine, Progress, Report, Standing, Stores};
 pub use event::Event;
 pub use function::{Classified, Derived, Key, NetworkFunction, Record, Side};
 pub use ids::{Epoch, Member, NodeId, Seq, ShardId, Slot};

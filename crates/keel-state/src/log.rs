@@ -4,6 +4,7 @@
 //! furthest ahead can bring the others level (rule 7).
 
 use std::collections::VecDeque;
+use std::hash::{Hash, Hasher};
 
 use crate::Seq;
 
@@ -65,5 +66,12 @@ impl Log {
                 self.spare.push(kept);
             }
         }
+    }
+}
+
+impl Hash for Log {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let Self { committed, tail, bytes: _, spare: _ } = self;
+        (committed, tail).hash(hasher);
     }
 }

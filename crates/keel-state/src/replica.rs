@@ -1,5 +1,6 @@
 //! One node's copy of one shard. It outlives changes of role for as long as the map says that it may.
 
+use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use crate::changes::Change;
@@ -7,7 +8,7 @@ use crate::log::Log;
 use crate::message::{Batch, Malformed, Message, Term};
 use crate::output::Context;
 use crate::time::ShardClock;
-use crate::{Derived, Epoch, Member, Output, Record, Seq, Store, Time};
+use crate::{Derived, Epoch, Member, Output, Record, Seq, Slot, Store, Time};
 
 pub(crate) struct Replica<R: Record, D> {
     pub store: Store<R, D>,
@@ -74,5 +75,13 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
             }
         }
         Ok(())
+    }
+}
+
+impl<R: Record, D: Derived<R>> Hash for Replica<R, D> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let Self { store, log, clock: _, since, complete } = self;
+        (log, since, complete).hash(hasher);
+        store.records_from(Slot(0)).for_each(|(slot, record)| (slot, record.as_bytes()).hash(hasher));
     }
 }

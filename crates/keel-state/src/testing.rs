@@ -185,6 +185,11 @@ impl<F: NetworkFunction> Pair<F> {
         self.publish(self.epoch - 1);
     }
 
+    /// The time on every engine.
+    pub fn now(&self) -> Time {
+        self.network.now
+    }
+
     /// The present owner.
     pub fn owner(&self) -> &Engine<F> {
         &self.network.engines[self.holder(0)]

@@ -1,10 +1,12 @@
 //! One worker's share of the protocol: its shards, and the routes to all the others.
 
+mod inspect;
 mod packets;
 mod roles;
 
 use std::time::Duration;
 
+pub use self::inspect::Progress;
 use self::packets::Waiting;
 pub use self::roles::{Report, Standing};
 use crate::backup::Backup;

@@ -1,5 +1,7 @@
 //! A packet's way through a worker, in the order it travels: classify, route, look up, process, hold.
 
+use std::hash::{Hash, Hasher};
+
 use arrayvec::ArrayVec;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -27,6 +29,13 @@ pub(super) struct Waiting {
     arrival: Arrival,
     /// The epoch that the shard was in.
     epoch: u32,
+}
+
+impl Hash for Waiting {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let Self { stale_at: _, arrival, epoch } = *self;
+        (arrival.as_bytes(), epoch).hash(hasher);
+    }
 }
 
 impl<F: NetworkFunction> Engine<F> {

@@ -85,6 +85,18 @@ impl<F: NetworkFunction> Engine<F> {
         }
     }
 
+    /// Throws away a copy that is still partial in `epoch`, because its owner has ended. Batches that were on
+    /// their way could otherwise complete it after the node has said that nothing will (rule 11).
+    pub fn abandon(&mut self, shard: ShardId, epoch: Epoch) {
+        let shard = &mut self.shards[shard.index()];
+        if shard.epoch == epoch
+            && matches!(&shard.role, Role::Backup(backup) if !backup.replica.complete)
+            && let Role::Backup(backup) = std::mem::replace(&mut shard.role, Role::Bystander)
+        {
+            self.stores.retire(backup.replica.store);
+        }
+    }
+
     /// The standings that have changed, oldest first.
     pub fn poll_report(&mut self) -> impl Iterator<Item = Report> {
         self.reports.drain(..)

@@ -1,5 +1,8 @@
 //! What an owner knows of one backup, and what it sends to it next.
 
+use std::hash::{Hash, Hasher};
+use std::time::Duration;
+
 use crate::log::WINDOW;
 use crate::message::{Ack, Message, Term};
 use crate::output::Context;
@@ -90,6 +93,14 @@ impl Follower {
         if self.is_late(context) {
             Message::Probe(last).send(self.holder.member, term, context.output);
         }
+    }
+
+    pub fn hash_state(&self, now: Time, retransmit: Duration, hasher: &mut impl Hasher) {
+        let Self { holder, acked, complete, answered, joins_after, sent, waiting_since, rewound } = self;
+        let waited = |since: Time| now.since(since).min(retransmit);
+        (holder, acked, complete, answered, acked.unwrap_or(*joins_after), sent).hash(hasher);
+        waiting_since.map_or(retransmit, waited).hash(hasher);
+        rewound.map(|(to, at)| (to, waited(at))).filter(|&(_, waited)| waited < retransmit).hash(hasher);
     }
 
     fn position(&self) -> Seq {

@@ -1,5 +1,6 @@
 //! The output gate: the only place where a packet becomes fit for the wire.
 
+use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -102,5 +103,13 @@ impl Gate {
         let packets = self.held.iter().count();
         self.held.pop_while(|_, _| true);
         packets
+    }
+}
+
+impl Hash for Gate {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let Self { held, hold: _, needs: _ } = self;
+        held.iter().count().hash(hasher);
+        held.iter().for_each(|(Held { needs, stale_at: _, side }, bytes)| (needs, side, bytes).hash(hasher));
     }
 }

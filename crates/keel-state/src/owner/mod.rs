@@ -6,6 +6,7 @@ mod gate;
 mod succession;
 mod writer;
 
+use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use self::follower::Follower;
@@ -70,6 +71,11 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             && self.replica.log.uncommitted() == 0
             && self.writer.changes.bytes().is_empty()
             && self.gate.is_empty()
+    }
+
+    /// Whether the store is ahead of the log.
+    pub fn has_unsealed_changes(&self) -> bool {
+        !self.writer.changes.bytes().is_empty()
     }
 
     /// One bit for each backup, in the entry's order, whose copy is known to be complete and level.
@@ -158,6 +164,14 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         for follower in &mut self.followers {
             follower.feed(&self.replica, self.term, context);
         }
+    }
+
+    pub fn hash_state(&self, now: Time, retransmit: Duration, hasher: &mut impl Hasher) {
+        let Self { replica, term: _, phase, opens_at, followers, writer, gate, copy_from, copy_began } = self;
+        let copy = copy_from.map(|from| (from, copy_began));
+        (replica, std::mem::discriminant(phase), opens_at, &writer.changes, gate, copy).hash(hasher);
+        gate.waits_beyond(replica.log.last()).hash(hasher);
+        followers.iter().for_each(|follower| follower.hash_state(now, retransmit, hasher));
     }
 
     fn batch_is_due(&self) -> bool {

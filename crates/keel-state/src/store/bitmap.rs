@@ -1,5 +1,7 @@
 //! One bit for each slot.
 
+use std::hash::{Hash, Hasher};
+
 use keel_memory::Flat;
 
 pub(crate) struct Bitmap {
@@ -39,5 +41,11 @@ impl Bitmap {
             wanted = u64::MAX;
         }
         None
+    }
+}
+
+impl Hash for Bitmap {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.words.hash(hasher);
     }
 }

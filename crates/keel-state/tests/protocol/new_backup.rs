@@ -1,8 +1,8 @@
 //! Rule 8: the second copy.
 
-use keel_state::Standing;
+use keel_state::{Epoch, Standing};
 
-use crate::counting::{NOTHING, Story};
+use crate::counting::{NOTHING, SHARD, Story};
 
 fn with_flows() -> Story {
     let mut story = Story::new(&[1]);
@@ -64,4 +64,15 @@ fn a_partial_copy_never_leads() {
     story.count(2, 4999);
     story.run(50);
     assert_eq!(story.emitted(), NOTHING);
+}
+
+#[test]
+fn a_copy_that_was_given_up_is_not_completed_by_late_batches() {
+    let mut story = Story::new(&[1]);
+    story.adopt(&[0, 2], 2, &[(0, 1), (2, 2)]);
+    story.0.settle();
+    story.0.advance(std::time::Duration::from_millis(1));
+    story.0.engines[2].abandon(SHARD, Epoch(2));
+    story.run(20);
+    assert_eq!(story.standing(2), None);
 }

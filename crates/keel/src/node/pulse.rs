@@ -139,6 +139,10 @@ impl Pulse {
         }
     }
 
+    pub fn registrations(&self) -> Vec<Registration> {
+        self.control.members().all().cloned().collect()
+    }
+
     pub fn counters(&self) -> impl Iterator<Item = (String, u64)> {
         let tallies = [&self.tally, self.heartbeats.tally(), self.ingress.tally()];
         tallies.into_iter().flat_map(Tally::iter).map(|(name, count)| (name.to_owned(), count))
@@ -216,9 +220,8 @@ impl Pulse {
                     self.heartbeats.flush();
                 }
                 Action::Adopt(shard, entry) => self.tell_workers(|| Command::Adopt(shard, entry.clone())),
-                Action::Stop(shard, epoch) => {
-                    self.workers[shard.worker(self.workers.len())].0.send(Command::Stop(shard, epoch))
-                }
+                Action::Stop(shard, epoch) => self.worker_of(shard).send(Command::Stop(shard, epoch)),
+                Action::Abandon(shard, epoch) => self.worker_of(shard).send(Command::Abandon(shard, epoch)),
                 Action::Detour(detours) => self.tell_workers(|| Command::Detour(detours.clone())),
                 Action::Propose(proposal) => drop(self.proposals.try_send(proposal)),
             }
@@ -231,6 +234,10 @@ impl Pulse {
         if let Some(next_hops) = self.neighbours.run(now, permit) {
             self.tell_workers(|| Command::NextHops(next_hops.clone()));
         }
+    }
+
+    fn worker_of(&self, shard: ShardId) -> &Sender<Command> {
+        &self.workers[shard.worker(self.workers.len())].0
     }
 
     fn tell_workers(&self, command: impl Fn() -> Command) {

@@ -47,6 +47,7 @@ pub(super) enum Command {
     Meet(Registration),
     Adopt(ShardId, Entry),
     Stop(ShardId, Epoch),
+    Abandon(ShardId, Epoch),
     Detour(Vec<(NodeId, Member)>),
     NextHops(Vec<NextHop>),
     /// Lets another thread look at the worker between two rounds.
@@ -174,6 +175,7 @@ impl Worker {
             Command::Meet(node) => self.sockets.links.iter_mut().for_each(|link| link.meet(&node)),
             Command::Adopt(shard, entry) => self.engine.adopt(now, shard, &entry),
             Command::Stop(shard, epoch) => self.engine.stop(now, shard, epoch),
+            Command::Abandon(shard, epoch) => self.engine.abandon(shard, epoch),
             Command::Detour(detours) => self.engine.set_detours(detours),
             Command::NextHops(next_hops) => self.sockets.egress.set_next_hops(&next_hops),
             Command::Inspect(look) => look(self),

@@ -1,0 +1,137 @@
+//! Asks the real steward what it would do, under every opinion that it could have of its peers.
+
+use std::collections::HashMap;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use keel_cluster::{
+    Health, Map, Members, Opinion, Opinions, Placement, Registration, Settings, Step, Steward,
+};
+use keel_state::{Entry, Epoch, Member, NodeId, Report, ShardId, Time};
+
+use crate::SHARD;
+use crate::interned::{Interned, Interner};
+
+const HEALTHS: [Health; 5] =
+    [Health::Settled, Health::Returning, Health::Suspected, Health::Outranks, Health::Failed];
+
+/// The facts that a steward cannot be wrong about, though it may not have heard of them yet.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Situation {
+    pub me: Member,
+    pub entry: Interned<Entry>,
+    pub report: Option<Report>,
+    pub stopped: bool,
+    /// The present run of each node.
+    pub members: Vec<Member>,
+    /// Those that have said, in this epoch, that they are stranded.
+    pub stranded: Vec<Member>,
+}
+
+/// All that a steward might do in one situation.
+#[derive(Default)]
+pub struct Advice {
+    pub writes: Vec<Interned<Entry>>,
+    pub stops: bool,
+    pub abandons: bool,
+    pub says_it_is_stranded: bool,
+}
+
+/// Every situation seen so far.
+pub struct Adviser {
+    settings: Settings,
+    pub entries: Interner<Entry>,
+    advice: HashMap<Situation, Advice>,
+}
+
+impl Adviser {
+    pub fn new(copies: usize) -> Self {
+        // With no rest, the search goes on into a shard that has started afresh.
+        let zero = Duration::ZERO;
+        let settings = Settings { shards: 1, copies, heartbeat: zero, timeout: zero, rest: zero };
+        Self { settings, entries: Interner::default(), advice: HashMap::new() }
+    }
+
+    pub fn advise(&mut self, situation: Situation) -> &Advice {
+        self.advice.entry(situation).or_insert_with_key(|situation| {
+            let mut advice = Advice::default();
+            for guess in Guess::all(situation) {
+                let (step, stranded) = guess.ask(situation, &self.settings);
+                advice.says_it_is_stranded |= stranded;
+                match step {
+                    Some(Step::Write(entry)) => advice.writes.push(self.entries.intern(entry)),
+                    Some(Step::Stop(_)) => advice.stops = true,
+                    Some(Step::Abandon(_)) => advice.abandons = true,
+                    None => {}
+                }
+            }
+            advice.writes.sort_by_key(Interned::address);
+            advice.writes.dedup();
+            advice
+        })
+    }
+}
+
+/// One opinion of each peer.
+#[derive(Clone, Default)]
+struct Guess(Vec<Peer>);
+
+#[derive(Clone)]
+struct Peer {
+    member: Member,
+    health: Health,
+    stranded: Option<(ShardId, Epoch)>,
+}
+
+impl Opinions for Guess {
+    fn peer(&self, node: NodeId) -> Option<Opinion<'_>> {
+        let peer = self.0.iter().find(|peer| peer.member.node == node)?;
+        Some(Opinion { member: peer.member, health: peer.health, stranded: peer.stranded.as_slice() })
+    }
+}
+
+impl Guess {
+    /// Any health for any run of each peer, the present one or an earlier.
+    fn all(situation: &Situation) -> Vec<Self> {
+        let peers = situation.members.iter().filter(|peer| peer.node != situation.me.node);
+        peers.fold(vec![Self::default()], |guesses, newest| {
+            let runs = (1..=newest.incarnation).map(|incarnation| Member { incarnation, ..*newest });
+            let opinions = runs.flat_map(|member| {
+                let stranded = situation.stranded.contains(&member).then_some((SHARD, situation.entry.epoch));
+                HEALTHS.map(|health| Peer { member, health, stranded })
+            });
+            opinions.flat_map(|peer| guesses.iter().map(move |guess| guess.with(peer.clone()))).collect()
+        })
+    }
+
+    fn with(&self, peer: Peer) -> Self {
+        Self(self.0.iter().cloned().chain([peer]).collect())
+    }
+
+    /// The steward's step, and whether it says that it is stranded.
+    fn ask(&self, situation: &Situation, settings: &Settings) -> (Option<Step>, bool) {
+        let Situation { me, entry, report, stopped, .. } = *situation;
+        let mut members = Members::default();
+        for member in self.0.iter().map(|peer| peer.member).chain([me]) {
+            let address = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0);
+            members.learn(&Registration { member, name: String::new(), address, workers: 1, gone: false });
+        }
+        let start = Time::default();
+        let mut map = Map::new(1);
+        map.learn(start, SHARD, &entry);
+        let steward = Steward {
+            me,
+            settings,
+            members: &members,
+            placement: &Placement::new(members.iter().map(|node| node.member.node), 1),
+            detector: self,
+            map: &map,
+            reports: &[report],
+            stopped: &[(if stopped { entry.epoch } else { Epoch(0) }, start)],
+            // Calm, and out of patience with any drain: a steward that is neither only does less.
+            now: start + Duration::from_secs(60),
+            calm: true,
+        };
+        (steward.steps().pop().map(|(_, step)| step), steward.is_stranded(SHARD, &entry))
+    }
+}

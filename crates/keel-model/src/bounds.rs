@@ -1,0 +1,40 @@
+//! How much of the possible a search covers.
+
+/// A cluster to start from, and how much may happen to it.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    /// Nodes in the cluster. The shard belongs on node 0, so any other owner will want to hand it over.
+    pub nodes: usize,
+    /// Copies that the stewards aim for.
+    pub copies: usize,
+    /// The nodes that start with a complete copy, the owner first.
+    pub holders: &'static [usize],
+    /// How often each thing may happen.
+    pub budget: Budget,
+    /// A broken assumption, to show that the search can fail.
+    pub sabotage: Option<Sabotage>,
+}
+
+/// The most that one run may contain. Delays, pauses and wrong suspicions are free.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Budget {
+    /// Packets, each of which either changes the flow or only reads it.
+    pub packets: u8,
+    /// Changes of the map.
+    pub rewrites: u8,
+    /// Crashes, each followed by a start with no state.
+    pub restarts: u8,
+    /// Messages that are lost, repeated, or overtake others on their link.
+    pub mishaps: u8,
+    /// Retransmission timers that run out.
+    pub timeouts: u8,
+}
+
+/// A way for the surroundings to break what the protocol relies on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sabotage {
+    /// The map's store swaps without comparing (rule 6).
+    IgnoreCompare,
+    /// A backup acknowledges what it has not applied (rule 3).
+    AcknowledgeEarly,
+}

@@ -1,0 +1,113 @@
+//! A network function that remembers which packets each flow has seen, and writes that into the packet.
+//!
+//! A plain count would not do: two owners that disagree could both count to two.
+
+use keel_state::{Classified, Key, NetworkFunction, Reason, Record, ShardTime, Side, Slot, Transaction};
+use strum::{IntoStaticStr, VariantArray};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::SHARD;
+
+/// The flow that the search sends packets to.
+pub const BUSY: u32 = 0;
+/// A flow that gets none, so that only the background copy can save it.
+pub const QUIET: u32 = 1;
+
+/// The marks of a flow's packets in the order it saw them, as decimal digits. Zero is no packet yet.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, FromBytes, IntoBytes, Immutable,
+)]
+#[repr(transparent)]
+pub struct Trail(u32);
+
+impl Trail {
+    /// Whether this is `earlier`, or came of it.
+    pub fn extends(self, earlier: Self) -> bool {
+        self.shared_with(earlier) == earlier
+    }
+
+    /// The longest trail that both extend.
+    pub fn shared_with(self, other: Self) -> Self {
+        match self == other {
+            true => self,
+            false => Self(self.max(other).0 / 10).shared_with(self.min(other)),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Packet {
+    pub flow: u32,
+    /// The digit to add to the trail. A packet with zero here only reads.
+    pub mark: u32,
+    /// What had left the cluster when this packet came in. It rides along for the checks.
+    pub floor: Trail,
+    /// The trail as this packet left it.
+    pub trail: Trail,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Flow {
+    pub id: u32,
+    pub trail: Trail,
+}
+
+impl Record for Flow {
+    const INDEXES: usize = 1;
+
+    fn key(&self, _: usize) -> Key {
+        Key(self.id.into())
+    }
+
+    /// Later than any search gets.
+    fn deadline(&self) -> ShardTime {
+        ShardTime(1 << 29)
+    }
+}
+
+#[derive(Clone, Copy, IntoStaticStr, VariantArray)]
+pub enum Refused {
+    Malformed,
+    Full,
+}
+
+impl Reason for Refused {
+    fn index(self) -> usize {
+        self as usize
+    }
+}
+
+pub struct Marking;
+
+impl NetworkFunction for Marking {
+    type Record = Flow;
+    type Derived = ();
+    type Parsed = Packet;
+    type Drop = Refused;
+
+    fn classify(&self, _: Side, bytes: &[u8]) -> Result<Classified<Packet>, Refused> {
+        let packet = Packet::read_from_bytes(bytes).map_err(|_| Refused::Malformed)?;
+        Ok(Classified { shard: SHARD, index: 0, key: Key(packet.flow.into()), parsed: packet })
+    }
+
+    fn process(
+        &mut self,
+        state: &mut Transaction<'_, Flow, ()>,
+        packet: &Packet,
+        found: Option<Slot>,
+        bytes: &mut [u8],
+    ) -> Result<Side, Refused> {
+        let mut flow = found.map_or(Flow { id: packet.flow, trail: Trail(0) }, |slot| state.get(slot));
+        if packet.mark != 0 {
+            flow.trail.0 = flow.trail.0 * 10 + packet.mark;
+            match found {
+                Some(slot) => state.update(slot, &flow),
+                None => drop(state.insert(&flow).ok_or(Refused::Full)?),
+            }
+        }
+        bytes.copy_from_slice(Packet { trail: flow.trail, ..*packet }.as_bytes());
+        Ok(Side::Outside)
+    }
+}

@@ -1,0 +1,101 @@
+//! One state of the whole cluster.
+
+mod choices;
+mod steps;
+
+use keel_state::testing::{entry, member};
+use keel_state::{Entry, Member};
+
+pub use self::choices::Action;
+use crate::advice::{Adviser, Situation};
+use crate::function::{BUSY, Packet, QUIET, Trail};
+use crate::history::History;
+use crate::interned::Interned;
+use crate::node::{Input, Message, Node, Nodes};
+use crate::{Bounds, Budget, Milestone, Sabotage, Violation};
+
+/// The real code, and what it has been seen to do.
+pub struct Machinery {
+    nodes: Nodes,
+    adviser: Adviser,
+    sabotage: Option<Sabotage>,
+}
+
+impl Machinery {
+    pub fn new(bounds: &Bounds) -> Self {
+        Self { nodes: Nodes::default(), adviser: Adviser::new(bounds.copies), sabotage: bounds.sabotage }
+    }
+}
+
+#[derive(Clone, PartialEq, Hash)]
+pub struct World {
+    pub nodes: Vec<Interned<Node>>,
+    /// Every entry that has been committed, oldest first.
+    pub entries: Vec<Interned<Entry>>,
+    /// Link by link, and oldest first on each.
+    in_flight: Vec<Interned<Message>>,
+    /// All that any steward could have proposed in this epoch. Proposing changes nothing on a node, so it needs
+    /// no action of its own: any one of these may land at any time, and the rest were lost or never made.
+    proposals: Vec<Interned<Entry>>,
+    /// The members that have said, in this epoch, that they are stranded.
+    stranded: Vec<Member>,
+    left: Budget,
+    pub history: History,
+    /// These two are about the last action only.
+    pub violation: Option<Violation>,
+    pub milestone: Option<Milestone>,
+}
+
+impl World {
+    /// A cluster at rest, whose holders have complete copies of two flows.
+    pub fn new(bounds: &Bounds, machinery: &mut Machinery) -> Self {
+        let holders: Vec<_> = bounds.holders.iter().map(|&node| (node, 1)).collect();
+        let first = machinery.adviser.entries.intern(entry(1, &holders));
+        let mut world = Self {
+            nodes: (0..bounds.nodes).map(|node| machinery.nodes.start(member(node))).collect(),
+            entries: vec![first],
+            in_flight: Vec::new(),
+            proposals: Vec::new(),
+            stranded: Vec::new(),
+            left: bounds.budget,
+            history: History::default(),
+            violation: None,
+            milestone: None,
+        };
+        let sabotage = machinery.sabotage.take();
+        bounds.holders.iter().for_each(|&node| world.feed(node, Input::Adopt(first), machinery));
+        // A mark that no later packet has.
+        let packet = |flow| Packet { flow, mark: 9, floor: Trail::default(), trail: Trail::default() };
+        for input in [Input::Packet(packet(BUSY)), Input::Packet(packet(QUIET)), Input::Chores] {
+            world.feed(bounds.holders[0], input, machinery);
+            while !world.in_flight.is_empty() {
+                let message = world.in_flight.remove(0);
+                world.deliver(message, machinery);
+            }
+        }
+        machinery.sabotage = sabotage;
+        (0..bounds.nodes).for_each(|node| world.consult(node, machinery));
+        world
+    }
+
+    /// The newest entry.
+    pub fn entry(&self) -> &Interned<Entry> {
+        self.entries.last().expect("a world starts with an entry")
+    }
+
+    /// What a node's steward would have before it, were `entry` the newest that it knew.
+    fn situation(&self, node: &Node, entry: Interned<Entry>) -> Situation {
+        Situation {
+            me: node.me,
+            entry,
+            report: node.report,
+            stopped: node.stopped && node.epoch() == entry.epoch,
+            members: self.nodes.iter().map(|node| node.me).collect(),
+            stranded: if entry == *self.entry() { self.stranded.clone() } else { Vec::new() },
+        }
+    }
+}
+
+fn link(message: &Message) -> (Member, Member, u8) {
+    (message.from, message.to, message.channel as u8)
+}

@@ -1,0 +1,135 @@
+//! What each action does.
+
+use keel_state::{Cause, Entry, Member};
+
+use super::{Action, Machinery, World, link};
+use crate::function::BUSY;
+use crate::interned::Interned;
+use crate::node::{Input, Message, Node};
+use crate::{Sabotage, Violation};
+
+impl World {
+    pub fn after(&self, action: Action, machinery: &mut Machinery) -> Self {
+        let mut world = Self { violation: None, milestone: None, ..self.clone() };
+        world.spend(action);
+        match action {
+            Action::Feed(node, input) => world.feed(node, input, machinery),
+            Action::Deliver(message) | Action::Overtake(message) => {
+                world.take(message);
+                world.deliver(message, machinery);
+            }
+            Action::Repeat(message) => world.deliver(message, machinery),
+            Action::Lose(message) => world.take(message),
+            Action::Commit(entry) => world.commit(entry, machinery),
+            Action::Restart(node) => {
+                let old = world.nodes[node].me;
+                world.nodes[node] = machinery.nodes.start(Member { incarnation: old.incarnation + 1, ..old });
+            }
+        }
+        world.forget_dead_letters(machinery);
+        let everyone = matches!(action, Action::Commit(_) | Action::Restart(_));
+        for node in 0..world.nodes.len() {
+            if everyone || world.nodes[node].report != self.nodes[node].report || world.nodes[node].stopped {
+                world.consult(node, machinery);
+            }
+        }
+        world
+    }
+
+    pub(super) fn feed(&mut self, at: usize, input: Input, machinery: &mut Machinery) {
+        let before = self.nodes[at];
+        let Some(effect) = machinery.nodes.step(before, input) else {
+            self.violation = Some(Violation::Panic);
+            return;
+        };
+        let node = effect.node;
+        let lies = machinery.sabotage == Some(Sabotage::AcknowledgeEarly)
+            && matches!(input, Input::Message(_))
+            && !node.believes_it_owns();
+        if !lies {
+            self.nodes[at] = node;
+        }
+        self.in_flight.extend(&effect.sent);
+        self.in_flight.sort_by_key(|message| link(message));
+        for other in self.nodes.iter().filter(|other| other.me != node.me) {
+            self.history.note_copied(other.trail().shared_with(self.nodes[at].trail()));
+        }
+        for &packet in effect.released.iter().filter(|packet| packet.flow == BUSY) {
+            let entry = node.entry.expect("only an owner releases");
+            self.violation = self.violation.or(self.history.note_released(packet, &entry).err());
+        }
+        self.milestone = self.milestone_of(&before, &node, !effect.released.is_empty());
+    }
+
+    pub(super) fn deliver(&mut self, message: Interned<Message>, machinery: &mut Machinery) {
+        self.feed(message.to.node.index(), Input::Message(message), machinery);
+    }
+
+    /// Adds all that a node's steward might now propose. It is shown the newest entry only, since a proposal
+    /// that replaces any other can never land.
+    pub(super) fn consult(&mut self, at: usize, machinery: &mut Machinery) {
+        if self.left.rewrites == 0 {
+            return;
+        }
+        let node = self.nodes[at];
+        let advice = machinery.adviser.advise(self.situation(&node, *self.entry()));
+        self.proposals.extend(&advice.writes);
+        self.proposals.sort_by_key(Interned::address);
+        self.proposals.dedup();
+        if advice.says_it_is_stranded && !self.stranded.contains(&node.me) {
+            self.stranded.push(node.me);
+            self.stranded.sort();
+            (0..self.nodes.len()).for_each(|node| self.consult(node, machinery));
+        }
+    }
+
+    fn spend(&mut self, action: Action) {
+        match action {
+            Action::Feed(_, Input::Packet(_)) => self.left.packets -= 1,
+            Action::Feed(_, Input::Timeout) => self.left.timeouts -= 1,
+            Action::Overtake(_) | Action::Repeat(_) | Action::Lose(_) => self.left.mishaps -= 1,
+            Action::Commit(_) => self.left.rewrites -= 1,
+            Action::Restart(_) => self.left.restarts -= 1,
+            Action::Feed(..) | Action::Deliver(_) => {}
+        }
+    }
+
+    fn take(&mut self, message: Interned<Message>) {
+        let at = self.in_flight.iter().position(|&other| other == message);
+        self.in_flight.remove(at.expect("the message is in flight"));
+    }
+
+    fn commit(&mut self, entry: Interned<Entry>, machinery: &Machinery) {
+        if entry.cause == Cause::Afresh {
+            self.violation = self
+                .nodes
+                .iter()
+                .any(|node| self.holds_complete_copy(node))
+                .then_some(Violation::NeedlesslyAfresh);
+            self.history.note_afresh(entry.losses);
+        }
+        if machinery.sabotage != Some(Sabotage::IgnoreCompare) || self.left.rewrites == 0 {
+            self.proposals.clear();
+        }
+        self.entries.push(entry);
+        self.stranded.clear();
+    }
+
+    /// Drops messages to a run that has ended, and those from an earlier epoch that the engine is seen to ignore.
+    /// Left in flight, they would multiply the states and change none of the outcomes.
+    fn forget_dead_letters(&mut self, machinery: &mut Machinery) {
+        self.in_flight.retain(|&message| {
+            let node = self.nodes[message.to.node.index()];
+            node.me == message.to
+                && !(message.epoch < node.epoch() && machinery.nodes.ignores(node, Input::Message(message)))
+        });
+    }
+
+    /// Whether the node has a complete copy that the newest entry carries over (rule 7).
+    fn holds_complete_copy(&self, node: &Node) -> bool {
+        let place = self.entry().holder(node.me);
+        node.complete().is_some()
+            && place.is_some()
+            && node.entry.and_then(|own| own.holder(node.me)) == place
+    }
+}

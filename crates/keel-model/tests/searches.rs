@@ -1,0 +1,136 @@
+//! Each search spends its budget on something else, since states multiply with every kind of freedom.
+//!
+//! The larger ones take minutes and gigabytes: `cargo test --release -p keel-model -- --ignored --nocapture`.
+
+use keel_model::Milestone::*;
+use keel_model::{Bounds, Budget, Milestone, Sabotage, Violation, search};
+
+/// The shard is where it belongs.
+const PAIR: Bounds = Bounds { nodes: 3, copies: 2, holders: &[0, 1], budget: ONE_EACH, sabotage: None };
+/// The owner wants to hand over to its backup.
+const HANDOVER: Bounds = Bounds { holders: &[1, 0], ..PAIR };
+/// The owner wants to add a backup.
+const GROWING: Bounds = Bounds { holders: &[1, 2], ..PAIR };
+const TRIO: Bounds = Bounds { copies: 3, holders: &[0, 1, 2], ..PAIR };
+const TRIO_HANDOVER: Bounds = Bounds { holders: &[1, 0, 2], ..TRIO };
+const TRIO_AND_SPARE: Bounds = Bounds { nodes: 4, ..TRIO };
+
+const ONE_EACH: Budget = Budget { packets: 1, rewrites: 1, restarts: 0, mishaps: 0, timeouts: 0 };
+const BAD_NETWORK: Budget = Budget { mishaps: 1, timeouts: 1, ..ONE_EACH };
+const TWO_PACKETS: Budget = Budget { packets: 2, timeouts: 1, ..ONE_EACH };
+const TWO_PACKETS_BAD_NETWORK: Budget = Budget { packets: 2, ..BAD_NETWORK };
+const TWO_REWRITES: Budget = Budget { rewrites: 2, ..ONE_EACH };
+const TWO_REWRITES_AND_CRASH: Budget = Budget { restarts: 1, ..TWO_REWRITES };
+
+fn holds(cluster: Bounds, budget: Budget, milestones: &[Milestone]) {
+    let outcome = search(Bounds { budget, ..cluster });
+    assert!(outcome.violations.is_empty(), "{outcome}");
+    for milestone in milestones {
+        assert!(outcome.milestones.contains(milestone), "{milestone:?} was never reached: {outcome}");
+    }
+    println!("{:?} of {} nodes, {budget:?}: {outcome}", cluster.holders, cluster.nodes);
+}
+
+fn violations(sabotage: Sabotage) -> Vec<Violation> {
+    let outcome = search(Bounds { budget: TWO_REWRITES, sabotage: Some(sabotage), ..PAIR });
+    outcome.violations.into_iter().map(|(violation, _)| violation).collect()
+}
+
+#[test]
+fn one_epoch_on_a_very_bad_network() {
+    holds(PAIR, Budget { packets: 3, rewrites: 0, restarts: 0, mishaps: 2, timeouts: 2 }, &[]);
+}
+
+#[test]
+fn a_takeover_between_two_packets() {
+    holds(PAIR, TWO_PACKETS, &[Takeover, Refilled]);
+}
+
+#[test]
+fn a_takeover_on_a_bad_network() {
+    holds(PAIR, BAD_NETWORK, &[Takeover, Refilled]);
+}
+
+#[test]
+fn a_crash_at_any_point_of_two_rewrites() {
+    holds(PAIR, TWO_REWRITES_AND_CRASH, &[Takeover, Handover, Refilled, Afresh]);
+}
+
+#[test]
+fn three_rewrites_with_no_traffic() {
+    holds(PAIR, Budget { packets: 0, rewrites: 3, ..ONE_EACH }, &[LevelledUp, LevelledDown]);
+}
+
+#[test]
+fn a_handover_between_two_packets() {
+    holds(HANDOVER, TWO_PACKETS, &[Handover, OverdueHandover, LevelledUp]);
+}
+
+#[test]
+fn a_handover_on_a_bad_network() {
+    holds(HANDOVER, BAD_NETWORK, &[Handover, OverdueHandover, LevelledUp]);
+}
+
+#[test]
+fn a_handover_and_another_rewrite() {
+    holds(HANDOVER, TWO_REWRITES, &[Handover, OverdueHandover, Takeover, LevelledUp]);
+}
+
+#[test]
+fn a_backup_joins_beside_one_that_lags() {
+    holds(GROWING, ONE_EACH, &[Refilled]);
+}
+
+#[test]
+fn two_backups_level_on_a_bad_network() {
+    holds(TRIO, TWO_PACKETS_BAD_NETWORK, &[Takeover, LevelledUp, LevelledDown]);
+}
+
+#[test]
+fn two_rewrites_with_three_copies() {
+    holds(TRIO, TWO_REWRITES, &[Takeover, Handover, LevelledUp, LevelledDown]);
+}
+
+#[test]
+fn a_handover_with_three_copies() {
+    holds(TRIO_HANDOVER, BAD_NETWORK, &[Handover, OverdueHandover, LevelledUp, LevelledDown]);
+}
+
+#[test]
+fn two_backups_level_while_a_third_joins() {
+    holds(TRIO_AND_SPARE, ONE_EACH, &[Takeover, LevelledUp, LevelledDown, Refilled]);
+}
+
+#[test]
+fn an_early_acknowledgement_is_caught() {
+    assert!(violations(Sabotage::AcknowledgeEarly).contains(&Violation::ReleasedFromOneCopy));
+}
+
+#[test]
+fn a_swap_without_the_compare_is_caught() {
+    assert!(violations(Sabotage::IgnoreCompare).contains(&Violation::CopiesDiffer));
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn a_takeover_between_two_packets_on_a_bad_network() {
+    holds(PAIR, TWO_PACKETS_BAD_NETWORK, &[Takeover, Refilled]);
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn a_handover_between_two_packets_on_a_bad_network() {
+    holds(HANDOVER, TWO_PACKETS_BAD_NETWORK, &[Handover, OverdueHandover, LevelledUp]);
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn a_handover_among_three_packets() {
+    holds(HANDOVER, Budget { packets: 3, ..ONE_EACH }, &[Handover, OverdueHandover, LevelledUp]);
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn a_crash_at_any_point_of_a_handover_and_another_rewrite() {
+    holds(HANDOVER, TWO_REWRITES_AND_CRASH, &[Handover, OverdueHandover, Takeover, Afresh]);
+}

@@ -1,0 +1,51 @@
+//! What a model checker needs to see of an engine. A node uses none of it.
+
+use std::hash::{Hash, Hasher};
+
+use super::{Engine, Role, Shard};
+use crate::{NetworkFunction, Seq, ShardId, Time};
+
+/// How far one copy of a shard has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    /// It has forgotten the batches up to this one, and cannot pass them on.
+    pub forgotten: Seq,
+    /// The last batch in its log.
+    pub last: Seq,
+    /// It has every record.
+    pub complete: bool,
+    /// It is an owner that takes packets.
+    pub serving: bool,
+    /// It is an owner with changes that are in no batch yet.
+    pub unsealed: bool,
+}
+
+impl<F: NetworkFunction> Engine<F> {
+    /// How far this worker's copy of a shard has come, if it has one.
+    pub fn progress(&self, shard: ShardId) -> Option<Progress> {
+        let (replica, serving, unsealed) = match &self.shards.get(shard.index())?.role {
+            Role::Bystander => return None,
+            Role::Owner(owner) => (&owner.replica, owner.is_serving(), owner.has_unsealed_changes()),
+            Role::Backup(backup) => (&backup.replica, false, false),
+        };
+        let (forgotten, last) = (replica.log.committed(), replica.log.last());
+        Some(Progress { forgotten, last, complete: replica.complete, serving, unsealed })
+    }
+
+    /// Hashes all that decides what the engine does next, as long as no record expires, no packet goes stale
+    /// and no shard idles. Counters and clock readings are left out, so that different pasts can meet.
+    ///
+    /// Each part names all its fields here, so that a new one cannot be left out by accident.
+    pub fn hash_state(&self, now: Time, hasher: &mut impl Hasher) {
+        self.me.hash(hasher);
+        for Shard { epoch, owner, role, waiting, reported: _ } in &self.shards {
+            (epoch, owner, std::mem::discriminant(role), waiting.iter().count()).hash(hasher);
+            waiting.iter().for_each(|waiting| waiting.hash(hasher));
+            match role {
+                Role::Bystander => {}
+                Role::Owner(owner) => owner.hash_state(now, self.settings.retransmit, hasher),
+                Role::Backup(backup) => backup.hash(hasher),
+            }
+        }
+    }
+}

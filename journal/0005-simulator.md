@@ -1,0 +1,56 @@
+# 0005: A simulator that can see "on two nodes"
+
+## Problem
+From outside, an early release looks like any other until a crash happens to fall in the few microseconds after it.
+And with owners being replaced, there is no single true state of a flow to compare with: a deposed owner goes on
+processing packets, and a new owner may rightly be ahead of what has left.
+
+## The judge
+Comparing the packets that leave with one reference NAT would have needed a tolerance for each of those cases, and a bug
+could hide in any of them. Instead, every record that an owner writes becomes a *version*, whose parent is the record it
+replaced. The reference runs along each branch of that tree, so it knows the verdict that was due from the state which
+that owner really had. The promises are then exact:
+
+| Promise | Checked at each release |
+|---|---|
+| Output commit | Two nodes' tables have held this version, or one made from it |
+| Survival | The bytes are what the reference makes, and the mapping is the flow's last |
+| Uniqueness | No other flow has the port, or had it within the rest period |
+| Order | The version is on one line with every other that was released; the rightful owner is never behind that line |
+| Fail closed | The owner has since heard from another node; the packet is not stale; a shard that lost its state has rested |
+
+Half the seeds allow only as many faults at once as the copies must survive, and then any loss is a violation. The other
+half overlap faults freely. Pools have 16 or 64 ports, and tables 24 or 200 records, so that everything fills up.
+
+## Testing the tests
+The planted bugs are patches in `variants/broken/`, applied to a copy of the tree. A cargo feature would have been less
+work, but features are unified across a workspace, and the switches would have ended up in `keel`. `make break-rules`
+plants 20: at least one for each rule, a port allocated outside the log, a batch split between a flow and its port, and a
+TCP window left out of the log. All 20 are caught: 19 by a promise, and the missing fence first by one of Keel's own
+assertions.
+
+## Bugs that it found
+| Seed | Bug | Fix | Regression test |
+|---|---|---|---|
+| 2249 | A new backup could complete its copy while an older backup still lacked batches from before that copy began. If the owner then died, neither could level the other, and the shard stalled for ever | A copy ends only once its first batch is committed everywhere | `a_backup_that_joined_later_never_leaves_a_gap_between_the_survivors` |
+| 37057 | A backup said that its copy was partial, then completed it from batches that were still queued, and the shard started afresh although it had a complete copy | The backup throws the copy away before it says so | `a_copy_that_was_given_up_is_not_completed_by_late_batches` |
+
+Seeds name runs of the code as it then was. Two more were found while writing the faults, before any run:
+
+- **etcd failing in the middle of a handover stalled the shard until etcd returned**, because a stopped owner could never
+  know that its write would not land. It now serves again after 50 ms, and if the write lands later the heir levels its
+  log as after a takeover. That changes rule 5, so it is [model-checked](0006-model-check.md). Test:
+  `a_handover_that_is_overdue_neither_stalls_the_shard_nor_loses_state`.
+- **A backup kept its best reading of the shard's clock**, so one jump of its own clock would have expired flows early
+  after a takeover hours later. It now trusts the newest batch, which carries the time at which it was sent.
+
+## Where the judge was wrong
+Each of these was a false alarm, and was fixed by making the judge say what the promise says.
+
+- A deposed owner drops good packets, since its windows are out of date. Dropping is always allowed to it.
+- A deposed owner and its successor can write the very same 64 bytes from two packets alike. Versions are told apart by
+  epoch as well.
+- A FIN that was logged and never released still shortens a flow's life.
+- A handshake that was held up in a paused node can open a connection again after it timed out, with old numbers.
+- A split takes out several nodes, so with three copies it is not "one of two faults".
+- A planned move may drop a complete copy just after another holder has died unnoticed. That is the crash's doing.
