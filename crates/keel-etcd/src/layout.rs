@@ -5,6 +5,7 @@
 //! /keel/CLUSTER/nodes/ID         a node's newest registration
 //! /keel/CLUSTER/shards/ID        a shard's entry
 //! /keel/CLUSTER/failovers/NAME   one for each eviction
+//! /keel/CLUSTER/reread           deleted to make every node read all the rest again
 //! ```
 
 use std::collections::BTreeMap;
@@ -56,6 +57,10 @@ impl Layout {
 
     pub fn charter(&self) -> String {
         format!("{}charter", self.0)
+    }
+
+    pub fn reread(&self) -> String {
+        format!("{}reread", self.0)
     }
 
     pub fn node(&self, node: NodeId) -> String {

@@ -1,4 +1,4 @@
-//! Every write that Keel makes. Each is a compare-and-swap, so sending it twice does no harm (rule 6).
+//! Every write that Keel makes. Each that matters is a compare-and-swap, so sending it twice does no harm (rule 6).
 
 use etcd_client::{Compare, CompareOp, Txn, TxnOp, TxnOpResponse};
 use keel_cluster::{Proposal, Registration};
@@ -52,6 +52,16 @@ impl Etcd {
             .iter()
             .map(|&note| TxnOp::put(self.layout.failover(note), encode(&note), None));
         self.swap(&swaps.collect::<Vec<_>>(), notes.collect()).await
+    }
+
+    /// Makes everyone who [follows](Self::follow) read the whole again, as they do after any deletion.
+    pub async fn ask_for_rereading(&self) -> Result<(), Error> {
+        self.race(|mut client, layout| async move {
+            client.put(layout.reread(), "", None).await?;
+            client.delete(layout.reread(), None).await?;
+            Ok(())
+        })
+        .await
     }
 
     /// Reads the keys back in the same transaction. Whether it succeeded tells nothing: it may have failed

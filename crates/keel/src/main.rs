@@ -34,6 +34,8 @@ enum Command {
     Flows(commands::Flows),
     /// Declare that a node is dead for good, so that shards which waited for it can start afresh.
     Forget(commands::Forget),
+    /// After etcd was restored or wiped, write back the map that the running nodes remember. No flow is lost.
+    RestoreMap(commands::RestoreMap),
     /// Check a configuration and its key without starting anything.
     CheckConfig,
 }
@@ -45,6 +47,7 @@ fn main() -> ExitCode {
         Command::Status(command) => command.run(&config),
         Command::Flows(command) => command.run(&config),
         Command::Forget(command) => command.run(&config),
+        Command::RestoreMap(command) => command.run(&config),
         Command::CheckConfig => commands::check_config(&config),
     });
     match result {

@@ -50,6 +50,8 @@ pub struct Report {
     pub cores: Option<f64>,
     pub packets_per_core_s: Option<f64>,
     pub resident_bytes: Option<u64>,
+    /// The median in each quarter of the run, which shows a leak and hides a node that is down for a moment.
+    pub resident_bytes_by_quarter: Option<[u64; 4]>,
     pub bytes_per_flow_copy: Option<f64>,
     pub replication_bytes_per_packet: Option<f64>,
     pub hand_off_bytes_per_packet: Option<f64>,
@@ -87,7 +89,8 @@ impl Report {
         let sampled_s = (last.asked_at - first.asked_at) as f64 / 1e9;
         let cores = Some((last.cpu - first.cpu).as_secs_f64() / sampled_s).filter(|cores| *cores > 0.0);
         let measured = observed.samples.iter().filter(|sample| (first.at..=last.at).contains(&sample.at));
-        let resident_bytes = measured.map(|sample| sample.resident_bytes).max().filter(|bytes| *bytes > 0);
+        let memory: Vec<_> = measured.map(|sample| sample.resident_bytes).collect();
+        let resident_bytes = memory.iter().copied().max().filter(|bytes| *bytes > 0);
         let copies = if last.unprotected.is_some() { 2 } else { 1 };
         let grown =
             |(name, count): (&String, &u64)| (name.clone(), count - first.counters.get(name).unwrap_or(&0));
@@ -138,6 +141,7 @@ impl Report {
             cores,
             packets_per_core_s: cores.map(|cores| traffic.packets_per_s / cores),
             resident_bytes,
+            resident_bytes_by_quarter: resident_bytes.map(|_| medians_by_quarter(&memory)),
             bytes_per_flow_copy: resident_bytes
                 .map(|bytes| bytes as f64 / (copies * traffic.live_flows.max(1)) as f64),
             replication_bytes_per_packet: per_packet("log_bytes"),
@@ -158,6 +162,16 @@ impl Report {
     pub fn has_breach(&self) -> bool {
         self.traffic.breaches != Breaches::default()
     }
+}
+
+/// `series` must not be empty.
+fn medians_by_quarter(series: &[u64]) -> [u64; 4] {
+    std::array::from_fn(|quarter| {
+        let mut part =
+            series[quarter * series.len() / 4..((quarter + 1) * series.len()).div_ceil(4)].to_vec();
+        part.sort_unstable();
+        part[part.len() / 2]
+    })
 }
 
 impl Observed {

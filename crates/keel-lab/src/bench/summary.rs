@@ -101,6 +101,10 @@ pub fn rows(report: &Report) -> Vec<(String, String)> {
             format!("{cores:.2} cores, {} MB, {each:.0} bytes for each copy of a flow", bytes / 1_000_000),
         );
     }
+    if let Some(quarters) = report.resident_bytes_by_quarter {
+        let megabytes = quarters.map(|bytes| (bytes / 1_000_000).to_string());
+        row("memory", format!("{} MB: the median in each quarter of the run", megabytes.join(", ")));
+    }
     if let Some(log) = report.replication_bytes_per_packet {
         let hand_off = report.hand_off_bytes_per_packet.unwrap_or(0.0);
         row(

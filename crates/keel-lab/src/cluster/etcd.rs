@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -13,8 +13,8 @@ use crate::addresses::Network;
 use crate::system::{Daemon, wait};
 
 pub const MEMBERS: usize = 3;
-const CLIENT_PORT: u16 = 2379;
-const PEER_PORT: u16 = 2380;
+pub(super) const CLIENT_PORT: u16 = 2379;
+pub(super) const PEER_PORT: u16 = 2380;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 const TUNING: [&str; 7] = [
@@ -52,10 +52,14 @@ impl Cluster {
     }
 
     /// Starts the node's member, if it hosts one. A member that finds its disk ignores `--initial-*`.
-    pub(super) fn start_etcd(&self, node: usize) -> Result<()> {
+    pub fn start_etcd(&self, node: usize) -> Result<()> {
         let Some(daemon) = self.etcd_daemon(node) else { return Ok(()) };
+        daemon.start(&self.node_namespace(node), &self.etcd_command_line(node))
+    }
+
+    pub(super) fn etcd_command_line(&self, node: usize) -> Vec<String> {
         let hosts: Vec<_> = self.etcd_hosts().map(|host| Network::Cluster.node(host)).collect();
-        daemon.start(&self.node_namespace(node), &command_line(&hosts, node, self.site.directory()))
+        command_line(&hosts, node, self.site.directory())
     }
 
     fn etcd_log_tails(&self) -> String {
@@ -77,7 +81,7 @@ pub fn command_line(nodes: &[Ipv4Addr], node: usize, directory: &Path) -> Vec<St
     let mut words = vec![
         "etcd".to_owned(),
         format!("--name={name}"),
-        format!("--data-dir={}", directory.join(format!("{name}-etcd")).display()),
+        format!("--data-dir={}", disk(directory, node).display()),
         format!("--listen-client-urls={}", url(host, CLIENT_PORT)),
         format!("--advertise-client-urls={}", url(host, CLIENT_PORT)),
         format!("--listen-peer-urls={}", url(host, PEER_PORT)),
@@ -86,6 +90,10 @@ pub fn command_line(nodes: &[Ipv4Addr], node: usize, directory: &Path) -> Vec<St
     ];
     words.extend(TUNING.map(String::from));
     words
+}
+
+pub(super) fn disk(directory: &Path, node: usize) -> PathBuf {
+    directory.join(format!("{}-etcd", node_name(node)))
 }
 
 /// Whether the member on `host` answers, and claims to be the leader.
@@ -102,6 +110,6 @@ fn metrics(host: Ipv4Addr) -> Result<String> {
     Ok(response)
 }
 
-fn url(host: Ipv4Addr, port: u16) -> String {
+pub(super) fn url(host: Ipv4Addr, port: u16) -> String {
     format!("http://{host}:{port}")
 }

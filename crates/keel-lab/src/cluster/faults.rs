@@ -10,8 +10,14 @@ use crate::system::Daemon;
 impl Cluster {
     /// The server loses power. Its links go first, or its kernel would announce the death with resets.
     pub fn kill(&self, node: usize) -> Result<()> {
-        self.change_links(&[node], |links| links.powered_off.extend([node]))?;
-        self.signal(node, Signal::SIGKILL)
+        self.kill_together(&[node])
+    }
+
+    /// Kills all of them in one instant, so that none can hand anything on first.
+    pub fn kill_together(&self, nodes: &[usize]) -> Result<()> {
+        self.change_links(nodes, |links| links.powered_off.extend(nodes))?;
+        let daemons: Vec<_> = nodes.iter().flat_map(|&node| self.daemons(node)).collect();
+        Daemon::signal_all(&daemons, Signal::SIGKILL)
     }
 
     /// Freezes the node and its etcd member. Packets go on piling up in their sockets.

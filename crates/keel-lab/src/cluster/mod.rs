@@ -2,6 +2,7 @@
 
 mod config;
 pub(crate) mod etcd;
+mod etcd_faults;
 mod faults;
 mod reports;
 mod switch;
@@ -120,6 +121,15 @@ impl Cluster {
                 .try_for_each(|daemon| daemon.check_alive())?;
             let status = self.status()?;
             status.check_settled(self.nodes())?;
+            Ok(status)
+        })
+    }
+
+    /// Waits until every shard has two complete copies, wherever they are.
+    pub fn wait_until_protected(&self) -> Result<Status> {
+        wait::until("two copies of every shard", || {
+            let status = self.status()?;
+            status.check_protected()?;
             Ok(status)
         })
     }

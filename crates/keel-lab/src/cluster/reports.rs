@@ -18,6 +18,10 @@ pub struct Status {
     pub shards_unprotected: usize,
     /// Shards not yet where placement wants them.
     pub shards_moving: usize,
+    /// Evictions since the cluster was created.
+    pub failovers: usize,
+    /// What an operator should know.
+    pub warnings: Vec<String>,
     /// Every member.
     pub nodes: Vec<NodeStatus>,
     /// Every shard.
@@ -58,6 +62,8 @@ pub struct ShardStatus {
     pub owner: String,
     /// The nodes that hold its other copies.
     pub backups: Vec<String>,
+    /// How many times it has lost all its state.
+    pub losses: u32,
 }
 
 /// One line of `keel flows`.
@@ -75,6 +81,8 @@ pub struct Flow {
     pub packets: u64,
     /// In both directions.
     pub bytes: u64,
+    /// Its shard.
+    pub shard: u32,
     /// Its owner.
     pub node: String,
 }
@@ -105,6 +113,13 @@ impl Cluster {
     }
 }
 
+impl ShardStatus {
+    /// Whether the node of this name is its owner or one of its backups.
+    pub fn is_held_by(&self, node: &str) -> bool {
+        self.owner == node || self.backups.iter().any(|name| name == node)
+    }
+}
+
 impl Status {
     /// A counter's total over the nodes that answered.
     pub fn counter(&self, name: &str) -> u64 {
@@ -120,14 +135,12 @@ impl Status {
     }
 
     pub(super) fn check_protected_without(&self, node: &str) -> Result<()> {
-        let holds =
-            |shard: &&ShardStatus| shard.owner == node || shard.backups.iter().any(|name| name == node);
-        let held = self.map.iter().filter(holds).count();
+        let held = self.map.iter().filter(|shard| shard.is_held_by(node)).count();
         ensure!(held == 0, "{node} still holds {held} shards");
         self.check_protected()
     }
 
-    fn check_protected(&self) -> Result<()> {
+    pub(super) fn check_protected(&self) -> Result<()> {
         ensure!(!self.map.is_empty(), "there is no shard map yet");
         ensure!(self.shards_unprotected == 0, "{} shards are unprotected", self.shards_unprotected);
         Ok(())

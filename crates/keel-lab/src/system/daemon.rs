@@ -58,9 +58,14 @@ impl Daemon {
         }
     }
 
+    /// All that it has logged, over all its runs.
+    pub fn log(&self) -> String {
+        fs::read_to_string(&self.log_file).unwrap_or_default()
+    }
+
     /// The last lines of its log, under a heading.
     pub fn log_tail(&self) -> String {
-        let log = fs::read_to_string(&self.log_file).unwrap_or_default();
+        let log = self.log();
         let lines: Vec<_> = log.lines().collect();
         let tail = &lines[lines.len().saturating_sub(LOG_TAIL_LINES)..];
         format!("The log of {} ends:\n    {}", self.name, tail.join("\n    "))

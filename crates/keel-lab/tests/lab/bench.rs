@@ -1,19 +1,18 @@
 //! `keel-lab bench`: a small workload goes through real nodes with no breach, and nothing is left behind.
 
 use std::fs;
-use std::process::{Child, Stdio};
 
 use anyhow::{Result, ensure};
-use keel_lab::system::{command, wait};
+use keel_lab::system::wait;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
 
-use crate::support::{KEEL_LAB, Turn, expect_nothing_left, traces_of};
+use crate::support::bench::{run, site_prefix, start};
+use crate::support::{Turn, expect_nothing_left, traces_of};
 
 const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/harborline.toml");
-/// The exit status of a run that was only too slow, as any may be on a busy machine.
-const MISSED: i32 = 3;
+const RUN: &[&str] = &[WORKLOAD, "--nodes", "3", "--seed", "7", "--scale", "0.002", "--warmup", "1"];
 
 #[test]
 fn ecmp() -> Result<()> {
@@ -39,7 +38,7 @@ fn the_bare_forwarder_and_a_page_of_plots() -> Result<()> {
 #[test]
 fn an_interrupted_run_leaves_nothing() -> Result<()> {
     let _turn = Turn::take()?;
-    let child = start(&["--seconds", "60"])?;
+    let child = start(&[RUN, &["--seconds", "60"]].concat())?;
     let name = site_prefix(&child);
     let under_way = wait::until("the generator and the nodes to run", || {
         let threads = fs::read_dir(format!("/proc/{}/task", child.id()))?.flatten();
@@ -55,33 +54,9 @@ fn an_interrupted_run_leaves_nothing() -> Result<()> {
     expect_nothing_left(&name)
 }
 
-fn start(arguments: &[&str]) -> Result<Child> {
-    let mut bench = command(KEEL_LAB);
-    bench.args([
-        "bench", WORKLOAD, "--nodes", "3", "--seed", "7", "--scale", "0.002", "--warmup", "1", "--json",
-    ]);
-    Ok(bench.args(arguments).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?)
-}
-
-fn site_prefix(bench: &Child) -> String {
-    format!("bench-{}-", bench.id())
-}
-
 /// Runs to the end, and checks what holds for any subject.
 fn judge(arguments: &[&str]) -> Result<Value> {
-    let _turn = Turn::take()?;
-    let child = start(&[&["--seconds", "2"], arguments].concat())?;
-    let name = site_prefix(&child);
-    let output = child.wait_with_output()?;
-    println!("{}{}", String::from_utf8_lossy(&output.stderr), String::from_utf8_lossy(&output.stdout));
-    expect_nothing_left(&name)?;
-
-    let report: Value = serde_json::from_slice(&output.stdout)?;
-    let none = json!({
-        "remapped": 0, "duplicate_port": 0, "misdelivered": 0, "leaked": 0, "lost_flows": 0, "counter_behind": 0
-    });
-    assert_eq!(report["breaches"], none);
-    assert_eq!(output.status.code(), Some(if report["pass"] == true { 0 } else { MISSED }));
+    let report = run(&[RUN, &["--seconds", "2"], arguments].concat())?;
     assert!(report["pass"].is_boolean() && report["void"].is_boolean() && report["missed"].is_array());
     let asked =
         json!({ "nodes": 3, "scale": 0.002, "pace": 1.0, "seed": 7, "wire": "vxlan", "cut_short": true });
@@ -91,13 +66,13 @@ fn judge(arguments: &[&str]) -> Result<Value> {
         "packets_per_s connections_per_s gbit_per_s live_flows cores packets_per_core_s bytes_per_flow_copy \
          p50_ms p99_ms p999_ms loss refused reordered outage_ms reprotect_s false_failovers",
     );
-    assert!(report["flows_swept"].as_u64() > Some(0), "with no flows there could be no breach");
     Ok(report)
 }
 
 fn expect_keel(report: &Value, steering: &str) {
     assert_eq!(report["steering"], steering);
     expect_numbers(report, "replication_bytes_per_packet");
+    assert!(report["resident_bytes_by_quarter"][3].as_u64() > Some(0));
     assert!(report["hostile_sent"]["unsolicited"].as_u64() > Some(0));
 }
 

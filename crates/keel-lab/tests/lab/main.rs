@@ -6,17 +6,24 @@
 mod support;
 
 mod bench;
+mod etcd_down;
+mod etcd_gone_back;
 mod everyday_tools;
 mod fail_closed;
 mod flow_listing;
 mod forged_tcp;
 mod functions_alone;
 mod lab_lifecycle;
+mod lost_shards;
 mod node_faults;
+mod overload;
 mod partitions;
+mod pauses;
 mod peer;
 mod remote;
 mod rules;
 mod start_up_errors;
+mod three_copies;
 mod unsolicited;
 mod untrusted_senders;
+mod workload_faults;

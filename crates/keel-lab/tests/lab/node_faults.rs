@@ -1,4 +1,5 @@
-//! Each fault strikes each of three nodes in turn, while connections stream and new flows open.
+//! Each fault strikes each of three nodes in turn, while connections stream and new flows open. Every node
+//! owns some shards and backs up others, so each fault strikes an owner and a backup, and the first etcd's leader.
 
 use anyhow::{Context, Result};
 use keel_lab::Cluster;
@@ -21,6 +22,19 @@ fn flows_survive_pause_and_resume() -> Result<()> {
 #[test]
 fn flows_survive_isolate_and_heal() -> Result<()> {
     strike_each_node(&[], &[Cluster::isolate], Cluster::heal)
+}
+
+/// The routers can still reach the node, and it heals with the state that it had.
+#[test]
+fn flows_survive_a_cut_and_heal() -> Result<()> {
+    strike_each_node(&[], &[Cluster::cut], Cluster::heal)
+}
+
+/// It hears no acknowledgement, and would strand the only copy if it could evict its backups.
+#[test]
+fn flows_survive_a_deaf_owner() -> Result<()> {
+    let deafen: Step = |cluster, node| cluster.cut_one_way(&[(node + 1) % 3, (node + 2) % 3], &[node]);
+    strike_each_node(&[], &[deafen], Cluster::heal)
 }
 
 /// The routers can still reach a node that is cut. Whatever it lets out then is lost with it in the kill.

@@ -7,6 +7,7 @@ use keel_lab::system::wait;
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::{QUIET, TestLab};
 
+/// Each of the two owns shards that the other backs up, so this parts owners from their backups and no more.
 #[test]
 fn traffic_goes_on_when_two_nodes_lose_each_other() -> Result<()> {
     cut_each_pair(Cluster::cut_pair)

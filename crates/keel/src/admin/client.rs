@@ -159,6 +159,6 @@ async fn status(address: SocketAddrV4, key: ClusterKey) -> Result<NodeStatus, Fa
     connection.send(&Request::Status).await?;
     match connection.receive().await? {
         Response::Status(status) => Ok(*status),
-        Response::Flows(_) => Err(Fault::Malformed),
+        _ => Err(Fault::Malformed),
     }
 }

@@ -5,14 +5,27 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 
 use ipnet::Ipv4Net;
 use keel_cluster::{Health, Registration};
+use keel_etcd::Charter;
 use keel_functions::{Flow, Protocol};
 use keel_state::{Entry, NodeId, Report, ShardId, Slot};
 use serde::{Deserialize, Serialize};
 
+/// A command's question.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Request {
+pub enum Request {
+    /// The node's account of itself.
     Status,
-    Flows { shard: ShardId, from: Slot, filter: Filter },
+    /// A page of flows.
+    Flows {
+        /// Whose flows.
+        shard: ShardId,
+        /// Where the page starts.
+        from: Slot,
+        /// Which of them to list.
+        filter: Filter,
+    },
+    /// All that the node has read from etcd.
+    Recall,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -20,6 +33,18 @@ pub(crate) enum Response {
     Status(Box<NodeStatus>),
     /// `None` if the node does not own the shard.
     Flows(Option<FlowPage>),
+    Recall(Box<Recollection>),
+}
+
+/// What one node remembers of all that it has read from etcd.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Recollection {
+    pub cluster: String,
+    pub charter: Charter,
+    pub me: Registration,
+    /// Those of nodes that are gone too.
+    pub registrations: Vec<Registration>,
+    pub entries: Vec<(ShardId, Entry)>,
 }
 
 /// One node's account of itself.
@@ -86,7 +111,8 @@ pub struct Filter {
 }
 
 impl Filter {
-    pub(crate) fn admits(&self, flow: &Flow) -> bool {
+    /// Whether the flow is to be listed.
+    pub fn admits(&self, flow: &Flow) -> bool {
         let is = |end: SocketAddrV4| {
             move |(address, port): (Ipv4Addr, Option<u16>)| {
                 address == *end.ip() && port.is_none_or(|port| port == end.port())

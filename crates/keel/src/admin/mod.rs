@@ -3,6 +3,7 @@
 mod client;
 mod connection;
 mod messages;
+mod recall;
 mod summary;
 
 use std::sync::Arc;
@@ -15,8 +16,9 @@ use tokio::time::{sleep, timeout};
 
 pub use self::client::{Client, FoundFlow};
 use self::connection::{Connection, Fault};
-pub use self::messages::{Filter, FlowPage, NodeStatus, NodeView};
-pub(crate) use self::messages::{Request, Response};
+pub use self::messages::{Filter, FlowPage, NodeStatus, NodeView, Request};
+pub(crate) use self::messages::{Recollection, Response};
+pub(crate) use self::recall::{Recall, Repairs, addresses_to_ask};
 pub use self::summary::{NodeSummary, ShardSummary, Summary};
 
 const CONNECTIONS: usize = 64;

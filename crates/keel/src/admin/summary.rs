@@ -209,7 +209,7 @@ impl Answers<'_> {
         warn(
             !ahead.is_empty(),
             format!(
-                "etcd holds an older map than {ahead}: it was restored or wiped, and no shard can change hands"
+                "etcd holds an older map than {ahead}: it was restored or wiped, and no shard can change hands; run `keel restore-map`, which loses no flow"
             ),
         );
         let unrouted = nodes(&|answer| answer.view.serving && !answer.view.routers_down.is_empty());

@@ -2,6 +2,7 @@
 
 mod flows;
 mod forget;
+mod restore_map;
 mod status;
 
 use std::io::{self, Write};
@@ -10,6 +11,7 @@ use anyhow::Result;
 
 pub use self::flows::Flows;
 pub use self::forget::Forget;
+pub use self::restore_map::RestoreMap;
 pub use self::status::Status;
 use crate::config::Config;
 

@@ -1,21 +1,27 @@
 //! How a starting node becomes a member.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use keel_cluster::Registration;
-use keel_etcd::Etcd;
+use keel_etcd::{Contents, Etcd};
 use keel_state::{Member, NodeId};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
+use crate::admin::{Recall, addresses_to_ask};
 use crate::config::Config;
 
 /// etcd may be starting at the same moment, on the same server.
 const ETCD_PATIENCE: Duration = Duration::from_secs(10);
+/// One running node is enough to show that etcd is behind, and each answers with a whole map.
+const WITNESSES: usize = 8;
+/// Every start waits this long if a node is down.
+const WITNESS_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Checks this node against the cluster's charter, and registers it. Also returns how many nodes there now are.
 pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registration, usize)> {
+    check_etcd_is_current(config, etcd).await?;
     let ours = config.charter();
     let charter = persist(config, async || etcd.establish(&ours).await).await?;
     config.check_access(&charter)?;
@@ -46,12 +52,40 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
     }
 }
 
-/// A count of starts above random bits. Keys are derived from it, so it must not repeat even if etcd is restored
-/// and the count does.
+/// Puts back a registration that etcd has lost, so that a node which starts later finds this one and asks it.
+pub(super) fn stay_registered(etcd: &Etcd, stored: &Contents, me: &Registration) {
+    if stored.registrations.iter().all(|other| other.member.node != me.member.node) {
+        let (etcd, me) = (etcd.clone(), me.clone());
+        // If this fails etcd is out of reach, and will be read whole again when it is back.
+        tokio::spawn(async move { etcd.register(None, &me).await });
+    }
+}
+
+/// A starting node has no map to compare etcd's with, so it asks those that run. Believing an etcd that went
+/// back, it could take another's id, or help to found a second cluster on the same pool.
+async fn check_etcd_is_current(config: &Config, etcd: &Etcd) -> Result<()> {
+    let read = async || persist(config, async || etcd.read().await).await;
+    let mut addresses = addresses_to_ask(config, &read().await?);
+    addresses.retain(|&address| address != config.address());
+    addresses.truncate(WITNESSES);
+    let mut recall = Recall::default();
+    recall.ask(config, &addresses, WITNESS_PATIENCE).await;
+    ensure!(
+        recall.repairs(&read().await?)?.is_empty(),
+        "etcd has lost some of what the running nodes know: it was restored or wiped; run \
+         `keel restore-map --off {}`, and start this node again",
+        config.node.name
+    );
+    Ok(())
+}
+
+/// The calendar's seconds above random bits. It must grow even if etcd has forgotten `old`, hence the calendar,
+/// and even if the calendar is set back, hence `old`. Keys are derived from it, so if both fail it must at least
+/// not repeat.
 fn next_incarnation(old: Option<&Registration>) -> u64 {
-    const RANDOM_BITS: u32 = 40;
-    let starts = old.map_or(0, |old| old.member.incarnation >> RANDOM_BITS) + 1;
-    starts << RANDOM_BITS | rand::random::<u64>() >> (64 - RANDOM_BITS)
+    let calendar = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let after_old = old.map_or(0, |old| old.member.incarnation >> u32::BITS) + 1;
+    calendar.max(after_old) << u32::BITS | u64::from(rand::random::<u32>())
 }
 
 async fn persist<T>(config: &Config, request: impl AsyncFn() -> Result<T, keel_etcd::Error>) -> Result<T> {
@@ -61,5 +95,23 @@ async fn persist<T>(config: &Config, request: impl AsyncFn() -> Result<T, keel_e
             Err(_) if Instant::now() < give_up_at => sleep(Duration::from_millis(50)).await,
             answer => return answer.with_context(|| config.etcd_unreachable()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn run(incarnation: u64) -> Registration {
+        let (member, address) = (Member { node: NodeId(0), incarnation }, "192.0.2.10:7400".parse().unwrap());
+        Registration { member, name: "n0".to_owned(), address, workers: 1, gone: false }
+    }
+
+    #[test]
+    fn an_incarnation_grows_when_etcd_or_the_calendar_goes_back() {
+        let (now, minute) = (next_incarnation(None), 60 << u32::BITS);
+        let (in_snapshot, forgotten) = (now - 2 * minute, now - minute);
+        assert!(next_incarnation(Some(&run(in_snapshot))) > forgotten);
+        assert!(next_incarnation(Some(&run(now + minute))) > now + minute);
     }
 }

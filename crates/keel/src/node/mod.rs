@@ -82,6 +82,8 @@ async fn serve(config: Config) -> Result<()> {
         workers.push((to_worker, progress));
     }
     let survey = Survey {
+        cluster: config.cluster.name.clone(),
+        charter: config.charter(),
         pulse: to_pulse.clone(),
         workers: workers.iter().map(|(worker, _)| worker.clone()).collect(),
     };
@@ -92,8 +94,13 @@ async fn serve(config: Config) -> Result<()> {
     spawn("pulse".to_owned(), move || pulse.run())?;
 
     tokio::spawn(admin::serve(commands, config.key.clone(), survey));
-    let news = to_pulse.clone();
-    etcd.follow(move |member, update| news.send(pulse::Input::Etcd(Some(member), update)));
+    let (news, store, registration) = (to_pulse.clone(), etcd.clone(), me.clone());
+    etcd.follow(move |member, update| {
+        if let Update::Whole(_, stored) = &update {
+            join::stay_registered(&store, stored, &registration);
+        }
+        news.send(pulse::Input::Etcd(Some(member), update));
+    });
     while let Some(proposal) = proposed.recv().await {
         let (etcd, news) = (etcd.clone(), to_pulse.clone());
         tokio::spawn(async move {

@@ -1,5 +1,6 @@
 //! Answers the operator's questions by looking in on the other threads between their rounds.
 
+use keel_etcd::Charter;
 use keel_functions::Flow;
 use keel_state::{Report, ShardId, Slot, Standing};
 use tokio::sync::oneshot;
@@ -8,13 +9,15 @@ use zerocopy::IntoBytes;
 use super::mailbox::Sender;
 use super::pulse::{Input, Pulse};
 use super::worker::{Command, Worker};
-use crate::admin::{Filter, FlowPage, NodeStatus, Request, Responder, Response};
+use crate::admin::{Filter, FlowPage, NodeStatus, Recollection, Request, Responder, Response};
 
 /// Records that a worker copies out in one go: about a tenth of a millisecond's work.
 const PAGE: usize = 4096;
 
 #[derive(Clone)]
 pub(super) struct Survey {
+    pub cluster: String,
+    pub charter: Charter,
     pub pulse: Sender<Input>,
     pub workers: Vec<Sender<Command>>,
 }
@@ -26,16 +29,15 @@ impl Responder for Survey {
             Request::Flows { shard, from, filter } => {
                 Response::Flows(self.flows(shard, from, &filter).await?)
             }
+            Request::Recall => Response::Recall(Box::new(self.recollection().await?)),
         })
     }
 }
 
 impl Survey {
     async fn status(&self) -> Option<NodeStatus> {
-        let (answer, answered) = oneshot::channel();
-        let look = |pulse: &Pulse| drop(answer.send((pulse.view(), pulse.counters().collect::<Vec<_>>())));
-        self.pulse.try_send(Input::Inspect(Box::new(look)));
-        let (view, mut counters) = answered.await.ok()?;
+        let (view, mut counters) =
+            self.inspect_pulse(|pulse| (pulse.view(), pulse.counters().collect::<Vec<_>>())).await?;
 
         let mut status = NodeStatus { view, shards: Vec::new(), counters: Default::default() };
         for worker in &self.workers {
@@ -46,6 +48,21 @@ impl Survey {
         }
         counters.into_iter().for_each(|(name, count)| *status.counters.entry(name).or_default() += count);
         Some(status)
+    }
+
+    async fn recollection(&self) -> Option<Recollection> {
+        let (view, registrations) = self.inspect_pulse(|pulse| (pulse.view(), pulse.registrations())).await?;
+        let entries =
+            (0..).zip(view.map).filter_map(|(shard, entry)| Some((ShardId(shard), entry?))).collect();
+        let (cluster, charter) = (self.cluster.clone(), self.charter.clone());
+        Some(Recollection { cluster, charter, me: view.me, registrations, entries })
+    }
+
+    /// `None` if its mailbox is full.
+    async fn inspect_pulse<T: Send + 'static>(&self, look: fn(&Pulse) -> T) -> Option<T> {
+        let (answer, answered) = oneshot::channel();
+        self.pulse.try_send(Input::Inspect(Box::new(move |pulse| drop(answer.send(look(pulse))))));
+        answered.await.ok()
     }
 
     /// The inner `None` means that this node does not own the shard.

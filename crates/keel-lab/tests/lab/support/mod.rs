@@ -1,5 +1,6 @@
 //! What the tests share.
 
+pub mod bench;
 pub mod packets;
 pub mod promises;
 pub mod sockets;
@@ -99,6 +100,36 @@ impl TestLab {
 
     pub fn counter(&self, name: &str) -> Result<u64> {
         Ok(self.cluster().status()?.counter(name))
+    }
+
+    /// Runs a `keel` command as the operator.
+    pub fn keel(&self, words: &[&str]) -> Result<String> {
+        self.cluster().admin().run(self.cluster().keel()?.args(words))
+    }
+
+    /// Waits until `keel status` has a warning that says `words`.
+    pub fn expect_warning(&self, words: &str) -> Result<()> {
+        wait::until(&format!("a warning that says {words:?}"), || {
+            let warnings = self.cluster().status()?.warnings;
+            ensure!(warnings.iter().any(|warning| warning.contains(words)), "there are {warnings:?}");
+            Ok(())
+        })
+    }
+
+    pub fn expect_no_warning(&self) -> Result<()> {
+        wait::until("the warnings to end", || {
+            let warnings = self.cluster().status()?.warnings;
+            ensure!(warnings.is_empty(), "there are {warnings:?}");
+            Ok(())
+        })
+    }
+
+    /// Waits until the node has logged `words`.
+    pub fn expect_logged(&self, node: usize, words: &str) -> Result<()> {
+        wait::until(&format!("node {node} to log {words:?}"), || {
+            ensure!(self.cluster().node_daemon(node).log().contains(words), "it has not");
+            Ok(())
+        })
     }
 
     /// Repeats `provoke` until the counter has risen.

@@ -1,7 +1,7 @@
 //! Forging and watching packets.
 
 use std::io::Read;
-use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use anyhow::{Context, Result};
 use etherparse::{IpNumber, PacketBuilder, SlicedPacket, TcpHeader, TransportSlice};
@@ -12,6 +12,7 @@ use socket2::{Domain, Protocol, Socket, Type};
 
 const ETHERTYPE_IPV4: u16 = 0x0800;
 const IPPROTO_RAW: i32 = 255;
+const SOCKET_BUFFER: usize = 1 << 20;
 const TTL: u8 = 64;
 const VXLAN_HAS_VNI: u32 = 1 << 27;
 
@@ -45,15 +46,16 @@ impl Forger {
 
 /// Hands packets to one node through its tunnel, whatever the routers think of that node.
 pub struct Injector {
-    socket: UdpSocket,
+    socket: keel_io::Socket,
+    to: SocketAddrV4,
     headers: Vec<u8>,
 }
 
 impl Injector {
     /// The frames are exactly those of the side's router, but they are sent from `sender`.
     pub fn new(lab: &Lab, sender: &Namespace, side: Side, node: usize) -> Result<Self> {
-        let socket = sender.enter(|| Ok(UdpSocket::bind("0.0.0.0:0")?))?;
-        socket.connect(node_tunnel(node))?;
+        let anywhere = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
+        let socket = sender.enter(|| Ok(keel_io::Socket::bind(anywhere, SOCKET_BUFFER)?))?;
         let router = lab.router(side);
         let headers = [
             &VXLAN_HAS_VNI.to_be_bytes()[..],
@@ -62,12 +64,17 @@ impl Injector {
             &mac_after("link/ether", &router.ip("link show dev overlay")?)?,
             &ETHERTYPE_IPV4.to_be_bytes(),
         ];
-        Ok(Self { socket, headers: headers.concat() })
+        Ok(Self { socket, to: node_tunnel(node), headers: headers.concat() })
     }
 
     pub fn send(&self, packet: &[u8]) -> Result<()> {
-        self.socket.send(&[&self.headers, packet].concat())?;
-        Ok(())
+        self.send_train(packet, 1)
+    }
+
+    /// Sends up to 64 copies for about the cost of one.
+    pub fn send_train(&self, packet: &[u8], copies: usize) -> Result<()> {
+        let frame = [&self.headers, packet].concat();
+        Ok(self.socket.send(self.to, &frame.repeat(copies), frame.len())?)
     }
 }
 

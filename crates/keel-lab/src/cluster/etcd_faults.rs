@@ -1,0 +1,99 @@
+//! What can befall etcd while the nodes run on, and what its operator then does.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use nix::sys::signal::Signal;
+
+use super::Cluster;
+use super::etcd::{CLIENT_PORT, PEER_PORT, disk, url};
+use crate::addresses::Network;
+use crate::system::{Daemon, command, run, wait};
+
+const SNAPSHOT_FILE: &str = "etcd.snapshot";
+/// The arguments of a member that `etcdctl snapshot restore` needs too.
+const IDENTITY: [&str; 4] =
+    ["--name=", "--data-dir=", "--initial-cluster=", "--initial-advertise-peer-urls="];
+
+impl Cluster {
+    /// Kills the node's member, and leaves the node alone.
+    pub fn kill_etcd(&self, node: usize) -> Result<()> {
+        Daemon::signal_all(self.etcd_daemon(node).as_slice(), Signal::SIGKILL)
+    }
+
+    /// Kills a member and destroys its disk. It returns as a new member, the only way that etcd allows.
+    pub fn replace_etcd_member(&self, node: usize) -> Result<()> {
+        let daemon =
+            self.etcd_daemon(node).with_context(|| format!("node {node} hosts no member of etcd"))?;
+        self.destroy_etcd_member(node)?;
+        let peer_url = url(Network::Cluster.node(node), PEER_PORT);
+        let ask = |words: &[&str]| {
+            self.admin().run(etcdctl(self.wait_for_etcd_leader()?).arg("member").args(words))
+        };
+        let id = || -> Result<Option<String>> {
+            let members = ask(&["list"])?;
+            let line = members.lines().find(|line| line.contains(&peer_url));
+            Ok(line.and_then(|line| line.split(',').next()).map(str::to_owned))
+        };
+        // etcd refuses these until its members have been in contact for some seconds, and may do them unanswered.
+        wait::until("etcd to remove the member", || {
+            id()?.map_or(Ok(()), |id| ask(&["remove", &id]).map(drop))
+        })?;
+        wait::until("etcd to add the member", || match id()? {
+            Some(_) => Ok(()),
+            None => ask(&["add", "new", "--peer-urls", &peer_url]).map(drop),
+        })?;
+        let mut words = self.etcd_command_line(node);
+        words.push("--initial-cluster-state=existing".to_owned());
+        daemon.start(&self.node_namespace(node), &words)?;
+        wait::until("the new member to serve", || {
+            daemon.check_alive()?;
+            self.admin().run(etcdctl(node).args(["endpoint", "health"])).map(drop)
+        })
+    }
+
+    /// Takes the snapshot that [`Self::restore_etcd`] goes back to.
+    pub fn snapshot_etcd(&self) -> Result<()> {
+        self.admin()
+            .run(
+                etcdctl(self.wait_for_etcd_leader()?)
+                    .args(["snapshot", "save"])
+                    .arg(self.site.path(SNAPSHOT_FILE)),
+            )
+            .map(drop)
+    }
+
+    /// Puts every member back to the snapshot.
+    pub fn restore_etcd(&self) -> Result<()> {
+        self.rebuild_etcd(|node| {
+            let mut identity = self.etcd_command_line(node);
+            identity.retain(|word| IDENTITY.iter().any(|flag| word.starts_with(flag)));
+            let snapshot = self.site.path(SNAPSHOT_FILE);
+            run(command("etcdctl").args(["snapshot", "restore"]).arg(snapshot).args(identity)).map(drop)
+        })
+    }
+
+    /// Starts every member again with an empty disk.
+    pub fn wipe_etcd(&self) -> Result<()> {
+        self.rebuild_etcd(|_| Ok(()))
+    }
+
+    fn rebuild_etcd(&self, fill_disk: impl FnMut(usize) -> Result<()>) -> Result<()> {
+        self.etcd_hosts().try_for_each(|node| self.destroy_etcd_member(node))?;
+        self.etcd_hosts().try_for_each(fill_disk)?;
+        self.etcd_hosts().try_for_each(|node| self.start_etcd(node))?;
+        self.wait_for_etcd_leader().map(drop)
+    }
+
+    fn destroy_etcd_member(&self, node: usize) -> Result<()> {
+        self.kill_etcd(node)?;
+        Ok(fs::remove_dir_all(disk(self.site.directory(), node))?)
+    }
+}
+
+fn etcdctl(node: usize) -> Command {
+    let mut etcdctl = command("etcdctl");
+    etcdctl.args(["--endpoints", &url(Network::Cluster.node(node), CLIENT_PORT)]);
+    etcdctl
+}

@@ -1,0 +1,62 @@
+//! etcd is restored from an old snapshot, or wiped. Its map is refused, and `keel restore-map` mends it (rule 11).
+
+use anyhow::{Result, ensure};
+use keel_lab::Cluster;
+use keel_lab::system::wait;
+
+use crate::support::TestLab;
+use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+
+/// It hosts no member of etcd, so its faults leave etcd alone.
+const VICTIM: usize = 3;
+
+#[test]
+fn an_old_snapshot_is_refused_and_mended_with_no_flow_lost() -> Result<()> {
+    take_back(Cluster::restore_etcd)
+}
+
+#[test]
+fn a_wiped_etcd_is_refused_and_mended_with_no_flow_lost() -> Result<()> {
+    take_back(Cluster::wipe_etcd)
+}
+
+fn take_back(fault: fn(&Cluster) -> Result<()>) -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let cluster = lab.cluster();
+    let traffic = start_load(&lab)?;
+    // After this, the snapshot gives shards to a run of the victim that has ended.
+    cluster.snapshot_etcd()?;
+    cluster.kill(VICTIM)?;
+    cluster.wait_until_protected_without(VICTIM)?;
+    cluster.restart(VICTIM)?;
+    lab.wait_until_settled()?;
+
+    fault(cluster)?;
+    lab.expect_warning("older map than n0, n1, n2, n3")?;
+    lab.expect_warning("run `keel restore-map`")?;
+    lab.expect_logged(0, "run `keel restore-map`")?;
+    expect_service(&traffic)?;
+
+    // A node that starts now must not believe etcd.
+    cluster.restart(VICTIM)?;
+    lab.expect_logged(VICTIM, "run `keel restore-map --off n3`")?;
+    wait::until("it to exit", || {
+        ensure!(cluster.node_daemon(VICTIM).pid().is_none(), "it is running");
+        Ok(())
+    })?;
+
+    let refusal = format!("{:#}", lab.keel(&["restore-map"]).expect_err("a node did not answer"));
+    assert!(refusal.contains("no answer from n3,"), "{refusal}");
+    lab.expect_warning("older map")?;
+    lab.keel(&["restore-map", "--off", "n3"])?;
+    cluster.wait_until_protected_without(VICTIM)?;
+    expect_service(&traffic)?;
+
+    cluster.restart(VICTIM)?;
+    lab.wait_until_settled()?;
+    lab.expect_no_warning()?;
+    let again = lab.keel(&["restore-map"])?;
+    assert!(!again.contains("Writing"), "a healthy etcd was written to: {again}");
+    expect_service(&traffic)?;
+    expect_promises_kept(&lab, traffic)
+}

@@ -1,0 +1,27 @@
+//! A node freezes for too short a time to be missed, for about as long as it takes, and for far longer.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use keel_lab::system::wait;
+
+use crate::support::TestLab;
+use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+
+/// They are closest around `cluster.failure_timeout_ms` and `cluster.hold_ms`, where a node wakes mid-takeover.
+const PAUSES_MS: [u64; 9] = [10, 30, 55, 70, 100, 200, 300, 1_000, 10_000];
+
+#[test]
+fn flows_survive_pauses_from_10_ms_to_10_s() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let traffic = start_load(&lab)?;
+    for (node, millis) in (0..3).cycle().zip(PAUSES_MS) {
+        lab.cluster().pause(node)?;
+        wait::sleep(Duration::from_millis(millis))?;
+        lab.cluster().resume(node)?;
+        lab.wait_until_settled()
+            .and_then(|_| expect_service(&traffic))
+            .with_context(|| format!("after {millis} ms without node {node}"))?;
+    }
+    expect_promises_kept(&lab, traffic)
+}

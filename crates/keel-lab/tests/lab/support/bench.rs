@@ -1,0 +1,45 @@
+//! Runs `keel-lab bench`.
+
+use std::process::{Child, Stdio};
+
+use anyhow::Result;
+use keel_lab::system::command;
+use serde_json::{Value, json};
+
+use super::{KEEL_LAB, Turn, expect_nothing_left};
+
+/// The exit status of a run that was only too slow, as any may be on a busy machine.
+const MISSED: i32 = 3;
+
+pub fn start(arguments: &[&str]) -> Result<Child> {
+    let mut bench = command(KEEL_LAB);
+    Ok(bench
+        .args(["bench", "--json"])
+        .args(arguments)
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()?)
+}
+
+pub fn site_prefix(bench: &Child) -> String {
+    format!("bench-{}-", bench.id())
+}
+
+/// Runs to the end, and returns the report, which has no breach.
+pub fn run(arguments: &[&str]) -> Result<Value> {
+    let _turn = Turn::take()?;
+    let child = start(arguments)?;
+    let name = site_prefix(&child);
+    let output = child.wait_with_output()?;
+    println!("{}{}", String::from_utf8_lossy(&output.stderr), String::from_utf8_lossy(&output.stdout));
+    expect_nothing_left(&name)?;
+
+    let report: Value = serde_json::from_slice(&output.stdout)?;
+    let none = json!({
+        "remapped": 0, "duplicate_port": 0, "misdelivered": 0, "leaked": 0, "lost_flows": 0, "counter_behind": 0
+    });
+    assert_eq!(report["breaches"], none);
+    assert_eq!(output.status.code(), Some(if report["pass"] == true { 0 } else { MISSED }));
+    assert!(report["flows_swept"].as_u64() > Some(0), "with no flows there could be no breach");
+    Ok(report)
+}

@@ -1,0 +1,139 @@
+//! What the running nodes remember of etcd, and what etcd has lost of it.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use keel_cluster::{Registration, Rewrite};
+use keel_etcd::{Charter, Contents};
+use keel_seal::ClusterKey;
+use keel_state::{Entry, NodeId, ShardId};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::connection::{Connection, Fault};
+use super::{Recollection, Request, Response};
+use crate::config::Config;
+
+/// The remedy when some nodes have believed an etcd that went back.
+const FORKED: &str = "stop every node that has started since etcd was restored or wiped, delete the cluster's \
+                      keys under /keel/ from etcd, and run `keel restore-map`";
+
+/// The answers of the nodes that have been asked.
+#[derive(Default)]
+pub(crate) struct Recall(Vec<Recollection>);
+
+/// The writes that would bring etcd up to date. None of them takes it back.
+pub(crate) struct Repairs {
+    pub charter: Option<Charter>,
+    /// What etcd has, and what it should have.
+    pub registrations: Vec<(Option<Registration>, Registration)>,
+    pub entries: Vec<Rewrite>,
+}
+
+impl Repairs {
+    pub fn is_empty(&self) -> bool {
+        self.charter.is_none() && self.registrations.is_empty() && self.entries.is_empty()
+    }
+}
+
+/// Where nodes may be running. A wiped etcd names none, but its members' servers often run one.
+pub(crate) fn addresses_to_ask(config: &Config, stored: &Contents) -> Vec<SocketAddrV4> {
+    let beside_etcd = config.cluster.etcd.iter().filter_map(|url| {
+        let member: SocketAddrV4 = url.split('/').nth(2)?.parse().ok()?;
+        Some(SocketAddrV4::new(*member.ip(), config.address().port()))
+    });
+    let registered = stored.registrations.iter().filter(|node| !node.gone).map(|node| node.address);
+    let mut addresses: Vec<_> = beside_etcd.chain(registered).collect();
+    addresses.sort_unstable();
+    addresses.dedup();
+    addresses
+}
+
+impl Recall {
+    /// Adds the answers that come within `patience`.
+    pub async fn ask(&mut self, config: &Config, addresses: &[SocketAddrV4], patience: Duration) {
+        let ask = |&address| timeout(patience, recollection(address, config.key.clone()));
+        let answers = addresses.iter().map(ask).collect::<JoinSet<_>>().join_all().await;
+        self.0.extend(answers.into_iter().flatten().flatten().filter(|it| it.cluster == config.cluster.name));
+    }
+
+    /// The nodes that answered.
+    pub fn witnesses(&self) -> impl Iterator<Item = &Registration> {
+        self.0.iter().map(|answer| &answer.me)
+    }
+
+    /// Every registration that any of them knows, with repeats.
+    pub fn registrations(&self) -> impl Iterator<Item = &Registration> {
+        self.0.iter().flat_map(|answer| &answer.registrations)
+    }
+
+    /// What `stored` lacks. If it was read after the nodes were asked, a healthy etcd lacks nothing.
+    pub fn repairs(&self, stored: &Contents) -> Result<Repairs> {
+        let stored_entries: BTreeMap<_, _> = stored.entries.iter().map(|(shard, it)| (*shard, it)).collect();
+        let rewrite = |(shard, new): (ShardId, &Entry)| {
+            let old = stored_entries.get(&shard).copied();
+            old.is_none_or(|old| old.epoch <= new.epoch && old != new).then(|| Rewrite {
+                shard,
+                old: old.cloned(),
+                new: new.clone(),
+            })
+        };
+        let replacement = |new: &Registration| {
+            let old = stored.registrations.iter().find(|old| old.member.node == new.member.node);
+            (old != Some(new)).then(|| (old.cloned(), new.clone()))
+        };
+        Ok(Repairs {
+            charter: self.0.first().filter(|_| stored.charter.is_none()).map(|answer| answer.charter.clone()),
+            registrations: self.newest_registrations(stored)?.into_values().filter_map(replacement).collect(),
+            entries: self.newest_entries()?.into_iter().filter_map(rewrite).collect(),
+        })
+    }
+
+    /// Among the nodes' and etcd's.
+    pub fn newest_registrations<'a>(
+        &'a self,
+        stored: &'a Contents,
+    ) -> Result<BTreeMap<NodeId, &'a Registration>> {
+        let (mut newest, mut ids) = (BTreeMap::new(), BTreeMap::new());
+        for node in self.registrations().chain(&stored.registrations) {
+            let id = node.member.node;
+            let known = newest.entry(id).or_insert(node);
+            ensure!(
+                known.name == node.name && *ids.entry(&node.name).or_insert(id) == id,
+                "{} shares an id with another node, or has two; {FORKED}",
+                node.name
+            );
+            if node.supersedes(known) {
+                *known = node;
+            }
+        }
+        Ok(newest)
+    }
+
+    fn newest_entries(&self) -> Result<BTreeMap<ShardId, &Entry>> {
+        let mut newest = BTreeMap::new();
+        for (shard, entry) in self.0.iter().flat_map(|answer| &answer.entries) {
+            let known = newest.entry(*shard).or_insert(entry);
+            ensure!(
+                known.epoch != entry.epoch || *known == entry,
+                "the nodes know two entries for shard {shard} in epoch {}; {FORKED}",
+                entry.epoch
+            );
+            if entry.epoch > known.epoch {
+                *known = entry;
+            }
+        }
+        Ok(newest)
+    }
+}
+
+async fn recollection(address: SocketAddrV4, key: ClusterKey) -> Result<Recollection, Fault> {
+    let mut connection = Connection::connect(address, &key).await?;
+    connection.send(&Request::Recall).await?;
+    match connection.receive().await? {
+        Response::Recall(recollection) => Ok(*recollection),
+        _ => Err(Fault::Malformed),
+    }
+}

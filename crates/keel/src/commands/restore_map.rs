@@ -1,0 +1,101 @@
+//! `keel restore-map`: gives a restored or wiped etcd back what the running nodes remember (rule 11).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use keel_cluster::{Proposal, REWRITES_AT_ONCE};
+use keel_etcd::{Contents, Etcd};
+
+use crate::admin::{Recall, Repairs, addresses_to_ask};
+use crate::config::Config;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The arguments of `keel restore-map`.
+#[derive(clap::Args)]
+pub struct RestoreMap {
+    /// Go on without this node. Make sure that it is not running: if it is only paused or cut off, it may hold
+    /// a newer map than the one that is written.
+    #[arg(long, value_name = "NODE")]
+    off: Vec<String>,
+}
+
+impl RestoreMap {
+    /// Runs the command. It never takes etcd back, so it is safe to repeat, and on a healthy cluster.
+    pub fn run(&self, config: &Config) -> Result<()> {
+        super::block_on(async {
+            let etcd = Etcd::new(&config.cluster.etcd, &config.cluster.name).await?;
+            let read = async || etcd.read().await.with_context(|| config.etcd_unreachable());
+            let recall = ask_everyone(config, &read().await?).await;
+            loop {
+                let stored = read().await?;
+                self.check_all_answered(&recall, &stored)?;
+                let repairs = recall.repairs(&stored)?;
+                if repairs.is_empty() {
+                    break;
+                }
+                let (entries, registrations) = (repairs.entries.len(), repairs.registrations.len());
+                println!("Writing back {entries} entries and {registrations} registrations.");
+                // A swap that another writer beats shows in the next reading.
+                write(&etcd, repairs).await.with_context(|| config.etcd_unreachable())?;
+            }
+            etcd.ask_for_rereading().await.with_context(|| config.etcd_unreachable())?;
+            println!("etcd has all that the nodes know, and they are reading it again.");
+            Ok(())
+        })
+    }
+
+    /// Any node may be the only one to have seen an entry, whether or not older ones name it.
+    fn check_all_answered(&self, recall: &Recall, stored: &Contents) -> Result<()> {
+        ensure!(
+            recall.witnesses().next().is_some(),
+            "no node answers; give --config the file of one that is running. If none is, no flow is left to \
+             save: start them"
+        );
+        let nodes = recall.newest_registrations(stored)?;
+        let answered = |name: &String| recall.witnesses().any(|witness| witness.name == *name);
+        let silent: Vec<_> = nodes
+            .values()
+            .filter(|node| !node.gone && !answered(&node.name) && !self.off.contains(&node.name))
+            .map(|node| node.name.as_str())
+            .collect();
+        ensure!(
+            silent.is_empty(),
+            "no answer from {}, which may know a newer map; restore contact, or make sure that it is not \
+             running and add `--off {}`",
+            silent.join(", "),
+            silent.join(" --off ")
+        );
+        Ok(())
+    }
+}
+
+/// Follows each answer to the nodes that it names, since etcd may have forgotten them.
+async fn ask_everyone(config: &Config, stored: &Contents) -> Recall {
+    let (mut recall, mut asked) = (Recall::default(), BTreeSet::new());
+    let mut addresses = addresses_to_ask(config, stored);
+    addresses.push(config.address());
+    loop {
+        addresses.retain(|&address| asked.insert(address));
+        if addresses.is_empty() {
+            return recall;
+        }
+        recall.ask(config, &addresses, PATIENCE).await;
+        addresses = recall.registrations().filter(|node| !node.gone).map(|node| node.address).collect();
+    }
+}
+
+/// The map comes last, because nodes trust etcd again as soon as they find all of that there.
+async fn write(etcd: &Etcd, repairs: Repairs) -> Result<(), keel_etcd::Error> {
+    if let Some(charter) = &repairs.charter {
+        etcd.establish(charter).await?;
+    }
+    for (old, new) in &repairs.registrations {
+        etcd.register(old.as_ref(), new).await?;
+    }
+    for rewrites in repairs.entries.chunks(REWRITES_AT_ONCE) {
+        etcd.propose(&Proposal { rewrites: rewrites.to_vec(), failovers: Vec::new() }).await?;
+    }
+    Ok(())
+}
