@@ -3,7 +3,7 @@ SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
 RUN_AS_ROOT := $(if $(SUDO),--config 'target."cfg(unix)".runner = "$(SUDO)"')
 
-.PHONY: bench build demo test setup yardsticks
+.PHONY: bench break-rules build demo fuzz test setup soak yardsticks
 
 build: setup
 	cargo build --release --workspace
@@ -19,6 +19,21 @@ bench: build
 	@$(SUDO) $(RELEASE)/keel-lab bench workloads/harborline.toml --nodes 4 --pace $(PACE) --warmup 30 --seconds 20 \
 		--seed $$(date +%s) || [ $$? -eq 3 ]
 
+# Plants each bug of variants/broken/ in the real code, and checks that the simulator catches it.
+break-rules: setup
+	scripts/break-rules
+
+SECONDS := 600
+
+# Runs every fuzz target at once. `make test` replays the inputs that earlier runs kept.
+fuzz: setup
+	scripts/fuzz $(SECONDS)
+
+# Half an hour of faults. As above, only a breach fails.
+soak: build
+	@$(SUDO) $(RELEASE)/keel-lab bench workloads/soak.toml --nodes 6 --scale 0.02 --html $(RELEASE)/soak.html \
+		|| [ $$? -eq 3 ]
+
 # For `keel-lab bench --subject unreplicated`.
 yardsticks: build
 	scripts/variant variants/unreplicated.patch keel $(RELEASE)/keel-unreplicated
@@ -26,6 +41,7 @@ yardsticks: build
 # The lab's tests run the `keel` that the release build leaves beside `keel-lab`.
 test: setup
 	cargo fmt --check
+	for variant in $$(find variants -name '*.patch'); do patch --dry-run --quiet -p1 <$$variant || exit; done
 	cargo clippy --workspace --all-targets -- -D warnings
 	cargo build --release --workspace
 	cargo test --release --workspace $(RUN_AS_ROOT)

@@ -100,7 +100,10 @@ impl Peer {
         // A segment need only begin at the limit, as a probe of a zero window does. It then carries `end` past
         // the limit, and later segments without data have that number.
         let highest = if segment.payload_len == 0 { later(self.limit, self.end) } else { self.limit };
-        is_within(self.oldest(receiver), segment.sequence, highest)
+        // Repeated SYNs with data can carry `end` so far that `oldest` passes the limit. Counted from `end`, the
+        // range is then empty. Counted round from `oldest`, it would hold nearly every number.
+        let ahead = |number: u32| number.wrapping_sub(self.end) as i32;
+        (ahead(self.oldest(receiver))..=ahead(highest)).contains(&ahead(segment.sequence))
     }
 
     /// Whether this end has sent all before `number`, and so lately that some may be unacknowledged.

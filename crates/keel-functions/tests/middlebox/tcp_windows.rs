@@ -35,6 +35,15 @@ fn the_window_in_a_syn_is_not_scaled() {
 }
 
 #[test]
+fn data_on_repeated_syn_acks_does_not_open_the_window() {
+    let mut tcp = with_offers(None, None);
+    for repeat in 0..3 {
+        assert_eq!(tcp.server(Tcp::syn(5_000_000 + repeat * 60_000).ack(1_000_001).data(60_000)), PASS);
+    }
+    assert_eq!(tcp.server(Tcp::at(1 << 31).ack(1_000_001).data(1)), OUT_OF_WINDOW);
+}
+
+#[test]
 fn every_bound_is_the_same_after_each_takeover() {
     let mut tcp = with_offers(Some(7), Some(7));
     for _ in 0..3 {

@@ -15,7 +15,7 @@ fn assert_refused(text: &str, expected: &str) {
 #[test]
 fn the_projects_own_load() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-    for name in ["harborline.toml", "harborline-failover.toml", "hot-pool.toml"] {
+    for name in ["harborline.toml", "harborline-failover.toml", "hot-pool.toml", "soak.toml"] {
         Workload::load(&folder.join(name)).unwrap();
     }
 }

@@ -1,0 +1,87 @@
+//! A network function for which any bytes are a valid record.
+//!
+//! The NAT's derived state asserts that no two records share a port, which only a node with the cluster key and
+//! a bug could bring about. With this function a panic is always the state layer's own.
+
+use std::time::Duration;
+
+use keel_state::testing::Network;
+use keel_state::{
+    Classified, HashKey, Key, NetworkFunction, Reason, Record, Settings, ShardId, ShardTime, Side, Slot,
+    Store, Transaction,
+};
+use strum::{IntoStaticStr, VariantArray};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+pub const NODES: usize = 3;
+const RECORDS: usize = 24;
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Mark {
+    flow: u32,
+    deadline: ShardTime,
+}
+
+impl Record for Mark {
+    const INDEXES: usize = 1;
+
+    fn key(&self, _: usize) -> Key {
+        Key(self.flow.into())
+    }
+
+    fn deadline(&self) -> ShardTime {
+        self.deadline
+    }
+}
+
+#[derive(Clone, Copy, IntoStaticStr, VariantArray)]
+pub enum Refused {
+    Empty,
+    Full,
+}
+
+impl Reason for Refused {
+    fn index(self) -> usize {
+        self as usize
+    }
+}
+
+/// Remembers the first byte of each packet for a second.
+pub struct Marker {
+    shards: u16,
+}
+
+impl NetworkFunction for Marker {
+    type Record = Mark;
+    type Derived = ();
+    type Parsed = u8;
+    type Drop = Refused;
+
+    fn classify(&self, _: Side, packet: &[u8]) -> Result<Classified<u8>, Refused> {
+        let &flow = packet.first().ok_or(Refused::Empty)?;
+        let shard = ShardId(u16::from(flow) % self.shards);
+        Ok(Classified { shard, index: 0, key: Key(flow.into()), parsed: flow })
+    }
+
+    fn process(
+        &mut self,
+        state: &mut Transaction<'_, Mark, ()>,
+        &flow: &u8,
+        found: Option<Slot>,
+        _: &mut [u8],
+    ) -> Result<Side, Refused> {
+        let mark = Mark { flow: flow.into(), deadline: state.now().after(Duration::from_secs(1)) };
+        match found {
+            Some(slot) => state.update(slot, &mark),
+            None => drop(state.insert(&mark).ok_or(Refused::Full)?),
+        }
+        Ok(Side::Outside)
+    }
+}
+
+/// Engines that know no map yet.
+pub fn network(shards: u16) -> Network<Marker> {
+    let store = || Store::new(RECORDS, HashKey([1, 2]), ());
+    Network::new(NODES, Settings::new(shards.into()), || Marker { shards }, store)
+}

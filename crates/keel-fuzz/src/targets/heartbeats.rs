@@ -1,0 +1,32 @@
+//! Heartbeats, with the entries that they carry, into a running cluster.
+
+use keel_state::ShardId;
+use keel_state::testing::{entry, member};
+
+use crate::rigs::cluster::Cluster;
+use crate::rigs::marker::NODES;
+use crate::script::{script, steps};
+
+pub fn run(input: &[u8]) {
+    let mut cluster = Cluster::new();
+    for (choice, bytes) in steps(input) {
+        let (from, to) = (usize::from(choice) % NODES, usize::from(choice) / NODES % NODES);
+        if bytes.is_empty() {
+            cluster.toggle(from);
+        }
+        cluster.controls[to].handle_heartbeat(cluster.network.now, member(from), bytes);
+        cluster.round();
+    }
+    cluster.round();
+}
+
+/// The heartbeats of a cluster in which one node knows an entry that etcd has told no other.
+pub fn seeds() -> Vec<Vec<u8>> {
+    let mut cluster = Cluster::new();
+    cluster.controls[0].handle_entry(cluster.network.now, ShardId(0), &entry(9, &[(0, 1), (1, 1)]));
+    let round = |_| {
+        cluster.round();
+        script(cluster.heartbeats.iter().map(|(from, to, bytes)| ((from + to * NODES) as u8, bytes.clone())))
+    };
+    (0..4).map(round).collect()
+}

@@ -1,0 +1,31 @@
+//! One module for each target. Seeds are made by the real encoders each time, so they follow the formats.
+
+/// Something to fuzz.
+pub struct Target {
+    /// Also the name of its files in `corpus/`.
+    pub name: &'static str,
+    /// Tries one input, and panics if it finds a bug.
+    pub run: fn(&[u8]),
+    pub(crate) seeds: fn() -> Vec<Vec<u8>>,
+}
+
+mod admin;
+mod bfd;
+mod config;
+mod frames;
+mod heartbeats;
+mod map;
+mod messages;
+mod sealed;
+mod tcp;
+mod tunnel;
+
+macro_rules! targets {
+    ($($name:ident),*) => {
+        &[$(Target { name: stringify!($name), run: $name::run, seeds: $name::seeds }),*]
+    };
+}
+
+/// Every target.
+pub const TARGETS: &[Target] =
+    targets![admin, bfd, config, frames, heartbeats, map, messages, sealed, tcp, tunnel];

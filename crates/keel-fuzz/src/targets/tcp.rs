@@ -1,0 +1,97 @@
+//! Segments of one connection, from both ends. A segment that is dropped must change nothing, and once the
+//! connection is established none may pass that is far from every number which the two ends have used.
+
+use std::net::SocketAddrV4;
+
+use etherparse::{PacketBuilder, TcpHeader, TcpOptionElement};
+use keel_packet::Headers;
+use keel_state::Side;
+
+use crate::rigs::middlebox::{self, BOTH, CLIENT, FIREWALL, SERVER};
+use crate::script::{padded, script, steps};
+
+const FROM_OUTSIDE: u8 = 1 << 0;
+const SYN: u8 = 1 << 1;
+const ACK: u8 = 1 << 2;
+const FIN: u8 = 1 << 3;
+const RST: u8 = 1 << 4;
+const SCALE: u8 = 1 << 5;
+
+/// Neither a segment nor an unscaled window is larger.
+const LARGEST: u32 = 1 << 16;
+
+/// What has passed of one end's sequence numbers. It knows nothing of how the tracker works.
+#[derive(Default)]
+struct End {
+    /// After its last segment. A step counts from here, so that small mutations stay near the window.
+    next: u32,
+    /// Every number that it has sent, or has been sent an acknowledgement of.
+    used: Vec<u32>,
+    /// The largest shift that the other end has offered.
+    scale: u8,
+}
+
+impl End {
+    fn is_far(&self, number: u32) -> bool {
+        let reach = (LARGEST << self.scale) + 2 * LARGEST;
+        self.used.iter().all(|&used| (number.wrapping_sub(used) as i32).unsigned_abs() > reach)
+    }
+}
+
+pub fn run(input: &[u8]) {
+    let Some((&nat, input)) = input.split_first() else { return };
+    let mut pair = middlebox::pair([&FIREWALL, &BOTH][usize::from(nat) % 2], 1);
+    let (mut inside, mut outside, mut external) = (End::default(), End::default(), CLIENT);
+    for (choice, bytes) in steps(input) {
+        let (side, sender, receiver, from, to) = match choice & FROM_OUTSIDE {
+            0 => (Side::Inside, &mut inside, &mut outside, CLIENT, SERVER),
+            _ => (Side::Outside, &mut outside, &mut inside, SERVER, external),
+        };
+        let (header, scale, len) = segment(choice, bytes, sender, receiver);
+        let established = middlebox::records(&pair).iter().any(|flow| flow.state_name() == "established");
+        let Some(left) = middlebox::send(&mut pair, side, &packet(from, to, &header, len)) else { continue };
+        // A SYN passes wherever it lies, so that an end which has restarted can be told (RFC 5961, section 4).
+        if established && !header.syn {
+            assert!(!sender.is_far(header.sequence_number), "a segment far outside the window passed");
+        }
+        if side == Side::Inside {
+            external = Headers::parse(&left).expect("the packet was sound").source;
+        }
+        sender.next =
+            header.sequence_number.wrapping_add(u32::from(len) + u32::from(header.syn || header.fin));
+        sender.used.extend([header.sequence_number, sender.next]);
+        receiver.used.extend(header.ack.then_some(header.acknowledgment_number));
+        receiver.scale = receiver.scale.max(scale.min(14));
+    }
+}
+
+/// A step's header, the shift that it offers and the length of its data.
+fn segment(choice: u8, bytes: &[u8], sender: &End, receiver: &End) -> (TcpHeader, u8, u16) {
+    let [sequence, acknowledgement, sizes, scale]: [u32; 4] = zerocopy::transmute!(padded::<16>(bytes));
+    let mut header = TcpHeader::new(0, 0, sender.next.wrapping_add(sequence), sizes as u16);
+    header.acknowledgment_number = receiver.next.wrapping_add(acknowledgement);
+    [header.syn, header.ack, header.fin, header.rst] = [SYN, ACK, FIN, RST].map(|flag| choice & flag != 0);
+    let offer = (header.syn && choice & SCALE != 0).then_some(scale as u8);
+    header.set_options(offer.map(TcpOptionElement::WindowScale).as_slice()).expect("one option fits");
+    (header, offer.unwrap_or(0), ((sizes >> 16) as u16).min(65_000))
+}
+
+fn packet(from: SocketAddrV4, to: SocketAddrV4, header: &TcpHeader, len: u16) -> Vec<u8> {
+    let header = TcpHeader { source_port: from.port(), destination_port: to.port(), ..header.clone() };
+    let builder = PacketBuilder::ipv4(from.ip().octets(), to.ip().octets(), 64).tcp_header(header);
+    let mut packet = Vec::new();
+    builder.write(&mut packet, &vec![0; len.into()]).expect("the packet is not too long");
+    packet
+}
+
+/// A whole connection, without and with window scaling. Each ends with a segment that must not pass.
+pub fn seeds() -> Vec<Vec<u8>> {
+    let step = |choice, sequence: u32| (choice, [sequence, 0, 0x4000_4000, 7].map(u32::to_le_bytes).concat());
+    let connection = |scale| {
+        let opening = [SYN | scale, SYN | ACK | scale | FROM_OUTSIDE, ACK].map(|choice| step(choice, 0));
+        let rest =
+            [step(ACK, 1 << 31), step(ACK | FROM_OUTSIDE, 1 << 31), step(FIN | ACK, 0), step(RST, 1 << 31)];
+        script(opening.into_iter().chain(rest))
+    };
+    vec![[vec![0], connection(0)].concat(), [vec![1], connection(SCALE)].concat()]
+}
