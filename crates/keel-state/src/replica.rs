@@ -1,5 +1,6 @@
 //! One node's copy of one shard. It outlives changes of role for as long as the map says that it may.
 
+use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use crate::changes::Change;
@@ -111,5 +112,13 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
     fn puts(mut changes: &[u8], slot: Slot) -> bool {
         std::iter::from_fn(|| Change::<R>::read(&mut changes).ok())
             .any(|change| matches!(change, Change::Put(put, _) if put == slot))
+    }
+}
+
+impl<R: Record, D: Derived<R>> Hash for Replica<R, D> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let Self { store, log, clock: _, since, complete } = self;
+        (log, since, complete).hash(hasher);
+        store.records_from(Slot(0)).for_each(|(slot, record)| (slot, record.as_bytes()).hash(hasher));
     }
 }
