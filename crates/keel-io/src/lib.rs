@@ -2,6 +2,7 @@
 
 mod clock;
 mod outbox;
+mod sorter;
 mod steering;
 mod thread;
 mod udp;
@@ -9,6 +10,7 @@ mod wait;
 
 pub use clock::uptime;
 pub use outbox::Outbox;
+pub use sorter::Sorter;
 pub use steering::{Instruction, steer};
 pub use thread::{hurry, pin};
 pub use udp::{Inbox, MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket, Train};

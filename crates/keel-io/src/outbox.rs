@@ -6,14 +6,14 @@ use std::net::SocketAddrV4;
 use crate::{MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket};
 
 /// This much padding is cheaper than another send.
-const MAX_PADDING: usize = 128;
+pub(crate) const MAX_PADDING: usize = 128;
 
 /// Frames that wait to go to one address.
 #[derive(Default)]
 pub struct Outbox {
-    bytes: Vec<u8>,
+    pub(crate) bytes: Vec<u8>,
     frames: usize,
-    stride: usize,
+    pub(crate) stride: usize,
     shortest: usize,
 }
 
@@ -25,7 +25,7 @@ impl Outbox {
 
     /// Whether a frame of `len` bytes can join them.
     #[inline]
-    pub fn can_take(&self, len: usize) -> bool {
+    pub(crate) fn can_take(&self, len: usize) -> bool {
         let stride = self.stride.max(len);
         self.frames == 0
             || self.frames < MAX_TRAIN_SEGMENTS
@@ -35,7 +35,7 @@ impl Outbox {
 
     /// Adds the frame that is `head` followed by `body`.
     #[inline]
-    pub fn push(&mut self, head: &[u8], body: &[u8]) {
+    pub(crate) fn push(&mut self, head: &[u8], body: &[u8]) {
         let len = head.len() + body.len();
         if self.frames == 0 {
             (self.stride, self.shortest) = (len, len);

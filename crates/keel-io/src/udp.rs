@@ -30,7 +30,10 @@ struct Control<T> {
 }
 
 /// A non-blocking UDP socket.
-pub struct Socket(socket2::Socket);
+pub struct Socket {
+    socket: socket2::Socket,
+    offload: bool,
+}
 
 impl Socket {
     /// Binds a socket that has `address` to itself, and asks for buffers of `buffer_bytes` each way.
@@ -55,30 +58,36 @@ impl Socket {
         }
         setsockopt(&socket, sockopt::UdpGroSegment, &true)?;
         socket.bind(&SocketAddr::V4(address).into())?;
-        Ok(Self(socket))
+        Ok(Self { socket, offload: true })
+    }
+
+    /// Without the offload, every datagram makes its own trip through the kernel, both ways.
+    pub fn with_offload(self, offload: bool) -> io::Result<Self> {
+        setsockopt(&self.socket, sockopt::UdpGroSegment, &offload)?;
+        Ok(Self { offload, ..self })
     }
 
     /// Another handle on the same socket.
     pub fn try_clone(&self) -> io::Result<Self> {
-        self.0.try_clone().map(Self)
+        Ok(Self { socket: self.socket.try_clone()?, ..*self })
     }
 
     /// The address that it is bound to.
     pub fn address(&self) -> io::Result<SocketAddrV4> {
-        self.0.local_addr()?.as_socket_ipv4().ok_or_else(|| io::Error::other("not an IPv4 socket"))
+        self.socket.local_addr()?.as_socket_ipv4().ok_or_else(|| io::Error::other("not an IPv4 socket"))
     }
 
     /// The size of receive buffer that the kernel granted.
     pub fn buffer_bytes(&self) -> io::Result<usize> {
         // The kernel reports twice what was asked for, the rest being for its own bookkeeping.
-        Ok(self.0.recv_buffer_size()? / 2)
+        Ok(self.socket.recv_buffer_size()? / 2)
     }
 
     /// How many trains the kernel has dropped because the receive buffer was full.
     pub fn dropped(&self) -> u64 {
         let mut figures = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
         let mut len = size_of_val(&figures) as libc::socklen_t;
-        let (socket, into) = (self.0.as_raw_fd(), figures.as_mut_ptr().cast());
+        let (socket, into) = (self.socket.as_raw_fd(), figures.as_mut_ptr().cast());
         // SAFETY: the kernel writes at most `len` bytes into `figures`. If the call fails they stay zero.
         unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_MEMINFO, into, &mut len) };
         figures[libc::SK_MEMINFO_DROPS as usize].into()
@@ -86,14 +95,16 @@ impl Socket {
 
     /// Sends `bytes` as datagrams of `segment` bytes each. The last may be shorter.
     pub fn send(&self, to: SocketAddrV4, bytes: &[u8], segment: usize) -> io::Result<()> {
+        let one_by_one =
+            || bytes.chunks(segment).try_for_each(|datagram| self.send_train(to, datagram, segment));
+        if !self.offload || bytes.len() <= segment {
+            return one_by_one();
+        }
         match self.send_train(to, bytes, segment) {
             // The segments exceed the path's MTU, or the device cannot do the offload. One at a time they can
             // still be sent, in fragments if need be.
-            Err(error)
-                if bytes.len() > segment
-                    && matches!(error.raw_os_error(), Some(libc::EINVAL | libc::EMSGSIZE | libc::EIO)) =>
-            {
-                bytes.chunks(segment).try_for_each(|datagram| self.send_train(to, datagram, segment))
+            Err(error) if matches!(error.raw_os_error(), Some(libc::EINVAL | libc::EMSGSIZE | libc::EIO)) => {
+                one_by_one()
             }
             result => result,
         }
@@ -114,7 +125,7 @@ impl Socket {
                 ((&raw mut control).cast(), size_of_val(&control));
         }
         // SAFETY: every pointer in `message` is to memory that outlives the call, which only reads it.
-        let sent = unsafe { libc::sendmsg(self.0.as_raw_fd(), &message, 0) };
+        let sent = unsafe { libc::sendmsg(self.socket.as_raw_fd(), &message, 0) };
         if sent < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
     }
 
@@ -136,7 +147,7 @@ impl Socket {
             (header.msg_name, header.msg_control) = ((&raw mut *source).cast(), (&raw mut *control).cast());
             (header.msg_iov, header.msg_iovlen) = (buffer, 1);
         }
-        let (socket, no_timeout) = (self.0.as_raw_fd(), std::ptr::null_mut());
+        let (socket, no_timeout) = (self.socket.as_raw_fd(), std::ptr::null_mut());
         // SAFETY: each message points at its own buffer, address and control space, of the lengths it states.
         let count = unsafe { libc::recvmmsg(socket, messages.as_mut_ptr(), SLOTS as u32, 0, no_timeout) };
 
@@ -157,7 +168,7 @@ impl Socket {
 
 impl AsFd for Socket {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+        self.socket.as_fd()
     }
 }
 

@@ -38,7 +38,7 @@ impl Bound {
         let socket = Socket::bind(address, SOCKET_BUFFER).with_context(|| {
             format!("cannot listen on {address}; `node.address` must be this machine's, and `node.port` and the ports above it free")
         })?;
-        Ok(Self { socket, lane })
+        Ok(Self { socket: socket.with_offload(config.node.segmentation_offload)?, lane })
     }
 
     pub fn into_link(self, config: &Config, me: Member) -> Link {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use keel::config::Config;
 use keel::wire::{self, Ingress, Neighbours, NextHop};
-use keel_io::{Inbox, Outbox, Socket, wait_readable};
+use keel_io::{Inbox, Socket, Sorter, wait_readable};
 use keel_load::FlowKey;
 use keel_load::net::Generator;
 use keel_packet::bfd::Permit;
@@ -37,7 +37,7 @@ pub(super) fn pool_for(subscribers: &Range<u32>) -> Range<u32> {
 /// Forwards until it is killed, on the wire that a node's configuration describes.
 pub fn forward(config: &Path) -> Result<()> {
     let config = Config::load(config)?;
-    let (tunnels, control) = wire::bind(&config.wire, config.node.workers)?;
+    let (tunnels, control) = wire::bind(&config)?;
     let next_hops = Arc::new(OnceLock::<Vec<_>>::new());
     for (number, tunnel) in tunnels.into_iter().enumerate() {
         let (config, next_hops) = (config.clone(), next_hops.clone());
@@ -66,7 +66,7 @@ fn work(config: &Config, number: usize, tunnel: &Socket, next_hops: &[NextHop]) 
         (
             router.tunnel,
             wire::framing(network, hop.mac.unwrap_or_default(), ethernet::IPV4),
-            Outbox::default(),
+            Sorter::default(),
         )
     });
     let mut exits: Vec<_> = exits.collect();
@@ -82,13 +82,13 @@ fn work(config: &Config, number: usize, tunnel: &Socket, next_hops: &[NextHop]) 
                 Side::Inside => rewrite.set_source(flip(headers.source)),
                 Side::Outside => rewrite.set_destination(flip(headers.destination)),
             }
-            let (router, framing, outbox) = &mut exits[side.opposite() as usize];
-            if !outbox.can_take(framing.len() + copy.len()) {
-                let _ = outbox.send(tunnel, *router);
-            }
-            outbox.push(framing, &copy);
+            let (router, framing, sorter) = &mut exits[side.opposite() as usize];
+            let flow = headers.source.ip().to_bits() ^ headers.destination.ip().to_bits();
+            sorter.push(flow, framing, &copy, |outbox| _ = outbox.send(tunnel, *router));
         }
-        exits.iter_mut().for_each(|(router, _, outbox)| _ = outbox.send(tunnel, *router));
+        exits
+            .iter_mut()
+            .for_each(|(router, _, sorter)| sorter.flush(|outbox| _ = outbox.send(tunnel, *router)));
         if inbox.trains().next().is_none() {
             wait_readable([tunnel.as_fd()], Duration::from_secs(1));
         } else if !more {

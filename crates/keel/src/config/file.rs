@@ -42,6 +42,9 @@ pub struct Node {
     /// A CPU for each worker, or none.
     #[serde(default)]
     pub cpus: Vec<usize>,
+    /// Whether datagrams are sent and received in trains.
+    #[serde(default = "yes")]
+    pub segmentation_offload: bool,
 }
 
 /// `[cluster]`: how the nodes work together.
@@ -134,6 +137,10 @@ pub struct Router {
 
 fn number<T: TryFrom<u16, Error: std::fmt::Debug>, const N: u16>() -> T {
     N.try_into().expect("a default fits its setting")
+}
+
+fn yes() -> bool {
+    true
 }
 
 fn cluster_name() -> String {

@@ -55,7 +55,7 @@ async fn serve(config: Config) -> Result<()> {
     let commands = TcpListener::bind(config.address()).await;
     let commands = commands
         .with_context(|| format!("cannot listen on {}; choose a free `node.port`", config.address()))?;
-    let (tunnels, neighbours) = wire::bind(&config.wire, config.node.workers)?;
+    let (tunnels, neighbours) = wire::bind(&config)?;
     if neighbours.buffer_bytes()? < SOCKET_BUFFER {
         warn!("socket buffers are small, and bursts will be lost; set net.core.rmem_max to {SOCKET_BUFFER}");
     }

@@ -1,9 +1,9 @@
 //! Wraps released packets and sends them to the routers, in trains.
 
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use ipnet::Ipv4Net;
-use keel_io::{Outbox, Socket};
+use keel_io::{Outbox, Socket, Sorter};
 use keel_packet::{ethernet, ipv4};
 use keel_state::{Released, Side, Tally, Time};
 
@@ -12,10 +12,10 @@ use crate::Counter;
 use crate::config::{Router, Wire};
 
 /// The frames that wait to go to one router.
-struct Train {
+struct Exit {
     tunnel: SocketAddrV4,
     framing: [u8; FRAMING],
-    outbox: Outbox,
+    sorter: Sorter,
     /// Of its oldest packet.
     stale_at: Time,
 }
@@ -25,7 +25,7 @@ pub struct Egress {
     wire: Wire,
     socket: Socket,
     /// By the router's number.
-    trains: Vec<Train>,
+    exits: Vec<Exit>,
     /// For each side: the prefixes, longest first, each with the routers that share its flows.
     routes: [Vec<(Ipv4Net, Vec<usize>)>; 2],
     tally: Tally<Counter>,
@@ -34,14 +34,14 @@ pub struct Egress {
 impl Egress {
     /// It drops everything until it is given next hops.
     pub fn new(wire: &Wire, socket: Socket) -> Self {
-        let train = |(_, _, router): (_, _, &Router)| Train {
+        let exit = |(_, _, router): (_, _, &Router)| Exit {
             tunnel: router.tunnel,
             framing: [0; FRAMING],
-            outbox: Outbox::default(),
+            sorter: Sorter::default(),
             stale_at: Time::default(),
         };
-        let trains = wire.routers().map(train).collect();
-        Self { wire: wire.clone(), socket, trains, routes: Default::default(), tally: Tally::default() }
+        let exits = wire.routers().map(exit).collect();
+        Self { wire: wire.clone(), socket, exits, routes: Default::default(), tally: Tally::default() }
     }
 
     /// Takes what is known of each router, by its number.
@@ -49,7 +49,7 @@ impl Egress {
         let mut candidates = Vec::new();
         for (number, ((side, network, router), hop)) in self.wire.routers().zip(next_hops).enumerate() {
             let Some(mac) = hop.mac else { continue };
-            self.trains[number].framing = framing(network, mac, ethernet::IPV4);
+            self.exits[number].framing = framing(network, mac, ethernet::IPV4);
             // A router whose BFD is down is still a last resort: it may be this node that is out of the routes.
             candidates.extend(
                 router
@@ -69,19 +69,25 @@ impl Egress {
     /// Queues a packet. It leaves when its train is full, or at the next [`flush`](Self::flush).
     #[inline]
     pub fn transmit(&mut self, packet: &Released<'_>) {
-        let Some(router) = self.route(packet.side(), packet.bytes()) else {
-            return self.tally.count(Counter::DropNoRoute);
-        };
-        let train = &mut self.trains[router];
-        if !train.outbox.can_take(FRAMING + packet.bytes().len()) {
-            train.send(&self.socket, &mut self.tally);
-        }
-        train.push(packet);
+        let routed = ipv4::source(packet.bytes()).zip(ipv4::destination(packet.bytes())).and_then(
+            |(source, destination)| {
+                let flow = source.to_bits() ^ destination.to_bits();
+                Some((flow, self.route(packet.side(), destination, flow)?))
+            },
+        );
+        let Some((flow, router)) = routed else { return self.tally.count(Counter::DropNoRoute) };
+        let Exit { tunnel, framing, sorter, stale_at } = &mut self.exits[router];
+        *stale_at = if sorter.is_empty() { packet.stale_at() } else { packet.stale_at().min(*stale_at) };
+        sorter.push(flow, framing, packet.bytes(), |outbox| {
+            send(outbox, &self.socket, *tunnel, *stale_at, &mut self.tally)
+        });
     }
 
     /// Sends all that is queued.
     pub fn flush(&mut self) {
-        self.trains.iter_mut().for_each(|train| train.send(&self.socket, &mut self.tally));
+        for Exit { tunnel, sorter, stale_at, .. } in &mut self.exits {
+            sorter.flush(|outbox| send(outbox, &self.socket, *tunnel, *stale_at, &mut self.tally));
+        }
     }
 
     /// What it has counted.
@@ -90,39 +96,22 @@ impl Egress {
     }
 
     #[inline]
-    fn route(&self, side: Side, packet: &[u8]) -> Option<usize> {
-        let destination = ipv4::destination(packet)?;
+    fn route(&self, side: Side, destination: Ipv4Addr, flow: u32) -> Option<usize> {
         let (_, routers) =
             self.routes[side as usize].iter().find(|(prefix, _)| prefix.contains(&destination))?;
-        if let [only] = routers[..] {
-            return Some(only);
-        }
-        let hash = (u32::from(destination) ^ u32::from(ipv4::source(packet)?)).wrapping_mul(0x9e37_79b1);
-        Some(routers[(hash as usize * routers.len()) >> 32])
+        Some(routers[(flow.wrapping_mul(0x85eb_ca6b) as usize * routers.len()) >> 32])
     }
 }
 
-impl Train {
-    #[inline]
-    fn push(&mut self, packet: &Released<'_>) {
-        let first = self.outbox.frames() == 0;
-        self.stale_at = if first { packet.stale_at() } else { self.stale_at.min(packet.stale_at()) };
-        self.outbox.push(&self.framing, packet.bytes());
-    }
-
-    fn send(&mut self, socket: &Socket, tally: &mut Tally<Counter>) {
-        let frames = self.outbox.frames();
-        if frames == 0 {
-            return;
-        }
-        let outcome = if crate::now() > self.stale_at {
-            self.outbox.clear();
-            Counter::DropStaleAtWire
-        } else if self.outbox.send(socket, self.tunnel).is_err() {
-            Counter::DropSendFailed
-        } else {
-            Counter::PacketsOut
-        };
-        tally.add(outcome, frames);
-    }
+fn send(outbox: &mut Outbox, socket: &Socket, to: SocketAddrV4, stale_at: Time, tally: &mut Tally<Counter>) {
+    let frames = outbox.frames();
+    let outcome = if crate::now() > stale_at {
+        outbox.clear();
+        Counter::DropStaleAtWire
+    } else if outbox.send(socket, to).is_err() {
+        Counter::DropSendFailed
+    } else {
+        Counter::PacketsOut
+    };
+    tally.add(outcome, frames);
 }

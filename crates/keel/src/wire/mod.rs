@@ -16,7 +16,7 @@ use keel_packet::{Mac, ethernet, vxlan};
 pub use self::egress::Egress;
 pub use self::ingress::{Ingress, LinkFrame};
 pub use self::neighbours::{Neighbours, NextHop};
-use crate::config::{Network, Wire};
+use crate::config::{Config, Network};
 use crate::link::SOCKET_BUFFER;
 
 /// The VXLAN and Ethernet headers.
@@ -38,11 +38,14 @@ pub fn framing(network: &Network, to: Mac, ether_type: u16) -> [u8; FRAMING] {
 }
 
 /// Binds a socket for each worker, and one for [`Neighbours`].
-pub fn bind(wire: &Wire, workers: usize) -> Result<(Vec<Socket>, Socket)> {
+pub fn bind(config: &Config) -> Result<(Vec<Socket>, Socket)> {
+    let (wire, workers) = (&config.wire, config.node.workers);
     let bind = || {
-        Socket::bind_shared(wire.listen, SOCKET_BUFFER).with_context(|| {
-            format!("cannot listen on {}; `wire.listen` must be a free port of this machine", wire.listen)
-        })
+        Socket::bind_shared(wire.listen, SOCKET_BUFFER)
+            .and_then(|socket| socket.with_offload(config.node.segmentation_offload))
+            .with_context(|| {
+                format!("cannot listen on {}; `wire.listen` must be a free port of this machine", wire.listen)
+            })
     };
     let (for_workers, for_neighbours) = ((0..workers).map(|_| bind()).collect::<Result<_>>()?, bind()?);
     // Routers derive the source port from the inner flow (RFC 7348, 5), so one flow keeps to one worker.

@@ -1,0 +1,95 @@
+//! Sorts frames into trains by size, without changing the order of any one flow.
+//!
+//! A train's frames are all one size. In the order they come, full-size frames and acknowledgements alternate, and
+//! nearly every one would need a send of its own.
+
+use crate::Outbox;
+use crate::outbox::MAX_PADDING;
+
+/// Frames of up to 2 KiB have a class for each step of padding, and larger ones share the last.
+const CLASSES: usize = 16;
+const FLOW_BITS: u32 = 10;
+
+/// Frames that wait to go to one address. Shorter frames always leave before longer ones.
+pub struct Sorter {
+    classes: [Outbox; CLASSES],
+    /// The highest class that has a frame.
+    highest: usize,
+    /// By a hash of the flow: the class of its newest frame. All zeros while `highest` is.
+    newest: Box<[u8; 1 << FLOW_BITS]>,
+}
+
+impl Default for Sorter {
+    fn default() -> Self {
+        Self { classes: Default::default(), highest: 0, newest: Box::new([0; _]) }
+    }
+}
+
+impl Sorter {
+    /// Whether no frame waits.
+    pub fn is_empty(&self) -> bool {
+        self.highest == 0 && self.classes[0].frames() == 0
+    }
+
+    /// Adds the frame that is `head` followed by `body`. Frames with equal `flow` keep their order. If some must
+    /// leave first, they are given to `send`, which must empty what it is given.
+    #[inline]
+    pub fn push(&mut self, flow: u32, head: &[u8], body: &[u8], mut send: impl FnMut(&mut Outbox)) {
+        let len = head.len() + body.len();
+        let (class, flow) = (
+            (len / MAX_PADDING).min(CLASSES - 1),
+            (flow.wrapping_mul(0x9e37_79b1) >> (32 - FLOW_BITS)) as usize,
+        );
+        if class < self.highest && class < self.newest[flow].into() {
+            self.flush(&mut send);
+        } else if !self.classes[class].can_take(len) {
+            self.classes[..=class].iter_mut().filter(|outbox| outbox.frames() > 0).for_each(send);
+        }
+        if class > 0 {
+            (self.newest[flow], self.highest) = (class as u8, self.highest.max(class));
+        }
+        self.classes[class].push(head, body);
+    }
+
+    /// Gives `send` every train.
+    pub fn flush(&mut self, send: impl FnMut(&mut Outbox)) {
+        self.classes[..=self.highest].iter_mut().filter(|outbox| outbox.frames() > 0).for_each(send);
+        if std::mem::take(&mut self.highest) > 0 {
+            self.newest.fill(0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mixed_sizes_need_few_trains_and_each_flow_keeps_its_order() {
+        let (mut sorter, mut trains, mut seen) = (Sorter::default(), 0, Vec::new());
+        let mut send = |outbox: &mut Outbox| {
+            trains += 1;
+            seen.extend(
+                outbox
+                    .bytes
+                    .chunks(outbox.stride)
+                    .map(|frame| (frame[0], u16::from_le_bytes([frame[1], frame[2]]))),
+            );
+            outbox.clear();
+        };
+        for number in 0..2000u16 {
+            let flow = (number % 100) as u8;
+            let len = if flow.is_multiple_of(2) || number % 700 == 1 { 1500 } else { 60 };
+            sorter.push(
+                flow.into(),
+                &[&[flow][..], &number.to_le_bytes()].concat(),
+                &vec![0; len],
+                &mut send,
+            );
+        }
+        sorter.flush(&mut send);
+        assert!(trains < 60, "{trains} trains");
+        seen.sort_by_key(|&(flow, _)| flow);
+        assert!(seen.len() == 2000 && seen.is_sorted());
+    }
+}
