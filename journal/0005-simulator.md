@@ -54,3 +54,9 @@ Each of these was a false alarm, and was fixed by making the judge say what the 
 - A handshake that was held up in a paused node can open a connection again after it timed out, with old numbers.
 - A split takes out several nodes, so with three copies it is not "one of two faults".
 - A planned move may drop a complete copy just after another holder has died unnoticed. That is the crash's doing.
+
+An independent review found that four of these corrections excused more than they should. The worst let a forged segment
+that got into a handshake mark its own flow as "confused", after which nothing was asked of it. Now a forged segment must
+be dropped in every phase; an owner counts as deposed only if a later entry names another; a FIN shortens a flow's life
+only once it has really run out on the rightful owner; and a move is excused one copy for each dead holder that it keeps.
+A bad network, like a split, uses up the whole allowance of faults, since it can make any number of nodes look dead.

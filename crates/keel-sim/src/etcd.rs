@@ -144,13 +144,15 @@ impl World {
             "{} writes shard {shard} epoch {}: {:?}, owner {}, backups {backups:?}",
             writer.node, new.epoch, new.cause, new.owner.member.node
         ));
+        self.judge.note_entry(*shard, new);
         let Some(old) = old else { return Ok(()) };
         let (had, has) = (self.complete_copies(*shard, old), self.complete_copies(*shard, new));
-        let all_alive = old.holders().all(|holder| self.process(holder.member).is_some());
+        // The writer may not have noticed yet, and those copies are the crash's loss and not the move's.
+        let dead = new.holders().filter(|holder| self.process(holder.member).is_none()).count();
         let (situation, ambush) = match new.cause {
             Cause::Takeover => (Some(Situation::Takeover), Situation::FaultDuringTakeover),
             Cause::BackupFailed => (Some(Situation::BackupReplaced), Situation::FaultDuringNewCopy),
-            Cause::Move if has < had.min(self.setup.control.copies) && all_alive => {
+            Cause::Move if has + dead < had.min(self.setup.control.copies) => {
                 return broken(
                     Promise::Survival,
                     format!("a planned move left shard {shard} with {has} complete copies of {had}"),

@@ -35,18 +35,14 @@ pub struct Scene<'a> {
     pub coverage: &'a mut Coverage,
 }
 
-impl Scene<'_> {
-    fn is_deposed(&self, shard: ShardId) -> bool {
-        self.stored[shard.index()].as_ref().is_none_or(|stored| stored.epoch != self.adopted[&shard].epoch)
-    }
-}
-
 struct Version {
     flow: reference::Flow,
     /// It has timed out, and its port rests.
     ended: bool,
     /// The packet that wrote it has left.
     released: bool,
+    /// It ran out its timeout where that counts: on the rightful owner, or after it was replicated.
+    timed_out: bool,
     parent: Option<VersionId>,
     shard: ShardId,
     /// How many times the shard had lost its state.
@@ -82,6 +78,8 @@ pub struct Judge {
     ports: HashMap<(bool, SocketAddrV4), VersionId>,
     /// By shard: each time that it lost its state, and how far clocks had jumped by then.
     losses: Vec<Vec<(Nanos, Nanos)>>,
+    /// By shard: the owner in each epoch.
+    owners: Vec<Vec<(Epoch, Member)>>,
     /// A clock that jumps ahead can end a flow that much early. One that stops, or a batch that is held up, can
     /// end it that much late.
     jumped: Nanos,
@@ -103,6 +101,7 @@ impl Judge {
             released: HashMap::new(),
             ports: HashMap::new(),
             losses: vec![Vec::new(); setup.control.shards],
+            owners: vec![Vec::new(); setup.control.shards],
             jumped: 0,
             stopped: 0,
             delayed: 0,
@@ -112,6 +111,10 @@ impl Judge {
 
     pub fn note_sent(&mut self, from: Side, packet: Packet) {
         self.sent.push(Sent { from, packet, arrival: 0, version: None });
+    }
+
+    pub fn note_entry(&mut self, shard: ShardId, entry: &Entry) {
+        self.owners[shard.index()].push((entry.epoch, entry.owner.member));
     }
 
     pub fn note_loss(&mut self, now: Nanos, shard: ShardId) {
@@ -194,6 +197,12 @@ impl Judge {
                         format!("node {} has a record that no owner wrote: {before:?}", scene.member.node),
                     );
                 };
+                if let Some(basis) =
+                    basis.filter(|&basis| scene.now >= self.lives_until(&self.versions[basis]))
+                {
+                    let counts = self.copies_of(basis, scene) > 1 || !self.is_deposed(shard, scene);
+                    self.versions[basis].timed_out |= counts;
+                }
                 match packet {
                     Some((id, verdict)) => self.witness_packet(shard, id, verdict, basis, after, scene),
                     None => self.witness_expiry(basis.expect("only a record expires"), after, scene),
@@ -234,7 +243,7 @@ impl Judge {
     ) -> Verdict {
         let Sent { from, packet, arrival, .. } = self.sent[usize::from(id)];
         let entry = &scene.adopted[&shard];
-        if scene.is_deposed(shard) {
+        if self.is_deposed(shard, scene) {
             scene.coverage.reach(Situation::DeposedOwnerProcessedPacket);
         } else {
             self.check_not_behind(from, &packet, basis, entry.losses, scene)?;
@@ -261,7 +270,7 @@ impl Judge {
                     && old.is_some_and(|old| old.flow.translate(from, &packet).is_some())
             }
             // Its state may be out of date, and dropping is all that it is entitled to do.
-            Err(_) if scene.is_deposed(shard) => true,
+            Err(_) if self.is_deposed(shard, scene) => true,
             Err(_) => may_live && as_old != Some(Due::Pass) || !must_live && (as_new == Due::Drop || no_room),
         };
         if !right {
@@ -299,6 +308,7 @@ impl Judge {
                 flow,
                 ended: false,
                 released: false,
+                timed_out: false,
                 parent: basis,
                 shard,
                 era,
@@ -313,6 +323,22 @@ impl Judge {
         Ok(())
     }
 
+    fn is_deposed(&self, shard: ShardId, scene: &Scene<'_>) -> bool {
+        self.owners[shard.index()]
+            .iter()
+            .any(|&(epoch, owner)| epoch > scene.adopted[&shard].epoch && owner != scene.member)
+    }
+
+    /// How many nodes have applied a version, or a later one.
+    fn copies_of(&mut self, id: VersionId, scene: &Scene<'_>) -> usize {
+        let Version { shard, flow, .. } = self.versions[id];
+        let backups = scene.adopted[&shard].backups.iter();
+        for process in backups.filter_map(|backup| scene.nodes[backup.member.node.index()].process.as_ref()) {
+            self.look_at(process, shard, Some(flow.inside));
+        }
+        self.versions[id].applied_by.len()
+    }
+
     fn add(&mut self, record: &Flow, version: Version) -> VersionId {
         self.versions.push(version);
         self.by_record.entry(transmute!(*record)).or_default().push(self.versions.len() - 1);
@@ -323,7 +349,7 @@ impl Judge {
     /// the one from the latest `epoch` that it has adopted.
     fn version_of(&self, record: &Flow, epoch: Epoch) -> Option<VersionId> {
         let alike = self.by_record.get::<[u8; 64]>(&transmute!(*record))?.iter().copied();
-        alike.max_by_key(|&id| Some(self.versions[id].writer.2).filter(|&written_in| written_in <= epoch))
+        alike.filter(|&id| self.versions[id].writer.2 <= epoch).max_by_key(|&id| self.versions[id].writer.2)
     }
 
     fn note_applied(&mut self, node: NodeId, epoch: Epoch, record: &Flow) {

@@ -44,15 +44,8 @@ impl Judge {
 
     /// Promise 1: two nodes have applied what the packet wrote, and so all that it read.
     fn check_output_commit(&mut self, id: VersionId, scene: &Scene<'_>) -> Verdict {
-        let Version { shard, flow, .. } = self.versions[id];
-        for process in scene.adopted[&shard]
-            .backups
-            .iter()
-            .filter_map(|backup| scene.nodes[backup.member.node.index()].process.as_ref())
-        {
-            self.look_at(process, shard, Some(flow.inside));
-        }
-        match self.versions[id].applied_by.len() {
+        let flow = self.versions[id].flow;
+        match self.copies_of(id, scene) {
             2.. => Ok(()),
             _ => broken(
                 Promise::OutputCommit,
@@ -182,10 +175,15 @@ impl Judge {
         overlap.then(|| &self.versions[*other.expect("it was just used")])
     }
 
-    /// A later packet that was never released, a FIN, may have cut the flow's life short.
+    /// A later packet that was never released, a FIN, may have cut the flow's life short. That is believed only
+    /// once it has really run out.
     pub(super) fn surely_lives_until(&self, id: VersionId) -> Nanos {
-        let later =
-            self.versions[id..].iter().filter(|later| later.flow.inside == self.versions[id].flow.inside);
-        later.map(|version| self.lives_until(version)).min().expect("it is among them")
+        let ended = (id..self.versions.len())
+            .filter(|&later| self.versions[later].timed_out && self.descends(later, id));
+        ended
+            .chain([id])
+            .map(|version| self.lives_until(&self.versions[version]))
+            .min()
+            .expect("it is among them")
     }
 }

@@ -25,7 +25,8 @@ enum Phase {
     SynAnswered,
     Established,
     Closing,
-    /// An old connection's stray segment was let into a new one's handshake, and a tracker may make of that what it likes.
+    /// Data within the window was let in before the handshake's last step, as happens when a held-up handshake
+    /// opens a connection again. A tracker may take it for open or not, but forged segments must still be dropped.
     Confused,
 }
 
@@ -91,14 +92,16 @@ impl Flow {
             (Phase::Udp, _)
             | (Phase::SynSent | Phase::SynAnswered, Kind::Syn | Kind::SynAck)
             | (Phase::SynAnswered, Kind::Ack) => Due::Pass,
-            (Phase::SynSent | Phase::SynAnswered | Phase::Confused, _) => Due::Either,
+            (Phase::SynSent, _) => Due::Drop,
             _ if self.offset(from, packet.sequence) >= WINDOW => Due::Drop,
+            (Phase::SynAnswered | Phase::Confused, _) => Due::Either,
             (_, Kind::Syn) => Due::Pass,
-            // A handshake that was held up has opened the flow again, and the ends are further on than it knows.
+            // It acknowledges what was never seen. A handshake that was held up has opened the flow again, or the
+            // owner has been replaced, and the ends are further on than it knows.
             _ if self.offset(from.opposite(), packet.acknowledgement)
                 > self.used[from.opposite() as usize] =>
             {
-                Due::Either
+                Due::Drop
             }
             _ => Due::Pass,
         }
