@@ -10,7 +10,7 @@ use crate::replica::Replica;
 use crate::{Derived, Event, Member, Output, Record, Seq, Slot, Time};
 
 /// How long a backup leaves a due alarm alone. By then the owner has expired most such records.
-const ALARM_LAG_MS: u32 = 2_000;
+const ALARM_LAG_MS: u32 = 10_000;
 
 pub(crate) struct Backup<R: Record, D> {
     pub replica: Replica<R, D>,

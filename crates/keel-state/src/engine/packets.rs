@@ -12,7 +12,7 @@ use crate::{Classified, Event, NetworkFunction, Output, ShardId, Side, Time};
 
 /// Packets whose lookups overlap. A lookup is two cache misses, and one at a time they would be most of a
 /// packet's cost.
-const BURST: usize = 32;
+const BURST: usize = 64;
 
 /// A packet for a shard that this worker serves.
 struct Staged<'a, P> {
@@ -136,7 +136,6 @@ impl<F: NetworkFunction> Engine<F> {
             // Newcomers queue behind packets that still wait, to keep each flow in order.
             (Role::Owner(owner), _) if owner.is_serving() && shard.waiting.is_empty() => {
                 let hash = owner.replica.store.hash(class.key);
-                owner.replica.store.prefetch_bucket(class.index, hash);
                 return Some(Staged { packet, class, hash });
             }
             (Role::Owner(_), _) => self.wait(now, arrival, packet, class.shard),
@@ -171,6 +170,13 @@ impl<F: NetworkFunction> Engine<F> {
 
     #[inline]
     fn process(&mut self, now: Time, burst: &[Staged<'_, F::Parsed>]) {
+        // Each kind of prefetch has a loop of its own. One that misses the TLB holds up what follows it, and only
+        // those that are close together get to wait at the same time.
+        for Staged { class, hash, .. } in burst {
+            if let Role::Owner(owner) = &self.shards[class.shard.index()].role {
+                owner.replica.store.prefetch_bucket(class.index, *hash);
+            }
+        }
         for Staged { class, hash, .. } in burst {
             if let Role::Owner(owner) = &self.shards[class.shard.index()].role
                 && !owner.replica.store.prefetch_match(class.index, *hash)

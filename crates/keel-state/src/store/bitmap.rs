@@ -2,7 +2,7 @@
 
 use std::hash::{Hash, Hasher};
 
-use keel_memory::Flat;
+use keel_memory::{Flat, prefetch};
 
 pub(crate) struct Bitmap {
     words: Flat<u64>,
@@ -21,6 +21,11 @@ impl Bitmap {
     #[inline]
     pub fn get(&self, bit: usize) -> bool {
         self.words[bit / 64] >> (bit % 64) & 1 == 1
+    }
+
+    #[inline]
+    pub fn prefetch(&self, bit: usize) {
+        prefetch(&self.words[bit / 64]);
     }
 
     #[inline]

@@ -96,7 +96,9 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
 
     #[inline]
     pub(crate) fn get(&self, slot: Slot) -> Option<&R> {
-        self.occupied.get(slot.index()).then(|| &self.records[slot.index()])
+        // A vacant slot is all zeros, so the bitmap, which would be one more cache miss, is seldom needed.
+        let record = &self.records[slot.index()];
+        (record.as_bytes()[..4] != [0; 4] || self.occupied.get(slot.index())).then_some(record)
     }
 
     #[inline]
@@ -131,8 +133,11 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         let old = self.get(slot);
         if let Some(record) = old.xor(new) {
             (0..R::INDEXES).for_each(|index| self.prefetch_bucket(index, self.hash(record.key(index))));
+            self.occupied.prefetch(slot.index());
         }
-        self.timers.prefetch(slot);
+        if old.zip(new).is_none_or(|(old, new)| new.deadline().millis_since(old.deadline()) < 0) {
+            self.timers.prefetch(slot);
+        }
         self.derived.prepare(old, new);
     }
 
@@ -186,6 +191,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
             self.reindex(index, slot, Some(old.key(index)), None);
         }
         self.timers.clear(slot);
+        self.records[slot.index()].zero();
         self.occupied.set(slot.index(), false);
         self.len -= 1;
         self.derived.observe(Some(&old), None);
