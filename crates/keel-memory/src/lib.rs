@@ -27,12 +27,21 @@ unsafe impl<T: FromZeros + Copy + Send> Send for Flat<T> {}
 impl<T: FromZeros + Copy> Flat<T> {
     /// Reserves `len` elements. A large array takes no memory until it is written or [touched](Self::touch).
     pub fn zeroed(len: usize) -> Self {
+        Self::advised(len, libc::MADV_HUGEPAGE)
+    }
+
+    /// The same on small pages, for an array of which little will be used.
+    pub fn sparse(len: usize) -> Self {
+        Self::advised(len, libc::MADV_NOHUGEPAGE)
+    }
+
+    fn advised(len: usize, advice: libc::c_int) -> Self {
         let layout = Self::layout(len);
         let start = if layout.size() < MAPPED_FROM {
             // SAFETY: `layout` never has size zero.
             unsafe { alloc_zeroed(layout) }
         } else {
-            map(layout.size())
+            map(layout.size(), advice)
         };
         Self { start: NonNull::new(start.cast()).unwrap_or_else(|| handle_alloc_error(layout)), len }
     }
@@ -53,7 +62,7 @@ impl<T: FromZeros + Copy> Flat<T> {
 }
 
 /// Returns null on failure.
-fn map(bytes: usize) -> *mut u8 {
+fn map(bytes: usize, advice: libc::c_int) -> *mut u8 {
     let (protection, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
     // SAFETY: a new anonymous mapping overlaps nothing.
     let start = unsafe { libc::mmap(ptr::null_mut(), bytes, protection, flags, -1, 0) };
@@ -61,7 +70,7 @@ fn map(bytes: usize) -> *mut u8 {
         return ptr::null_mut();
     }
     // SAFETY: advice on the mapping just made. If it is refused, the pages are merely small.
-    unsafe { libc::madvise(start, bytes, libc::MADV_HUGEPAGE) };
+    unsafe { libc::madvise(start, bytes, advice) };
     start.cast()
 }
 

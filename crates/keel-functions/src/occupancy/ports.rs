@@ -58,7 +58,7 @@ pub(crate) struct Ports {
     held: Flat<[u16; SPACES]>,
     /// For each space and block, its place in a [`Holding::with_room`].
     links: [Flat<Links>; SPACES],
-    /// For each space, a bit for each port.
+    /// For each space, a bit for each port. Pings are few, so theirs take memory only as they are used.
     taken: [Flat<u64>; SPACES],
 }
 
@@ -74,7 +74,8 @@ impl Ports {
             free: FreeBlocks::new(addresses, blocks_per_address),
             held: Flat::zeroed(addresses * blocks_per_address),
             links: std::array::from_fn(|_| Flat::zeroed(addresses * blocks_per_address)),
-            taken: std::array::from_fn(|_| Flat::zeroed((addresses * ports).div_ceil(WORD))),
+            taken: [Flat::zeroed, Flat::zeroed, Flat::sparse]
+                .map(|flat| flat((addresses * ports).div_ceil(WORD))),
         }
     }
 
@@ -82,7 +83,7 @@ impl Ports {
         self.free.touch();
         self.held.touch();
         self.links.iter_mut().for_each(Flat::touch);
-        self.taken.iter_mut().for_each(Flat::touch);
+        self.taken[..space_of(Protocol::Icmp)].iter_mut().for_each(Flat::touch);
     }
 
     pub fn free_blocks(&self) -> &FreeBlocks {

@@ -23,7 +23,7 @@ use crate::system::wait;
 /// Consecutive subscribers do not divide among the shards quite evenly.
 const UNEVEN: f64 = 1.02;
 /// Room for a shard that happens to have more of the busiest subscribers, in standard deviations.
-const BAD_LUCK: f64 = 5.0;
+const BAD_LUCK: f64 = 4.5;
 
 /// The settings that a workload dictates, and tables of a size to suit it.
 pub fn settings_for(scenario: &Scenario, shards: usize) -> Result<Vec<Setting>> {

@@ -37,11 +37,10 @@ impl Spares {
         let (news, inbox) = mpsc::channel();
         let spares = Self { plan: config.plan.clone(), ready: Arc::default(), news };
         let keel_cluster::Settings { shards, copies, .. } = config.control_settings();
-        // What a node holds once another has failed, and one more for a planned move.
+        // What a node holds once another has failed.
         // The first nodes of a large cluster expect the rest.
         let least_nodes = (shards / (SHARDS_PER_WORKER * config.node.workers)).max(3);
-        let wanted =
-            move |nodes: usize| ((copies * shards).div_ceil(nodes.max(least_nodes) - 1) + 1).min(shards);
+        let wanted = move |nodes: usize| (copies * shards).div_ceil(nodes.max(least_nodes) - 1).min(shards);
         let tables = wanted(nodes);
         (0..tables).for_each(|_| spares.add());
         let keeper = spares.clone();
