@@ -141,11 +141,20 @@ impl Record for Flow {
     /// One for packets from each side.
     const INDEXES: usize = 2;
 
-    #[inline]
+    #[inline(always)]
     fn key(&self, index: usize) -> Key {
-        let local = if index == index_for(Side::Inside) { self.inside() } else { self.external() };
+        let local = match index == index_for(Side::Inside) {
+            true => (self.inside_address, self.inside_port),
+            false => (self.external_address, self.external_port),
+        };
         let inbound_ping = self.protocol == Protocol::Icmp as u8 && self.opener() == Side::Outside;
-        pack(self.protocol, local, self.remote(), inbound_ping)
+        pack(self.protocol, local, (self.remote_address, self.remote_port), inbound_ping)
+    }
+
+    #[inline(always)]
+    fn is_alike(&self, other: &Self) -> bool {
+        const NAMES: usize = std::mem::offset_of!(Flow, inside_address);
+        self.as_bytes()[NAMES..] == other.as_bytes()[NAMES..]
     }
 
     #[inline]
@@ -161,9 +170,11 @@ pub(crate) fn index_for(side: Side) -> usize {
 }
 
 /// The key of the flow that a packet from `side` belongs to.
-#[inline]
+#[inline(always)]
 pub(crate) fn key_for(side: Side, headers: &Headers) -> Key {
-    let (local, remote) = local_and_remote(side, headers);
+    let [source, destination] =
+        [headers.source, headers.destination].map(|end| (end.ip().to_bits(), end.port()));
+    let (local, remote) = if side == Side::Inside { (source, destination) } else { (destination, source) };
     let inbound_ping = matches!(
         (side, headers.transport),
         (Side::Outside, Transport::EchoRequest) | (Side::Inside, Transport::EchoReply)
@@ -181,10 +192,12 @@ pub(crate) fn local_and_remote(side: Side, headers: &Headers) -> (SocketAddrV4, 
 }
 
 /// Who pings whom is part of the key, so that a subscriber's ping lets in replies and never requests.
-#[inline]
-fn pack(protocol: u8, local: SocketAddrV4, remote: SocketAddrV4, inbound_ping: bool) -> Key {
-    let half = |end: SocketAddrV4, extra: u8| {
-        u128::from(u64::from(extra) << 48 | u64::from(end.port()) << 32 | u64::from(end.ip().to_bits()))
-    };
-    Key(half(local, protocol) << 64 | half(remote, inbound_ping.into()))
+#[inline(always)]
+fn pack(protocol: u8, local: (u32, u16), remote: (u32, u16), inbound_ping: bool) -> Key {
+    let addresses = u64::from(local.0) << 32 | u64::from(remote.0);
+    let rest = u64::from(inbound_ping) << 40
+        | u64::from(protocol) << 32
+        | u64::from(local.1) << 16
+        | u64::from(remote.1);
+    Key(u128::from(addresses) << 64 | u128::from(rest))
 }

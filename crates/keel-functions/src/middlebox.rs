@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use keel_packet::tcp::{Kind, Segment};
-use keel_packet::{Headers, Protocol, Rewrite, Transport};
-use keel_state::{Classified, NetworkFunction, Side, Slot, Transaction};
+use keel_packet::{Headers, Protocol, Rewrite, Transport, ipv4};
+use keel_state::{Classified, NetworkFunction, ShardId, Side, Slot, Transaction};
 
 use crate::nat::{self, PortChooser};
 use crate::tcp::Verdict;
@@ -94,15 +94,21 @@ impl NetworkFunction for Middlebox {
     type Parsed = Parsed;
     type Drop = DropReason;
 
-    #[inline]
+    #[inline(always)]
+    fn steer(&self, side: Side, packet: &[u8]) -> Result<ShardId, DropReason> {
+        let (source, destination) = ipv4::addresses(packet)?;
+        self.plan.steer(side, if side == Side::Inside { source } else { destination })
+    }
+
+    #[inline(always)]
     fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Parsed>, DropReason> {
         let headers = Headers::parse(packet)?;
         if headers.ttl <= 1 {
             return Err(DropReason::TtlExpired);
         }
-        let (local, remote) = flow::local_and_remote(side, &headers);
+        let remote = if side == Side::Inside { *headers.destination.ip() } else { *headers.source.ip() };
+        self.plan.check_remote(side, remote)?;
         Ok(Classified {
-            shard: self.plan.route(side, *local.ip(), *remote.ip())?,
             index: flow::index_for(side),
             key: flow::key_for(side, &headers),
             parsed: Parsed { side, headers },

@@ -2,7 +2,9 @@
 //!
 //! A plain count would not do: two owners that disagree could both count to two.
 
-use keel_state::{Classified, Key, NetworkFunction, Reason, Record, ShardTime, Side, Slot, Transaction};
+use keel_state::{
+    Classified, Key, NetworkFunction, Reason, Record, ShardId, ShardTime, Side, Slot, Transaction,
+};
 use strum::{IntoStaticStr, VariantArray};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -87,9 +89,13 @@ impl NetworkFunction for Marking {
     type Parsed = Packet;
     type Drop = Refused;
 
+    fn steer(&self, _: Side, _: &[u8]) -> Result<ShardId, Refused> {
+        Ok(SHARD)
+    }
+
     fn classify(&self, _: Side, bytes: &[u8]) -> Result<Classified<Packet>, Refused> {
         let packet = Packet::read_from_bytes(bytes).map_err(|_| Refused::Malformed)?;
-        Ok(Classified { shard: SHARD, index: 0, key: Key(packet.flow.into()), parsed: packet })
+        Ok(Classified { index: 0, key: Key(packet.flow.into()), parsed: packet })
     }
 
     fn process(

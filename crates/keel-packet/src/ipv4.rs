@@ -141,3 +141,14 @@ pub fn source(packet: &[u8]) -> Option<Ipv4Addr> {
 pub fn destination(packet: &[u8]) -> Option<Ipv4Addr> {
     peek(packet).map(|header| header.destination.into())
 }
+
+/// A packet's source and destination. Nothing but its version is checked.
+#[inline(always)]
+pub fn addresses(packet: &[u8]) -> Result<(Ipv4Addr, Ipv4Addr), Refusal> {
+    match peek(packet).ok_or(Refusal::Truncated)? {
+        header if header.version_and_words >> 4 == VERSION => {
+            Ok((header.source.into(), header.destination.into()))
+        }
+        _ => Err(Refusal::Version),
+    }
+}

@@ -35,10 +35,14 @@ impl NetworkFunction for Spy {
     type Parsed = Classified<Parsed>;
     type Drop = DropReason;
 
-    fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Self::Parsed>, DropReason> {
+    fn steer(&self, side: Side, packet: &[u8]) -> Result<ShardId, DropReason> {
         self.notebook.borrow_mut().push(Deed::Met(id_of(packet)));
+        self.middlebox.steer(side, packet)
+    }
+
+    fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Self::Parsed>, DropReason> {
         let class = self.middlebox.classify(side, packet)?;
-        Ok(Classified { shard: class.shard, index: class.index, key: class.key, parsed: class })
+        Ok(Classified { index: class.index, key: class.key, parsed: class })
     }
 
     fn process(

@@ -116,7 +116,7 @@ impl Changes {
 
     /// Notes that a record was read, and returns whether that sent it. What a packet read must be on two
     /// nodes too, so a backup that is still filling gets it now (rule 8).
-    #[inline]
+    #[inline(always)]
     pub fn read<R: Record>(&mut self, slot: Slot, record: &R) -> bool {
         let missing = self.copied.as_ref().is_some_and(|copied| !copied.get(slot.index()));
         if missing {
@@ -125,7 +125,7 @@ impl Changes {
         missing
     }
 
-    #[inline]
+    #[inline(never)]
     pub fn put<R: Record>(&mut self, slot: Slot, record: &R) {
         self.word(PUT, slot.0);
         self.bytes.extend_from_slice(record.as_bytes());

@@ -42,6 +42,12 @@ pub trait Record: FromBytes + IntoBytes + Immutable + Copy + Send + 'static {
     /// The record's key in one index. No two records of a shard may share it.
     fn key(&self, index: usize) -> Key;
 
+    /// True only if the two have the same keys and look the same to [`Derived`]. It spares the store all work on
+    /// those for a change of counters.
+    fn is_alike(&self, _other: &Self) -> bool {
+        false
+    }
+
     /// When [`NetworkFunction::expire`] is due for this record.
     fn deadline(&self) -> ShardTime;
 }
@@ -54,7 +60,8 @@ pub trait Derived<R>: Send + 'static {
     /// Called once, before the first record, to say which shard this is.
     fn assign(&mut self, _shard: ShardId) {}
 
-    /// A record was created, changed or removed. A new backup sees existing records in any order.
+    /// A record was created, removed, or changed into one that is not [alike](Record::is_alike).
+    /// A new backup sees existing records in any order.
     fn observe(&mut self, old: Option<&R>, new: Option<&R>);
 
     /// Says that `observe` is about to be shown this change, so that it can prefetch what it will touch.
@@ -81,8 +88,6 @@ impl<R> Derived<R> for () {
 /// What can be told about a packet without any state.
 #[derive(Clone, Copy, Debug)]
 pub struct Classified<P> {
-    /// The shard that holds its state.
-    pub shard: ShardId,
     /// The index in which to look for its record.
     pub index: usize,
     /// The key to look for.
@@ -102,8 +107,11 @@ pub trait NetworkFunction {
     /// Why it drops packets.
     type Drop: Reason;
 
-    /// Checks a packet that came from `side`, and says where its state is. This runs on whichever node the
-    /// packet reaches first, and again on the shard's owner.
+    /// The shard that has the state for a packet from `side`. This runs on every node that the packet passes, so
+    /// it should read no more than it must.
+    fn steer(&self, side: Side, packet: &[u8]) -> Result<ShardId, Self::Drop>;
+
+    /// Checks a packet that has been steered to this worker, and says how to find its record.
     fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Self::Parsed>, Self::Drop>;
 
     /// Says that a packet which has no record is about to be processed, so that it can prefetch what it will read.

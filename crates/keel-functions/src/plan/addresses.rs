@@ -47,9 +47,17 @@ impl Addresses {
         self.number_of(address).is_some()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn number_of(&self, address: Ipv4Addr) -> Option<u64> {
         let bits = address.to_bits();
+        if let [(only, _)] = &self.runs[..] {
+            return Some(bits.wrapping_sub(only.first().to_bits()).into())
+                .filter(|&number| number < self.len);
+        }
+        self.search(bits)
+    }
+
+    fn search(&self, bits: u32) -> Option<u64> {
         let (run, base) = self.runs.get(self.runs.partition_point(|(run, _)| run.last().to_bits() < bits))?;
         Some(base + u64::from(bits.checked_sub(run.first().to_bits())?))
     }

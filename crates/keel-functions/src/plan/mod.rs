@@ -120,14 +120,19 @@ impl Plan {
         }
     }
 
-    /// The shard for a packet from `side`, if its addresses belong on that side.
-    #[inline]
-    pub(crate) fn route(&self, side: Side, local: Ipv4Addr, remote: Ipv4Addr) -> Result<ShardId, DropReason> {
-        let shard = match &self.nat {
-            Some(_) if side == Side::Outside => self.shard_of_external(local).ok_or(DropReason::NotInPool)?,
-            _ if self.subscribers.contains(local) => self.shard_of_subscriber(local),
-            _ => return Err(DropReason::NotASubscriber),
-        };
+    /// The shard for a packet from `side`, if the address at its subscriber's end belongs on that side.
+    #[inline(always)]
+    pub(crate) fn steer(&self, side: Side, local: Ipv4Addr) -> Result<ShardId, DropReason> {
+        match &self.nat {
+            Some(_) if side == Side::Outside => self.shard_of_external(local).ok_or(DropReason::NotInPool),
+            _ if self.subscribers.contains(local) => Ok(self.shard_of_subscriber(local)),
+            _ => Err(DropReason::NotASubscriber),
+        }
+    }
+
+    /// Whether a packet from `side` may have this address at its other end.
+    #[inline(always)]
+    pub(crate) fn check_remote(&self, side: Side, remote: Ipv4Addr) -> Result<(), DropReason> {
         if remote.is_multicast() || remote.is_broadcast() || remote.is_unspecified() {
             return Err(DropReason::NotUnicast);
         }
@@ -137,7 +142,7 @@ impl Plan {
         {
             return Err(if side == Side::Inside { DropReason::Hairpin } else { DropReason::SpoofedSource });
         }
-        Ok(shard)
+        Ok(())
     }
 
     #[inline]

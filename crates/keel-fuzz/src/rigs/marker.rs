@@ -58,10 +58,13 @@ impl NetworkFunction for Marker {
     type Parsed = u8;
     type Drop = Refused;
 
+    fn steer(&self, _: Side, packet: &[u8]) -> Result<ShardId, Refused> {
+        Ok(ShardId(u16::from(*packet.first().ok_or(Refused::Empty)?) % self.shards))
+    }
+
     fn classify(&self, _: Side, packet: &[u8]) -> Result<Classified<u8>, Refused> {
         let &flow = packet.first().ok_or(Refused::Empty)?;
-        let shard = ShardId(u16::from(flow) % self.shards);
-        Ok(Classified { shard, index: 0, key: Key(flow.into()), parsed: flow })
+        Ok(Classified { index: 0, key: Key(flow.into()), parsed: flow })
     }
 
     fn process(

@@ -1,4 +1,4 @@
-//! A packet's way through a worker, in the order it travels: classify, route, look up, process, hold.
+//! A packet's way through a worker, in the order it travels: steer, hand off, classify, look up, process, hold.
 
 use std::hash::{Hash, Hasher};
 
@@ -8,17 +8,27 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::{Engine, Role};
 use crate::message::{Arrival, Malformed, Term};
 use crate::queue::PacketQueue;
-use crate::{Classified, Event, NetworkFunction, Output, ShardId, Side, Time};
+use crate::{Classified, Event, NetworkFunction, Output, Record, ShardId, Side, Slot, Store, Time};
 
 /// Packets whose lookups overlap. A lookup is two cache misses, and one at a time they would be most of a
 /// packet's cost.
 const BURST: usize = 64;
 
 /// A packet for a shard that this worker serves.
-struct Staged<'a, P> {
+#[derive(Clone, Copy)]
+struct Steered<'a> {
     packet: &'a [u8],
+    side: Side,
+    shard: ShardId,
+}
+
+/// The same, once it has passed the checks that need no state.
+struct Staged<'a, P> {
+    steered: Steered<'a>,
     class: Classified<P>,
     hash: u64,
+    /// The slot that its record is probably in.
+    guess: Option<Slot>,
 }
 
 /// The label of a packet that waits for a change of owner to finish.
@@ -109,8 +119,10 @@ impl<F: NetworkFunction> Engine<F> {
         }
         let mut burst = ArrayVec::<_, BURST>::new();
         for (arrival, packet) in packets {
-            match self.function.classify(arrival.side(), packet) {
-                Ok(class) => burst.extend(self.route(now, arrival, packet, class, output)),
+            let side = arrival.side();
+            match self.function.steer(side, packet) {
+                Ok(shard) if self.serves(shard) => burst.push(Steered { packet, side, shard }),
+                Ok(shard) => self.pass_on(now, arrival, packet, shard, output),
                 Err(reason) => self.drops.count(reason),
             }
             if burst.is_full() {
@@ -121,38 +133,31 @@ impl<F: NetworkFunction> Engine<F> {
         self.process(now, &burst);
     }
 
-    /// Stages the packet if this worker serves its shard. Otherwise hands it off, or makes it wait.
-    #[inline]
-    fn route<'a>(
-        &mut self,
-        now: Time,
-        arrival: Arrival,
-        packet: &'a [u8],
-        class: Classified<F::Parsed>,
-        output: &mut impl Output,
-    ) -> Option<Staged<'a, F::Parsed>> {
-        let shard = &self.shards[class.shard.index()];
+    /// Newcomers queue behind packets that still wait, to keep each flow in order.
+    #[inline(always)]
+    fn serves(&self, shard: ShardId) -> bool {
+        let shard = &self.shards[shard.index()];
+        matches!(&shard.role, Role::Owner(owner) if owner.is_serving()) && shard.waiting.is_empty()
+    }
+
+    /// Hands a packet off, or makes it wait.
+    #[inline(always)]
+    fn pass_on(&mut self, now: Time, arrival: Arrival, packet: &[u8], id: ShardId, output: &mut impl Output) {
+        let shard = &self.shards[id.index()];
         match (&shard.role, shard.owner) {
-            // Newcomers queue behind packets that still wait, to keep each flow in order.
-            (Role::Owner(owner), _) if owner.is_serving() && shard.waiting.is_empty() => {
-                let hash = owner.replica.store.hash(class.key);
-                return Some(Staged { packet, class, hash });
-            }
-            (Role::Owner(_), _) => self.wait(now, arrival, packet, class.shard),
+            (Role::Owner(_), _) => self.wait(now, arrival, packet, id),
             _ if arrival.is_ahead_of(shard.epoch) && shard.runs_here => {
-                self.wait(now, arrival, packet, class.shard);
+                self.wait(now, arrival, packet, id);
             }
             (_, None) => self.events.count(Event::DropNoOwner),
             (_, Some(owner)) => {
                 let detour = self.detours.iter().find(|(unreachable, _)| *unreachable == owner.node);
                 // By way of the worker here that runs the shard, whose trains to the owner are the full ones.
                 let to = if shard.runs_here { detour.map_or(owner, |&(_, relay)| relay) } else { self.me };
-                let sent =
-                    arrival.hand_off(packet, to, Term { shard: class.shard, epoch: shard.epoch }, output);
+                let sent = arrival.hand_off(packet, to, Term { shard: id, epoch: shard.epoch }, output);
                 self.events.count(if sent { Event::PacketsHandedOff } else { Event::DropTooManyHops });
             }
         }
-        None
     }
 
     #[cold]
@@ -168,33 +173,51 @@ impl<F: NetworkFunction> Engine<F> {
         }
     }
 
-    #[inline]
-    fn process(&mut self, now: Time, burst: &[Staged<'_, F::Parsed>]) {
+    #[inline(never)]
+    fn process(&mut self, now: Time, steered: &[Steered<'_>]) {
+        let mut burst = ArrayVec::<_, BURST>::new();
+        for &steered in steered {
+            match (self.function.classify(steered.side, steered.packet), self.store_of(steered.shard)) {
+                (Ok(class), store) => {
+                    burst.push(Staged { steered, class, hash: store.hash(class.key), guess: None })
+                }
+                (Err(reason), _) => self.drops.count(reason),
+            }
+        }
         // Each kind of prefetch has a loop of its own. One that misses the TLB holds up what follows it, and only
         // those that are close together get to wait at the same time.
-        for Staged { class, hash, .. } in burst {
-            if let Role::Owner(owner) = &self.shards[class.shard.index()].role {
-                owner.replica.store.prefetch_bucket(class.index, *hash);
+        for Staged { steered, class, hash, .. } in &burst {
+            self.store_of(steered.shard).prefetch_bucket(class.index, *hash);
+        }
+        for Staged { steered, class, hash, guess } in &mut burst {
+            let store = self.store_of(steered.shard);
+            *guess = store.guess(class.index, *hash);
+            if guess.is_none() {
+                self.function.prepare(store.derived(), &class.parsed);
             }
         }
-        for Staged { class, hash, .. } in burst {
-            if let Role::Owner(owner) = &self.shards[class.shard.index()].role
-                && !owner.replica.store.prefetch_match(class.index, *hash)
-            {
-                self.function.prepare(owner.replica.store.derived(), &class.parsed);
-            }
-        }
-        for Staged { packet, class, hash } in burst {
-            let Role::Owner(owner) = &mut self.shards[class.shard.index()].role else { continue };
+        for Staged { steered: Steered { packet, shard, .. }, class, hash, guess } in &burst {
+            let Role::Owner(owner) = &mut self.shards[shard.index()].role else { continue };
             if let Err(event) = owner.admit(packet, self.settings.log_bytes) {
                 self.events.count(event);
                 continue;
             }
             // Only now is the lookup for real: an earlier packet of this burst may have created the flow.
-            let found = owner.replica.store.find(class.index, class.key, *hash);
+            let store = &owner.replica.store;
+            let is_right =
+                |slot: &Slot| store.get(*slot).is_some_and(|record| record.key(class.index) == class.key);
+            let found = guess.filter(is_right).or_else(|| store.find(class.index, class.key, *hash));
             let held = owner
                 .process(now, packet, |state, copy| self.function.process(state, &class.parsed, found, copy));
             held.unwrap_or_else(|reason| self.drops.count(reason));
+        }
+    }
+
+    #[inline(always)]
+    fn store_of(&self, shard: ShardId) -> &Store<F::Record, F::Derived> {
+        match &self.shards[shard.index()].role {
+            Role::Owner(owner) => &owner.replica.store,
+            _ => unreachable!("no role changes in the middle of a burst"),
         }
     }
 }

@@ -10,10 +10,9 @@ mod index;
 mod tests;
 mod timers;
 
-use std::hash::Hasher;
-
+use aes::Aes128Enc;
+use aes::cipher::{BlockEncrypt, KeyInit};
 use keel_memory::{Flat, prefetch};
-use siphasher::sip::SipHasher13;
 
 pub(crate) use self::bitmap::Bitmap;
 use self::index::Index;
@@ -33,7 +32,8 @@ pub struct Store<R: Record, D> {
     last_filled: usize,
     indexes: Vec<Index>,
     timers: Timers,
-    hash_key: HashKey,
+    /// A key is one block, and with the processor's help AES is quicker than any hash that is as hard to predict.
+    hasher: Aes128Enc,
     derived: D,
 }
 
@@ -51,7 +51,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
             last_filled: 0,
             indexes: (0..R::INDEXES).map(|_| Index::new(capacity)).collect(),
             timers: Timers::new(capacity),
-            hash_key,
+            hasher: Aes128Enc::new(&<[u8; 16]>::into(zerocopy::transmute!(hash_key.0))),
             derived,
         }
     }
@@ -94,7 +94,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         self.len > self.capacity() / 8 * 7 || self.derived.short_of_room()
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn get(&self, slot: Slot) -> Option<&R> {
         // A vacant slot is all zeros, so the bitmap, which would be one more cache miss, is seldom needed.
         let record = &self.records[slot.index()];
@@ -103,10 +103,9 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
 
     #[inline]
     pub(crate) fn hash(&self, key: Key) -> u64 {
-        let mut hasher = SipHasher13::new_with_keys(self.hash_key.0[0], self.hash_key.0[1]);
-        hasher.write_u64(key.0 as u64);
-        hasher.write_u64((key.0 >> 64) as u64);
-        hasher.finish()
+        let mut block = key.0.to_le_bytes().into();
+        self.hasher.encrypt_block(&mut block);
+        u128::from_le_bytes(block.into()) as u64
     }
 
     #[inline]
@@ -119,11 +118,11 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         self.indexes[index].prefetch(hash);
     }
 
-    /// Prefetches the record that `find` will most likely return, or returns false if there is none. The bucket
-    /// should be in the cache by now.
-    #[inline]
-    pub(crate) fn prefetch_match(&self, index: usize, hash: u64) -> bool {
-        self.indexes[index].find(hash, |_| true).inspect(|&slot| self.prefetch_record(slot)).is_some()
+    /// The slot that `find` will most likely return, whose record it prefetches. The bucket should be in the cache
+    /// by now.
+    #[inline(always)]
+    pub(crate) fn guess(&self, index: usize, hash: u64) -> Option<Slot> {
+        self.indexes[index].find(hash, |_| true).inspect(|&slot| self.prefetch_record(slot))
     }
 
     /// Prefetches all that replacing the slot's record with `new` would touch. A record that comes or goes misses
@@ -163,8 +162,18 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
     }
 
     /// Creates or replaces the record in `slot`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn put(&mut self, slot: Slot, new: &R) {
+        match self.get(slot) {
+            Some(old) if old.is_alike(new) && new.deadline().millis_since(old.deadline()) >= 0 => {
+                self.records[slot.index()] = *new
+            }
+            _ => self.put_anew(slot, new),
+        }
+    }
+
+    #[inline(never)]
+    fn put_anew(&mut self, slot: Slot, new: &R) {
         let old = self.get(slot).copied();
         for index in 0..R::INDEXES {
             let (old_key, new_key) = (old.map(|old| old.key(index)), new.key(index));

@@ -50,9 +50,13 @@ impl NetworkFunction for Counting {
     type Parsed = (Side, u32);
     type Drop = Refused;
 
+    fn steer(&self, _: Side, _: &[u8]) -> Result<ShardId, Refused> {
+        Ok(SHARD)
+    }
+
     fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Self::Parsed>, Refused> {
         let (flow, _) = u32::read_from_prefix(packet).unwrap();
-        Ok(Classified { shard: SHARD, index: 0, key: Key(flow.into()), parsed: (side, flow) })
+        Ok(Classified { index: 0, key: Key(flow.into()), parsed: (side, flow) })
     }
 
     fn process(
