@@ -5,12 +5,13 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::sync::Arc;
 
 use keel_cluster::{Action, Control, Registration};
-use keel_functions::{DropReason, Middlebox, Occupancy};
+use keel_functions::{DropReason, Flow, Middlebox, Occupancy, Plan};
 use keel_state::{
     Channel, Engine, Entry, Epoch, Event as Counted, HashKey, Member, NodeId, Output, Released, Report,
-    ShardId, Side, Standing, Store, Time,
+    ShardId, Side, Standing, Store, Stores, Time,
 };
 use rand::prelude::*;
 
@@ -82,6 +83,25 @@ pub struct Process {
     asked_etcd_at: Nanos,
 }
 
+/// Uses tables again, as the real node does.
+struct Recycler {
+    plan: Arc<Plan>,
+    key: HashKey,
+    spare: Option<Store<Flow, Occupancy>>,
+}
+
+impl Stores<Flow, Occupancy> for Recycler {
+    fn take(&mut self) -> Store<Flow, Occupancy> {
+        let make = || Store::new(self.plan.records_per_shard(), self.key, Occupancy::new(self.plan.clone()));
+        self.spare.take().unwrap_or_else(make)
+    }
+
+    fn retire(&mut self, mut store: Store<Flow, Occupancy>) {
+        store.clear();
+        self.spare = Some(store);
+    }
+}
+
 #[derive(Default)]
 struct Outbox {
     /// Messages to one worker share a datagram, as on the real network.
@@ -124,7 +144,7 @@ impl Process {
         self.workers[shard.worker(self.workers.len())].engine.standings().find(|report| report.shard == shard)
     }
 
-    pub fn store(&self, shard: ShardId) -> Option<&Store<keel_functions::Flow, Occupancy>> {
+    pub fn store(&self, shard: ShardId) -> Option<&Store<Flow, Occupancy>> {
         self.workers[shard.worker(self.workers.len())].engine.store(shard)
     }
 
@@ -173,7 +193,7 @@ impl World {
                 middlebox: Middlebox::new(plan.clone(), self.random.random()),
                 notebook: notebook.clone(),
             };
-            let stores = move || Store::new(plan.records_per_shard(), key, Occupancy::new(plan.clone()));
+            let stores = Recycler { plan, key, spare: None };
             let engine = Engine::new(
                 member,
                 keel_state::Settings { worker, workers, ..self.setup.engine },

@@ -57,7 +57,7 @@ pub trait Record: FromBytes + IntoBytes + Immutable + Copy + Send + 'static {
 /// It is never sent anywhere. Every copy of a shard keeps its own, and only the state layer can change it, by
 /// showing it each change of a record. So it cannot disagree with the records, on any node, at any time.
 pub trait Derived<R>: Send + 'static {
-    /// Called once, before the first record, to say which shard this is.
+    /// Called while there are no records, to say which shard's will come.
     fn assign(&mut self, _shard: ShardId) {}
 
     /// A record was created, removed, or changed into one that is not [alike](Record::is_alike).

@@ -21,7 +21,8 @@ pub struct Settings {
     pub log_bytes: usize,
     /// How long to wait for an acknowledgement before asking again.
     pub retransmit: Duration,
-    /// Records a second that the worker copies to new backups, beside those that packets touch.
+    /// Records a second that the worker copies to new backups, beside those that packets touch. A planned move
+    /// gets half of this.
     pub copy_rate: u32,
 }
 
@@ -37,7 +38,7 @@ impl Settings {
             held_bytes: 4 << 20,
             log_bytes: 2 << 20,
             retransmit: Duration::from_millis(5),
-            copy_rate: 250_000,
+            copy_rate: 200_000,
         }
     }
 }

@@ -65,6 +65,12 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         self.derived.touch();
     }
 
+    /// Empties the store, so that it can serve any shard with its memory still in place. This takes a while too.
+    pub fn clear(&mut self) {
+        (0..self.capacity() as u32).for_each(|slot| self.remove(Slot(slot)));
+        self.timers.clear_all();
+    }
+
     /// The state that follows from the records.
     pub fn derived(&self) -> &D {
         &self.derived

@@ -62,6 +62,10 @@ impl Timers {
         self.levels[0][slot.index() / FAN].0[slot.index() % FAN] = OFF;
     }
 
+    pub fn clear_all(&mut self) {
+        self.levels.iter_mut().for_each(|level| level.fill(Group([OFF; FAN])));
+    }
+
     /// Turns off alarms that are due at `now` and lists their slots, until `due` holds `most`.
     ///
     /// It goes down a level at a time, so that the groups of each level are fetched together.

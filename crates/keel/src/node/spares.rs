@@ -64,9 +64,11 @@ impl Spares {
             match news {
                 Some(News::Nodes(now)) => nodes = now,
                 Some(News::Made) => tables += 1,
-                Some(News::Retired(store)) => {
-                    drop(store);
-                    tables -= 1;
+                Some(News::Retired(mut store)) => {
+                    // Memory that is given back has to be faulted in again, and both slow the workers down.
+                    store.clear();
+                    store.touch();
+                    self.ready().push(*store);
                 }
                 None => {
                     self.add();
