@@ -1,0 +1,120 @@
+# The baseline
+
+Tag `baseline`: `614ba495f59ab82705ee7b49c508f97e08069c52`, "Add keel-lab bench, with two yardsticks and the Linux peer".
+
+Measured on an otherwise idle virtual machine: 32 vCPUs, AMD EPYC, 125 GiB, Linux 6.18. Runs marked † were made on a
+second one of that description. The wire is VXLAN over veth and a bridge with segmentation offload, which is not a
+network card. Runs marked ‡ ran two at a time, the peer on CPUs 0-15 and a yardstick on 16-31. All others ran alone.
+
+**No pace that we tried meets every limit. No Keel run had a breach.** At pace 0.35, the highest tried, Keel delivers
+**398,439 protected packets/s/core** (median; worst 395,391). This is not a pass. The search was coarse: 0.1, 0.25, 0.35.
+
+## Commands
+
+Build with `make yardsticks`. Each run is `keel-lab bench workloads/FILE --json --pace P --seed S`, as root, with:
+
+| Runs | Options |
+|---|---|
+| Keel | `--nodes 4 --threads 3` (†: the default threads, 1 at pace 0.25 and 2 for hot-pool) |
+| Unreplicated | `--subject unreplicated --nodes 4 --threads 3 --warmup 15 --seconds 20` (†: 2 threads, `--warmup 20`) |
+| Bare | `--subject bare --nodes 4 --warmup 10 --seconds 20` |
+| Generator | `--subject bare --scale 0.25 --warmup 10 --seconds 10`, and `--nodes 4 --threads 1` or `--nodes 12 --threads 12` |
+| Peer | `--subject peer --nodes 4 --scale 0.02 --workers 4 --threads 2 --warmup 10`, and `--seconds 20` (failover: 60) |
+
+Keel's runs are full length unless noted. The others are shortened, warm-up included. Times are in ms unless noted.
+
+## Keel: 4 nodes, ecmp, scale 1
+
+| Workload | Pace | Seed | M packets/s | Cores | Packets/s/core | p50 | p99 | p99.9 | Loss | Outage | MB | Replication bytes a packet | Missed |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| harborline | 0.35 | 1 | 1.754 | 4.40 | 398,688 | 0.71 | 37.4 | 106 | 0 | 2,953 | 3,535 | 81.3 | p99, outage |
+| harborline | 0.35 | 2 | 1.746 | 4.42 | 395,391 | 0.73 | 3.87 | 18.2 | 0 | 331 | 3,535 | 81.3 | p99, outage |
+| harborline | 0.35 | 3 | 1.753 | 4.40 | 398,439 | 0.67 | 3.92 | 12.2 | 0 | 250 | 3,539 | 81.8 | p99 |
+| harborline, `make bench` † | 0.25 | 1798778821 | 1.264 | 4.39 | 287,820 | 0.58 | 1.94 | 7.78 | 0 | 0 | 3,159 | 86.2 | p99 |
+| failover | 0.35 | 1 | 1.687 | 4.18 | 404,221 | 0.98 | 410 | 934 | 3.30% | 9,821 | 3,594 | 96.9 | p99, outage, loss, refused, reordered |
+| failover | 0.35 | 2 | 1.729 | 4.16 | 416,053 | 1.03 | 414 | 672 | 1.85% | 4,119 | 3,589 | 96.6 | p99, outage, loss, refused |
+| failover | 0.35 | 3 | 1.745 | 4.13 | 422,587 | 0.68 | 223 | 477 | 0.52% | 2,740 | 3,589 | 97.4 | p99, outage, loss, refused |
+| failover † | 0.25 | 1 | 1.253 | 4.12 | 303,989 | 0.63 | 187 | 264 | 0 | 4,015 | 3,739 | 107 | p99, outage; void: the generator's p99 was 36 ms |
+| failover, `--warmup 30 --seconds 32` | 0.1 | 9 | 0.525 | 3.92 | 134,080 | 0.44 | 260 | 774 | 0.90% | 2,778 | 3,063 | 150 | p99, outage, loss, refused, one false failover |
+| hot-pool † | 0.2 | 1 | 1.491 | 4.12 | 361,460 | 1.18 | 528 | 643 | 0.16% | 5,753 | 1,188 | 83.8 | p99, outage, loss |
+
+On harborline at 0.35 there were 7.76 M live flows, 228 bytes for each copy of a flow, and 42 bytes of hand-off a packet.
+`make bench` (30 s of warm-up, 20 s measured) exits with 0, and its last line is `287820 protected packets/s/core`.
+
+The outage after each fault, and in brackets the seconds until two copies:
+
+| Run | Kill | Restart | Pause | Resume |
+|---|---|---|---|---|
+| failover 0.35, seed 1 | 4,121 (3.2) | 3,292 | 9,821 (3.7) | 4,874 |
+| failover 0.35, seed 2 | 3,829 (3.0) | 3,092 | 3,888 (3.5) | 4,119 |
+| failover 0.35, seed 3 | 2,184 (2.8) | 2,740 | 2,394 (3.3) | 1,456 |
+| failover 0.25 † (void) | 252 (2.8) | 4,015 | 70 (2.9) | 1,662 |
+| failover 0.1 | 85 (2.7) | 2,778 | not reached | not reached |
+| hot-pool 0.2 † | 5,753 (1.2) | 2,394 | 788 (1.0) | 801 |
+
+A node's return costs seconds of outage even at pace 0.1. We did not look for the cause.
+
+## Yardsticks on harborline.toml
+
+None lost a packet or had a breach. Unreplicated passed at 0.6, the highest tried, so its limit may be higher.
+
+| Subject | Pace | Seed | M packets/s | Cores | Packets/s/core | p50 | p99 | Outage | MB | Result |
+|---|---|---|---|---|---|---|---|---|---|---|
+| unreplicated ‡ | 0.35 | 1 | 1.766 | 4.43 | 398,854 | 0.28 | 0.49 | 0 | 3,399 | pass |
+| unreplicated ‡ | 0.35 | 2 | 1.761 | 4.37 | 402,597 | 0.21 | 0.42 | 21 | 3,403 | pass |
+| unreplicated ‡ | 0.35 | 3 | 1.765 | 4.39 | 401,955 | 0.23 | 0.50 | 48 | 3,399 | pass |
+| unreplicated † | 0.55 | 1 | 2.739 | 4.46 | 614,749 | 0.34 | 44.0 | 942 | 3,399 | missed p99, outage |
+| unreplicated ‡ | 0.6 | 4 | 2.981 | 4.42 | 675,066 | 0.31 | 0.90 | 0 | 3,512 | pass |
+| unreplicated ‡ | 0.6 | 5 | 2.988 | 4.39 | 680,798 | 0.25 | 0.62 | 0 | 3,501 | pass |
+| unreplicated ‡ | 0.6 | 6 | 2.997 | 4.39 | 683,288 | 0.29 | 0.75 | 0 | 3,507 | pass |
+| bare ‡ | 1 | 1 | 5.039 | 1.96 | 2,568,093 | 0.38 | 0.63 | 0 | 24 | pass |
+| bare ‡ | 1 | 2 | 4.962 | 1.93 | 2,575,126 | 0.34 | 0.57 | 0 | 24 | pass |
+| bare ‡ | 1 | 3 | 4.997 | 1.97 | 2,538,996 | 0.36 | 0.64 | 0 | 24 | pass |
+
+Keel and unreplicated use about 4.4 cores at every pace, so at one pace their packets/s/core says nothing of cost.
+
+## The generator, against bare
+
+**It does not reach 2.5 M packets/s a thread.** One thread delivered 2.14 M with no loss, but late. Twelve passed at
+15 M, or 1.25 M each.
+
+| Threads | Pace | Seed | M packets/s asked | Delivered | Loss | Its own p99 | Result |
+|---|---|---|---|---|---|---|---|
+| 1 † | 2 | 1 | 2.5 | 1.265 | 40% | 1,376 | void: behind on 93% of its schedule |
+| 1 | 1.7 | 2 | 2.125 | 2.147 | 0 | 8.96 | void: late |
+| 1 | 1.7 | 3 | 2.125 | 2.137 | 0 | 6.88 | void: late |
+| 1 † | 1.5 | 1 | 1.875 | 1.875 | 0 | 4.83 | void: late |
+| 12 † | 8 | 1 | 30 | 9.94 | 54% | 1,343 | void: behind on 94% |
+| 12 † | 5 | 1 | 18.75 | 18.95 | 0 | 279 | void: behind on 4.1% |
+| 12 | 4 | 1 | 15 | 15.05 | 0 | 0.28 | pass |
+| 12 | 4 | 2 | 15 | 15.08 | 0 | 0.28 | pass |
+| 12 | 4 | 3 | 15 | 14.92 | 0 | 0.28 | pass |
+
+## The peer, at scale 0.02
+
+Pace 1 is the highest tried that missed no limit on harborline. Every run had breaches.
+
+| Workload | Pace | Seed | Packets/s | Cores | Packets/s/core | p99 | Loss | MB | Missed | Breaches |
+|---|---|---|---|---|---|---|---|---|---|---|
+| harborline ‡ | 1 | 1 | 98,183 | 2.99 | 32,842 | 0.37 | 0 | 348 | none | 2,044 duplicate_port |
+| harborline ‡ | 1 | 2 | 99,148 | 2.49 | 39,839 | 0.27 | 0 | 347 | none | 1,956 duplicate_port |
+| harborline ‡ | 1 | 3 | 102,312 | 2.57 | 39,789 | 0.30 | 0 | 348 | none | 1,962 duplicate_port |
+| harborline † | 2 | 1 | 207,500 | 4.46 | 46,497 | 244 | 0.061% | 391 | p99, outage, loss, refused | 3,250 duplicate_port, 6 counter_behind |
+| harborline † | 3 | 1 | 295,400 | 4.90 | 60,256 | 224 | 0.45% | 465 | p99, outage, loss, refused | 4,485 duplicate_port, 4 counter_behind |
+| failover ‡ | 1 | 1 | 99,295 | 2.66 | 37,341 | 0.34 | 0.0081% | 458 | loss, reprotect | see below |
+| failover ‡ | 1 | 2 | 100,701 | 2.56 | 39,420 | 0.30 | 0.0067% | 456 | loss, reprotect | see below |
+| failover ‡ | 1 | 3 | 99,503 | 2.73 | 36,446 | 0.33 | 0.018% | 452 | loss, reprotect | see below |
+
+| Failover seed | Kill | Restart | Pause | Resume | duplicate_port | leaked | lost_flows | remapped | counter_behind |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 28 (19.8) | 0 (4.8) | 22 (9.4) | 0 (4.4) | 4,207 | 1,228 | 638 | 0 | 58,598 |
+| 2 | 26 (18.8) | 0 (3.8) | 23 (8.6) | 0 (3.6) | 4,288 | 1,203 | 648 | 0 | 58,450 |
+| 3 | 31 (19.4) | 8 (4.4) | 53 (9.6) | 64 (4.6) | 4,398 | 1,250 | 706 | 674 | 58,866 |
+
+A pair has no second copy until its dead node returns, here after 15 s. Its outages are far shorter than Keel's, on a
+fiftieth of the table. Earlier rough runs found these causes of its breaches; we did not check them again:
+
+- `duplicate_port`: Linux shares a port between flows to different servers.
+- `leaked`: about 5% of expired packets after an inexact reset, and forged segments after a takeover.
+- `counter_behind`: counters are not replicated.
+- `remapped` and `lost_flows`: busy UDP flows expire on the standby.
