@@ -38,17 +38,20 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         self.copy_from.is_some()
     }
 
+    /// Whether the copy that is under way is the shard's only way back to two.
+    pub fn is_copying_urgently(&self) -> bool {
+        self.is_copying() && self.complete_backups() == 0
+    }
+
     /// Passes up to `most` records for the background copy, and returns how many it had to send (rule 8).
     pub fn copy(&mut self, most: &mut usize) -> usize {
         let mut sent = 0;
-        // A planned move is in no hurry, and a node that returns is the target of many at once.
-        let cost = if self.complete_backups() == 0 { 1 } else { 2 };
         // Half the window is left to live traffic, whose packets wait behind whatever is written here.
         while *most > 0
             && (self.replica.log.uncommitted() as u64) < WINDOW / 2
             && let Some(from) = self.copy_from
         {
-            *most = most.saturating_sub(cost);
+            *most -= 1;
             let next = self.replica.store.records_from(from).next().map(|(slot, record)| (slot, *record));
             // A new backup has none of the log from before its copy. If it were complete while another backup
             // still lacked some of that, the two could not level their logs after a takeover.
