@@ -1,13 +1,15 @@
 //! One socket between nodes: packs messages into sealed datagrams, and opens those that arrive.
 
+use std::collections::VecDeque;
 use std::net::SocketAddrV4;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keel_cluster::Registration;
 use keel_io::{MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket};
 use keel_seal::{ClusterKey, Endpoint, HEADER_LEN, OVERHEAD, Opener, Rejected, Sealer};
-use keel_state::{Channel, Member, ShardId, Tally};
+use keel_state::{Channel, Member, ShardId, Tally, Time};
 
 use crate::Counter;
 use crate::config::Config;
@@ -48,6 +50,9 @@ impl Bound {
                 heartbeats: self.lane == lane_of(None),
                 stride: config.datagram_bytes(),
                 tally: Tally::default(),
+                delay: extra_delay().filter(|_| self.lane != lane_of(None)),
+                delayed: VecDeque::new(),
+                spare: Vec::new(),
             },
             key: config.key.clone(),
             me: endpoint(me, self.lane),
@@ -73,6 +78,16 @@ struct Sender {
     /// The length of every datagram of a train but the last.
     stride: usize,
     tally: Tally<Counter>,
+    delay: Option<Duration>,
+    /// Sealed trains, each with when it is due, where it goes and its stride.
+    delayed: VecDeque<(Time, SocketAddrV4, Vec<u8>, usize)>,
+    spare: Vec<Vec<u8>>,
+}
+
+/// For experiments: half of `KEEL_EXTRA_ROUND_TRIP_US`, by which every train between workers is held back.
+fn extra_delay() -> Option<Duration> {
+    let micros = std::env::var("KEEL_EXTRA_ROUND_TRIP_US").ok()?.parse().ok()?;
+    (micros > 0).then(|| Duration::from_micros(micros) / 2)
 }
 
 struct Peer {
@@ -148,6 +163,19 @@ impl Link {
                 self.sender.send(&mut peer.streams[worker]);
             }
         }
+        while self.next_due().is_some_and(|due| due <= crate::now())
+            && let Some((_, address, train, stride)) = self.sender.delayed.pop_front()
+        {
+            if self.sender.socket.send(address, &train, stride).is_err() {
+                self.sender.tally.add(Counter::MessagesUnsent, train.len().div_ceil(stride));
+            }
+            self.sender.spare.push(train);
+        }
+    }
+
+    /// When the next delayed train must be flushed.
+    pub fn next_due(&self) -> Option<Time> {
+        self.sender.delayed.front().map(|&(due, ..)| due)
     }
 
     /// Returns who sent a datagram and what it says, if it is genuine and new.
@@ -206,9 +234,17 @@ impl Sender {
         let stride = if stream.open == 0 { stream.train.len() } else { self.stride };
         stream.train.chunks_mut(stride).for_each(|datagram| stream.sealer.seal(datagram));
         let datagrams = stream.train.len().div_ceil(stride);
-        match self.socket.send(stream.address, &stream.train, stride) {
+        let bytes = stream.train.len() + datagrams * HEADERS;
+        let sent = match self.delay {
+            Some(delay) => {
+                let train = std::mem::replace(&mut stream.train, self.spare.pop().unwrap_or_default());
+                self.delayed.push_back((crate::now() + delay, stream.address, train, stride));
+                Ok(())
+            }
+            None => self.socket.send(stream.address, &stream.train, stride),
+        };
+        match sent {
             Ok(()) => {
-                let bytes = stream.train.len() + datagrams * HEADERS;
                 let handed_off = if stream.has_log { stream.handed_off } else { bytes };
                 self.tally.add(Counter::HandOffBytes, handed_off);
                 self.tally.add(

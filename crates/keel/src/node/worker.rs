@@ -168,6 +168,7 @@ impl Worker {
     /// Returns when there is input, or the engine has something to do.
     fn sleep(&mut self, began: Time) {
         let deadline = self.engine.deadline();
+        let deadline = self.sockets.link.next_due().map_or(deadline, |due| due.min(deadline));
         self.fresh_until = began.max(deadline) + self.hold;
         let sources = [self.mail.as_fd(), self.sockets.link.as_fd(), self.tunnel.as_fd()];
         if let Some([true, ..]) =
