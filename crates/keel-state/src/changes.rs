@@ -4,7 +4,9 @@
 //! goes whole. A changed one goes as what was added to each of its 32-bit words, which for counters, deadlines
 //! and sequence numbers nearly always fits in 16 bits. So the state layer needs to know nothing of the fields.
 
-use crate::lanes::bits;
+use zerocopy::IntoBytes;
+
+use crate::lanes::{LANES, Lanes, bits};
 use crate::message::{Malformed, take};
 use crate::store::Bitmap;
 use crate::{Epoch, Record, Slot};
@@ -133,8 +135,22 @@ impl Changes {
     }
 
     #[inline]
-    pub fn replace<R: Record>(&mut self, slot: Slot, _old: &R, new: &R) {
-        self.put(slot, new);
+    pub fn replace<R: Record>(&mut self, slot: Slot, old: &R, new: &R) {
+        const { assert!(size_of::<R>() <= 4 * LANES && size_of::<R>().is_multiple_of(4)) };
+        self.read(slot, old);
+        let lanes = |record: &R| {
+            let mut words = [0; LANES];
+            words.as_mut_bytes()[..size_of::<R>()].copy_from_slice(record.as_bytes());
+            Lanes::new(words)
+        };
+        let added = lanes(new).minus(lanes(old));
+        let (changed, wide, added) =
+            (!added.matching(0xffff, 0), !added.matching(0xffff << 16, 0), added.words());
+        self.word(if wide == 0 { ADD } else { ADD_WIDE }, slot.0);
+        self.halves(changed, &added, 0);
+        if wide != 0 {
+            self.halves(wide, &added, 16);
+        }
     }
 
     pub fn remove(&mut self, slot: Slot) {
@@ -151,6 +167,19 @@ impl Changes {
     pub fn end_copy(&mut self) {
         self.word(COPY_ENDS, 0);
         self.copied = None;
+    }
+
+    #[inline]
+    fn halves(&mut self, words: u16, added: &[u32; LANES], shift: u32) {
+        // Making room for the most that there could be is quicker than making it for each.
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&[0; 2 + 2 * LANES]);
+        let (halves, _) = self.bytes[start..].as_chunks_mut();
+        halves[0] = words.to_le_bytes();
+        for (half, at) in halves[1..].iter_mut().zip(bits(words)) {
+            *half = ((added[at] >> shift) as u16).to_le_bytes();
+        }
+        self.bytes.truncate(start + 2 + 2 * words.count_ones() as usize);
     }
 
     #[inline]

@@ -99,18 +99,7 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
                     None if !Self::puts(changes, slot) => return Err(Malformed),
                     _ => {}
                 },
-                // As with deltas, a change that only advances a flow needs nothing but its record.
-                Change::Put(slot, record) => {
-                    let ahead =
-                        |old: &R| (0..1 << 16).contains(&record.deadline().millis_since(old.deadline()));
-                    if !self
-                        .store
-                        .get(slot)
-                        .is_some_and(|old| ahead(old) && old.as_bytes().last() == record.as_bytes().last())
-                    {
-                        self.store.prefetch_change(slot, Some(&record));
-                    }
-                }
+                Change::Put(slot, record) => self.store.prefetch_change(slot, Some(&record)),
                 Change::Remove(slot) => self.store.prefetch_change(slot, None),
                 Change::CopyBegins(_) | Change::CopyEnds => {}
             }
