@@ -18,7 +18,7 @@ use crate::replica::Replica;
 use crate::{Derived, Event, Member, Output, Record, Seq, Side, Slot, Time, Transaction};
 
 /// With this many batches unacknowledged, the next one waits until it is full.
-const SMALL_BATCHES_IN_FLIGHT: usize = 1;
+const SMALL_BATCHES_IN_FLIGHT: usize = 8;
 /// An idle shard sends an empty batch this often, to keep its backups' clocks in step.
 const IDLE_BATCH: Duration = Duration::from_millis(500);
 
