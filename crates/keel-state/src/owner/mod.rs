@@ -18,7 +18,7 @@ use crate::replica::Replica;
 use crate::{Derived, Event, Member, Output, Record, Seq, Side, Slot, Time, Transaction};
 
 /// A batch that is not full leaves at the next multiple of this. All shards share the beat, and so a train.
-const BATCH_TIMER_NANOS: u64 = 100_000;
+const BATCH_TIMER_NANOS: u64 = 250_000;
 /// An idle shard sends an empty batch this often, to keep its backups' clocks in step.
 const IDLE_BATCH: Duration = Duration::from_millis(500);
 
