@@ -65,12 +65,7 @@ impl<F: NetworkFunction> Engine<F> {
             Role::Owner(owner) if !owner.is_idle() => self.settings.retransmit,
             _ => IDLE_TURN,
         };
-        let chores = self.chores.done_at + self.active.iter().map(wait).min().unwrap_or(IDLE_TURN);
-        let batch = |shard: &ShardId| match &self.shards[shard.index()].role {
-            Role::Owner(owner) => owner.batch_due_at(),
-            _ => None,
-        };
-        self.active.iter().filter_map(batch).fold(chores, Time::min)
+        self.chores.done_at + self.active.iter().map(wait).min().unwrap_or(IDLE_TURN)
     }
 
     fn expire(&mut self, now: Time, shard: ShardId) {

@@ -17,8 +17,8 @@ use crate::output::Context;
 use crate::replica::Replica;
 use crate::{Derived, Event, Member, Output, Record, Seq, Side, Slot, Time, Transaction};
 
-/// A batch that is not full leaves at the next multiple of this. All shards share the beat, and so a train.
-const BATCH_TIMER_NANOS: u64 = 250_000;
+/// With this many batches unacknowledged, the next one waits until it is full.
+const SMALL_BATCHES_IN_FLIGHT: usize = 8;
 /// An idle shard sends an empty batch this often, to keep its backups' clocks in step.
 const IDLE_BATCH: Duration = Duration::from_millis(500);
 
@@ -80,7 +80,6 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
 
     /// Reads the shard's clock, for the transactions that follow.
     pub fn set_time(&mut self, now: Time) {
-        self.writer.now = now;
         self.writer.age = self.replica.clock.age(now);
         self.writer.time = self.replica.clock.time(now);
     }
@@ -157,7 +156,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             self.replica.log.commit(everywhere);
         }
         self.gate.release(self.replica.log.committed(), context);
-        if self.batch_is_due(context.now) {
+        if self.batch_is_due() {
             self.writer.seal(&mut self.replica);
         }
         context.tally.add(Event::BatchesSealed, std::mem::take(&mut self.writer.sealed));
@@ -166,19 +165,10 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         }
     }
 
-    /// When the open batch leaves, if anything waits for it.
-    pub fn batch_due_at(&self) -> Option<Time> {
-        let log = &self.replica.log;
-        let wanted = !self.writer.changes.bytes().is_empty() || self.gate.waits_beyond(log.last());
-        let opened = self.writer.opened_at.unwrap_or_default().as_nanos();
-        (wanted && (log.uncommitted() as u64) < crate::log::WINDOW)
-            .then(|| Time::from_nanos((opened / BATCH_TIMER_NANOS + 1) * BATCH_TIMER_NANOS))
-    }
-
-    fn batch_is_due(&self, now: Time) -> bool {
+    fn batch_is_due(&self) -> bool {
         let log = &self.replica.log;
         if !self.writer.changes.bytes().is_empty() || self.gate.waits_beyond(log.last()) {
-            self.batch_due_at().is_some_and(|due| now >= due)
+            log.uncommitted() < SMALL_BATCHES_IN_FLIGHT
         } else {
             self.is_serving()
                 && log.uncommitted() == 0

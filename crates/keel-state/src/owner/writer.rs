@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::changes::Changes;
 use crate::message::{BATCH_OVERHEAD, Term};
 use crate::replica::Replica;
-use crate::{Derived, Record, Seq, ShardTime, Time, Transaction};
+use crate::{Derived, Record, Seq, ShardTime, Transaction};
 
 pub(super) struct Writer {
     pub changes: Changes,
@@ -14,9 +14,6 @@ pub(super) struct Writer {
     /// The shard's age and time as of the engine's current call.
     pub age: Duration,
     pub time: ShardTime,
-    pub now: Time,
-    /// When the first transaction of the open batch ran.
-    pub opened_at: Option<Time>,
     pub sealed_at: Duration,
     /// Batches sealed and not yet counted.
     pub sealed: usize,
@@ -31,8 +28,6 @@ impl Writer {
             time: ShardTime(0),
             sealed_at: Duration::ZERO,
             sealed: 0,
-            now: Time::default(),
-            opened_at: None,
         }
     }
 
@@ -52,7 +47,6 @@ impl Writer {
             self.seal_first(before, replica);
             assert!(self.changes.bytes().len() <= self.batch_bytes, "a transaction is larger than a batch");
         }
-        self.opened_at.get_or_insert(self.now);
         (result, replica.log.last().next())
     }
 
@@ -65,6 +59,5 @@ impl Writer {
         self.changes.consume(len);
         self.sealed_at = self.age;
         self.sealed += 1;
-        self.opened_at = None;
     }
 }
