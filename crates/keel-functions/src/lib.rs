@@ -17,6 +17,7 @@ mod nat;
 mod occupancy;
 mod plan;
 mod ranges;
+mod replay;
 mod settings;
 mod tcp;
 
