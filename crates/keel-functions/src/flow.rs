@@ -152,11 +152,6 @@ impl Record for Flow {
     fn deadline(&self) -> ShardTime {
         self.deadline
     }
-
-    #[inline]
-    fn input_len(first: u8) -> usize {
-        crate::replay::input_len(first)
-    }
 }
 
 /// The index in which packets from `side` find their flow.

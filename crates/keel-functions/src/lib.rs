@@ -17,7 +17,6 @@ mod nat;
 mod occupancy;
 mod plan;
 mod ranges;
-mod replay;
 mod settings;
 mod tcp;
 

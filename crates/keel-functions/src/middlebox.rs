@@ -11,7 +11,7 @@ use keel_state::{Classified, NetworkFunction, Side, Slot, Transaction};
 
 use crate::nat::{self, PortChooser};
 use crate::tcp::Verdict;
-use crate::{DropReason, Flow, Occupancy, Plan, flow, replay};
+use crate::{DropReason, Flow, Occupancy, Plan, flow};
 
 type State<'a> = Transaction<'a, Flow, Occupancy>;
 
@@ -34,19 +34,19 @@ impl Middlebox {
         Self { plan, chooser: PortChooser::new(seed) }
     }
 
-    /// Judges a packet of a live flow, and updates the flow for it. Returns whether a backup can replay that.
+    /// Judges a packet of a live flow, and updates the flow for it.
     #[inline]
-    fn follow(&self, flow: &mut Flow, parsed: &Parsed) -> Result<bool, DropReason> {
-        let Transport::Tcp(segment) = &parsed.headers.transport else { return Ok(true) };
+    fn follow(&self, flow: &mut Flow, parsed: &Parsed) -> Result<(), DropReason> {
+        let Transport::Tcp(segment) = &parsed.headers.transport else { return Ok(()) };
         match flow.tcp.track(parsed.side, segment) {
-            Verdict::Fits => Ok(true),
+            Verdict::Fits => Ok(()),
             Verdict::NewConnection if self.admit(parsed).is_ok() => {
                 *flow = Flow::opened_by(parsed.side, &parsed.headers, flow.external());
-                Ok(false)
+                Ok(())
             }
-            Verdict::StraySyn if self.admit(parsed).is_ok() => Ok(false),
+            Verdict::StraySyn if self.admit(parsed).is_ok() => Ok(()),
             _ if self.plan.firewall.is_some() => Err(DropReason::OutOfWindow),
-            _ => Ok(false),
+            _ => Ok(()),
         }
     }
 
@@ -129,22 +129,16 @@ impl NetworkFunction for Middlebox {
         if headers.protocol() == Protocol::Tcp && !headers.tcp_checksum_is_valid(packet) {
             return Err(DropReason::MalformedTcpChecksum);
         }
-        let mut replayable = false;
         let mut flow = match found.map(|slot| state.get(slot)) {
             Some(mut flow) if !flow.is_resting() && !state.is_overdue(&flow) => {
-                replayable = self.follow(&mut flow, parsed)?;
+                self.follow(&mut flow, parsed)?;
                 flow
             }
             ended => self.open(state.derived(), parsed, ended)?,
         };
         flow.count(*side, packet.len());
-        let before = flow.deadline;
         flow.deadline = state.now().after(self.plan.idle_timeout(&flow));
-        if let Some(slot) = found.filter(|_| replayable) {
-            let input = replay::encode(*side, &headers.transport, packet.len());
-            let sooner = flow.deadline.millis_since(before) < 0;
-            state.update_by(slot, &flow, &input[..replay::input_len(input[0])], sooner);
-        } else if let Some(slot) = found {
+        if let Some(slot) = found {
             state.update(slot, &flow);
         } else {
             state.insert(&flow).ok_or(DropReason::TableFull)?;
@@ -165,7 +159,7 @@ impl NetworkFunction for Middlebox {
             state.remove(slot);
         } else {
             flow.rest_until(state.now().after(rest));
-            state.update_by(slot, &flow, &[replay::REST], true);
+            state.update(slot, &flow);
         }
     }
 }

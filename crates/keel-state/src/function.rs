@@ -44,11 +44,6 @@ pub trait Record: FromBytes + IntoBytes + Immutable + Copy + Send + 'static {
 
     /// When [`NetworkFunction::expire`] is due for this record.
     fn deadline(&self) -> ShardTime;
-
-    /// The length of an input to [`Derived::replay`] that starts with this byte.
-    fn input_len(_first: u8) -> usize {
-        1
-    }
 }
 
 /// State that follows from a shard's records, such as which ports are taken.
@@ -64,9 +59,6 @@ pub trait Derived<R>: Send + 'static {
 
     /// Says that `observe` is about to be shown this change, so that it can prefetch what it will touch.
     fn prepare(&self, _old: Option<&R>, _new: Option<&R>) {}
-
-    /// On a backup: does to a record exactly what the owner did for this input at this time.
-    fn replay(&self, _record: &mut R, _now: ShardTime, _input: &[u8]) {}
 
     /// While true, records expire at their deadline exactly, without the usual grace.
     fn short_of_room(&self) -> bool {

@@ -7,7 +7,7 @@ use crate::log::Log;
 use crate::message::{Batch, Malformed, Message, Term};
 use crate::output::Context;
 use crate::time::ShardClock;
-use crate::{Derived, Epoch, Member, Output, Record, Seq, ShardTime, Slot, Store, Time};
+use crate::{Derived, Epoch, Member, Output, Record, Seq, Slot, Store, Time};
 
 pub(crate) struct Replica<R: Record, D> {
     pub store: Store<R, D>,
@@ -17,8 +17,6 @@ pub(crate) struct Replica<R: Record, D> {
     pub since: Epoch,
     /// Whether it has every record. Only a complete copy may lead (rule 5).
     pub complete: bool,
-    /// The time that the log last gave.
-    pub logged_time: ShardTime,
 }
 
 impl<R: Record, D: Derived<R>> Replica<R, D> {
@@ -29,7 +27,6 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
             clock: ShardClock::new(now, Duration::ZERO),
             since,
             complete: false,
-            logged_time: ShardTime(0),
         }
     }
 
@@ -44,10 +41,9 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
         while let Ok(change) = Change::read(&mut rest) {
             match change {
                 Change::Put(slot, record) => self.store.put(slot, &record),
-                Change::Time(time) => self.logged_time = time,
-                Change::Replay(slot, input) => {
+                Change::Add(slot, delta) => {
                     if let Some(mut record) = self.store.get(slot).copied() {
-                        self.store.derived().replay(&mut record, self.logged_time, input.bytes);
+                        delta.add_to(&mut record);
                         self.store.put(slot, &record);
                     }
                 }
@@ -76,7 +72,7 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
     /// Prefetches the records that a batch changes.
     pub fn look_ahead(&self, mut changes: &[u8]) {
         while let Ok(change) = Change::<R>::read(&mut changes) {
-            if let Change::Put(slot, _) | Change::Replay(slot, _) | Change::Remove(slot) = change
+            if let Change::Put(slot, _) | Change::Add(slot, _) | Change::Remove(slot) = change
                 && slot.index() < self.store.capacity()
             {
                 self.store.prefetch_record(slot);
@@ -89,14 +85,14 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
         let mut rest = changes;
         while !rest.is_empty() {
             match Change::<R>::read(&mut rest)? {
-                Change::Put(slot, _) | Change::Replay(slot, _) | Change::Remove(slot)
+                Change::Put(slot, _) | Change::Add(slot, _) | Change::Remove(slot)
                     if slot.index() >= self.store.capacity() =>
                 {
                     return Err(Malformed);
                 }
-                Change::Replay(slot, input) => match self.store.get(slot) {
-                    Some(&(mut record)) if input.heavy => {
-                        self.store.derived().replay(&mut record, self.logged_time, input.bytes);
+                Change::Add(slot, delta) => match self.store.get(slot) {
+                    Some(&(mut record)) if delta.is_wide() => {
+                        delta.add_to(&mut record);
                         self.store.prefetch_change(slot, Some(&record));
                     }
                     // Adding to a record that is not here would mean that this copy has parted from the owner's.
@@ -105,7 +101,7 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
                 },
                 Change::Put(slot, record) => self.store.prefetch_change(slot, Some(&record)),
                 Change::Remove(slot) => self.store.prefetch_change(slot, None),
-                Change::CopyBegins(_) | Change::CopyEnds | Change::Time(_) => {}
+                Change::CopyBegins(_) | Change::CopyEnds => {}
             }
         }
         Ok(())

@@ -64,14 +64,7 @@ impl<R: Record, D: Derived<R>> Transaction<'_, R, D> {
     /// Replaces the record in a slot.
     #[inline]
     pub fn update(&mut self, slot: Slot, record: &R) {
-        self.changes.put(slot, record);
-        self.store.put(slot, record);
-    }
-
-    /// Replaces a record that was read in this transaction with what [`Derived::replay`] makes of it for `input`.
-    #[inline]
-    pub fn update_by(&mut self, slot: Slot, record: &R, input: &[u8], heavy: bool) {
-        self.changes.replay(slot, self.now, input, heavy);
+        self.changes.replace(slot, self.store.get(slot).expect("the slot holds a record"), record);
         self.store.put(slot, record);
     }
 

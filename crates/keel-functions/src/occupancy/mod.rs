@@ -126,11 +126,6 @@ impl Occupancy {
 }
 
 impl Derived<Flow> for Occupancy {
-    #[inline]
-    fn replay(&self, flow: &mut Flow, now: keel_state::ShardTime, input: &[u8]) {
-        crate::replay::replay(&self.plan, flow, now, input);
-    }
-
     fn assign(&mut self, shard: ShardId) {
         self.addresses = self.plan.sharding.addresses_of(shard);
     }
