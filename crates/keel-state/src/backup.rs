@@ -4,9 +4,8 @@ use crate::changes::Change;
 use crate::log::WINDOW;
 use crate::message::{Ack, Batch, Malformed, Message, Term};
 use crate::output::Context;
-use crate::owner::Gate;
 use crate::replica::Replica;
-use crate::{Derived, Event, Member, Output, Record, Seq, Settings, Slot, Time};
+use crate::{Derived, Event, Member, Output, Record, Seq, Slot, Time};
 
 /// How long a backup leaves a due alarm alone. By then the owner has expired most such records.
 const ALARM_LAG_MS: u32 = 2_000;
@@ -17,22 +16,13 @@ pub(crate) struct Backup<R: Record, D> {
     owner: Member,
     ack_due: bool,
     gap: bool,
-    /// Riders that came before their batch.
-    gate: Gate,
 }
 
 impl<R: Record, D: Derived<R>> Backup<R, D> {
     /// `replica` is either complete or empty. The first acknowledgement goes unasked, because the owner may
     /// have adopted this epoch first and sent batches that were fenced.
-    pub fn new(replica: Replica<R, D>, term: Term, owner: Member, settings: &Settings) -> Self {
-        Self {
-            replica,
-            term,
-            owner,
-            ack_due: true,
-            gap: true,
-            gate: Gate::new(settings.held_bytes, settings.hold),
-        }
+    pub fn new(replica: Replica<R, D>, term: Term, owner: Member) -> Self {
+        Self { replica, term, owner, ack_due: true, gap: true }
     }
 
     /// The caller has checked that the message belongs to this epoch.
@@ -45,12 +35,8 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
         if from != self.owner {
             return Err(Event::MessagesFenced);
         }
-        self.ack_due |= !matches!(message, Message::Riders(_));
+        self.ack_due = true;
         match message {
-            Message::Riders(riders) => {
-                self.gate.receive(riders, self.replica.log.last(), context);
-                Ok(())
-            }
             Message::Batch(batch) => self.handle_batch(context.now, &batch),
             Message::Probe(theirs) => {
                 let last = self.replica.log.last().0.min(theirs.0.saturating_add(WINDOW));
@@ -64,12 +50,11 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
     }
 
     /// Acknowledges, once, everything that came since the last call.
-    pub fn flush(&mut self, context: &mut Context<'_, impl Output>) {
-        self.gate.release(self.replica.log.last(), context);
+    pub fn flush(&mut self, output: &mut impl Output) {
         if std::mem::take(&mut self.ack_due) {
             let gap = std::mem::take(&mut self.gap);
             let ack = Ack { applied: self.applied(), complete: self.replica.complete, gap };
-            Message::Ack(ack).send(self.owner, self.term, context.output);
+            Message::Ack(ack).send(self.owner, self.term, output);
         }
     }
 

@@ -11,7 +11,6 @@ const PADDING: u8 = 0;
 const BATCH: u8 = 1;
 const ACK: u8 = 2;
 const PROBE: u8 = 3;
-const RIDERS: u8 = 4;
 /// The low bits of a hand-off's first byte hold its side and its hop count.
 const HAND_OFF: u8 = 0x80;
 
@@ -31,81 +30,6 @@ pub(crate) enum Message<'a> {
     Ack(Ack),
     /// A new owner, whose log ends here, asks where a backup's does, and for whatever comes after.
     Probe(Seq),
-    Riders(Riders<'a>),
-}
-
-/// Rewritten packets that follow their batch to a shard's only backup, which releases them. They are sent once.
-pub(crate) struct Riders<'a> {
-    /// The batch that the backup must have applied first.
-    pub needs: Seq,
-    /// Grows with each message, so that a repeat can be told.
-    pub serial: u64,
-    /// How much longer the oldest may be held (rule 10).
-    pub fresh_for: Duration,
-    /// For each packet its side, its length and its bytes.
-    packets: &'a [u8],
-}
-
-impl<'a> Iterator for Riders<'a> {
-    type Item = (Side, &'a [u8]);
-
-    #[inline]
-    fn next(&mut self) -> Option<Self::Item> {
-        let [side, low, high] = take(&mut self.packets).ok()?;
-        Some((Side::from_bit(side), self.packets.split_off(..u16::from_le_bytes([low, high]).into())?))
-    }
-}
-
-#[derive(FromBytes, IntoBytes, Immutable, zerocopy::Unaligned)]
-#[repr(C)]
-struct RiderFields {
-    serial: U64,
-    fresh_ms: U16,
-    len: U16,
-}
-
-/// Packs riders into messages. Small packets share a head, and a large one is not copied on the way.
-#[derive(Default)]
-pub(crate) struct RiderPacker {
-    bytes: Vec<u8>,
-    serial: u64,
-}
-
-impl RiderPacker {
-    const ENOUGH: usize = 1000;
-    const HEAD: usize = size_of::<Head<RiderFields>>();
-
-    /// Adds a packet, and returns true if the message is full. Then the packet must be the body of `send`.
-    #[inline]
-    pub fn add(&mut self, term: Term, needs: Seq, fresh_for: Duration, side: Side, packet: &[u8]) -> bool {
-        if self.bytes.is_empty() {
-            self.serial += 1;
-            let rest = RiderFields {
-                serial: self.serial.into(),
-                fresh_ms: U16::new(fresh_for.as_millis() as u16),
-                len: U16::ZERO,
-            };
-            let (shard, epoch) = (term.shard.0.into(), term.epoch.0.into());
-            self.bytes
-                .extend_from_slice(Head { kind: RIDERS, shard, epoch, seq: needs.0.into(), rest }.as_bytes());
-        }
-        let [low, high] = (packet.len() as u16).to_le_bytes();
-        self.bytes.extend_from_slice(&[side as u8, low, high]);
-        let full = self.bytes.len() + packet.len() >= Self::ENOUGH;
-        if !full {
-            self.bytes.extend_from_slice(packet);
-        }
-        full
-    }
-
-    pub fn send(&mut self, body: &[u8], to: Member, term: Term, output: &mut impl Output) {
-        if !self.bytes.is_empty() {
-            let len = (self.bytes.len() - Self::HEAD + body.len()) as u16;
-            self.bytes[Self::HEAD - 2..Self::HEAD].copy_from_slice(&len.to_le_bytes());
-            output.send(to, term.shard, Channel::Log, &self.bytes, body);
-            self.bytes.clear();
-        }
-    }
 }
 
 /// A piece of the log.
@@ -169,7 +93,6 @@ impl<'a> Message<'a> {
                 let flags = u8::from(ack.complete) | u8::from(ack.gap) << 1;
                 send(head(ACK, term, ack.applied.unwrap_or_default(), flags).as_bytes(), &[]);
             }
-            Self::Riders(_) => unreachable!("a packer sends these"),
             Self::Probe(last) => send(head(PROBE, term, *last, ()).as_bytes(), &[]),
         }
     }
@@ -197,15 +120,6 @@ impl<'a> Message<'a> {
                 Self::Ack(Ack { applied, complete: flags & 1 != 0, gap: flags & 2 != 0 })
             }
             PROBE => Self::Probe(seq),
-            RIDERS => {
-                let RiderFields { serial, fresh_ms, len } = take(datagram)?;
-                Self::Riders(Riders {
-                    needs: seq,
-                    serial: serial.get(),
-                    fresh_for: Duration::from_millis(fresh_ms.get().into()),
-                    packets: datagram.split_off(..len.get().into()).ok_or(Malformed)?,
-                })
-            }
             _ => return Err(Malformed),
         };
         Ok(Some((Term { shard: ShardId(head.shard.get()), epoch: Epoch(head.epoch.get()) }, message)))

@@ -66,7 +66,6 @@ pub struct Engine<F: NetworkFunction> {
     detours: Vec<(NodeId, Member)>,
     chores: Chores,
     shedding: bool,
-    stalled: bool,
     reports: Vec<Report>,
     events: Tally<Event>,
     drops: Tally<F::Drop>,
@@ -98,7 +97,6 @@ impl<F: NetworkFunction> Engine<F> {
             detours: Vec::new(),
             chores: Chores::default(),
             shedding: false,
-            stalled: false,
             reports: Vec::new(),
             events: Tally::default(),
             drops: Tally::default(),
@@ -126,11 +124,6 @@ impl<F: NetworkFunction> Engine<F> {
     /// the acknowledgements for the packets that it has already processed.
     pub fn set_shedding(&mut self, shedding: bool) {
         self.shedding = shedding;
-    }
-
-    /// While this is set, packets that ride with the log are dropped: they may have queued for too long (rule 10).
-    pub fn set_stalled(&mut self, stalled: bool) {
-        self.stalled = stalled;
     }
 
     /// Releases packets, and sends batches and acknowledgements. `now` must be a fresh reading (rule 10).
@@ -222,12 +215,6 @@ impl<F: NetworkFunction> Engine<F> {
         if term.epoch != shard.epoch {
             return Err(Event::MessagesFenced);
         }
-        if self.stalled
-            && let Message::Riders(riders) = message
-        {
-            self.events.add(Event::DropStale, riders.count());
-            return Ok(());
-        }
         let mut context = Context { now, settings: &self.settings, tally: &mut self.events, output };
         match &mut shard.role {
             Role::Bystander => Err(Event::MessagesFenced),
@@ -242,9 +229,7 @@ impl<F: NetworkFunction> Engine<F> {
             Role::Owner(owner) => {
                 owner.flush(&mut Context { now, settings: &self.settings, tally: &mut self.events, output });
             }
-            Role::Backup(backup) => {
-                backup.flush(&mut Context { now, settings: &self.settings, tally: &mut self.events, output })
-            }
+            Role::Backup(backup) => backup.flush(output),
         }
     }
 

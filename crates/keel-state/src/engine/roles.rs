@@ -132,7 +132,7 @@ impl<F: NetworkFunction> Engine<F> {
         let Some(me) = place else { return Role::Bystander };
         if me != entry.owner {
             let replica = carried.unwrap_or_else(|| self.empty_replica(now, shard, me));
-            return Role::Backup(Box::new(Backup::new(replica, term, entry.owner.member, &self.settings)));
+            return Role::Backup(Box::new(Backup::new(replica, term, entry.owner.member)));
         }
         let replica = match carried {
             Some(replica) => replica,

@@ -16,7 +16,7 @@ pub(super) struct Follower {
     pub answered: bool,
     /// The batch after which it starts, if it turns out to be empty.
     joins_after: Seq,
-    pub sent: Seq,
+    sent: Seq,
     /// When it last made progress or was last asked to. `None` means "ask now".
     waiting_since: Option<Time>,
     /// Where and when it was last sent back to. Every batch after a lost one draws the same complaint.

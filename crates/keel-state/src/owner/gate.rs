@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::message::{RiderPacker, Riders, Term};
 use crate::output::Context;
 use crate::queue::PacketQueue;
-use crate::{Event, Member, Output, Seq, Side, Time};
+use crate::{Event, Output, Seq, Side, Time};
 
 /// A packet whose state is on two nodes. Only the gate can make one, and a wire sends nothing else.
 #[derive(Debug)]
@@ -42,10 +41,7 @@ struct Held {
     side: u8,
 }
 
-pub(crate) struct Gate {
-    packer: RiderPacker,
-    /// The serial of the newest riders received.
-    received: u64,
+pub(super) struct Gate {
     held: PacketQueue<Held>,
     hold: Duration,
     /// The batch that the newest packet waits for.
@@ -54,13 +50,7 @@ pub(crate) struct Gate {
 
 impl Gate {
     pub fn new(bytes: usize, hold: Duration) -> Self {
-        Self {
-            held: PacketQueue::new(bytes),
-            hold,
-            needs: Seq(0),
-            packer: RiderPacker::default(),
-            received: 0,
-        }
+        Self { held: PacketQueue::new(bytes), hold, needs: Seq(0) }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -105,41 +95,6 @@ impl Gate {
             }
             true
         });
-    }
-
-    /// On an owner: sends on to its only backup the packets whose batch has been sent there.
-    pub fn forward(&mut self, sent: Seq, to: Member, term: Term, context: &mut Context<'_, impl Output>) {
-        self.held.pop_while(|held, bytes| {
-            let goes = Seq(held.needs) <= sent;
-            let fresh_for = Time::from_nanos(held.stale_at).since(context.now);
-            if goes && self.packer.add(term, sent, fresh_for, Side::from_bit(held.side), bytes) {
-                self.packer.send(bytes, to, term, context.output);
-            }
-            goes
-        });
-        self.packer.send(&[], to, term, context.output);
-    }
-
-    /// On a backup: releases riders straight from their datagram if their batch is applied, or else holds them.
-    pub fn receive(&mut self, riders: Riders<'_>, applied: Seq, context: &mut Context<'_, impl Output>) {
-        // Repeated, or overtaken. Nothing may leave twice, or out of order.
-        if riders.serial <= self.received {
-            return context.tally.add(Event::DropStale, riders.count());
-        }
-        self.received = riders.serial;
-        let (needs, stale_at) = (riders.needs, context.now + riders.fresh_for);
-        let pass = needs <= applied && self.held.is_empty();
-        for (side, bytes) in riders {
-            if pass {
-                context.tally.count(Event::PacketsReleased);
-                context.output.transmit(Released { side, bytes, stale_at });
-            } else if self.held.has_room_for(bytes) {
-                let held = Held { needs: needs.0, stale_at: stale_at.as_nanos(), side: side as u8 };
-                let Ok(()) = self.held.push(bytes, |_| Ok::<_, std::convert::Infallible>(held));
-            } else {
-                context.tally.count(Event::DropGateFull);
-            }
-        }
     }
 
     /// Drops every packet, and returns how many there were.

@@ -9,7 +9,7 @@ mod writer;
 use std::time::Duration;
 
 use self::follower::Follower;
-pub(crate) use self::gate::Gate;
+use self::gate::Gate;
 pub use self::gate::Released;
 use self::writer::Writer;
 use crate::message::{Message, Term};
@@ -137,7 +137,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
                 Ok(())
             }
             Message::Batch(batch) => self.catch_up(&batch, context),
-            Message::Ack(_) | Message::Probe(_) | Message::Riders(_) => Err(Event::MessagesMalformed),
+            Message::Ack(_) | Message::Probe(_) => Err(Event::MessagesMalformed),
         }
     }
 
@@ -162,10 +162,6 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         context.tally.add(Event::BatchesSealed, std::mem::take(&mut self.writer.sealed));
         for follower in &mut self.followers {
             follower.feed(&self.replica, self.term, context);
-        }
-        // With several backups, as during a move, the owner releases after all have acknowledged.
-        if let [only] = &self.followers[..] {
-            self.gate.forward(only.sent, only.holder.member, self.term, context);
         }
     }
 

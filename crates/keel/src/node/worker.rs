@@ -215,7 +215,6 @@ impl Worker {
         if !std::mem::replace(&mut self.behind, more) {
             self.caught_up_at = now;
         }
-        self.engine.set_stalled(now > self.fresh_until);
         self.engine.set_shedding(overloaded || now > self.fresh_until);
         for datagram in self.inbox.trains().flat_map(|train| train.datagrams) {
             if let Some((from, payload)) = self.sockets.link.open(datagram) {
