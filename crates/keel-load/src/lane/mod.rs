@@ -136,7 +136,7 @@ impl Lane {
         let unreached = end.saturating_sub(self.wheel.reached() + crate::MILLISECOND);
         if now >= end + sweep::PAUSE && unreached == 0 || now >= end + 2 * SECOND {
             self.record.unreached = unreached;
-            self.sweep = Some(Sweep::new(now, self.subscribers.share * self.scenario.packets_per_s()));
+            self.sweep = Some(Sweep::new(now, self.sweep_rate()));
         }
     }
 

@@ -21,13 +21,28 @@ pub(super) struct Sweep {
 }
 
 impl Sweep {
-    /// It runs at the packet rate of the load, which the middlebox has been carrying.
     pub fn new(now: Nanos, packets_per_s: f64) -> Self {
         Self { next: 0, at: now, gap: (1e9 / (packets_per_s / 2.0).max(SLOWEST_FLOWS_PER_S)) as Nanos }
+    }
+
+    /// A probe that is tried again takes the turn of a new one, so that losses do not add to the load.
+    pub fn make_room_for_retry(&mut self) {
+        self.at += self.gap;
     }
 }
 
 impl Lane {
+    /// The packet rate of the load, if the middlebox has been carrying it. If not, a sweep at that rate would
+    /// overload it again, and flows that it still has would be called lost. The share that got through is only
+    /// just within its capacity, so it is applied twice.
+    pub(super) fn sweep_rate(&self) -> f64 {
+        let measured = &self.record.slices[self.scenario.timeline.slice_at(self.scenario.start())..];
+        let (sent, lost) =
+            measured.iter().fold((0, 0), |(sent, lost), slice| (sent + slice.followers, lost + slice.lost));
+        let carried = 1.0 - lost as f64 / sent.max(1) as f64;
+        self.subscribers.share * self.scenario.packets_per_s() * carried * carried
+    }
+
     pub(super) fn sweep(&mut self, wire: &mut impl Wire) {
         for _ in 0..STEP {
             let Some(sweep) = self.sweep.as_mut().filter(|sweep| sweep.at <= self.now) else { return };
