@@ -32,7 +32,8 @@ or 670 MB a node, against 107 MB for all the flows.
   relink at each expiry. The tree takes 4.3 bytes a record and is touched only when a deadline moves *earlier*.
 - **The index is our own**, 80 lines. hashbrown gives no way to prefetch a bucket, and rehashes in place when tombstones
   build up, which here would be a pause every few million flows.
-- **The log carries whole records for now.** It is the simplest thing that is right, and will be the baseline.
+- **The log carried whole records at first.** It was the simplest thing that is right, and is the baseline.
+  [0008](0008-what-goes-in-the-log.md) replaced it.
 
 ## Wrong guesses
 - The limit on small batches in flight also held back the batch that begins a copy. With a dead backup the limit is

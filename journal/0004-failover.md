@@ -18,7 +18,7 @@ an owner that is itself deaf, and evicts its healthy backup, strands the only co
   each node its load is uneven by a quarter; ours is exact.
 - **BFD and ARP have their own socket.** They arrive on the VXLAN port with everything else, so under overload they would
   be dropped with everything else. A nine-instruction socket filter steers them to the pulse thread.
-- **The log and hand-off have separate sockets** for the same reason.
+- **The log and hand-off had separate sockets** for the same reason, until [0011](0011-bottlenecks.md).
 
 ## Measured
 `keel-lab demo --kills 10`, on one 32-core virtual machine: 4 nodes, 240 TCP connections, 96 UDP flows that send every
@@ -39,3 +39,11 @@ write takes 1.48 ms at the median instead of 1.07.
   for the dead node, because the others, asked at the moment of the kill, still vouched for it. It now asks them again.
 - A test sent wholly random bytes between nodes and expected them to be counted as forged. They are counted as the wrong
   format, which is right. It was replaced by four cases with one exact counter each.
+
+## When etcd goes back
+Writing the tests for a restored or wiped etcd (`etcd_gone_back`) turned up two bugs.
+
+- A node that started against a wiped etcd could be given the id of one that was running. It now asks the running nodes
+  first, and exits if etcd is behind them.
+- An incarnation was counted from the last one in etcd, so after a restore a new run looked older than the last. It now
+  starts from the calendar too.

@@ -44,6 +44,12 @@ Seeds name runs of the code as it then was. Two more were found while writing th
 - **A backup kept its best reading of the shard's clock**, so one jump of its own clock would have expired flows early
   after a takeover hours later. It now trusts the newest batch, which carries the time at which it was sent.
 
+## The long run
+`keel-sim --seeds 0..100000` at `cbc75fb`: every promise held, through 844,467 simulated seconds and 117 million released
+packets. Among the faults were 376,276 crashes, 96,033 pauses, 46,333 isolations, 93,114 cut pairs, 46,212 splits,
+54,026 outages of etcd and 36,060 clock jumps. They led to 672,032 takeovers and 522,863 planned handovers. 54,142 faults
+fell during a takeover, and 76,812 during a new copy. A deposed owner processed 2 million packets.
+
 ## Where the judge was wrong
 Each of these was a false alarm, and was fixed by making the judge say what the promise says.
 

@@ -15,8 +15,9 @@ fn assert_refused(text: &str, expected: &str) {
 #[test]
 fn the_projects_own_load() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-    for name in ["harborline.toml", "harborline-failover.toml", "hot-pool.toml", "soak.toml"] {
-        Workload::load(&folder.join(name)).unwrap();
+    for name in ["harborline", "harborline-failover", "hot-pool", "soak", "full-size", "mass-expiry", "flood"]
+    {
+        Workload::load(&folder.join(name).with_extension("toml")).unwrap();
     }
 }
 

@@ -1,0 +1,61 @@
+# 0011: Following the bottleneck
+
+## Problem
+The [baseline](baseline.md) delivered 0.4 M packets/s a core and met no limit on latency. The target is 1.25 M.
+
+## How we looked
+`perf record` on a worker under `keel-lab bench`, and the packet path run in memory with no sockets, counting
+instructions as well as time. The machine was a 32-vCPU Xeon whose cores run at half speed when the host is busy, so a
+single timing is worth little. **Most steps below were not timed alternately one by one.** Their figures are single runs.
+The sum was timed properly, in [docs/performance.md](../docs/performance.md).
+
+`limits.md`'s cost of a send was not the first thing that mattered. Measured here:
+
+| | |
+|---|---|
+| Waking a sleeping thread | 11 µs of the sender's CPU, 21 µs of the receiver's, 57 µs until it runs |
+| A sleep on a timer | 33 µs of CPU |
+| A load that misses the cache | 160 ns |
+| Touching new memory | 0.7 s/GB in small pages; 2.4 s/GB in huge ones, up to 7 ms at a time |
+
+## The steps
+| What we saw | Change | Result |
+|---|---|---|
+| 81 log bytes a packet, each sealed, copied and opened | Deltas (`0acbe4d`, and [0008](0008-what-goes-in-the-log.md)) | 23 bytes at full load |
+| Lookups were prefetched, but opening and ending a flow missed the cache in both indexes, the timers and the ports | Prefetch those too, and spread expiry over the rounds (`4863fc3`) | Not timed alone |
+| 53% of the time in the kernel: two sends to each peer in a round, and a wake-up for most | Hand-off and the log share datagrams; a pinned worker polls for 100 µs before it sleeps (`f024ea7`) | With the steps below, 26% in the kernel at saturation |
+| With several workers, each sent to every worker of every node, in short trains | A packet first goes through memory to the local worker with its shard's number (`f024ea7`) | Trains stay as long as with one worker |
+| Loops over the words of a bucket or a record | Compare a cache line at a time, and build for x86-64-v3 (`28a611b`) | Not timed alone |
+| A train ends wherever the size of frames changes | Sort frames into trains by size, keeping each flow's order (`b4e7556`) | Not timed alone |
+| Time was spent in the prefetch instructions themselves, waiting for page walks | Issue them in loops of their own, so that the walks overlap (`15a7027`) | Not timed alone |
+| 228 bytes for each copy of a flow | Fewer spare tables, sized by the spread of load; the ports of pings are left untouched (`55a16e7`) | 188 to 203 bytes |
+| 2,720 instructions a packet: two parses, SipHash, and index upkeep when only counters changed | Steer by one address, hash with AES, and skip the indexes (`9e5a727`) | 2,076 instructions; 426 to 345 ns in memory |
+
+One socket for the log and hand-off gave up what two had bought: under overload, hand-off could crowd out
+acknowledgements. So a worker that is behind for 20 ms drops handed-off packets unread, and still applies the log.
+
+## The return of a node
+A returning node cost seconds of outage in the baseline, at any load. It could take shards into memory that it had not yet
+touched, where every page fault holds up their owners. It now touches its tables before it joins, and a table that is given
+up is cleared and kept. The rate of a planned move was then chosen on `harborline-failover.toml` at pace 0.5, one run each:
+
+| Planned moves copy at | Outage after the restart, ms | After the pause | Two copies again after the pause, s |
+|---|---|---|---|
+| The full rate, 200,000 records/s | 143 | 836 | 12.6 |
+| Half of it | 99 | 57 | 17.6 |
+| Half of it, and never while a shard has one copy | 188 | 60 | 7.0 |
+
+In the first two, moves towards the resumed node took the allowance from shards that had one copy. The limit is 10 s.
+
+## What failed, and wrong guesses
+- Non-temporal and second-level prefetches, to spare the first-level cache: the same, or worse.
+- The `aes` crate's 0.9 was 10% slower than 0.8 here.
+- Computing a shard's number in place of looking it up gained nothing.
+- Letting pings share UDP's ports would have saved memory, but changes what subscribers see. Not done.
+- Batch timers were expected to buy capacity, and did not ([0010](0010-when-a-batch-leaves.md)).
+- We expected a faster packet path to make failover pass at the same pace. It does not: three nodes must carry the load
+  of four, and copy half of all flows besides.
+
+## Where it is now
+At saturation about 70% of a worker's time is in user space and 26% in the kernel. The profile is flat, and most of the
+user time is spent waiting for memory.
