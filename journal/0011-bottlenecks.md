@@ -53,9 +53,15 @@ In the first two, moves towards the resumed node took the allowance from shards 
 - Computing a shard's number in place of looking it up gained nothing.
 - Letting pings share UDP's ports would have saved memory, but changes what subscribers see. Not done.
 - Batch timers were expected to buy capacity, and did not ([0010](0010-when-a-batch-leaves.md)).
+- In overload, `hot-pool.toml` refuses up to 60% of its flows. We blamed expiry, which gets a fixed share of each round,
+  and let it catch up faster. Refusals did not fall (22 and 39% before, 48 and 59% after), so that was taken out. The
+  likelier cause is that each lost FIN or RST leaves a port taken for 60 s.
 - We expected a faster packet path to make failover pass at the same pace. It does not: three nodes must carry the load
   of four, and copy half of all flows besides.
 
 ## Where it is now
 At saturation about 70% of a worker's time is in user space and 26% in the kernel. The profile is flat, and most of the
 user time is spent waiting for memory.
+
+Leads: one batch in flight did better at the edge of overload (0010), and limits between 1 and 8 were not tried. With
+everything squeezed onto 5 CPUs and a quarter of the table, batches grew and a core carried 1.6 M packets/s.
