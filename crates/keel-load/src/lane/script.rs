@@ -115,12 +115,12 @@ impl Lane {
         let probing = matches!(flow.step, Step::ProbeIn | Step::ProbeOut);
         // Each probe has a whole second, or one stall of the generator's would use up all three.
         let at = if probing { self.now } else { at };
-        if probing && let Some(sweep) = &mut self.sweep {
-            sweep.make_room_for_retry();
-        }
         let may_send =
             if flow.has_been_live() { flow.is_live(at + super::sweep::MARGIN) } else { !flow.floods };
         if flow.tries < TRIES && may_send && (probing || at < self.scenario.end()) {
+            if probing && let Some(sweep) = &mut self.sweep {
+                sweep.make_room_for_retry();
+            }
             return self.attempt(place, at, wire);
         }
         if probing && flow.tries == TRIES {

@@ -36,9 +36,14 @@ impl Lane {
     /// overload it again, and flows that it still has would be called lost. The share that got through is only
     /// just within its capacity, so it is applied twice.
     pub(super) fn sweep_rate(&self) -> f64 {
-        let measured = &self.record.slices[self.scenario.timeline.slice_at(self.scenario.start())..];
+        let timeline = &self.scenario.timeline;
+        // What was lost to a fault says nothing of capacity.
+        let is_calm = |at| !timeline.is_near_fault(at) && timeline.split_until(at).is_none();
+        let measured = (timeline.slice_at(timeline.start)..timeline.slices())
+            .filter(|&slice| is_calm(timeline.span_of(slice).start))
+            .map(|slice| &self.record.slices[slice]);
         let (sent, lost) =
-            measured.iter().fold((0, 0), |(sent, lost), slice| (sent + slice.followers, lost + slice.lost));
+            measured.fold((0, 0), |(sent, lost), slice| (sent + slice.followers, lost + slice.lost));
         let carried = 1.0 - lost as f64 / sent.max(1) as f64;
         self.subscribers.share * self.scenario.packets_per_s() * carried * carried
     }
