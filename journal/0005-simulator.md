@@ -25,8 +25,8 @@ half overlap faults freely. Pools have 16 or 64 ports, and tables 24 or 200 reco
 ## Testing the tests
 The planted bugs are patches in `variants/broken/`, applied to a copy of the tree. A cargo feature would have been less
 work, but features are unified across a workspace, and the switches would have ended up in `keel`. `make break-rules`
-plants 20: at least one for each rule, a port allocated outside the log, a batch split between a flow and its port, and a
-TCP window left out of the log. All 20 are caught: 19 by a promise, and the missing fence first by one of Keel's own
+plants 21: at least one for each rule, a port allocated outside the log, a batch split between a flow and its port, and a
+TCP window left out of the log. All 21 are caught: 18 by a promise, and three first by one of Keel's own
 assertions.
 
 ## Bugs that it found
