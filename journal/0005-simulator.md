@@ -42,7 +42,8 @@ Seeds name runs of the code as it then was. Two more were found while writing th
   log as after a takeover. That changes rule 5, so it is [model-checked](0006-model-check.md). Test:
   `a_handover_that_is_overdue_neither_stalls_the_shard_nor_loses_state`.
 - **A backup kept its best reading of the shard's clock**, so one jump of its own clock would have expired flows early
-  after a takeover hours later. It now trusts the newest batch, which carries the time at which it was sent.
+  after a takeover hours later. It now trusts the newest batch, which carries the time at which it was sent. Test:
+  `a_jump_of_the_backups_clock_is_forgotten_at_the_next_batch`.
 
 ## The long run
 `keel-sim --seeds 0..100000` at `cbc75fb`: every promise held, through 844,467 simulated seconds and 117 million released

@@ -56,6 +56,9 @@ In the first two, moves towards the resumed node took the allowance from shards 
 - In overload, `hot-pool.toml` refuses up to 60% of its flows. We blamed expiry, which gets a fixed share of each round,
   and let it catch up faster. Refusals did not fall (22 and 39% before, 48 and 59% after), so that was taken out. The
   likelier cause is that each lost FIN or RST leaves a port taken for 60 s.
+- The bench's final sweep assumed that the cluster could carry the offered rate, and in overload it called dropped probes
+  lost flows: 359,818 in one run. Scaling its rate by the share of all packets delivered left 31,556. Counting only a
+  flow's later packets, and giving each retry the turn of a new probe, left none.
 - We expected a faster packet path to make failover pass at the same pace. It does not: three nodes must carry the load
   of four, and copy half of all flows besides.
 

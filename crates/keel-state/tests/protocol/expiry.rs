@@ -29,3 +29,18 @@ fn a_backup_expires_nothing_by_itself() {
     story.run(10);
     assert_eq!(story.records(1).len(), 1);
 }
+
+#[test]
+fn a_jump_of_the_backups_clock_is_forgotten_at_the_next_batch() {
+    let mut story = Story::new(&[1]);
+    story.count(0, 7);
+    story.0.settle();
+    story.count(0, 8);
+    // The owner has sent its last batch, and never sees the later time.
+    story.0.now = story.0.now + 10 * IDLE;
+    story.0.settle_with(|datagram| datagram.to == 1);
+    story.0.down.push(0);
+    story.adopt(&[1, 2], 2, &[(1, 1), (2, 2)]);
+    story.run(IDLE.as_millis() as u64 / 2);
+    assert_eq!(story.records(1).len(), 2);
+}
