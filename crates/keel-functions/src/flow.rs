@@ -1,5 +1,6 @@
 //! The record of one flow, which is all the state that is replicated.
 
+use std::hint::select_unpredictable;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use keel_packet::{Headers, Protocol, Transport};
@@ -113,9 +114,7 @@ impl Flow {
     pub(crate) fn count(&mut self, side: Side, len: usize) {
         self.packets = self.packets.wrapping_add(1);
         self.bytes = self.bytes.wrapping_add(len as u64);
-        if side != self.opener() {
-            self.flags |= ANSWERED;
-        }
+        self.flags |= u8::from(side != self.opener()) * ANSWERED;
     }
 
     pub(crate) fn rest_until(&mut self, deadline: ShardTime) {
@@ -172,9 +171,8 @@ pub(crate) fn index_for(side: Side) -> usize {
 /// The key of the flow that a packet from `side` belongs to.
 #[inline(always)]
 pub(crate) fn key_for(side: Side, headers: &Headers) -> Key {
-    let [source, destination] =
-        [headers.source, headers.destination].map(|end| (end.ip().to_bits(), end.port()));
-    let (local, remote) = if side == Side::Inside { (source, destination) } else { (destination, source) };
+    let (local, remote) = local_and_remote(side, headers);
+    let [local, remote] = [local, remote].map(|end| (end.ip().to_bits(), end.port()));
     let inbound_ping = matches!(
         (side, headers.transport),
         (Side::Outside, Transport::EchoRequest) | (Side::Inside, Transport::EchoReply)
@@ -185,10 +183,15 @@ pub(crate) fn key_for(side: Side, headers: &Headers) -> Key {
 /// The two ends of a packet from `side`: the subscriber's, as that side knows it, and the other.
 #[inline]
 pub(crate) fn local_and_remote(side: Side, headers: &Headers) -> (SocketAddrV4, SocketAddrV4) {
-    match side {
-        Side::Inside => (headers.source, headers.destination),
-        Side::Outside => (headers.destination, headers.source),
-    }
+    let pick = |outbound: SocketAddrV4, inbound: SocketAddrV4| {
+        let address =
+            select_unpredictable(side == Side::Inside, outbound.ip().to_bits(), inbound.ip().to_bits());
+        SocketAddrV4::new(
+            address.into(),
+            select_unpredictable(side == Side::Inside, outbound.port(), inbound.port()),
+        )
+    };
+    (pick(headers.source, headers.destination), pick(headers.destination, headers.source))
 }
 
 /// Who pings whom is part of the key, so that a subscriber's ping lets in replies and never requests.

@@ -3,6 +3,7 @@
 //! Every check comes before the one write to the flow's record, so a dropped packet changes nothing and
 //! keeps nothing alive (RFC 7857, section 7).
 
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use keel_packet::tcp::{Kind, Segment};
@@ -97,17 +98,24 @@ impl NetworkFunction for Middlebox {
     #[inline(always)]
     fn steer(&self, side: Side, packet: &[u8]) -> Result<ShardId, DropReason> {
         let (source, destination) = ipv4::addresses(packet)?;
-        self.plan.steer(side, if side == Side::Inside { source } else { destination })
+        self.plan.steer(
+            side,
+            select_unpredictable(side == Side::Inside, source.to_bits(), destination.to_bits()).into(),
+        )
     }
 
     #[inline(always)]
     fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Parsed>, DropReason> {
         let headers = Headers::parse(packet)?;
+        // An endpoint would ignore a damaged segment, so the tracker must not believe it.
+        if headers.protocol() == Protocol::Tcp && !headers.tcp_checksum_is_valid(packet) {
+            return Err(DropReason::MalformedTcpChecksum);
+        }
         if headers.ttl <= 1 {
             return Err(DropReason::TtlExpired);
         }
-        let remote = if side == Side::Inside { *headers.destination.ip() } else { *headers.source.ip() };
-        self.plan.check_remote(side, remote)?;
+        let (_, remote) = flow::local_and_remote(side, &headers);
+        self.plan.check_remote(side, *remote.ip())?;
         Ok(Classified {
             index: flow::index_for(side),
             key: flow::key_for(side, &headers),
@@ -116,9 +124,11 @@ impl NetworkFunction for Middlebox {
     }
 
     #[inline]
-    fn prepare(&self, occupancy: &Occupancy, parsed: &Parsed) {
-        if parsed.side == Side::Inside {
-            occupancy.prepare_for(*parsed.headers.source.ip());
+    fn prepare(&self, occupancy: &Occupancy, Parsed { side, headers }: &Parsed, step: usize) {
+        match (side, step) {
+            (Side::Outside, _) => {}
+            (Side::Inside, 0) => occupancy.prepare_for(*headers.source.ip()),
+            (Side::Inside, _) => occupancy.prepare_port_for(*headers.source.ip(), headers.protocol()),
         }
     }
 
@@ -131,10 +141,6 @@ impl NetworkFunction for Middlebox {
         packet: &mut [u8],
     ) -> Result<Side, DropReason> {
         let Parsed { side, headers } = parsed;
-        // An endpoint would ignore a damaged segment, so the tracker must not believe it.
-        if headers.protocol() == Protocol::Tcp && !headers.tcp_checksum_is_valid(packet) {
-            return Err(DropReason::MalformedTcpChecksum);
-        }
         let mut flow = match found.map(|slot| state.get(slot)) {
             Some(mut flow) if !flow.is_resting() && !state.is_overdue(&flow) => {
                 self.follow(&mut flow, parsed)?;

@@ -34,7 +34,7 @@ impl Outbox {
     }
 
     /// Adds the frame that is `head` followed by `body`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn push(&mut self, head: &[u8], body: &[u8]) {
         let len = head.len() + body.len();
         if self.frames == 0 {
@@ -44,7 +44,12 @@ impl Outbox {
         }
         self.shortest = self.shortest.min(len);
         // The frame before is padded only now, since the last of a train need not be.
-        self.bytes.resize(self.frames * self.stride, 0);
+        match self.frames * self.stride - self.bytes.len() {
+            // A fixed number of zeros needs no call, and no branch that is hard to predict.
+            ..=32 => self.bytes.extend_from_slice(&[0; 32]),
+            _ => self.bytes.extend_from_slice(&[0; MAX_PADDING]),
+        }
+        self.bytes.truncate(self.frames * self.stride);
         self.bytes.extend_from_slice(head);
         self.bytes.extend_from_slice(body);
         self.frames += 1;

@@ -33,7 +33,7 @@ impl Sorter {
 
     /// Adds the frame that is `head` followed by `body`. Frames with equal `flow` keep their order. If some must
     /// leave first, they are given to `send`, which must empty what it is given.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, flow: u32, head: &[u8], body: &[u8], mut send: impl FnMut(&mut Outbox)) {
         let len = head.len() + body.len();
         let (class, flow) = (

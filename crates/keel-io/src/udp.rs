@@ -14,8 +14,8 @@ use socket2::{Domain, Type};
 
 /// The most that one UDP send may carry.
 pub const MAX_TRAIN_BYTES: usize = 65_507;
-/// The most datagrams in a train on every kernel that has the offload.
-pub const MAX_TRAIN_SEGMENTS: usize = 64;
+/// The most datagrams in a train. Before Linux 6.9 it was half as many.
+pub const MAX_TRAIN_SEGMENTS: usize = 128;
 /// Trains taken by one system call.
 const SLOTS: usize = 32;
 /// A little over 64 KiB, so that the first lines of the slots do not all compete for the same cache set.
@@ -101,10 +101,14 @@ impl Socket {
             return one_by_one();
         }
         match self.send_train(to, bytes, segment) {
-            // The segments exceed the path's MTU, or the device cannot do the offload. One at a time they can
-            // still be sent, in fragments if need be.
+            // The train is too long for an old kernel, its segments exceed the path's MTU, or the device cannot do
+            // the offload. One at a time they can still be sent, in fragments if need be.
             Err(error) if matches!(error.raw_os_error(), Some(libc::EINVAL | libc::EMSGSIZE | libc::EIO)) => {
-                one_by_one()
+                let half = MAX_TRAIN_SEGMENTS / 2 * segment;
+                match bytes.len() > half {
+                    true => bytes.chunks(half).try_for_each(|train| self.send(to, train, segment)),
+                    false => one_by_one(),
+                }
             }
             result => result,
         }

@@ -42,8 +42,8 @@ pub struct Findings {
     pub flows_swept: usize,
     /// Hostile packets sent, by kind.
     pub hostile_sent: BTreeMap<String, u64>,
-    /// For plots.
-    #[serde(skip)]
+    /// The run, step by step.
+    #[serde(rename = "timeline")]
     pub points: Vec<Point>,
     /// When each outage began, in seconds from time 0, and its length.
     #[serde(skip)]
@@ -66,7 +66,7 @@ pub struct PhaseFindings {
 }
 
 /// One step of the run. Nothing is left out of these, not even the moments around a fault.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub struct Point {
     /// From time 0, so negative in the warm-up.
     pub at_s: f64,

@@ -1,12 +1,9 @@
 //! What a batch says: a sequence of changes, written by the owner and read by its backups.
 //!
 //! Each change starts with a 32-bit word, whose top bits give its kind and whose rest gives a slot. A new record
-//! goes whole. A changed one goes as what was added to each of its 32-bit words, which for counters, deadlines
-//! and sequence numbers nearly always fits in 16 bits. So the state layer needs to know nothing of the fields.
+//! goes whole, and a changed one as a [`Delta`].
 
-use zerocopy::IntoBytes;
-
-use crate::lanes::{LANES, Lanes, bits};
+use crate::delta::{self, Delta};
 use crate::message::{Malformed, take};
 use crate::store::Bitmap;
 use crate::{Epoch, Record, Slot};
@@ -16,10 +13,8 @@ const PUT: u32 = 0;
 const REMOVE: u32 = 1;
 const COPY_BEGINS: u32 = 2;
 const COPY_ENDS: u32 = 3;
-/// A bit for each word that changed, and then the low half of what was added to each.
 const ADD: u32 = 4;
-/// The same, then a bit for each word that needs a high half too, and those halves.
-const ADD_WIDE: u32 = 5;
+const COPY_REACHES: u32 = 5;
 
 /// One step of the log.
 pub(crate) enum Change<'a, R> {
@@ -29,21 +24,10 @@ pub(crate) enum Change<'a, R> {
     /// From here on, the log carries every record whole at least once. An empty backup of this epoch starts
     /// here. It is always first in its batch.
     CopyBegins(Epoch),
+    /// Every record before this slot has been sent since the copy began.
+    CopyReaches(Slot),
     /// Every record has been sent since the copy began.
     CopyEnds,
-}
-
-/// The difference between two records.
-pub(crate) struct Delta<'a> {
-    low: Halves<'a>,
-    high: Halves<'a>,
-}
-
-/// A 16-bit number for each bit of `words`.
-#[derive(Clone, Copy, Default)]
-struct Halves<'a> {
-    words: u16,
-    values: &'a [[u8; 2]],
 }
 
 impl<'a, R: Record> Change<'a, R> {
@@ -52,47 +36,18 @@ impl<'a, R: Record> Change<'a, R> {
     pub fn read(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
         let word: u32 = take(bytes)?;
         let slot = Slot(word & ((1 << KIND_SHIFT) - 1));
+        // By far the commonest, and a comparison is predicted better than a jump through a table.
+        if word >> KIND_SHIFT == ADD {
+            return Ok(Self::Add(slot, Delta::read::<R>(bytes)?));
+        }
         Ok(match word >> KIND_SHIFT {
-            ADD => Self::Add(slot, Delta { low: Halves::read::<R>(bytes)?, high: Halves::default() }),
-            ADD_WIDE => {
-                Self::Add(slot, Delta { low: Halves::read::<R>(bytes)?, high: Halves::read::<R>(bytes)? })
-            }
             PUT => Self::Put(slot, take(bytes)?),
             REMOVE => Self::Remove(slot),
             COPY_BEGINS => Self::CopyBegins(Epoch(take(bytes)?)),
+            COPY_REACHES => Self::CopyReaches(slot),
             COPY_ENDS => Self::CopyEnds,
             _ => return Err(Malformed),
         })
-    }
-}
-
-impl Delta<'_> {
-    /// Whether it does more than advance counters, and so may be worth preparing for.
-    pub fn is_wide(&self) -> bool {
-        self.high.words != 0
-    }
-
-    #[inline]
-    pub fn add_to<R: Record>(&self, record: &mut R) {
-        let (words, _) = record.as_mut_bytes().as_chunks_mut::<4>();
-        for (halves, shift) in [(self.low, 0), (self.high, 16)] {
-            for (at, value) in bits(halves.words).zip(halves.values) {
-                let added = u32::from(u16::from_le_bytes(*value)) << shift;
-                words[at] = u32::from_le_bytes(words[at]).wrapping_add(added).to_le_bytes();
-            }
-        }
-    }
-}
-
-impl<'a> Halves<'a> {
-    #[inline(always)]
-    fn read<R: Record>(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
-        let words: u16 = take(bytes)?;
-        let values = bytes.split_off(..2 * words.count_ones() as usize).ok_or(Malformed)?;
-        match u32::from(words) >> (size_of::<R>() / 4) {
-            0 => Ok(Self { words, values: values.as_chunks().0 }),
-            _ => Err(Malformed),
-        }
     }
 }
 
@@ -136,21 +91,14 @@ impl Changes {
 
     #[inline]
     pub fn replace<R: Record>(&mut self, slot: Slot, old: &R, new: &R) {
-        const { assert!(size_of::<R>() <= 4 * LANES && size_of::<R>().is_multiple_of(4)) };
         self.read(slot, old);
-        let lanes = |record: &R| {
-            let mut words = [0; LANES];
-            words.as_mut_bytes()[..size_of::<R>()].copy_from_slice(record.as_bytes());
-            Lanes::new(words)
-        };
-        let added = lanes(new).minus(lanes(old));
-        let (changed, wide, added) =
-            (!added.matching(0xffff, 0), !added.matching(0xffff << 16, 0), added.words());
-        self.word(if wide == 0 { ADD } else { ADD_WIDE }, slot.0);
-        self.halves(changed, &added, 0);
-        if wide != 0 {
-            self.halves(wide, &added, 16);
-        }
+        // Making room for the most that there could be is quicker than making just enough.
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&[0; 4 + delta::ROOM]);
+        let (word, room) = self.bytes[start..].split_first_chunk_mut().expect("room was made");
+        *word = (ADD << KIND_SHIFT | slot.0).to_le_bytes();
+        let len = Delta::write(old, new, room.first_chunk_mut().expect("room was made"));
+        self.bytes.truncate(start + 4 + len);
     }
 
     pub fn remove(&mut self, slot: Slot) {
@@ -164,22 +112,13 @@ impl Changes {
         self.copied = Some(Bitmap::new(slots));
     }
 
+    pub fn copy_reaches(&mut self, slot: Slot) {
+        self.word(COPY_REACHES, slot.0);
+    }
+
     pub fn end_copy(&mut self) {
         self.word(COPY_ENDS, 0);
         self.copied = None;
-    }
-
-    #[inline]
-    fn halves(&mut self, words: u16, added: &[u32; LANES], shift: u32) {
-        // Making room for the most that there could be is quicker than making it for each.
-        let start = self.bytes.len();
-        self.bytes.extend_from_slice(&[0; 2 + 2 * LANES]);
-        let (halves, _) = self.bytes[start..].as_chunks_mut();
-        halves[0] = words.to_le_bytes();
-        for (half, at) in halves[1..].iter_mut().zip(bits(words)) {
-            *half = ((added[at] >> shift) as u16).to_le_bytes();
-        }
-        self.bytes.truncate(start + 2 + 2 * words.count_ones() as usize);
     }
 
     #[inline]

@@ -115,7 +115,8 @@ pub trait NetworkFunction {
     fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Self::Parsed>, Self::Drop>;
 
     /// Says that a packet which has no record is about to be processed, so that it can prefetch what it will read.
-    fn prepare(&self, _derived: &Self::Derived, _parsed: &Self::Parsed) {}
+    /// In `step` 1 it may follow what it prefetched in step 0.
+    fn prepare(&self, _derived: &Self::Derived, _parsed: &Self::Parsed, _step: usize) {}
 
     /// Judges and rewrites a packet, and returns the side it leaves by. `found` is the record that has the
     /// key from `classify`, if there is one. Changes to `state` stand even if the packet is dropped.

@@ -19,11 +19,6 @@ impl Lanes {
         Self([i32x8::splat(word as i32); 2])
     }
 
-    #[inline(always)]
-    pub fn words(self) -> [u32; LANES] {
-        zerocopy::transmute!([self.0[0].to_array(), self.0[1].to_array()])
-    }
-
     /// Wraps.
     #[inline(always)]
     pub fn minus(self, other: Self) -> Self {
@@ -42,14 +37,4 @@ impl Lanes {
     pub fn negative(self) -> u16 {
         (self.0[0].to_bitmask() | self.0[1].to_bitmask() << 8) as u16
     }
-}
-
-/// The places of the bits that are set, lowest first.
-#[inline(always)]
-pub(crate) fn bits(mut mask: u16) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let at = (mask != 0).then(|| mask.trailing_zeros() as usize % LANES)?;
-        mask &= mask - 1;
-        Some(at)
-    })
 }

@@ -16,6 +16,7 @@ compile_error!("records travel between nodes as they lie in memory, which must b
 
 mod backup;
 mod changes;
+mod delta;
 mod engine;
 mod event;
 mod function;
@@ -35,7 +36,7 @@ pub mod testing;
 mod time;
 mod transaction;
 
-pub use engine::{Engine, Progress, Report, Standing, Stores};
+pub use engine::{Engine, Post, Progress, Report, Standing, Stores};
 pub use event::Event;
 pub use function::{Classified, Derived, Key, NetworkFunction, Record, Side};
 pub use ids::{Epoch, Member, NodeId, Seq, ShardId, Slot};

@@ -49,11 +49,21 @@ impl Log {
     }
 
     pub fn push(&mut self, changes: &[u8]) {
+        let mut buffer = self.buffer();
+        buffer.extend_from_slice(changes);
+        self.push_buffer(buffer);
+    }
+
+    /// An empty buffer, for [`push_buffer`](Self::push_buffer).
+    pub fn buffer(&mut self) -> Vec<u8> {
         let mut buffer = self.spare.pop().unwrap_or_default();
         buffer.clear();
-        buffer.extend_from_slice(changes);
+        buffer
+    }
+
+    pub fn push_buffer(&mut self, changes: Vec<u8>) {
         self.bytes += changes.len();
-        self.tail.push_back(buffer);
+        self.tail.push_back(changes);
     }
 
     pub fn commit(&mut self, seq: Seq) {

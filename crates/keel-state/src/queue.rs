@@ -33,8 +33,9 @@ impl<L: FromBytes + IntoBytes + Immutable> PacketQueue<L> {
     pub fn push<E>(&mut self, packet: &[u8], label: impl FnOnce(&mut [u8]) -> Result<L, E>) -> Result<(), E> {
         debug_assert!(self.has_room_for(packet));
         let start = self.bytes.len();
+        self.bytes.reserve(Self::OVERHEAD + packet.len());
         self.bytes.extend_from_slice(&(packet.len() as u16).to_le_bytes());
-        self.bytes.resize(start + Self::OVERHEAD, 0);
+        self.bytes.extend_from_slice(L::new_zeroed().as_bytes());
         self.bytes.extend_from_slice(packet);
         let (overhead, copy) = self.bytes[start..].split_at_mut(Self::OVERHEAD);
         match label(copy) {

@@ -4,6 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use crate::changes::Change;
+use crate::delta;
 use crate::log::Log;
 use crate::message::{Batch, Malformed, Message, Term};
 use crate::output::Context;
@@ -38,23 +39,33 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
             self.log = Log::starting_at(batch.seq);
         }
         assert_eq!(batch.seq, self.log.last().next(), "batches apply in order");
-        let mut rest = batch.changes;
-        while let Ok(change) = Change::read(&mut rest) {
+        let mut changes = self.log.buffer();
+        changes.extend_from_slice(batch.changes);
+        changes.extend_from_slice(&[0; delta::ROOM]);
+        let mut rest = &changes[..];
+        while rest.len() > delta::ROOM
+            && let Ok(change) = Change::read(&mut rest)
+        {
             match change {
                 Change::Put(slot, record) => self.store.put(slot, &record),
                 Change::Add(slot, delta) => {
-                    if let Some(mut record) = self.store.get(slot).copied() {
-                        delta.add_to(&mut record);
+                    if let Some(record) = self.store.get(slot).map(|old| delta.added_to(old)) {
                         self.store.put(slot, &record);
                     }
                 }
                 Change::Remove(slot) => self.store.remove(slot),
+                Change::CopyBegins(_) if !self.complete => self.store.put_off_indexing(),
                 Change::CopyBegins(_) => {}
-                Change::CopyEnds => self.complete = true,
+                Change::CopyReaches(slot) => self.store.index_before(slot),
+                Change::CopyEnds => {
+                    self.store.index_before(Slot(u32::MAX));
+                    self.complete = true;
+                }
             }
         }
         self.clock = ShardClock::new(now, batch.age);
-        self.log.push(batch.changes);
+        changes.truncate(batch.changes.len());
+        self.log.push_buffer(changes);
         Ok(())
     }
 
@@ -70,18 +81,38 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
         }
     }
 
-    /// Prefetches the records that a batch changes.
-    pub fn look_ahead(&self, mut changes: &[u8]) {
-        while let Ok(change) = Change::<R>::read(&mut changes) {
+    /// Prefetches the records that a batch changes, and tells `weighty` where to find the changes that are worth
+    /// [preparing](Self::prepare) for once those have come.
+    #[inline]
+    pub fn look_ahead<'a>(&self, mut changes: &'a [u8], mut weighty: impl FnMut(&'a [u8])) {
+        while let (start, Ok(change)) = (changes, Change::<R>::read(&mut changes)) {
             if let Change::Put(slot, _) | Change::Add(slot, _) | Change::Remove(slot) = change
                 && slot.index() < self.store.capacity()
             {
                 self.store.prefetch_record(slot);
+                if !matches!(change, Change::Add(_, delta) if !delta.is_wide()) {
+                    weighty(start);
+                }
             }
         }
     }
 
-    /// Makes sure that every change can be applied, and meanwhile prefetches what they touch besides records.
+    /// Prefetches what a change touches besides its record.
+    #[inline]
+    pub fn prepare(&self, change: &Change<'_, R>) {
+        match *change {
+            Change::Add(slot, delta) => {
+                if let Some(old) = self.store.get(slot) {
+                    self.store.prefetch_change(slot, Some(&delta.added_to(old)));
+                }
+            }
+            Change::Put(slot, record) => self.store.prefetch_change(slot, Some(&record)),
+            Change::Remove(slot) => self.store.prefetch_change(slot, None),
+            Change::CopyBegins(_) | Change::CopyReaches(_) | Change::CopyEnds => {}
+        }
+    }
+
+    /// Makes sure that every change can be applied.
     fn check(&self, changes: &[u8]) -> Result<(), Malformed> {
         let mut rest = changes;
         while !rest.is_empty() {
@@ -91,18 +122,11 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
                 {
                     return Err(Malformed);
                 }
-                Change::Add(slot, delta) => match self.store.get(slot) {
-                    Some(&(mut record)) if delta.is_wide() => {
-                        delta.add_to(&mut record);
-                        self.store.prefetch_change(slot, Some(&record));
-                    }
-                    // Adding to a record that is not here would mean that this copy has parted from the owner's.
-                    None if !Self::puts(changes, slot) => return Err(Malformed),
-                    _ => {}
-                },
-                Change::Put(slot, record) => self.store.prefetch_change(slot, Some(&record)),
-                Change::Remove(slot) => self.store.prefetch_change(slot, None),
-                Change::CopyBegins(_) | Change::CopyEnds => {}
+                // Adding to a record that is not here would mean that this copy has parted from the owner's.
+                Change::Add(slot, _) if self.store.get(slot).is_none() && !Self::puts(changes, slot) => {
+                    return Err(Malformed);
+                }
+                _ => {}
             }
         }
         Ok(())

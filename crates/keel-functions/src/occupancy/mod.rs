@@ -13,6 +13,7 @@ use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::sync::Arc;
 
+use keel_packet::Protocol;
 use keel_state::{Derived, ShardId};
 
 pub(crate) use self::ports::{Holding, MAX_ADDRESSES, Ports};
@@ -49,6 +50,16 @@ impl Occupancy {
     #[inline]
     pub(crate) fn prepare_for(&self, subscriber: Ipv4Addr) {
         self.subscribers.prefetch(subscriber);
+    }
+
+    /// Prefetches the block that a subscriber's next port will come from.
+    #[inline]
+    pub(crate) fn prepare_port_for(&self, subscriber: Ipv4Addr, protocol: Protocol) {
+        if let Some(holding) = self.holding(subscriber)
+            && let Some(block) = holding.block_with_room(protocol)
+        {
+            self.ports.prefetch_block(holding.address(), protocol, block);
+        }
     }
 
     /// Whether a subscriber may have one more live flow.

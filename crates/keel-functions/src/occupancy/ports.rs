@@ -94,7 +94,6 @@ impl Ports {
     pub fn draw_port(&self, address: usize, block: u16, protocol: Protocol, random: &mut impl Rng) -> u16 {
         let space = space_of(protocol);
         let first = address * self.ports + usize::from(block) * self.block_size;
-        prefetch(&self.taken[space][first / WORD]);
         let held = self.held[self.blocks_of(address)][usize::from(block)][space];
         let mut skip = random.random_range(0..self.block_size as u32 - u32::from(held));
         // The last word may run on into the next block, but the search ends before it gets there.
@@ -108,6 +107,13 @@ impl Ports {
             skip -= free.count_ones();
         }
         unreachable!("block {block} of address {address} has more ports taken than the {held} it counts");
+    }
+
+    /// Prefetches what drawing a port from a block reads.
+    pub(super) fn prefetch_block(&self, address: usize, protocol: Protocol, block: u16) {
+        let first = address * self.ports + usize::from(block) * self.block_size;
+        prefetch(&self.taken[space_of(protocol)][first / WORD]);
+        prefetch(&self.held[address * self.blocks_per_address + usize::from(block)]);
     }
 
     /// Prefetches what taking or giving back a port touches, if it is one of this shard's.

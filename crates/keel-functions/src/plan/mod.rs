@@ -5,6 +5,7 @@ mod check;
 mod sharding;
 
 use std::collections::BTreeMap;
+use std::hint::select_unpredictable;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -123,11 +124,20 @@ impl Plan {
     /// The shard for a packet from `side`, if the address at its subscriber's end belongs on that side.
     #[inline(always)]
     pub(crate) fn steer(&self, side: Side, local: Ipv4Addr) -> Result<ShardId, DropReason> {
-        match &self.nat {
-            Some(_) if side == Side::Outside => self.shard_of_external(local).ok_or(DropReason::NotInPool),
-            _ if self.subscribers.contains(local) => Ok(self.shard_of_subscriber(local)),
-            _ => Err(DropReason::NotASubscriber),
-        }
+        // Packets come from the two sides at random, so this works out both answers rather than branch.
+        let (pool, by_pool) = match &self.nat {
+            Some(nat) => (&nat.pool, side == Side::Outside),
+            None => (&self.subscribers, false),
+        };
+        let Some(number) = select_unpredictable(by_pool, pool, &self.subscribers).number_of(local) else {
+            return Err(if by_pool { DropReason::NotInPool } else { DropReason::NotASubscriber });
+        };
+        let subscriber = select_unpredictable(by_pool, 0, local.to_bits());
+        Ok(select_unpredictable(
+            by_pool,
+            self.sharding.of_address(number),
+            self.shard_of_subscriber(subscriber.into()),
+        ))
     }
 
     /// Whether a packet from `side` may have this address at its other end.

@@ -17,6 +17,8 @@ pub(crate) struct Sharding {
     addresses: u64,
     /// From one subscriber's address to its neighbour's. It visits every address before it repeats.
     stride: u64,
+    /// `shards / addresses` in units of 2^-64, rounded up: near enough to multiply by instead of dividing.
+    share: u128,
     /// By the low 16 bits of a subscriber, so that a router can do the same with one mask and one look-up.
     table: Box<[ShardId]>,
 }
@@ -26,7 +28,8 @@ impl Sharding {
     pub fn new(shards: u16, addresses: u64) -> Self {
         let stride = ((addresses * GOLDEN) >> 32..).find(|&stride| gcd(stride, addresses) == 1);
         let stride = stride.expect("a number is coprime to its successor");
-        let mut sharding = Self { shards: shards.into(), addresses, stride, table: Box::default() };
+        let share = (u128::from(shards) << 64).div_ceil(addresses.into());
+        let mut sharding = Self { shards: shards.into(), addresses, stride, share, table: Box::default() };
         sharding.table = (0..=u16::MAX).map(|low| sharding.of_address(sharding.address_for(low))).collect();
         sharding
     }
@@ -43,7 +46,7 @@ impl Sharding {
     /// The shard that has the pool's address of this number.
     #[inline]
     pub fn of_address(&self, number: u64) -> ShardId {
-        ShardId((number * self.shards / self.addresses) as u16)
+        ShardId(((u128::from(number) * self.share) >> 64) as u16)
     }
 
     /// The numbers of a shard's addresses.

@@ -48,7 +48,7 @@ pub fn forward(config: &Path) -> Result<()> {
     loop {
         wait_readable([neighbours.socket().as_fd()], Duration::from_millis(config.wire.bfd_interval_ms) / 4);
         neighbours.socket().receive(&mut inbox);
-        ingress.packets(inbox.trains(), |frame| neighbours.handle(keel::now(), &frame)).for_each(drop);
+        ingress.packets(inbox.trains(), |frame| neighbours.handle(keel::now(), &frame));
         if let Some(hops) =
             neighbours.run(keel::now(), Permit::Up).filter(|hops| hops.iter().all(|hop| hop.up))
         {

@@ -79,6 +79,9 @@ pub fn command_line(nodes: &[Ipv4Addr], node: usize, directory: &Path) -> Vec<St
     let member = |(node, &host)| format!("{}={}", node_name(node), url(host, PEER_PORT));
     let members: Vec<_> = nodes.iter().take(MEMBERS).enumerate().map(member).collect();
     let mut words = vec![
+        // With one thread it is as quick at what Keel asks of it, and its idle cost is less than half.
+        "env".to_owned(),
+        "GOMAXPROCS=1".to_owned(),
         "etcd".to_owned(),
         format!("--name={name}"),
         format!("--data-dir={}", disk(directory, node).display()),

@@ -6,7 +6,7 @@ use super::{Engine, Role};
 use crate::{Event, NetworkFunction, ShardId, Slot, Time, Transaction};
 
 /// Each shard has its turn at expiry this often while the engine is busy.
-const TURN: Duration = Duration::from_millis(2);
+const TURN: Duration = Duration::from_millis(3);
 /// And this often while it is idle.
 const IDLE_TURN: Duration = Duration::from_millis(50);
 /// Between two pieces of work: the least, and the most while a copy is being made.

@@ -3,14 +3,15 @@
 mod chores;
 mod inspect;
 mod packets;
+mod post;
 mod roles;
 
 use self::chores::Chores;
 pub use self::inspect::Progress;
 use self::packets::Waiting;
+pub use self::post::Post;
 pub use self::roles::{Report, Standing};
 use crate::backup::Backup;
-use crate::message::{Malformed, Message, Term};
 use crate::output::Context;
 use crate::owner::Owner;
 use crate::queue::PacketQueue;
@@ -67,7 +68,6 @@ pub struct Engine<F: NetworkFunction> {
     /// For each node that cannot be reached directly, a member that can reach it.
     detours: Vec<(NodeId, Member)>,
     chores: Chores,
-    shedding: bool,
     reports: Vec<Report>,
     events: Tally<Event>,
     drops: Tally<F::Drop>,
@@ -98,34 +98,20 @@ impl<F: NetworkFunction> Engine<F> {
             active: Vec::new(),
             detours: Vec::new(),
             chores: Chores::default(),
-            shedding: false,
             reports: Vec::new(),
             events: Tally::default(),
             drops: Tally::default(),
         }
     }
 
-    /// Takes in a datagram from another worker. The caller has made sure that `from` really sent it.
-    pub fn handle_datagram(
-        &mut self,
-        now: Time,
-        from: Member,
-        mut datagram: &[u8],
-        output: &mut impl Output,
-    ) {
-        let mut left = usize::MAX;
-        while datagram.len() < std::mem::replace(&mut left, datagram.len()) {
-            let handled = self.handle_handed_off(now, &mut datagram, output);
-            if handled.and_then(|()| self.handle_messages(now, from, &mut datagram, output)).is_err() {
-                return self.events.count(Event::MessagesMalformed);
+    /// Releases the packets that have been acknowledged, sooner than [`flush`](Self::flush) would.
+    pub fn release(&mut self, now: Time, output: &mut impl Output) {
+        let mut context = Context { now, settings: &self.settings, tally: &mut self.events, output };
+        for shard in &self.active {
+            if let Role::Owner(owner) = &mut self.shards[shard.index()].role {
+                owner.release(&mut context);
             }
         }
-    }
-
-    /// While this is set, handed-off packets are dropped unseen. A worker that cannot keep up so still gets to
-    /// the acknowledgements for the packets that it has already processed.
-    pub fn set_shedding(&mut self, shedding: bool) {
-        self.shedding = shedding;
     }
 
     /// Releases packets, and sends batches and acknowledgements. `now` must be a fresh reading (rule 10).
@@ -174,55 +160,6 @@ impl<F: NetworkFunction> Engine<F> {
     /// The packets that the network function has dropped.
     pub fn drops(&self) -> &Tally<F::Drop> {
         &self.drops
-    }
-
-    /// Takes the messages about logs that a datagram starts with.
-    fn handle_messages(
-        &mut self,
-        now: Time,
-        from: Member,
-        datagram: &mut &[u8],
-        output: &mut impl Output,
-    ) -> Result<(), Malformed> {
-        self.look_ahead(datagram);
-        while let Some((term, message)) = Message::read(datagram)? {
-            self.handle_message(now, from, term, message, output)
-                .unwrap_or_else(|event| self.events.count(event));
-        }
-        Ok(())
-    }
-
-    /// Prefetches the records of every batch in a datagram. One batch alone is too short to hide the wait.
-    fn look_ahead(&self, mut datagram: &[u8]) {
-        while let Ok(Some((term, message))) = Message::read(&mut datagram) {
-            if let (Message::Batch(batch), Some(Role::Backup(backup))) =
-                (message, self.shards.get(term.shard.index()).map(|shard| &shard.role))
-            {
-                backup.replica.look_ahead(batch.changes);
-            }
-        }
-    }
-
-    fn handle_message(
-        &mut self,
-        now: Time,
-        from: Member,
-        term: Term,
-        message: Message<'_>,
-        output: &mut impl Output,
-    ) -> Result<(), Event> {
-        let shard = self.shards.get_mut(term.shard.index()).ok_or(Event::MessagesMalformed)?;
-        // Rule 2. An old owner must get no acknowledgement, and an old acknowledgement must release nothing:
-        // the same sequence number may by now stand for other changes. A later epoch will be sent again.
-        if term.epoch != shard.epoch {
-            return Err(Event::MessagesFenced);
-        }
-        let mut context = Context { now, settings: &self.settings, tally: &mut self.events, output };
-        match &mut shard.role {
-            Role::Bystander => Err(Event::MessagesFenced),
-            Role::Owner(owner) => owner.handle(from, message, &mut context),
-            Role::Backup(backup) => backup.handle(from, message, &mut context),
-        }
     }
 
     fn flush_role(&mut self, now: Time, shard: ShardId, output: &mut impl Output) {

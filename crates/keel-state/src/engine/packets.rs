@@ -6,7 +6,7 @@ use arrayvec::ArrayVec;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{Engine, Role};
-use crate::message::{Arrival, Malformed, Term};
+use crate::message::{Arrival, Term};
 use crate::queue::PacketQueue;
 use crate::{Classified, Event, NetworkFunction, Output, Record, ShardId, Side, Slot, Store, Time};
 
@@ -56,27 +56,9 @@ impl<F: NetworkFunction> Engine<F> {
         packets: impl IntoIterator<Item = (Side, &'a [u8])>,
         output: &mut impl Output,
     ) {
-        let arrivals = packets.into_iter().map(|(side, packet)| (Arrival::from_wire(side), packet));
-        self.handle_arrivals(now, arrivals, output);
-    }
-
-    /// Takes the handed-off packets that a datagram starts with.
-    pub(super) fn handle_handed_off(
-        &mut self,
-        now: Time,
-        datagram: &mut &[u8],
-        output: &mut impl Output,
-    ) -> Result<(), Malformed> {
-        let mut result = Ok(());
-        let mut packets =
-            std::iter::from_fn(|| Arrival::read(datagram).map_err(|error| result = Err(error)).ok()?)
-                .peekable();
-        if self.shedding {
-            self.events.add(Event::DropShed, packets.count());
-        } else if packets.peek().is_some() {
-            self.handle_arrivals(now, packets, output);
-        }
-        result
+        let mut arrivals = Vec::with_capacity(BURST);
+        packets.into_iter().for_each(|(side, packet)| arrivals.push((Arrival::from_wire(side), packet)));
+        self.handle_arrivals(now, &arrivals, output);
     }
 
     /// Drops waiting packets that have gone stale, and routes the rest again if their wait is over. Returns
@@ -97,37 +79,44 @@ impl<F: NetworkFunction> Engine<F> {
         };
         if over {
             let waiting = std::mem::replace(&mut shard.waiting, PacketQueue::new(self.settings.held_bytes));
-            self.handle_arrivals(
-                now,
-                waiting.iter().map(|(waiting, packet)| (waiting.arrival, packet)),
-                output,
-            );
+            let arrivals: Vec<_> =
+                waiting.iter().map(|(waiting, packet)| (waiting.arrival, packet)).collect();
+            self.handle_arrivals(now, &arrivals, output);
         }
         over
     }
 
-    fn handle_arrivals<'a>(
+    pub(super) fn handle_arrivals(
         &mut self,
         now: Time,
-        packets: impl Iterator<Item = (Arrival, &'a [u8])>,
+        arrivals: &[(Arrival, &[u8])],
         output: &mut impl Output,
     ) {
+        if arrivals.is_empty() {
+            return;
+        }
         for &shard in &self.active {
             if let Role::Owner(owner) = &mut self.shards[shard.index()].role {
                 owner.set_time(now);
             }
         }
         let mut burst = ArrayVec::<_, BURST>::new();
-        for (arrival, packet) in packets {
-            let side = arrival.side();
-            match self.function.steer(side, packet) {
-                Ok(shard) if self.serves(shard) => burst.push(Steered { packet, side, shard }),
-                Ok(shard) => self.pass_on(now, arrival, packet, shard, output),
-                Err(reason) => self.drops.count(reason),
-            }
-            if burst.is_full() {
-                self.process(now, &burst);
-                burst.clear();
+        for arrivals in arrivals.chunks(BURST) {
+            // Where a packet goes cannot be predicted, and each wrong guess would hold up the next one's look-up.
+            let steer = |&(arrival, packet): &(Arrival, _)| self.function.steer(arrival.side(), packet);
+            let shards: ArrayVec<_, BURST> = arrivals.iter().map(steer).collect();
+            for (&(arrival, packet), &shard) in arrivals.iter().zip(&shards) {
+                match shard {
+                    Ok(shard) if self.serves(shard) => {
+                        burst.push(Steered { packet, side: arrival.side(), shard });
+                        if burst.is_full() {
+                            self.process(now, &burst);
+                            burst.clear();
+                        }
+                    }
+                    Ok(shard) => self.pass_on(now, arrival, packet, shard, output),
+                    Err(reason) => self.drops.count(reason),
+                }
             }
         }
         self.process(now, &burst);
@@ -190,10 +179,19 @@ impl<F: NetworkFunction> Engine<F> {
             self.store_of(steered.shard).prefetch_bucket(class.index, *hash);
         }
         for Staged { steered, class, hash, guess } in &mut burst {
+            *guess = self.store_of(steered.shard).guess(class.index, *hash);
+        }
+        // The rest are in an overflowing bucket or have no record, and take two more steps.
+        let mut strangers = ArrayVec::<_, BURST>::new();
+        for staged in burst.iter_mut().filter(|staged| staged.guess.is_none()) {
+            self.function.prepare(self.store_of(staged.steered.shard).derived(), &staged.class.parsed, 0);
+            strangers.push(staged);
+        }
+        for Staged { steered, class, hash, guess } in strangers {
             let store = self.store_of(steered.shard);
-            *guess = store.guess(class.index, *hash);
+            *guess = store.guess_again(class.index, *hash);
             if guess.is_none() {
-                self.function.prepare(store.derived(), &class.parsed);
+                self.function.prepare(store.derived(), &class.parsed, 1);
             }
         }
         for Staged { steered: Steered { packet, shard, .. }, class, hash, guess } in &burst {

@@ -45,7 +45,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
 
     /// Passes up to `most` records for the background copy, and returns how many it had to send (rule 8).
     pub fn copy(&mut self, most: &mut usize) -> usize {
-        let mut sent = 0;
+        let (mut sent, began_at) = (0, self.copy_from);
         // Half the window is left to live traffic, whose packets wait behind whatever is written here.
         while *most > 0
             && (self.replica.log.uncommitted() as u64) < WINDOW / 2
@@ -63,6 +63,9 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
                 Some((slot, record)) => sent += usize::from(state.changes.read(slot, &record)),
                 None => state.changes.end_copy(),
             });
+        }
+        if let Some(reached) = self.copy_from.filter(|_| self.copy_from != began_at) {
+            self.writer.transact(&mut self.replica, self.term, |state| state.changes.copy_reaches(reached));
         }
         sent
     }

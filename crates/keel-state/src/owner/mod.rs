@@ -147,6 +147,18 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         }
     }
 
+    /// Releases what has been acknowledged.
+    pub fn release(&mut self, context: &mut Context<'_, impl Output>) {
+        if self.phase == Phase::Levelling {
+            return;
+        }
+        // `None` sorts first, so one backup that has acknowledged nothing holds everything back.
+        if let Some(everywhere) = self.followers.iter().map(|follower| follower.acked).min().flatten() {
+            self.replica.log.commit(everywhere);
+        }
+        self.gate.release(self.replica.log.committed(), context);
+    }
+
     /// Releases what has been acknowledged, and sends what has not.
     pub fn flush(&mut self, context: &mut Context<'_, impl Output>) {
         if self.phase == Phase::Levelling && !self.level(context) {
@@ -157,11 +169,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             context.tally.count(Event::HandoversOverdue);
             self.phase = Phase::Serving;
         }
-        // `None` sorts first, so one backup that has acknowledged nothing holds everything back.
-        if let Some(everywhere) = self.followers.iter().map(|follower| follower.acked).min().flatten() {
-            self.replica.log.commit(everywhere);
-        }
-        self.gate.release(self.replica.log.committed(), context);
+        self.release(context);
         if self.batch_is_due() {
             self.writer.seal(&mut self.replica);
         }

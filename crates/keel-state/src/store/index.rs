@@ -50,6 +50,20 @@ impl Index {
         prefetch(&self.buckets[self.home(hash)]);
     }
 
+    /// The first slot in the home bucket that has the tag of `hash`. If there is none, and a search would go on,
+    /// this prefetches the next bucket.
+    #[inline]
+    pub fn peek(&self, hash: u64) -> Option<Slot> {
+        let at = self.home(hash);
+        let bucket = &self.buckets[at];
+        let ways = bucket.ways(self.tag_mask, self.tag(hash));
+        let entry = bucket.entries.get(ways.trailing_zeros() as usize);
+        if entry.is_none() && bucket.passed_by > 0 {
+            prefetch(&self.buckets[self.after(at)]);
+        }
+        entry.map(|entry| Slot(entry & !self.tag_mask))
+    }
+
     /// The first slot under `hash` that `is_match` accepts.
     #[inline]
     pub fn find(&self, hash: u64, mut is_match: impl FnMut(Slot) -> bool) -> Option<Slot> {

@@ -10,8 +10,7 @@ mod index;
 mod tests;
 mod timers;
 
-use aes::Aes128Enc;
-use aes::cipher::{BlockEncrypt, KeyInit};
+use arrayvec::ArrayVec;
 use keel_memory::{Flat, prefetch};
 
 pub(crate) use self::bitmap::Bitmap;
@@ -32,8 +31,9 @@ pub struct Store<R: Record, D> {
     last_filled: usize,
     indexes: Vec<Index>,
     timers: Timers,
-    /// A key is one block, and with the processor's help AES is quicker than any hash that is as hard to predict.
-    hasher: Aes128Enc,
+    hash_key: HashKey,
+    /// Records from here on are in no index, have no alarm, and have not been shown to `derived`.
+    indexed: usize,
     derived: D,
 }
 
@@ -51,7 +51,8 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
             last_filled: 0,
             indexes: (0..R::INDEXES).map(|_| Index::new(capacity)).collect(),
             timers: Timers::new(capacity),
-            hasher: Aes128Enc::new(&<[u8; 16]>::into(zerocopy::transmute!(hash_key.0))),
+            hash_key,
+            indexed: capacity,
             derived,
         }
     }
@@ -69,6 +70,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
     pub fn clear(&mut self) {
         (0..self.capacity() as u32).for_each(|slot| self.remove(Slot(slot)));
         self.timers.clear_all();
+        self.indexed = self.capacity();
     }
 
     /// The state that follows from the records.
@@ -109,9 +111,12 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
 
     #[inline]
     pub(crate) fn hash(&self, key: Key) -> u64 {
-        let mut block = key.0.to_le_bytes().into();
-        self.hasher.encrypt_block(&mut block);
-        u128::from_le_bytes(block.into()) as u64
+        let fold = |one: u64, other: u64| {
+            let product = u128::from(one) * u128::from(other);
+            product as u64 ^ (product >> 64) as u64
+        };
+        let HashKey([low, high]) = self.hash_key;
+        fold(fold(key.0 as u64 ^ low, (key.0 >> 64) as u64 ^ high), 0x9e37_79b9_7f4a_7c15)
     }
 
     #[inline]
@@ -128,6 +133,12 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
     /// by now.
     #[inline(always)]
     pub(crate) fn guess(&self, index: usize, hash: u64) -> Option<Slot> {
+        self.indexes[index].peek(hash).inspect(|&slot| self.prefetch_record(slot))
+    }
+
+    /// The same after a `guess` that found nothing, looking beyond the first bucket.
+    #[inline]
+    pub(crate) fn guess_again(&self, index: usize, hash: u64) -> Option<Slot> {
         self.indexes[index].find(hash, |_| true).inspect(|&slot| self.prefetch_record(slot))
     }
 
@@ -135,9 +146,12 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
     /// the cache half a dozen times, and one after the other those misses cost more than twenty packets.
     #[inline]
     pub(crate) fn prefetch_change(&self, slot: Slot, new: Option<&R>) {
+        if slot.index() >= self.indexed {
+            return;
+        }
         let old = self.get(slot);
         if let Some(record) = old.xor(new) {
-            (0..R::INDEXES).for_each(|index| self.prefetch_bucket(index, self.hash(record.key(index))));
+            (0..R::INDEXES).for_each(|index| self.prefetch_bucket(index, self.hash_of(record, index)));
             self.occupied.prefetch(slot.index());
         }
         if old.zip(new).is_none_or(|(old, new)| new.deadline().millis_since(old.deadline()) < 0) {
@@ -181,35 +195,56 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
     #[inline(never)]
     fn put_anew(&mut self, slot: Slot, new: &R) {
         let old = self.get(slot).copied();
-        for index in 0..R::INDEXES {
-            let (old_key, new_key) = (old.map(|old| old.key(index)), new.key(index));
-            if old_key != Some(new_key) {
-                self.reindex(index, slot, old_key, Some(new_key));
-            }
-        }
-        if old.is_none_or(|old| new.deadline().millis_since(old.deadline()) < 0) {
-            self.timers.set(slot, new.deadline());
-        }
         if old.is_none() {
             self.occupied.set(slot.index(), true);
             self.len += 1;
             self.last_filled = slot.index();
         }
-        self.derived.observe(old.as_ref(), Some(new));
         self.records[slot.index()] = *new;
+        if slot.index() < self.indexed {
+            self.index(slot, old.as_ref(), new);
+        }
     }
 
     /// A backup that is still filling may be told to remove a record that it never had.
     pub(crate) fn remove(&mut self, slot: Slot) {
         let Some(old) = self.get(slot).copied() else { return };
-        for index in 0..R::INDEXES {
-            self.reindex(index, slot, Some(old.key(index)), None);
-        }
-        self.timers.clear(slot);
         self.records[slot.index()].zero();
         self.occupied.set(slot.index(), false);
         self.len -= 1;
-        self.derived.observe(Some(&old), None);
+        if slot.index() < self.indexed {
+            for index in 0..R::INDEXES {
+                let hash = self.hash_of(&old, index);
+                self.indexes[index].remove(hash, slot);
+            }
+            self.timers.clear(slot);
+            self.derived.observe(Some(&old), None);
+        }
+    }
+
+    /// Makes an empty store keep records and nothing else, until [`index_before`](Self::index_before).
+    ///
+    /// Just after a failure, most packets bring a new backup a whole record. Indexing each as it comes would double
+    /// the node's work when it can least afford it, and nobody looks anything up until the copy is complete.
+    pub(crate) fn put_off_indexing(&mut self) {
+        if self.len == 0 {
+            self.indexed = 0;
+        }
+    }
+
+    /// Indexes the records before `end` that are not indexed yet.
+    pub(crate) fn index_before(&mut self, end: Slot) {
+        let end = end.index().min(self.capacity());
+        while self.indexed < end {
+            let slots = self.records_from(Slot(self.indexed as u32)).map(|(slot, _)| slot);
+            let slots: ArrayVec<_, 16> = slots.take_while(|slot| slot.index() < end).take(16).collect();
+            self.indexed = slots.last().map_or(end, |last| last.index() + 1);
+            for record in slots.iter().map(|slot| &self.records[slot.index()]) {
+                (0..R::INDEXES).for_each(|index| self.prefetch_bucket(index, self.hash_of(record, index)));
+                self.derived.prepare(None, Some(record));
+            }
+            slots.into_iter().for_each(|slot| self.index(slot, None, &{ self.records[slot.index()] }));
+        }
     }
 
     /// Fills `due` with up to `most` slots whose deadline may have come by `now`, and returns whether there may
@@ -228,12 +263,26 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         }
     }
 
-    fn reindex(&mut self, index: usize, slot: Slot, old: Option<Key>, new: Option<Key>) {
-        if let Some(hash) = old.map(|key| self.hash(key)) {
-            self.indexes[index].remove(hash, slot);
+    #[inline(always)]
+    fn hash_of(&self, record: &R, index: usize) -> u64 {
+        self.hash(record.key(index))
+    }
+
+    /// Brings all that follows from a record up to date.
+    #[inline]
+    fn index(&mut self, slot: Slot, old: Option<&R>, new: &R) {
+        // The indexes come last, since on an owner nothing has prefetched their buckets before now.
+        if old.is_none() {
+            (0..R::INDEXES).for_each(|index| self.prefetch_bucket(index, self.hash_of(new, index)));
         }
-        if let Some(hash) = new.map(|key| self.hash(key)) {
-            self.indexes[index].insert(hash, slot);
+        self.derived.observe(old, Some(new));
+        if old.is_none_or(|old| new.deadline().millis_since(old.deadline()) < 0) {
+            self.timers.set(slot, new.deadline());
+        }
+        for index in (0..R::INDEXES).filter(|&index| old.is_none_or(|old| old.key(index) != new.key(index))) {
+            let (old, new) = (old.map(|old| self.hash_of(old, index)), self.hash_of(new, index));
+            old.into_iter().for_each(|old| self.indexes[index].remove(old, slot));
+            self.indexes[index].insert(new, slot);
         }
     }
 }

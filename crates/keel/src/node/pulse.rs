@@ -205,7 +205,7 @@ impl Pulse {
     fn read_frames(&mut self, now: Time) {
         self.neighbours.socket().receive(&mut self.inbox);
         let strays =
-            self.ingress.packets(self.inbox.trains(), |frame| self.neighbours.handle(now, &frame)).count();
+            self.ingress.packets(self.inbox.trains(), |frame| self.neighbours.handle(now, &frame)).len();
         self.tally.add(Counter::DropMisdirected, strays);
     }
 

@@ -216,13 +216,20 @@ impl Worker {
         if !std::mem::replace(&mut self.behind, more) {
             self.caught_up_at = now;
         }
-        self.engine.set_shedding(overloaded || now > self.fresh_until);
-        for datagram in self.inbox.trains().flat_map(|train| train.datagrams) {
-            if let Some((from, payload)) = self.sockets.link.open(datagram) {
-                self.engine.handle_datagram(now, from, payload, &mut self.sockets);
-            }
+        if self.inbox.is_empty() {
+            return false;
         }
-        !self.inbox.is_empty()
+        let datagrams = self.inbox.trains().flat_map(|train| train.datagrams);
+        let opened: Vec<_> = datagrams.filter_map(|datagram| self.sockets.link.open(datagram)).collect();
+        let mut post = self.engine.sort(now, opened, &mut self.sockets);
+        // These packets have waited longest, and need a send of their own in any case.
+        self.engine.release(now, &mut self.sockets);
+        self.sockets.egress.flush();
+        if overloaded || now > self.fresh_until {
+            self.engine.shed(&mut post);
+        }
+        self.engine.handle_post(now, post, &mut self.sockets);
+        true
     }
 
     fn read_siblings(&mut self) -> bool {
@@ -231,8 +238,11 @@ impl Worker {
             return false;
         }
         let now = crate::now();
-        self.engine.set_shedding(now > self.fresh_until);
-        self.engine.handle_datagram(now, self.sockets.me, &self.from_siblings, &mut self.sockets);
+        let mut post = self.engine.sort(now, [(self.sockets.me, &self.from_siblings[..])], &mut self.sockets);
+        if now > self.fresh_until {
+            self.engine.shed(&mut post);
+        }
+        self.engine.handle_post(now, post, &mut self.sockets);
         true
     }
 

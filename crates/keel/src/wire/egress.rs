@@ -1,82 +1,89 @@
 //! Wraps released packets and sends them to the routers, in trains.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::collections::BTreeSet;
+use std::net::SocketAddrV4;
 
-use ipnet::Ipv4Net;
 use keel_io::{Outbox, Socket, Sorter};
 use keel_packet::{ethernet, ipv4};
-use keel_state::{Released, Side, Tally, Time};
+use keel_state::{Released, Tally, Time};
 
 use super::{FRAMING, NextHop, framing};
 use crate::Counter;
-use crate::config::{Router, Wire};
+use crate::config::Wire;
 
-/// The frames that wait to go to one router.
+/// The frames that wait to go to one end of a tunnel. A router on both networks gets both in the same trains.
 struct Exit {
     tunnel: SocketAddrV4,
-    framing: [u8; FRAMING],
     sorter: Sorter,
     /// Of its oldest packet.
     stale_at: Time,
+}
+
+/// The addresses of one prefix, and the routers that share their flows: each one's exit, and its frames' headers.
+struct Route {
+    mask: u32,
+    network: u32,
+    routers: Vec<(usize, [u8; FRAMING])>,
 }
 
 /// A worker's way out. It takes nothing but [`Released`] packets.
 pub struct Egress {
     wire: Wire,
     socket: Socket,
-    /// By the router's number.
     exits: Vec<Exit>,
-    /// For each side: the prefixes, longest first, each with the routers that share its flows.
-    routes: [Vec<(Ipv4Net, Vec<usize>)>; 2],
+    /// For each side, the longest first.
+    routes: [Vec<Route>; 2],
     tally: Tally<Counter>,
 }
 
 impl Egress {
     /// It drops everything until it is given next hops.
     pub fn new(wire: &Wire, socket: Socket) -> Self {
-        let exit = |(_, _, router): (_, _, &Router)| Exit {
-            tunnel: router.tunnel,
-            framing: [0; FRAMING],
-            sorter: Sorter::default(),
-            stale_at: Time::default(),
-        };
-        let exits = wire.routers().map(exit).collect();
+        let tunnels: BTreeSet<_> = wire.routers().map(|(_, _, router)| router.tunnel).collect();
+        let exit = |tunnel| Exit { tunnel, sorter: Sorter::default(), stale_at: Time::default() };
+        let exits = tunnels.into_iter().map(exit).collect();
         Self { wire: wire.clone(), socket, exits, routes: Default::default(), tally: Tally::default() }
     }
 
     /// Takes what is known of each router, by its number.
     pub fn set_next_hops(&mut self, next_hops: &[NextHop]) {
         let mut candidates = Vec::new();
-        for (number, ((side, network, router), hop)) in self.wire.routers().zip(next_hops).enumerate() {
+        for ((side, network, router), hop) in self.wire.routers().zip(next_hops) {
             let Some(mac) = hop.mac else { continue };
-            self.exits[number].framing = framing(network, mac, ethernet::IPV4);
+            let exit = self.exits.partition_point(|exit| exit.tunnel < router.tunnel);
+            let way = (exit, framing(network, mac, ethernet::IPV4));
             // A router whose BFD is down is still a last resort: it may be this node that is out of the routes.
             candidates.extend(
                 router
                     .routes
                     .iter()
-                    .map(|&prefix| ((!hop.up, !prefix.prefix_len(), prefix, side as usize), number)),
+                    .map(|&prefix| ((!hop.up, !prefix.prefix_len(), prefix, side as usize), way)),
             );
         }
         candidates.sort();
         self.routes = Default::default();
         for equals in candidates.chunk_by(|one, other| one.0 == other.0) {
             let (_, _, prefix, side) = equals[0].0;
-            self.routes[side].push((prefix, equals.iter().map(|&(_, number)| number).collect()));
+            self.routes[side].push(Route {
+                mask: prefix.netmask().to_bits(),
+                network: prefix.network().to_bits(),
+                routers: equals.iter().map(|&(_, way)| way).collect(),
+            });
         }
     }
 
     /// Queues a packet. It leaves when its train is full, or at the next [`flush`](Self::flush).
     #[inline]
     pub fn transmit(&mut self, packet: &Released<'_>) {
-        let routed = ipv4::source(packet.bytes()).zip(ipv4::destination(packet.bytes())).and_then(
-            |(source, destination)| {
-                let flow = source.to_bits() ^ destination.to_bits();
-                Some((flow, self.route(packet.side(), destination, flow)?))
-            },
-        );
-        let Some((flow, router)) = routed else { return self.tally.count(Counter::DropNoRoute) };
-        let Exit { tunnel, framing, sorter, stale_at } = &mut self.exits[router];
+        let routed = ipv4::addresses(packet.bytes()).ok().and_then(|(source, destination)| {
+            let flow = source.to_bits() ^ destination.to_bits();
+            let mut routes = self.routes[packet.side() as usize].iter();
+            let Route { routers, .. } =
+                routes.find(|route| destination.to_bits() & route.mask == route.network)?;
+            Some((flow, &routers[(flow.wrapping_mul(0x85eb_ca6b) as usize * routers.len()) >> 32]))
+        });
+        let Some((flow, (exit, framing))) = routed else { return self.tally.count(Counter::DropNoRoute) };
+        let Exit { tunnel, sorter, stale_at } = &mut self.exits[*exit];
         *stale_at = if sorter.is_empty() { packet.stale_at() } else { packet.stale_at().min(*stale_at) };
         sorter.push(flow, framing, packet.bytes(), |outbox| {
             send(outbox, &self.socket, *tunnel, *stale_at, &mut self.tally)
@@ -93,13 +100,6 @@ impl Egress {
     /// What it has counted.
     pub fn tally(&self) -> &Tally<Counter> {
         &self.tally
-    }
-
-    #[inline]
-    fn route(&self, side: Side, destination: Ipv4Addr, flow: u32) -> Option<usize> {
-        let (_, routers) =
-            self.routes[side as usize].iter().find(|(prefix, _)| prefix.contains(&destination))?;
-        Some(routers[(flow.wrapping_mul(0x85eb_ca6b) as usize * routers.len()) >> 32])
     }
 }
 

@@ -52,17 +52,20 @@ impl Ingress {
         &mut self,
         trains: impl Iterator<Item = Train<'a>>,
         mut link: impl FnMut(LinkFrame),
-    ) -> impl Iterator<Item = (Side, &'a [u8])> {
-        let datagrams =
-            trains.flat_map(|train| train.datagrams.map(move |datagram| (*train.from.ip(), &*datagram)));
-        datagrams.filter_map(move |(from, datagram)| {
-            let packet = self
-                .unwrap(from, datagram, &mut link)
-                .inspect_err(|&reason| self.tally.count(reason))
-                .ok()??;
-            self.tally.count(Counter::PacketsIn);
-            Some(packet)
-        })
+    ) -> Vec<(Side, &'a [u8])> {
+        let mut packets = Vec::with_capacity(256);
+        for Train { from, datagrams } in trains {
+            let trusted = self.networks.each_ref().map(|network| network.routers.contains(from.ip()));
+            packets.reserve(datagrams.len());
+            for datagram in datagrams {
+                match self.unwrap(trusted, datagram, &mut link) {
+                    Ok(packet) => packets.extend(packet),
+                    Err(reason) => self.tally.count(reason),
+                }
+            }
+        }
+        self.tally.add(Counter::PacketsIn, packets.len());
+        packets
     }
 
     /// What it has counted.
@@ -73,14 +76,14 @@ impl Ingress {
     #[inline]
     fn unwrap<'a>(
         &self,
-        from: Ipv4Addr,
+        trusted: [bool; 2],
         datagram: &'a [u8],
         link: &mut impl FnMut(LinkFrame),
     ) -> Result<Option<(Side, &'a [u8])>, Counter> {
         let (vni, frame) = vxlan::parse(datagram).ok_or(Counter::DropBadFrame)?;
-        let network =
-            self.networks.iter().find(|network| network.vni == vni && network.routers.contains(&from));
-        let network = network.ok_or(Counter::DropUnknownRouter)?;
+        let matches = |at: usize| (self.networks[at].vni == vni) & trusted[at];
+        let at = usize::from(!matches(0));
+        let network = matches(at).then_some(&self.networks[at]).ok_or(Counter::DropUnknownRouter)?;
         let frame = ethernet::parse(frame).ok_or(Counter::DropBadFrame)?;
         // A router floods frames for a node that it has not located. Every node would forward its own copy.
         let ours = frame.destination == network.mac;

@@ -1,0 +1,147 @@
+//! The difference between two records, in a few bytes and with no branch that depends on them.
+//!
+//! A record is taken as 16-bit halves. A delta is a bit for each half that changed, and then what was added to each
+//! of those. Counters, deadlines and sequence numbers nearly always change in one half only, so the state layer
+//! needs to know nothing of the fields.
+
+use wide::{bytemuck::cast, i16x8, u8x16};
+
+use crate::Record;
+use crate::message::Malformed;
+
+const MASK_BYTES: usize = 4;
+const RECORD_BYTES: usize = 64;
+/// Deltas are written and read as if they had this length, which is the most that they can have.
+pub(crate) const ROOM: usize = MASK_BYTES + RECORD_BYTES;
+
+/// For each byte of a mask: the shuffle that packs the halves it names together, and the one that spreads them out.
+static SHUFFLES: [[[u8; 16]; 256]; 2] = {
+    const ZERO: u8 = 0x80;
+    let [mut pack, mut spread] = [[[ZERO; 16]; 256]; 2];
+    let mut case = 0;
+    while case < 256 * 16 {
+        let (mask, byte): (usize, usize) = (case / 16, case % 16);
+        if mask >> (byte / 2) & 1 == 1 {
+            let packed = 2 * (mask & ((1 << (byte / 2)) - 1)).count_ones() as usize + byte % 2;
+            (pack[mask][packed], spread[mask][byte]) = (byte as u8, packed as u8);
+        }
+        case += 1;
+    }
+    [pack, spread]
+};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Delta<'a> {
+    mask: u32,
+    /// What was added, and whatever follows it.
+    added: &'a [u8],
+}
+
+impl<'a> Delta<'a> {
+    /// Writes the delta from `old` to `new`, and returns its length.
+    #[inline(always)]
+    pub fn write<R: Record>(old: &R, new: &R, into: &mut [u8; ROOM]) -> usize {
+        let (mut mask, mut len) = (0, MASK_BYTES);
+        for (at, (old, new)) in halves(old).into_iter().zip(halves(new)).enumerate() {
+            let changed = !old.simd_eq(new).to_bitmask() as u8;
+            into[len..len + 16].copy_from_slice(&cast::<_, [u8; 16]>(shuffle(new - old, 0, changed)));
+            mask |= u32::from(changed) << (8 * at);
+            len += 2 * changed.count_ones() as usize;
+        }
+        into[..MASK_BYTES].copy_from_slice(&mask.to_le_bytes());
+        len
+    }
+
+    /// Takes one delta off the front of `bytes`.
+    #[inline(always)]
+    pub fn read<R: Record>(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let (mask, added) = bytes.split_first_chunk().ok_or(Malformed)?;
+        let mask = u32::from_le_bytes(*mask);
+        *bytes = added.get(2 * mask.count_ones() as usize..).ok_or(Malformed)?;
+        if u64::from(mask) >> (size_of::<R>() / 2) == 0 { Ok(Self { mask, added }) } else { Err(Malformed) }
+    }
+
+    /// Whether it changes the high half of any word. If so it may do more than advance counters.
+    #[inline]
+    pub fn is_wide(self) -> bool {
+        self.mask & 0xaaaa_aaaa != 0
+    }
+
+    /// The record that `old` became. This is quickest if the delta was read from at least [`ROOM`] bytes.
+    #[inline(always)]
+    pub fn added_to<R: Record>(self, old: &R) -> R {
+        let padded;
+        let added: &[u8; RECORD_BYTES] = match self.added.first_chunk() {
+            Some(added) => added,
+            None => {
+                padded = pad(self.added);
+                &padded
+            }
+        };
+        let (mut halves, mut at) = (halves(old), 0);
+        for (halves, changed) in halves.iter_mut().zip(self.mask.to_le_bytes()) {
+            let packed: [u8; 16] = *added[at..].first_chunk().expect("eight halves are 16 bytes");
+            *halves += shuffle(cast(packed), 1, changed);
+            at += 2 * changed.count_ones() as usize;
+        }
+        R::read_from_prefix(&cast::<_, [u8; RECORD_BYTES]>(halves)).ok().expect("a record fits").0
+    }
+}
+
+#[inline(always)]
+fn shuffle(halves: i16x8, direction: usize, mask: u8) -> i16x8 {
+    cast(cast::<_, u8x16>(halves).shuffle_zeroing(cast(SHUFFLES[direction][usize::from(mask)])))
+}
+
+#[inline(always)]
+fn halves<R: Record>(record: &R) -> [i16x8; 4] {
+    const { assert!(size_of::<R>() <= RECORD_BYTES && size_of::<R>().is_multiple_of(4)) };
+    cast(pad(record.as_bytes()))
+}
+
+#[inline(always)]
+fn pad(bytes: &[u8]) -> [u8; RECORD_BYTES] {
+    let mut padded = [0; RECORD_BYTES];
+    padded[..bytes.len()].copy_from_slice(bytes);
+    padded
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+    use super::*;
+    use crate::{Key, ShardTime};
+
+    #[derive(Clone, Copy, Debug, PartialEq, FromBytes, IntoBytes, Immutable)]
+    #[repr(C)]
+    struct Halves([u16; 32]);
+
+    impl Record for Halves {
+        const INDEXES: usize = 0;
+
+        fn key(&self, _: usize) -> Key {
+            Key(0)
+        }
+
+        fn deadline(&self) -> ShardTime {
+            ShardTime(0)
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn makes_the_new_record_from_the_old_whatever_follows_it(
+            old: [u16; 32], other: [u16; 32], mask: u32, following in 0..2 * ROOM,
+        ) {
+            let new = Halves(std::array::from_fn(|at| if mask >> at & 1 == 1 { other[at] } else { old[at] }));
+            let mut room = [0; ROOM];
+            let len = Delta::write(&Halves(old), &new, &mut room);
+            let bytes = [&room[..len], &vec![0xff; following]].concat();
+            let mut rest = &bytes[..];
+            prop_assert_eq!(Delta::read::<Halves>(&mut rest).unwrap().added_to(&Halves(old)), new);
+            prop_assert_eq!(rest.len(), following);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! What other workers send, taken in two steps so that the caller can act on the urgent part first.
+
+use super::{Engine, Role};
+use crate::changes::Change;
+use crate::message::{Arrival, Malformed, Message, Term};
+use crate::output::Context;
+use crate::{Event, Member, NetworkFunction, Output, ShardId, Time};
+
+/// What is left of some datagrams once their acknowledgements have been taken out.
+#[must_use = "its packets and batches are lost unless it goes to `Engine::handle_post`"]
+pub struct Post<'a> {
+    packets: Vec<(Arrival, &'a [u8])>,
+    messages: Vec<(Member, Term, Message<'a>)>,
+    /// Changes of those batches that will touch more than their record.
+    weighty: Vec<(ShardId, &'a [u8])>,
+}
+
+impl<F: NetworkFunction> Engine<F> {
+    /// Takes in a datagram from another worker. The caller has made sure that `from` really sent it.
+    pub fn handle_datagram(&mut self, now: Time, from: Member, datagram: &[u8], output: &mut impl Output) {
+        let post = self.sort(now, [(from, datagram)], output);
+        self.handle_post(now, post, output);
+    }
+
+    /// The first half of [`handle_datagram`](Self::handle_datagram), for any number of them: takes their
+    /// acknowledgements, after which the caller may [`release`](Self::release).
+    pub fn sort<'a>(
+        &mut self,
+        now: Time,
+        datagrams: impl IntoIterator<Item = (Member, &'a [u8])>,
+        output: &mut impl Output,
+    ) -> Post<'a> {
+        let mut post = Post { packets: Vec::new(), messages: Vec::new(), weighty: Vec::new() };
+        for (from, datagram) in datagrams {
+            if self.sort_one(now, from, datagram, &mut post, output).is_err() {
+                self.events.count(Event::MessagesMalformed);
+            }
+        }
+        for (_, term, message) in &post.messages {
+            if let (Message::Batch(batch), Role::Backup(backup)) =
+                (message, &self.shards[term.shard.index()].role)
+            {
+                backup.replica.look_ahead(batch.changes, |change| post.weighty.push((term.shard, change)));
+            }
+        }
+        post
+    }
+
+    /// Drops the handed-off packets unseen. A worker that cannot keep up so still gets to the log, which the
+    /// packets that it has already processed are waiting for.
+    pub fn shed(&mut self, post: &mut Post<'_>) {
+        self.events.add(Event::DropShed, post.packets.drain(..).len());
+    }
+
+    /// The second half. Each step's memory is fetched while the step before it runs.
+    pub fn handle_post(&mut self, now: Time, post: Post<'_>, output: &mut impl Output) {
+        for (shard, mut change) in post.weighty {
+            if let (Role::Backup(backup), Ok(change)) =
+                (&self.shards[shard.index()].role, Change::read(&mut change))
+            {
+                backup.replica.prepare(&change);
+            }
+        }
+        self.handle_arrivals(now, &post.packets, output);
+        for (from, term, message) in post.messages {
+            self.handle_message(now, from, term, message, output);
+        }
+    }
+
+    #[inline]
+    fn sort_one<'a>(
+        &mut self,
+        now: Time,
+        from: Member,
+        mut datagram: &'a [u8],
+        post: &mut Post<'a>,
+        output: &mut impl Output,
+    ) -> Result<(), Malformed> {
+        post.packets.reserve(datagram.len() / 32);
+        loop {
+            while let Some(packet) = Arrival::read(&mut datagram)? {
+                post.packets.push(packet);
+            }
+            match Message::read(&mut datagram)? {
+                None => return Ok(()),
+                Some((term, _)) if term.shard.index() >= self.shards.len() => return Err(Malformed),
+                Some((term, ack @ Message::Ack(_))) => self.handle_message(now, from, term, ack, output),
+                Some((term, message)) => post.messages.push((from, term, message)),
+            }
+        }
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Time,
+        from: Member,
+        term: Term,
+        message: Message<'_>,
+        output: &mut impl Output,
+    ) {
+        let shard = &mut self.shards[term.shard.index()];
+        // Rule 2. An old owner must get no acknowledgement, and an old acknowledgement must release nothing:
+        // the same sequence number may by now stand for other changes. A later epoch will be sent again.
+        if term.epoch != shard.epoch {
+            return self.events.count(Event::MessagesFenced);
+        }
+        let mut context = Context { now, settings: &self.settings, tally: &mut self.events, output };
+        let handled = match &mut shard.role {
+            Role::Bystander => Err(Event::MessagesFenced),
+            Role::Owner(owner) => owner.handle(from, message, &mut context),
+            Role::Backup(backup) => backup.handle(from, message, &mut context),
+        };
+        handled.unwrap_or_else(|event| self.events.count(event));
+    }
+}
