@@ -1,6 +1,7 @@
 //! The record of one flow, which is all the state that is replicated.
 
 use std::hint::select_unpredictable;
+use std::mem::offset_of;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use keel_packet::{Headers, Protocol, Transport};
@@ -62,6 +63,11 @@ impl Flow {
     #[inline]
     pub fn protocol(&self) -> Protocol {
         Protocol::from_number(self.protocol).unwrap_or(Protocol::Icmp)
+    }
+
+    #[inline]
+    pub(crate) fn is(&self, protocol: Protocol) -> bool {
+        self.protocol == protocol as u8
     }
 
     /// The subscriber's end. In ICMP, the identifier is the port of the end that asks; the other's is 0.
@@ -146,14 +152,19 @@ impl Record for Flow {
             true => (self.inside_address, self.inside_port),
             false => (self.external_address, self.external_port),
         };
-        let inbound_ping = self.protocol == Protocol::Icmp as u8 && self.opener() == Side::Outside;
+        let inbound_ping = self.is(Protocol::Icmp) && self.opener() == Side::Outside;
         pack(self.protocol, local, (self.remote_address, self.remote_port), inbound_ping)
     }
 
     #[inline(always)]
     fn is_alike(&self, other: &Self) -> bool {
-        const NAMES: usize = std::mem::offset_of!(Flow, inside_address);
-        self.as_bytes()[NAMES..] == other.as_bytes()[NAMES..]
+        // In pieces that lie within those that a record is copied in, which the processor can read back at once.
+        let rest = |flow: &Self| {
+            let rest = flow.as_bytes().last_chunk().expect("a flow is longer than this");
+            u128::from_le_bytes(*rest) & !(u128::from(ANSWERED) << 120)
+        };
+        const { assert!(offset_of!(Flow, external_address) == 48 && offset_of!(Flow, flags) == 63) };
+        (self.inside_address == other.inside_address) & (rest(self) == rest(other))
     }
 
     #[inline]

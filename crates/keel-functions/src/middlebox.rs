@@ -9,6 +9,7 @@ use std::sync::Arc;
 use keel_packet::tcp::{Kind, Segment};
 use keel_packet::{Headers, Protocol, Rewrite, Transport, ipv4};
 use keel_state::{Classified, NetworkFunction, ShardId, Side, Slot, Transaction};
+use zerocopy::FromZeros;
 
 use crate::nat::{self, PortChooser};
 use crate::tcp::Verdict;
@@ -67,6 +68,7 @@ impl Middlebox {
 
     /// The flow that a packet opens. It inherits the port of an `ended` flow with the same two ends, which
     /// no other flow could be confused by.
+    #[inline(never)]
     fn open(
         &mut self,
         occupancy: &Occupancy,
@@ -141,13 +143,12 @@ impl NetworkFunction for Middlebox {
         packet: &mut [u8],
     ) -> Result<Side, DropReason> {
         let Parsed { side, headers } = parsed;
-        let mut flow = match found.map(|slot| state.get(slot)) {
-            Some(mut flow) if !flow.is_resting() && !state.is_overdue(&flow) => {
-                self.follow(&mut flow, parsed)?;
-                flow
-            }
-            ended => self.open(state.derived(), parsed, ended)?,
-        };
+        let mut flow = found.map_or_else(Flow::new_zeroed, |slot| state.get(slot));
+        if found.is_some() && !flow.is_resting() && !state.is_overdue(&flow) {
+            self.follow(&mut flow, parsed)?;
+        } else {
+            flow = self.open(state.derived(), parsed, found.map(|_| flow))?;
+        }
         flow.count(*side, packet.len());
         flow.deadline = state.now().after(self.plan.idle_timeout(&flow));
         if let Some(slot) = found {

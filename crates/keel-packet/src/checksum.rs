@@ -24,6 +24,27 @@ impl Sum {
         Self(words.iter().map(value).sum::<u64>() + value(&last))
     }
 
+    /// The same for data whose length varies from packet to packet, and is often short.
+    #[inline(always)]
+    pub fn of_payload(bytes: &[u8]) -> Self {
+        let (Some(&last), ..=64) = (bytes.last_chunk::<8>(), bytes.len()) else {
+            return Self::of_long(bytes);
+        };
+        let (words, rest) = bytes.as_chunks::<8>();
+        // The odd bytes at the end, moved to the front of a word.
+        let rest = (u64::from_le_bytes(last) >> 8 >> (56 - 8 * rest.len())).to_le_bytes();
+        let (sum, carries) = words.iter().fold((u64::from_ne_bytes(rest), 0), |(sum, carries), word| {
+            let (sum, carry) = sum.overflowing_add(u64::from_ne_bytes(*word));
+            (sum, carries + u64::from(carry))
+        });
+        Self((sum >> 32) + u64::from(sum as u32) + carries)
+    }
+
+    #[inline(never)]
+    fn of_long(bytes: &[u8]) -> Self {
+        Self::of(bytes)
+    }
+
     /// What a sum gains when a field changes from `old` to `new`.
     #[inline]
     pub fn change<const N: usize>(old: [u8; N], new: [u8; N]) -> Self {
@@ -69,6 +90,14 @@ mod tests {
     #[test]
     fn the_example_of_rfc_1071() {
         assert_eq!(Sum::of(&[0x00, 0x01, 0xf2, 0x03, 0xf4, 0xf5, 0xf6, 0xf7]).checksum(), [!0xdd, !0xf2]);
+    }
+
+    #[test]
+    fn both_ways_of_summing_agree() {
+        let bytes: Vec<_> = (0..100u8).map(|at| !at.wrapping_mul(at / 8)).collect();
+        for len in 0..bytes.len() {
+            assert_eq!(Sum::of_payload(&bytes[..len]).checksum(), Sum::of(&bytes[..len]).checksum());
+        }
     }
 
     #[test]

@@ -130,6 +130,7 @@ impl Headers {
     pub fn tcp_checksum_is_valid(&self, packet: &[u8]) -> bool {
         let segment = packet.get(self.transport_offset.into()..).unwrap_or_default();
         let (source, destination) = (*self.source.ip(), *self.destination.ip());
-        (ipv4::pseudo_header(source, destination, Protocol::Tcp, segment.len()) + Sum::of(segment)).is_valid()
+        (ipv4::pseudo_header(source, destination, Protocol::Tcp, segment.len()) + Sum::of_payload(segment))
+            .is_valid()
     }
 }

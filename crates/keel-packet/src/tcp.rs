@@ -61,6 +61,19 @@ pub struct Segment {
     pub payload_len: u16,
 }
 
+impl Kind {
+    /// Apart from the common case, which is then told by one comparison.
+    #[inline(never)]
+    fn of_flagged(flags: u8, options: &[u8]) -> Result<Self, Refusal> {
+        match flags & !ACK {
+            FIN if flags & ACK != 0 => Ok(Self::Fin),
+            SYN => Ok(Self::Syn { window_scale: window_scale(options) }),
+            RST => Ok(Self::Rst),
+            _ => Err(Refusal::TcpFlags),
+        }
+    }
+}
+
 impl Segment {
     /// The sequence number after it. A SYN and a FIN each take up one.
     #[inline]
@@ -79,12 +92,9 @@ impl Header {
         let options_len = header_len.checked_sub(size_of::<Self>()).ok_or(Refusal::Length)?;
         let (options, payload) = rest.split_at_checked(options_len).ok_or(Refusal::Truncated)?;
         let acknowledges = header.flags & ACK != 0;
-        let kind = match header.flags & (SYN | FIN | RST) {
-            0 if acknowledges => Kind::Plain,
-            FIN if acknowledges => Kind::Fin,
-            SYN => Kind::Syn { window_scale: window_scale(options) },
-            RST => Kind::Rst,
-            _ => return Err(Refusal::TcpFlags),
+        let kind = match header.flags & (SYN | FIN | RST | ACK) {
+            ACK => Kind::Plain,
+            flags => Kind::of_flagged(flags, options)?,
         };
         let segment = Segment {
             kind,

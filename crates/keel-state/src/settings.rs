@@ -21,8 +21,7 @@ pub struct Settings {
     pub log_bytes: usize,
     /// How long to wait for an acknowledgement before asking again.
     pub retransmit: Duration,
-    /// Records a second that the worker copies to new backups, beside those that packets touch. A planned move
-    /// gets half of this.
+    /// Records a second that the worker copies to new backups, beside those that packets touch.
     pub copy_rate: u32,
 }
 

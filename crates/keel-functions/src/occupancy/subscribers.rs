@@ -54,7 +54,8 @@ impl Subscribers {
 
     #[inline]
     pub fn prefetch(&self, address: Ipv4Addr) {
-        prefetch(&self.entries[self.home(address)]);
+        // A search often runs on into the next cache line.
+        self.entries[self.home(address)..].iter().step_by(3).take(2).for_each(prefetch);
     }
 
     pub fn get(&self, address: Ipv4Addr) -> Option<&Subscriber> {

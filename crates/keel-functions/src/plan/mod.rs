@@ -18,7 +18,6 @@ use self::check::error;
 use self::sharding::Sharding;
 use crate::firewall::Firewall;
 use crate::occupancy::MAX_ADDRESSES;
-use crate::tcp::Phase;
 use crate::{DropReason, FirewallSettings, Flow, Mapping, NatSettings, Settings, Timeouts};
 
 /// The resolution of a shard's time.
@@ -157,12 +156,10 @@ impl Plan {
 
     #[inline]
     pub(crate) fn idle_timeout(&self, flow: &Flow) -> Duration {
-        match flow.protocol() {
-            Protocol::Tcp if flow.tcp.phase() == Phase::Established => self.timeouts.tcp,
-            Protocol::Tcp => self.timeouts.tcp_transitory,
-            Protocol::Udp => self.timeouts.udp,
-            Protocol::Icmp => self.timeouts.icmp,
-        }
+        let IdleTimeouts { udp, tcp, tcp_transitory, icmp } = &self.timeouts;
+        let for_tcp = select_unpredictable(flow.tcp.is_established(), tcp, tcp_transitory);
+        let for_others = select_unpredictable(flow.is(Protocol::Udp), udp, icmp);
+        *select_unpredictable(flow.is(Protocol::Tcp), for_tcp, for_others)
     }
 
     /// The shard's share, and a margin because the subscribers that are active do not spread evenly. The

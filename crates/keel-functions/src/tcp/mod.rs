@@ -65,16 +65,29 @@ impl Connection {
             Phase::Closed
         } else if self.either(FIN_SENT) {
             Phase::Closing
-        } else if self.both(SYN_ACKED) {
+        } else if self.is_established() {
             Phase::Established
         } else {
             Phase::Opening
         }
     }
 
+    #[inline]
+    pub fn is_established(&self) -> bool {
+        self.both(SYN_ACKED) & !self.either(RESET | FIN_SENT)
+    }
+
     /// Judges a segment that came from `side`, and learns from it if it fits.
     #[inline]
     pub fn track(&mut self, side: Side, segment: &Segment) -> Verdict {
+        match (segment.kind, segment.acknowledgement) {
+            (Kind::Plain, Some(acknowledgement)) => self.track_data(side, segment, acknowledgement),
+            _ => self.track_any(side, segment),
+        }
+    }
+
+    #[inline(never)]
+    fn track_any(&mut self, side: Side, segment: &Segment) -> Verdict {
         match (segment.kind, segment.acknowledgement) {
             (Kind::Plain | Kind::Fin, Some(acknowledgement)) => {
                 self.track_data(side, segment, acknowledgement)
@@ -86,7 +99,7 @@ impl Connection {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn track_data(&mut self, side: Side, segment: &Segment, acknowledgement: u32) -> Verdict {
         let (sender, receiver) = self.sender_and_receiver(side);
         if !sender.has(SYN_SENT) {
@@ -181,11 +194,11 @@ impl Connection {
 
     #[inline]
     fn either(&self, flag: u8) -> bool {
-        self.inside.has(flag) || self.outside.has(flag)
+        self.inside.has(flag) | self.outside.has(flag)
     }
 
     #[inline]
     fn both(&self, flag: u8) -> bool {
-        self.inside.has(flag) && self.outside.has(flag)
+        self.inside.has(flag) & self.outside.has(flag)
     }
 }

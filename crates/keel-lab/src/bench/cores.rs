@@ -21,7 +21,7 @@ pub struct Cores {
 
 impl Cores {
     /// Also confines the calling thread, and so all that it starts, to the CPUs that are left over.
-    pub fn share_out(lanes: Option<usize>, packets_per_s: f64, workers: usize) -> Result<Self> {
+    pub fn share_out(lanes: Option<usize>, packets_per_s: f64, workers: usize, pin: bool) -> Result<Self> {
         let this_thread = Pid::from_raw(0);
         let before = sched_getaffinity(this_thread)?;
         let mut free: Vec<_> = (0..CpuSet::count()).filter(|&cpu| before.is_set(cpu) == Ok(true)).collect();
@@ -29,7 +29,7 @@ impl Cores {
             ((packets_per_s / PACKETS_PER_LANE).ceil() as usize).clamp(1, (free.len() * 3 / 8).max(1)),
         );
         // A light load is better served by the scheduler, which can also make room for other labs.
-        let heavy = packets_per_s >= PACKETS_PER_LANE / 8.0;
+        let heavy = pin || packets_per_s >= PACKETS_PER_LANE / 8.0;
         let mut reserve = |count: usize| {
             if heavy && free.len() >= count + SPARE { free.split_off(free.len() - count) } else { Vec::new() }
         };

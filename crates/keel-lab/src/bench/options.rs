@@ -55,6 +55,9 @@ pub struct Options {
     /// The generator's threads [default: enough for the load]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     pub threads: Option<u8>,
+    /// Give each worker and each of the generator's threads a CPU of its own even if the load is light
+    #[arg(long)]
+    pub pin: bool,
     /// For nodes on other machines
     #[command(flatten)]
     pub remote: Remote,

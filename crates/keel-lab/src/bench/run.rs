@@ -30,7 +30,7 @@ pub fn run(options: &Options, workload: Workload, pace: f64) -> Result<Report> {
         SubjectKind::Peer => (peer::GENERATOR_COST * load, peer::cpus_wanted(workers)),
         _ => (load, nodes * workers),
     };
-    let cores = Cores::share_out(options.threads.map(usize::from), load, cpus)?;
+    let cores = Cores::share_out(options.threads.map(usize::from), load, cpus, options.pin)?;
 
     let site = Site::named(&format!("bench-{}-{:04x}", std::process::id(), rand::random::<u16>()))?;
     let _teardown = site.claim()?;

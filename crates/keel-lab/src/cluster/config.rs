@@ -14,7 +14,7 @@ use super::{Spec, etcd, node_name};
 use crate::addresses::{Network, SUBSCRIBERS, Side};
 
 const KEY_FILE: &str = "key";
-const SHARDS_PER_NODE: usize = 12;
+const SHARDS_PER_NODE: usize = 6;
 const SHARDS_PER_NODE_MAX: usize = 16;
 
 /// Where a node is.
@@ -134,7 +134,7 @@ fn side_config(side: Side, node: usize, routers: &[Router]) -> Table {
     }
 }
 
-/// About a dozen for each node. Where it can be, that is a multiple of the number of its peers, so that
+/// About half a dozen for each node: more would make for smaller batches. Where it can be, that is a multiple of the number of its peers, so that
 /// each of them takes an equal part when it fails. It is always a multiple of the node's `workers`.
 pub fn shard_count(nodes: usize, workers: usize, addresses: usize) -> usize {
     let peers = nodes - 1;

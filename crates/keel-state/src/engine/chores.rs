@@ -49,13 +49,11 @@ impl<F: NetworkFunction> Engine<F> {
     }
 
     fn copy(&mut self, now: Time, elapsed: Duration) {
-        // A planned move waits for the shards that have one copy. It is also slower, since a node that returns is
-        // the target of many at once.
+        // A planned move waits for the shards that have one copy.
         let urgent = self.active.iter().any(
             |shard| matches!(&self.shards[shard.index()].role, Role::Owner(owner) if owner.is_copying_urgently()),
         );
-        let rate = if urgent { self.settings.copy_rate } else { self.settings.copy_rate / 2 };
-        let mut copies = (elapsed * rate).as_secs().max(1) as usize;
+        let mut copies = (elapsed * self.settings.copy_rate).as_secs().max(1) as usize;
         for &shard in &self.active {
             if let Role::Owner(owner) = &mut self.shards[shard.index()].role
                 && owner.is_copying()

@@ -24,11 +24,15 @@ struct Steered<'a> {
 
 /// The same, once it has passed the checks that need no state.
 struct Staged<'a, P> {
-    steered: Steered<'a>,
+    steered: &'a Steered<'a>,
     class: Classified<P>,
+}
+
+/// The search for a staged packet's record.
+struct Search<'a, R: Record, D> {
+    store: &'a Store<R, D>,
+    index: usize,
     hash: u64,
-    /// The slot that its record is probably in.
-    guess: Option<Slot>,
 }
 
 /// The label of a packet that waits for a change of owner to finish.
@@ -119,7 +123,9 @@ impl<F: NetworkFunction> Engine<F> {
                 }
             }
         }
-        self.process(now, &burst);
+        if !burst.is_empty() {
+            self.process(now, &burst);
+        }
     }
 
     /// Newcomers queue behind packets that still wait, to keep each flow in order.
@@ -165,36 +171,14 @@ impl<F: NetworkFunction> Engine<F> {
     #[inline(never)]
     fn process(&mut self, now: Time, steered: &[Steered<'_>]) {
         let mut burst = ArrayVec::<_, BURST>::new();
-        for &steered in steered {
-            match (self.function.classify(steered.side, steered.packet), self.store_of(steered.shard)) {
-                (Ok(class), store) => {
-                    burst.push(Staged { steered, class, hash: store.hash(class.key), guess: None })
-                }
-                (Err(reason), _) => self.drops.count(reason),
+        for steered in steered {
+            match self.function.classify(steered.side, steered.packet) {
+                Ok(class) => burst.push(Staged { steered, class }),
+                Err(reason) => self.drops.count(reason),
             }
         }
-        // Each kind of prefetch has a loop of its own. One that misses the TLB holds up what follows it, and only
-        // those that are close together get to wait at the same time.
-        for Staged { steered, class, hash, .. } in &burst {
-            self.store_of(steered.shard).prefetch_bucket(class.index, *hash);
-        }
-        for Staged { steered, class, hash, guess } in &mut burst {
-            *guess = self.store_of(steered.shard).guess(class.index, *hash);
-        }
-        // The rest are in an overflowing bucket or have no record, and take two more steps.
-        let mut strangers = ArrayVec::<_, BURST>::new();
-        for staged in burst.iter_mut().filter(|staged| staged.guess.is_none()) {
-            self.function.prepare(self.store_of(staged.steered.shard).derived(), &staged.class.parsed, 0);
-            strangers.push(staged);
-        }
-        for Staged { steered, class, hash, guess } in strangers {
-            let store = self.store_of(steered.shard);
-            *guess = store.guess_again(class.index, *hash);
-            if guess.is_none() {
-                self.function.prepare(store.derived(), &class.parsed, 1);
-            }
-        }
-        for Staged { steered: Steered { packet, shard, .. }, class, hash, guess } in &burst {
+        let guesses = self.guess(&burst);
+        for (Staged { steered: Steered { packet, shard, .. }, class }, guess) in burst.iter().zip(&guesses) {
             let Role::Owner(owner) = &mut self.shards[shard.index()].role else { continue };
             if let Err(event) = owner.admit(packet, self.settings.log_bytes) {
                 self.events.count(event);
@@ -204,11 +188,44 @@ impl<F: NetworkFunction> Engine<F> {
             let store = &owner.replica.store;
             let is_right =
                 |slot: &Slot| store.get(*slot).is_some_and(|record| record.key(class.index) == class.key);
-            let found = guess.filter(is_right).or_else(|| store.find(class.index, class.key, *hash));
+            let found =
+                guess.filter(is_right).or_else(|| store.find(class.index, class.key, store.hash(class.key)));
             let held = owner
                 .process(now, packet, |state, copy| self.function.process(state, &class.parsed, found, copy));
             held.unwrap_or_else(|reason| self.drops.count(reason));
         }
+    }
+
+    /// The slot that each packet's record is probably in. Prefetches those, or else what a new record will need.
+    ///
+    /// Each kind of prefetch has a short loop of its own. One that misses the TLB holds up what follows it, and only
+    /// those that are close together get to wait at the same time.
+    #[inline(never)]
+    fn guess(&self, burst: &[Staged<'_, F::Parsed>]) -> [Option<Slot>; BURST] {
+        let search = |Staged { steered, class }: &Staged<'_, _>| {
+            let store = self.store_of(steered.shard);
+            let hash = store.hash(class.key);
+            store.prefetch_bucket(class.index, hash);
+            Search { store, index: class.index, hash }
+        };
+        let searches: ArrayVec<_, BURST> = burst.iter().map(search).collect();
+        let (mut guesses, mut unsure) = ([None; BURST], ArrayVec::<_, BURST>::new());
+        for (at, (&Search { store, index, hash }, guess)) in searches.iter().zip(&mut guesses).enumerate() {
+            *guess = store.guess(index, hash);
+            if guess.is_none() {
+                self.function.prepare(store.derived(), &burst[at].class.parsed, 0);
+                unsure.push(at);
+            }
+        }
+        // These are in a bucket that has overflowed, or have no record.
+        for at in unsure {
+            let Search { store, index, hash } = searches[at];
+            guesses[at] = store.guess_again(index, hash);
+            if guesses[at].is_none() {
+                self.function.prepare(store.derived(), &burst[at].class.parsed, 1);
+            }
+        }
+        guesses
     }
 
     #[inline(always)]

@@ -26,6 +26,9 @@ use crate::wire::{Egress, Ingress, NextHop};
 
 /// A worker with a CPU of its own polls for this long before it sleeps. Being woken costs both ends about as much.
 const POLL: Duration = Duration::from_micros(100);
+/// Such a worker also begins rounds no more often than this. Each round sends a train to each peer, and a busy peer
+/// that had to read ten short trains in place of one would fall further behind.
+const SHORTEST_ROUND: Duration = Duration::from_micros(50);
 /// A worker whose peers' socket has not been empty for this long is overloaded, and not merely late.
 const OVERLOADED_AFTER: Duration = Duration::from_millis(20);
 /// Enough reads to empty a full socket, and a limit in case a flood keeps it full.
@@ -149,6 +152,9 @@ impl Worker {
             }
             began = crate::now();
             if self.round(began) {
+                while pinned && crate::now().since(began) < SHORTEST_ROUND {
+                    std::hint::spin_loop();
+                }
                 busy_at = crate::now();
             }
         }

@@ -33,7 +33,7 @@ pub fn describe(options: &Options, scenario: &Scenario, config: &Config) -> Resu
 pub fn start(options: &Options, scenario: &Arc<Scenario>, config: &Config) -> Result<(Generator, Cores)> {
     let (at, part, generators) = (&options.remote.at, options.remote.part, &options.remote.generators);
     let load = scenario.packets_per_s() * scenario.highest_load() / generators.len() as f64;
-    let cores = Cores::share_out(options.threads.map(usize::from), load, 0)?;
+    let cores = Cores::share_out(options.threads.map(usize::from), load, 0, options.pin)?;
     let network = |side: Side| Network {
         vni: side.vni(),
         address: router_address(side, part),
