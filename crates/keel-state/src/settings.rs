@@ -21,7 +21,7 @@ pub struct Settings {
     pub log_bytes: usize,
     /// How long to wait for an acknowledgement before asking again.
     pub retransmit: Duration,
-    /// Records a second that the worker copies to new backups, beside those that packets touch.
+    /// Records a second that the worker copies to new backups however busy it is, beside those that packets touch.
     pub copy_rate: u32,
 }
 
@@ -37,7 +37,7 @@ impl Settings {
             held_bytes: 4 << 20,
             log_bytes: 2 << 20,
             retransmit: Duration::from_millis(5),
-            copy_rate: 200_000,
+            copy_rate: 130_000,
         }
     }
 }

@@ -2,34 +2,42 @@
 
 use keel_memory::Flat;
 use rand::Rng;
-use zerocopy::FromZeros;
 
-/// Both halves of a permutation. Each is stored XOR its own index, so that all zeros is the identity.
-#[derive(Clone, Copy, FromZeros)]
-struct Entry {
-    block_at_place: u16,
-    place_of_block: u16,
-}
+pub(super) const WORD: usize = u64::BITS as usize;
+/// Words of the bitmap that share a count. With at most 1,024 words, neither step of a draw passes more than 32.
+const GROUP: usize = 32;
 
-/// Each address's blocks in some order, the taken ones first.
+/// A bit for each block, small enough to stay in the cache, and counts that lead a draw to the nth free one.
 ///
-/// A fair draw from the rest, and moving any block across the boundary, take constant time however full the
-/// address is. A search in a bitmap would slow down, and favour the blocks after long runs, just as it fills.
+/// A search from a random place would be simpler, but would favour the blocks after long runs as an address fills.
 pub(crate) struct FreeBlocks {
-    entries: Flat<Entry>,
+    bits: Flat<u64>,
+    taken_in_group: Flat<u16>,
     taken: Flat<u16>,
     per_address: usize,
+    words_per_address: usize,
+    groups_per_address: usize,
     crowded_addresses: usize,
 }
 
 impl FreeBlocks {
     pub(super) fn new(addresses: usize, per_address: usize) -> Self {
-        let (entries, taken) = (Flat::zeroed(addresses * per_address), Flat::zeroed(addresses));
-        Self { entries, taken, per_address, crowded_addresses: 0 }
+        let words_per_address = per_address.div_ceil(WORD);
+        let groups_per_address = words_per_address.div_ceil(GROUP);
+        Self {
+            bits: Flat::zeroed(addresses * words_per_address),
+            taken_in_group: Flat::zeroed(addresses * groups_per_address),
+            taken: Flat::zeroed(addresses),
+            per_address,
+            words_per_address,
+            groups_per_address,
+            crowded_addresses: 0,
+        }
     }
 
     pub(super) fn touch(&mut self) {
-        self.entries.touch();
+        self.bits.touch();
+        self.taken_in_group.touch();
         self.taken.touch();
     }
 
@@ -46,38 +54,74 @@ impl FreeBlocks {
         self.crowded_addresses > 0
     }
 
+    /// Any of an address's free blocks, all equally likely.
     pub fn draw(&self, address: usize, random: &mut impl Rng) -> Option<u16> {
-        let free = self.taken[address]..self.per_address as u16;
-        let place = (!free.is_empty()).then(|| random.random_range(free))?;
-        Some(self.entries[address * self.per_address + usize::from(place)].block_at_place ^ place)
+        let free = self.count(address) as u32;
+        let skip = (free > 0).then(|| random.random_range(0..free))?;
+        // The bits beyond the last block look free too, but a draw ends before it gets to them.
+        let groups = &self.taken_in_group[address * self.groups_per_address..];
+        let (group, skip) = find(groups.iter().map(|&taken| (GROUP * WORD) as u32 - u32::from(taken)), skip);
+        let words = &self.bits[address * self.words_per_address + group * GROUP..];
+        let (word, skip) = find(words.iter().map(|word| word.count_zeros()), skip);
+        Some(((group * GROUP + word) * WORD + nth_bit(!words[word], skip)) as u16)
     }
 
-    pub(super) fn take(&mut self, address: usize, block: u16) {
-        let boundary = self.taken[address];
-        self.move_to(address, block, boundary);
-        self.set_taken(address, boundary + 1);
-    }
-
-    pub(super) fn give_back(&mut self, address: usize, block: u16) {
-        let boundary = self.taken[address] - 1;
-        self.move_to(address, block, boundary);
-        self.set_taken(address, boundary);
-    }
-
-    fn set_taken(&mut self, address: usize, taken: u16) {
+    pub(super) fn set_taken(&mut self, address: usize, block: u16, taken: bool) {
+        let (word, step) = (usize::from(block) / WORD, if taken { 1 } else { -1 });
+        self.bits[address * self.words_per_address + word] ^= 1 << (usize::from(block) % WORD);
         self.crowded_addresses -= usize::from(self.is_crowded(address));
-        self.taken[address] = taken;
+        let in_group = &mut self.taken_in_group[address * self.groups_per_address + word / GROUP];
+        for count in [in_group, &mut self.taken[address]] {
+            *count = count.strict_add_signed(step);
+        }
         self.crowded_addresses += usize::from(self.is_crowded(address));
     }
+}
 
-    /// Swaps `block` with the one at `place`.
-    fn move_to(&mut self, address: usize, block: u16, place: u16) {
-        let entries = &mut self.entries[address * self.per_address..][..self.per_address];
-        let old_place = entries[usize::from(block)].place_of_block ^ block;
-        let displaced = entries[usize::from(place)].block_at_place ^ place;
-        for (block, place) in [(block, place), (displaced, old_place)] {
-            entries[usize::from(place)].block_at_place = block ^ place;
-            entries[usize::from(block)].place_of_block = block ^ place;
+/// Which of several heaps has the item that comes after `skip` others, and how many of those it has itself.
+#[inline]
+fn find(heaps: impl Iterator<Item = u32>, mut skip: u32) -> (usize, u32) {
+    for (at, heap) in heaps.enumerate() {
+        match skip.checked_sub(heap) {
+            Some(rest) => skip = rest,
+            None => return (at, skip),
+        }
+    }
+    unreachable!("more blocks are taken than were counted");
+}
+
+/// The place of the set bit that has `skip` others below it.
+#[inline]
+pub(super) fn nth_bit(word: u64, mut skip: u32) -> usize {
+    let mut at = 0;
+    for half in [32, 16, 8, 4, 2, 1] {
+        let below = (word >> at & ((1 << half) - 1)).count_ones();
+        let passes = u32::from(skip >= below);
+        (at, skip) = (at + passes * half, skip - passes * below);
+    }
+    at as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn draws_every_block_exactly_once() {
+        let mut random = rand::rngs::StdRng::seed_from_u64(1);
+        for blocks in [1, 63, 64, 1008, 2049, 65_535] {
+            let (mut free, mut drawn) = (FreeBlocks::new(3, blocks), BTreeSet::new());
+            while let Some(block) = free.draw(1, &mut random) {
+                assert!(usize::from(block) < blocks && drawn.insert(block));
+                free.set_taken(1, block, true);
+            }
+            assert_eq!((drawn.len(), free.count(2), free.any_is_crowded()), (blocks, blocks, true));
+            free.set_taken(1, blocks as u16 - 1, false);
+            assert_eq!(free.draw(1, &mut random), Some(blocks as u16 - 1));
         }
     }
 }

@@ -10,14 +10,13 @@ use keel_packet::Protocol;
 use rand::Rng;
 use zerocopy::FromZeros;
 
-use super::free_blocks::FreeBlocks;
-use super::ring::{Links, Ring};
+use super::free_blocks::{FreeBlocks, WORD, nth_bit};
+use super::ring::{Linked, Links, Ring};
 
 /// The most addresses in a shard, since a [`Holding`] names its own in two bytes.
 pub(crate) const MAX_ADDRESSES: usize = 1 << 16;
 
 const SPACES: usize = 3;
-const WORD: usize = u64::BITS as usize;
 
 /// The ports of each protocol are a space of their own.
 fn space_of(protocol: Protocol) -> usize {
@@ -47,6 +46,24 @@ impl Holding {
     }
 }
 
+/// All three spaces lie together, since taking or freeing a block changes them all.
+#[derive(Clone, Copy, FromZeros)]
+struct Block {
+    /// How many ports are taken.
+    held: [u16; SPACES],
+    /// Its place in a [`Holding::with_room`].
+    links: [Links; SPACES],
+}
+
+/// The blocks of one address, as one space links them.
+struct Space<'a>(&'a mut [Block], usize);
+
+impl Linked for Space<'_> {
+    fn links(&mut self, block: u16) -> &mut Links {
+        &mut self.0[usize::from(block)].links[self.1]
+    }
+}
+
 pub(crate) struct Ports {
     first_port: usize,
     /// Of each address, for each protocol.
@@ -54,10 +71,7 @@ pub(crate) struct Ports {
     block_size: usize,
     blocks_per_address: usize,
     free: FreeBlocks,
-    /// For each block and space, how many ports are taken.
-    held: Flat<[u16; SPACES]>,
-    /// For each space and block, its place in a [`Holding::with_room`].
-    links: [Flat<Links>; SPACES],
+    blocks: Flat<Block>,
     /// For each space, a bit for each port. Pings are few, so theirs take memory only as they are used.
     taken: [Flat<u64>; SPACES],
 }
@@ -72,8 +86,7 @@ impl Ports {
             block_size,
             blocks_per_address,
             free: FreeBlocks::new(addresses, blocks_per_address),
-            held: Flat::zeroed(addresses * blocks_per_address),
-            links: std::array::from_fn(|_| Flat::zeroed(addresses * blocks_per_address)),
+            blocks: Flat::zeroed(addresses * blocks_per_address),
             taken: [Flat::zeroed, Flat::zeroed, Flat::sparse]
                 .map(|flat| flat((addresses * ports).div_ceil(WORD))),
         }
@@ -81,8 +94,7 @@ impl Ports {
 
     pub(super) fn touch(&mut self) {
         self.free.touch();
-        self.held.touch();
-        self.links.iter_mut().for_each(Flat::touch);
+        self.blocks.touch();
         self.taken[..space_of(Protocol::Icmp)].iter_mut().for_each(Flat::touch);
     }
 
@@ -94,15 +106,14 @@ impl Ports {
     pub fn draw_port(&self, address: usize, block: u16, protocol: Protocol, random: &mut impl Rng) -> u16 {
         let space = space_of(protocol);
         let first = address * self.ports + usize::from(block) * self.block_size;
-        let held = self.held[self.blocks_of(address)][usize::from(block)][space];
+        self.prefetch_block(address, protocol, block);
+        let held = self.blocks[self.blocks_of(address)][usize::from(block)].held[space];
         let mut skip = random.random_range(0..self.block_size as u32 - u32::from(held));
         // The last word may run on into the next block, but the search ends before it gets there.
         for word in first / WORD..(first + self.block_size).div_ceil(WORD) {
             let free = !self.taken[space][word] & u64::MAX << first.saturating_sub(word * WORD);
             if skip < free.count_ones() {
-                let rest = (0..skip).fold(free, |free, _| free & (free - 1));
-                return (self.first_port + word * WORD + rest.trailing_zeros() as usize - address * self.ports)
-                    as u16;
+                return (self.first_port + word * WORD + nth_bit(free, skip) - address * self.ports) as u16;
             }
             skip -= free.count_ones();
         }
@@ -113,14 +124,14 @@ impl Ports {
     pub(super) fn prefetch_block(&self, address: usize, protocol: Protocol, block: u16) {
         let first = address * self.ports + usize::from(block) * self.block_size;
         prefetch(&self.taken[space_of(protocol)][first / WORD]);
-        prefetch(&self.held[address * self.blocks_per_address + usize::from(block)]);
+        prefetch(&self.blocks[address * self.blocks_per_address + usize::from(block)]);
     }
 
     /// Prefetches what taking or giving back a port touches, if it is one of this shard's.
     pub(super) fn prefetch(&self, address: usize, protocol: Protocol, port: u16) {
         let (space, at) = (space_of(protocol), usize::from(port).saturating_sub(self.first_port));
         self.taken[space].get((address * self.ports + at) / WORD).into_iter().for_each(prefetch);
-        self.held
+        self.blocks
             .get(address * self.blocks_per_address + (at as u32 / self.block_size as u32) as usize)
             .into_iter()
             .for_each(prefetch);
@@ -131,16 +142,20 @@ impl Ports {
         let (space, block, blocks) = (space_of(protocol), self.block_of(port), self.blocks_of(address));
         self.mark(space, address, port, true);
         holding.address = address as u16;
-        let held = &mut self.held[blocks.clone()][usize::from(block)];
-        if *held == [0; SPACES] {
-            self.free.take(address, block);
-            for (ring, links) in holding.with_room.iter_mut().zip(&mut self.links) {
-                ring.push(&mut links[blocks.clone()], block);
-            }
-        }
+        let blocks = &mut self.blocks[blocks];
+        let mut held = blocks[usize::from(block)].held;
+        let is_new = held == [0; SPACES];
         held[space] += 1;
-        if usize::from(held[space]) == self.block_size {
-            holding.with_room[space].remove(&mut self.links[space][blocks], block);
+        blocks[usize::from(block)].held = held;
+        if is_new {
+            self.free.set_taken(address, block, true);
+        }
+        for (at, ring) in holding.with_room.iter_mut().enumerate() {
+            match (is_new, usize::from(held[at]) == self.block_size) {
+                (true, false) => ring.push(&mut Space(blocks, at), block),
+                (false, true) if at == space => ring.remove(&mut Space(blocks, at), block),
+                _ => {}
+            }
         }
     }
 
@@ -149,15 +164,19 @@ impl Ports {
         let address = holding.address();
         let (space, block, blocks) = (space_of(protocol), self.block_of(port), self.blocks_of(address));
         self.mark(space, address, port, false);
-        let held = &mut self.held[blocks.clone()][usize::from(block)];
-        if usize::from(held[space]) == self.block_size {
-            holding.with_room[space].push(&mut self.links[space][blocks.clone()], block);
-        }
+        let blocks = &mut self.blocks[blocks];
+        let was_full = blocks[usize::from(block)].held.map(|held| usize::from(held) == self.block_size);
+        let held = &mut blocks[usize::from(block)].held;
         held[space] -= 1;
-        if *held == [0; SPACES] {
-            self.free.give_back(address, block);
-            for (ring, links) in holding.with_room.iter_mut().zip(&mut self.links) {
-                ring.remove(&mut links[blocks.clone()], block);
+        let is_free = *held == [0; SPACES];
+        if is_free {
+            self.free.set_taken(address, block, false);
+        }
+        for (at, ring) in holding.with_room.iter_mut().enumerate() {
+            match (is_free, was_full[at]) {
+                (true, false) => ring.remove(&mut Space(blocks, at), block),
+                (false, true) if at == space => ring.push(&mut Space(blocks, at), block),
+                _ => {}
             }
         }
     }

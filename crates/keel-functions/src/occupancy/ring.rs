@@ -11,7 +11,12 @@ pub(super) struct Links {
     next: u16,
 }
 
-/// A circular, doubly linked list. Its methods take the links of all the blocks of its address.
+/// Where the links of all the blocks of one address are kept.
+pub(super) trait Linked {
+    fn links(&mut self, block: u16) -> &mut Links;
+}
+
+/// A circular, doubly linked list.
 #[derive(Clone, Copy, FromZeros)]
 pub(super) struct Ring {
     /// Inverted, so that all zeros is an empty ring. No block has the number `u16::MAX`.
@@ -23,16 +28,16 @@ impl Ring {
         self.first.map(|inverted| !inverted.get())
     }
 
-    pub fn push(&mut self, links: &mut [Links], block: u16) {
+    pub fn push(&mut self, links: &mut impl Linked, block: u16) {
         let next = self.first().unwrap_or(block);
-        let previous = self.first().map_or(block, |first| links[usize::from(first)].previous);
+        let previous = self.first().map_or(block, |first| links.links(first).previous);
         join(links, previous, block);
         join(links, block, next);
         self.first = NonZeroU16::new(!next);
     }
 
-    pub fn remove(&mut self, links: &mut [Links], block: u16) {
-        let Links { previous, next } = links[usize::from(block)];
+    pub fn remove(&mut self, links: &mut impl Linked, block: u16) {
+        let Links { previous, next } = *links.links(block);
         join(links, previous, next);
         if self.first() == Some(block) {
             self.first = NonZeroU16::new(!next).filter(|_| next != block);
@@ -40,7 +45,7 @@ impl Ring {
     }
 }
 
-fn join(links: &mut [Links], previous: u16, next: u16) {
-    links[usize::from(previous)].next = next;
-    links[usize::from(next)].previous = previous;
+fn join(links: &mut impl Linked, previous: u16, next: u16) {
+    links.links(previous).next = next;
+    links.links(next).previous = previous;
 }

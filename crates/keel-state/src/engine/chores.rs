@@ -12,6 +12,9 @@ const IDLE_TURN: Duration = Duration::from_millis(50);
 /// Between two pieces of work: the least, and the most while a copy is being made.
 const SHORTEST_STEP: Duration = Duration::from_micros(50);
 const COPY_STEP: Duration = Duration::from_millis(1);
+/// While a backup keeps up, each step of a copy counts as this much longer than it was. A worker with time to spare
+/// takes short steps and so copies at up to four times the set rate, and one that is busy at little more than it.
+const COPY_BONUS: Duration = Duration::from_micros(150);
 /// Alarms in one turn, so that a mass expiry does not hold packets up.
 const ALARMS_AT_ONCE: usize = 64;
 
@@ -53,13 +56,17 @@ impl<F: NetworkFunction> Engine<F> {
         let urgent = self.active.iter().any(
             |shard| matches!(&self.shards[shard.index()].role, Role::Owner(owner) if owner.is_copying_urgently()),
         );
-        let mut copies = (elapsed * self.settings.copy_rate).as_secs().max(1) as usize;
+        let records = |time: Duration| (time * self.settings.copy_rate).as_secs() as usize;
+        let (mut copies, mut bonus) = (records(elapsed).max(1), records(COPY_BONUS));
         for &shard in &self.active {
             if let Role::Owner(owner) = &mut self.shards[shard.index()].role
                 && owner.is_copying()
                 && owner.is_copying_urgently() == urgent
                 && owner.has_room(self.settings.log_bytes)
             {
+                if owner.backups_keep_up() {
+                    copies += std::mem::take(&mut bonus);
+                }
                 owner.set_time(now);
                 self.events.add(Event::RecordsCopied, owner.copy(&mut copies));
             }

@@ -43,6 +43,11 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         self.is_copying() && self.complete_backups() == 0
     }
 
+    /// Whether no more batches are outstanding than a round trip explains.
+    pub fn backups_keep_up(&self) -> bool {
+        self.replica.log.uncommitted() <= 3
+    }
+
     /// Passes up to `most` records for the background copy, and returns how many it had to send (rule 8).
     pub fn copy(&mut self, most: &mut usize) -> usize {
         let (mut sent, began_at) = (0, self.copy_from);
