@@ -40,6 +40,8 @@ pub struct Findings {
     pub subscribers_on_several_addresses: u64,
     /// Flows that the sweep reached from outside and then from inside.
     pub flows_swept: usize,
+    /// Flows that were live when the last phase ended, but did not pass the sweep: lost, or expired before their turn.
+    pub flows_unswept: u64,
     /// Hostile packets sent, by kind.
     pub hostile_sent: BTreeMap<String, u64>,
     /// The run, step by step.
@@ -114,6 +116,7 @@ impl Findings {
             duplicates: whole.duplicates,
             subscribers_on_several_addresses: record.subscribers_on_several_addresses,
             flows_swept: record.survivors.len(),
+            flows_unswept: record.unswept,
             breach_examples: record.examples,
             hostile_sent: record.hostile,
             points,

@@ -148,6 +148,7 @@ pub struct Record {
     pub(crate) outages: Vec<Nanos>,
     pub(crate) holdings: Vec<Vec<Holding>>,
     pub(crate) survivors: Vec<Survivor>,
+    pub(crate) unswept: u64,
     pub(crate) hostile: BTreeMap<String, u64>,
     pub(crate) subscribers_on_several_addresses: u64,
     /// How much of the schedule had not been reached when the run ended, in each lane that fell short.
@@ -205,6 +206,7 @@ impl Record {
         self.outages.iter_mut().zip(other.outages).for_each(|(ours, theirs)| *ours = theirs.max(*ours));
         self.holdings.extend(other.holdings);
         self.survivors.extend(other.survivors);
+        self.unswept += other.unswept;
         other.hostile.into_iter().for_each(|(kind, count)| *self.hostile.entry(kind).or_default() += count);
         self.subscribers_on_several_addresses += other.subscribers_on_several_addresses;
         self.unreached = self.unreached.max(other.unreached);

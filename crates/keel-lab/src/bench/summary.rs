@@ -122,8 +122,9 @@ pub fn rows(report: &Report) -> Vec<(String, String)> {
     row(
         "checked",
         format!(
-            "{} flows swept, {} subscribers on several addresses; {} generator threads, 64-byte frames grown to {}",
+            "{} flows swept and {} not, {} subscribers on several addresses; {} generator threads, 64-byte frames grown to {}",
             traffic.flows_swept,
+            traffic.flows_unswept,
             traffic.subscribers_on_several_addresses,
             report.generator_threads,
             report.smallest_frame_bytes

@@ -161,6 +161,8 @@ impl Lane {
         subscriber.live -= 1;
         if !flow.floods {
             self.accounts.live -= 1;
+            let was_due = !flow.closing && flow.live_until > self.scenario.end();
+            self.record.unswept += u64::from(was_due && flow.stage != Stage::Swept);
             self.slice(flow.live_until).closed += 1;
         }
         self.hostility.remember(&flow);

@@ -1,6 +1,7 @@
 //! One wrong answer among thousands is caught, and called by its right name.
 
 use keel_load::{Breaches, Findings, FlowKey, SECOND, Side};
+use keel_load::{MILLISECOND, SECOND};
 
 use crate::nat::Nat;
 use crate::parsed::Parsed;
@@ -113,6 +114,33 @@ fn a_lost_flow_that_only_a_packet_from_outside_reveals() {
         nat.forward(frame)
     });
     assert_eq!(findings.breaches, Breaches { lost_flows: 1, ..NONE });
+}
+
+/// Were the sweep as fast as the load, the NAT would drop probes too, and flows that it has would be called lost.
+#[test]
+fn the_one_flow_that_an_overloaded_nat_has_really_lost() {
+    let rig = Rig::new(
+        r#"connections_per_s = 1000
+        timeouts = { udp_s = 5 }
+        class = [{ name = "chat", proto = "udp", share = 1.0, packets = [[19, 1.0]], gap_ms = 5 }]"#,
+    );
+    let (mut busy_until, mut earlier, mut lost) = (0, Vec::new(), None);
+    let findings = rig.judge(|nat, frame| {
+        // It carries 12,000 packets a second, of the 20,000 that it is offered.
+        if busy_until > frame.at + 2 * MILLISECOND {
+            return None;
+        }
+        busy_until = frame.at.max(busy_until) + SECOND / 12_000;
+        if earlier.is_empty() && frame.is_in(5.5..6.0) {
+            earlier = nat.flows.keys().copied().collect();
+        } else if lost.is_none() && frame.is_in(6.0..7.0) {
+            let recent = nat.flows.keys().copied().find(|key| earlier.binary_search(key).is_err());
+            lost = nat.flows.remove(&recent.unwrap());
+        }
+        nat.forward(frame)
+    });
+    assert_eq!(findings.breaches, Breaches { lost_flows: 1, ..NONE });
+    assert!(findings.missed.contains("loss") && findings.flows_swept > 3000 && findings.flows_unswept > 1);
 }
 
 #[test]
