@@ -1,7 +1,6 @@
 //! One wrong answer among thousands is caught, and called by its right name.
 
-use keel_load::{Breaches, Findings, FlowKey, SECOND, Side};
-use keel_load::{MILLISECOND, SECOND};
+use keel_load::{Breaches, Findings, FlowKey, MILLISECOND, SECOND, Side};
 
 use crate::nat::Nat;
 use crate::parsed::Parsed;
