@@ -4,13 +4,16 @@ use std::env;
 use std::ffi::{OsStr, OsString};
 use std::io::Write;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 
 /// A command for `program`, looked for in the `sbin` directories too.
 pub fn command(program: impl AsRef<OsStr>) -> Command {
-    let mut command = Command::new(program);
+    // Given a bare name and another PATH, the standard library would fork. In the bench that stops the generator for
+    // tens of milliseconds at every fault, and leaves all its memory to be faulted in again.
+    let mut command = Command::new(find(program.as_ref()).unwrap_or_else(|| program.as_ref().into()));
     command.env("PATH", search_path());
     // Nothing in a lab can reach a proxy, and etcd and curl would both try to.
     for variable in ["http_proxy", "HTTP_PROXY", "https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"] {
@@ -40,10 +43,16 @@ pub(super) fn run_with_input(command: &mut Command, input: &str) -> Result<Strin
 /// Fails unless every one of `programs` is installed.
 pub(crate) fn require_tools(programs: &[&str]) -> Result<()> {
     for program in programs {
-        let found = env::split_paths(&search_path()).any(|directory| directory.join(program).is_file());
-        ensure!(found, "`{program}` is not installed; scripts/setup installs all that the lab needs");
+        ensure!(
+            find(program.as_ref()).is_some(),
+            "`{program}` is not installed; scripts/setup installs all that the lab needs"
+        );
     }
     Ok(())
+}
+
+fn find(program: &OsStr) -> Option<PathBuf> {
+    env::split_paths(&search_path()).map(|directory| directory.join(program)).find(|path| path.is_file())
 }
 
 fn search_path() -> OsString {
