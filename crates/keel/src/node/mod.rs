@@ -10,6 +10,7 @@
 mod join;
 mod mailbox;
 mod pulse;
+mod seat;
 mod siblings;
 mod spares;
 mod survey;
