@@ -9,7 +9,7 @@ use keel_state::Time;
 use tracing::warn;
 
 /// A worker whose rounds are shorter than this is keeping up, however slow its CPU.
-const LONG_ROUND: Duration = Duration::from_micros(90);
+const LONG_ROUND: Duration = Duration::from_micros(300);
 const PROBE_EVERY: Duration = Duration::from_micros(500);
 /// Slow probes in a row before a move. Each move that does not help doubles this, up to the second figure.
 const PATIENCE: [u32; 2] = [3, 96];
