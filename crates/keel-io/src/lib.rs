@@ -12,6 +12,6 @@ pub use clock::uptime;
 pub use outbox::Outbox;
 pub use sorter::Sorter;
 pub use steering::{Instruction, steer};
-pub use thread::{hurry, pin, probe_core};
+pub use thread::{hurry, pin};
 pub use udp::{Inbox, MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket, Train};
 pub use wait::{Bell, wait_readable};

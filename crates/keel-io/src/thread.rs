@@ -2,7 +2,6 @@
 #![allow(unsafe_code)]
 
 use std::io;
-use std::time::{Duration, Instant};
 
 use nix::sched::{CpuSet, sched_setaffinity};
 use nix::unistd::Pid;
@@ -21,15 +20,4 @@ pub fn hurry() -> io::Result<()> {
     let result =
         unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, &priority) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
-}
-
-/// How long the core takes over some thousands of instructions that do nothing. That is half a microsecond, or
-/// nearly twice as long while its other hardware thread is busy.
-pub fn probe_core() -> Duration {
-    let start = Instant::now();
-    for _ in 0..200 {
-        // SAFETY: these instructions touch no register and no memory.
-        unsafe { std::arch::asm!(".rept 30", "nop", ".endr", options(nomem, nostack, preserves_flags)) };
-    }
-    start.elapsed()
 }

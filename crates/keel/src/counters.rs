@@ -36,8 +36,6 @@ pub enum Counter {
     HeartbeatBytes,
     /// A message was for a node that has since restarted or gone, or its datagram could not be sent.
     MessagesUnsent,
-    /// A worker moved to another of its CPUs, because something else was using the core.
-    CpuChanges,
     /// A datagram was in another version of the format.
     MessagesWrongFormat,
     /// A datagram was from or for a run of a node that is not the current one.

@@ -6,8 +6,6 @@ use nix::unistd::Pid;
 
 /// What one lane is trusted with. It can do more, but is then less punctual.
 const PACKETS_PER_LANE: f64 = 1.4e6;
-/// The most for one worker, where there are CPUs to spare.
-const ALTERNATIVES: usize = 2;
 /// For etcd, heartbeats and the bench itself.
 const SPARE: usize = 2;
 
@@ -18,8 +16,6 @@ pub struct Cores {
     pub for_lanes: Vec<usize>,
     /// One for each worker of each node, or none.
     pub for_workers: Vec<usize>,
-    /// The same number for each of those workers to move to. They are idle otherwise.
-    pub alternatives: Vec<usize>,
     before: CpuSet,
 }
 
@@ -38,12 +34,10 @@ impl Cores {
             if heavy && free.len() >= count + SPARE { free.split_off(free.len() - count) } else { Vec::new() }
         };
         let (for_lanes, for_workers) = (reserve(lanes), reserve(workers));
-        let each = (free.len().saturating_sub(3 * SPARE) / workers.max(1)).min(ALTERNATIVES);
-        let alternatives = free.split_off(free.len() - each * for_workers.len());
         let mut rest = CpuSet::new();
         free.iter().try_for_each(|&cpu| rest.set(cpu))?;
         sched_setaffinity(this_thread, &rest)?;
-        Ok(Self { lanes, for_lanes, for_workers, alternatives, before })
+        Ok(Self { lanes, for_lanes, for_workers, before })
     }
 }
 

@@ -108,7 +108,7 @@ fn build(
         return peer::build(scenario, site, cores);
     }
     let (nodes, workers) = (usize::from(options.nodes), usize::from(options.workers));
-    let mut spec = Spec { cpus: [&cores.for_workers[..], &cores.alternatives].concat(), ..Spec::new(nodes)? };
+    let mut spec = Spec { cpus: cores.for_workers.clone(), ..Spec::new(nodes)? };
     if options.subject != SubjectKind::Bare {
         spec.settings = settings_for(scenario, shard_count(nodes, workers, scenario.pool.len()))?;
     }

@@ -15,8 +15,8 @@ pub(super) fn node(node: &Node) -> Result<()> {
     within("node.workers", node.workers, 1..=MAX_WORKERS)?;
     within("node.port", node.port, 1..=u16::MAX - node.workers as u16)?;
     ensure!(
-        node.cpus.len().is_multiple_of(node.workers),
-        "`node.cpus` lists {} CPUs but `node.workers` is {}; list the same number for each worker",
+        node.cpus.is_empty() || node.cpus.len() == node.workers,
+        "`node.cpus` lists {} CPUs but `node.workers` is {}; list one for each worker, or none",
         node.cpus.len(),
         node.workers
     );

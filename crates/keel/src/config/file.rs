@@ -39,7 +39,7 @@ pub struct Node {
     /// Threads that handle packets.
     #[serde(default = "number::<_, 1>")]
     pub workers: usize,
-    /// The same number of CPUs for each worker, or none.
+    /// A CPU for each worker, or none.
     #[serde(default)]
     pub cpus: Vec<usize>,
     /// Whether datagrams are sent and received in trains.

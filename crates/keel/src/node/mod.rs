@@ -10,7 +10,6 @@
 mod join;
 mod mailbox;
 mod pulse;
-mod seat;
 mod siblings;
 mod spares;
 mod survey;

@@ -13,10 +13,10 @@ use keel_io::{Inbox, Socket, wait_readable};
 use keel_state::{
     Channel, Engine, Entry, Epoch, Member, NodeId, Output, Released, Report, ShardId, Tally, Time,
 };
+use tracing::warn;
 
 use super::mailbox::{Mailbox, Sender};
 use super::pulse;
-use super::seat::Seat;
 use super::siblings::Siblings;
 use super::spares::Spares;
 use crate::Counter;
@@ -98,7 +98,7 @@ pub(super) struct Worker {
     ingress: Ingress,
     inbox: Inbox,
     from_siblings: Vec<u8>,
-    cpus: Vec<usize>,
+    cpu: Option<usize>,
     /// Whether the peers' socket had more than the last read took, and when it last did not.
     behind: bool,
     caught_up_at: Time,
@@ -125,7 +125,7 @@ impl Worker {
             ingress: Ingress::new(&config.wire),
             inbox: Inbox::default(),
             from_siblings: Vec::new(),
-            cpus: config.node.cpus.iter().copied().skip(number).step_by(config.node.workers).collect(),
+            cpu: config.node.cpus.get(number).copied(),
             behind: false,
             caught_up_at: crate::now(),
             mail,
@@ -139,19 +139,20 @@ impl Worker {
     }
 
     pub fn run(mut self) {
-        let mut seat = Seat::take(std::mem::take(&mut self.cpus));
+        let pinned = self.cpu.is_some_and(|cpu| {
+            keel_io::pin(cpu)
+                .inspect_err(|error| warn!("cannot pin a worker to CPU {cpu} ({error}); check `node.cpus`"))
+                .is_ok()
+        });
         let (mut began, mut busy_at) = (crate::now(), Time::default());
         loop {
             self.fresh_until = began + self.hold;
-            if seat.is_none() || began.since(busy_at) > POLL {
+            if !pinned || began.since(busy_at) > POLL {
                 self.sleep(began);
             }
             began = crate::now();
-            if self.round(began)
-                && let Some(seat) = &mut seat
-            {
-                self.tally.add(Counter::CpuChanges, seat.reconsider(began, crate::now()).into());
-                while crate::now().since(began) < SHORTEST_ROUND {
+            if self.round(began) {
+                while pinned && crate::now().since(began) < SHORTEST_ROUND {
                     std::hint::spin_loop();
                 }
                 busy_at = crate::now();
