@@ -31,6 +31,9 @@ const POLL: Duration = Duration::from_micros(100);
 const SHORTEST_ROUND: Duration = Duration::from_micros(50);
 /// A worker whose peers' socket has not been empty for this long is overloaded, and not merely late.
 const OVERLOADED_AFTER: Duration = Duration::from_millis(20);
+/// Reads of one socket in a round. With only one, a worker that gets many short trains would spend its time on what
+/// each round costs, and get less done the more it was offered.
+const READS_IN_ROUND: usize = 4;
 /// Enough reads to empty a full socket, and a limit in case a flood keeps it full.
 const READS_TO_EMPTY: usize = 4096;
 
@@ -192,10 +195,10 @@ impl Worker {
         }
         self.engine.tick(now);
         let overloaded = now.since(self.caught_up_at) > OVERLOADED_AFTER && self.behind;
-        let mut busy = self.read_peers(overloaded) | self.read_siblings();
+        let mut busy = read_on(|| self.read_peers(overloaded)) | self.read_siblings();
         // Packets that other nodes have already spent time on come before new ones.
         if !self.behind {
-            busy |= self.read_tunnel();
+            busy |= read_on(|| self.read_tunnel());
         }
         if crate::now() > self.fresh_until {
             self.discard_queued_packets();
@@ -216,14 +219,14 @@ impl Worker {
         }
     }
 
-    fn read_peers(&mut self, overloaded: bool) -> bool {
+    fn read_peers(&mut self, overloaded: bool) -> Found {
         let more = self.sockets.link.socket().receive(&mut self.inbox);
         let now = crate::now();
         if !std::mem::replace(&mut self.behind, more) {
             self.caught_up_at = now;
         }
         if self.inbox.is_empty() {
-            return false;
+            return Found::Nothing;
         }
         let datagrams = self.inbox.trains().flat_map(|train| train.datagrams);
         let opened: Vec<_> = datagrams.filter_map(|datagram| self.sockets.link.open(datagram)).collect();
@@ -235,7 +238,7 @@ impl Worker {
             self.engine.shed(&mut post);
         }
         self.engine.handle_post(now, post, &mut self.sockets);
-        true
+        Found::Input { more }
     }
 
     fn read_siblings(&mut self) -> bool {
@@ -252,10 +255,10 @@ impl Worker {
         true
     }
 
-    fn read_tunnel(&mut self) -> bool {
-        self.tunnel.receive(&mut self.inbox);
+    fn read_tunnel(&mut self) -> Found {
+        let more = self.tunnel.receive(&mut self.inbox);
         if self.inbox.is_empty() {
-            return false;
+            return Found::Nothing;
         }
         let now = crate::now();
         if now > self.fresh_until {
@@ -263,20 +266,20 @@ impl Worker {
                 Counter::DropQueuedInStall,
                 self.inbox.trains().map(|train| train.datagrams.len()).sum(),
             );
-            return true;
+            return Found::Input { more };
         }
         let packets = self.ingress.packets(self.inbox.trains(), |frame| {
             let passed_on = self.pulse.try_send(pulse::Input::Frame(frame));
             self.tally.add(Counter::DropMisdirected, usize::from(!passed_on));
         });
         self.engine.handle_packets(now, packets, &mut self.sockets);
-        true
+        Found::Input { more }
     }
 
     /// Rule 10: a packet that was sent long ago must not come out as if it were new.
     fn discard_queued_packets(&mut self) {
-        for _ in 0..READS_TO_EMPTY {
-            if !(self.read_peers(true) | self.read_siblings() | self.read_tunnel()) {
+        for _ in 0..READS_TO_EMPTY / READS_IN_ROUND {
+            if !(read_on(|| self.read_peers(true)) | self.read_siblings() | read_on(|| self.read_tunnel())) {
                 break;
             }
         }
@@ -291,4 +294,22 @@ impl Worker {
         self.reports.extend(self.engine.poll_report().map(|report| (report.shard, report)));
         self.reports.retain(|_, &mut report| !self.pulse.try_send(pulse::Input::Report(report)));
     }
+}
+
+/// What one read of a socket brought.
+enum Found {
+    Nothing,
+    Input { more: bool },
+}
+
+/// Reads until the socket is empty or has had its share of the round, and returns whether there was any input.
+fn read_on(mut read: impl FnMut() -> Found) -> bool {
+    for reads in 0..READS_IN_ROUND {
+        match read() {
+            Found::Nothing => return reads > 0,
+            Found::Input { more: false } => break,
+            Found::Input { more: true } => {}
+        }
+    }
+    true
 }
