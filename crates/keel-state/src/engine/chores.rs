@@ -9,6 +9,9 @@ use crate::{Event, NetworkFunction, ShardId, Slot, Time, Transaction};
 const TURN: Duration = Duration::from_millis(3);
 /// And this often while it is idle.
 const IDLE_TURN: Duration = Duration::from_millis(50);
+/// Shards that are behind get one more turn in each step, and another for each of these that the step took. The table
+/// of an overloaded worker would otherwise fill with records that have expired.
+const CATCH_UP: Duration = Duration::from_micros(100);
 /// Between two pieces of work: the least, and the most while a copy is being made.
 const SHORTEST_STEP: Duration = Duration::from_micros(50);
 const COPY_STEP: Duration = Duration::from_millis(1);
@@ -37,11 +40,12 @@ impl<F: NetworkFunction> Engine<F> {
             return;
         }
         self.chores.done_at = now;
-        if let Some(shard) = self.chores.behind.pop() {
-            self.expire(now, shard);
-        }
         // Time that was not used is not saved up: a burst of either kind of work would delay packets.
         let elapsed = elapsed.min(TURN);
+        for _ in 0..=elapsed.subsec_nanos() / CATCH_UP.subsec_nanos() {
+            let Some(shard) = self.chores.behind.pop() else { break };
+            self.expire(now, shard);
+        }
         for _ in
             0..(self.active.len() * elapsed.subsec_nanos() as usize).div_ceil(TURN.subsec_nanos() as usize)
         {
