@@ -84,7 +84,7 @@ impl<'a> Delta<'a> {
             *halves += shuffle(cast(packed), 1, changed);
             at += 2 * changed.count_ones() as usize;
         }
-        R::read_from_prefix(&cast::<_, [u8; RECORD_BYTES]>(halves)).ok().expect("a record fits").0
+        R::read_from_prefix(&cast::<_, [u8; RECORD_BYTES]>(halves)).expect("a record fits").0
     }
 }
 

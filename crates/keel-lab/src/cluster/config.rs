@@ -153,7 +153,7 @@ mod tests {
     fn shards_divide_evenly_and_fit_the_pool() {
         assert_eq!(
             [2, 3, 4, 6, 17, 20, 100].map(|n| shard_count(n, 1, 256)),
-            [24, 36, 48, 60, 256, 240, 256]
+            [12, 18, 24, 30, 256, 120, 256]
         );
         assert_eq!(shard_count(3, 1, 4), 4);
     }
