@@ -47,7 +47,31 @@ up is cleared and kept. The rate of a planned move was then chosen on `harborlin
 
 In the first two, moves towards the resumed node took the allowance from shards that had one copy. The limit is 10 s.
 
+That slower rate was needed only because a new backup indexed every record as it came. Planned moves now copy at the full
+rate again ([0012](0012-half-a-core.md)).
+
+## A second pass
+With the phases of a round timed, three nodes at pace 1 spent, in ns a packet: 180 processing handed-off packets and applying
+batches, 88 on packets from the wire, 70 receiving, 65 sending to peers, 67 releasing and sending to routers, 45 on
+expiry, 33 fetching the records of batches, 15 sealing batches and 9 decrypting. These steps were not timed one by one.
+
+| What we saw | Change |
+|---|---|
+| Packets that had been acknowledged waited for all the rest of the round | Take acknowledgements first, and send at once |
+| Each datagram was a burst of its own, and each batch of six changes waited for its own cache misses | Sort a round's datagrams first. Batches are fetched while packets are processed |
+| The loops over a delta's words ended at a point that could not be predicted | Deltas of 16-bit halves, packed with one shuffle for every eight. About 1 byte more a packet |
+| A router that is on both networks got two trains; trains ended at 64 | One train for each tunnel, of up to 128 |
+| 6 packets to a batch | Half as many shards |
+| AES as the hash of a flow cost 50 instructions | Two multiplications under a secret. That is weaker against someone who can time lookups, and a subscriber's quota bounds the harm |
+| With blocks of one port, 13% of the time went to the permutation of free blocks and to three lists | A bitmap with counts, and a block's links side by side. The median in `hot-pool.toml` fell from 0.63 to 0.35 ms |
+| In overload a round read 32 trains however short they were, so that more load meant less done: 4.1 to 5.3 M packets/s of 16 M offered | Read up to four times. 5.9 to 6.5 M; 5.0 M once expiry was made to keep up as well |
+| etcd used 0.4 of a core doing nothing | Give it one thread: 0.2 |
+
+Together they took what four nodes carry without loss on the Xeon from about 5 M packets/s to 7 M.
+
 ## What failed, and wrong guesses
+- The second pass set out to cut instructions by a quarter, and cut 3%: 2,052 to 1,985 a packet, with no change in time in
+  memory. The gain came from fewer and longer trains, and from waiting less.
 - Non-temporal and second-level prefetches, to spare the first-level cache: the same, or worse.
 - The `aes` crate's 0.9 was 10% slower than 0.8 here.
 - Computing a shard's number in place of looking it up gained nothing.
@@ -63,8 +87,7 @@ In the first two, moves towards the resumed node took the allowance from shards 
   of four, and copy half of all flows besides.
 
 ## Where it is now
-At saturation about 70% of a worker's time is in user space and 26% in the kernel. The profile is flat, and most of the
-user time is spent waiting for memory.
-
-Leads: one batch in flight did better at the edge of overload (0010), and limits between 1 and 8 were not tried. With
-everything squeezed onto 5 CPUs and a quarter of the table, batches grew and a core carried 1.6 M packets/s.
+At 1.75 M packets/s a worker on the Xeon spends 60% of its time in Keel, 33% in the kernel and 5% copying and allocating.
+No line has over 2.1%. The largest are the three prefetches that every packet needs, of a bucket, its record and the
+backup's record, which wait for page walks: 5.4% together. On the EPYC a send costs about 8 µs, twice as much, and a round has
+four.
