@@ -11,8 +11,8 @@ build: setup
 demo: build
 	$(SUDO) $(RELEASE)/keel-lab demo
 
-# The best pace at which harborline.toml has passed; see docs/performance.md.
-PACE := 0.5
+# The best pace at which both harborline workloads have passed; see docs/performance.md.
+PACE := 0.7
 
 # A missed limit (status 3) is listed, but only a breach fails.
 bench: build
