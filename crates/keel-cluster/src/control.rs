@@ -9,7 +9,7 @@ use tracing::{error, info, warn};
 use crate::detector::Detector;
 use crate::heartbeat::{Heartbeat, View};
 use crate::steward::{Step, Steward};
-use crate::{Failover, Health, Map, Members, Placement, Proposal, Registration, Rewrite, Settings};
+use crate::{Failover, Health, Layout, Map, Members, Placement, Proposal, Registration, Rewrite, Settings};
 
 /// A write that was sent to a dying etcd leader is never answered, so it is simply sent again, this often.
 const RETRY: Duration = Duration::from_millis(20);
@@ -36,6 +36,8 @@ pub enum Action {
     Abandon(ShardId, Epoch),
     /// Give every worker these [detours](keel_state::Engine::set_detours).
     Detour(Vec<(NodeId, Member)>),
+    /// Keep tables for this many shards: its own, and those that one failure would add.
+    Provide(usize),
     /// Ask etcd for these changes, and pass back whatever entries it answers with.
     Propose(Proposal),
 }
@@ -59,6 +61,9 @@ pub struct Control {
     members: Members,
     members_changed_at: Time,
     placement: Placement,
+    /// When it may next be worked out.
+    place_at: Time,
+    placement_is_stale: bool,
     detector: Detector,
     map: Map,
     /// Whether etcd's map has been read whole, and then whether it was behind ours.
@@ -70,6 +75,9 @@ pub struct Control {
     stranded: Vec<(ShardId, Epoch)>,
     detours: Vec<(NodeId, Member)>,
     beat_at: Time,
+    beats: usize,
+    /// Whether the node has been told how many tables this placement needs.
+    provided: bool,
     /// For each peer, the heartbeats in a row at which its map was behind ours.
     lagging: BTreeMap<NodeId, usize>,
     answers_due: Vec<NodeId>,
@@ -87,7 +95,9 @@ impl Control {
             settings,
             members: Members::default(),
             members_changed_at: now,
-            placement: Placement::new([], settings.shards),
+            placement: Placement::default(),
+            place_at: now,
+            placement_is_stale: true,
             detector: Detector::new(me.member.node, &settings, now),
             map: Map::new(settings.shards),
             store_is_behind: None,
@@ -98,6 +108,8 @@ impl Control {
             stranded: Vec::new(),
             detours: Vec::new(),
             beat_at: now,
+            beats: 0,
+            provided: false,
             lagging: BTreeMap::new(),
             answers_due: Vec::new(),
             plan_at: now,
@@ -108,20 +120,25 @@ impl Control {
         control
     }
 
-    /// Takes in a registration from etcd, and returns whether it was news.
+    /// Takes in a registration from etcd, and returns whether it told of a run that has begun or is gone.
     pub fn handle_registration(&mut self, now: Time, registration: &Registration) -> bool {
+        let member = registration.member;
+        let run = |node: &Registration| (node.member, node.gone);
+        let is_known = self.members.get(member.node).map(run) == Some(run(registration));
         if !self.members.learn(registration) {
             return false;
         }
-        let member = registration.member;
+        self.plan_at = now;
+        if is_known {
+            info!(node = registration.name, "its duty is now to {:?}", registration.duty);
+            return false;
+        }
         if registration.gone {
             self.detector.forget(member.node);
         } else if member.node != self.me.node {
             self.detector.watch(now, member);
         }
-        self.placement =
-            Placement::new(self.members.iter().map(|node| node.member.node), self.settings.shards);
-        (self.members_changed_at, self.plan_at) = (now, now);
+        (self.members_changed_at, self.placement_is_stale) = (now, true);
         true
     }
 
@@ -203,13 +220,30 @@ impl Control {
 
     /// Whether routers should send packets here.
     pub fn readiness(&self) -> Readiness {
-        if !self.working || self.detector.in_contact().next().is_none() || !self.map.is_complete() {
+        if !self.working
+            || self.detector.in_contact().next().is_none()
+            || !self.map.is_complete()
+            || self.is_drained()
+        {
             Readiness::Withdrawn
         } else if self.is_current() {
             Readiness::Ready
         } else {
             Readiness::Unsure
         }
+    }
+
+    /// Whether this node is to give up its shards, and has.
+    pub fn is_drained(&self) -> bool {
+        self.members.is_draining(self.me.node)
+            && self.map.is_complete()
+            && self.detector.partners().is_empty()
+    }
+
+    /// The most shards that one more failure would add to those that it holds now.
+    pub fn shards_to_inherit(&self) -> usize {
+        let up = |node| !self.members.is_draining(node) && self.health(node).is_none_or(Health::in_contact);
+        self.placement.burden(self.me.node, self.settings.copies, up).1
     }
 
     /// Whether another process has registered under this node's name, or an operator has declared it gone.
@@ -244,6 +278,10 @@ impl Control {
             .iter()
             .filter(|&(shard, entry)| entry.is_some_and(|entry| steward.is_misplaced(shard, entry)))
             .count()
+    }
+
+    fn is_calm(&self, now: Time) -> bool {
+        now.since(self.members_changed_at) >= CALM_AFTER && !self.placement_is_stale
     }
 
     fn is_current(&self) -> bool {
@@ -284,12 +322,30 @@ impl Control {
             reports: &self.reports,
             stopped: &self.stopped,
             now,
-            calm: now.since(self.members_changed_at) >= CALM_AFTER,
+            calm: self.is_calm(now),
+        }
+    }
+
+    /// In a large cluster this takes milliseconds, so it is not done for each of many nodes that start together.
+    fn place(&mut self, now: Time) {
+        if !self.placement_is_stale || now < self.place_at {
+            return;
+        }
+        (self.place_at, self.placement_is_stale) = (now + CALM_AFTER / 2, false);
+        let layout = Layout::new(self.members.all());
+        if layout != *self.placement.layout() {
+            (self.placement, self.provided) = (Placement::new(layout, self.settings.shards), false);
         }
     }
 
     fn plan(&mut self, now: Time) {
         self.plan_at = now + RETRY;
+        self.place(now);
+        if self.is_calm(now) && !std::mem::replace(&mut self.provided, true) {
+            let (held, more) = self.placement.burden(self.me.node, self.settings.copies, |_| true);
+            self.actions.push_back(Action::Provide(held + more));
+        }
+        self.detector.set_partners(self.map.partners_of(self.me));
         let steward = self.steward(now);
         let stranded = |(shard, entry): (ShardId, Option<&Entry>)| {
             entry.filter(|entry| steward.is_stranded(shard, entry)).map(|entry| (shard, entry.epoch))
@@ -346,16 +402,17 @@ impl Control {
         evicted.map(|member| Failover { member, life: life(member) }).collect()
     }
 
-    /// Sends heartbeats: to everyone when they are due or there is `news`, and otherwise to those who asked.
+    /// Sends heartbeats: to close peers at each beat or when there is `news`, to the rest in turn, and to any who asked.
     fn beat(&mut self, now: Time, news: bool) {
         let regular = now >= self.beat_at;
         if regular {
-            self.beat_at = now + self.settings.heartbeat;
+            (self.beat_at, self.beats) = (now + self.settings.heartbeat, self.beats + 1);
         } else if !news && self.answers_due.is_empty() {
             return;
         }
         let view = View {
             hears: self.detector.in_contact().map(|peer| peer.member.node).collect(),
+            partners: self.detector.partners().to_vec(),
             height: self.map.height(),
             store_is_behind: self.store_is_behind(),
             ready: self.readiness() != Readiness::Withdrawn,
@@ -365,13 +422,16 @@ impl Control {
         let mut heartbeat = Heartbeat { stamp: now.as_nanos(), urgent: news, view, ..Heartbeat::default() };
         for peer in self.detector.peers() {
             let node = peer.member.node;
-            if !(regular || news || self.answers_due.contains(&node)) {
+            let close = self.detector.is_close(peer);
+            let its_turn =
+                (self.beats + node.index() + self.me.node.index()).is_multiple_of(self.detector.period());
+            if !(close && (regular || news) || regular && its_turn || self.answers_due.contains(&node)) {
                 continue;
             }
             let lagging = self.lagging.entry(node).or_default();
-            let behind = peer.health.in_contact() && peer.view.height < self.map.height();
+            let behind = close && peer.health.in_contact() && peer.view.height < self.map.height();
             *lagging = if behind { *lagging + usize::from(regular) } else { 0 };
-            heartbeat.echo = peer.stamp;
+            (heartbeat.echo, heartbeat.close) = (peer.stamp, peer.close_since.is_some());
             // Its own watch is usually quicker, so it is given two heartbeats' start.
             heartbeat.entries =
                 lagging.checked_sub(2).map_or(Vec::new(), |page| self.map.page(page, ENTRIES_IN_HEARTBEAT));

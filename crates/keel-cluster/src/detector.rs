@@ -1,4 +1,7 @@
 //! Decides which peers have failed. It never does so on this node's word alone.
+//!
+//! Only a node's partners, with which it shares shards, can act on its failure, so only they need to hear from it
+//! at every beat. The rest take turns. A node's heartbeats therefore do not grow with the cluster.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +18,8 @@ const LONGEST_PROBATION: Duration = Duration::from_secs(16);
 const FORGIVEN_AFTER: Duration = Duration::from_secs(30);
 /// In timeouts: how long the loser of a broken link leaves it to the winner, who may be unable to act.
 const LOSER_WAITS: u32 = 16;
+/// Peers that are not close and get a heartbeat at each beat, at most. In a cluster this small, all do.
+const TURNS_IN_BEAT: usize = 8;
 
 /// What one node thinks of another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +51,11 @@ pub(crate) struct Peer {
     pub stamp: Option<u64>,
     /// Our newest heartbeat that it has echoed.
     echoed: Option<Time>,
+    /// When its newest heartbeat came.
+    heard_at: Time,
+    /// Since when this node has wanted to hear from it at every beat, and whether it wants the same.
+    pub close_since: Option<Time>,
+    wants_close: bool,
     /// When contact was made or lost.
     changed_at: Time,
     probation: Duration,
@@ -53,7 +63,9 @@ pub(crate) struct Peer {
 
 pub(crate) struct Detector {
     me: NodeId,
+    heartbeat: Duration,
     timeout: Duration,
+    partners: Vec<NodeId>,
     peers: BTreeMap<NodeId, Peer>,
     last_run: Time,
     /// When this node last woke from a stall. Silence before then was its own doing.
@@ -69,7 +81,16 @@ impl Opinions for Detector {
 
 impl Detector {
     pub fn new(me: NodeId, settings: &Settings, now: Time) -> Self {
-        Self { me, timeout: settings.timeout, peers: BTreeMap::new(), last_run: now, woke_at: now }
+        let Settings { heartbeat, timeout, .. } = *settings;
+        Self {
+            me,
+            heartbeat,
+            timeout,
+            partners: Vec::new(),
+            peers: BTreeMap::new(),
+            last_run: now,
+            woke_at: now,
+        }
     }
 
     /// Starts to watch a member, in place of any earlier run of its node.
@@ -77,11 +98,22 @@ impl Detector {
         let earlier = self.peers.get(&member.node);
         let probation = earlier.map_or(PROBATION, |earlier| earlier.probation);
         // It has yet to learn of us, too.
-        let changed_at = now + 4 * self.timeout;
+        let changed_at = now + 4 * self.timeout + self.slack();
         let (health, view) = (Health::Suspected, View::default());
         self.peers.insert(
             member.node,
-            Peer { member, health, view, stamp: None, echoed: None, changed_at, probation },
+            Peer {
+                member,
+                health,
+                view,
+                stamp: None,
+                echoed: None,
+                heard_at: now,
+                close_since: None,
+                wants_close: false,
+                changed_at,
+                probation,
+            },
         );
     }
 
@@ -101,12 +133,31 @@ impl Detector {
         self.peers.get(&node)
     }
 
+    /// The nodes with which this one shares a shard, in order.
+    pub fn partners(&self) -> &[NodeId] {
+        &self.partners
+    }
+
+    pub fn set_partners(&mut self, partners: Vec<NodeId>) {
+        self.partners = partners;
+    }
+
+    /// Whether a peer gets a heartbeat at every beat.
+    pub fn is_close(&self, peer: &Peer) -> bool {
+        self.period() == 1 || peer.close_since.is_some() || peer.wants_close && peer.health.in_contact()
+    }
+
+    /// Every peer gets a heartbeat at least once in this many beats.
+    pub fn period(&self) -> usize {
+        self.peers.len().div_ceil(TURNS_IN_BEAT).max(1)
+    }
+
     /// Returns false for a heartbeat that is from a stranger, or was overtaken.
     pub fn hear(&mut self, now: Time, from: Member, heartbeat: &Heartbeat) -> bool {
         let Some(peer) = self.peers.get_mut(&from.node) else { return false };
         let news = peer.member == from && Some(heartbeat.stamp) >= peer.stamp;
         if news {
-            peer.stamp = Some(heartbeat.stamp);
+            (peer.stamp, peer.heard_at, peer.wants_close) = (Some(heartbeat.stamp), now, heartbeat.close);
             peer.echoed = peer.echoed.max(heartbeat.echo.map(Time::from_nanos).filter(|&echo| echo <= now));
             peer.view.clone_from(&heartbeat.view);
         }
@@ -124,18 +175,22 @@ impl Detector {
             self.woke_at = now;
         }
         self.last_run = now;
-        let before: Vec<_> = self.peers().map(|peer| (peer.member.node, peer.health)).collect();
-        self.follow_contact(now);
-        for &(node, _) in &before {
-            let health = self.judge(now, &self.peers[&node]);
-            self.peers.entry(node).and_modify(|peer| peer.set_health(health));
+        let mut before = self.follow_contact(now);
+        self.draw_close(now);
+        for peer in self.peers().filter(|peer| peer.health != Health::Settled || !peer.view.ready) {
+            before.entry(peer.member.node).or_insert(peer.health);
+        }
+        for node in before.keys() {
+            let health = self.judge(now, &self.peers[node]);
+            self.peers.entry(*node).and_modify(|peer| peer.set_health(health));
         }
         before.into_iter().filter(|(node, was)| self.peers[node].health != *was).collect()
     }
 
     /// When the next peer will be suspected, if it stays silent.
     pub fn deadline(&self) -> Option<Time> {
-        self.in_contact().filter_map(|peer| Some(peer.echoed?.max(self.woke_at) + self.timeout)).min()
+        let excused_until = self.woke_at + self.timeout;
+        self.in_contact().filter_map(|peer| self.answers_until(peer)).min().map(|it| it.max(excused_until))
     }
 
     /// For each peer that is out of contact, one that is in contact with both of us.
@@ -150,14 +205,46 @@ impl Detector {
         self.peers().filter(|peer| !peer.health.in_contact()).filter_map(detour).collect()
     }
 
-    fn follow_contact(&mut self, now: Time) {
+    /// How much longer a peer that is not close may be silent: two of its turns.
+    fn slack(&self) -> Duration {
+        2 * (self.period() as u32 - 1) * self.heartbeat
+    }
+
+    /// A peer must speak, and must show that it hears. An echo is up to two beats old when it comes.
+    fn answers_until(&self, peer: &Peer) -> Option<Time> {
+        let echoed = peer.echoed? + 2 * self.heartbeat;
+        let distant = (peer.heard_at + self.slack()).min(echoed + 2 * self.slack());
+        // It takes a moment to learn that it has become close.
+        let close = peer.close_since.map(|since| peer.heard_at.min(echoed).max(since + self.timeout));
+        Some(close.map_or(distant, |close| close.min(distant)) + self.timeout)
+    }
+
+    /// Partners are close, and so are the witnesses for any partner that is out of contact.
+    fn draw_close(&mut self, now: Time) {
+        let lost = self
+            .partners
+            .iter()
+            .filter_map(|node| self.peers.get(node))
+            .filter(|peer| !peer.health.in_contact());
+        let mut close: Vec<_> =
+            lost.flat_map(|peer| &peer.view.partners).chain(&self.partners).copied().collect();
+        close.sort_unstable();
+        for (node, peer) in &mut self.peers {
+            peer.close_since = close.binary_search(node).ok().map(|_| peer.close_since.unwrap_or(now));
+        }
+    }
+
+    /// Returns the peers with which contact was made or lost, each with the health that it had.
+    fn follow_contact(&mut self, now: Time) -> BTreeMap<NodeId, Health> {
         let excused = now.since(self.woke_at) < self.timeout;
-        let mut regained = false;
-        for peer in self.peers.values_mut() {
-            let answers = peer.echoed.is_some_and(|echoed| now.since(echoed) < self.timeout);
+        let answers: Vec<_> = self.peers().map(|peer| self.answers_until(peer) > Some(now)).collect();
+        let (mut before, mut regained) = (BTreeMap::new(), false);
+        for ((&node, peer), answers) in self.peers.iter_mut().zip(answers) {
             if answers && !peer.health.in_contact() {
+                before.insert(node, peer.health);
                 (peer.health, peer.changed_at, regained) = (Health::Returning, now, true);
             } else if !answers && !excused && peer.health.in_contact() {
+                before.insert(node, peer.health);
                 (peer.health, peer.changed_at) = (Health::Suspected, now);
             } else if answers && now.since(peer.changed_at) > FORGIVEN_AFTER {
                 peer.probation = PROBATION;
@@ -166,10 +253,12 @@ impl Detector {
         if regained {
             // A partition is healing, and its peers come back one by one. The first must not be taken for a
             // witness against the rest.
+            let wait_until = now + self.timeout / 2 + self.slack() / 2;
             for peer in self.peers.values_mut().filter(|peer| !peer.health.in_contact()) {
-                peer.changed_at = peer.changed_at.max(now + self.timeout / 2);
+                peer.changed_at = peer.changed_at.max(wait_until);
             }
         }
+        before
     }
 
     fn judge(&self, now: Time, peer: &Peer) -> Health {
@@ -184,11 +273,15 @@ impl Detector {
         // A witness has heard from us since the suspicion began and since our last stall, and we from it. Were
         // we the one that is cut off or deaf, there would be none, and we would strand the only copy.
         let since = peer.changed_at.max(self.woke_at);
-        let witnesses = || self.in_contact().filter(|witness| witness.echoed >= Some(since));
+        // In a large cluster only its partners hear from it often enough to say, if any of them can be asked.
+        let watches = |witness: &Peer| peer.view.partners.contains(&witness.member.node);
+        let anyone = self.period() == 1 || !self.in_contact().any(watches);
+        let jury = || self.in_contact().filter(|witness| anyone || watches(witness));
+        let witnesses = || jury().filter(|witness| witness.echoed >= Some(since));
         let agreeing = witnesses().filter(|witness| !witness.view.hears.contains(peer.member.node)).count();
         if now.since(self.woke_at) < self.timeout || witnesses().next().is_none() {
             Health::Suspected
-        } else if 2 * agreeing > self.in_contact().count() {
+        } else if 2 * agreeing > jury().count() {
             Health::Failed
         } else if lasted < self.timeout {
             // The others may be about to agree.

@@ -11,6 +11,8 @@ pub(crate) struct Heartbeat {
     pub echo: Option<u64>,
     /// The sender wants an answer at once.
     pub urgent: bool,
+    /// The sender wants to hear from the receiver at every beat.
+    pub close: bool,
     pub view: View,
     /// Part of the map, for a receiver that has fallen behind and may not be able to reach etcd.
     pub entries: Vec<(ShardId, Entry)>,
@@ -21,6 +23,8 @@ pub(crate) struct Heartbeat {
 pub(crate) struct View {
     /// The nodes with which the sender is in contact.
     pub hears: NodeSet,
+    /// The nodes with which it shares a shard. They watch it closely, and are asked if it is suspected.
+    pub partners: Vec<NodeId>,
     /// The height of its map.
     pub height: u64,
     /// It has found that etcd's map went backwards.

@@ -1,6 +1,6 @@
 //! A node's knowledge of the map, which only ever moves forward.
 
-use keel_state::{Entry, ShardId, Time};
+use keel_state::{Entry, Member, NodeId, ShardId, Time};
 
 /// The newest entry known for each shard.
 #[derive(Clone, Debug)]
@@ -8,12 +8,13 @@ pub struct Map {
     /// Each with the time it was learnt.
     entries: Vec<Option<(Entry, Time)>>,
     height: u64,
+    known: usize,
 }
 
 impl Map {
     /// A map with no entries.
     pub fn new(shards: usize) -> Self {
-        Self { entries: vec![None; shards], height: 0 }
+        Self { entries: vec![None; shards], height: 0, known: 0 }
     }
 
     /// Takes in a committed entry, and returns whether it was news.
@@ -23,6 +24,7 @@ impl Map {
         let news = entry.epoch.0 > epoch && entry.is_well_formed();
         if news {
             self.height += u64::from(entry.epoch.0 - epoch);
+            self.known += usize::from(known.is_none());
             *known = Some((entry.clone(), now));
         }
         news
@@ -38,6 +40,17 @@ impl Map {
         (0..self.entries.len() as u16).map(|shard| (ShardId(shard), self.get(ShardId(shard))))
     }
 
+    /// The nodes with which `member` shares a shard, in order.
+    pub(crate) fn partners_of(&self, member: Member) -> Vec<NodeId> {
+        let shared =
+            self.iter().filter_map(|(_, entry)| entry).filter(|entry| entry.holder(member).is_some());
+        let mut partners: Vec<_> = shared.flat_map(Entry::holders).map(|holder| holder.member.node).collect();
+        partners.retain(|&node| node != member.node);
+        partners.sort_unstable();
+        partners.dedup();
+        partners
+    }
+
     /// The sum of the epochs. A node with a lower height than another is missing something.
     pub fn height(&self) -> u64 {
         self.height
@@ -45,7 +58,7 @@ impl Map {
 
     /// Whether every shard has an entry.
     pub fn is_complete(&self) -> bool {
-        self.entries.iter().all(Option::is_some)
+        self.known == self.entries.len()
     }
 
     /// Whether a linearizable read of the whole store, begun at `asked_at`, lacks something that was known by

@@ -19,13 +19,51 @@ pub struct Registration {
     pub workers: usize,
     /// An operator has declared that this run is over and will not be back (rule 11).
     pub gone: bool,
+    /// Nodes of one zone may fail together, so a shard's copies go to different ones.
+    pub zone: Option<String>,
+    /// Whether it is to have shards.
+    pub duty: Duty,
+    /// How many times `duty` has changed in this run.
+    pub revision: u32,
+}
+
+/// Whether a node is to have shards. One that is not gives them up, unless too few others are left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Duty {
+    /// It is.
+    Serve,
+    /// Not until an operator says so, even if it restarts.
+    Drain,
+    /// Not for the rest of this run, which is about to end.
+    Leave,
 }
 
 impl Registration {
+    /// A node that has just started, in no zone.
+    pub fn new(member: Member, name: &str, address: SocketAddrV4, workers: usize) -> Self {
+        Self {
+            member,
+            name: name.to_owned(),
+            address,
+            workers,
+            gone: false,
+            zone: None,
+            duty: Duty::Serve,
+            revision: 0,
+        }
+    }
+
+    /// The same run with another duty.
+    pub fn with_duty(&self, duty: Duty) -> Self {
+        Self { duty, revision: self.revision + 1, ..self.clone() }
+    }
+
     /// Whether this is later news of the same node than `old`. An id is never given to a second name, except by
     /// an etcd that has forgotten the first, whose node must not take that for its own replacement.
     pub fn supersedes(&self, old: &Self) -> bool {
-        self.name == old.name && (self.member.incarnation, self.gone) > (old.member.incarnation, old.gone)
+        let age = |node: &Self| (node.member.incarnation, node.gone, node.revision);
+        self.name == old.name && age(self) > age(old)
     }
 }
 
@@ -53,6 +91,16 @@ impl Members {
         self.0.values()
     }
 
+    /// A node's newest registration.
+    pub fn get(&self, node: NodeId) -> Option<&Registration> {
+        self.0.get(&node)
+    }
+
+    /// Whether a node is to give up its shards.
+    pub fn is_draining(&self, node: NodeId) -> bool {
+        self.get(node).is_some_and(|node| node.duty != Duty::Serve)
+    }
+
     /// Whether this run of a node is known to be over. Unlike a suspicion, that is never wrong.
     pub fn has_ended(&self, member: Member) -> bool {
         self.0.get(&member.node).is_some_and(|newest| {
@@ -72,7 +120,7 @@ mod tests {
 
     fn run_of(name: &str, incarnation: u64) -> Registration {
         let (member, address) = (Member { node: NodeId(0), incarnation }, "192.0.2.10:7400".parse().unwrap());
-        Registration { member, name: name.to_owned(), address, workers: 1, gone: false }
+        Registration::new(member, name, address, 1)
     }
 
     #[test]

@@ -11,7 +11,7 @@ pub struct Settings {
     pub copies: usize,
     /// Between heartbeats.
     pub heartbeat: Duration,
-    /// A peer that has echoed no heartbeat this recent is suspected.
+    /// A partner that has been silent for this long is suspected.
     pub timeout: Duration,
     /// How long a shard that lost its state stays closed (rule 11).
     pub rest: Duration,

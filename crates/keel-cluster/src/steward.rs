@@ -130,11 +130,12 @@ impl Steward<'_> {
 
     /// Whether this node owns the shard, and it is not where it should be.
     pub fn is_misplaced(&self, shard: ShardId, entry: &Entry) -> bool {
-        let wanted = || self.reachable(shard).take(self.settings.copies);
-        entry.owner.member == self.me
-            && (wanted().next() != Some(self.me)
-                || entry.holders().count() != wanted().count()
-                || wanted().any(|member| entry.holder(member).is_none()))
+        entry.owner.member == self.me && {
+            let wanted = self.choose(shard, Vec::new(), |_| true);
+            wanted.first() != Some(&self.me)
+                || entry.holders().count() != wanted.len()
+                || wanted.iter().any(|&member| entry.holder(member).is_none())
+        }
     }
 
     /// A report from another epoch says nothing about this one.
@@ -159,17 +160,27 @@ impl Steward<'_> {
         })
     }
 
+    /// Makes up `chosen` to the number of copies, from the reachable nodes that are `fit`. One that is draining is a
+    /// last resort.
+    fn choose(&self, shard: ShardId, mut chosen: Vec<Member>, fit: impl Fn(Member) -> bool) -> Vec<Member> {
+        for draining in [false, true] {
+            let candidates = self
+                .reachable(shard)
+                .filter(|&member| fit(member) && self.members.is_draining(member.node) == draining);
+            self.placement.fill(&mut chosen, self.settings.copies, candidates, |member| member.node);
+        }
+        chosen
+    }
+
     /// The entry after `old`, with this node as owner, `kept` carried over, and empty backups to make up the
     /// number. With no backup to be had there is no entry: the shard stalls rather than run on one copy.
     fn successor(&self, shard: ShardId, old: &Entry, mut kept: Vec<Holder>, cause: Cause) -> Option<Entry> {
         let epoch = old.epoch.next();
         let owner = old.holder(self.me).expect("only a holder writes a successor");
-        let taken =
-            |member: &Member| *member == self.me || kept.iter().any(|kept| kept.member.node == member.node);
-        let mut candidates: Vec<_> = self.reachable(shard).filter(|member| !taken(member)).collect();
-        candidates.sort_by_key(|&member| self.health(member) != Health::Settled);
-        let missing = (self.settings.copies - 1).saturating_sub(kept.len());
-        kept.extend(candidates.into_iter().take(missing).map(|member| Holder { member, since: epoch }));
+        let holders = std::iter::once(self.me).chain(kept.iter().map(|kept| kept.member)).collect();
+        let holders = self.choose(shard, holders, |member| self.health(member) == Health::Settled);
+        let new = self.choose(shard, holders, |_| true).split_off(1 + kept.len());
+        kept.extend(new.into_iter().map(|member| Holder { member, since: epoch }));
         (!kept.is_empty()).then_some(Entry { epoch, owner, backups: kept, cause, ..*old })
     }
 
@@ -228,9 +239,8 @@ impl Steward<'_> {
         if !(stopped || self.calm && steady && all_complete(entry, complete)) {
             return None;
         }
-        let fit =
-            |member: &Member| entry.holder(*member).is_some() || self.health(*member) == Health::Settled;
-        let wanted: Vec<_> = self.reachable(shard).filter(fit).take(self.settings.copies).collect();
+        let fit = |member| entry.holder(member).is_some() || self.health(member) == Health::Settled;
+        let wanted = self.choose(shard, Vec::new(), fit);
         let mut next = Entry { epoch: entry.epoch.next(), cause: Cause::Move, ..entry.clone() };
         let heir = entry.backups.iter().position(|backup| Some(&backup.member) == wanted.first());
         let heir = heir.filter(|&at| self.health(entry.backups[at].member) == Health::Settled);
@@ -267,9 +277,9 @@ impl Steward<'_> {
     /// An empty shard, for a new cluster or in place of one that is `lost`.
     fn create(&self, shard: ShardId, lost: Option<&Entry>) -> Option<Entry> {
         let epoch = lost.map_or(Epoch(1), |lost| lost.epoch.next());
-        let mut holders =
-            self.reachable(shard).take(self.settings.copies).map(|member| Holder { member, since: epoch });
-        let owner = holders.next().filter(|owner| owner.member == self.me && self.calm)?;
+        let chosen = self.calm.then(|| self.choose(shard, Vec::new(), |_| true))?;
+        let mut holders = chosen.into_iter().map(|member| Holder { member, since: epoch });
+        let owner = holders.next().filter(|owner| owner.member == self.me)?;
         let backups: Vec<_> = holders.collect();
         let (cause, losses, opens_at_ms) = match lost {
             Some(lost) => {

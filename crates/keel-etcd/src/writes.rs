@@ -1,7 +1,7 @@
 //! Every write that Keel makes. Each that matters is a compare-and-swap, so sending it twice does no harm (rule 6).
 
 use etcd_client::{Compare, CompareOp, Txn, TxnOp, TxnOpResponse};
-use keel_cluster::{Proposal, Registration};
+use keel_cluster::{Duty, Proposal, Registration};
 use serde::Serialize;
 
 use crate::layout::encode;
@@ -39,6 +39,23 @@ impl Etcd {
     pub async fn register(&self, old: Option<&Registration>, new: &Registration) -> Result<bool, Error> {
         let now = self.swap(&[Swap::new(self.layout.node(new.member.node), old, new)], Vec::new()).await?;
         Ok(now.registrations.contains(new))
+    }
+
+    /// Changes the duty of the node that `is_meant`, and returns false if there is none.
+    pub async fn change_duty(
+        &self,
+        is_meant: impl Fn(&Registration) -> bool,
+        change: impl Fn(Duty) -> Duty,
+    ) -> Result<bool, Error> {
+        loop {
+            let nodes = self.read().await?.registrations;
+            let Some(old) = nodes.iter().find(|node| is_meant(node) && !node.gone) else { return Ok(false) };
+            if change(old.duty) == old.duty
+                || self.register(Some(old), &old.with_duty(change(old.duty))).await?
+            {
+                return Ok(true);
+            }
+        }
     }
 
     /// Makes all the rewrites or none, and returns the shards' entries as they are afterwards.

@@ -41,6 +41,10 @@ enum Action {
     Heal(Target),
     /// Start a node again, with no flows and working links
     Restart(Target),
+    /// Send a node SIGTERM, and wait until it has drained and exited. Its etcd member runs on
+    Stop(Target),
+    /// Start a node that was stopped
+    Start(Target),
     /// Run `keel ARGS` against a lab's cluster
     Keel {
         #[command(flatten)]
@@ -83,6 +87,9 @@ struct Up {
     /// The external addresses
     #[arg(long, value_name = "CIDR", default_value_t = DEFAULT_POOL)]
     pool: Ipv4Net,
+    /// Put the nodes in this many zones, by turns
+    #[arg(long, value_name = "N")]
+    zones: Option<std::num::NonZeroUsize>,
     /// What carries packets between the routers and the nodes
     #[arg(long, value_enum, default_value_t = Wire::Vxlan)]
     wire: Wire,
@@ -130,6 +137,8 @@ impl Action {
             Self::Cut(target) => target.suffer(Cluster::cut),
             Self::Heal(target) => target.suffer(Cluster::heal),
             Self::Restart(target) => target.suffer(Cluster::restart),
+            Self::Stop(target) => target.suffer(Cluster::stop),
+            Self::Start(target) => target.suffer(Cluster::start_stopped),
             Self::Keel { lab, args } => {
                 let cluster = lab.open()?;
                 let mut keel = cluster.keel()?;
@@ -157,13 +166,13 @@ impl Target {
 
 impl Up {
     fn run(self) -> Result<()> {
-        let Self { lab: Name { name }, nodes, pool, wire, steering, settings } = self;
+        let Self { lab: Name { name }, zones, nodes, pool, wire, steering, settings } = self;
         ensure!(wire == Wire::Vxlan, "--wire xdp is not supported yet; use --wire vxlan");
         ensure!(steering == Steering::Ecmp, "--steering direct is not supported yet; use --steering ecmp");
         if nodes == 2 {
             eprintln!("keel-lab: with 2 nodes, forwarding stops when either fails; it takes 3 to go on");
         }
-        Lab::up(&name, &Spec { pool, settings, ..Spec::new(nodes)? })?.keep();
+        Lab::up(&name, &Spec { zones: zones.map(usize::from), pool, settings, ..Spec::new(nodes)? })?.keep();
         println!(
             "Lab {name} is up: {nodes} nodes translate {SUBSCRIBERS} to {pool}, toward servers in {SERVERS}.
   ip netns exec {name}-inside ping 198.19.0.1

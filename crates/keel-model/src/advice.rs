@@ -114,7 +114,7 @@ impl Guess {
         let mut members = Members::default();
         for member in self.0.iter().map(|peer| peer.member).chain([me]) {
             let address = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0);
-            members.learn(&Registration { member, name: String::new(), address, workers: 1, gone: false });
+            members.learn(&Registration::new(member, "", address, 1));
         }
         let start = Time::default();
         let mut map = Map::new(1);
@@ -123,7 +123,7 @@ impl Guess {
             me,
             settings,
             members: &members,
-            placement: &Placement::new(members.iter().map(|node| node.member.node), 1),
+            placement: &Placement::new(keel_cluster::Layout::new(members.all()), 1),
             detector: self,
             map: &map,
             reports: &[report],

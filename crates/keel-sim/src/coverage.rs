@@ -34,6 +34,14 @@ pub enum Situation {
     FaultDuringNewCopy,
     FaultDuringPlannedMove,
     TwoCrashesSurvivedWithThreeCopies,
+    // Upkeep.
+    Drained,
+    DrainCalledOff,
+    StoppedAfterDrain,
+    FaultDuringDrain,
+    LateJoin,
+    FaultDuringRebalancing,
+    ZoneLost,
     // The map.
     Takeover,
     BackupReplaced,

@@ -41,6 +41,8 @@ pub struct Etcd {
     watchers: Vec<(Member, Nanos)>,
     /// Evictions that have been sent and not yet served.
     pub evictions_in_flight: usize,
+    /// Transactions that have been sent to it.
+    pub writes: u64,
 }
 
 impl Etcd {
@@ -55,6 +57,7 @@ impl Etcd {
             cut_off: vec![],
             watchers: vec![],
             evictions_in_flight: 0,
+            writes: 0,
         }
     }
 
@@ -75,6 +78,7 @@ impl World {
     pub fn ask_etcd(&mut self, request: Request) {
         self.etcd.evictions_in_flight +=
             usize::from(matches!(&request, Request::Propose(_, it) if !it.failovers.is_empty()));
+        self.etcd.writes += u64::from(matches!(request, Request::Propose(..)));
         let delay = self.etcd_delay();
         self.schedule(delay, Event::Etcd(request));
     }
@@ -179,6 +183,13 @@ impl World {
                 self.judge.note_loss(self.now, *shard);
                 (Some(Situation::StartedAfresh), Situation::FaultDuringNewCopy)
             }
+        };
+        let brings_newcomer =
+            new.holders().any(|holder| Some(holder.member.node.index()) == self.faults.newcomer);
+        let ambush = match ambush {
+            Situation::FaultDuringPlannedMove if self.is_draining() => Situation::FaultDuringDrain,
+            Situation::FaultDuringPlannedMove if brings_newcomer => Situation::FaultDuringRebalancing,
+            _ => ambush,
         };
         situation.into_iter().for_each(|situation| self.coverage.reach(situation));
         if self.random.random_ratio(1, 8) {

@@ -37,12 +37,26 @@ pub struct Faults {
     /// A node that is to be paused at a chosen step, and whether that is the release rather than the acknowledgement.
     trap: Option<(usize, bool)>,
     restoring: bool,
+    /// A node that joins once the others are running.
+    pub newcomer: Option<usize>,
 }
 
 impl Faults {
     pub fn new(random: &mut impl Rng) -> Self {
         let until = random.random_range(3 * SECOND..7 * SECOND);
-        Self { until, pending: 0, since_whole: 0, crashes_since_whole: 0, trap: None, restoring: false }
+        Self {
+            until,
+            pending: 0,
+            since_whole: 0,
+            crashes_since_whole: 0,
+            trap: None,
+            restoring: false,
+            newcomer: None,
+        }
+    }
+
+    pub fn is_restoring(&self) -> bool {
+        self.restoring
     }
 
     fn is_quiet(&self) -> bool {
@@ -63,6 +77,16 @@ impl World {
     pub fn ambush(&mut self, node: usize, situation: Situation) {
         if self.now < self.faults.until && self.strike(node) {
             self.coverage.reach(situation);
+        }
+    }
+
+    /// Ends a node, unless the cluster has faults to get over. Shards may have gone back to it that it has not heard
+    /// of yet, so this counts as one.
+    pub fn stop_on_purpose(&mut self, node: usize) -> bool {
+        self.is_whole() && {
+            (self.faults.since_whole, self.faults.crashes_since_whole) = (1, 0);
+            self.crash(node);
+            true
         }
     }
 
@@ -163,6 +187,7 @@ impl World {
         self.faults.since_whole += 1;
         let lasts = self.spread(10 * MILLISECOND, 2 * SECOND);
         match self.random.random_range(0..24) {
+            0..=1 if self.can_lose_a_zone() => self.lose_zone(node),
             0..=6 => self.crash(node),
             7..=8 => self.pause(node, Situation::Pause),
             9 => self.pause(node, Situation::PauseOfOneWorker),
@@ -176,6 +201,30 @@ impl World {
             _ => self.trouble_etcd(lasts),
         }
         true
+    }
+
+    /// It judges by the nodes' own word that their shards are in place, and not by where the copies are.
+    fn can_lose_a_zone(&self) -> bool {
+        let has_rested = self
+            .etcd
+            .contents
+            .entries
+            .iter()
+            .flatten()
+            .all(|entry| entry.backups.len() + 1 == self.setup.control.copies);
+        self.setup.zones.is_some()
+            && self.faults.since_whole == 1
+            && !self.is_draining()
+            && has_rested
+            && self.is_placed()
+    }
+
+    fn lose_zone(&mut self, node: usize) {
+        let zones = self.setup.zones.expect("there are zones");
+        self.reach(Situation::ZoneLost, node % zones);
+        (node % zones..self.nodes.len()).step_by(zones).for_each(|node| self.crash(node));
+        // It is all that the cluster has to survive at once.
+        (self.faults.since_whole, self.faults.crashes_since_whole) = (self.setup.control.copies, 0);
     }
 
     fn crash(&mut self, node: usize) {

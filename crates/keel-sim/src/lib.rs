@@ -4,6 +4,7 @@
 //! clocks and threads (`node`) and etcd (`etcd`) are simulated, and `faults` abuses them while `hosts` send
 //! traffic. The `judge` sees everything, and holds each released packet against the five promises.
 
+mod census;
 mod coverage;
 mod etcd;
 mod faults;
@@ -15,10 +16,12 @@ mod packet;
 mod recovery;
 mod setup;
 mod spy;
+mod upkeep;
 mod world;
 
 use std::fmt;
 
+pub use census::{Census, census};
 pub use coverage::{Coverage, Situation};
 pub use setup::Overrides;
 

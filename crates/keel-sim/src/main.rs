@@ -13,8 +13,11 @@ use rayon::prelude::*;
 #[command(version)]
 struct Arguments {
     /// The seeds to run, as in 0..1000. The end is not included
-    #[arg(long, value_name = "A..B", value_parser = seeds)]
-    seeds: Range<u64>,
+    #[arg(long, value_name = "A..B", value_parser = seeds, required_unless_present = "census")]
+    seeds: Option<Range<u64>>,
+    /// Run no seeds, but print as JSON what a cluster of --nodes costs in heartbeats, writes and moves
+    #[arg(long, requires = "nodes", conflicts_with = "seeds")]
+    census: bool,
     /// How many nodes [default: 3 to 6, by the seed]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(3..=1000))]
     nodes: Option<u16>,
@@ -32,8 +35,10 @@ struct Arguments {
 thread_local!(static SEED: Cell<u64> = const { Cell::new(0) });
 
 fn main() -> ExitCode {
-    let Arguments { seeds, nodes, copies, require_coverage, json } = Arguments::parse();
-    let overrides = Overrides { nodes: nodes.map(usize::from), copies: copies.map(usize::from) };
+    let Arguments { seeds, census: _, nodes, copies, require_coverage, json } = Arguments::parse();
+    let Some(seeds) = seeds else { return take_census(nodes.expect("--census requires it").into()) };
+    let overrides =
+        Overrides { nodes: nodes.map(usize::from), copies: copies.map(usize::from), shards: None };
     let flags: String = [("nodes", overrides.nodes), ("copies", overrides.copies)]
         .iter()
         .filter_map(|(flag, value)| Some(format!(" --{flag} {}", (*value)?)))
@@ -90,6 +95,17 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+fn take_census(nodes: usize) -> ExitCode {
+    match keel_sim::census(nodes) {
+        Ok(census) => println!("{:#}", serde_json::json!(census)),
+        Err(violation) => {
+            println!("{violation}");
+            return ExitCode::FAILURE;
+        }
+    }
+    ExitCode::SUCCESS
 }
 
 fn seeds(text: &str) -> Result<Range<u64>, &'static str> {

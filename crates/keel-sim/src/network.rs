@@ -23,6 +23,8 @@ pub struct Network {
     pub storms: Vec<Weather>,
     /// From one node to another. A pair is listed once for each fault that cuts it.
     pub cuts: Vec<(usize, usize)>,
+    /// How many have been sent, and their bytes.
+    pub heartbeats: [u64; 2],
 }
 
 impl Network {
@@ -34,6 +36,7 @@ impl Network {
             usual,
             storms: Vec::new(),
             cuts: Vec::new(),
+            heartbeats: [0; 2],
         }
     }
 }
@@ -42,6 +45,10 @@ impl World {
     /// `None` as the thread is the control thread.
     pub fn transmit(&mut self, from: Member, to: Member, thread: Option<usize>, input: Input) {
         let heartbeat = matches!(input, Input::Heartbeat(..));
+        if let Input::Heartbeat(_, bytes) = &input {
+            let [count, total] = &mut self.network.heartbeats;
+            (*count, *total) = (*count + 1, *total + bytes.len() as u64);
+        }
         let storm = self.network.storms.last().copied();
         let weather = storm.unwrap_or(Weather {
             loss: if heartbeat { 0.0 } else { self.network.usual.loss },

@@ -178,7 +178,8 @@ impl World {
         if self.nodes[node].process.is_some() {
             return;
         }
-        if !self.etcd.serves(NodeId(node as u16)) {
+        // A real node refuses to start while etcd is behind the nodes that run.
+        if !self.etcd.serves(NodeId(node as u16)) || self.faults.is_restoring() {
             return self.schedule(50 * MILLISECOND, Event::Start(node));
         }
         self.note(format!("{node} starts"));
@@ -186,7 +187,10 @@ impl World {
         let member = Member { node: NodeId(node as u16), incarnation: self.nodes[node].starts };
         let (workers, notebook) = (self.random.random_range(1..=2), Notebook::default());
         let address = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
-        let me = Registration { member, name: node.to_string(), address, workers, gone: false };
+        let me = Registration {
+            zone: self.setup.zones.map(|zones| (node % zones).to_string()),
+            ..Registration::new(member, &node.to_string(), address, workers)
+        };
         let worker = |worker| {
             let (plan, key) = (self.setup.plan.clone(), HashKey(self.random.random()));
             let spy = Spy {
@@ -329,6 +333,7 @@ impl World {
             Action::Send(to, bytes) => {
                 return self.transmit(member, to, None, Input::Heartbeat(member, bytes));
             }
+            Action::Provide(_) => return,
             Action::Propose(proposal) => return self.ask_etcd(Request::Propose(member, proposal)),
             Action::Adopt(shard, entry) => (Input::Adopt(shard, entry), None),
             Action::Stop(shard, epoch) => (Input::Stop(shard, epoch), Some(shard.worker(workers))),

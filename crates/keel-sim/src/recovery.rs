@@ -23,7 +23,7 @@ impl World {
 
     pub fn recover(&mut self) -> Verdict {
         let give_up_at = self.now + PATIENCE;
-        while !(self.is_whole() && self.is_placed()) {
+        while !(self.is_whole() && self.is_placed() && !self.is_draining()) {
             if self.now >= give_up_at {
                 let what = if self.is_whole() { "are not where they belong" } else { "lack copies" };
                 self.note_standings();

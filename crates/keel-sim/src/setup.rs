@@ -21,6 +21,8 @@ pub struct Overrides {
     pub nodes: Option<usize>,
     /// Copies of each shard.
     pub copies: Option<usize>,
+    /// How many shards.
+    pub shards: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +35,8 @@ pub struct Timeouts {
 
 pub struct Setup {
     pub nodes: usize,
+    /// Nodes take turns among this many.
+    pub zones: Option<usize>,
     pub subscribers: u32,
     /// Faults come at any time, so flows may be lost. Otherwise no more come at once than the copies allow for.
     pub chaos: bool,
@@ -46,7 +50,7 @@ impl Setup {
     pub fn draw(random: &mut impl Rng, overrides: Overrides) -> Self {
         let nodes = overrides.nodes.unwrap_or(random.random_range(3..=6));
         let copies = overrides.copies.unwrap_or(if nodes > 3 && random.random_ratio(1, 3) { 3 } else { 2 });
-        let shards = random.random_range(nodes / 2 + 1..=nodes + 2);
+        let shards = overrides.shards.unwrap_or(random.random_range(nodes / 2 + 1..=nodes + 2));
         let subscribers = 3 * shards as u32;
         let mut pick = |choices: &[u64]| *choices.choose(random).expect("there are choices");
         let timeouts = Timeouts {
@@ -78,6 +82,7 @@ impl Setup {
         );
         Self {
             nodes,
+            zones: (nodes >= 6 && pick(&[0, 1]) == 1).then_some(3),
             subscribers,
             chaos: pick(&[0, 1]) == 1,
             timeouts,

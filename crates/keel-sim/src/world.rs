@@ -28,6 +28,8 @@ pub enum Event {
     /// A fault for this node, timed to land in the middle of something.
     Ambush(usize, Situation),
     Remedy(Remedy),
+    /// The operator's next step with this node.
+    Upkeep(usize),
 }
 
 pub struct World {
@@ -71,9 +73,18 @@ impl World {
     }
 
     pub fn run(&mut self) -> Verdict {
-        for node in 0..self.nodes.len() {
-            let delay = self.random.random_range(0..SECOND / 10);
+        let nodes = self.nodes.len();
+        self.faults.newcomer =
+            (nodes > self.setup.control.copies + 1 && self.random.random_ratio(1, 4)).then_some(nodes - 1);
+        self.coverage.add(Situation::LateJoin, self.faults.newcomer.is_some().into());
+        for node in 0..nodes {
+            let is_late = self.faults.newcomer == Some(node);
+            let delay = self.random.random_range(if is_late { SECOND..2 * SECOND } else { 0..SECOND / 10 });
             self.schedule(delay, Event::Start(node));
+            if self.random.random_ratio(1, 2 * nodes as u32) {
+                let delay = self.random.random_range(SECOND..self.faults.until);
+                self.schedule(delay, Event::Upkeep(node));
+            }
         }
         self.schedule(SECOND / 2, Event::Traffic);
         self.schedule(SECOND, Event::Fault);
@@ -95,6 +106,7 @@ impl World {
                 Event::Traffic => self.send_traffic(),
                 Event::Fault => self.next_fault(),
                 Event::Ambush(node, situation) => self.ambush(node, situation),
+                Event::Upkeep(node) => self.tend(node),
                 Event::Remedy(remedy) => self.remedy(remedy),
             }
         }

@@ -26,13 +26,17 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run a node until it is killed.
+    /// Run a node. On SIGTERM it gives its shards away, and then exits.
     Node,
     /// Show the nodes, their flows, and whether every shard is protected.
     Status(commands::Status),
     /// List flows.
     Flows(commands::Flows),
-    /// Declare that a node is dead for good, so that shards which waited for it can start afresh.
+    /// Move every shard off a node, which then leaves the routes. No flow is lost.
+    Drain(commands::Drain),
+    /// Let a drained node have shards again.
+    Undrain(commands::Drain),
+    /// Remove a stopped node for good. Shards that waited for it start afresh.
     Forget(commands::Forget),
     /// After etcd was restored or wiped, write back the map that the running nodes remember. No flow is lost.
     RestoreMap(commands::RestoreMap),
@@ -46,6 +50,8 @@ fn main() -> ExitCode {
         Command::Node => keel::node::run(config),
         Command::Status(command) => command.run(&config),
         Command::Flows(command) => command.run(&config),
+        Command::Drain(command) => command.drain(&config),
+        Command::Undrain(command) => command.undrain(&config),
         Command::Forget(command) => command.run(&config),
         Command::RestoreMap(command) => command.run(&config),
         Command::CheckConfig => commands::check_config(&config),

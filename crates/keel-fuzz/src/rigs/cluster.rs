@@ -24,7 +24,7 @@ pub struct Cluster {
 
 pub fn registration(node: usize) -> Registration {
     let address = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, node as u8), 7400);
-    Registration { member: member(node), name: format!("n{node}"), address, workers: 1, gone: false }
+    Registration::new(member(node), &format!("n{node}"), address, 1)
 }
 
 impl Cluster {
@@ -90,6 +90,7 @@ impl Cluster {
         std::hint::black_box((control.deadline(), control.misplaced(now)));
         while let Some(action) = self.controls[node].poll_action() {
             match action {
+                Action::Provide(_) => {}
                 Action::Send(to, heartbeat) if to.node.index() < NODES && to == member(to.node.index()) => {
                     self.controls[to.node.index()].handle_heartbeat(now, member(node), &heartbeat);
                     self.heartbeats.push((node, to.node.index(), heartbeat));

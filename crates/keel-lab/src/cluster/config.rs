@@ -15,7 +15,6 @@ use crate::addresses::{Network, SUBSCRIBERS, Side};
 
 const KEY_FILE: &str = "key";
 const SHARDS_PER_NODE: usize = 6;
-const SHARDS_PER_NODE_MAX: usize = 16;
 
 /// Where a node is.
 #[derive(Clone, Copy, Debug)]
@@ -86,6 +85,9 @@ pub(crate) fn write_configs(directory: &Path, spec: &Spec, hosts: &[Host], route
     writeln!(key_file, "{}", hex::encode(rand::random::<[u8; 32]>()))?;
     for node in 0..spec.nodes {
         let mut config = base_config(directory, node, spec, hosts, routers);
+        if let Some(zones) = spec.zones {
+            format!("node.zone=z{}", node % zones).parse::<Setting>()?.apply(&mut config)?;
+        }
         spec.settings.iter().try_for_each(|setting| setting.apply(&mut config))?;
         fs::write(config_path(directory, node), config.to_string())?;
     }
@@ -134,15 +136,13 @@ fn side_config(side: Side, node: usize, routers: &[Router]) -> Table {
     }
 }
 
-/// About half a dozen for each node: more would make for smaller batches. Where it can be, that is a multiple of the number of its peers, so that
-/// each of them takes an equal part when it fails. It is always a multiple of the node's `workers`.
+/// About half a dozen for each node: more would make for smaller batches. Each worker has as many as the next, and in
+/// a small cluster a multiple of the number of its peers, so that each of them takes an equal part when it fails.
 pub fn shard_count(nodes: usize, workers: usize, addresses: usize) -> usize {
-    let peers = nodes - 1;
-    let per_node = (peers..=SHARDS_PER_NODE_MAX)
-        .step_by(peers)
-        .min_by_key(|count| count.abs_diff(SHARDS_PER_NODE))
-        .unwrap_or(SHARDS_PER_NODE);
-    (nodes * per_node.next_multiple_of(workers)).min(addresses)
+    let (peers, per_worker) = (nodes - 1, SHARDS_PER_NODE.div_ceil(workers));
+    let per_worker =
+        if peers <= SHARDS_PER_NODE { per_worker.next_multiple_of(peers) } else { per_worker.max(2) };
+    (nodes * workers * per_worker).min(addresses)
 }
 
 #[cfg(test)]
@@ -153,7 +153,7 @@ mod tests {
     fn shards_divide_evenly_and_fit_the_pool() {
         assert_eq!(
             [2, 3, 4, 6, 17, 20, 100].map(|n| shard_count(n, 1, 256)),
-            [12, 18, 24, 30, 256, 120, 256]
+            [12, 18, 24, 60, 102, 120, 256]
         );
         assert_eq!(shard_count(3, 1, 4), 4);
     }

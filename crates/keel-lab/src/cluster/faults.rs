@@ -82,6 +82,24 @@ impl Cluster {
         self.start_node(node)
     }
 
+    /// Sends SIGTERM to a node's `keel node` alone, and waits until it has drained and exited.
+    pub fn stop(&self, node: usize) -> Result<()> {
+        self.check_alive(node)?;
+        let daemon = self.node_daemon(node);
+        daemon.terminate()?;
+        crate::system::wait::until("the node to drain and exit", || {
+            ensure!(daemon.pid().is_none(), "{}", daemon.log_tail());
+            Ok(())
+        })
+    }
+
+    /// Undoes [`Self::stop`].
+    pub fn start_stopped(&self, node: usize) -> Result<()> {
+        self.check_exists(node)?;
+        ensure!(self.node_daemon(node).pid().is_none(), "node {node} is running; stop it first");
+        self.start_node(node)
+    }
+
     fn change_links(&self, nodes: &[usize], edit: impl FnOnce(&mut Links)) -> Result<()> {
         nodes.iter().try_for_each(|&node| self.check_exists(node))?;
         self.switch().change(edit)

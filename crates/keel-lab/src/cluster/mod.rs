@@ -38,6 +38,8 @@ pub struct Spec {
     pub settings: Vec<Setting>,
     /// A CPU for each worker, node by node, or none.
     pub cpus: Vec<usize>,
+    /// Nodes take turns among this many zones.
+    pub zones: Option<usize>,
     /// The `keel` program.
     pub keel: PathBuf,
 }
@@ -46,7 +48,7 @@ impl Spec {
     /// A cluster with the default pool and settings, of the `keel` that lies beside this program.
     pub fn new(nodes: usize) -> Result<Self> {
         let keel = env::current_exe()?.with_file_name("keel");
-        Ok(Self { nodes, pool: DEFAULT_POOL, settings: Vec::new(), cpus: Vec::new(), keel })
+        Ok(Self { nodes, pool: DEFAULT_POOL, settings: Vec::new(), cpus: Vec::new(), zones: None, keel })
     }
 
     fn check(&self) -> Result<()> {

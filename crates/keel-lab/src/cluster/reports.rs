@@ -49,6 +49,10 @@ pub enum NodeState {
     Serving,
     /// Catching up.
     Joining,
+    /// Giving its shards away.
+    Draining,
+    /// Left with none.
+    Drained,
     /// Not answering.
     Unreachable,
 }
@@ -126,7 +130,8 @@ impl Status {
         self.nodes.iter().filter_map(|node| node.counters.get(name)).sum()
     }
 
-    pub(super) fn check_settled(&self, nodes: usize) -> Result<()> {
+    /// Fails unless this many nodes serve, and every shard is protected and in place.
+    pub fn check_settled(&self, nodes: usize) -> Result<()> {
         let serving = self.nodes.iter().filter(|node| node.state == NodeState::Serving).count();
         ensure!(serving == nodes, "only {serving} of {nodes} nodes are serving");
         self.check_protected()?;
@@ -134,7 +139,8 @@ impl Status {
         Ok(())
     }
 
-    pub(super) fn check_protected_without(&self, node: &str) -> Result<()> {
+    /// Fails unless every shard is protected by other nodes than this.
+    pub fn check_protected_without(&self, node: &str) -> Result<()> {
         let held = self.map.iter().filter(|shard| shard.is_held_by(node)).count();
         ensure!(held == 0, "{node} still holds {held} shards");
         self.check_protected()

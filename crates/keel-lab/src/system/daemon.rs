@@ -71,6 +71,12 @@ impl Daemon {
         format!("The log of {} ends:\n    {}", self.name, tail.join("\n    "))
     }
 
+    /// Asks it to end, and returns at once.
+    pub(crate) fn terminate(&self) -> Result<()> {
+        let pid = self.pid().with_context(|| format!("{} is not running", self.name))?;
+        Ok(nix::sys::signal::kill(nix::unistd::Pid::from_raw(pid as i32), Signal::SIGTERM)?)
+    }
+
     /// Signals those of `daemons` that are alive, and returns once the signal is in force.
     pub(crate) fn signal_all(daemons: &[Self], signal: Signal) -> Result<()> {
         signal_all(&daemons.iter().filter_map(Self::process).collect::<Vec<_>>(), signal)

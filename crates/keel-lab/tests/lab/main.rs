@@ -26,4 +26,5 @@ mod start_up_errors;
 mod three_copies;
 mod unsolicited;
 mod untrusted_senders;
+mod upkeep;
 mod workload_faults;

@@ -52,6 +52,8 @@ pub(crate) struct Recollection {
 pub struct NodeStatus {
     /// What it knows of the cluster.
     pub view: NodeView,
+    /// How many more shards it has the memory for.
+    pub room: usize,
     /// The shards that it has a copy of, each with its flows.
     pub shards: Vec<(Report, usize)>,
     /// Everything that it has counted since it started.
@@ -73,6 +75,8 @@ pub struct NodeView {
     pub map: Vec<Option<Entry>>,
     /// Shards that it owns and that have yet to reach their place.
     pub misplaced: usize,
+    /// The most shards that one more failure would bring it.
+    pub to_inherit: usize,
     /// Evictions since the cluster was created.
     pub failovers: usize,
     /// Whether any member of etcd answers it.

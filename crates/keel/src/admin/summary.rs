@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keel_cluster::Registration;
+use keel_cluster::{Duty, Registration};
 use keel_state::{Entry, Holder, Member, Report, ShardId, Standing};
 use serde::Serialize;
 
@@ -34,8 +34,10 @@ pub struct Summary {
 pub struct NodeSummary {
     /// Its name.
     pub name: String,
-    /// `serving`, `joining` or `unreachable`.
+    /// `serving`, `joining`, `draining`, `drained` or `unreachable`.
     pub state: &'static str,
+    /// Its zone, if it was given one.
+    pub zone: Option<String>,
     /// Live flows in the shards that it owns.
     pub flows_owned: usize,
     /// Live flows in the shards that it backs up.
@@ -127,12 +129,22 @@ impl Answers<'_> {
     }
 
     fn node(&self, node: &Registration) -> NodeSummary {
-        let mut summary =
-            NodeSummary { name: node.name.clone(), state: "unreachable", ..NodeSummary::default() };
+        let mut summary = NodeSummary {
+            name: node.name.clone(),
+            state: "unreachable",
+            zone: node.zone.clone(),
+            ..NodeSummary::default()
+        };
         let Some(answer) = self.answers.iter().find(|answer| answer.view.me.name == node.name) else {
             return summary;
         };
-        summary.state = if answer.view.serving { "serving" } else { "joining" };
+        let holds = self.map.iter().flatten().any(|entry| entry.holder(answer.view.me.member).is_some());
+        summary.state = match answer.view.me.duty {
+            Duty::Serve if answer.view.serving => "serving",
+            Duty::Serve => "joining",
+            _ if holds => "draining",
+            _ => "drained",
+        };
         summary.counters.clone_from(&answer.counters);
         for (report, flows) in
             answer.shards.iter().filter(|(report, _)| self.is_current(answer.view.me.member, report))
@@ -210,6 +222,23 @@ impl Answers<'_> {
             !ahead.is_empty(),
             format!(
                 "etcd holds an older map than {ahead}: it was restored or wiped, and no shard can change hands; run `keel restore-map`, which loses no flow"
+            ),
+        );
+        let cramped = nodes(&|answer| answer.room < answer.view.to_inherit);
+        warn(
+            !cramped.is_empty(),
+            format!("one more failure would not fit in the memory of {cramped}; add memory or nodes"),
+        );
+        let zone = |holder: &Holder| {
+            self.members.iter().find(|node| node.member.node == holder.member.node)?.zone.as_ref()
+        };
+        let together = shards(&|_, entry| {
+            zone(&entry.owner).is_some() && entry.backups.iter().all(|it| zone(it) == zone(&entry.owner))
+        });
+        warn(
+            together > 0,
+            format!(
+                "{together} shards have every copy in one zone, and would be lost with it; bring up a node in another"
             ),
         );
         let unrouted = nodes(&|answer| answer.view.serving && !answer.view.routers_down.is_empty());

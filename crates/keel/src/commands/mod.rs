@@ -1,5 +1,6 @@
 //! The operator's commands.
 
+mod drain;
 mod flows;
 mod forget;
 mod restore_map;
@@ -9,6 +10,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 
+pub use self::drain::Drain;
 pub use self::flows::Flows;
 pub use self::forget::Forget;
 pub use self::restore_map::RestoreMap;

@@ -11,6 +11,7 @@ use crate::link::MAX_WORKERS;
 
 pub(super) fn node(node: &Node) -> Result<()> {
     name("node.name", &node.name)?;
+    node.zone.iter().try_for_each(|zone| name("node.zone", zone))?;
     unicast("node.address", node.address)?;
     within("node.workers", node.workers, 1..=MAX_WORKERS)?;
     within("node.port", node.port, 1..=u16::MAX - node.workers as u16)?;
@@ -34,7 +35,7 @@ pub(super) fn cluster(cluster: &Cluster) -> Result<()> {
     within("cluster.copies", cluster.copies, 2..=3)?;
     within("cluster.mtu", cluster.mtu, 1200..=65_000)?;
     within("cluster.heartbeat_ms", cluster.heartbeat_ms, 1..=1000)?;
-    // An echo is up to two heartbeats old just before the next one comes.
+    // One lost heartbeat must not be enough.
     within("cluster.failure_timeout_ms", cluster.failure_timeout_ms, 3 * cluster.heartbeat_ms..=60_000)?;
     within("cluster.hold_ms", cluster.hold_ms, 10..=900)
 }

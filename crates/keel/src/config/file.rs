@@ -33,6 +33,8 @@ pub struct Node {
     pub name: String,
     /// Where other nodes reach it.
     pub address: Ipv4Addr,
+    /// Nodes of one zone may fail together.
+    pub zone: Option<String>,
     /// The first of its ports.
     #[serde(default = "number::<_, 7400>")]
     pub port: u16,
@@ -71,7 +73,7 @@ pub struct Cluster {
     #[serde(default = "number::<_, 10>")]
     pub heartbeat_ms: u64,
     /// The silence after which a peer is suspected.
-    #[serde(default = "number::<_, 60>")]
+    #[serde(default = "number::<_, 40>")]
     pub failure_timeout_ms: u64,
     /// The longest that a packet may wait.
     #[serde(default = "number::<_, 200>")]
@@ -85,10 +87,10 @@ pub struct Wire {
     /// This end of the VXLAN tunnels.
     pub listen: SocketAddrV4,
     /// Between BFD packets.
-    #[serde(default = "number::<_, 20>")]
+    #[serde(default = "number::<_, 10>")]
     pub bfd_interval_ms: u64,
     /// BFD packets that may be missed.
-    #[serde(default = "number::<_, 3>")]
+    #[serde(default = "number::<_, 4>")]
     pub bfd_multiplier: u8,
     /// Towards the subscribers.
     pub inside: Network,

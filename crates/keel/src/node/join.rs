@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use keel_cluster::Registration;
+use keel_cluster::{Duty, Registration};
 use keel_etcd::{Contents, Etcd};
 use keel_state::{Member, NodeId};
 use tokio::time::{Instant, sleep};
@@ -32,12 +32,12 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
         let unused = || (0..).map(NodeId).find(|&id| others.iter().all(|other| other.member.node != id));
         let node =
             old.map(|old| old.member.node).or_else(unused).context("the cluster has too many nodes")?;
+        let member = Member { node, incarnation: next_incarnation(old) };
+        let stays_drained = old.is_some_and(|old| old.duty == Duty::Drain && !old.gone);
         let me = Registration {
-            member: Member { node, incarnation: next_incarnation(old) },
-            name: config.node.name.clone(),
-            address: config.address(),
-            workers: config.node.workers,
-            gone: false,
+            zone: config.node.zone.clone(),
+            duty: if stays_drained { Duty::Drain } else { Duty::Serve },
+            ..Registration::new(member, &config.node.name, config.address(), config.node.workers)
         };
         if persist(config, async || etcd.register(old, &me).await).await? {
             let nodes = 1 + others.iter().filter(|other| other.member.node != node && !other.gone).count();
@@ -104,7 +104,7 @@ mod tests {
 
     fn run(incarnation: u64) -> Registration {
         let (member, address) = (Member { node: NodeId(0), incarnation }, "192.0.2.10:7400".parse().unwrap());
-        Registration { member, name: "n0".to_owned(), address, workers: 1, gone: false }
+        Registration::new(member, "n0", address, 1)
     }
 
     #[test]

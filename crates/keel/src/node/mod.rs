@@ -8,6 +8,7 @@
 //! | the main thread | etcd and the operator's commands, which may both take their time |
 
 mod join;
+mod leave;
 mod mailbox;
 mod pulse;
 mod siblings;
@@ -22,6 +23,7 @@ use keel_etcd::{Etcd, Update};
 use tokio::net::TcpListener;
 use tracing::{info, warn};
 
+use self::leave::Stop;
 use self::mailbox::mailbox;
 use self::pulse::Pulse;
 use self::siblings::Siblings;
@@ -35,7 +37,7 @@ use crate::{admin, wire};
 /// Proposals that may wait for the main thread. One that is dropped is made again.
 const PROPOSALS: usize = 64;
 
-/// Runs a node. It returns only with an error.
+/// Runs a node. It returns once it has been told to stop and has drained, or with an error.
 pub fn run(config: Config) -> Result<()> {
     // A slow terminal or disk must not hold up the thread that sends heartbeats.
     let (log, _flush_on_exit) = tracing_appender::non_blocking::NonBlockingBuilder::default()
@@ -91,6 +93,7 @@ async fn serve(config: Config) -> Result<()> {
         cluster: config.cluster.name.clone(),
         charter: config.charter(),
         pulse: to_pulse.clone(),
+        spares: spares.clone(),
         workers: workers.iter().map(|(worker, _)| worker.clone()).collect(),
     };
     let (proposals, mut proposed) = tokio::sync::mpsc::channel(PROPOSALS);
@@ -99,7 +102,7 @@ async fn serve(config: Config) -> Result<()> {
     let pulse = Pulse::new(&config, &me, ends);
     spawn("pulse".to_owned(), move || pulse.run())?;
 
-    tokio::spawn(admin::serve(commands, config.key.clone(), survey));
+    tokio::spawn(admin::serve(commands, config.key.clone(), survey.clone()));
     let (news, store, registration) = (to_pulse.clone(), etcd.clone(), me.clone());
     etcd.follow(move |member, update| {
         if let Update::Whole(_, stored) = &update {
@@ -107,14 +110,20 @@ async fn serve(config: Config) -> Result<()> {
         }
         news.send(pulse::Input::Etcd(Some(member), update));
     });
-    while let Some(proposal) = proposed.recv().await {
-        let (etcd, news) = (etcd.clone(), to_pulse.clone());
-        tokio::spawn(async move {
-            // With no answer there is nothing to do: the proposal is made again until the map says otherwise.
-            if let Ok(entries) = etcd.propose(&proposal).await {
-                news.send(pulse::Input::Etcd(None, Update::Changed(entries)));
-            }
-        });
+    let propose = async {
+        while let Some(proposal) = proposed.recv().await {
+            let (etcd, news) = (etcd.clone(), to_pulse.clone());
+            tokio::spawn(async move {
+                // With no answer there is nothing to do: the proposal is made again until the map says otherwise.
+                if let Ok(entries) = etcd.propose(&proposal).await {
+                    news.send(pulse::Input::Etcd(None, Update::Changed(entries)));
+                }
+            });
+        }
+    };
+    tokio::select! {
+        () = Stop::catch()?.wait(&etcd, &survey, config.cluster.copies) => return Ok(()),
+        () = propose => {}
     }
     bail!(
         "another process has registered as {:?}, or an operator declared this one gone; give each node its own `node.name`",

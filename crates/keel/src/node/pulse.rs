@@ -126,12 +126,18 @@ impl Pulse {
         let control = &self.control;
         let health = |node: &Registration| Some((node.member.node, control.health(node.member.node)?));
         NodeView {
-            me: self.me.clone(),
+            me: control
+                .members()
+                .get(self.me.member.node)
+                .filter(|_| !control.is_replaced())
+                .unwrap_or(&self.me)
+                .clone(),
             serving: control.readiness() != Readiness::Withdrawn,
             members: control.members().iter().cloned().collect(),
             health: control.members().iter().filter_map(health).collect(),
             map: control.map().iter().map(|(_, entry)| entry.cloned()).collect(),
             misplaced: control.misplaced(crate::now()),
+            to_inherit: control.shards_to_inherit(),
             failovers: self.failovers.len(),
             reaches_etcd: !self.etcd.is_empty(),
             etcd_is_behind: control.store_is_behind(),
@@ -186,7 +192,6 @@ impl Pulse {
             if self.control.handle_registration(now, node) {
                 self.heartbeats.meet(node);
                 self.tell_workers(|| Command::Meet(node.clone()));
-                self.spares.set_nodes(self.control.members().iter().count());
             }
         }
     }
@@ -223,6 +228,7 @@ impl Pulse {
                 Action::Stop(shard, epoch) => self.worker_of(shard).send(Command::Stop(shard, epoch)),
                 Action::Abandon(shard, epoch) => self.worker_of(shard).send(Command::Abandon(shard, epoch)),
                 Action::Detour(detours) => self.tell_workers(|| Command::Detour(detours.clone())),
+                Action::Provide(tables) => self.spares.want(tables),
                 Action::Propose(proposal) => drop(self.proposals.try_send(proposal)),
             }
         }

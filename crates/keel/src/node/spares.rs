@@ -7,17 +7,20 @@ use std::sync::{Arc, Mutex, mpsc};
 use anyhow::Result;
 use keel_functions::{Flow, Occupancy, Plan};
 use keel_state::{HashKey, Stores};
+use tracing::warn;
 
 use crate::config::Config;
 
 type Store = keel_state::Store<Flow, Occupancy>;
 
-/// The most that a cluster is expected to have been created with.
-const SHARDS_PER_WORKER: usize = 16;
+/// The most that a large cluster is expected to have been created with.
+const SHARDS_PER_WORKER: usize = 8;
+/// A record, and generously for its indexes, its alarm and its ports.
+const BYTES_PER_RECORD: usize = 128;
 
 /// Never more than one for each table, or for each registration.
 enum News {
-    Nodes(usize),
+    Wanted(usize),
     /// A worker found no spare, and made its own.
     Made,
     Retired(Box<Store>),
@@ -37,32 +40,32 @@ impl Spares {
         let (news, inbox) = mpsc::channel();
         let spares = Self { plan: config.plan.clone(), ready: Arc::default(), news };
         let keel_cluster::Settings { shards, copies, .. } = config.control_settings();
-        // What a node holds once another has failed.
-        // The first nodes of a large cluster expect the rest.
-        let least_nodes = (shards / (SHARDS_PER_WORKER * config.node.workers)).max(3);
-        let wanted = move |nodes: usize| (copies * shards).div_ceil(nodes.max(least_nodes) - 1).min(shards);
-        let tables = wanted(nodes);
-        (0..tables).for_each(|_| spares.add());
+        // What a node holds once another has failed, until placement says exactly. The first nodes of a large
+        // cluster expect the rest.
+        let nodes = nodes.max(shards / (SHARDS_PER_WORKER * config.node.workers)).max(3);
+        let wanted = (copies * shards).div_ceil(nodes - 1).min(shards);
+        let tables = (0..wanted).take_while(|_| spares.add()).count();
         let keeper = spares.clone();
-        super::spawn("spares".to_owned(), move || keeper.keep(&inbox, nodes, tables, wanted))?;
+        super::spawn("spares".to_owned(), move || keeper.keep(&inbox, tables, wanted))?;
         Ok(spares)
     }
 
-    pub fn set_nodes(&self, nodes: usize) {
-        self.tell(News::Nodes(nodes));
+    /// Says how many tables to keep, those in use included.
+    pub fn want(&self, tables: usize) {
+        self.tell(News::Wanted(tables));
     }
 
-    fn keep(
-        &self,
-        inbox: &mpsc::Receiver<News>,
-        mut nodes: usize,
-        mut tables: usize,
-        wanted: impl Fn(usize) -> usize,
-    ) {
+    /// How many more tables could be put to use: those that are ready, and those that there is memory for.
+    pub fn room(&self) -> usize {
+        let more = self.fit_in_memory();
+        self.ready().len().saturating_add(more)
+    }
+
+    fn keep(&self, inbox: &mpsc::Receiver<News>, mut tables: usize, mut wanted: usize) {
         loop {
-            let news = if tables < wanted(nodes) { inbox.try_recv().ok() } else { inbox.recv().ok() };
+            let news = if tables < wanted { inbox.try_recv().ok() } else { inbox.recv().ok() };
             match news {
-                Some(News::Nodes(now)) => nodes = now,
+                Some(News::Wanted(now)) => wanted = now,
                 Some(News::Made) => tables += 1,
                 Some(News::Retired(mut store)) => {
                     // Memory that is given back has to be faulted in again, and both slow the workers down.
@@ -70,12 +73,10 @@ impl Spares {
                     store.touch();
                     self.ready().push(*store);
                 }
-                None => {
-                    self.add();
-                    tables += 1;
-                }
+                None if self.add() => tables += 1,
+                None => wanted = tables,
             }
-            while tables > wanted(nodes) {
+            while tables > wanted {
                 // Freeing it takes a while too, and must not be done under the lock.
                 let Some(_surplus) = self.ready().pop() else { break };
                 tables -= 1;
@@ -83,10 +84,28 @@ impl Spares {
         }
     }
 
-    fn add(&self) {
+    /// Returns false if there is no memory for it. A spare is not worth being killed for.
+    fn add(&self) -> bool {
+        if self.fit_in_memory() == 0 {
+            warn!(
+                "there is no memory for the tables that a failure would need; add memory or nodes, or lower `flows.max`"
+            );
+            return false;
+        }
         let mut store = self.make();
         store.touch();
         self.ready().push(store);
+        true
+    }
+
+    fn fit_in_memory(&self) -> usize {
+        let available = std::fs::read_to_string("/proc/meminfo").ok().and_then(|figures| {
+            let line = figures.lines().find_map(|line| line.strip_prefix("MemAvailable:"))?;
+            line.trim().strip_suffix(" kB")?.parse::<usize>().ok()
+        });
+        available.map_or(usize::MAX, |kibibytes| {
+            kibibytes * 1024 / (self.plan.records_per_shard() * BYTES_PER_RECORD)
+        })
     }
 
     fn make(&self) -> Store {

@@ -8,8 +8,9 @@ use zerocopy::IntoBytes;
 
 use super::mailbox::Sender;
 use super::pulse::{Input, Pulse};
+use super::spares::Spares;
 use super::worker::{Command, Worker};
-use crate::admin::{Filter, FlowPage, NodeStatus, Recollection, Request, Responder, Response};
+use crate::admin::{Filter, FlowPage, NodeStatus, NodeView, Recollection, Request, Responder, Response};
 
 /// Records that a worker copies out in one go: about a tenth of a millisecond's work.
 const PAGE: usize = 4096;
@@ -19,6 +20,7 @@ pub(super) struct Survey {
     pub cluster: String,
     pub charter: Charter,
     pub pulse: Sender<Input>,
+    pub spares: Spares,
     pub workers: Vec<Sender<Command>>,
 }
 
@@ -35,11 +37,16 @@ impl Responder for Survey {
 }
 
 impl Survey {
+    pub async fn view(&self) -> Option<NodeView> {
+        self.inspect_pulse(Pulse::view).await
+    }
+
     async fn status(&self) -> Option<NodeStatus> {
         let (view, mut counters) =
             self.inspect_pulse(|pulse| (pulse.view(), pulse.counters().collect::<Vec<_>>())).await?;
 
-        let mut status = NodeStatus { view, shards: Vec::new(), counters: Default::default() };
+        let mut status =
+            NodeStatus { view, room: self.spares.room(), shards: Vec::new(), counters: Default::default() };
         for worker in &self.workers {
             let (shards, more) =
                 inspect(worker, |worker| (copies(worker), worker.counters().collect::<Vec<_>>())).await?;

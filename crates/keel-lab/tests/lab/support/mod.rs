@@ -87,8 +87,12 @@ pub struct TestLab {
 
 impl TestLab {
     pub fn up(nodes: usize, settings: &[&str]) -> Result<Self> {
+        Self::of(&spec(nodes, settings)?)
+    }
+
+    pub fn of(spec: &Spec) -> Result<Self> {
         let turn = Turn::take()?;
-        Ok(Self { lab: Lab::up(&unique_name(), &spec(nodes, settings)?)?, _turn: turn })
+        Ok(Self { lab: Lab::up(&unique_name(), spec)?, _turn: turn })
     }
 
     /// The node that owns the flow from this subscriber's address and port.

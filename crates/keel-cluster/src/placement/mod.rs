@@ -1,0 +1,138 @@
+//! Where each shard should be: a pure function of the registered nodes.
+//!
+//! Each shard ranks all nodes, and belongs on the first few that are up. So a failure moves only the failed
+//! node's shards, and the backup that takes over is already where the shard belongs.
+//!
+//! The first three of each ranking come from playing back the cluster's growth: the nodes join in order of id, and
+//! those that are gone then leave. Each step moves only what it must, so one more node changes little.
+
+mod board;
+#[cfg(test)]
+mod tests;
+
+use keel_state::{NodeId, ShardId};
+
+use self::board::{Board, CHOICES, NOBODY};
+use crate::Registration;
+
+/// All of a node that its shards depend on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Site {
+    node: NodeId,
+    /// The place of the first node in the same zone.
+    zone: usize,
+    gone: bool,
+}
+
+/// All that a placement depends on. It is quick to work out and to compare.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Layout {
+    sites: Vec<Site>,
+    /// Those of the first node. The others are taken to have as many.
+    workers: usize,
+}
+
+impl Layout {
+    /// `nodes` are all that have ever registered, in order of id.
+    pub fn new<'a>(nodes: impl IntoIterator<Item = &'a Registration>) -> Self {
+        let (mut layout, mut zones) = (Self::default(), std::collections::BTreeMap::new());
+        for (at, node) in nodes.into_iter().enumerate() {
+            let zone = node.zone.as_ref().map_or(at, |zone| *zones.entry(zone).or_insert(at));
+            layout.sites.push(Site { node: node.member.node, zone, gone: node.gone });
+            if layout.workers == 0 && !node.gone {
+                layout.workers = node.workers;
+            }
+        }
+        layout
+    }
+}
+
+/// The ranking of nodes for every shard.
+#[derive(Clone, Debug, Default)]
+pub struct Placement {
+    layout: Layout,
+    /// By shard, as places in the layout.
+    choices: Vec<[usize; CHOICES]>,
+}
+
+impl Placement {
+    /// The same on every node that knows the same layout.
+    pub fn new(layout: Layout, shards: usize) -> Self {
+        let zones = layout.sites.iter().map(|site| site.zone).collect();
+        let mut board = Board::new(zones, layout.workers.max(1), shards);
+        (0..layout.sites.len()).for_each(|node| board.join(node));
+        (0..layout.sites.len()).filter(|&node| layout.sites[node].gone).for_each(|node| board.leave(node));
+        Self { choices: board.into_choices(), layout }
+    }
+
+    /// What it was made from.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Every node that is not gone once, the best owner for `shard` first.
+    pub fn ranking(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+        let sites = &self.layout.sites;
+        let choices = self.choices.get(shard.index()).copied().unwrap_or([NOBODY; CHOICES]);
+        let rest = (0..sites.len()).map(move |at| (at + shard.index()) % sites.len());
+        let ranked = choices.into_iter().chain(rest.filter(move |at| !choices.contains(at)));
+        ranked.filter_map(|at| sites.get(at)).filter(|site| !site.gone).map(|site| site.node)
+    }
+
+    /// Equal for nodes that may fail together. A node with no zone is one by itself.
+    pub fn zone(&self, node: NodeId) -> usize {
+        let sites = &self.layout.sites;
+        let known = sites.binary_search_by_key(&node, |site| site.node);
+        known.map_or(sites.len() + node.index(), |at| sites[at].zone)
+    }
+
+    /// Extends `chosen` to `count` from `candidates`, best first, but passing over those in a zone that is already
+    /// used while there are others.
+    pub fn fill<T: Copy>(
+        &self,
+        chosen: &mut Vec<T>,
+        count: usize,
+        mut candidates: impl Iterator<Item = T>,
+        node: impl Fn(T) -> NodeId,
+    ) {
+        let mut passed_over = Vec::new();
+        while chosen.len() < count
+            && let Some(candidate) = candidates.next()
+        {
+            let shares = |what: &dyn Fn(NodeId) -> usize| {
+                chosen.iter().any(|&it| what(node(it)) == what(node(candidate)))
+            };
+            if !shares(&|node| self.zone(node)) {
+                chosen.push(candidate);
+            } else if !shares(&NodeId::index) && passed_over.len() < count {
+                passed_over.push(candidate);
+            }
+        }
+        chosen.extend(passed_over.into_iter().take(count.saturating_sub(chosen.len())));
+    }
+
+    /// How many shards `me` would hold if the nodes that are `up` were all, and how many more at most if any one
+    /// other zone then failed.
+    pub fn burden(&self, me: NodeId, copies: usize, up: impl Fn(NodeId) -> bool) -> (usize, usize) {
+        let holders = |shard: usize, failed: Option<usize>| {
+            let candidates = self
+                .ranking(ShardId(shard as u16))
+                .filter(|&node| up(node) && Some(self.zone(node)) != failed);
+            let mut holders = Vec::new();
+            self.fill(&mut holders, copies, candidates, |node| node);
+            holders
+        };
+        let (mut held, mut inherited) = (0, std::collections::BTreeMap::<usize, usize>::new());
+        for shard in 0..self.choices.len() {
+            let now = holders(shard, None);
+            if now.contains(&me) {
+                held += 1;
+                continue;
+            }
+            for zone in now.iter().map(|&node| self.zone(node)) {
+                *inherited.entry(zone).or_default() += usize::from(holders(shard, Some(zone)).contains(&me));
+            }
+        }
+        (held, inherited.into_values().max().unwrap_or(0))
+    }
+}

@@ -1,0 +1,91 @@
+//! Evenness, zones, and how little moves.
+
+use keel_state::Member;
+
+use super::*;
+
+fn nodes(count: u16, zones: u16, workers: usize) -> Vec<Registration> {
+    let node = |id: u16| Registration {
+        zone: (zones > 0).then(|| (id % zones).to_string()),
+        ..Registration::new(
+            Member { node: NodeId(id), incarnation: 1 },
+            "",
+            "192.0.2.1:1".parse().unwrap(),
+            workers,
+        )
+    };
+    (0..count).map(node).collect()
+}
+
+/// Each shard's owner and backup while `down` is.
+fn holders(nodes: &[Registration], shards: u16, down: Option<u16>) -> Vec<Vec<NodeId>> {
+    let placement = Placement::new(Layout::new(nodes), shards.into());
+    let holders = |shard| {
+        let (mut holders, ranking) = (Vec::new(), placement.ranking(ShardId(shard)));
+        placement.fill(&mut holders, 2, ranking.filter(|node| Some(node.0) != down), |node| node);
+        holders
+    };
+    (0..shards).map(holders).collect()
+}
+
+/// The least and the most shards that a node has in one role.
+fn spread<'a>(holders: impl IntoIterator<Item = &'a Vec<NodeId>>, role: usize) -> (usize, usize) {
+    let mut counts = std::collections::BTreeMap::<_, usize>::new();
+    holders.into_iter().for_each(|holders| *counts.entry(holders[role]).or_default() += 1);
+    (*counts.values().min().unwrap(), *counts.values().max().unwrap())
+}
+
+fn copies_made(before: &[Vec<NodeId>], after: &[Vec<NodeId>]) -> usize {
+    before.iter().zip(after).map(|(old, new)| new.iter().filter(|node| !old.contains(node)).count()).sum()
+}
+
+#[test]
+fn ranks_every_node_once() {
+    for (count, shards) in (0..12).flat_map(|count| [1, 5, 48, 100].map(|shards| (count, shards))) {
+        let placement = Placement::new(Layout::new(&nodes(count, count % 4, 2)), shards.into());
+        for shard in (0..shards).map(ShardId) {
+            let mut ranking: Vec<_> = placement.ranking(shard).map(|node| node.0).collect();
+            ranking.sort_unstable();
+            assert!(ranking.into_iter().eq(0..count));
+        }
+    }
+}
+
+#[test]
+fn four_nodes_are_even_before_and_after_any_failure() {
+    for role in [0, 1] {
+        assert_eq!(spread(&holders(&nodes(4, 0, 1), 24, None), role), (6, 6));
+        for down in 0..4 {
+            assert_eq!(spread(&holders(&nodes(4, 0, 1), 24, Some(down)), role), (8, 8));
+        }
+    }
+}
+
+#[test]
+fn each_worker_owns_as_much() {
+    let holders = holders(&nodes(4, 0, 4), 48, None);
+    (0..4).for_each(|worker| assert_eq!(spread(holders.iter().skip(worker).step_by(4), 0), (3, 3)));
+}
+
+#[test]
+fn a_large_cluster_is_even_and_keeps_copies_in_different_zones() {
+    for zones in [0, 2, 3, 8] {
+        let holders = holders(&nodes(48, zones, 1), 288, None);
+        assert_eq!(spread(&holders, 0), (6, 6));
+        assert!(matches!(spread(&holders, 1), (5.., ..=7)), "{zones} zones: {:?}", spread(&holders, 1));
+        assert!(zones == 0 || holders.iter().all(|holders| holders[0].0 % zones != holders[1].0 % zones));
+    }
+}
+
+#[test]
+fn a_node_that_joins_or_leaves_moves_little_more_than_its_own_share() {
+    for (count, zones) in [(4, 0), (8, 0), (47, 0), (47, 4)] {
+        let (mut all, shards) = (nodes(count + 1, zones, 1), 6 * (count + 1));
+        let (without, with) = (holders(&all[..count.into()], shards, None), holders(&all, shards, None));
+        all[2].gone = true;
+        let after = holders(&all, shards, None);
+        let made = [copies_made(&without, &with), copies_made(&with, &after)];
+        assert!(made.iter().all(|&made| made <= 2 * 12), "{count} nodes: {made:?} copies, for a share of 12");
+        assert!(matches!(spread(&after, 0), (least, most) if most <= least + 1));
+    }
+}

@@ -1,0 +1,79 @@
+//! Nodes are drained, stopped, removed and added while connections run, and a whole zone is lost.
+
+use anyhow::{Result, ensure};
+use keel_lab::cluster::{NodeState, node_name};
+use keel_lab::system::wait;
+
+use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+use crate::support::{TestLab, spec};
+
+fn expect_state(lab: &TestLab, node: usize, state: NodeState) -> Result<()> {
+    wait::until(&format!("node {node} to be {state:?}"), || {
+        let status = lab.cluster().status()?;
+        let found = status.nodes.iter().find(|it| it.name == node_name(node)).map(|it| it.state);
+        ensure!(found == Some(state), "it is {found:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_drained_node_holds_nothing_even_after_a_restart_until_it_is_undrained() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let traffic = start_load(&lab)?;
+    lab.keel(&["drain", "n1"])?;
+    lab.cluster().status()?.check_protected_without("n1")?;
+    let refusal = lab.keel(&["drain", "n2"]).unwrap_err();
+    assert!(format!("{refusal:#}").contains("only 1 other nodes are serving"), "{refusal:#}");
+    assert!(format!("{:#}", lab.keel(&["drain", "n9"]).unwrap_err()).contains("no node \"n9\""));
+
+    lab.cluster().restart(1)?;
+    expect_state(&lab, 1, NodeState::Drained)?;
+    expect_service(&traffic)?;
+    lab.keel(&["undrain", "n1"])?;
+    lab.wait_until_settled()?;
+    expect_service(&traffic)?;
+    expect_promises_kept(&lab, traffic)
+}
+
+#[test]
+fn each_node_in_turn_drains_on_sigterm_and_comes_back() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let traffic = start_load(&lab)?;
+    for node in 0..3 {
+        lab.cluster().stop(node)?;
+        lab.expect_logged(node, "drained; stopping")?;
+        lab.cluster().wait_until_protected_without(node)?;
+        expect_service(&traffic)?;
+        lab.cluster().start_stopped(node)?;
+        lab.wait_until_settled()?;
+    }
+    expect_promises_kept(&lab, traffic)
+}
+
+#[test]
+fn a_node_is_removed_and_then_added() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let traffic = start_load(&lab)?;
+    lab.cluster().stop(3)?;
+    lab.keel(&["forget", "n3"])?;
+    wait::until("three nodes to settle", || lab.cluster().status()?.check_settled(3))?;
+    expect_service(&traffic)?;
+    lab.cluster().start_stopped(3)?;
+    lab.wait_until_settled()?;
+    expect_service(&traffic)?;
+    expect_promises_kept(&lab, traffic)
+}
+
+/// Nodes 0 to 2 are in three zones, so etcd keeps its majority.
+#[test]
+fn flows_survive_the_loss_of_a_whole_zone() -> Result<()> {
+    let lab = TestLab::of(&keel_lab::Spec { zones: Some(3), ..spec(6, &[])? })?;
+    let traffic = start_load(&lab)?;
+    expect_service(&traffic)?;
+    lab.cluster().kill_together(&[1, 4])?;
+    for node in [1, 4] {
+        lab.cluster().wait_until_protected_without(node)?;
+    }
+    expect_service(&traffic)?;
+    expect_promises_kept(&lab, traffic)
+}

@@ -1,0 +1,119 @@
+//! `keel drain` and `keel undrain`: take a node out of service without losing a flow, and put it back.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use keel_cluster::Duty;
+use keel_etcd::Etcd;
+use tokio::time::{Instant, sleep};
+
+use crate::admin::{Client, NodeSummary, Summary};
+use crate::config::Config;
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+/// The arguments of `keel drain` and `keel undrain`.
+#[derive(clap::Args)]
+pub struct Drain {
+    /// The node's name.
+    node: String,
+    /// Give up waiting for the shards after this long; they go on moving. With 0, do not wait.
+    #[arg(long, default_value_t = 600, value_name = "SECONDS")]
+    wait: u64,
+}
+
+impl Drain {
+    /// Runs `keel drain`.
+    pub fn drain(&self, config: &Config) -> Result<()> {
+        let name = &self.node;
+        super::block_on(async {
+            let client = Client::find(config).await?;
+            let summary = client.summary().await;
+            self.find(&summary)?;
+            let others =
+                summary.nodes.iter().filter(|node| node.name != *name && node.state == "serving").count();
+            let copies = config.cluster.copies;
+            ensure!(
+                others >= copies,
+                "only {others} other nodes are serving, and {copies} copies need {copies}; start or undrain another first"
+            );
+            self.set_duty(config, Duty::Drain).await?;
+            if self.wait_until(&client, |summary, _| !holds_any(summary, name)).await? {
+                println!(
+                    "{name} holds no shard, and may be stopped. It stays drained until `keel undrain {name}`."
+                );
+            }
+            Ok(())
+        })
+    }
+
+    /// Runs `keel undrain`.
+    pub fn undrain(&self, config: &Config) -> Result<()> {
+        let name = &self.node;
+        super::block_on(async {
+            let client = Client::find(config).await?;
+            let is_running = self.find(&client.summary().await)?.answered();
+            self.set_duty(config, Duty::Serve).await?;
+            let is_back =
+                |summary: &Summary, node: &NodeSummary| node.state == "serving" && summary.shards_moving == 0;
+            if !is_running {
+                println!("{name} is not running, and will take shards when it starts.");
+            } else if self.wait_until(&client, is_back).await? {
+                println!("{name} is serving.");
+            }
+            Ok(())
+        })
+    }
+
+    fn find<'a>(&self, summary: &'a Summary) -> Result<&'a NodeSummary> {
+        let node = summary.nodes.iter().find(|node| node.name == self.node);
+        node.with_context(|| format!("the cluster has no node {:?}; `keel status` lists them", self.node))
+    }
+
+    async fn set_duty(&self, config: &Config, duty: Duty) -> Result<()> {
+        let etcd = Etcd::new(&config.cluster.etcd, &config.cluster.name).await?;
+        let is_set = etcd.change_duty(|node| node.name == self.node, |_| duty).await;
+        let is_set = is_set.with_context(|| config.etcd_unreachable())?;
+        ensure!(
+            is_set,
+            "etcd has no node {:?}; if it was restored or wiped, run `keel restore-map`",
+            self.node
+        );
+        Ok(())
+    }
+
+    /// Returns false if it was asked not to wait.
+    async fn wait_until(
+        &self,
+        client: &Client,
+        is_done: impl Fn(&Summary, &NodeSummary) -> bool,
+    ) -> Result<bool> {
+        if self.wait == 0 {
+            println!("The shards of {} will move; `keel status` shows how far they are.", self.node);
+            return Ok(false);
+        }
+        let began = Instant::now();
+        loop {
+            sleep(LOOK_EVERY).await;
+            let summary = client.summary().await;
+            if is_done(&summary, self.find(&summary)?) {
+                return Ok(true);
+            }
+            if began.elapsed().as_secs() >= self.wait {
+                bail!(
+                    "{} shards are still moving after {} s; `keel status` may say why",
+                    summary.shards_moving,
+                    self.wait
+                );
+            }
+        }
+    }
+}
+
+/// A shard that nobody knows the holders of may be held by anyone.
+fn holds_any(summary: &Summary, name: &String) -> bool {
+    summary
+        .map
+        .iter()
+        .any(|shard| shard.owner.as_ref().is_none_or(|owner| owner == name) || shard.backups.contains(name))
+}
