@@ -6,7 +6,7 @@ use std::time::Duration;
 use keel_state::{Cause, Entry, Epoch, Member, NodeId, Report, ShardId, Time};
 use tracing::{error, info, warn};
 
-use crate::detector::Detector;
+use crate::detector::{Detector, Peer};
 use crate::heartbeat::{Heartbeat, View};
 use crate::steward::{Step, Steward};
 use crate::{Failover, Health, Layout, Map, Members, Placement, Proposal, Registration, Rewrite, Settings};
@@ -36,6 +36,8 @@ pub enum Action {
     Abandon(ShardId, Epoch),
     /// Give every worker these [detours](keel_state::Engine::set_detours).
     Detour(Vec<(NodeId, Member)>),
+    /// Work out the placement for this layout, and [pass it back](Control::handle_placement).
+    Place(Layout),
     /// Keep tables for this many shards: its own, and those that one failure would add.
     Provide(usize),
     /// Ask etcd for these changes, and pass back whatever entries it answers with.
@@ -61,9 +63,9 @@ pub struct Control {
     members: Members,
     members_changed_at: Time,
     placement: Placement,
-    /// When it may next be worked out.
-    place_at: Time,
+    /// Whether the members have changed since it was asked for, and whether another has been.
     placement_is_stale: bool,
+    placing: bool,
     detector: Detector,
     map: Map,
     /// Whether etcd's map has been read whole, and then whether it was behind ours.
@@ -82,6 +84,8 @@ pub struct Control {
     lagging: BTreeMap<NodeId, usize>,
     answers_due: Vec<NodeId>,
     plan_at: Time,
+    /// Until then, only a heartbeat with news in it can change what the detector thinks.
+    judge_at: Time,
     /// The rewrites last asked for, when that was first done, and when last.
     proposed: (Vec<Rewrite>, Time, Time),
     actions: VecDeque<Action>,
@@ -96,7 +100,7 @@ impl Control {
             members: Members::default(),
             members_changed_at: now,
             placement: Placement::default(),
-            place_at: now,
+            placing: false,
             placement_is_stale: true,
             detector: Detector::new(me.member.node, &settings, now),
             map: Map::new(settings.shards),
@@ -113,6 +117,7 @@ impl Control {
             lagging: BTreeMap::new(),
             answers_due: Vec::new(),
             plan_at: now,
+            judge_at: now,
             proposed: (Vec::new(), now, now),
             actions: VecDeque::new(),
         };
@@ -164,6 +169,11 @@ impl Control {
     /// Takes in a heartbeat that `from` is known to have sent. Returns false if it cannot be decoded.
     pub fn handle_heartbeat(&mut self, now: Time, from: Member, bytes: &[u8]) -> bool {
         let Some(heartbeat) = Heartbeat::decode(bytes) else { return false };
+        let is_as_before = |peer: &Peer| peer.health.in_contact() && peer.view == heartbeat.view;
+        if heartbeat.urgent || !self.detector.peer(from.node).is_some_and(is_as_before) || !self.is_at_ease()
+        {
+            self.judge_at = now;
+        }
         if self.detector.hear(now, from, &heartbeat) {
             if heartbeat.urgent && !self.answers_due.contains(&from.node) {
                 self.answers_due.push(from.node);
@@ -171,6 +181,11 @@ impl Control {
             heartbeat.entries.iter().for_each(|(shard, entry)| self.adopt(now, *shard, entry));
         }
         true
+    }
+
+    /// Takes in the answer to [`Action::Place`].
+    pub fn handle_placement(&mut self, now: Time, placement: Placement) {
+        (self.placement, self.placing, self.provided, self.plan_at) = (placement, false, false, now);
     }
 
     /// Takes in a worker's report.
@@ -185,6 +200,9 @@ impl Control {
         self.working = working;
         if !working {
             self.beat_at = now + self.settings.heartbeat;
+            return;
+        }
+        if now < self.deadline() {
             return;
         }
         let changes = self.detector.run(now);
@@ -203,6 +221,7 @@ impl Control {
             self.actions.push_back(Action::Detour(detours));
         }
         self.beat(now, contact_changed);
+        self.judge_at = self.detector.deadline().unwrap_or(self.beat_at);
     }
 
     /// The next thing to do.
@@ -213,18 +232,19 @@ impl Control {
     /// When [`tick`](Self::tick) is next needed, if nothing arrives.
     pub fn deadline(&self) -> Time {
         match self.working {
-            true => self.detector.deadline().unwrap_or(self.beat_at).min(self.beat_at).min(self.plan_at),
+            true => self.judge_at.min(self.beat_at).min(self.plan_at),
             false => self.beat_at,
         }
     }
 
+    /// Whether it is enough to take in heartbeats just before each tick. In a small cluster they are too few to matter.
+    pub fn heartbeats_can_wait(&self) -> bool {
+        self.detector.period() > 1 && self.is_at_ease()
+    }
+
     /// Whether routers should send packets here.
     pub fn readiness(&self) -> Readiness {
-        if !self.working
-            || self.detector.in_contact().next().is_none()
-            || !self.map.is_complete()
-            || self.is_drained()
-        {
+        if !self.working || self.detector.is_alone() || !self.map.is_complete() || self.is_drained() {
             Readiness::Withdrawn
         } else if self.is_current() {
             Readiness::Ready
@@ -280,8 +300,12 @@ impl Control {
             .count()
     }
 
+    fn is_at_ease(&self) -> bool {
+        self.detector.lost_partners().next().is_none()
+    }
+
     fn is_calm(&self, now: Time) -> bool {
-        now.since(self.members_changed_at) >= CALM_AFTER && !self.placement_is_stale
+        now.since(self.members_changed_at) >= CALM_AFTER && !self.placement_is_stale && !self.placing
     }
 
     fn is_current(&self) -> bool {
@@ -326,21 +350,18 @@ impl Control {
         }
     }
 
-    /// In a large cluster this takes milliseconds, so it is not done for each of many nodes that start together.
-    fn place(&mut self, now: Time) {
-        if !self.placement_is_stale || now < self.place_at {
-            return;
-        }
-        (self.place_at, self.placement_is_stale) = (now + CALM_AFTER / 2, false);
-        let layout = Layout::new(self.members.all());
-        if layout != *self.placement.layout() {
-            (self.placement, self.provided) = (Placement::new(layout, self.settings.shards), false);
+    /// One at a time, since many nodes may start together.
+    fn place(&mut self) {
+        if !self.placing && std::mem::take(&mut self.placement_is_stale) {
+            let layout = Layout::new(self.members.all());
+            self.placing = layout != *self.placement.layout();
+            self.actions.extend(self.placing.then_some(Action::Place(layout)));
         }
     }
 
     fn plan(&mut self, now: Time) {
         self.plan_at = now + RETRY;
-        self.place(now);
+        self.place();
         if self.is_calm(now) && !std::mem::replace(&mut self.provided, true) {
             let (held, more) = self.placement.burden(self.me.node, self.settings.copies, |_| true);
             self.actions.push_back(Action::Provide(held + more));

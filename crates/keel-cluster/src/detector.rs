@@ -147,6 +147,18 @@ impl Detector {
         self.period() == 1 || peer.close_since.is_some() || peer.wants_close && peer.health.in_contact()
     }
 
+    /// Whether it is in contact with nobody, as far as it can tell quickly.
+    pub fn is_alone(&self) -> bool {
+        let can_tell =
+            |peer: &Peer| self.period() == 1 || self.partners.is_empty() || peer.close_since.is_some();
+        !self.in_contact().any(can_tell)
+    }
+
+    /// The partners that are out of contact.
+    pub fn lost_partners(&self) -> impl Iterator<Item = &Peer> {
+        self.partners.iter().filter_map(|node| self.peers.get(node)).filter(|peer| !peer.health.in_contact())
+    }
+
     /// Every peer gets a heartbeat at least once in this many beats.
     pub fn period(&self) -> usize {
         self.peers.len().div_ceil(TURNS_IN_BEAT).max(1)
@@ -221,13 +233,8 @@ impl Detector {
 
     /// Partners are close, and so are the witnesses for any partner that is out of contact.
     fn draw_close(&mut self, now: Time) {
-        let lost = self
-            .partners
-            .iter()
-            .filter_map(|node| self.peers.get(node))
-            .filter(|peer| !peer.health.in_contact());
-        let mut close: Vec<_> =
-            lost.flat_map(|peer| &peer.view.partners).chain(&self.partners).copied().collect();
+        let witnesses = self.lost_partners().flat_map(|peer| &peer.view.partners);
+        let mut close: Vec<_> = witnesses.chain(&self.partners).copied().collect();
         close.sort_unstable();
         for (node, peer) in &mut self.peers {
             peer.close_since = close.binary_search(node).ok().map(|_| peer.close_since.unwrap_or(now));
@@ -253,9 +260,11 @@ impl Detector {
         if regained {
             // A partition is healing, and its peers come back one by one. The first must not be taken for a
             // witness against the rest.
-            let wait_until = now + self.timeout / 2 + self.slack() / 2;
+            let [close, distant] =
+                [Duration::ZERO, self.slack()].map(|slack| now + (self.timeout + slack) / 2);
             for peer in self.peers.values_mut().filter(|peer| !peer.health.in_contact()) {
-                peer.changed_at = peer.changed_at.max(wait_until);
+                peer.changed_at =
+                    peer.changed_at.max(if peer.close_since.is_some() { close } else { distant });
             }
         }
         before

@@ -22,16 +22,19 @@ pub struct Registration {
     /// Nodes of one zone may fail together, so a shard's copies go to different ones.
     pub zone: Option<String>,
     /// Whether it is to have shards.
+    #[serde(default)]
     pub duty: Duty,
     /// How many times `duty` has changed in this run.
+    #[serde(default)]
     pub revision: u32,
 }
 
 /// Whether a node is to have shards. One that is not gives them up, unless too few others are left.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Duty {
     /// It is.
+    #[default]
     Serve,
     /// Not until an operator says so, even if it restarts.
     Drain,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 
-use keel_cluster::{Action, Control, Registration};
+use keel_cluster::{Action, Control, Placement, Registration};
 use keel_functions::{DropReason, Flow, Middlebox, Occupancy, Plan};
 use keel_state::{
     Channel, Engine, Entry, Epoch, Event as Counted, HashKey, Member, NodeId, Output, Released, Report,
@@ -32,6 +32,7 @@ pub enum Input {
     Heartbeat(Member, Vec<u8>),
     Etcd(News),
     Report(Report),
+    Placement(Placement),
     Packet(Side, Vec<u8>),
     Datagram {
         from: Member,
@@ -291,6 +292,7 @@ impl World {
         let (control, from_peer) = (&mut process.control, matches!(input, Input::Heartbeat(..)));
         match input {
             Input::Heartbeat(from, bytes) => assert!(control.handle_heartbeat(now, from, &bytes)),
+            Input::Placement(placement) => control.handle_placement(now, placement),
             Input::Report(report) => control.handle_report(now, report),
             Input::Etcd(News::Registered(node)) => _ = control.handle_registration(now, &node),
             Input::Etcd(News::Entries(entries)) => {
@@ -334,6 +336,13 @@ impl World {
                 return self.transmit(member, to, None, Input::Heartbeat(member, bytes));
             }
             Action::Provide(_) => return,
+            Action::Place(layout) => {
+                if *self.placement.layout() != layout {
+                    self.placement = Placement::new(layout, self.setup.control.shards);
+                }
+                let (delay, answer) = (self.spread(MILLISECOND, 100 * MILLISECOND), self.placement.clone());
+                return self.schedule(delay, Event::Input(member, None, Input::Placement(answer)));
+            }
             Action::Propose(proposal) => return self.ask_etcd(Request::Propose(member, proposal)),
             Action::Adopt(shard, entry) => (Input::Adopt(shard, entry), None),
             Action::Stop(shard, epoch) => (Input::Stop(shard, epoch), Some(shard.worker(workers))),

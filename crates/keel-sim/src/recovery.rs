@@ -25,7 +25,11 @@ impl World {
         let give_up_at = self.now + PATIENCE;
         while !(self.is_whole() && self.is_placed() && !self.is_draining()) {
             if self.now >= give_up_at {
-                let what = if self.is_whole() { "are not where they belong" } else { "lack copies" };
+                let what = if self.is_whole() {
+                    "are not where they belong, or a drain has not ended"
+                } else {
+                    "lack copies"
+                };
                 self.note_standings();
                 return broken(Promise::Recovery, format!("long after the last fault, shards {what}"));
             }

@@ -29,13 +29,21 @@ impl World {
             _ if is_drained && !is_over && self.random.random() && self.stop_on_purpose(node) => {
                 self.coverage.reach(Situation::StoppedAfterDrain);
             }
-            _ if is_drained || is_over || self.random.random_ratio(1, 20) => {
+            // Once the faults are over, a drain that has somewhere to go must end by itself.
+            _ if is_drained
+                || if is_over { !self.has_room_to_drain() } else { self.random.random_ratio(1, 20) } =>
+            {
                 self.note(format!("{node} is to serve again"));
                 self.coverage.add(Situation::DrainCalledOff, (!is_drained).into());
                 self.register(registration.with_duty(Duty::Serve));
             }
             _ => self.schedule(50 * MILLISECOND, Event::Upkeep(node)),
         }
+    }
+
+    fn has_room_to_drain(&self) -> bool {
+        let nodes = self.etcd.contents.registrations.iter().flatten();
+        nodes.filter(|node| node.duty == Duty::Serve).count() >= self.setup.control.copies
     }
 
     /// Whether some node is giving its shards away.

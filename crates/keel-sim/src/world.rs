@@ -43,6 +43,8 @@ pub struct World {
     pub hosts: Hosts,
     pub judge: Judge,
     pub coverage: Coverage,
+    /// The last that any node asked for. The next is likely to ask for the same.
+    pub placement: keel_cluster::Placement,
     /// By time, and then in the order they were scheduled.
     agenda: BinaryHeap<Reverse<(Nanos, u64)>>,
     events: BTreeMap<u64, Event>,
@@ -63,6 +65,7 @@ impl World {
             hosts: Hosts::default(),
             judge: Judge::new(&setup),
             coverage: Coverage::default(),
+            placement: Default::default(),
             agenda: BinaryHeap::new(),
             events: BTreeMap::new(),
             scheduled: 0,

@@ -26,6 +26,20 @@ fn three_copies_hold_on_a_larger_cluster() {
     expect_promises_to_hold(0, 30, &["--nodes", "12", "--copies", "3"]);
 }
 
+/// Only here do most peers take turns at heartbeats, and only partners bear witness.
+#[test]
+fn forty_nodes_hold() {
+    expect_promises_to_hold(0, 12, &["--nodes", "40"]);
+}
+
+#[test]
+fn what_a_node_sends_and_a_crash_writes_does_not_grow_with_the_cluster() {
+    let [small, large] = [20, 60].map(|nodes| keel_sim::census(nodes).unwrap());
+    assert!(large.heartbeats_per_s < 3 * small.heartbeats_per_s / 2, "{small:?} {large:?}");
+    assert!(large.etcd_writes_for_crash <= 2 * small.etcd_writes_for_crash, "{small:?} {large:?}");
+    assert_eq!(large.owned, [6, 6]);
+}
+
 #[test]
 fn a_seed_always_runs_the_same_way() {
     let counts = |seed| simulate(seed, Overrides::default()).unwrap().counts().collect::<Vec<_>>();

@@ -4,6 +4,7 @@
 //! third gets a copy when either fails.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 pub(super) const CHOICES: usize = 3;
 pub(super) const NOBODY: usize = usize::MAX;
@@ -107,13 +108,28 @@ impl Board {
             }
             self.count(shard, choice, 1);
         }
+        let zones = self.present.iter().map(|&node| self.zones[node]).collect::<BTreeSet<_>>().len();
+        let unavoidable = if zones == 1 { choice } else { (choice + 1).saturating_sub(zones) };
+        let everyone = self.present.clone();
         // Only the most loaded nodes give shards away for their load alone, or they would give away too many.
         let mut heavy = u32::MAX;
         while let Some(lightest) = self.present.iter().map(|&node| self.load[node]).min() {
-            let changes = shards.clone().filter(|&shard| self.improve(shard, choice, heavy)).count();
-            let next = self.present.iter().map(|&node| self.load[node]).filter(|&load| load < heavy).max();
-            match next {
-                _ if changes > 0 => {}
+            let light: Vec<_> =
+                everyone.iter().copied().filter(|&node| self.load[node] + 1 < heavy).collect();
+            let mut changed = false;
+            for shard in shards.clone() {
+                let old = self.choices[shard][choice];
+                match (old != NOBODY).then(|| self.cost(shard, choice, old)) {
+                    Some((shared_zones, follows, _, load))
+                        if shared_zones <= unavoidable && follows as usize == choice =>
+                    {
+                        changed |= load >= heavy && self.improve(shard, choice, &light);
+                    }
+                    _ => changed |= self.improve(shard, choice, &everyone),
+                }
+            }
+            match self.present.iter().map(|&node| self.load[node]).filter(|&load| load < heavy).max() {
+                _ if changed => {}
                 Some(next) if next > lightest + 1 => heavy = next,
                 _ => break,
             }
@@ -122,18 +138,12 @@ impl Board {
     }
 
     /// Returns whether it found a better node. Each change lowers the sum of all costs, so they come to an end.
-    fn improve(&mut self, shard: usize, choice: usize, heavy: u32) -> bool {
+    fn improve(&mut self, shard: usize, choice: usize, candidates: &[usize]) -> bool {
         let old = self.choices[shard][choice];
-        if old != NOBODY
-            && let (0, follows, _, load) = self.cost(shard, choice, old)
-            && follows as usize == choice
-            && load < heavy
-        {
-            return false;
-        }
         self.count(shard, choice, -1);
+        let candidates = candidates.iter().copied().chain([old]);
         let candidates =
-            self.present.iter().copied().filter(|node| !self.choices[shard][..choice].contains(node));
+            candidates.filter(|&node| node != NOBODY && !self.choices[shard][..choice].contains(&node));
         let best =
             candidates.min_by_key(|&node| (self.cost(shard, choice, node), node != old, Reverse(node)));
         self.choices[shard][choice] = best.unwrap_or(NOBODY);

@@ -91,6 +91,10 @@ impl Cluster {
         while let Some(action) = self.controls[node].poll_action() {
             match action {
                 Action::Provide(_) => {}
+                Action::Place(layout) => {
+                    let shards = self.controls[node].map().iter().count();
+                    self.controls[node].handle_placement(now, keel_cluster::Placement::new(layout, shards));
+                }
                 Action::Send(to, heartbeat) if to.node.index() < NODES && to == member(to.node.index()) => {
                     self.controls[to.node.index()].handle_heartbeat(now, member(node), &heartbeat);
                     self.heartbeats.push((node, to.node.index(), heartbeat));

@@ -16,7 +16,7 @@ use crate::frame::Sighting;
 use crate::{Lane, Nanos, Place, Record, Scenario, Side};
 
 /// Packets gather for this long before they are sent, as they would behind a network card's interrupt. The wait
-/// is part of every latency that is reported.
+/// is part of every latency that is reported. Each tick costs a send for each node, so beyond eight they are longer.
 const TICK: Nanos = 50_000;
 /// How long a lane without a CPU of its own sleeps when it has nothing to read.
 const NAP: Duration = Duration::from_micros(100);
@@ -82,6 +82,7 @@ impl Runner {
             std::thread::sleep(NAP);
         }
         let (mut inbox, mut version, mut send_at, mut done) = (Inbox::default(), 0, 0, false);
+        let tick = TICK * (self.setup.nodes.len() as Nanos / 3).saturating_sub(1).max(1);
         // A lane that is done goes on receiving for the others.
         while !self.shared.stop.load(Relaxed)
             && self.shared.lanes_done.load(Relaxed) < self.sorted.len() as u64
@@ -90,8 +91,8 @@ impl Runner {
             self.observe();
             let now = self.shared.now();
             // Reading comes first, or a backlog here would look like delay in the middlebox.
-            if now >= send_at + if more { 4 * TICK } else { 0 } {
-                send_at = now + TICK;
+            if now >= send_at + if more { 4 * tick } else { 0 } {
+                send_at = now + tick;
                 if let Some(table) = self.shared.routes.newer_than(&mut version) {
                     self.trains.set_routes(&table);
                 }

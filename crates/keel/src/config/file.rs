@@ -44,6 +44,8 @@ pub struct Node {
     /// A CPU for each worker, or none.
     #[serde(default)]
     pub cpus: Vec<usize>,
+    /// The least time between the starts of two rounds of a busy worker.
+    pub round_us: Option<u64>,
     /// Whether datagrams are sent and received in trains.
     #[serde(default = "yes")]
     pub segmentation_offload: bool,

@@ -2,15 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use keel_cluster::Duty;
+use anyhow::{Result, ensure};
+use keel_cluster::{Duty, Registration};
 use keel_etcd::Etcd;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use super::survey::Survey;
-use crate::admin::NodeView;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// Without any change to the map. Far longer than copying one shard takes.
@@ -28,11 +27,11 @@ impl Stop {
     }
 
     /// Returns when the node should exit: after a signal and a drain, or after a second signal.
-    pub async fn wait(mut self, etcd: &Etcd, survey: &Survey, copies: usize) {
+    pub async fn wait(mut self, etcd: &Etcd, survey: &Survey) {
         self.next().await;
         info!("giving away every shard before stopping; a second signal stops the node at once");
         let drained = tokio::select! {
-            drained = drain(etcd, survey, copies) => drained,
+            drained = drain(etcd, survey) => drained,
             () = self.next() => Err(anyhow::anyhow!("there was a second signal")),
         };
         match drained {
@@ -50,32 +49,29 @@ impl Stop {
     }
 }
 
-async fn drain(etcd: &Etcd, survey: &Survey, copies: usize) -> Result<()> {
-    let view = async || survey.view().await.context("the node is too busy to say what it holds");
-    let me = view().await?.me.member;
-    // An operator's drain outlasts this run, and must stay.
-    let leave = |duty| if duty == Duty::Drain { duty } else { Duty::Leave };
-    let is_set = etcd.change_duty(|node| node.member == me, leave).await.context("etcd is out of reach")?;
-    ensure!(is_set, "etcd does not know this node");
+/// While too few nodes can take its shards it waits: another may have just failed, and left it the only copy.
+async fn drain(etcd: &Etcd, survey: &Survey) -> Result<()> {
     let (mut map, mut changed_at) = (Vec::new(), Instant::now());
     loop {
-        let view = view().await?;
-        if view.map.iter().flatten().all(|entry| entry.holder(me).is_none()) {
+        ensure!(
+            changed_at.elapsed() < PATIENCE,
+            "none has moved for {PATIENCE:?}; `keel status` may say why"
+        );
+        sleep(LOOK_EVERY).await;
+        let Some(view) = survey.view().await else { continue };
+        let me = view.me.member;
+        if view.me.duty == Duty::Serve {
+            // An operator's drain outlasts this run, and must stay. If etcd is out of reach this is tried again.
+            let leave = |duty| if duty == Duty::Drain { duty } else { Duty::Leave };
+            let _ = etcd.change_duty(|node| node.member == me, leave).await;
+        } else if view.map.iter().flatten().all(|entry| entry.holder(me).is_none()) {
             sleep(LINGER).await;
             return Ok(());
         }
-        ensure!(heirs(&view) >= copies, "fewer than {copies} other nodes can take them");
+        let is_staying = |node: &Registration| node.member != me && node.duty != Duty::Leave;
+        ensure!(view.members.iter().any(is_staying), "the whole cluster is stopping");
         if view.map != map {
             (map, changed_at) = (view.map, Instant::now());
         }
-        ensure!(changed_at.elapsed() < PATIENCE, "none has moved for {PATIENCE:?}");
-        sleep(LOOK_EVERY).await;
     }
-}
-
-fn heirs(view: &NodeView) -> usize {
-    let willing = view.members.iter().filter(|node| node.duty == Duty::Serve);
-    willing
-        .filter(|node| view.health.get(&node.member.node).is_some_and(|health| health.in_contact()))
-        .count()
 }

@@ -5,6 +5,7 @@
 //! | `worker` (any number) | packets, batches and acknowledgements for its shards |
 //! | `pulse` | heartbeats, BFD and every decision about the map |
 //! | `spares` | makes and frees the shards' tables |
+//! | `placement` | works out where shards belong |
 //! | the main thread | etcd and the operator's commands, which may both take their time |
 
 mod join;
@@ -16,9 +17,10 @@ mod spares;
 mod survey;
 mod worker;
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result, bail};
+use keel_cluster::{Layout, Placement};
 use keel_etcd::{Etcd, Update};
 use tokio::net::TcpListener;
 use tracing::{info, warn};
@@ -97,8 +99,9 @@ async fn serve(config: Config) -> Result<()> {
         workers: workers.iter().map(|(worker, _)| worker.clone()).collect(),
     };
     let (proposals, mut proposed) = tokio::sync::mpsc::channel(PROPOSALS);
+    let layouts = place_elsewhere(config.cluster.shards.into(), to_pulse.clone())?;
     let heartbeats = heartbeats.into_link(&config, me.member);
-    let ends = pulse::Ends { heartbeats, neighbours, mail: pulse_mail, workers, proposals, spares };
+    let ends = pulse::Ends { heartbeats, neighbours, mail: pulse_mail, workers, proposals, spares, layouts };
     let pulse = Pulse::new(&config, &me, ends);
     spawn("pulse".to_owned(), move || pulse.run())?;
 
@@ -122,7 +125,7 @@ async fn serve(config: Config) -> Result<()> {
         }
     };
     tokio::select! {
-        () = Stop::catch()?.wait(&etcd, &survey, config.cluster.copies) => return Ok(()),
+        () = Stop::catch()?.wait(&etcd, &survey) => return Ok(()),
         () = propose => {}
     }
     bail!(
@@ -134,4 +137,12 @@ async fn serve(config: Config) -> Result<()> {
 fn spawn(name: String, run: impl FnOnce() + Send + 'static) -> Result<()> {
     std::thread::Builder::new().name(name).spawn(run).context("cannot start a thread")?;
     Ok(())
+}
+
+/// In a large cluster a placement takes longer than a heartbeat may be late.
+fn place_elsewhere(shards: usize, pulse: mailbox::Sender<pulse::Input>) -> Result<mpsc::Sender<Layout>> {
+    let (layouts, asked) = mpsc::channel();
+    let answer = move |layout| pulse.send(pulse::Input::Placement(Placement::new(layout, shards)));
+    spawn("placement".to_owned(), move || asked.into_iter().for_each(answer))?;
+    Ok(layouts)
 }

@@ -4,10 +4,10 @@
 
 use std::collections::BTreeSet;
 use std::os::fd::AsFd;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use keel_cluster::{Action, Control, Failover, Proposal, Readiness, Registration};
+use keel_cluster::{Action, Control, Failover, Layout, Placement, Proposal, Readiness, Registration};
 use keel_etcd::{Contents, Update};
 use keel_io::{Inbox, Socket, wait_readable};
 use keel_packet::bfd::Permit;
@@ -27,10 +27,14 @@ use crate::wire::{Ingress, LinkFrame, Neighbours};
 /// one was seen to wait 40 ms for a processor.
 const STUCK: Duration = Duration::from_millis(250);
 
+/// Of the heartbeats' socket: enough for all that gather between two beats, and a limit under a flood.
+const READS_IN_ROUND: usize = 8;
+
 pub(super) enum Input {
     /// From this member of etcd, or in answer to a proposal.
     Etcd(Option<usize>, Update),
     Report(Report),
+    Placement(Placement),
     /// ARP or BFD that came to a worker's socket.
     Frame(LinkFrame),
     Inspect(Box<dyn FnOnce(&Pulse) + Send>),
@@ -44,6 +48,7 @@ pub(super) struct Ends {
     pub workers: Vec<(Sender<Command>, Arc<Progress>)>,
     pub proposals: tokio::sync::mpsc::Sender<Proposal>,
     pub spares: Spares,
+    pub layouts: mpsc::Sender<Layout>,
 }
 
 pub(super) struct Pulse {
@@ -57,6 +62,7 @@ pub(super) struct Pulse {
     workers: Vec<(Sender<Command>, Arc<Progress>)>,
     proposals: tokio::sync::mpsc::Sender<Proposal>,
     spares: Spares,
+    layouts: mpsc::Sender<Layout>,
     failovers: BTreeSet<Failover>,
     /// The members of etcd that are within reach.
     etcd: BTreeSet<usize>,
@@ -68,7 +74,7 @@ pub(super) struct Pulse {
 
 impl Pulse {
     pub fn new(config: &Config, me: &Registration, ends: Ends) -> Self {
-        let Ends { heartbeats, neighbours, mail, workers, proposals, spares } = ends;
+        let Ends { heartbeats, neighbours, mail, workers, proposals, spares, layouts } = ends;
         let (settings, now) = (config.control_settings(), crate::now());
         Self {
             me: me.clone(),
@@ -81,6 +87,7 @@ impl Pulse {
             workers,
             proposals,
             spares,
+            layouts,
             failovers: BTreeSet::new(),
             etcd: BTreeSet::new(),
             stall: settings.timeout / 2,
@@ -99,7 +106,10 @@ impl Pulse {
         let mut last = crate::now();
         while !self.control.is_replaced() {
             let deadline = self.neighbours.deadline().into_iter().fold(self.control.deadline(), Time::min);
-            let sources = [self.mail.as_fd(), self.heartbeats.as_fd(), self.neighbours.socket().as_fd()];
+            // Being woken for each heartbeat would cost more than all the rest.
+            let can_wait = self.control.heartbeats_can_wait();
+            let urgent = if can_wait { self.mail.as_fd() } else { self.heartbeats.as_fd() };
+            let sources = [self.mail.as_fd(), urgent, self.neighbours.socket().as_fd()];
             let [mail, heartbeats, frames] = wait_readable(sources, deadline.since(crate::now()));
             let now = crate::now();
             if now.since(std::mem::replace(&mut last, now)) > self.stall {
@@ -112,8 +122,8 @@ impl Pulse {
                     self.handle(now, input);
                 }
             }
-            if heartbeats {
-                self.read_heartbeats(now);
+            if heartbeats || can_wait {
+                let _ = (0..READS_IN_ROUND).all(|_| self.read_heartbeats(now));
             }
             if frames {
                 self.read_frames(now);
@@ -181,6 +191,7 @@ impl Pulse {
                 }
             }
             Input::Report(report) => self.control.handle_report(now, report),
+            Input::Placement(placement) => self.control.handle_placement(now, placement),
             Input::Frame(frame) => self.neighbours.handle(now, &frame),
             Input::Inspect(look) => look(self),
         }
@@ -196,8 +207,9 @@ impl Pulse {
         }
     }
 
-    fn read_heartbeats(&mut self, now: Time) {
-        self.heartbeats.socket().receive(&mut self.inbox);
+    /// Returns whether there may be more.
+    fn read_heartbeats(&mut self, now: Time) -> bool {
+        let more = self.heartbeats.socket().receive(&mut self.inbox);
         for datagram in self.inbox.trains().flat_map(|train| train.datagrams) {
             if let Some((from, heartbeat)) = self.heartbeats.open(datagram)
                 && !self.control.handle_heartbeat(now, from, heartbeat)
@@ -205,6 +217,7 @@ impl Pulse {
                 self.tally.count(Counter::MessagesMalformed);
             }
         }
+        more
     }
 
     fn read_frames(&mut self, now: Time) {
@@ -228,7 +241,8 @@ impl Pulse {
                 Action::Stop(shard, epoch) => self.worker_of(shard).send(Command::Stop(shard, epoch)),
                 Action::Abandon(shard, epoch) => self.worker_of(shard).send(Command::Abandon(shard, epoch)),
                 Action::Detour(detours) => self.tell_workers(|| Command::Detour(detours.clone())),
-                Action::Provide(tables) => self.spares.want(tables),
+                Action::Place(layout) => self.layouts.send(layout).expect("that thread never ends"),
+                Action::Provide(tables) => self.spares.want(tables, self.control.members().iter().count()),
                 Action::Propose(proposal) => drop(self.proposals.try_send(proposal)),
             }
         }

@@ -31,6 +31,8 @@ pub(super) struct Spares {
     plan: Arc<Plan>,
     ready: Arc<Mutex<Vec<Store>>>,
     news: mpsc::Sender<News>,
+    /// The first nodes of a large cluster expect the rest: while there are fewer than this, they keep so many tables.
+    least: (usize, usize),
 }
 
 impl Spares {
@@ -38,12 +40,12 @@ impl Spares {
     /// would hold up their owners at every page fault.
     pub fn start(config: &Config, nodes: usize) -> Result<Self> {
         let (news, inbox) = mpsc::channel();
-        let spares = Self { plan: config.plan.clone(), ready: Arc::default(), news };
         let keel_cluster::Settings { shards, copies, .. } = config.control_settings();
-        // What a node holds once another has failed, until placement says exactly. The first nodes of a large
-        // cluster expect the rest.
-        let nodes = nodes.max(shards / (SHARDS_PER_WORKER * config.node.workers)).max(3);
-        let wanted = (copies * shards).div_ceil(nodes - 1).min(shards);
+        let least_nodes = shards / (SHARDS_PER_WORKER * config.node.workers);
+        // What a node holds once another has failed, until placement says exactly.
+        let wanted = (copies * shards).div_ceil(nodes.max(least_nodes).max(3) - 1).min(shards);
+        let spares =
+            Self { plan: config.plan.clone(), ready: Arc::default(), news, least: (least_nodes / 2, wanted) };
         let tables = (0..wanted).take_while(|_| spares.add()).count();
         let keeper = spares.clone();
         super::spawn("spares".to_owned(), move || keeper.keep(&inbox, tables, wanted))?;
@@ -51,8 +53,9 @@ impl Spares {
     }
 
     /// Says how many tables to keep, those in use included.
-    pub fn want(&self, tables: usize) {
-        self.tell(News::Wanted(tables));
+    pub fn want(&self, tables: usize, nodes: usize) {
+        let (least_nodes, most_tables) = self.least;
+        self.tell(News::Wanted(if nodes < least_nodes { tables.min(most_tables) } else { tables }));
     }
 
     /// How many more tables could be put to use: those that are ready, and those that there is memory for.

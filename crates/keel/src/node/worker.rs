@@ -26,7 +26,7 @@ use crate::wire::{Egress, Ingress, NextHop};
 
 /// A worker with a CPU of its own polls for this long before it sleeps. Being woken costs both ends about as much.
 const POLL: Duration = Duration::from_micros(100);
-/// Such a worker also begins rounds no more often than this. Each round sends a train to each peer, and a busy peer
+/// By default such a worker also begins rounds no more often than this. Each round sends a train to each peer, and a busy peer
 /// that had to read ten short trains in place of one would fall further behind.
 const SHORTEST_ROUND: Duration = Duration::from_micros(50);
 /// A worker whose peers' socket has not been empty for this long is overloaded, and not merely late.
@@ -102,6 +102,7 @@ pub(super) struct Worker {
     inbox: Inbox,
     from_siblings: Vec<u8>,
     cpu: Option<usize>,
+    shortest_round: Option<Duration>,
     /// Whether the peers' socket had more than the last read took, and when it last did not.
     behind: bool,
     caught_up_at: Time,
@@ -129,6 +130,7 @@ impl Worker {
             inbox: Inbox::default(),
             from_siblings: Vec::new(),
             cpu: config.node.cpus.get(number).copied(),
+            shortest_round: config.node.round_us.map(Duration::from_micros),
             behind: false,
             caught_up_at: crate::now(),
             mail,
@@ -147,6 +149,8 @@ impl Worker {
                 .inspect_err(|error| warn!("cannot pin a worker to CPU {cpu} ({error}); check `node.cpus`"))
                 .is_ok()
         });
+        let shortest_round =
+            self.shortest_round.unwrap_or(if pinned { SHORTEST_ROUND } else { Duration::ZERO });
         let (mut began, mut busy_at) = (crate::now(), Time::default());
         loop {
             self.fresh_until = began + self.hold;
@@ -155,8 +159,8 @@ impl Worker {
             }
             began = crate::now();
             if self.round(began) {
-                while pinned && crate::now().since(began) < SHORTEST_ROUND {
-                    std::hint::spin_loop();
+                while let Some(left) = shortest_round.checked_sub(crate::now().since(began)) {
+                    if pinned { std::hint::spin_loop() } else { std::thread::sleep(left) }
                 }
                 busy_at = crate::now();
             }
