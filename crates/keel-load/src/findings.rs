@@ -42,6 +42,8 @@ pub struct Findings {
     pub flows_swept: usize,
     /// Flows that were live when the last phase ended, but did not pass the sweep: lost, or expired before their turn.
     pub flows_unswept: u64,
+    /// Of the lost flows, those that the middlebox still had. Their probes were dropped or late, which is a breach too.
+    pub lost_flows_still_listed: usize,
     /// Hostile packets sent, by kind.
     pub hostile_sent: BTreeMap<String, u64>,
     /// The run, step by step.
@@ -117,6 +119,7 @@ impl Findings {
             subscribers_on_several_addresses: record.subscribers_on_several_addresses,
             flows_swept: record.survivors.len(),
             flows_unswept: record.unswept,
+            lost_flows_still_listed: record.lost_but_listed,
             breach_examples: record.examples,
             hostile_sent: record.hostile,
             points,

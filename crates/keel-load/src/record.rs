@@ -149,6 +149,9 @@ pub struct Record {
     pub(crate) holdings: Vec<Vec<Holding>>,
     pub(crate) survivors: Vec<Survivor>,
     pub(crate) unswept: u64,
+    /// The flows that the sweep called lost, and how many of them the middlebox listed afterwards.
+    pub(crate) lost: Vec<FlowKey>,
+    pub(crate) lost_but_listed: usize,
     pub(crate) hostile: BTreeMap<String, u64>,
     pub(crate) subscribers_on_several_addresses: u64,
     /// How much of the schedule had not been reached when the run ended, in each lane that fell short.
@@ -207,6 +210,7 @@ impl Record {
         self.holdings.extend(other.holdings);
         self.survivors.extend(other.survivors);
         self.unswept += other.unswept;
+        self.lost.extend(other.lost);
         other.hostile.into_iter().for_each(|(kind, count)| *self.hostile.entry(kind).or_default() += count);
         self.subscribers_on_several_addresses += other.subscribers_on_several_addresses;
         self.unreached = self.unreached.max(other.unreached);
@@ -216,6 +220,8 @@ impl Record {
     /// that may have expired by then need not be listed.
     pub fn check_counters(&mut self, mut counters: Vec<(FlowKey, u64)>, read_by: Nanos) {
         counters.par_sort_unstable();
+        let is_listed = |key: &&FlowKey| counters.binary_search_by_key(*key, |&(key, _)| key).is_ok();
+        self.lost_but_listed = self.lost.iter().filter(is_listed).count();
         let mut survivors = std::mem::take(&mut self.survivors);
         survivors.par_sort_unstable_by_key(|survivor| survivor.key);
         let mut counters = counters.into_iter().peekable();

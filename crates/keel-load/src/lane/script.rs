@@ -125,6 +125,7 @@ impl Lane {
         }
         if probing && flow.tries == TRIES {
             let (key, step) = (flow.key(), flow.step);
+            self.record.lost.push(key);
             self.record.breach(
                 |all| &mut all.lost_flows,
                 || format!("{key} is live, but three tries of {step:?} were lost"),

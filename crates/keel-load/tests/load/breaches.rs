@@ -139,6 +139,7 @@ fn the_one_flow_that_an_overloaded_nat_has_really_lost() {
         nat.forward(frame)
     });
     assert_eq!(findings.breaches, Breaches { lost_flows: 1, ..NONE });
+    assert_eq!(findings.lost_flows_still_listed, 0);
     assert!(findings.missed.contains("loss") && findings.flows_swept > 3000 && findings.flows_unswept > 1);
 }
 
@@ -148,7 +149,7 @@ fn flows_that_no_longer_lead_out() {
     let findings = Rig::new(QUIET).judge(|nat, frame| {
         nat.forward(frame).filter(|out| out.side == Side::Inside || out.is_in(0.0..6.05))
     });
-    assert_eq!(findings.flows_swept, 0);
+    assert_eq!((findings.flows_swept, findings.lost_flows_still_listed), (0, clean.flows_swept));
     assert_eq!(findings.breaches, Breaches { lost_flows: clean.flows_swept as u64, ..NONE });
 }
 
