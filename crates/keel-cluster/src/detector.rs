@@ -201,8 +201,9 @@ impl Detector {
 
     /// When the next peer will be suspected, if it stays silent.
     pub fn deadline(&self) -> Option<Time> {
-        let excused_until = self.woke_at + self.timeout;
-        self.in_contact().filter_map(|peer| self.answers_until(peer)).min().map(|it| it.max(excused_until))
+        self.in_contact()
+            .filter_map(|peer| Some(self.answers_until(peer)?.max(self.excused_until(peer))))
+            .min()
     }
 
     /// For each peer that is out of contact, one that is in contact with both of us.
@@ -231,6 +232,11 @@ impl Detector {
         Some(close.map_or(distant, |close| close.min(distant)) + self.timeout)
     }
 
+    /// After a stall of this node's, a peer needs time to show that it hears again.
+    fn excused_until(&self, peer: &Peer) -> Time {
+        self.woke_at + self.timeout + if peer.close_since.is_some() { Duration::ZERO } else { self.slack() }
+    }
+
     /// Partners are close, and so are the witnesses for any partner that is out of contact.
     fn draw_close(&mut self, now: Time) {
         let witnesses = self.lost_partners().flat_map(|peer| &peer.view.partners);
@@ -243,10 +249,10 @@ impl Detector {
 
     /// Returns the peers with which contact was made or lost, each with the health that it had.
     fn follow_contact(&mut self, now: Time) -> BTreeMap<NodeId, Health> {
-        let excused = now.since(self.woke_at) < self.timeout;
-        let answers: Vec<_> = self.peers().map(|peer| self.answers_until(peer) > Some(now)).collect();
+        let state = |peer| (self.answers_until(peer) > Some(now), now < self.excused_until(peer));
+        let states: Vec<_> = self.peers().map(state).collect();
         let (mut before, mut regained) = (BTreeMap::new(), false);
-        for ((&node, peer), answers) in self.peers.iter_mut().zip(answers) {
+        for ((&node, peer), (answers, excused)) in self.peers.iter_mut().zip(states) {
             if answers && !peer.health.in_contact() {
                 before.insert(node, peer.health);
                 (peer.health, peer.changed_at, regained) = (Health::Returning, now, true);

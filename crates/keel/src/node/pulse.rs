@@ -186,7 +186,7 @@ impl Pulse {
             Input::Etcd(member, Update::Lost(error)) => {
                 if member.is_some_and(|member| self.etcd.remove(&member)) && self.etcd.is_empty() {
                     warn!(
-                        "etcd is out of reach ({error}); forwarding goes on, but no shard can change hands"
+                        "etcd is out of reach ({error}); forwarding does not need it, but no shard can change hands"
                     );
                 }
             }
