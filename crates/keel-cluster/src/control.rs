@@ -305,7 +305,9 @@ impl Control {
     }
 
     fn is_calm(&self, now: Time) -> bool {
-        now.since(self.members_changed_at) >= CALM_AFTER && !self.placement_is_stale && !self.placing
+        // In a large cluster it takes a while to hear from everyone.
+        let wait = CALM_AFTER + self.detector.slack();
+        now.since(self.members_changed_at) >= wait && !self.placement_is_stale && !self.placing
     }
 
     fn is_current(&self) -> bool {

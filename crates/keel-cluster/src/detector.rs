@@ -219,7 +219,7 @@ impl Detector {
     }
 
     /// How much longer a peer that is not close may be silent: two of its turns.
-    fn slack(&self) -> Duration {
+    pub fn slack(&self) -> Duration {
         2 * (self.period() as u32 - 1) * self.heartbeat
     }
 

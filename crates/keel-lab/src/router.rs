@@ -111,7 +111,7 @@ protocol device {{}}
 protocol kernel {{ ipv4 {{ export all; }}; }}
 protocol bfd {{
     debug {{ events }};
-    interface "overlay" {{ interval 20 ms; multiplier 3; idle tx interval 200 ms; }};
+    interface "overlay" {{ interval 10 ms; multiplier 6; idle tx interval 200 ms; }};
 }}
 protocol static {{ ipv4; route 0.0.0.0/0{next_hops}; }}
 "#,

@@ -180,7 +180,7 @@ mod tests {
         for (right, wrong, named) in [
             ("# workers = 1", "workers = 0", "node.workers"),
             ("# workers = 1", "wrokers = 2", "wrokers"),
-            ("# failure_timeout_ms = 60", "failure_timeout_ms = 20", "cluster.failure_timeout_ms"),
+            ("# failure_timeout_ms = 40", "failure_timeout_ms = 20", "cluster.failure_timeout_ms"),
             ("# shards = 48", "shards = 300", "cluster.shards"),
             ("http://192.0.2.10:2379", "192.0.2.10", "cluster.etcd"),
             ("vni = 200", "vni = 100", "wire.outside.vni"),
