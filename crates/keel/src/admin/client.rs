@@ -12,7 +12,7 @@ use keel_functions::Flow;
 use keel_seal::ClusterKey;
 use keel_state::{Record, ShardId, ShardTime, Slot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use zerocopy::FromBytes;
 
 use super::connection::{Connection, Fault};
@@ -23,6 +23,9 @@ use crate::config::Config;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// For one that none of them can.
 const ROUND: Duration = Duration::from_millis(100);
+
+/// For one shard of a listing, which may be handed over while it is listed.
+const OWNERS_TRIED: usize = 4;
 
 /// A flow, as its owner has it.
 #[derive(Clone, Copy)]
@@ -99,43 +102,53 @@ impl Client {
     }
 
     /// Shows `visit` the flows of `shards` that pass `filter`, until it breaks off. Returns the shards that could
-    /// not be listed in full, because their owner is out of reach or changed meanwhile.
+    /// not be listed in full, because their owner is out of reach.
     pub async fn flows(
         &self,
         shards: impl Fn(ShardId) -> bool,
         filter: &Filter,
         mut visit: impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
     ) -> Vec<ShardId> {
-        let summary = self.summary().await;
+        let mut summary = self.summary().await;
         let mut missing = Vec::new();
-        for place in summary.map.iter().filter(|place| shards(place.shard)) {
-            let reachable =
-                summary.nodes.iter().any(|node| Some(&node.name) == place.owner.as_ref() && node.answered());
-            let owner =
-                self.members.iter().find(|node| reachable && Some(&node.name) == place.owner.as_ref());
-            let listed = match owner {
-                Some(owner) => self.list(owner, place.shard, filter, &mut visit).await.ok(),
-                None => None,
-            };
+        for shard in (0..self.shards as u16).map(ShardId).filter(|&shard| shards(shard)) {
+            // Every copy has a flow in the same slot, so a new owner can go on where the old one stopped.
+            let (mut listed, mut next) = (None, Some(Slot(0)));
+            for _ in 0..OWNERS_TRIED {
+                let Some(owner) = self.owner(&summary, shard) else { break };
+                listed = self.list(owner, shard, &mut next, filter, &mut visit).await.ok();
+                if listed.is_some() {
+                    break;
+                }
+                sleep(ROUND).await;
+                summary = self.summary().await;
+            }
             match listed {
                 Some(ControlFlow::Break(())) => break,
                 Some(ControlFlow::Continue(())) => {}
-                None => missing.push(place.shard),
+                None => missing.push(shard),
             }
         }
         missing
+    }
+
+    /// `None` if it did not answer.
+    fn owner(&self, summary: &Summary, shard: ShardId) -> Option<&Registration> {
+        let name = summary.map[shard.index()].owner.as_ref()?;
+        let answered = summary.nodes.iter().any(|node| node.name == *name && node.answered());
+        self.members.iter().find(|node| answered && node.name == *name)
     }
 
     async fn list(
         &self,
         owner: &Registration,
         shard: ShardId,
+        next: &mut Option<Slot>,
         filter: &Filter,
         visit: &mut impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, Fault> {
         let mut connection = timeout(PATIENCE, Connection::connect(owner.address, &self.key)).await??;
-        let mut next = Some(Slot(0));
-        while let Some(from) = next {
+        while let Some(from) = *next {
             connection.send(&Request::Flows { shard, from, filter: filter.clone() }).await?;
             let Response::Flows(Some(page)) = timeout(PATIENCE, connection.receive()).await?? else {
                 return Err(Fault::Malformed);
@@ -148,7 +161,7 @@ impl Client {
                     return Ok(ControlFlow::Break(()));
                 }
             }
-            next = page.next;
+            *next = page.next;
         }
         Ok(ControlFlow::Continue(()))
     }

@@ -51,7 +51,7 @@ impl Stop {
 
 /// While too few nodes can take its shards it waits: another may have just failed, and left it the only copy.
 async fn drain(etcd: &Etcd, survey: &Survey) -> Result<()> {
-    let (mut map, mut changed_at) = (Vec::new(), Instant::now());
+    let (mut map, mut changed_at, mut held_at) = (Vec::new(), Instant::now(), Instant::now());
     loop {
         ensure!(
             changed_at.elapsed() < PATIENCE,
@@ -64,14 +64,17 @@ async fn drain(etcd: &Etcd, survey: &Survey) -> Result<()> {
             // An operator's drain outlasts this run, and must stay. If etcd is out of reach this is tried again.
             let leave = |duty| if duty == Duty::Drain { duty } else { Duty::Leave };
             let _ = etcd.change_duty(|node| node.member == me, leave).await;
-        } else if view.map.iter().flatten().all(|entry| entry.holder(me).is_none()) {
-            sleep(LINGER).await;
+        }
+        if view.map != map {
+            (map, changed_at) = (view.map, Instant::now());
+        }
+        // A failure elsewhere can bring it shards again, up to the last moment.
+        if map.iter().flatten().any(|entry| entry.holder(me).is_some()) || view.me.duty == Duty::Serve {
+            held_at = Instant::now();
+        } else if held_at.elapsed() >= LINGER {
             return Ok(());
         }
         let is_staying = |node: &Registration| node.member != me && node.duty != Duty::Leave;
         ensure!(view.members.iter().any(is_staying), "the whole cluster is stopping");
-        if view.map != map {
-            (map, changed_at) = (view.map, Instant::now());
-        }
     }
 }
