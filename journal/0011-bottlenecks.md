@@ -32,7 +32,8 @@ The sum was timed properly, in [docs/performance.md](../docs/performance.md).
 | 2,720 instructions a packet: two parses, SipHash, and index upkeep when only counters changed | Steer by one address, hash with AES, and skip the indexes (`9e5a727`) | 2,076 instructions; 426 to 345 ns in memory |
 
 One socket for the log and hand-off gave up what two had bought: under overload, hand-off could crowd out
-acknowledgements. So a worker that is behind for 20 ms drops handed-off packets unread, and still applies the log.
+acknowledgements. So a worker that is behind for 20 ms drops handed-off packets unread, and still applies the log. That
+later became 100 ms: one stall of 50 ms had shed 10,032 packets that would have been in time, and failed a run.
 
 ## The return of a node
 A returning node cost seconds of outage in the baseline, at any load. It could take shards into memory that it had not yet

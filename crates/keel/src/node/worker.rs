@@ -29,8 +29,9 @@ const POLL: Duration = Duration::from_micros(100);
 /// By default such a worker also begins rounds no more often than this. Each round sends a train to each peer, and a busy peer
 /// that had to read ten short trains in place of one would fall further behind.
 const SHORTEST_ROUND: Duration = Duration::from_micros(50);
-/// A worker whose peers' socket has not been empty for this long is overloaded, and not merely late.
-const OVERLOADED_AFTER: Duration = Duration::from_millis(20);
+/// A worker whose peers' socket has not been empty for this long is overloaded, and not merely late. It is longer
+/// than the stalls of a virtual machine, after which a worker catches up without dropping anything.
+const OVERLOADED_AFTER: Duration = Duration::from_millis(100);
 /// Reads of one socket in a round. With only one, a worker that gets many short trains would spend its time on what
 /// each round costs, and get less done the more it was offered.
 const READS_IN_ROUND: usize = 4;
