@@ -13,7 +13,14 @@ knew nothing of racks. It has to stay a pure function of the members, because no
 
 We chose 3. `keel-sim --census --nodes N` measures it, with six shards a node, so that a newcomer's share is 10 to 12 copies:
 
-@CENSUS@
+| Nodes | Shards owned, and backed up, by each | Most owned after a crash | Copies made for a join | Heartbeats/s, and their bytes/s, from a node | Map, KB | etcd writes for a crash | Takeover, ms |
+|---|---|---|---|---|---|---|---|
+| 8 | 6, 6 | 7 | 10 | 700; 24,000 | 8 | 7 | 44 |
+| 48 | 6, 6 | 7 | 10 | 1,728; 76,000 | 50 | 12 | 43 |
+| 150 | 6, 6 | 7 | 10 | 1,898; 113,000 | 157 | 12 | 41 |
+
+A census of 500 nodes had not ended after half an hour. Each beat still looks at every peer, and the simulator does that for all of
+them on one thread.
 
 ## What failed
 - The first version took **30 s** for 500 nodes and 0.3 s for 100, on the thread that sends heartbeats. The simulator's clock
@@ -21,6 +28,9 @@ We chose 3. `keel-sim --census --nodes N` measures it, with six shards a node, s
 - A node that got SIGTERM gave up draining as soon as it saw too few heirs. If another node had just died, it then exited
   with the only copy of the shards that they shared. The same review found that. It now waits, for up to a minute without
   progress, unless every other node is stopping too.
+- It also waited a moment for the routers after its last shard had gone, and then exited without looking again. An independent
+  check killed another of three nodes in that moment. The leaver was made a backup again and left, which stopped all forwarding,
+  though no flow was lost. It now exits only after holding nothing for the whole of that moment.
 
 ## Draining
 A drain is one field of a node's registration. Each owner then passes over that node when it chooses holders, unless too few
