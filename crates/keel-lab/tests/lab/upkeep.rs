@@ -5,7 +5,7 @@ use keel_lab::cluster::{NodeState, node_name};
 use keel_lab::system::wait;
 
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::{TestLab, spec};
+use crate::support::{QUIET, TestLab, spec};
 
 fn expect_state(lab: &TestLab, node: usize, state: NodeState) -> Result<()> {
     wait::until(&format!("node {node} to be {state:?}"), || {
@@ -47,6 +47,27 @@ fn each_node_in_turn_drains_on_sigterm_and_comes_back() -> Result<()> {
         lab.cluster().start_stopped(node)?;
         lab.wait_until_settled()?;
     }
+    expect_promises_kept(&lab, traffic)
+}
+
+/// Were it to exit, the one node left could forward nothing.
+#[test]
+fn a_node_that_is_told_to_stop_stays_while_it_has_no_heir() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let (cluster, traffic) = (lab.cluster(), start_load(&lab)?);
+    cluster.kill(2)?;
+    cluster.wait_until_protected_without(2)?;
+    std::thread::scope(|scope| {
+        let stopping = scope.spawn(|| cluster.stop(1));
+        expect_state(&lab, 1, NodeState::Draining)?;
+        std::thread::sleep(QUIET);
+        ensure!(cluster.node_daemon(1).is_running(), "it left with shards");
+        expect_service(&traffic)?;
+        cluster.restart(2)?;
+        stopping.join().expect("stopping does not panic")
+    })?;
+    lab.expect_logged(1, "drained; stopping")?;
+    expect_service(&traffic)?;
     expect_promises_kept(&lab, traffic)
 }
 
