@@ -170,8 +170,8 @@ impl Control {
     pub fn handle_heartbeat(&mut self, now: Time, from: Member, bytes: &[u8]) -> bool {
         let Some(heartbeat) = Heartbeat::decode(bytes) else { return false };
         let is_as_before = |peer: &Peer| peer.health.in_contact() && peer.view == heartbeat.view;
-        if heartbeat.urgent || !self.detector.peer(from.node).is_some_and(is_as_before) || !self.is_at_ease()
-        {
+        let is_news = !self.detector.peer(from.node).is_some_and(is_as_before) || !self.is_at_ease();
+        if heartbeat.urgent || is_news && !self.heartbeats_can_wait() {
             self.judge_at = now;
         }
         if self.detector.hear(now, from, &heartbeat) {

@@ -18,9 +18,9 @@ pub(super) const PEER_PORT: u16 = 2380;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 const TUNING: [&str; 7] = [
-    // etcd's leader can die with a node, and the takeover then waits for an election.
-    "--heartbeat-interval=10",
-    "--election-timeout=50",
+    // etcd's leader can die with a node. With these, the election is over about when the failure is noticed.
+    "--heartbeat-interval=5",
+    "--election-timeout=25",
     // Without these, a member that returns would depose a healthy leader.
     "--pre-vote",
     "--initial-election-tick-advance=false",
@@ -82,6 +82,9 @@ pub fn command_line(nodes: &[Ipv4Addr], node: usize, directory: &Path) -> Vec<St
         // With one thread it is as quick at what Keel asks of it, and its idle cost is less than half.
         "env".to_owned(),
         "GOMAXPROCS=1".to_owned(),
+        // Its timers are too short to wait behind busy workers.
+        "nice".to_owned(),
+        "--adjustment=-10".to_owned(),
         "etcd".to_owned(),
         format!("--name={name}"),
         format!("--data-dir={}", disk(directory, node).display()),
