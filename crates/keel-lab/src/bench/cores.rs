@@ -11,6 +11,8 @@ const SPARE: usize = 2;
 
 /// Dropping this lets the calling thread run anywhere again.
 pub struct Cores {
+    /// How many CPUs there were to share out.
+    pub all: usize,
     pub lanes: usize,
     /// One for each lane, or none if there are too few to go round.
     pub for_lanes: Vec<usize>,
@@ -25,6 +27,7 @@ impl Cores {
         let this_thread = Pid::from_raw(0);
         let before = sched_getaffinity(this_thread)?;
         let mut free: Vec<_> = (0..CpuSet::count()).filter(|&cpu| before.is_set(cpu) == Ok(true)).collect();
+        let all = free.len();
         let lanes = lanes.unwrap_or(
             ((packets_per_s / PACKETS_PER_LANE).ceil() as usize).clamp(1, (free.len() * 3 / 8).max(1)),
         );
@@ -37,7 +40,7 @@ impl Cores {
         let mut rest = CpuSet::new();
         free.iter().try_for_each(|&cpu| rest.set(cpu))?;
         sched_setaffinity(this_thread, &rest)?;
-        Ok(Self { lanes, for_lanes, for_workers, before })
+        Ok(Self { all, lanes, for_lanes, for_workers, before })
     }
 }
 

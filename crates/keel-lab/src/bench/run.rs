@@ -21,6 +21,11 @@ use crate::{Cluster, Spec};
 
 /// For the nodes to finish touching their spare tables.
 const SETTLE: Duration = Duration::from_millis(500);
+/// Workers that outnumber both this and the CPUs spend their time on being woken and on short trains. So each gets
+/// fewer peers to talk to, and longer rounds.
+const CROWD: usize = 24;
+const CROWDED_SHARDS: usize = 3;
+const CROWDED_ROUNDS: &str = "node.round_us=1500";
 
 pub fn run(options: &Options, workload: Workload, pace: f64) -> Result<Report> {
     let scenario = Arc::new(scenario(options, workload, pace)?);
@@ -110,7 +115,13 @@ fn build(
     let (nodes, workers) = (usize::from(options.nodes), usize::from(options.workers));
     let mut spec = Spec { cpus: cores.for_workers.clone(), ..Spec::new(nodes)? };
     if options.subject != SubjectKind::Bare {
-        spec.settings = settings_for(scenario, shard_count(nodes, workers, scenario.pool.len()))?;
+        let crowded = nodes * workers > cores.all.max(CROWD);
+        let shards = match crowded {
+            true => (nodes * workers * CROWDED_SHARDS).min(scenario.pool.len()),
+            false => shard_count(nodes, workers, scenario.pool.len()),
+        };
+        spec.settings = settings_for(scenario, shards)?;
+        spec.settings.extend(crowded.then_some(CROWDED_ROUNDS.parse()?));
     }
     if options.subject == SubjectKind::Unreplicated {
         spec.keel.set_file_name("keel-unreplicated");

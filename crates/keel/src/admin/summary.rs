@@ -266,3 +266,34 @@ impl Answers<'_> {
         warnings
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keel_state::testing::member;
+
+    use super::*;
+    use crate::admin::NodeView;
+
+    #[test]
+    fn warns_when_one_more_failure_would_not_fit() {
+        let warns = |room, to_inherit| {
+            let me = Registration::new(member(0), "n0", "192.0.2.10:7400".parse().unwrap(), 1);
+            let view = NodeView {
+                members: vec![me.clone()],
+                me,
+                serving: true,
+                health: BTreeMap::new(),
+                map: Vec::new(),
+                misplaced: 0,
+                to_inherit,
+                failovers: 0,
+                reaches_etcd: true,
+                etcd_is_behind: false,
+                routers_down: Vec::new(),
+            };
+            let answer = NodeStatus { view, room, shards: Vec::new(), counters: BTreeMap::new() };
+            Summary::new(0, &[], &[answer]).warnings.iter().any(|warning| warning.contains("memory of n0"))
+        };
+        assert_eq!([warns(3, 4), warns(4, 4)], [true, false]);
+    }
+}
