@@ -24,14 +24,16 @@ pub enum DropReason {
     MalformedTcpChecksum,
     /// It names its own route.
     SourceRoute,
-    /// It is a fragment, and those are not supported.
-    Fragment,
-    /// It is an ICMP error, and those are not supported.
-    IcmpError,
-    /// It is not TCP, UDP or an ICMP echo.
+    /// It is a fragment that overlaps or contradicts the others of its datagram, which are dropped with it.
+    BadFragment,
+    /// It is an ICMP error that is damaged, or quotes too little or the wrong packet.
+    BadIcmpError,
+    /// It is not TCP, UDP, an ICMP echo or an ICMP error.
     UnsupportedProtocol,
     /// It may pass no more routers.
     TtlExpired,
+    /// It is longer than the path's MTU, and may not be fragmented.
+    TooBig,
     /// Its inside end is in no subscriber prefix.
     NotASubscriber,
     /// It came from outside, for an address that is not in the pool.
@@ -40,8 +42,8 @@ pub enum DropReason {
     NotUnicast,
     /// It came from outside, yet claims a subscriber's or the pool's address.
     SpoofedSource,
-    /// It came from inside, for a subscriber's or the pool's address, and that is not supported.
-    Hairpin,
+    /// It came from inside, for a subscriber's inside address.
+    BetweenSubscribers,
     /// It belongs to no flow, and cannot open one.
     NoFlow,
     /// The firewall's rules do not let it open a flow.
@@ -56,6 +58,8 @@ pub enum DropReason {
     TableFull,
     /// Its shard has no room for another subscriber.
     SubscribersFull,
+    /// It needs a new block of ports, and the log is too far behind to record that.
+    BacklogFull,
 }
 
 impl Reason for DropReason {
@@ -76,8 +80,8 @@ impl From<Refusal> for DropReason {
             Refusal::IpOptions => Self::MalformedIpOptions,
             Refusal::TcpFlags => Self::MalformedTcpFlags,
             Refusal::SourceRoute => Self::SourceRoute,
-            Refusal::Fragment => Self::Fragment,
-            Refusal::IcmpError => Self::IcmpError,
+            Refusal::Fragment => Self::BadFragment,
+            Refusal::IcmpError => Self::BadIcmpError,
             Refusal::Protocol => Self::UnsupportedProtocol,
         }
     }

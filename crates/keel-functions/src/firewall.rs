@@ -70,11 +70,12 @@ pub(crate) struct Firewall {
 }
 
 impl Firewall {
-    /// Whether a packet that came from `side` may open a flow.
-    pub fn admit(&self, side: Side, headers: &Headers) -> Result<(), DropReason> {
+    /// Whether a packet that came from `side` may open a flow. If the NAT's filtering has invited it, it takes a rule
+    /// to keep it out.
+    pub fn admit(&self, side: Side, headers: &Headers, is_invited: bool) -> Result<(), DropReason> {
         let (direction, default) = match side {
             Side::Inside => (Direction::Out, Action::Accept),
-            Side::Outside => (Direction::In, Action::Drop),
+            Side::Outside => (Direction::In, if is_invited { Action::Accept } else { Action::Drop }),
         };
         let rule = self.rules.iter().find(|rule| rule.matches(direction, headers));
         match rule.map_or(default, |rule| rule.action) {

@@ -1,12 +1,13 @@
-//! The record of one flow, which is all the state that is replicated.
+//! The record of one flow. All other state that is replicated has the same shape.
 
 use std::hint::select_unpredictable;
 use std::mem::offset_of;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
+use keel_packet::icmp_error::IcmpError;
 use keel_packet::{Headers, Protocol, Transport};
 use keel_state::{Key, Record, ShardTime, Side};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use crate::tcp::Connection;
 
@@ -14,13 +15,40 @@ use crate::tcp::Connection;
 const OPENED_FROM_OUTSIDE: u8 = 1 << 0;
 const ANSWERED: u8 = 1 << 1;
 const RESTING: u8 = 1 << 2;
+const HOLDS_PORT: u8 = 1 << 3;
+const SHARES_PORT: u8 = 1 << 4;
+/// The bits from here up are the [`Class`].
+const CLASS_SHIFT: u8 = 5;
+
+/// What a record stands for. Each class has keys of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Class {
+    Flow,
+    /// These two are explained in `mapping`,
+    Mapping,
+    Permit,
+    /// and these in `block_log`.
+    Block,
+    Event,
+}
+
+/// Where a flow's external address and port come from.
+#[derive(Clone, Copy)]
+pub(crate) enum Port {
+    Own(SocketAddrV4),
+    /// They are a mapping's.
+    Shared(SocketAddrV4),
+    /// The flow is not translated.
+    None,
+}
 
 /// One flow, in one cache line. What a packet changes comes first, in whole 32-bit words.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 pub struct Flow {
-    packets: u64,
-    bytes: u64,
+    /// A flow's packets. The other classes have their own uses for this and the next.
+    pub(crate) tally: u64,
+    pub(crate) bytes: u64,
     pub(crate) deadline: ShardTime,
     /// All zeros unless the protocol is TCP.
     pub(crate) tcp: Connection,
@@ -38,25 +66,80 @@ const _: () = assert!(size_of::<Flow>() == 64);
 
 impl Flow {
     /// The flow that a packet from `side` opens, before that packet is counted.
-    pub(crate) fn opened_by(side: Side, headers: &Headers, external: SocketAddrV4) -> Self {
-        let (inside, remote) = local_and_remote(side, headers);
+    #[inline]
+    pub(crate) fn opened_by(side: Side, headers: &Headers, inside: SocketAddrV4, port: Port) -> Self {
+        let (external, flags) = match port {
+            Port::Own(external) => (external, HOLDS_PORT),
+            Port::Shared(external) => (external, SHARES_PORT),
+            Port::None => (inside, 0),
+        };
+        let (_, remote) = local_and_remote(side, headers);
+        Self { flags, ..Self::aside(Class::Flow, headers.protocol() as u8, [inside, external, remote]) }
+            .reopened_by(side, headers)
+    }
+
+    /// A new flow with the same ends and the same port.
+    #[inline]
+    pub(crate) fn reopened_by(self, side: Side, headers: &Headers) -> Self {
         Self {
-            packets: 0,
+            tally: 0,
             bytes: 0,
-            deadline: ShardTime::default(),
             tcp: match &headers.transport {
                 Transport::Tcp(syn) => Connection::opened_by(side, syn),
                 _ => Connection::default(),
             },
+            flags: self.flags & (HOLDS_PORT | SHARES_PORT)
+                | if side == Side::Outside { OPENED_FROM_OUTSIDE } else { 0 },
+            ..self
+        }
+    }
+
+    /// A record of any class, with nothing in it but its keys.
+    #[inline]
+    pub(crate) fn aside(class: Class, protocol: u8, [inside, external, remote]: [SocketAddrV4; 3]) -> Self {
+        Self {
             inside_address: inside.ip().to_bits(),
             external_address: external.ip().to_bits(),
             remote_address: remote.ip().to_bits(),
             inside_port: inside.port(),
             external_port: external.port(),
             remote_port: remote.port(),
-            protocol: headers.protocol() as u8,
-            flags: if side == Side::Outside { OPENED_FROM_OUTSIDE } else { 0 },
+            protocol,
+            flags: (class as u8) << CLASS_SHIFT | if class == Class::Mapping { HOLDS_PORT } else { 0 },
+            ..Self::new_zeroed()
         }
+    }
+
+    #[inline]
+    pub(crate) fn class(&self) -> Class {
+        match self.flags >> CLASS_SHIFT {
+            0 => Class::Flow,
+            1 => Class::Mapping,
+            2 => Class::Permit,
+            3 => Class::Block,
+            _ => Class::Event,
+        }
+    }
+
+    /// Whether the record is really a flow's, and not one that flows depend on.
+    #[inline]
+    pub fn is_flow(&self) -> bool {
+        self.class() == Class::Flow
+    }
+
+    /// Whether this is the record that makes its external port taken.
+    #[inline]
+    pub(crate) fn holds_port(&self) -> bool {
+        self.flags & HOLDS_PORT != 0
+    }
+
+    #[inline]
+    pub(crate) fn shares_port(&self) -> bool {
+        self.flags & SHARES_PORT != 0
+    }
+
+    pub(crate) fn protocol_number(&self) -> u8 {
+        self.protocol
     }
 
     /// The flow's protocol.
@@ -90,7 +173,7 @@ impl Flow {
 
     /// Packets accepted, in both directions together.
     pub fn packets(&self) -> u64 {
-        self.packets
+        self.tally
     }
 
     /// The bytes of those packets, from the IP header on.
@@ -118,7 +201,7 @@ impl Flow {
     /// Counts an accepted packet of `len` bytes that came from `side`.
     #[inline]
     pub(crate) fn count(&mut self, side: Side, len: usize) {
-        self.packets = self.packets.wrapping_add(1);
+        self.tally = self.tally.wrapping_add(1);
         self.bytes = self.bytes.wrapping_add(len as u64);
         self.flags |= u8::from(side != self.opener()) * ANSWERED;
     }
@@ -128,11 +211,18 @@ impl Flow {
         self.deadline = deadline;
     }
 
-    /// Whether the two give the same port to the same subscriber.
+    /// Whether the two are of one class, and give the same port to the same subscriber.
     #[inline]
     pub(crate) fn has_mapping_of(&self, other: &Self) -> bool {
-        let mapping =
-            |flow: &Self| (flow.inside_address, flow.external_address, flow.external_port, flow.protocol);
+        let mapping = |flow: &Self| {
+            (
+                flow.inside_address,
+                flow.external_address,
+                flow.external_port,
+                flow.protocol,
+                flow.flags / HOLDS_PORT,
+            )
+        };
         mapping(self) == mapping(other)
     }
 
@@ -153,7 +243,8 @@ impl Record for Flow {
             false => (self.external_address, self.external_port),
         };
         let inbound_ping = self.is(Protocol::Icmp) && self.opener() == Side::Outside;
-        pack(self.protocol, local, (self.remote_address, self.remote_port), inbound_ping)
+        let Key(key) = pack(self.protocol, local, (self.remote_address, self.remote_port), inbound_ping);
+        Key(key | u128::from(self.flags >> CLASS_SHIFT) << 41)
     }
 
     #[inline(always)]
@@ -189,6 +280,17 @@ pub(crate) fn key_for(side: Side, headers: &Headers) -> Key {
         (Side::Outside, Transport::EchoRequest) | (Side::Inside, Transport::EchoReply)
     );
     pack(headers.protocol() as u8, local, remote, inbound_ping)
+}
+
+/// The key and the remote address of the flow that an error from `side` is about.
+pub(crate) fn key_and_remote_for_error(side: Side, error: &IcmpError) -> (Key, Ipv4Addr) {
+    let (local, remote) = match side {
+        Side::Inside => (error.quoted_destination, error.quoted_source),
+        Side::Outside => (error.quoted_source, error.quoted_destination),
+    };
+    let inbound_ping = error.protocol == Protocol::Icmp && error.is_about_request == (side == Side::Inside);
+    let bits = |end: SocketAddrV4| (end.ip().to_bits(), end.port());
+    (pack(error.protocol as u8, bits(local), bits(remote), inbound_ping), *remote.ip())
 }
 
 /// The two ends of a packet from `side`: the subscriber's, as that side knows it, and the other.

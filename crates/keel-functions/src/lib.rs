@@ -1,33 +1,46 @@
 //! NAT44 and a stateful firewall, as a network function on the state layer.
 //!
-//! The only replicated state is one [`Flow`] for each flow. Which ports are taken, whose each block is and how
-//! many flows a subscriber has all follow from those, in an [`Occupancy`] that each copy keeps for itself.
+//! The replicated state is one [`Flow`] for each flow, and a few records of the same shape for shared ports and for the
+//! log. Which ports are taken, whose each block is and how many flows a subscriber has all follow from those, in an
+//! [`Occupancy`] that each copy keeps for itself.
 //!
 //! | To learn | Read |
 //! |---|---|
 //! | what happens to a packet | `middlebox`, then `firewall`, `nat` and `tcp` |
-//! | what is remembered | `flow`, `occupancy` |
+//! | what happens to fragments, ICMP errors and hairpins | `middlebox::unusual`, `reassembly`, `pacer` |
+//! | what is remembered | `flow`, `occupancy`, `mapping`, `block_log` |
 //! | what an operator can set, and which shard a packet belongs to | `settings`, `plan` |
 
+mod block_log;
 mod drop_reason;
 mod firewall;
 mod flow;
+mod mapping;
 mod middlebox;
 mod nat;
+mod note;
 mod occupancy;
+mod pacer;
 mod plan;
 mod ranges;
+mod reassembly;
 mod settings;
 mod tcp;
 
+pub use block_log::{BlockEvent, Happening, RENEWAL, Sinks};
 pub use drop_reason::DropReason;
 pub use firewall::{Action, Direction, Rule};
 pub use flow::Flow;
 pub use keel_packet::Protocol;
 pub use middlebox::{Middlebox, Parsed};
+pub use note::Note;
 pub use occupancy::Occupancy;
 pub use plan::{Plan, SettingsError};
 pub use ranges::{AddressRange, PortRange};
 pub use settings::{
-    FirewallSettings, FlowSettings, Mapping, NatSettings, Settings, SubscriberSettings, Timeouts,
+    Bypass, Filtering, FirewallSettings, FlowSettings, LogSettings, Mapping, NatSettings, PathSettings,
+    Settings, SubscriberSettings, Timeouts,
 };
+
+/// A shard's state, for the length of one transaction.
+pub type State<'a> = keel_state::Transaction<'a, Flow, Occupancy>;

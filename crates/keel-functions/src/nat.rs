@@ -4,8 +4,8 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 
 use keel_packet::{Protocol, Rewrite};
 use keel_state::Side;
-use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::plan::NatPlan;
 use crate::{DropReason, Flow, Occupancy};
@@ -21,14 +21,14 @@ impl PortChooser {
         Self { random: StdRng::from_seed(seed) }
     }
 
-    /// A free external address and port for a subscriber's next flow.
+    /// A free external address and port for a subscriber's next flow, and whether its block was free too.
     pub fn choose(
         &mut self,
         nat: &NatPlan,
         occupancy: &Occupancy,
         subscriber: Ipv4Addr,
         protocol: Protocol,
-    ) -> Result<SocketAddrV4, DropReason> {
+    ) -> Result<(SocketAddrV4, bool), DropReason> {
         // A subscriber keeps to one address, and is refused if that is full (RFC 7857, section 4).
         let (address, own_block) = match occupancy.holding(subscriber) {
             Some(holding) => (holding.address(), holding.block_with_room(protocol)),
@@ -37,11 +37,19 @@ impl PortChooser {
         let ports = occupancy.ports();
         let block = own_block.or_else(|| ports.free_blocks().draw(address, &mut self.random));
         let port = ports.draw_port(address, block.ok_or(DropReason::PoolFull)?, protocol, &mut self.random);
-        Ok(SocketAddrV4::new(nat.pool.get(occupancy.addresses().start + address as u64), port))
+        Ok((
+            SocketAddrV4::new(nat.pool.get(occupancy.addresses().start + address as u64), port),
+            own_block.is_none(),
+        ))
+    }
+
+    /// For the fragments of one datagram (RFC 7739, section 5.2).
+    pub fn identification(&mut self) -> u16 {
+        self.random.random()
     }
 }
 
-/// The address for a subscriber that has no flows: always the same one, unless that is nearly out of ports.
+/// The address for a subscriber that has no ports: always the same one, unless that is nearly out of ports.
 fn first_address(occupancy: &Occupancy, subscriber: Ipv4Addr) -> usize {
     let (home, free) = (occupancy.home_address(subscriber), occupancy.ports().free_blocks());
     if !free.is_crowded(home) {

@@ -1,10 +1,14 @@
 //! The sections of a configuration file that belong to the network functions, as written. A
 //! [`Plan`](crate::Plan) checks them.
 
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
+use strum::IntoStaticStr;
 
-use crate::{AddressRange, Rule};
+use crate::{AddressRange, PortRange, Rule};
 
 /// All the sections.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +28,12 @@ pub struct Settings {
     /// `[firewall]`
     #[serde(default)]
     pub firewall: FirewallSettings,
+    /// `[path]`
+    #[serde(default)]
+    pub path: PathSettings,
+    /// `[log]`
+    #[serde(default)]
+    pub log: LogSettings,
 }
 
 /// Who is inside.
@@ -100,6 +110,10 @@ pub struct NatSettings {
     pub port_rest_s: f64,
     /// Which flows share an external port.
     pub mapping: Mapping,
+    /// Who may send to an external port.
+    pub filtering: Filtering,
+    /// Flows to these keep their inside address and port (RFC 6888, REQ-6).
+    pub bypass: Vec<Bypass>,
 }
 
 impl Default for NatSettings {
@@ -111,6 +125,8 @@ impl Default for NatSettings {
             port_block: 64,
             port_rest_s: 120.0,
             mapping: Mapping::PerFlow,
+            filtering: Filtering::AddressAndPortDependent,
+            bypass: Vec::new(),
         }
     }
 }
@@ -121,8 +137,71 @@ impl Default for NatSettings {
 pub enum Mapping {
     /// None do.
     PerFlow,
-    /// Those of one inside address and port do (RFC 4787, REQ-1). A [`Plan`](crate::Plan) refuses this.
+    /// Those of one inside address and port do (RFC 4787, REQ-1).
     EndpointIndependent,
+}
+
+/// Who may open a flow to a port that an inside endpoint has (RFC 4787, section 5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoStaticStr)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum Filtering {
+    /// Nobody. Only answers come in.
+    AddressAndPortDependent,
+    /// Any port of an address with which the endpoint has a flow.
+    AddressDependent,
+    /// Anyone.
+    EndpointIndependent,
+}
+
+/// Remote ends whose flows are not translated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bypass {
+    /// Their addresses.
+    pub destination: Ipv4Net,
+    /// Their TCP and UDP ports. Without this, any port and any protocol.
+    pub destination_ports: Option<PortRange>,
+}
+
+/// What Keel does as a router.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PathSettings {
+    /// The longest IP packet that is forwarded whole.
+    pub mtu: usize,
+    /// Whether TCP is told to send no longer ones.
+    pub clamp_mss: bool,
+    /// Whether Keel makes ICMP errors. Those of others are forwarded in any case.
+    pub icmp_errors: bool,
+    /// Where Keel's errors to subscribers come from.
+    pub icmp_source: Option<Ipv4Addr>,
+}
+
+impl Default for PathSettings {
+    fn default() -> Self {
+        Self { mtu: 1500, clamp_mss: true, icmp_errors: true, icmp_source: None }
+    }
+}
+
+/// The log of who held each block of ports.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogSettings {
+    /// Where each node keeps its part. There is no log without it.
+    pub directory: Option<PathBuf>,
+    /// `HOST:PORT` of a collector that takes IPFIX over TCP.
+    pub collector: Option<String>,
+    /// Events in the whole cluster that may wait for a disk or the collector.
+    pub backlog: usize,
+    /// Older files are deleted.
+    pub keep_days: Option<u32>,
+}
+
+impl Default for LogSettings {
+    fn default() -> Self {
+        Self { directory: None, collector: None, backlog: 1_000_000, keep_days: None }
+    }
 }
 
 /// The firewall.
@@ -133,10 +212,12 @@ pub struct FirewallSettings {
     pub enabled: bool,
     /// The first rule that matches a flow's first packet decides.
     pub rules: Vec<Rule>,
+    /// The numbers of other IP protocols that pass both ways, where there is nothing to translate.
+    pub pass_protocols: Vec<u8>,
 }
 
 impl Default for FirewallSettings {
     fn default() -> Self {
-        Self { enabled: true, rules: Vec::new() }
+        Self { enabled: true, rules: Vec::new(), pass_protocols: Vec::new() }
     }
 }

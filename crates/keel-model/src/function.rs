@@ -3,7 +3,7 @@
 //! A plain count would not do: two owners that disagree could both count to two.
 
 use keel_state::{
-    Classified, Key, NetworkFunction, Reason, Record, ShardId, ShardTime, Side, Slot, Transaction,
+    Classified, Fate, Key, NetworkFunction, Reason, Record, ShardId, ShardTime, Side, Slot, Transaction,
 };
 use strum::{IntoStaticStr, VariantArray};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -104,7 +104,7 @@ impl NetworkFunction for Marking {
         packet: &Packet,
         found: Option<Slot>,
         bytes: &mut [u8],
-    ) -> Result<Side, Refused> {
+    ) -> Result<Fate, Refused> {
         let mut flow = found.map_or(Flow { id: packet.flow, trail: Trail(0) }, |slot| state.get(slot));
         if packet.mark != 0 {
             flow.trail.0 = flow.trail.0 * 10 + packet.mark;
@@ -114,6 +114,6 @@ impl NetworkFunction for Marking {
             }
         }
         bytes.copy_from_slice(Packet { trail: flow.trail, ..*packet }.as_bytes());
-        Ok(Side::Outside)
+        Ok(Fate::Leaves(Side::Outside))
     }
 }

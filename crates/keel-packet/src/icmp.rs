@@ -7,8 +7,11 @@ use crate::Refusal;
 
 const ECHO_REPLY: u8 = 0;
 const ECHO_REQUEST: u8 = 8;
-/// Unreachable, source quench, redirect, time exceeded and parameter problem (RFC 1122, section 3.2.2).
-const ERRORS: [u8; 5] = [3, 4, 5, 11, 12];
+pub(crate) const UNREACHABLE: u8 = 3;
+pub(crate) const TIME_EXCEEDED: u8 = 11;
+const PARAMETER_PROBLEM: u8 = 12;
+/// Source quench is obsolete (RFC 6633), and a redirect means nothing beyond its own link.
+pub(crate) const ERRORS: [u8; 3] = [UNREACHABLE, TIME_EXCEEDED, PARAMETER_PROBLEM];
 
 /// The header of an echo request or reply.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]

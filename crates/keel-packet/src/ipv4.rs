@@ -9,8 +9,9 @@ use crate::checksum::Sum;
 use crate::{Protocol, Refusal};
 
 const VERSION: u8 = 4;
-const DONT_FRAGMENT: u16 = 0x4000;
-const MORE_FRAGMENTS_AND_OFFSET: u16 = 0x3fff;
+pub(crate) const DONT_FRAGMENT: u16 = 0x4000;
+pub(crate) const MORE_FRAGMENTS: u16 = 0x2000;
+pub(crate) const OFFSET: u16 = 0x1fff;
 
 const END_OF_OPTIONS: u8 = 0;
 const NO_OPERATION: u8 = 1;
@@ -23,9 +24,9 @@ const STRICT_SOURCE_ROUTE: u8 = 137;
 pub(crate) struct Header {
     version_and_words: u8,
     pub type_of_service: u8,
-    total_len: U16,
-    identification: U16,
-    fragment: U16,
+    pub total_len: U16,
+    pub identification: U16,
+    pub fragment: U16,
     pub ttl: u8,
     pub protocol: u8,
     pub checksum: [u8; 2],
@@ -55,32 +56,79 @@ impl Header {
         self.checksum = Sum::of(self.as_bytes()).checksum();
     }
 
+    pub fn set_len(&mut self, header_len: usize, payload_len: usize) {
+        self.version_and_words = VERSION << 4 | (header_len / 4) as u8;
+        self.total_len = ((header_len + payload_len) as u16).into();
+    }
+
     /// The header and the payload of a sound packet that is not a fragment and has no padding.
     #[inline]
     pub fn parse(packet: &[u8]) -> Result<(&Self, &[u8]), Refusal> {
+        let (header, payload) = Self::parse_piece(packet)?;
+        if header.fragment.get() & (MORE_FRAGMENTS | OFFSET) != 0 {
+            return Err(Refusal::Fragment);
+        }
+        Ok((header, payload))
+    }
+
+    /// The same for a packet that may be a fragment.
+    #[inline(always)]
+    pub fn parse_piece(packet: &[u8]) -> Result<(&Self, &[u8]), Refusal> {
+        match peek(packet) {
+            Some(header) if header.has_version() && usize::from(header.total_len.get()) != packet.len() => {
+                Err(Refusal::Length)
+            }
+            _ => Self::parse_quoted(packet),
+        }
+    }
+
+    /// The same for one that may also have been cut short.
+    #[inline(always)]
+    pub fn parse_quoted(packet: &[u8]) -> Result<(&Self, &[u8]), Refusal> {
         let (header, rest) = Self::ref_from_prefix(packet).map_err(|_| Refusal::Truncated)?;
-        if header.version_and_words >> 4 != VERSION {
+        if !header.has_version() {
             return Err(Refusal::Version);
         }
-        if usize::from(header.total_len.get()) != packet.len() {
-            return Err(Refusal::Length);
-        }
-        let header_len = usize::from(header.version_and_words & 0x0f) * 4;
-        let options_len = header_len.checked_sub(size_of::<Self>()).ok_or(Refusal::Length)?;
+        let options_len = header.len().checked_sub(size_of::<Self>()).ok_or(Refusal::Length)?;
         let (options, payload) = rest.split_at_checked(options_len).ok_or(Refusal::Truncated)?;
         let mut sum = Sum::of(header.as_bytes());
         if !options.is_empty() {
             check_options(options)?;
             sum = sum + Sum::of(options);
         }
-        if !sum.is_valid() {
-            return Err(Refusal::IpChecksum);
-        }
-        if header.fragment.get() & MORE_FRAGMENTS_AND_OFFSET != 0 {
-            return Err(Refusal::Fragment);
-        }
-        Ok((header, payload))
+        if sum.is_valid() { Ok((header, payload)) } else { Err(Refusal::IpChecksum) }
     }
+
+    #[inline(always)]
+    fn has_version(&self) -> bool {
+        self.version_and_words >> 4 == VERSION
+    }
+
+    /// With the options.
+    #[inline(always)]
+    fn len(&self) -> usize {
+        usize::from(self.version_and_words & 0x0f) * 4
+    }
+}
+
+/// Changes the header of a sound packet, and works its checksum out again.
+pub(crate) fn edit(packet: &mut [u8], change: impl FnOnce(&mut Header)) {
+    let Ok((header, rest)) = Header::mut_from_prefix(packet) else { return };
+    change(header);
+    header.checksum = [0; 2];
+    let options = rest.get(..header.len().saturating_sub(size_of::<Header>())).unwrap_or_default();
+    header.checksum = (Sum::of(header.as_bytes()) + Sum::of(options)).checksum();
+}
+
+/// Counts one hop of a sound packet.
+pub fn decrement_ttl(packet: &mut [u8]) {
+    edit(packet, |header| header.ttl = header.ttl.saturating_sub(1));
+}
+
+/// Whether an address is that of one host.
+#[inline(always)]
+pub fn is_unicast(address: Ipv4Addr) -> bool {
+    !(address.is_multicast() || address.is_broadcast() || address.is_unspecified())
 }
 
 /// The sum of the pseudo-header that TCP and UDP checksums cover (RFC 9293, section 3.1).
@@ -116,7 +164,7 @@ pub(crate) fn each_option(mut options: &[u8]) -> impl Iterator<Item = Option<(u8
 }
 
 #[inline]
-fn peek(packet: &[u8]) -> Option<&Header> {
+pub(crate) fn peek(packet: &[u8]) -> Option<&Header> {
     Header::ref_from_prefix(packet).ok().map(|(header, _)| header)
 }
 
@@ -142,13 +190,22 @@ pub fn destination(packet: &[u8]) -> Option<Ipv4Addr> {
     peek(packet).map(|header| header.destination.into())
 }
 
+/// Likewise its protocol's number.
+#[inline(always)]
+pub fn protocol(packet: &[u8]) -> Option<u8> {
+    peek(packet).map(|header| header.protocol)
+}
+
+/// Likewise its time to live.
+pub fn ttl(packet: &[u8]) -> Option<u8> {
+    peek(packet).map(|header| header.ttl)
+}
+
 /// A packet's source and destination. Nothing but its version is checked.
 #[inline(always)]
 pub fn addresses(packet: &[u8]) -> Result<(Ipv4Addr, Ipv4Addr), Refusal> {
     match peek(packet).ok_or(Refusal::Truncated)? {
-        header if header.version_and_words >> 4 == VERSION => {
-            Ok((header.source.into(), header.destination.into()))
-        }
+        header if header.has_version() => Ok((header.source.into(), header.destination.into())),
         _ => Err(Refusal::Version),
     }
 }

@@ -1,13 +1,15 @@
 //! Packets as bytes: reading them, rewriting them, and the small protocols that a wire needs.
 //!
-//! Nothing here allocates, reads a clock or opens a socket, and no packet can make it panic.
+//! Nothing here reads a clock or opens a socket, and no packet can make it panic. Only making a packet allocates.
 
 pub mod arp;
 pub mod bfd;
 pub mod checksum;
 pub mod ethernet;
+pub mod fragment;
 mod headers;
 mod icmp;
+pub mod icmp_error;
 pub mod ipv4;
 mod refusal;
 mod rewrite;

@@ -19,7 +19,7 @@ pub enum Refusal {
     Fragment,
     /// No TCP sends this combination of flags.
     TcpFlags,
-    /// It is an ICMP error.
+    /// It is an ICMP error; or, if it was read as one, it is damaged or quotes too little.
     IcmpError,
     /// It is not TCP, UDP, an ICMP echo or an ICMP error.
     Protocol,

@@ -50,6 +50,12 @@ impl<'a> Rewrite<'a> {
         self.ip.ttl = ttl;
     }
 
+    /// Lowers the segment size that a SYN offers, if that is over `most`.
+    #[inline]
+    pub fn clamp_mss(&mut self, most: u16) {
+        tcp::clamp_mss(self.transport, most);
+    }
+
     /// Changes the source address and port. In an ICMP echo, the port is the identifier.
     #[inline]
     pub fn set_source(&mut self, source: SocketAddrV4) {

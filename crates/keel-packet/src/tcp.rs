@@ -3,6 +3,7 @@
 use zerocopy::network_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use crate::checksum::Sum;
 use crate::{Refusal, ipv4};
 
 const FIN: u8 = 0x01;
@@ -10,6 +11,8 @@ const SYN: u8 = 0x02;
 const RST: u8 = 0x04;
 const ACK: u8 = 0x10;
 
+/// The option's kind (RFC 9293, section 3.2).
+const MAXIMUM_SEGMENT_SIZE: u8 = 2;
 /// The option's kind (RFC 7323, section 2.2).
 const WINDOW_SCALE: u8 = 3;
 /// A larger shift is taken to be this one (RFC 7323, section 2.3).
@@ -113,4 +116,26 @@ fn window_scale(options: &[u8]) -> Option<u8> {
         (WINDOW_SCALE, &[shift]) => Some(shift.min(MAX_WINDOW_SCALE)),
         _ => offer,
     })
+}
+
+/// Lowers the segment size that a sound SYN offers, if that is over `most`. An endpoint believes the last offer.
+pub(crate) fn clamp_mss(segment: &mut [u8], most: u16) {
+    let Ok((header, rest)) = Header::mut_from_prefix(segment) else { return };
+    let options_len = (usize::from(header.data_offset >> 4) * 4).saturating_sub(size_of::<Header>());
+    let Some(options) = rest.get_mut(..options_len) else { return };
+    let offers = ipv4::each_option(options).flatten().filter_map(|option| match option {
+        (MAXIMUM_SEGMENT_SIZE, &[ref high, low]) => Some((options.element_offset(high)?, [*high, low])),
+        _ => None,
+    });
+    let Some((at, mut old)) = offers.last().filter(|(_, size)| u16::from_be_bytes(*size) > most) else {
+        return;
+    };
+    let mut new = most.to_be_bytes();
+    options[at..at + 2].copy_from_slice(&new);
+    if at % 2 == 1 {
+        // The field straddles two of the words that are summed.
+        old.reverse();
+        new.reverse();
+    }
+    header.checksum = Sum::change(old, new).applied_to(header.checksum);
 }

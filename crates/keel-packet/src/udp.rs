@@ -26,9 +26,15 @@ impl Header {
         Ok((header, payload))
     }
 
-    /// Stores a computed checksum. Zero is sent as all ones, so that it is not taken for [`NO_CHECKSUM`].
+    /// Stores a computed checksum.
     #[inline]
     pub fn set_checksum(&mut self, checksum: [u8; 2]) {
-        self.checksum = if checksum == NO_CHECKSUM { [0xff; 2] } else { checksum };
+        self.checksum = as_sent(checksum);
     }
+}
+
+/// A checksum of zero is sent as all ones, so that it is not taken for [`NO_CHECKSUM`].
+#[inline]
+pub(crate) fn as_sent(checksum: [u8; 2]) -> [u8; 2] {
+    if checksum == NO_CHECKSUM { [0xff; 2] } else { checksum }
 }

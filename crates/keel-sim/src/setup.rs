@@ -72,6 +72,7 @@ impl Setup {
                 "pool": [format!("{FIRST_EXTERNAL}-{last_external}")], "first_port": 65_536 - pick(&[16, 64]),
                 "port_block": pick(&[1, 4]), "port_rest_s": seconds(timeouts.rest)
             },
+            "path": { "icmp_errors": false },
             "firewall": { "rules": [{ "action": "drop", "destination_ports": BLOCKED_PORT.to_string() }] },
         });
         let settings = serde_json::from_value(settings).expect("the settings are well formed");

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use keel_functions::{DropReason, Flow, Middlebox, Occupancy, Parsed};
-use keel_state::{Classified, NetworkFunction, Record, ShardId, Side, Slot, Transaction};
+use keel_state::{Classified, Fate, NetworkFunction, Record, ShardId, Side, Slot, Transaction};
 
 use crate::packet::{PacketId, id_of};
 
@@ -14,7 +14,7 @@ pub enum Deed {
     /// An owner judged a packet, or with none expired a record.
     Ran {
         shard: ShardId,
-        packet: Option<(PacketId, Result<Side, DropReason>)>,
+        packet: Option<(PacketId, Result<Fate, DropReason>)>,
         before: Option<Flow>,
         after: Option<Flow>,
     },
@@ -51,7 +51,7 @@ impl NetworkFunction for Spy {
         class: &Self::Parsed,
         found: Option<Slot>,
         packet: &mut [u8],
-    ) -> Result<Side, DropReason> {
+    ) -> Result<Fate, DropReason> {
         let before = found.map(|slot| state.get(slot));
         let verdict = self.middlebox.process(state, &class.parsed, found, packet);
         let after = state.find(class.index, class.key).map(|slot| state.get(slot));

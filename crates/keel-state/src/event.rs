@@ -10,6 +10,8 @@ use crate::Reason;
 pub enum Event {
     /// A packet passed the gate.
     PacketsReleased,
+    /// A packet passed the gate, and came in again.
+    PacketsLooped,
     /// A packet was sent on towards its shard's owner.
     PacketsHandedOff,
     /// The map names no owner for the packet's shard, or none that has a complete copy.

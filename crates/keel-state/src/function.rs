@@ -30,6 +30,46 @@ impl Side {
     }
 }
 
+/// What becomes of a packet that is not dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It leaves by this side, as it was rewritten.
+    Leaves(Side),
+    /// The function has dealt with it, and has [emitted](Transaction::emit) whatever is to leave in its place.
+    Taken,
+}
+
+/// Where emitted bytes go, once the transaction that made them is on two nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// They are a packet that leaves by this side.
+    Wire(Side),
+    /// They are a packet that comes in again from this side, perhaps to another shard.
+    Loop(Side),
+    /// They are for the node, which gets them through [`Output::report`](crate::Output::report).
+    Report,
+}
+
+impl Exit {
+    #[inline]
+    pub(crate) fn to_byte(self) -> u8 {
+        match self {
+            Self::Wire(side) => side as u8,
+            Self::Loop(side) => 2 | side as u8,
+            Self::Report => 4,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn from_byte(byte: u8) -> Self {
+        match byte {
+            0..2 => Self::Wire(Side::from_bit(byte)),
+            2..4 => Self::Loop(Side::from_bit(byte)),
+            _ => Self::Report,
+        }
+    }
+}
+
 /// What a record is found by. A function packs its fields into these bits as it likes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Key(pub u128);
@@ -114,19 +154,24 @@ pub trait NetworkFunction {
     /// Checks a packet that has been steered to this worker, and says how to find its record.
     fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Self::Parsed>, Self::Drop>;
 
+    /// The same for a packet that came by [`Exit::Loop`], which may claim what none from the wire may.
+    fn classify_looped(&self, side: Side, packet: &[u8]) -> Result<Classified<Self::Parsed>, Self::Drop> {
+        self.classify(side, packet)
+    }
+
     /// Says that a packet which has no record is about to be processed, so that it can prefetch what it will read.
     /// In `step` 1 it may follow what it prefetched in step 0.
     fn prepare(&self, _derived: &Self::Derived, _parsed: &Self::Parsed, _step: usize) {}
 
-    /// Judges and rewrites a packet, and returns the side it leaves by. `found` is the record that has the
-    /// key from `classify`, if there is one. Changes to `state` stand even if the packet is dropped.
+    /// Judges and rewrites a packet. `found` is the record that has the key from `classify`, if there is one.
+    /// What is done with `state` stands even if the packet is dropped.
     fn process(
         &mut self,
         state: &mut Transaction<'_, Self::Record, Self::Derived>,
         parsed: &Self::Parsed,
         found: Option<Slot>,
         packet: &mut [u8],
-    ) -> Result<Side, Self::Drop>;
+    ) -> Result<Fate, Self::Drop>;
 
     /// The deadline of the record in `slot` has passed: remove it, or give it a later one.
     fn expire(&mut self, state: &mut Transaction<'_, Self::Record, Self::Derived>, slot: Slot) {

@@ -38,9 +38,10 @@ mod transaction;
 
 pub use engine::{Engine, Post, Progress, Report, Standing, Stores};
 pub use event::Event;
-pub use function::{Classified, Derived, Key, NetworkFunction, Record, Side};
+pub use function::{Classified, Derived, Exit, Fate, Key, NetworkFunction, Record, Side};
 pub use ids::{Epoch, Member, NodeId, Seq, ShardId, Slot};
 pub use map::{Cause, Entry, Holder, MAX_BACKUPS};
+pub use message::HAND_OFF_HEAD;
 pub use output::{Channel, Output};
 pub use owner::Released;
 pub use settings::Settings;

@@ -14,6 +14,9 @@ const PROBE: u8 = 3;
 /// The low bits of a hand-off's first byte hold its side and its hop count.
 const HAND_OFF: u8 = 0x80;
 
+/// The bytes that go before a handed-off packet.
+pub const HAND_OFF_HEAD: usize = 4;
+
 /// A message could not be decoded.
 #[derive(Debug)]
 pub(crate) struct Malformed;
@@ -130,7 +133,7 @@ impl<'a> Message<'a> {
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Arrival {
-    /// The side in the lowest bit, and the hops above it.
+    /// The side in the lowest bit, the hops above it, and [`LOOPED`](Self::LOOPED).
     route: u8,
     /// The low bits of the epoch in which the last hop thought that we own the shard.
     epoch: u8,
@@ -139,6 +142,16 @@ pub(crate) struct Arrival {
 impl Arrival {
     /// To another worker, to a node that no longer owns the shard, to a relay, to the owner, and one to spare.
     const MAX_HOPS: u8 = 5;
+
+    const LOOPED: u8 = 0x40;
+
+    pub fn looped(side: Side) -> Self {
+        Self { route: side as u8 | Self::LOOPED, epoch: 0 }
+    }
+
+    pub fn is_looped(self) -> bool {
+        self.route & Self::LOOPED != 0
+    }
 
     pub fn from_wire(side: Side) -> Self {
         Self { route: side as u8, epoch: 0 }
@@ -159,7 +172,7 @@ impl Arrival {
         let allowed = self.hops() < Self::MAX_HOPS;
         if allowed {
             let [low, high] = (packet.len() as u16).to_le_bytes();
-            let head = [HAND_OFF | (self.route + 2), term.epoch.0 as u8, low, high];
+            let head: [u8; HAND_OFF_HEAD] = [HAND_OFF | (self.route + 2), term.epoch.0 as u8, low, high];
             output.send(to, term.shard, Channel::HandOff, &head, packet);
         }
         allowed
@@ -179,7 +192,7 @@ impl Arrival {
     }
 
     fn hops(self) -> u8 {
-        self.route >> 1
+        (self.route & !Self::LOOPED) >> 1
     }
 }
 

@@ -19,6 +19,9 @@ pub trait Output {
 
     /// Puts a packet on the wire.
     fn transmit(&mut self, packet: Released<'_>);
+
+    /// Takes what a network function emitted as a [report](crate::Exit::Report). Like a packet, one can be lost.
+    fn report(&mut self, _shard: ShardId, _report: &[u8]) {}
 }
 
 /// What every step of the protocol needs to hand.

@@ -48,6 +48,11 @@ impl<L: FromBytes + IntoBytes + Immutable> PacketQueue<L> {
         Ok(())
     }
 
+    /// Queues a copy of `packet` if there is room, and returns whether there was.
+    pub fn offer(&mut self, packet: &[u8], label: L) -> bool {
+        self.has_room_for(packet) && self.push(packet, |_| Ok::<_, ()>(label)).is_ok()
+    }
+
     /// The packets, oldest first.
     pub fn iter(&self) -> impl Iterator<Item = (L, &[u8])> {
         let mut rest = &self.bytes[self.head..];

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::{
     Cause, Channel, Engine, Entry, Epoch, Holder, Member, NetworkFunction, NodeId, Output, Released,
-    Settings, ShardId, Side, Store, Stores, Time,
+    Settings, ShardId, Side, Store, Stores, Time, Transaction,
 };
 
 /// A message on its way.
@@ -29,6 +29,8 @@ pub struct Network<F: NetworkFunction> {
     pub in_flight: VecDeque<Datagram>,
     /// Packets that have left, each with the engine that released it and the side it left by.
     pub emitted: Vec<(usize, Side, Vec<u8>)>,
+    /// Reports that have been released, each with its shard.
+    pub reports: Vec<(ShardId, Vec<u8>)>,
     /// Engines that neither run nor receive.
     pub down: Vec<usize>,
     /// The time on every engine.
@@ -51,6 +53,7 @@ struct Port<'a> {
     from: usize,
     in_flight: &'a mut VecDeque<Datagram>,
     emitted: &'a mut Vec<(usize, Side, Vec<u8>)>,
+    reports: &'a mut Vec<(ShardId, Vec<u8>)>,
 }
 
 impl Output for Port<'_> {
@@ -61,6 +64,10 @@ impl Output for Port<'_> {
 
     fn transmit(&mut self, packet: Released<'_>) {
         self.emitted.push((self.from, packet.side(), packet.bytes().to_vec()));
+    }
+
+    fn report(&mut self, shard: ShardId, report: &[u8]) {
+        self.reports.push((shard, report.to_vec()));
     }
 }
 
@@ -78,6 +85,7 @@ impl<F: NetworkFunction> Network<F> {
             engines,
             in_flight: VecDeque::new(),
             emitted: Vec::new(),
+            reports: Vec::new(),
             down: Vec::new(),
             now: Time::default(),
         }
@@ -135,7 +143,12 @@ impl<F: NetworkFunction> Network<F> {
         if self.down.contains(&n) {
             return;
         }
-        let mut port = Port { from: n, in_flight: &mut self.in_flight, emitted: &mut self.emitted };
+        let mut port = Port {
+            from: n,
+            in_flight: &mut self.in_flight,
+            emitted: &mut self.emitted,
+            reports: &mut self.reports,
+        };
         let engine = &mut self.engines[n];
         engine.tick(self.now);
         input(engine, self.now, &mut port);
@@ -164,11 +177,26 @@ impl<F: NetworkFunction> Pair<F> {
         pair
     }
 
-    /// Sends a packet through, and returns what left and by which side.
-    pub fn send(&mut self, side: Side, packet: &[u8]) -> Option<(Side, Vec<u8>)> {
+    /// Sends a packet through, and returns all that left and by which side.
+    pub fn send(&mut self, side: Side, packet: &[u8]) -> Vec<(Side, Vec<u8>)> {
         self.network.inject(self.holder(0), side, packet);
         self.network.settle();
-        self.network.emitted.pop().map(|(_, side, packet)| (side, packet))
+        self.network.emitted.drain(..).map(|(_, side, packet)| (side, packet)).collect()
+    }
+
+    /// Has the owner run a transaction that no packet asked for.
+    pub fn transact(
+        &mut self,
+        shard: ShardId,
+        run: impl FnOnce(&mut F, &mut Transaction<'_, F::Record, F::Derived>),
+    ) {
+        self.network.round(self.holder(0), |engine, now, _| _ = engine.transact(now, shard, run));
+        self.network.settle();
+    }
+
+    /// The reports that have been released since the last call.
+    pub fn take_reports(&mut self) -> Vec<(ShardId, Vec<u8>)> {
+        std::mem::take(&mut self.network.reports)
     }
 
     /// Lets time pass in one step, and records expire.

@@ -1,7 +1,8 @@
 //! A network function's only way to a shard's state.
 
 use crate::changes::Changes;
-use crate::{Derived, Key, Record, ShardId, ShardTime, Slot, Store};
+use crate::queue::PacketQueue;
+use crate::{Derived, Exit, Key, Record, ShardId, ShardTime, Slot, Store};
 
 /// How long a record outlives its deadline while there is room, so that a packet which was sent in time and
 /// delayed on the way still finds its flow.
@@ -11,6 +12,7 @@ pub(crate) const GRACE_MS: u32 = 100;
 pub struct Transaction<'a, R: Record, D> {
     pub(crate) store: &'a mut Store<R, D>,
     pub(crate) changes: &'a mut Changes,
+    pub(crate) emitted: &'a mut PacketQueue<u8>,
     pub(crate) shard: ShardId,
     pub(crate) now: ShardTime,
 }
@@ -50,6 +52,16 @@ impl<R: Record, D: Derived<R>> Transaction<'_, R, D> {
     /// Whether a record is past its deadline and its grace, and only waits for its turn to expire.
     pub fn is_overdue(&self, record: &R) -> bool {
         self.now.millis_since(record.deadline()) > GRACE_MS as i32
+    }
+
+    /// How many more records the table can take.
+    pub fn vacancies(&self) -> usize {
+        self.store.vacancies()
+    }
+
+    /// Sends bytes of the function's own making. They wait in the gate as the packet would, and may be dropped there.
+    pub fn emit(&mut self, exit: Exit, bytes: &[u8]) {
+        self.emitted.offer(bytes, exit.to_byte());
     }
 
     /// Adds a record, unless the table is full. Nothing is ever evicted to make room.

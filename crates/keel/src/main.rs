@@ -32,6 +32,8 @@ enum Command {
     Status(commands::Status),
     /// List flows.
     Flows(commands::Flows),
+    /// Name the subscriber who had an external address and port at some time.
+    Who(commands::Who),
     /// Move every shard off a node, which then leaves the routes. No flow is lost.
     Drain(commands::Drain),
     /// Let a drained node have shards again.
@@ -50,6 +52,7 @@ fn main() -> ExitCode {
         Command::Node => keel::node::run(config),
         Command::Status(command) => command.run(&config),
         Command::Flows(command) => command.run(&config),
+        Command::Who(command) => command.run(&config),
         Command::Drain(command) => command.drain(&config),
         Command::Undrain(command) => command.undrain(&config),
         Command::Forget(command) => command.run(&config),

@@ -9,15 +9,16 @@ mod ports;
 mod ring;
 mod subscribers;
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Range;
 use std::sync::Arc;
 
 use keel_packet::Protocol;
-use keel_state::{Derived, ShardId};
+use keel_state::{Derived, ShardId, Side};
 
 pub(crate) use self::ports::{Holding, MAX_ADDRESSES, Ports};
 use self::subscribers::Subscribers;
+use crate::flow::Class;
 use crate::{DropReason, Flow, Plan};
 
 /// One copy of a shard's subscribers, blocks and ports.
@@ -29,6 +30,8 @@ pub struct Occupancy {
     /// Of no addresses, without NAT.
     ports: Ports,
     live_flows: usize,
+    /// Events of the log that are not confirmed yet.
+    backlog: usize,
 }
 
 impl Occupancy {
@@ -42,6 +45,7 @@ impl Occupancy {
                 None => Ports::new(0, u16::MAX, 1),
             },
             live_flows: 0,
+            backlog: 0,
             plan,
         }
     }
@@ -62,18 +66,36 @@ impl Occupancy {
         }
     }
 
-    /// Whether a subscriber may have one more live flow.
-    pub(crate) fn check_room_for(&self, subscriber: Ipv4Addr) -> Result<(), DropReason> {
+    /// Whether a subscriber may have one more live flow, opened from `side`. Those whom a NAT lets in get only half of
+    /// its quota.
+    #[inline]
+    pub(crate) fn check_room_for(&self, subscriber: Ipv4Addr, side: Side) -> Result<(), DropReason> {
+        let limit = self.plan.flow_limit.div_ceil(if side == Side::Outside && self.plan.nat.is_some() {
+            2
+        } else {
+            1
+        });
         match self.subscribers.get(subscriber) {
-            Some(known) if known.live_flows >= self.plan.flow_limit => Err(DropReason::Quota),
+            Some(known) if known.live_flows >= limit => Err(DropReason::Quota),
             None if self.subscribers.is_full() => Err(DropReason::SubscribersFull),
             _ => Ok(()),
         }
     }
 
-    /// A subscriber's part of the pool, if it has any record.
+    /// A subscriber's part of the pool, if it has any.
     pub(crate) fn holding(&self, subscriber: Ipv4Addr) -> Option<&Holding> {
-        self.subscribers.get(subscriber).map(|known| &known.holding)
+        self.subscribers.get(subscriber).map(|known| &known.holding).filter(|holding| !holding.is_empty())
+    }
+
+    /// Whether the block of one of the shard's ports is nobody's.
+    #[inline]
+    pub(crate) fn is_block_free(&self, external: SocketAddrV4) -> bool {
+        self.ports.is_block_free(self.place_of(*external.ip()), external.port())
+    }
+
+    /// Events of the port-block log that have yet to reach a disk or the collector.
+    pub fn backlog(&self) -> usize {
+        self.backlog
     }
 
     pub(crate) fn ports(&self) -> &Ports {
@@ -99,30 +121,40 @@ impl Occupancy {
         }
     }
 
-    fn add(&mut self, flow: &Flow) {
-        let is_live = !flow.is_resting();
+    /// Which of the shard's addresses this is.
+    #[inline]
+    fn place_of(&self, address: Ipv4Addr) -> usize {
+        let number = self.plan.nat.as_ref().and_then(|nat| nat.pool.number_of(address));
+        let number = number.filter(|at| self.addresses.contains(at));
+        (number.expect("a flow has an address of its own shard") - self.addresses.start) as usize
+    }
+
+    fn add(&mut self, record: &Flow) {
+        if !matches!(record.class(), Class::Flow | Class::Mapping) {
+            self.backlog += usize::from(record.class() == Class::Event);
+            return;
+        }
+        let is_live = record.is_flow() && !record.is_resting();
         self.live_flows += usize::from(is_live);
-        let subscriber = self.subscribers.add_record(*flow.inside().ip());
+        let address = record.holds_port().then(|| self.place_of(*record.external().ip()));
+        let subscriber = self.subscribers.add_record(*record.inside().ip());
         subscriber.live_flows += u32::from(is_live);
-        if let Some(nat) = &self.plan.nat {
-            let number = nat.pool.number_of(*flow.external().ip()).filter(|at| self.addresses.contains(at));
-            let address = number.expect("a flow has an address of its own shard") - self.addresses.start;
-            self.ports.take(
-                &mut subscriber.holding,
-                address as usize,
-                flow.protocol(),
-                flow.external().port(),
-            );
+        if let Some(address) = address {
+            self.ports.take(&mut subscriber.holding, address, record.protocol(), record.external().port());
         }
     }
 
-    fn remove(&mut self, flow: &Flow) {
-        let is_live = !flow.is_resting();
+    fn remove(&mut self, record: &Flow) {
+        if !matches!(record.class(), Class::Flow | Class::Mapping) {
+            self.backlog -= usize::from(record.class() == Class::Event);
+            return;
+        }
+        let is_live = record.is_flow() && !record.is_resting();
         self.live_flows -= usize::from(is_live);
-        self.subscribers.remove_record(*flow.inside().ip(), |subscriber| {
+        self.subscribers.remove_record(*record.inside().ip(), |subscriber| {
             subscriber.live_flows -= u32::from(is_live);
-            if self.plan.nat.is_some() {
-                self.ports.give_back(&mut subscriber.holding, flow.protocol(), flow.external().port());
+            if record.holds_port() {
+                self.ports.give_back(&mut subscriber.holding, record.protocol(), record.external().port());
             }
         });
     }
@@ -145,7 +177,7 @@ impl Derived<Flow> for Occupancy {
     fn observe(&mut self, old: Option<&Flow>, new: Option<&Flow>) {
         match (old, new) {
             (Some(old), Some(new)) if old.has_mapping_of(new) => {
-                if old.is_resting() != new.is_resting() {
+                if old.is_resting() != new.is_resting() && new.is_flow() {
                     self.set_live(*new.inside().ip(), !new.is_resting());
                 }
             }

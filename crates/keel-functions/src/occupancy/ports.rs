@@ -31,6 +31,7 @@ fn space_of(protocol: Protocol) -> usize {
 #[derive(Clone, Copy, FromZeros)]
 pub(crate) struct Holding {
     address: u16,
+    blocks: u16,
     /// For each space, the subscriber's blocks that have a free port. The first is filled first, and one that
     /// regains room goes last, which gives it time to empty and be freed.
     with_room: [Ring; SPACES],
@@ -39,6 +40,10 @@ pub(crate) struct Holding {
 impl Holding {
     pub fn address(&self) -> usize {
         self.address.into()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.blocks == 0
     }
 
     pub fn block_with_room(&self, protocol: Protocol) -> Option<u16> {
@@ -102,6 +107,11 @@ impl Ports {
         &self.free
     }
 
+    /// Whether the block that has this port is nobody's.
+    pub(super) fn is_block_free(&self, address: usize, port: u16) -> bool {
+        self.blocks[self.blocks_of(address)][usize::from(self.block_of(port))].held == [0; SPACES]
+    }
+
     /// Any of the free ports in a block that has one, all equally likely.
     pub fn draw_port(&self, address: usize, block: u16, protocol: Protocol, random: &mut impl Rng) -> u16 {
         let space = space_of(protocol);
@@ -149,6 +159,7 @@ impl Ports {
         blocks[usize::from(block)].held = held;
         if is_new {
             self.free.set_taken(address, block, true);
+            holding.blocks += 1;
         }
         for (at, ring) in holding.with_room.iter_mut().enumerate() {
             match (is_new, usize::from(held[at]) == self.block_size) {
@@ -171,6 +182,7 @@ impl Ports {
         let is_free = *held == [0; SPACES];
         if is_free {
             self.free.set_taken(address, block, false);
+            holding.blocks -= 1;
         }
         for (at, ring) in holding.with_room.iter_mut().enumerate() {
             match (is_free, was_full[at]) {

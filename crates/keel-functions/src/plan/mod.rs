@@ -2,6 +2,7 @@
 
 mod addresses;
 mod check;
+mod nat;
 mod sharding;
 
 use std::collections::BTreeMap;
@@ -9,19 +10,26 @@ use std::hint::select_unpredictable;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use keel_packet::Protocol;
+use keel_packet::{Headers, Protocol, ipv4};
 use keel_state::{MAX_RECORDS, ShardId, Side};
 
 use self::addresses::Addresses;
 pub use self::check::SettingsError;
 use self::check::error;
+pub(crate) use self::nat::NatPlan;
 use self::sharding::Sharding;
+use crate::block_log::LogPlan;
 use crate::firewall::Firewall;
-use crate::occupancy::MAX_ADDRESSES;
-use crate::{DropReason, FirewallSettings, Flow, Mapping, NatSettings, Settings, Timeouts};
+use crate::{DropReason, FirewallSettings, Flow, LogSettings, PathSettings, Settings, Timeouts, flow};
 
 /// The resolution of a shard's time.
 const SHORTEST_TIMEOUT_S: f64 = 0.001;
+/// Every host takes this much (RFC 791), and Keel's own errors may be as long.
+const LEAST_MTU: usize = 576;
+/// The IP and TCP headers, which a segment size leaves out (RFC 6691).
+const TCP_OVERHEAD: usize = 40;
+/// For a node that has no address to call its own (RFC 7600, section 4.8).
+const DUMMY_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 8);
 
 /// What the network functions are to do. It never changes, and all workers share one.
 #[derive(Debug)]
@@ -34,14 +42,17 @@ pub struct Plan {
     pub(crate) sharding: Sharding,
     pub(crate) nat: Option<NatPlan>,
     pub(crate) firewall: Option<Firewall>,
+    pub(crate) path: Path,
+    pub(crate) log: Option<LogPlan>,
+    pass_protocols: Vec<u8>,
 }
 
 #[derive(Debug)]
-pub(crate) struct NatPlan {
-    pub pool: Addresses,
-    pub first_port: u16,
-    pub port_block: usize,
-    port_rest: Duration,
+pub(crate) struct Path {
+    pub mtu: usize,
+    pub mss: u16,
+    /// `None` if Keel makes no errors.
+    pub icmp_source: Option<Ipv4Addr>,
 }
 
 #[derive(Debug)]
@@ -55,7 +66,7 @@ struct IdleTimeouts {
 impl Plan {
     /// Checks the settings for a cluster of `shards`.
     pub fn new(settings: Settings, shards: u16) -> Result<Self, SettingsError> {
-        let Settings { subscribers, flows, timeouts, nat, firewall } = settings;
+        let Settings { subscribers, flows, timeouts, nat, firewall, path, log } = settings;
         if !nat.enabled && !firewall.enabled {
             return Err(error("nat.enabled", "and `firewall.enabled` are both false", "enable at least one"));
         }
@@ -65,21 +76,36 @@ impl Plan {
             subscribers.prefixes.iter().map(|&prefix| check::prefix("subscribers.prefixes", prefix));
         let prefixes = check::addresses("subscribers.prefixes", prefixes.collect::<Result<_, _>>()?)?;
         let nat = nat.enabled.then(|| NatPlan::new(nat, &prefixes, shards)).transpose()?;
+        let log = check_log(&log, nat.is_some(), shards)?;
+        let backlog = log.as_ref().map_or(0, LogPlan::backlog);
         Ok(Self {
             subscribers: prefixes,
             max_subscribers: check::count("subscribers.max", subscribers.max, u32::MAX as usize)?,
-            max_flows: check_max_flows(flows.max, shards)?,
+            max_flows: check_max_flows(flows.max, backlog, shards)?,
             timeouts: IdleTimeouts::new(&timeouts)?,
             flow_limit: subscribers.flow_limit,
             sharding: Sharding::new(shards, nat.as_ref().map_or(shards.into(), |nat| nat.pool.len())),
             nat,
+            pass_protocols: firewall.pass_protocols.clone(),
             firewall: check_firewall(firewall)?,
+            path: Path::new(&path)?,
+            log,
         })
     }
 
     /// The capacity of each shard's store.
     pub fn records_per_shard(&self) -> usize {
-        self.max_flows.div_ceil(self.sharding.shards())
+        self.max_flows.div_ceil(self.sharding.shards()) + self.log.as_ref().map_or(0, LogPlan::backlog)
+    }
+
+    /// The longest packet that is forwarded whole.
+    pub fn mtu(&self) -> usize {
+        self.path.mtu
+    }
+
+    /// The first and the last port of the block that `port` is in, if it is in any.
+    pub fn block_around(&self, port: u16) -> Option<[u16; 2]> {
+        self.nat.as_ref()?.block_around(port)
     }
 
     /// How long a freed port rests. Zero without NAT.
@@ -100,6 +126,17 @@ impl Plan {
                 ("nat.pool", nat.pool.to_string()),
                 ("nat.first_port", nat.first_port.to_string()),
                 ("nat.port_block", nat.port_block.to_string()),
+                (
+                    "nat.mapping",
+                    if nat.shares_ports { "endpoint-independent" } else { "per-flow" }.to_owned(),
+                ),
+                ("nat.filtering", <&str>::from(nat.filtering).to_owned()),
+                (
+                    "log.backlog",
+                    self.log.as_ref().map_or("unused, for want of a `log.directory`".to_owned(), |log| {
+                        format!("{} for each shard", log.backlog())
+                    }),
+                ),
             ]);
         }
         fixed.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
@@ -129,7 +166,7 @@ impl Plan {
             None => (&self.subscribers, false),
         };
         let Some(number) = select_unpredictable(by_pool, pool, &self.subscribers).number_of(local) else {
-            return Err(if by_pool { DropReason::NotInPool } else { DropReason::NotASubscriber });
+            return if by_pool { self.steer_untranslated(local) } else { Err(DropReason::NotASubscriber) };
         };
         let subscriber = select_unpredictable(by_pool, 0, local.to_bits());
         Ok(select_unpredictable(
@@ -139,19 +176,49 @@ impl Plan {
         ))
     }
 
-    /// Whether a packet from `side` may have this address at its other end.
+    #[cold]
+    fn steer_untranslated(&self, local: Ipv4Addr) -> Result<ShardId, DropReason> {
+        let may_be = self.nat.as_ref().is_some_and(NatPlan::has_bypass) && self.subscribers.contains(local);
+        may_be.then(|| self.shard_of_subscriber(local)).ok_or(DropReason::NotInPool)
+    }
+
+    /// Whether an address is that of one host on the outside.
+    ///
+    /// Without NAT, a packet between two subscribers leaves and is routed back in. It makes a flow for each of them,
+    /// and each is judged by the rules for its own direction.
     #[inline(always)]
-    pub(crate) fn check_remote(&self, side: Side, remote: Ipv4Addr) -> Result<(), DropReason> {
-        if remote.is_multicast() || remote.is_broadcast() || remote.is_unspecified() {
-            return Err(DropReason::NotUnicast);
-        }
-        // Without NAT, a packet between two subscribers leaves and is routed back in. It makes a flow for each
-        // of them, and each is judged by the rules for its own direction.
-        if self.nat.as_ref().is_some_and(|nat| nat.pool.contains(remote) || self.subscribers.contains(remote))
-        {
-            return Err(if side == Side::Inside { DropReason::Hairpin } else { DropReason::SpoofedSource });
-        }
-        Ok(())
+    pub(crate) fn is_stranger(&self, address: Ipv4Addr) -> bool {
+        ipv4::is_unicast(address)
+            && self
+                .nat
+                .as_ref()
+                .is_none_or(|nat| !(nat.pool.contains(address) || self.subscribers.contains(address)))
+    }
+
+    #[inline]
+    pub(crate) fn is_in_pool(&self, address: Ipv4Addr) -> bool {
+        self.nat.as_ref().is_some_and(|nat| nat.pool.contains(address))
+    }
+
+    /// Whether the flow that a packet from `side` opens is translated.
+    #[inline]
+    pub(crate) fn translates(&self, side: Side, headers: &Headers) -> bool {
+        self.nat.as_ref().is_some_and(|nat| {
+            !nat.has_bypass() || {
+                let (local, remote) = flow::local_and_remote(side, headers);
+                let port = (headers.protocol() != Protocol::Icmp).then_some(remote.port());
+                !nat.bypasses(*local.ip(), *remote.ip(), port)
+            }
+        })
+    }
+
+    /// Whether a packet of a protocol that has no flows may pass.
+    pub(crate) fn passes_untracked(&self, side: Side, packet: &[u8]) -> bool {
+        let Ok((source, destination)) = ipv4::addresses(packet) else { return false };
+        let (local, remote) =
+            if side == Side::Inside { (source, destination) } else { (destination, source) };
+        ipv4::protocol(packet).is_some_and(|protocol| self.pass_protocols.contains(&protocol))
+            && self.nat.as_ref().is_none_or(|nat| nat.bypasses(local, remote, None))
     }
 
     #[inline]
@@ -170,35 +237,24 @@ impl Plan {
     }
 }
 
-impl NatPlan {
-    fn new(settings: NatSettings, subscribers: &Addresses, shards: u16) -> Result<Self, SettingsError> {
-        if settings.mapping == Mapping::EndpointIndependent {
-            let problem = "is \"endpoint-independent\", which is not supported yet";
-            return Err(error("nat.mapping", problem, "use \"per-flow\""));
+impl Path {
+    fn new(
+        &PathSettings { mtu, clamp_mss, icmp_errors, icmp_source }: &PathSettings,
+    ) -> Result<Self, SettingsError> {
+        if !(LEAST_MTU..=u16::MAX.into()).contains(&mtu) {
+            return Err(error(
+                "path.mtu",
+                format!("is {mtu}"),
+                format!("choose from {LEAST_MTU} to {}", u16::MAX),
+            ));
         }
-        let pool = check::addresses("nat.pool", settings.pool)?;
-        let clash =
-            |ours| subscribers.ranges().find(|theirs| theirs.overlaps(ours)).map(|theirs| (ours, theirs));
-        if let Some((ours, theirs)) = pool.ranges().find_map(clash) {
-            let problem = format!("has {ours}, which overlaps {theirs} in `subscribers.prefixes`");
-            return Err(error("nat.pool", problem, "take the shared addresses out of one of them"));
+        if let Some(source) = icmp_source.filter(|&source| !ipv4::is_unicast(source)) {
+            return Err(error("path.icmp_source", format!("is {source}"), "use the address of one host"));
         }
-        let (len, least_shards) = (pool.len(), pool.len().div_ceil(MAX_ADDRESSES as u64));
-        if len < shards.into() {
-            let problem = format!("is {shards}, but each shard needs an address and `nat.pool` has {len}");
-            return Err(error("cluster.shards", problem, format!("lower it to {len}, or add to the pool")));
-        }
-        if least_shards > shards.into() {
-            let problem = format!("has {len} addresses, and a shard can have {MAX_ADDRESSES}");
-            let remedy = format!("shrink it, or raise `cluster.shards` from {shards} to {least_shards}");
-            return Err(error("nat.pool", problem, remedy));
-        }
-        let first_port = check::count("nat.first_port", settings.first_port.into(), usize::MAX)?;
         Ok(Self {
-            pool,
-            first_port: settings.first_port,
-            port_block: check::count("nat.port_block", settings.port_block as usize, (1 << 16) - first_port)?,
-            port_rest: check::seconds("nat.port_rest_s", settings.port_rest_s, 0.0)?,
+            mtu,
+            mss: if clamp_mss { (mtu - TCP_OVERHEAD) as u16 } else { u16::MAX },
+            icmp_source: icmp_errors.then_some(icmp_source.unwrap_or(DUMMY_ADDRESS)),
         })
     }
 }
@@ -215,8 +271,27 @@ impl IdleTimeouts {
     }
 }
 
-fn check_max_flows(max: usize, shards: u16) -> Result<usize, SettingsError> {
-    let most = MAX_RECORDS * usize::from(shards);
+fn check_log(log: &LogSettings, has_nat: bool, shards: u16) -> Result<Option<LogPlan>, SettingsError> {
+    let has_port =
+        |collector: &str| collector.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+    match (&log.directory, &log.collector) {
+        (None, None) => return Ok(None),
+        (None, _) => return Err(error("log.collector", "is set without `log.directory`", "set that too")),
+        _ if !has_nat => {
+            return Err(error("log.directory", "is set, but only a NAT has blocks of ports", "remove it"));
+        }
+        (_, Some(collector)) if !has_port(collector) => {
+            return Err(error("log.collector", format!("is {collector:?}"), "write it as \"HOST:PORT\""));
+        }
+        _ => {}
+    }
+    log.keep_days.map(|days| check::count("log.keep_days", days as usize, usize::MAX)).transpose()?;
+    let backlog = check::count("log.backlog", log.backlog, MAX_RECORDS / 2 * usize::from(shards))?;
+    Ok(Some(LogPlan::new(log.collector.is_some(), backlog.div_ceil(shards.into()))))
+}
+
+fn check_max_flows(max: usize, backlog: usize, shards: u16) -> Result<usize, SettingsError> {
+    let most = (MAX_RECORDS - backlog) * usize::from(shards);
     if max > most {
         let problem =
             format!("is {max}, but a shard can hold {MAX_RECORDS} and `cluster.shards` is {shards}");
@@ -226,8 +301,12 @@ fn check_max_flows(max: usize, shards: u16) -> Result<usize, SettingsError> {
 }
 
 fn check_firewall(
-    FirewallSettings { enabled, rules }: FirewallSettings,
+    FirewallSettings { enabled, rules, pass_protocols }: FirewallSettings,
 ) -> Result<Option<Firewall>, SettingsError> {
     rules.iter().enumerate().try_for_each(|(index, rule)| check::rule(index, rule))?;
+    if let Some(tracked) = pass_protocols.into_iter().find_map(Protocol::from_number) {
+        let problem = format!("has {}, which is {tracked} and has flows", tracked as u8);
+        return Err(error("firewall.pass_protocols", problem, "use `firewall.rules` for it"));
+    }
     Ok(enabled.then_some(Firewall { rules }))
 }

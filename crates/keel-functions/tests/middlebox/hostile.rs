@@ -35,9 +35,9 @@ fn malformed_and_unsupported_packets() {
         (Tcp::at(0).between(CLIENT, SERVER), MalformedTcpFlags),
         (Tcp::fin(0).between(CLIENT, SERVER), MalformedTcpFlags),
         (flipped(syn.clone(), 40, 1), MalformedTcpChecksum),
-        (edit_ip(&datagram, |ip| ip.more_fragments = true), Fragment),
-        (edit_ip(&datagram, |ip| ip.fragment_offset = 1.try_into().unwrap()), Fragment),
-        (unreachable, IcmpError),
+        (edit_ip(&datagram, |ip| ip.more_fragments = true), MalformedLength),
+        (edit_ip(&datagram, |ip| ip.fragment_offset = 8191.try_into().unwrap()), MalformedLength),
+        (unreachable, BadIcmpError),
         (edit_ip(&datagram, |ip| ip.protocol = IpNumber::GRE), UnsupportedProtocol),
         (edit_ip(&datagram, |ip| ip.time_to_live = 1), TtlExpired),
     ] {
@@ -52,7 +52,7 @@ fn addresses_on_the_wrong_side() {
     let external = rig.open(CLIENT).unwrap();
     assert_eq!(rig.outbound(&udp(SERVER, SERVER)), Err(NotASubscriber));
     assert_eq!(rig.outbound(&udp(CLIENT, "224.0.0.1:1".parse().unwrap())), Err(NotUnicast));
-    assert_eq!(rig.outbound(&udp(CLIENT, external)), Err(Hairpin));
+    assert_eq!(rig.outbound(&udp(CLIENT, CLIENT)), Err(BetweenSubscribers));
     assert_eq!(rig.inbound(&udp(SERVER, CLIENT)), Err(NotInPool));
     assert_eq!(rig.inbound(&udp(CLIENT, external)), Err(SpoofedSource));
     assert_eq!(rig.inbound(&udp(external, external)), Err(SpoofedSource));
@@ -90,7 +90,7 @@ proptest! {
             if repair && Ipv4Header::from_slice(&packet).is_ok() {
                 packet = edit_ip(&packet, |_| {});
             }
-            let _ = (rig.send(Side::Inside, &packet), rig.send(Side::Outside, &packet));
+            let _ = (rig.outcome(Side::Inside, &packet), rig.outcome(Side::Outside, &packet));
         }
     }
 

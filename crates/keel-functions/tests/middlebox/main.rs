@@ -1,9 +1,13 @@
 //! The NAT and the firewall as the two sides see them, running on an owner and a backup.
 
 mod backup;
+mod block_log;
 mod blocks;
+mod fragments;
 mod hostile;
+mod icmp_errors;
 mod limits;
+mod mappings;
 mod overdue;
 mod rig;
 mod rules;

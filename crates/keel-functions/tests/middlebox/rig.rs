@@ -11,6 +11,9 @@ use strum::VariantArray;
 
 use crate::wire::{self, CLIENT, SERVER, Tcp};
 
+/// It stands still.
+pub const CALENDAR_MS: u64 = 1_800_000_000_000;
+
 /// Small tables and one external address, with the settings in `changes` put over them.
 pub fn settings(changes: &str) -> Settings {
     let base = "subscribers = { prefixes = ['100.64.0.0/10'], max = 2000 }
@@ -39,22 +42,29 @@ impl Rig {
         let (function_plan, mut seed) = (plan.clone(), 0);
         let function = move || {
             seed += 1;
-            Middlebox::new(function_plan.clone(), [seed; 32])
+            let mut middlebox = Middlebox::new(function_plan.clone(), [seed; 32]);
+            middlebox.set_calendar(CALENDAR_MS);
+            middlebox
         };
         let store =
             move || Store::new(plan.records_per_shard(), HashKey([1, 2]), Occupancy::new(plan.clone()));
         Self { pair: Pair::new(shards, function, store), shards }
     }
 
+    /// All that leaves, each with its side, and the reason if a drop was counted.
+    pub fn outcome(&mut self, side: Side, packet: &[u8]) -> (Vec<(Side, Vec<u8>)>, Option<DropReason>) {
+        let before = self.pair.owner().drops().clone();
+        let left = self.pair.send(side, packet);
+        let counted = |reason: &&DropReason| self.pair.owner().drops().get(**reason) > before.get(**reason);
+        (left, DropReason::VARIANTS.iter().find(counted).copied())
+    }
+
     /// The packet as it leaves by the other side, or the one reason that was counted for it.
     pub fn send(&mut self, side: Side, packet: &[u8]) -> Result<Vec<u8>, DropReason> {
-        let before = self.pair.owner().drops().clone();
-        if let Some((left_by, packet)) = self.pair.send(side, packet) {
-            assert_eq!(left_by, side.opposite());
-            return Ok(packet);
-        }
-        let counted = |reason: &&DropReason| self.pair.owner().drops().get(**reason) > before.get(**reason);
-        Err(*DropReason::VARIANTS.iter().find(counted).expect("every drop is counted"))
+        let (mut left, dropped) = self.outcome(side, packet);
+        left.retain(|(left_by, _)| *left_by == side.opposite());
+        assert_eq!(left.len(), usize::from(dropped.is_none()), "a packet either leaves or is counted");
+        dropped.map_or_else(|| Ok(left.remove(0).1), Err)
     }
 
     /// Sends a packet from inside, and returns the source that it leaves with.
@@ -108,8 +118,9 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// A segment may be as long as IP allows.
     pub fn new(changes: &str) -> Self {
-        Self { rig: Rig::new(changes), external: CLIENT }
+        Self { rig: Rig::new(&format!("path.mtu = 65535\n{changes}")), external: CLIENT }
     }
 
     /// After a handshake: the client is at 1,000,001, the server at 5,000,001, and each window is 10,000.

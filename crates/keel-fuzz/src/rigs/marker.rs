@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use keel_state::testing::Network;
 use keel_state::{
-    Classified, HashKey, Key, NetworkFunction, Reason, Record, Settings, ShardId, ShardTime, Side, Slot,
-    Store, Transaction,
+    Classified, Fate, HashKey, Key, NetworkFunction, Reason, Record, Settings, ShardId, ShardTime, Side,
+    Slot, Store, Transaction,
 };
 use strum::{IntoStaticStr, VariantArray};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -73,13 +73,13 @@ impl NetworkFunction for Marker {
         &flow: &u8,
         found: Option<Slot>,
         _: &mut [u8],
-    ) -> Result<Side, Refused> {
+    ) -> Result<Fate, Refused> {
         let mark = Mark { flow: flow.into(), deadline: state.now().after(Duration::from_secs(1)) };
         match found {
             Some(slot) => state.update(slot, &mark),
             None => drop(state.insert(&mark).ok_or(Refused::Full)?),
         }
-        Ok(Side::Outside)
+        Ok(Fate::Leaves(Side::Outside))
     }
 }
 

@@ -53,7 +53,7 @@ pub fn records(pair: &Pair<Middlebox>) -> Vec<Flow> {
 /// Returns the packet as it leaves, having checked that one which does not leave changes nothing.
 pub fn send(pair: &mut Pair<Middlebox>, side: Side, packet: &[u8]) -> Option<Vec<u8>> {
     let before = records(pair);
-    let Some((left_by, packet)) = pair.send(side, packet) else {
+    let Some((left_by, packet)) = pair.send(side, packet).pop() else {
         assert_eq!(records(pair), before, "a dropped packet changed the state");
         return None;
     };

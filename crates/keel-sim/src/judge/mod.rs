@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddrV4;
 
 use keel_functions::{DropReason, Flow};
-use keel_state::{Entry, Epoch, Member, NodeId, ShardId, Side, Slot};
+use keel_state::{Entry, Epoch, Fate, Member, NodeId, ShardId, Side, Slot};
 use zerocopy::transmute;
 
 use self::reference::Due;
@@ -236,7 +236,7 @@ impl Judge {
         &mut self,
         shard: ShardId,
         id: PacketId,
-        verdict: Result<Side, DropReason>,
+        verdict: Result<Fate, DropReason>,
         basis: Option<VersionId>,
         after: Option<Flow>,
         scene: &mut Scene<'_>,

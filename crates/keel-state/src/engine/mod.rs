@@ -17,7 +17,7 @@ use crate::owner::Owner;
 use crate::queue::PacketQueue;
 use crate::{
     Epoch, Event, Member, NetworkFunction, NodeId, Output, Record, Settings, ShardId, ShardTime, Store,
-    Tally, Time,
+    Tally, Time, Transaction,
 };
 
 /// Where an engine gets empty stores. Making and freeing one is slow, so a node has another thread do it.
@@ -116,18 +116,48 @@ impl<F: NetworkFunction> Engine<F> {
 
     /// Releases packets, and sends batches and acknowledgements. `now` must be a fresh reading (rule 10).
     pub fn flush(&mut self, now: Time, output: &mut impl Output) {
-        for at in 0..self.active.len() {
-            let shard = self.active[at];
+        let (mut at, mut looped) = (0, false);
+        while let Some(&shard) = self.active.get(at) {
+            at += 1;
             self.flush_role(now, shard, output);
             if self.retry_waiting(now, shard, output) {
                 self.flush_role(now, shard, output);
             }
             self.report_changes(shard);
+            looped |= self.loop_back(now, shard, output);
+        }
+        if looped {
+            // They may have gone to a shard whose turn was over.
+            return self.flush(now, output);
         }
         self.active.retain(|shard| {
             let shard = &self.shards[shard.index()];
             !matches!(shard.role, Role::Bystander) || !shard.waiting.is_empty()
         });
+    }
+
+    /// Runs a transaction that no packet asked for, unless this worker cannot write to the shard just now.
+    pub fn transact<T>(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        run: impl FnOnce(&mut F, &mut Transaction<'_, F::Record, F::Derived>) -> T,
+    ) -> Option<T> {
+        let Role::Owner(owner) = &mut self.shards.get_mut(shard.index())?.role else { return None };
+        owner.set_time(now);
+        owner
+            .has_room(self.settings.log_bytes)
+            .then(|| owner.transact(|state| run(&mut self.function, state)))
+    }
+
+    /// The network function.
+    pub fn function(&self) -> &F {
+        &self.function
+    }
+
+    /// The same, for telling it what is no shard's state.
+    pub fn function_mut(&mut self) -> &mut F {
+        &mut self.function
     }
 
     /// Says through which member to hand packets to each node that this one cannot reach.

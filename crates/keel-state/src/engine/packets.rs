@@ -18,7 +18,7 @@ const BURST: usize = 64;
 #[derive(Clone, Copy)]
 struct Steered<'a> {
     packet: &'a [u8],
-    side: Side,
+    arrival: Arrival,
     shard: ShardId,
 }
 
@@ -90,6 +90,20 @@ impl<F: NetworkFunction> Engine<F> {
         over
     }
 
+    /// Takes in the packets that a shard has released to come in again, and returns whether there were any.
+    #[inline]
+    pub(super) fn loop_back(&mut self, now: Time, shard: ShardId, output: &mut impl Output) -> bool {
+        let Role::Owner(owner) = &mut self.shards[shard.index()].role else { return false };
+        if owner.looped().is_empty() {
+            return false;
+        }
+        let looped = std::mem::replace(owner.looped(), PacketQueue::new(self.settings.held_bytes));
+        let arrivals: Vec<_> =
+            looped.iter().map(|(side, packet)| (Arrival::looped(Side::from_bit(side)), packet)).collect();
+        self.handle_arrivals(now, &arrivals, output);
+        true
+    }
+
     pub(super) fn handle_arrivals(
         &mut self,
         now: Time,
@@ -112,7 +126,7 @@ impl<F: NetworkFunction> Engine<F> {
             for (&(arrival, packet), &shard) in arrivals.iter().zip(&shards) {
                 match shard {
                     Ok(shard) if self.serves(shard) => {
-                        burst.push(Steered { packet, side: arrival.side(), shard });
+                        burst.push(Steered { packet, arrival, shard });
                         if burst.is_full() {
                             self.process(now, &burst);
                             burst.clear();
@@ -160,8 +174,7 @@ impl<F: NetworkFunction> Engine<F> {
         let shard = &mut self.shards[id.index()];
         let label =
             Waiting { stale_at: (now + self.settings.hold).as_nanos(), arrival, epoch: shard.epoch.0 };
-        if shard.waiting.has_room_for(packet) {
-            let Ok(()) = shard.waiting.push(packet, |_| Ok::<_, std::convert::Infallible>(label));
+        if shard.waiting.offer(packet, label) {
             self.activate(id);
         } else {
             self.events.count(Event::DropWaitingFull);
@@ -172,7 +185,11 @@ impl<F: NetworkFunction> Engine<F> {
     fn process(&mut self, now: Time, steered: &[Steered<'_>]) {
         let mut burst = ArrayVec::<_, BURST>::new();
         for steered in steered {
-            match self.function.classify(steered.side, steered.packet) {
+            let class = match steered.arrival.is_looped() {
+                false => self.function.classify(steered.arrival.side(), steered.packet),
+                true => self.function.classify_looped(steered.arrival.side(), steered.packet),
+            };
+            match class {
                 Ok(class) => burst.push(Staged { steered, class }),
                 Err(reason) => self.drops.count(reason),
             }

@@ -25,7 +25,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         let mut expired = 0;
         for &slot in due.iter() {
             if has_expired(&self.replica.store, slot) {
-                self.writer.transact(&mut self.replica, self.term, |state| expire(state, slot));
+                self.transact(|state| expire(state, slot));
                 expired += 1;
             }
             self.replica.store.rearm(slot, ShardTime(horizon.0.wrapping_add(1)));
@@ -64,13 +64,13 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
                 break;
             }
             self.copy_from = next.map(|(slot, _)| Slot(slot.0 + 1));
-            self.writer.transact(&mut self.replica, self.term, |state| match next {
+            self.transact(|state| match next {
                 Some((slot, record)) => sent += usize::from(state.changes.read(slot, &record)),
                 None => state.changes.end_copy(),
             });
         }
         if let Some(reached) = self.copy_from.filter(|_| self.copy_from != began_at) {
-            self.writer.transact(&mut self.replica, self.term, |state| state.changes.copy_reaches(reached));
+            self.transact(|state| state.changes.copy_reaches(reached));
         }
         sent
     }

@@ -7,7 +7,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::output::Context;
 use crate::queue::PacketQueue;
-use crate::{Event, Output, Seq, Side, Time};
+use crate::{Event, Exit, Output, Seq, ShardId, Side, Time};
 
 /// A packet whose state is on two nodes. Only the gate can make one, and a wire sends nothing else.
 #[derive(Debug)]
@@ -39,7 +39,7 @@ impl<'a> Released<'a> {
 struct Held {
     needs: u64,
     stale_at: u64,
-    side: u8,
+    exit: u8,
 }
 
 pub(super) struct Gate {
@@ -47,11 +47,21 @@ pub(super) struct Gate {
     hold: Duration,
     /// The batch that the newest packet waits for.
     needs: Seq,
+    /// Released packets that are to come in again, each with its side.
+    pub looped: PacketQueue<u8>,
+    /// Emitted packets that found no room, and are not yet counted.
+    pub turned_away: usize,
 }
 
 impl Gate {
     pub fn new(bytes: usize, hold: Duration) -> Self {
-        Self { held: PacketQueue::new(bytes), hold, needs: Seq(0) }
+        Self {
+            held: PacketQueue::new(bytes),
+            hold,
+            needs: Seq(0),
+            looped: PacketQueue::new(bytes),
+            turned_away: 0,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -78,19 +88,43 @@ impl Gate {
         self.held.push(packet, |copy| {
             let (side, needs) = process(copy)?;
             self.needs = needs;
-            Ok(Held { needs: needs.0, stale_at: (now + self.hold).as_nanos(), side: side as u8 })
+            Ok(Held {
+                needs: needs.0,
+                stale_at: (now + self.hold).as_nanos(),
+                exit: Exit::Wire(side).to_byte(),
+            })
         })
     }
 
+    /// Takes all that a transaction emitted, and holds it for the batch that it `needs`.
+    #[cold]
+    pub fn hold_emitted(&mut self, now: Time, emitted: &mut PacketQueue<u8>, needs: Seq) {
+        self.needs = needs;
+        emitted.pop_while(|exit, bytes| {
+            let label = Held { needs: needs.0, stale_at: (now + self.hold).as_nanos(), exit };
+            self.turned_away += usize::from(!self.held.offer(bytes, label));
+            true
+        });
+    }
+
     /// Releases, in order, the packets whose batch every backup has applied. Time only ever drops a packet.
-    pub fn release(&mut self, committed: Seq, context: &mut Context<'_, impl Output>) {
+    pub fn release(&mut self, shard: ShardId, committed: Seq, context: &mut Context<'_, impl Output>) {
         self.held.pop_while(|held, bytes| {
             let stale_at = Time::from_nanos(held.stale_at);
             if context.now > stale_at {
                 context.tally.count(Event::DropStale);
             } else if Seq(held.needs) <= committed {
-                context.tally.count(Event::PacketsReleased);
-                context.output.transmit(Released { side: Side::from_bit(held.side), bytes, stale_at });
+                match Exit::from_byte(held.exit) {
+                    Exit::Wire(side) => {
+                        context.tally.count(Event::PacketsReleased);
+                        context.output.transmit(Released { side, bytes, stale_at });
+                    }
+                    Exit::Loop(side) => {
+                        let fits = self.looped.offer(bytes, side as u8);
+                        context.tally.count(if fits { Event::PacketsLooped } else { Event::DropGateFull });
+                    }
+                    Exit::Report => context.output.report(shard, bytes),
+                }
             } else {
                 return false;
             }
@@ -108,8 +142,8 @@ impl Gate {
 
 impl Hash for Gate {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let Self { held, hold: _, needs: _ } = self;
+        let Self { held, hold: _, needs: _, looped: _, turned_away: _ } = self;
         held.iter().count().hash(hasher);
-        held.iter().for_each(|(Held { needs, stale_at: _, side }, bytes)| (needs, side, bytes).hash(hasher));
+        held.iter().for_each(|(Held { needs, stale_at: _, exit }, bytes)| (needs, exit, bytes).hash(hasher));
     }
 }

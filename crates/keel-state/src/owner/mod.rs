@@ -15,8 +15,9 @@ pub use self::gate::Released;
 use self::writer::Writer;
 use crate::message::{Message, Term};
 use crate::output::Context;
+use crate::queue::PacketQueue;
 use crate::replica::Replica;
-use crate::{Derived, Event, Member, Output, Record, Seq, Side, Slot, Time, Transaction};
+use crate::{Derived, Event, Fate, Member, Output, Record, Seq, Slot, Time, Transaction};
 
 /// With this many batches unacknowledged, the next one waits until it is full.
 const SMALL_BATCHES_IN_FLIGHT: usize = 8;
@@ -86,6 +87,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
 
     /// Reads the shard's clock, for the transactions that follow.
     pub fn set_time(&mut self, now: Time) {
+        self.writer.now = now;
         self.writer.age = self.replica.clock.age(now);
         self.writer.time = self.replica.clock.time(now);
     }
@@ -118,13 +120,37 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         &mut self,
         now: Time,
         packet: &[u8],
-        run: impl FnOnce(&mut Transaction<'_, R, D>, &mut [u8]) -> Result<Side, E>,
+        run: impl FnOnce(&mut Transaction<'_, R, D>, &mut [u8]) -> Result<Fate, E>,
     ) -> Result<(), E> {
-        self.gate.hold(now, packet, |copy| {
-            let (verdict, needs) =
-                self.writer.transact(&mut self.replica, self.term, |state| run(state, copy));
-            Ok((verdict?, needs))
-        })
+        let held = self.gate.hold(now, packet, |copy| {
+            let (fate, needs) = self.writer.transact(&mut self.replica, self.term, |state| run(state, copy));
+            match fate {
+                Ok(Fate::Leaves(side)) => Ok((side, needs)),
+                not_held => Err(not_held),
+            }
+        });
+        self.hold_emitted();
+        held.or_else(|not_held| not_held.map(drop))
+    }
+
+    /// Runs a transaction that no packet asked for.
+    pub fn transact<T>(&mut self, run: impl FnOnce(&mut Transaction<'_, R, D>) -> T) -> T {
+        let (result, _) = self.writer.transact(&mut self.replica, self.term, run);
+        self.hold_emitted();
+        result
+    }
+
+    /// The packets that have passed the gate and are to come in again.
+    #[inline]
+    pub fn looped(&mut self) -> &mut PacketQueue<u8> {
+        &mut self.gate.looped
+    }
+
+    #[inline(always)]
+    fn hold_emitted(&mut self) {
+        if !self.writer.emitted.is_empty() {
+            self.gate.hold_emitted(self.writer.now, &mut self.writer.emitted, self.replica.log.last().next());
+        }
     }
 
     /// The caller has checked that the message belongs to this epoch.
@@ -156,7 +182,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         if let Some(everywhere) = self.followers.iter().map(|follower| follower.acked).min().flatten() {
             self.replica.log.commit(everywhere);
         }
-        self.gate.release(self.replica.log.committed(), context);
+        self.gate.release(self.term.shard, self.replica.log.committed(), context);
     }
 
     /// Releases what has been acknowledged, and sends what has not.
@@ -174,6 +200,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             self.writer.seal(&mut self.replica);
         }
         context.tally.add(Event::BatchesSealed, std::mem::take(&mut self.writer.sealed));
+        context.tally.add(Event::DropGateFull, std::mem::take(&mut self.gate.turned_away));
         for follower in &mut self.followers {
             follower.feed(&self.replica, self.term, context);
         }

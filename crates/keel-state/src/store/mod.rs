@@ -98,6 +98,10 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         self.records.len()
     }
 
+    pub(crate) fn vacancies(&self) -> usize {
+        self.capacity() - self.len
+    }
+
     pub(crate) fn short_of_room(&self) -> bool {
         self.len > self.capacity() / 8 * 7 || self.derived.short_of_room()
     }

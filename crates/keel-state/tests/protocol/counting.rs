@@ -65,7 +65,7 @@ impl NetworkFunction for Counting {
         &(side, flow): &Self::Parsed,
         found: Option<Slot>,
         packet: &mut [u8],
-    ) -> Result<Side, Refused> {
+    ) -> Result<Fate, Refused> {
         let packets = found.map_or(0, |slot| state.get(slot).packets) + u32::from(side == Side::Inside);
         let count = Count { flow, packets, deadline: state.now().after(IDLE) };
         match found {
@@ -74,7 +74,7 @@ impl NetworkFunction for Counting {
             None => drop(state.insert(&count).ok_or(Refused::Full)?),
         }
         packet[4..].copy_from_slice(packets.as_bytes());
-        Ok(side.opposite())
+        Ok(Fate::Leaves(side.opposite()))
     }
 }
 

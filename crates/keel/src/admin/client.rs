@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use keel_cluster::Registration;
 use keel_etcd::Etcd;
-use keel_functions::Flow;
+use keel_functions::{BlockEvent, Flow};
 use keel_seal::ClusterKey;
 use keel_state::{Record, ShardId, ShardTime, Slot};
 use tokio::task::JoinSet;
@@ -23,6 +23,9 @@ use crate::config::Config;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// For one that none of them can.
 const ROUND: Duration = Duration::from_millis(100);
+
+/// For a node to read a few files.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(30);
 
 /// For one shard of a listing, which may be handed over while it is listed.
 const OWNERS_TRIED: usize = 4;
@@ -132,6 +135,32 @@ impl Client {
         missing
     }
 
+    /// What the nodes' files say of a block, and the nodes that could not be searched, each with the reason.
+    pub async fn block_events(
+        &self,
+        block: SocketAddrV4,
+        times: &RangeInclusive<u64>,
+    ) -> (Vec<BlockEvent>, Vec<String>) {
+        let summary = self.summary().await;
+        let search = |node: &Registration| {
+            let answered = summary.nodes.iter().any(|it| it.name == node.name && it.answered());
+            let (name, request) = (node.name.clone(), Request::BlockEvents { block, times: times.clone() });
+            let asking = timeout(SEARCH_PATIENCE, ask(node.address, self.key.clone(), request));
+            async move {
+                let found = match if answered { asking.await.ok() } else { None } {
+                    Some(Ok(Response::BlockEvents(found))) => found,
+                    _ => Err("no answer".to_owned()),
+                };
+                found.map_err(|reason| format!("{name} ({reason})"))
+            }
+        };
+        let (mut events, mut silent) = (Vec::new(), Vec::new());
+        for found in self.members.iter().map(search).collect::<JoinSet<_>>().join_all().await {
+            found.map_or_else(|node| silent.push(node), |found| events.extend(found));
+        }
+        (events, silent)
+    }
+
     /// `None` if it did not answer.
     fn owner(&self, summary: &Summary, shard: ShardId) -> Option<&Registration> {
         let name = summary.map[shard.index()].owner.as_ref()?;
@@ -149,8 +178,8 @@ impl Client {
     ) -> Result<ControlFlow<()>, Fault> {
         let mut connection = timeout(PATIENCE, Connection::connect(owner.address, &self.key)).await??;
         while let Some(from) = *next {
-            connection.send(&Request::Flows { shard, from, filter: filter.clone() }).await?;
-            let Response::Flows(Some(page)) = timeout(PATIENCE, connection.receive()).await?? else {
+            let request = Request::Flows { shard, from, filter: filter.clone() };
+            let Response::Flows(Some(page)) = timeout(PATIENCE, connection.ask(&request)).await?? else {
                 return Err(Fault::Malformed);
             };
             for record in page.records.chunks(size_of::<Flow>()) {
@@ -168,10 +197,12 @@ impl Client {
 }
 
 async fn status(address: SocketAddrV4, key: ClusterKey) -> Result<NodeStatus, Fault> {
-    let mut connection = Connection::connect(address, &key).await?;
-    connection.send(&Request::Status).await?;
-    match connection.receive().await? {
+    match ask(address, key, Request::Status).await? {
         Response::Status(status) => Ok(*status),
         _ => Err(Fault::Malformed),
     }
+}
+
+async fn ask(address: SocketAddrV4, key: ClusterKey, request: Request) -> Result<Response, Fault> {
+    Connection::connect(address, &key).await?.ask(&request).await
 }

@@ -8,10 +8,13 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use super::{Request, Response};
+
 const CLIENT: Endpoint = Endpoint { node: 0, incarnation: 0, lane: 0 };
 const SERVER: Endpoint = Endpoint { node: 1, incarnation: 0, lane: 0 };
-const LONGEST_REQUEST: usize = 4096;
-const LONGEST_RESPONSE: usize = 64 << 20;
+/// Until the other end has shown that it has the key, and afterwards.
+const LONGEST_FIRST: usize = 4096;
+const LONGEST: usize = 64 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Fault {
@@ -40,7 +43,7 @@ impl Connection {
         let (ours, theirs) = greet(&mut stream).await?;
         let key = key.for_conversation(&[ours, theirs].concat());
         let (sealer, opener) = (Sealer::new(&key, CLIENT, SERVER), Opener::new(&key, SERVER, CLIENT));
-        let mut connection = Self { stream, sealer, opener, longest: LONGEST_RESPONSE };
+        let mut connection = Self { stream, sealer, opener, longest: LONGEST };
         connection.receive::<()>().await?;
         Ok(connection)
     }
@@ -49,10 +52,20 @@ impl Connection {
         let (ours, theirs) = greet(&mut stream).await?;
         let key = key.for_conversation(&[theirs, ours].concat());
         let (sealer, opener) = (Sealer::new(&key, SERVER, CLIENT), Opener::new(&key, CLIENT, SERVER));
-        let mut connection = Self { stream, sealer, opener, longest: LONGEST_REQUEST };
+        let mut connection = Self { stream, sealer, opener, longest: LONGEST_FIRST };
         // Lets a client with the wrong key tell that from a node that has died.
         connection.send(&()).await?;
         Ok(connection)
+    }
+
+    /// Says that a genuine message has come.
+    pub fn trust(&mut self) {
+        self.longest = LONGEST;
+    }
+
+    pub async fn ask(&mut self, request: &Request) -> Result<Response, Fault> {
+        self.send(request).await?;
+        self.receive().await
     }
 
     pub async fn send(&mut self, message: &impl Serialize) -> Result<(), Fault> {

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::RangeInclusive;
 
 use ipnet::Ipv4Net;
 use keel_cluster::{Health, Registration};
 use keel_etcd::Charter;
-use keel_functions::{Flow, Protocol};
+use keel_functions::{BlockEvent, Flow, Protocol};
 use keel_state::{Entry, NodeId, Report, ShardId, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,15 @@ pub enum Request {
     },
     /// All that the node has read from etcd.
     Recall,
+    /// Another node wants a second copy of these events of the port-block log.
+    Store(Vec<(ShardId, BlockEvent)>),
+    /// What the node's files say of one block.
+    BlockEvents {
+        /// Its address and first port.
+        block: SocketAddrV4,
+        /// In milliseconds since 1970.
+        times: RangeInclusive<u64>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,6 +44,8 @@ pub(crate) enum Response {
     /// `None` if the node does not own the shard.
     Flows(Option<FlowPage>),
     Recall(Box<Recollection>),
+    Stored(Result<(), String>),
+    BlockEvents(Result<Vec<BlockEvent>, String>),
 }
 
 /// What one node remembers of all that it has read from etcd.
@@ -54,6 +66,10 @@ pub struct NodeStatus {
     pub view: NodeView,
     /// How many more shards it has the memory for.
     pub room: usize,
+    /// Events of the port-block log that wait in the shards that it owns.
+    pub log_backlog: usize,
+    /// What keeps them there.
+    pub log_troubles: Vec<String>,
     /// The shards that it has a copy of, each with its flows.
     pub shards: Vec<(Report, usize)>,
     /// Everything that it has counted since it started.
@@ -122,7 +138,8 @@ impl Filter {
                 address == *end.ip() && port.is_none_or(|port| port == end.port())
             }
         };
-        (self.resting || !flow.is_resting())
+        flow.is_flow()
+            && (self.resting || !flow.is_resting())
             && self.subscriber.is_none_or(|prefix| prefix.contains(flow.inside().ip()))
             && self.external.is_none_or(is(flow.external()))
             && self.remote.is_none_or(is(flow.remote()))

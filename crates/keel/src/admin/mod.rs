@@ -15,7 +15,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 pub use self::client::{Client, FoundFlow};
-use self::connection::{Connection, Fault};
+pub(crate) use self::connection::Connection;
+use self::connection::Fault;
 pub use self::messages::{Filter, FlowPage, NodeStatus, NodeView, Request};
 pub(crate) use self::messages::{Recollection, Response};
 pub(crate) use self::recall::{Recall, Repairs, addresses_to_ask};
@@ -52,6 +53,7 @@ pub(crate) async fn serve(listener: TcpListener, key: ClusterKey, responder: imp
 async fn converse(stream: TcpStream, key: &ClusterKey, responder: &impl Responder) -> Result<(), Fault> {
     let mut connection = timeout(FIRST_REQUEST, Connection::accept(stream, key)).await??;
     let mut request = timeout(FIRST_REQUEST, connection.receive()).await??;
+    connection.trust();
     while let Some(response) = responder.respond(request).await {
         timeout(NEXT_REQUEST, connection.send(&response)).await??;
         request = timeout(NEXT_REQUEST, connection.receive()).await??;

@@ -21,6 +21,8 @@ pub struct Summary {
     pub shards_moving: usize,
     /// Times that a node was evicted from its shards, since the cluster was created.
     pub failovers: usize,
+    /// Events of the port-block log that have yet to reach two disks, or the collector.
+    pub log_backlog: usize,
     /// What an operator should know.
     pub warnings: Vec<String>,
     /// The nodes, by name.
@@ -99,6 +101,7 @@ impl Summary {
             shards_unprotected: map.iter().filter(|shard| !shard.protected).count(),
             shards_moving: answers.iter().map(|answer| answer.view.misplaced).sum(),
             failovers: answers.iter().map(|answer| answer.view.failovers).max().unwrap_or(0),
+            log_backlog: answers.iter().map(|answer| answer.log_backlog).sum(),
             warnings: all.warnings(),
             nodes,
             map,
@@ -241,6 +244,17 @@ impl Answers<'_> {
                 "{together} shards have every copy in one zone, and would be lost with it; bring up a node in another"
             ),
         );
+        for answer in self.answers {
+            for trouble in &answer.log_troubles {
+                warn(
+                    true,
+                    format!(
+                        "on {}, {trouble}; new blocks are refused once `log.backlog` is full",
+                        answer.view.me.name
+                    ),
+                );
+            }
+        }
         let unrouted = nodes(&|answer| answer.view.serving && !answer.view.routers_down.is_empty());
         warn(!unrouted.is_empty(), format!("BFD is down between a router and {unrouted}"));
         let closed = shards(&|shard, entry| {
@@ -291,7 +305,14 @@ mod tests {
                 etcd_is_behind: false,
                 routers_down: Vec::new(),
             };
-            let answer = NodeStatus { view, room, shards: Vec::new(), counters: BTreeMap::new() };
+            let answer = NodeStatus {
+                view,
+                room,
+                log_backlog: 0,
+                log_troubles: Vec::new(),
+                shards: Vec::new(),
+                counters: BTreeMap::new(),
+            };
             Summary::new(0, &[], &[answer]).warnings.iter().any(|warning| warning.contains("memory of n0"))
         };
         assert_eq!([warns(3, 4), warns(4, 4)], [true, false]);

@@ -5,6 +5,7 @@ mod flows;
 mod forget;
 mod restore_map;
 mod status;
+mod who;
 
 use std::io::{self, Write};
 
@@ -15,6 +16,7 @@ pub use self::flows::Flows;
 pub use self::forget::Forget;
 pub use self::restore_map::RestoreMap;
 pub use self::status::Status;
+pub use self::who::Who;
 use crate::config::Config;
 
 /// `keel check-config`. To have loaded a configuration is to have checked it.
@@ -26,7 +28,7 @@ pub fn check_config(config: &Config) -> Result<()> {
     for (setting, value) in charter.settings {
         writeln!(out, "  {setting} = {value}")?;
     }
-    Ok(())
+    Ok(writeln!(out, "It forwards packets of up to {} bytes whole.", config.plan.mtu())?)
 }
 
 /// Whether a command failed only because its output was closed.

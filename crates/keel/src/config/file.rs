@@ -4,7 +4,9 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::PathBuf;
 
 use ipnet::Ipv4Net;
-use keel_functions::{FirewallSettings, FlowSettings, NatSettings, SubscriberSettings, Timeouts};
+use keel_functions::{
+    FirewallSettings, FlowSettings, LogSettings, NatSettings, PathSettings, SubscriberSettings, Timeouts,
+};
 use keel_state::Side;
 use serde::Deserialize;
 
@@ -23,6 +25,10 @@ pub(super) struct File {
     pub nat: NatSettings,
     #[serde(default)]
     pub firewall: FirewallSettings,
+    #[serde(default)]
+    pub path: PathSettings,
+    #[serde(default)]
+    pub log: LogSettings,
 }
 
 /// `[node]`: this server.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use keel_etcd::Charter;
-use keel_functions::Plan;
+use keel_functions::{LogSettings, Plan};
 use keel_seal::ClusterKey;
 
 use self::file::File;
@@ -21,6 +21,8 @@ pub use self::file::{Cluster, Network, Node, Router, Wire};
 const LONGEST_BATCH: usize = 2048;
 /// The IPv4 and UDP headers.
 const UDP_OVERHEAD: usize = 28;
+/// What a packet grows by on its way from one node to another.
+const HAND_OFF_OVERHEAD: usize = UDP_OVERHEAD + keel_seal::OVERHEAD + keel_state::HAND_OFF_HEAD;
 
 /// Everything that a node or a command needs to be told.
 #[derive(Clone)]
@@ -33,6 +35,8 @@ pub struct Config {
     pub wire: Wire,
     /// What the network functions do.
     pub plan: Arc<Plan>,
+    /// Where the log of port blocks goes.
+    pub log: LogSettings,
     /// Read from `cluster.key_file`.
     pub key: ClusterKey,
 }
@@ -46,8 +50,9 @@ impl Config {
                 path.display()
             )
         })?;
+        let folder = path.parent().unwrap_or(Path::new(""));
         let read_key = |file: &Path| {
-            let file = path.parent().unwrap_or(Path::new("")).join(file);
+            let file = folder.join(file);
             let key = std::fs::read_to_string(&file)
                 .map_err(anyhow::Error::from)
                 .and_then(|text| Ok(text.parse()?));
@@ -58,18 +63,24 @@ impl Config {
                 )
             })
         };
-        Self::parse(&text, read_key).with_context(|| path.display().to_string())
+        let mut config = Self::parse(&text, read_key).with_context(|| path.display().to_string())?;
+        config.log.directory = config.log.directory.map(|directory| folder.join(directory));
+        Ok(config)
     }
 
     /// Checks the text of a file. `read_key` is given `cluster.key_file`.
     pub fn parse(text: &str, read_key: impl FnOnce(&Path) -> Result<ClusterKey>) -> Result<Self> {
-        let File { node, cluster, wire, subscribers, flows, timeouts, nat, firewall } = toml::from_str(text)?;
+        let File { node, cluster, wire, subscribers, flows, timeouts, nat, firewall, mut path, log } =
+            toml::from_str(text)?;
         check::node(&node)?;
         check::cluster(&cluster)?;
         check::wire(&wire)?;
-        let functions = keel_functions::Settings { subscribers, flows, timeouts, nat, firewall };
+        path.mtu = path.mtu.min(cluster.mtu - HAND_OFF_OVERHEAD);
+        path.icmp_source.get_or_insert(wire.inside.address);
+        let functions =
+            keel_functions::Settings { subscribers, flows, timeouts, nat, firewall, path, log: log.clone() };
         let plan = Arc::new(Plan::new(functions, cluster.shards)?);
-        Ok(Self { key: read_key(&cluster.key_file)?, node, cluster, wire, plan })
+        Ok(Self { key: read_key(&cluster.key_file)?, node, cluster, wire, plan, log })
     }
 
     /// Where this node takes heartbeats and commands.

@@ -6,6 +6,7 @@
 //! | `pulse` | heartbeats, BFD and every decision about the map |
 //! | `spares` | makes and frees the shards' tables |
 //! | `placement` | works out where shards belong |
+//! | `log-disk`, `log-ipfix` | take the log of port blocks to the disks and the collector |
 //! | the main thread | etcd and the operator's commands, which may both take their time |
 
 mod join;
@@ -32,9 +33,10 @@ use self::siblings::Siblings;
 use self::spares::Spares;
 use self::survey::Survey;
 use self::worker::{Progress, Worker};
+use crate::block_log::{self, Files, Troubles};
 use crate::config::Config;
 use crate::link::{Bound, SOCKET_BUFFER};
-use crate::{admin, wire};
+use crate::{admin, spawn, wire};
 
 /// Proposals that may wait for the main thread. One that is dropped is made again.
 const PROPOSALS: usize = 64;
@@ -64,6 +66,9 @@ async fn serve(config: Config) -> Result<()> {
         warn!("socket buffers are small, and bursts will be lost; set net.core.rmem_max to {SOCKET_BUFFER}");
     }
 
+    let log = Files::of(&config);
+    log.iter().try_for_each(Files::prepare)?;
+
     let etcd = Etcd::new(&config.cluster.etcd, &config.cluster.name)
         .await
         .with_context(|| config.etcd_unreachable())?;
@@ -73,7 +78,7 @@ async fn serve(config: Config) -> Result<()> {
 
     let capacity = 1024 + 4 * usize::from(config.cluster.shards);
     let (to_pulse, pulse_mail) = mailbox(capacity)?;
-    let mut workers = Vec::new();
+    let (mut workers, (to_log, log_queues)) = (Vec::new(), block_log::queues(&config));
     let mailboxes = lanes.iter().map(|_| mailbox(capacity)).collect::<Result<Vec<_>, _>>()?;
     let siblings = Siblings::join(mailboxes.iter().map(|(_, mail)| mail.bell()).collect());
     let parts = lanes.into_iter().zip(tunnels).zip(mailboxes.into_iter().zip(siblings));
@@ -86,9 +91,10 @@ async fn serve(config: Config) -> Result<()> {
             mail,
             pulse: to_pulse.clone(),
             progress: progress.clone(),
+            log: to_log.clone(),
         };
         let worker = Worker::new(&config, me.member, number, ends, spares.clone())?;
-        spawn(format!("worker-{number}"), move || worker.run())?;
+        spawn(&format!("worker-{number}"), move || worker.run())?;
         workers.push((to_worker, progress));
     }
     let survey = Survey {
@@ -97,13 +103,16 @@ async fn serve(config: Config) -> Result<()> {
         pulse: to_pulse.clone(),
         spares: spares.clone(),
         workers: workers.iter().map(|(worker, _)| worker.clone()).collect(),
+        log,
+        log_troubles: Troubles::default(),
     };
+    log_queues.start(&config, &me, &survey, &survey.log_troubles)?;
     let (proposals, mut proposed) = tokio::sync::mpsc::channel(PROPOSALS);
     let layouts = place_elsewhere(config.cluster.shards.into(), to_pulse.clone())?;
     let heartbeats = heartbeats.into_link(&config, me.member);
     let ends = pulse::Ends { heartbeats, neighbours, mail: pulse_mail, workers, proposals, spares, layouts };
     let pulse = Pulse::new(&config, &me, ends);
-    spawn("pulse".to_owned(), move || pulse.run())?;
+    spawn("pulse", move || pulse.run())?;
 
     tokio::spawn(admin::serve(commands, config.key.clone(), survey.clone()));
     let (news, store, registration) = (to_pulse.clone(), etcd.clone(), me.clone());
@@ -134,15 +143,10 @@ async fn serve(config: Config) -> Result<()> {
     )
 }
 
-fn spawn(name: String, run: impl FnOnce() + Send + 'static) -> Result<()> {
-    std::thread::Builder::new().name(name).spawn(run).context("cannot start a thread")?;
-    Ok(())
-}
-
 /// In a large cluster a placement takes longer than a heartbeat may be late.
 fn place_elsewhere(shards: usize, pulse: mailbox::Sender<pulse::Input>) -> Result<mpsc::Sender<Layout>> {
     let (layouts, asked) = mpsc::channel();
     let answer = move |layout| pulse.send(pulse::Input::Placement(Placement::new(layout, shards)));
-    spawn("placement".to_owned(), move || asked.into_iter().for_each(answer))?;
+    spawn("placement", move || asked.into_iter().for_each(answer))?;
     Ok(layouts)
 }

@@ -48,7 +48,7 @@ impl Spares {
             Self { plan: config.plan.clone(), ready: Arc::default(), news, least: (least_nodes / 2, wanted) };
         let tables = (0..wanted).take_while(|_| spares.add()).count();
         let keeper = spares.clone();
-        super::spawn("spares".to_owned(), move || keeper.keep(&inbox, tables, wanted))?;
+        crate::spawn("spares", move || keeper.keep(&inbox, tables, wanted))?;
         Ok(spares)
     }
 

@@ -1,7 +1,10 @@
 //! Answers the operator's questions by looking in on the other threads between their rounds.
 
+use std::time::Duration;
+
+use keel_cluster::{Health, Registration};
 use keel_etcd::Charter;
-use keel_functions::Flow;
+use keel_functions::{Flow, Sinks};
 use keel_state::{Report, ShardId, Slot, Standing};
 use tokio::sync::oneshot;
 use zerocopy::IntoBytes;
@@ -11,9 +14,13 @@ use super::pulse::{Input, Pulse};
 use super::spares::Spares;
 use super::worker::{Command, Worker};
 use crate::admin::{Filter, FlowPage, NodeStatus, NodeView, Recollection, Request, Responder, Response};
+use crate::block_log::{self, Entry, Files, Troubles};
 
 /// Records that a worker copies out in one go: about a tenth of a millisecond's work.
 const PAGE: usize = 4096;
+/// Likewise for events of the port-block log that it confirms, with a pause for the packets after each piece.
+const CONFIRMATIONS: usize = 128;
+const BETWEEN_CONFIRMATIONS: Duration = Duration::from_millis(1);
 
 #[derive(Clone)]
 pub(super) struct Survey {
@@ -22,6 +29,8 @@ pub(super) struct Survey {
     pub pulse: Sender<Input>,
     pub spares: Spares,
     pub workers: Vec<Sender<Command>>,
+    pub log: Option<Files>,
+    pub log_troubles: Troubles,
 }
 
 impl Responder for Survey {
@@ -32,7 +41,31 @@ impl Responder for Survey {
                 Response::Flows(self.flows(shard, from, &filter).await?)
             }
             Request::Recall => Response::Recall(Box::new(self.recollection().await?)),
+            Request::Store(entries) => {
+                Response::Stored(self.with_log(move |log| log.append(&entries)).await?)
+            }
+            Request::BlockEvents { block, times } => {
+                Response::BlockEvents(self.with_log(move |log| log.search(block, times)).await?)
+            }
         })
+    }
+}
+
+impl block_log::Host for Survey {
+    fn confirm(&self, entries: Vec<Entry>, sinks: Sinks) {
+        for (number, worker) in self.workers.iter().enumerate() {
+            let its_own = entries.iter().filter(|(shard, _)| shard.worker(self.workers.len()) == number);
+            for piece in its_own.copied().collect::<Vec<_>>().chunks(CONFIRMATIONS) {
+                worker.send(Command::Confirm(piece.to_vec(), sinks));
+                std::thread::sleep(BETWEEN_CONFIRMATIONS);
+            }
+        }
+    }
+
+    async fn peers(&self) -> Vec<Registration> {
+        let Some(NodeView { mut members, health, .. }) = self.view().await else { return Vec::new() };
+        members.retain(|node| health.get(&node.member.node).copied().is_some_and(Health::in_contact));
+        members
     }
 }
 
@@ -45,11 +78,19 @@ impl Survey {
         let (view, mut counters) =
             self.inspect_pulse(|pulse| (pulse.view(), pulse.counters().collect::<Vec<_>>())).await?;
 
-        let mut status =
-            NodeStatus { view, room: self.spares.room(), shards: Vec::new(), counters: Default::default() };
+        let mut status = NodeStatus {
+            view,
+            room: self.spares.room(),
+            log_backlog: 0,
+            log_troubles: self.log_troubles.list(),
+            shards: Vec::new(),
+            counters: Default::default(),
+        };
         for worker in &self.workers {
-            let (shards, more) =
-                inspect(worker, |worker| (copies(worker), worker.counters().collect::<Vec<_>>())).await?;
+            let look =
+                |worker: &Worker| (copies(worker), backlog(worker), worker.counters().collect::<Vec<_>>());
+            let (shards, backlog, more) = inspect(worker, look).await?;
+            status.log_backlog += backlog;
             status.shards.extend(shards);
             counters.extend(more);
         }
@@ -63,6 +104,15 @@ impl Survey {
             (0..).zip(view.map).filter_map(|(shard, entry)| Some((ShardId(shard), entry?))).collect();
         let (cluster, charter) = (self.cluster.clone(), self.charter.clone());
         Some(Recollection { cluster, charter, me: view.me, registrations, entries })
+    }
+
+    /// On another thread, since this one also talks to etcd in a failover.
+    async fn with_log<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Files) -> anyhow::Result<T> + Send + 'static,
+    ) -> Option<Result<T, String>> {
+        let Some(log) = self.log.clone() else { return Some(Err("it keeps no log".to_owned())) };
+        tokio::task::spawn_blocking(move || work(&log).map_err(|error| format!("{error:#}"))).await.ok()
     }
 
     /// `None` if its mailbox is full.
@@ -92,6 +142,15 @@ fn copies(worker: &Worker) -> Vec<(Report, usize)> {
     let held = worker.engine().standings().filter(|report| report.standing != Standing::Bystander);
     held.map(|report| (report, worker.engine().store(report.shard).map_or(0, |store| store.flows())))
         .collect()
+}
+
+fn backlog(worker: &Worker) -> usize {
+    let owned =
+        worker.engine().standings().filter(|report| matches!(report.standing, Standing::Owner { .. }));
+    owned
+        .filter_map(|report| worker.engine().store(report.shard))
+        .map(|store| store.derived().backlog())
+        .sum()
 }
 
 /// `None` if the worker's mailbox is full.

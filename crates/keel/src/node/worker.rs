@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use keel_cluster::Registration;
-use keel_functions::Middlebox;
+use keel_functions::{Middlebox, Sinks};
 use keel_io::{Inbox, Socket, wait_readable};
 use keel_state::{
     Channel, Engine, Entry, Epoch, Member, NodeId, Output, Released, Report, ShardId, Tally, Time,
@@ -20,6 +20,7 @@ use super::pulse;
 use super::siblings::Siblings;
 use super::spares::Spares;
 use crate::Counter;
+use crate::block_log::{self, Inlet};
 use crate::config::Config;
 use crate::link::Link;
 use crate::wire::{Egress, Ingress, NextHop};
@@ -59,6 +60,8 @@ pub(super) enum Command {
     Abandon(ShardId, Epoch),
     Detour(Vec<(NodeId, Member)>),
     NextHops(Vec<NextHop>),
+    /// These events of the port-block log have reached those sinks.
+    Confirm(Vec<block_log::Entry>, Sinks),
     /// Lets another thread look at the worker between two rounds.
     Inspect(Box<dyn FnOnce(&Worker) + Send>),
 }
@@ -71,6 +74,7 @@ pub(super) struct Ends {
     pub mail: Mailbox<Command>,
     pub pulse: Sender<pulse::Input>,
     pub progress: Arc<Progress>,
+    pub log: Inlet,
 }
 
 struct Sockets {
@@ -78,6 +82,7 @@ struct Sockets {
     link: Link,
     siblings: Siblings,
     egress: Egress,
+    log: Inlet,
 }
 
 impl Output for Sockets {
@@ -92,6 +97,10 @@ impl Output for Sockets {
     #[inline]
     fn transmit(&mut self, packet: Released<'_>) {
         self.egress.transmit(&packet);
+    }
+
+    fn report(&mut self, shard: ShardId, report: &[u8]) {
+        self.log.report(shard, report);
     }
 }
 
@@ -120,12 +129,18 @@ pub(super) struct Worker {
 
 impl Worker {
     pub fn new(config: &Config, me: Member, number: usize, ends: Ends, spares: Spares) -> Result<Self> {
-        let Ends { link, siblings, tunnel, mail, pulse, progress } = ends;
+        let Ends { link, siblings, tunnel, mail, pulse, progress, log } = ends;
         let settings = config.engine_settings(number);
         progress.note(crate::now());
         Ok(Self {
             engine: Engine::new(me, settings, Middlebox::new(config.plan.clone(), rand::random()), spares),
-            sockets: Sockets { me, link, siblings, egress: Egress::new(&config.wire, tunnel.try_clone()?) },
+            sockets: Sockets {
+                me,
+                link,
+                siblings,
+                log,
+                egress: Egress::new(&config.wire, tunnel.try_clone()?),
+            },
             tunnel,
             ingress: Ingress::new(&config.wire),
             inbox: Inbox::default(),
@@ -176,6 +191,7 @@ impl Worker {
         let Sockets { link, siblings, egress, .. } = &self.sockets;
         let at_sockets = [&self.tally, link.tally(), &siblings.tally, self.ingress.tally(), egress.tally()];
         let named = at_sockets.into_iter().flat_map(Tally::iter).chain(self.engine.events().iter());
+        let named = named.chain(self.engine.function().notes().iter());
         let drops = self.engine.drops().iter().map(|(reason, count)| (format!("drop_{reason}"), count));
         named.map(|(name, count)| (name.to_owned(), count)).chain(drops)
     }
@@ -195,6 +211,7 @@ impl Worker {
     /// Returns whether there was any input.
     fn round(&mut self, now: Time) -> bool {
         self.progress.note(now);
+        self.engine.function_mut().set_calendar(block_log::calendar_ms());
         while let Some(command) = self.mail.take() {
             self.obey(now, command);
         }
@@ -220,6 +237,12 @@ impl Worker {
             Command::Abandon(shard, epoch) => self.engine.abandon(shard, epoch),
             Command::Detour(detours) => self.engine.set_detours(detours),
             Command::NextHops(next_hops) => self.sockets.egress.set_next_hops(&next_hops),
+            Command::Confirm(entries, sinks) => {
+                for (shard, event) in entries {
+                    self.engine
+                        .transact(now, shard, |function, state| function.confirm(state, &event, sinks));
+                }
+            }
             Command::Inspect(look) => look(self),
         }
     }

@@ -1,0 +1,96 @@
+//! Endpoint-independent mapping (RFC 4787, sections 4.1 and 5).
+//!
+//! The port belongs to a record of its own, the *mapping*, which counts the flows that share it. Address-dependent
+//! filtering adds a *permit* for each remote address, which counts likewise. Only opening and ending a flow touch
+//! either, so a flow's other packets cost what they always do.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use keel_packet::{Headers, Protocol};
+use keel_state::{Record, Side, Slot};
+
+use crate::flow::{Class, index_for};
+use crate::{Filtering, Flow, State};
+
+/// The most that [`join`] inserts.
+pub(crate) const RECORDS: usize = 2;
+/// These records end with their last flow. But every record has a deadline, so theirs is put off by this much.
+const KEEP: Duration = Duration::from_secs(86_400);
+const ANYONE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
+
+/// The port of an inside endpoint. One that is resting may go back to the endpoint that had it.
+pub(crate) fn external_of(
+    state: &mut State<'_>,
+    protocol: Protocol,
+    inside: SocketAddrV4,
+) -> Option<SocketAddrV4> {
+    let sought = Flow::aside(Class::Mapping, protocol as u8, [inside, ANYONE, ANYONE]);
+    Some(find(state, Side::Inside, &sought)?.1.external())
+}
+
+/// The inside endpoint whose mapping lets a packet from outside open a flow.
+pub(crate) fn inviter(
+    state: &mut State<'_>,
+    filtering: Filtering,
+    headers: &Headers,
+) -> Option<SocketAddrV4> {
+    let (class, remote) = match filtering {
+        _ if headers.protocol() == Protocol::Icmp => return None,
+        Filtering::AddressAndPortDependent => return None,
+        Filtering::AddressDependent => (Class::Permit, SocketAddrV4::new(*headers.source.ip(), 0)),
+        Filtering::EndpointIndependent => (Class::Mapping, ANYONE),
+    };
+    let sought = Flow::aside(class, headers.protocol() as u8, [ANYONE, headers.destination, remote]);
+    find(state, Side::Outside, &sought)
+        .filter(|(_, record)| !record.is_resting())
+        .map(|(_, record)| record.inside())
+}
+
+/// Counts a new flow.
+pub(crate) fn join(state: &mut State<'_>, filtering: Filtering, flow: &Flow) {
+    for mut fresh in records_of(filtering, flow) {
+        let found = find(state, Side::Inside, &fresh);
+        fresh.tally = found.map_or(0, |(_, record)| record.tally) + 1;
+        fresh.deadline = state.now().after(KEEP);
+        match found {
+            Some((slot, _)) => state.update(slot, &fresh),
+            None => _ = state.insert(&fresh).expect("the caller has checked for room"),
+        }
+    }
+}
+
+/// Counts a flow that has ended, and returns its mapping if that has no others.
+pub(crate) fn leave(state: &mut State<'_>, filtering: Filtering, flow: &Flow) -> Option<(Slot, Flow)> {
+    let mut unused = None;
+    for sought in records_of(filtering, flow) {
+        let (slot, mut record) = find(state, Side::Inside, &sought).expect("it outlives its flows");
+        record.tally -= 1;
+        match record.class() {
+            _ if record.tally > 0 => state.update(slot, &record),
+            Class::Mapping => unused = Some((slot, record)),
+            _ => state.remove(slot),
+        }
+    }
+    unused
+}
+
+/// Puts off the deadline of a mapping or a permit that is in use.
+pub(crate) fn keep(state: &mut State<'_>, slot: Slot, mut record: Flow) {
+    record.deadline = state.now().after(KEEP);
+    state.update(slot, &record);
+}
+
+fn records_of(filtering: Filtering, flow: &Flow) -> impl Iterator<Item = Flow> {
+    let record =
+        |class, remote| Flow::aside(class, flow.protocol() as u8, [flow.inside(), flow.external(), remote]);
+    let permit = record(Class::Permit, SocketAddrV4::new(*flow.remote().ip(), 0));
+    std::iter::once(record(Class::Mapping, ANYONE))
+        .chain((filtering == Filtering::AddressDependent).then_some(permit))
+}
+
+/// The record that has the key which `sought` has for packets from `side`.
+pub(crate) fn find(state: &mut State<'_>, side: Side, sought: &Flow) -> Option<(Slot, Flow)> {
+    let slot = state.find(index_for(side), sought.key(index_for(side)))?;
+    Some((slot, state.get(slot)))
+}

@@ -1,0 +1,218 @@
+//! The NAT and the firewall as one network function, in the order that a packet meets them.
+//!
+//! Every check comes before the first write, so a dropped packet changes nothing and keeps nothing alive
+//! (RFC 7857, section 7). This file has the way that nearly all packets take.
+
+mod lifetime;
+mod unusual;
+
+use std::hint::select_unpredictable;
+use std::sync::Arc;
+
+use keel_packet::icmp_error::IcmpError;
+use keel_packet::tcp::{Kind, Segment};
+use keel_packet::{Headers, Protocol, Refusal, Rewrite, Transport, ipv4};
+use keel_state::{Classified, Fate, Key, NetworkFunction, ShardId, Side, Slot, Tally};
+use zerocopy::FromZeros;
+
+use crate::block_log::{self, BlockEvent, Sinks};
+use crate::nat::{self, PortChooser};
+use crate::pacer::Pacer;
+use crate::reassembly::Reassembly;
+use crate::tcp::Verdict;
+use crate::{DropReason, Flow, Note, Occupancy, Plan, State, flow};
+
+/// One worker's NAT and firewall, either of which the [`Plan`] may leave out.
+pub struct Middlebox {
+    plan: Arc<Plan>,
+    chooser: PortChooser,
+    /// For each side, so that a flood from outside cannot crowd out the subscribers' fragments.
+    reassembly: [Reassembly; 2],
+    pacer: Pacer,
+    /// Milliseconds since 1970.
+    calendar_ms: u64,
+    notes: Tally<Note>,
+}
+
+/// What is known of a packet before its flow is looked up.
+#[derive(Clone, Copy, Debug)]
+pub struct Parsed {
+    side: Side,
+    /// It has been translated once already, and is on its way from one subscriber to another.
+    looped: bool,
+    /// Only a usual packet has them yet, and it has passed the checks that need no state.
+    headers: Option<Headers>,
+}
+
+impl Middlebox {
+    /// Whoever knows `seed` can predict the ports that flows get.
+    pub fn new(plan: Arc<Plan>, seed: [u8; 32]) -> Self {
+        Self {
+            chooser: PortChooser::new(seed),
+            reassembly: Default::default(),
+            pacer: Pacer::new(plan.sharding.shards()),
+            calendar_ms: 0,
+            notes: Tally::default(),
+            plan,
+        }
+    }
+
+    /// Sets the time that the log of port blocks records, in milliseconds since 1970.
+    pub fn set_calendar(&mut self, calendar_ms: u64) {
+        self.calendar_ms = calendar_ms;
+    }
+
+    /// Says that an event which was reported has reached `sinks` for good.
+    pub fn confirm(&mut self, state: &mut State<'_>, event: &BlockEvent, sinks: Sinks) {
+        block_log::confirm(state, event, sinks);
+    }
+
+    /// What it has counted, besides drops.
+    pub fn notes(&self) -> &Tally<Note> {
+        &self.notes
+    }
+
+    /// Judges a packet, counts it in its flow, and rewrites it.
+    #[inline(always)]
+    fn forward(
+        &mut self,
+        state: &mut State<'_>,
+        side: Side,
+        headers: &Headers,
+        found: Option<Slot>,
+        packet: &mut [u8],
+    ) -> Result<(), DropReason> {
+        let mut flow = found.map_or_else(Flow::new_zeroed, |slot| state.get(slot));
+        if found.is_some() && is_live(state, &flow) {
+            self.follow(&mut flow, side, headers)?;
+        } else {
+            flow = self.open(state, side, headers, found.map(|_| flow), packet)?;
+        }
+        flow.count(side, packet.len());
+        flow.deadline = state.now().after(self.plan.idle_timeout(&flow));
+        if let Some(slot) = found {
+            state.update(slot, &flow);
+        } else {
+            state.insert(&flow).ok_or(DropReason::TableFull)?;
+        }
+
+        let mut packet = Rewrite::new(headers, packet);
+        packet.decrement_ttl();
+        if let Transport::Tcp(Segment { kind: Kind::Syn { .. }, .. }) = headers.transport {
+            packet.clamp_mss(self.plan.path.mss);
+        }
+        if self.plan.nat.is_some() {
+            nat::translate(&flow, side, &mut packet);
+        }
+        Ok(())
+    }
+
+    /// Judges a packet of a live flow, and updates the flow for it.
+    #[inline]
+    fn follow(&self, flow: &mut Flow, side: Side, headers: &Headers) -> Result<(), DropReason> {
+        let Transport::Tcp(segment) = &headers.transport else { return Ok(()) };
+        match flow.tcp.track(side, segment) {
+            Verdict::Fits => Ok(()),
+            Verdict::NewConnection if self.admit(side, headers, flow.shares_port()).is_ok() => {
+                *flow = flow.reopened_by(side, headers);
+                Ok(())
+            }
+            Verdict::StraySyn if self.admit(side, headers, flow.shares_port()).is_ok() => Ok(()),
+            _ if self.plan.firewall.is_some() => Err(DropReason::OutOfWindow),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl NetworkFunction for Middlebox {
+    type Record = Flow;
+    type Derived = Occupancy;
+    type Parsed = Parsed;
+    type Drop = DropReason;
+
+    #[inline(always)]
+    fn steer(&self, side: Side, packet: &[u8]) -> Result<ShardId, DropReason> {
+        let (mut source, destination) = ipv4::addresses(packet)?;
+        // A router on the way to a subscriber complains from its own address.
+        if ipv4::protocol(packet) == Some(Protocol::Icmp as u8)
+            && let Ok(error) = IcmpError::parse(packet)
+        {
+            source = *error.quoted_destination.ip();
+        }
+        self.plan.steer(
+            side,
+            select_unpredictable(side == Side::Inside, source.to_bits(), destination.to_bits()).into(),
+        )
+    }
+
+    #[inline(always)]
+    fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Parsed>, DropReason> {
+        let headers = match Headers::parse(packet) {
+            Err(Refusal::Fragment | Refusal::IcmpError | Refusal::Protocol) => {
+                return Ok(unusual(side, false));
+            }
+            headers => headers?,
+        };
+        check_checksum(&headers, packet)?;
+        let (_, remote) = flow::local_and_remote(side, &headers);
+        if headers.ttl <= 1 || packet.len() > self.plan.path.mtu || !self.plan.is_stranger(*remote.ip()) {
+            return Ok(unusual(side, false));
+        }
+        Ok(Classified {
+            index: flow::index_for(side),
+            key: flow::key_for(side, &headers),
+            parsed: Parsed { side, looped: false, headers: Some(headers) },
+        })
+    }
+
+    #[inline(always)]
+    fn classify_looped(&self, side: Side, _: &[u8]) -> Result<Classified<Parsed>, DropReason> {
+        Ok(unusual(side, true))
+    }
+
+    #[inline]
+    fn prepare(&self, occupancy: &Occupancy, parsed: &Parsed, step: usize) {
+        match (parsed.side, &parsed.headers, step) {
+            (Side::Outside, ..) | (_, None, _) => {}
+            (_, Some(headers), 0) => occupancy.prepare_for(*headers.source.ip()),
+            (_, Some(headers), _) => occupancy.prepare_port_for(*headers.source.ip(), headers.protocol()),
+        }
+    }
+
+    #[inline]
+    fn process(
+        &mut self,
+        state: &mut State<'_>,
+        parsed: &Parsed,
+        found: Option<Slot>,
+        packet: &mut [u8],
+    ) -> Result<Fate, DropReason> {
+        let Some(headers) = &parsed.headers else {
+            return self.process_unusual(state, parsed, packet).map(|()| Fate::Taken);
+        };
+        self.forward(state, parsed.side, headers, found, packet)?;
+        Ok(Fate::Leaves(parsed.side.opposite()))
+    }
+
+    fn expire(&mut self, state: &mut State<'_>, slot: Slot) {
+        self.time_out(state, slot);
+    }
+}
+
+/// With a key that no record has.
+#[inline(always)]
+fn unusual(side: Side, looped: bool) -> Classified<Parsed> {
+    Classified { index: 0, key: Key(u128::MAX), parsed: Parsed { side, looped, headers: None } }
+}
+
+/// An endpoint would ignore a damaged segment, so the tracker must not believe it.
+#[inline(always)]
+fn check_checksum(headers: &Headers, packet: &[u8]) -> Result<(), DropReason> {
+    let is_damaged = headers.protocol() == Protocol::Tcp && !headers.tcp_checksum_is_valid(packet);
+    if is_damaged { Err(DropReason::MalformedTcpChecksum) } else { Ok(()) }
+}
+
+#[inline(always)]
+fn is_live(state: &State<'_>, flow: &Flow) -> bool {
+    !flow.is_resting() && !state.is_overdue(flow)
+}

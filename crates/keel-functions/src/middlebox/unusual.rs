@@ -1,0 +1,175 @@
+//! The packets that do not simply leave as they came: fragments, ICMP errors, those that are too long or too old, and
+//! those that go from one subscriber to another.
+
+use std::net::Ipv4Addr;
+
+use keel_packet::fragment::{self, Fragment};
+use keel_packet::icmp_error::{Complaint, IcmpError};
+use keel_packet::{Headers, Refusal, ipv4};
+use keel_state::{Exit, Side};
+
+use super::{Middlebox, Parsed, check_checksum, is_live};
+use crate::{DropReason, Note, State, flow};
+
+impl Middlebox {
+    /// Emits whatever is to leave.
+    #[cold]
+    #[inline(never)]
+    pub(super) fn process_unusual(
+        &mut self,
+        state: &mut State<'_>,
+        parsed: &Parsed,
+        packet: &mut [u8],
+    ) -> Result<(), DropReason> {
+        if Headers::parse(packet) != Err(Refusal::Fragment) {
+            return self.process_whole(state, parsed, packet, self.plan.path.mtu);
+        }
+        let fragment = Fragment::parse(packet)?;
+        self.check_remote(parsed, remote_of(parsed.side, packet)?)?;
+        match self.reassembly[parsed.side as usize].add(state.now(), &fragment, &mut self.notes)? {
+            // The sender may know of a narrower link further on, so the pieces leave no larger than they came.
+            Some(mut whole) => self.process_whole(state, parsed, &mut whole.packet, whole.largest_piece),
+            None => Ok(()),
+        }
+    }
+
+    fn process_whole(
+        &mut self,
+        state: &mut State<'_>,
+        parsed: &Parsed,
+        packet: &mut [u8],
+        largest_piece: usize,
+    ) -> Result<(), DropReason> {
+        let side = parsed.side;
+        match Headers::parse(packet) {
+            Err(Refusal::IcmpError) => self.forward_error(state, parsed, packet)?,
+            Err(Refusal::Protocol) => self.forward_other(state, parsed, packet)?,
+            headers => {
+                let headers = headers?;
+                check_checksum(&headers, packet)?;
+                self.check_remote(parsed, remote_of(side, packet)?)?;
+                let found = state.find(flow::index_for(side), flow::key_for(side, &headers));
+                if let Some((complaint, reason)) = self.obstacle(packet) {
+                    // Only a packet that would have passed is answered, so that a scan learns nothing.
+                    match found.map(|slot| state.get(slot)).filter(|flow| is_live(state, flow)) {
+                        Some(mut flow) => self.follow(&mut flow, side, &headers)?,
+                        None => _ = self.inside_end(state, side, &headers)?,
+                    }
+                    self.complain(state, side, packet, complaint);
+                    return Err(reason);
+                }
+                self.forward(state, side, &headers, found, packet)?;
+            }
+        }
+        self.emit(state, side.opposite(), packet, largest_piece.min(self.plan.path.mtu));
+        Ok(())
+    }
+
+    /// An error reads its flow, and neither prolongs nor ends it (RFC 5508, REQ-6; RFC 4787, REQ-12).
+    fn forward_error(
+        &mut self,
+        state: &mut State<'_>,
+        parsed: &Parsed,
+        packet: &mut [u8],
+    ) -> Result<(), DropReason> {
+        let (side, error) = (parsed.side, IcmpError::parse(packet)?);
+        let (key, remote) = flow::key_and_remote_for_error(side, &error);
+        self.check_remote(parsed, remote)?;
+        let flow = state.find(flow::index_for(side), key).map(|slot| state.get(slot));
+        let flow = flow.filter(|flow| is_live(state, flow)).ok_or(DropReason::NoFlow)?;
+        if let Some((_, reason)) = self.obstacle(packet) {
+            return Err(reason);
+        }
+        ipv4::decrement_ttl(packet);
+        match side {
+            _ if flow.inside() == flow.external() => {}
+            Side::Inside => error.set_quoted_destination(packet, flow.external()),
+            Side::Outside => error.set_quoted_source(packet, flow.inside()),
+        }
+        self.notes.count(Note::IcmpErrorsForwarded);
+        Ok(())
+    }
+
+    /// A protocol with no ports has no flows. It passes if the operator says so, and needs no translation.
+    fn forward_other(
+        &mut self,
+        state: &mut State<'_>,
+        parsed: &Parsed,
+        packet: &mut [u8],
+    ) -> Result<(), DropReason> {
+        if !self.plan.passes_untracked(parsed.side, packet) {
+            return Err(DropReason::UnsupportedProtocol);
+        }
+        self.check_remote(parsed, remote_of(parsed.side, packet)?)?;
+        if let Some((complaint, reason)) = self.obstacle(packet) {
+            self.complain(state, parsed.side, packet, complaint);
+            return Err(reason);
+        }
+        ipv4::decrement_ttl(packet);
+        self.notes.count(Note::PacketsUntracked);
+        Ok(())
+    }
+
+    /// Why a router could not forward the packet.
+    fn obstacle(&self, packet: &[u8]) -> Option<(Complaint, DropReason)> {
+        let mtu = self.plan.path.mtu;
+        if ipv4::ttl(packet) <= Some(1) {
+            Some((Complaint::TimeExceeded, DropReason::TtlExpired))
+        } else if packet.len() > mtu && !fragment::is_allowed(packet) {
+            Some((Complaint::TooBig(mtu as u16), DropReason::TooBig))
+        } else {
+            None
+        }
+    }
+
+    /// Whether a packet may have this address at its other end.
+    fn check_remote(&self, parsed: &Parsed, remote: Ipv4Addr) -> Result<(), DropReason> {
+        match parsed.side {
+            _ if self.plan.is_stranger(remote) => Ok(()),
+            side if self.plan.is_in_pool(remote) && (side == Side::Inside || parsed.looped) => Ok(()),
+            _ if !ipv4::is_unicast(remote) => Err(DropReason::NotUnicast),
+            Side::Inside => Err(DropReason::BetweenSubscribers),
+            Side::Outside => Err(DropReason::SpoofedSource),
+        }
+    }
+
+    /// Answers a packet that came from `side` with an ICMP error, unless its sender has had too many.
+    #[cold]
+    pub(super) fn complain(
+        &mut self,
+        state: &mut State<'_>,
+        side: Side,
+        packet: &[u8],
+        complaint: Complaint,
+    ) {
+        let Ok((sender, destination)) = ipv4::addresses(packet) else { return };
+        let local = if side == Side::Inside { sender } else { destination };
+        let Some(own) = self.plan.path.icmp_source else { return };
+        if !self.pacer.allows(state.shard(), side, local, state.now()) {
+            return self.notes.count(Note::IcmpErrorsWithheld);
+        }
+        // The Internet can neither reach nor make sense of an address of the inside.
+        let source = if side == Side::Inside { own } else { destination };
+        self.notes.count(Note::IcmpErrorsSent);
+        self.emit(state, side, &complaint.about(packet, source), self.plan.path.mtu);
+    }
+
+    /// Sends a finished packet out by `side`, or round again if it is for the pool (RFC 4787, REQ-9).
+    fn emit(&mut self, state: &mut State<'_>, side: Side, packet: &[u8], mtu: usize) {
+        let Ok((source, destination)) = ipv4::addresses(packet) else { return };
+        let is_hairpin = side == Side::Outside && self.plan.is_in_pool(destination);
+        let exit = if is_hairpin { Exit::Loop(side) } else { Exit::Wire(side) };
+        if packet.len() <= mtu {
+            return state.emit(exit, packet);
+        }
+        // Subscribers who share an address know nothing of each other's numbers (RFC 7857, section 10).
+        let identification = self.plan.is_in_pool(source).then(|| self.chooser.identification());
+        fragment::split(packet, mtu, identification, |piece| state.emit(exit, piece));
+        self.notes.count(Note::PacketsFragmented);
+    }
+}
+
+fn remote_of(side: Side, packet: &[u8]) -> Result<Ipv4Addr, Refusal> {
+    ipv4::addresses(packet)
+        .map(|(source, destination)| if side == Side::Inside { destination } else { source })
+}

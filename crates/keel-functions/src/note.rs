@@ -1,0 +1,32 @@
+//! What the network functions count, besides the packets that they drop.
+
+use keel_state::Reason;
+use strum::{IntoStaticStr, VariantArray};
+
+/// Something that the NAT or the firewall did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum Note {
+    /// A subscriber got a block of ports.
+    BlocksAssigned,
+    /// An ICMP error about a flow was passed on.
+    IcmpErrorsForwarded,
+    /// Keel made an ICMP error.
+    IcmpErrorsSent,
+    /// It would have, but had made too many.
+    IcmpErrorsWithheld,
+    /// A datagram's fragments had all come.
+    DatagramsReassembled,
+    /// They had not, and the rest were thrown away, to make room or because they were too old.
+    DatagramsGivenUp,
+    /// A packet left in fragments.
+    PacketsFragmented,
+    /// A packet of one of `firewall.pass_protocols` was passed on.
+    PacketsUntracked,
+}
+
+impl Reason for Note {
+    fn index(self) -> usize {
+        self as usize
+    }
+}

@@ -1,0 +1,128 @@
+//! Puts fragments together, in any order and within a fixed amount of memory (RFC 4787, REQ-14).
+//!
+//! Only a whole datagram is judged, so no rule can be slipped past in pieces. None of this is replicated: a fragment
+//! that waits here has changed nothing and has not left, and is lost in a failure like any packet in flight.
+
+use std::collections::{BTreeMap, HashMap};
+
+use keel_packet::fragment::{self, Fragment, Identity};
+use keel_state::{ShardTime, Tally};
+
+use crate::{DropReason, Note};
+
+/// When this is full the oldest datagram is given up. A flood so shortens the time that fragments may be apart, and
+/// does not shut the others out.
+const BYTES: usize = 8 << 20;
+/// What a fragment is charged beyond its length, for its bookkeeping.
+const OVERHEAD: usize = 256;
+/// Enough for the longest datagram on the narrowest usual link.
+const MOST_PIECES: usize = 128;
+/// RFC 6146, section 3.4, asks for two seconds or more. Longer would let identifications wrap (RFC 4963).
+const PATIENCE_MS: i32 = 2000;
+/// The least that every link carries (RFC 791).
+const LEAST_MTU: usize = 68;
+
+pub(crate) struct Whole {
+    pub packet: Vec<u8>,
+    pub largest_piece: usize,
+}
+
+#[derive(Default)]
+struct Partial {
+    /// Its place in [`Reassembly::by_age`].
+    number: u64,
+    began: ShardTime,
+    /// Of the first fragment.
+    header: Vec<u8>,
+    /// By offset. They do not overlap.
+    pieces: Vec<(usize, Vec<u8>)>,
+    /// The payload's length, once the last fragment has come.
+    len: Option<usize>,
+    largest_piece: usize,
+    charged: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Reassembly {
+    partials: HashMap<Identity, Partial>,
+    by_age: BTreeMap<u64, Identity>,
+    begun: u64,
+    charged: usize,
+}
+
+impl Reassembly {
+    /// Returns the datagram if this completes it. All of one datagram's fragments belong to one shard, whose time `now` is.
+    pub fn add(
+        &mut self,
+        now: ShardTime,
+        fragment: &Fragment<'_>,
+        notes: &mut Tally<Note>,
+    ) -> Result<Option<Whole>, DropReason> {
+        let earlier = self.take(&fragment.identity);
+        let is_stale = |partial: &Partial| !(0..=PATIENCE_MS).contains(&now.millis_since(partial.began));
+        notes.add(Note::DatagramsGivenUp, earlier.as_ref().is_some_and(is_stale).into());
+        let mut partial = earlier.filter(|partial| !is_stale(partial)).unwrap_or_else(|| {
+            self.begun += 1;
+            Partial { number: self.begun, began: now, ..Partial::default() }
+        });
+        partial.add(fragment)?;
+        if partial.is_complete() {
+            notes.count(Note::DatagramsReassembled);
+            return partial.join().map(Some);
+        }
+        while self.charged + partial.charged > BYTES
+            && let Some((_, oldest)) = self.by_age.pop_first()
+        {
+            self.take(&oldest);
+            notes.count(Note::DatagramsGivenUp);
+        }
+        self.charged += partial.charged;
+        self.by_age.insert(partial.number, fragment.identity);
+        self.partials.insert(fragment.identity, partial);
+        Ok(None)
+    }
+
+    fn take(&mut self, identity: &Identity) -> Option<Partial> {
+        let partial = self.partials.remove(identity)?;
+        self.by_age.remove(&partial.number);
+        self.charged -= partial.charged;
+        Some(partial)
+    }
+}
+
+impl Partial {
+    /// Fails if the fragment contradicts the others, which no honest sender's does (RFC 1858). A mere repeat is ignored.
+    fn add(
+        &mut self,
+        &Fragment { header, offset, payload, is_last, .. }: &Fragment<'_>,
+    ) -> Result<(), DropReason> {
+        let (at, end) = (self.pieces.partition_point(|(start, _)| *start < offset), offset + payload.len());
+        if self.pieces.get(at).is_some_and(|(start, piece)| *start == offset && piece == payload) {
+            return Ok(());
+        }
+        let overlaps = self.pieces[..at].last().is_some_and(|(start, piece)| start + piece.len() > offset)
+            || self.pieces.get(at).is_some_and(|(start, _)| is_last || *start < end);
+        if overlaps || self.len.is_some_and(|len| end > len) || self.pieces.len() == MOST_PIECES {
+            return Err(DropReason::BadFragment);
+        }
+        self.pieces.insert(at, (offset, payload.to_vec()));
+        if offset == 0 {
+            self.header = header.to_vec();
+        }
+        self.len = self.len.or(is_last.then_some(end));
+        self.largest_piece = self.largest_piece.max(header.len() + payload.len());
+        self.charged += payload.len() + OVERHEAD;
+        Ok(())
+    }
+
+    fn is_complete(&self) -> bool {
+        self.len == Some(self.pieces.iter().map(|(_, piece)| piece.len()).sum())
+    }
+
+    fn join(self) -> Result<Whole, DropReason> {
+        let mut packet = self.header;
+        self.pieces.iter().for_each(|(_, piece)| packet.extend_from_slice(piece));
+        fragment::make_whole(&mut packet)?;
+        Ok(Whole { packet, largest_piece: self.largest_piece.max(LEAST_MTU) })
+    }
+}

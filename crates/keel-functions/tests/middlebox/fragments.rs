@@ -1,0 +1,109 @@
+//! Fragments, in any order and from any sender.
+
+use etherparse::Ipv4Header;
+use keel_functions::DropReason::{self, BadFragment, NoFlow, Rule};
+use keel_state::Side::{self, Inside, Outside};
+use proptest::prelude::*;
+
+use crate::rig::Rig;
+use crate::wire::{CLIENT, SERVER, edit_ip, ends, udp_with, with_port};
+
+fn piece(packet: &[u8], identification: u16, from: usize, to: usize) -> Vec<u8> {
+    edit_ip(&[&packet[..20], &packet[20 + from..20 + to]].concat(), |ip| {
+        (ip.identification, ip.dont_fragment, ip.more_fragments) =
+            (identification, false, 20 + to < packet.len());
+        ip.fragment_offset = (from as u16 / 8).try_into().unwrap();
+    })
+}
+
+fn pieces(packet: &[u8], step: usize) -> Vec<Vec<u8>> {
+    let len = packet.len() - 20;
+    (0..len).step_by(step).map(|from| piece(packet, 7, from, len.min(from + step))).collect()
+}
+
+/// Sends the pieces, and returns the payload that leaves with its first header, having checked that none is over `mtu`.
+fn pass(rig: &mut Rig, side: Side, pieces: &[Vec<u8>], mtu: usize) -> Result<Vec<u8>, Option<DropReason>> {
+    let (mut whole, mut first, mut more) = (Vec::new(), None::<Ipv4Header>, true);
+    for (left, dropped) in pieces.iter().map(|piece| rig.outcome(side, piece)).collect::<Vec<_>>() {
+        dropped.map_or(Ok(()), |reason| Err(Some(reason)))?;
+        for (_, packet) in left {
+            let (ip, payload) = Ipv4Header::from_slice(&packet).unwrap();
+            assert!(more && packet.len() <= mtu && ip.header_checksum == ip.calc_header_checksum());
+            assert_eq!(usize::from(ip.fragment_offset.byte_offset()), whole.len());
+            more = ip.more_fragments;
+            assert_eq!(ip.identification, first.get_or_insert(ip.clone()).identification);
+            whole.extend(payload);
+        }
+    }
+    let first = first.filter(|_| !more).ok_or(None)?;
+    Ok(edit_ip(&[&first.to_bytes()[..], &whole].concat(), |ip| ip.more_fragments = false))
+}
+
+proptest! {
+    #[test]
+    fn a_datagram_arrives_whole_both_ways(len in 1500..9000usize, step in 9..180usize, order: [u8; 128], repeat: bool) {
+        let payload: Vec<_> = (0..len).map(|at| (at % 251) as u8).collect();
+        let mut rig = Rig::new("");
+        let external = rig.open(CLIENT).unwrap();
+        for (side, came, due) in [(Inside, (CLIENT, SERVER), (external, SERVER)), (Outside, (SERVER, external), (SERVER, CLIENT))] {
+            let mut shuffled: Vec<_> = order.iter().zip(pieces(&udp_with(came.0, came.1, &payload), 8 * step)).collect();
+            shuffled.sort();
+            let mut shuffled: Vec<_> = shuffled.into_iter().map(|(_, piece)| piece).collect();
+            shuffled.splice(..0, repeat.then(|| shuffled[0].clone()));
+            let whole = pass(&mut rig, side, &shuffled, 20 + 8 * step).unwrap();
+            prop_assert_eq!((ends(&whole), &whole[20..]), (due, &udp_with(due.0, due.1, &payload)[20..]));
+        }
+    }
+}
+
+#[test]
+fn a_packet_that_is_too_big_and_may_be_split_is() {
+    let mut rig = Rig::new("path.mtu = 576");
+    let big = edit_ip(&udp_with(CLIENT, SERVER, &[7; 1400]), |ip| ip.dont_fragment = false);
+    let whole = pass(&mut rig, Inside, &[big], 576).unwrap();
+    assert_eq!(whole[20..], udp_with(ends(&whole).0, SERVER, &[7; 1400])[20..]);
+}
+
+#[test]
+fn pieces_get_nothing_past_that_the_whole_would_not() {
+    let mut rig = Rig::new("firewall.rules = [{ action = 'drop', destination_ports = '25' }]");
+    let external = rig.open(CLIENT).unwrap();
+    let [allowed, forbidden] = [443, 25].map(|port| udp_with(CLIENT, with_port(SERVER, port), &[0; 92]));
+    let unsolicited = udp_with(with_port(SERVER, 1), external, &[0; 92]);
+    assert_eq!(pass(&mut rig, Inside, &pieces(&forbidden, 8), 68), Err(Some(Rule)));
+    assert_eq!(pass(&mut rig, Outside, &pieces(&unsolicited, 8), 68), Err(Some(NoFlow)));
+    let overwriting = [piece(&allowed, 1, 0, 48), piece(&forbidden, 1, 0, 48), piece(&allowed, 1, 48, 100)];
+    let overlapping = [piece(&allowed, 2, 0, 48), piece(&allowed, 2, 40, 100)];
+    let two_ends = [piece(&allowed, 3, 48, 100), piece(&allowed[..60], 3, 8, 40)];
+    for pieces in [&overwriting[..], &overlapping, &two_ends] {
+        assert_eq!(pass(&mut rig, Inside, pieces, 1500), Err(Some(BadFragment)));
+    }
+    assert_eq!(rig.records()[0].packets(), 1);
+}
+
+#[test]
+fn pieces_wait_two_seconds_and_a_flood_pushes_out_only_its_own_side() {
+    let mut rig = Rig::new("");
+    let external = rig.open(CLIENT).unwrap();
+    let [outbound, inbound] =
+        [(CLIENT, SERVER), (SERVER, external)].map(|(from, to)| udp_with(from, to, &[0; 2000]));
+    for (seconds, arrives) in [(1.9, true), (2.1, false)] {
+        rig.outcome(Inside, &piece(&outbound, 0, 0, 1400));
+        rig.wait(seconds);
+        assert_eq!(pass(&mut rig, Inside, &[piece(&outbound, 0, 1400, 2008)], 1500).is_ok(), arrives);
+    }
+    rig.outcome(Inside, &piece(&outbound, 1, 0, 1400));
+    (1..20_000)
+        .for_each(|identification| _ = rig.outcome(Outside, &piece(&inbound, identification, 0, 1400)));
+    let mut completes = |side, packet, identification| {
+        pass(&mut rig, side, &[piece(packet, identification, 1400, 2008)], 1500).is_ok()
+    };
+    assert_eq!(
+        [
+            completes(Inside, &outbound, 1),
+            completes(Outside, &inbound, 1),
+            completes(Outside, &inbound, 19_000)
+        ],
+        [true, false, true]
+    );
+}

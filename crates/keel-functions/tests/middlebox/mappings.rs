@@ -1,0 +1,140 @@
+//! Endpoint-independent mapping, the three kinds of filtering, hairpins, and flows that are not translated.
+
+use std::net::SocketAddrV4;
+
+use etherparse::IpNumber;
+use keel_functions::DropReason::*;
+use keel_state::Side::Inside;
+
+use crate::icmp_errors::error;
+use crate::rig::Rig;
+use crate::wire::{CLIENT, SERVER, TTL, Tcp, edit_ip, ends, ping, subscriber, udp, with_port};
+
+const OTHER_SERVER: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::new(192, 0, 2, 2), 443);
+
+fn settings(filtering: &str) -> String {
+    format!("nat.mapping = 'endpoint-independent'\nnat.filtering = '{filtering}'\n")
+}
+
+#[test]
+fn an_endpoint_keeps_one_port_and_the_filtering_decides_who_may_use_it() {
+    for (filtering, due) in [
+        ("address-and-port-dependent", [true, false, false]),
+        ("address-dependent", [true, true, false]),
+        ("endpoint-independent", [true, true, true]),
+    ] {
+        let mut rig = Rig::new(&settings(filtering));
+        let external = rig.open(CLIENT).unwrap();
+        rig.pair.take_over();
+        let senders = [SERVER, with_port(SERVER, 9), OTHER_SERVER];
+        assert_eq!(senders.map(|from| rig.inbound(&udp(from, external)) == Ok(CLIENT)), due, "{filtering}");
+        assert_eq!(rig.outbound(&udp(CLIENT, with_port(OTHER_SERVER, 1))), Ok(external));
+        assert_ne!(rig.open(with_port(CLIENT, 1)), Ok(external));
+        assert_eq!(
+            rig.inbound(&Tcp::syn(0).between(SERVER, external)),
+            Err(NoFlow),
+            "each protocol has its own"
+        );
+        let [first, second] = [SERVER, OTHER_SERVER].map(|to| rig.outbound(&ping(CLIENT, to)).unwrap());
+        assert_eq!(first, second);
+        (0..2).for_each(|_| rig.wait(301.0));
+        assert_eq!(rig.records(), [], "{filtering}");
+    }
+}
+
+#[test]
+fn a_shared_port_lasts_as_long_as_any_of_its_flows_and_then_rests() {
+    let mut rig =
+        Rig::new(&(settings("endpoint-independent") + "nat.first_port = 65535\nnat.port_block = 1"));
+    let external = rig.open(CLIENT).unwrap();
+    rig.wait(200.0);
+    rig.outbound(&udp(CLIENT, OTHER_SERVER)).unwrap();
+    rig.wait(200.0);
+    assert_eq!((rig.live_flows(), rig.inbound(&udp(SERVER, external))), (1, Ok(CLIENT)));
+    rig.wait(301.0);
+    assert_eq!(
+        (rig.inbound(&udp(SERVER, external)), rig.open(subscriber(1, 1))),
+        (Err(NoFlow), Err(PoolFull))
+    );
+    assert_eq!(rig.open(CLIENT), Ok(external));
+    [301.0, 121.0].into_iter().for_each(|seconds| rig.wait(seconds));
+    assert_eq!(rig.open(subscriber(1, 1)), Ok(external));
+}
+
+#[test]
+fn strangers_are_subject_to_the_rules_and_cannot_use_up_the_quota() {
+    let changes = "subscribers.flow_limit = 6\nfirewall.rules = [{ action = 'drop', direction = 'in', source_ports = '19' }]";
+    let mut rig = Rig::new(&(settings("endpoint-independent") + changes));
+    let external = rig.open(CLIENT).unwrap();
+    let verdicts = [19, 1, 2, 3].map(|port| rig.inbound(&udp(with_port(SERVER, port), external)));
+    assert_eq!(verdicts, [Err(Rule), Ok(CLIENT), Ok(CLIENT), Err(Quota)]);
+    assert!(rig.open(with_port(CLIENT, 1)).is_ok());
+}
+
+/// What comes back in for a packet from inside.
+fn hairpin(rig: &mut Rig, packet: &[u8]) -> Option<Vec<u8>> {
+    rig.outcome(Inside, packet)
+        .0
+        .pop()
+        .inspect(|(side, _)| assert_eq!(*side, Inside))
+        .map(|(_, packet)| packet)
+}
+
+#[test]
+fn subscribers_reach_each_other_by_their_external_ends_across_shards() {
+    let mut rig = Rig::sharded(4, &(settings("endpoint-independent") + "nat.pool = ['198.18.0.0/28']"));
+    let seen_as = rig.open(CLIENT).unwrap();
+    for other in (0..8).map(|n| subscriber(n, 6000)) {
+        let external = rig.open(other).unwrap();
+        let came = hairpin(&mut rig, &udp(CLIENT, external)).unwrap();
+        assert_eq!(came, edit_ip(&udp(seen_as, other), |ip| ip.time_to_live = TTL - 2));
+        let refusal = hairpin(&mut rig, &error(*other.ip(), [3, 3], 0, &came, TTL));
+        let as_sent = edit_ip(&udp(CLIENT, external), |ip| ip.time_to_live = TTL - 2);
+        assert_eq!(refusal, Some(error(*external.ip(), [3, 3], 0, &as_sent, TTL - 2)));
+        assert_eq!(rig.inbound(&udp(seen_as, external)), Err(SpoofedSource));
+    }
+}
+
+#[test]
+fn two_subscribers_open_a_connection_to_each_other_at_once() {
+    let mut rig = Rig::new(&settings("address-and-port-dependent"));
+    let (one, other) = (CLIENT, subscriber(9, 6000));
+    let [one_seen_as, other_seen_as] =
+        [one, other].map(|end| rig.outbound(&Tcp::syn(0).between(end, SERVER)).unwrap());
+    let mut send =
+        |segment: Tcp, from, to| hairpin(&mut rig, &segment.between(from, to)).map(|packet| ends(&packet));
+    assert_eq!(send(Tcp::syn(100), one, other_seen_as), None);
+    assert_eq!(send(Tcp::syn(500), other, one_seen_as), Some((other_seen_as, one)));
+    assert_eq!(send(Tcp::syn(100).ack(501), one, other_seen_as), Some((one_seen_as, other)));
+    assert_eq!(send(Tcp::at(501).ack(101).data(5), other, one_seen_as), Some((other_seen_as, one)));
+}
+
+#[test]
+fn chosen_destinations_bypass_translation_but_not_the_firewall() {
+    let bypass = "nat.bypass = [{ destination = '192.0.2.2/32' }, { destination = '0.0.0.0/0', destination_ports = '53' }]";
+    let mut rig =
+        Rig::sharded(2, &format!("{bypass}\nnat.pool = ['198.18.0.0/28']\nfirewall.pass_protocols = [47]"));
+    for remote in [OTHER_SERVER, with_port(SERVER, 53)] {
+        assert_eq!(rig.inbound(&udp(remote, CLIENT)), Err(Rule));
+        assert_eq!(rig.outbound(&udp(CLIENT, remote)), Ok(CLIENT));
+        assert_eq!(rig.inbound(&udp(remote, CLIENT)), Ok(CLIENT));
+    }
+    let external = rig.open(CLIENT).unwrap();
+    assert_eq!(
+        Ok(external.ip()),
+        Rig::sharded(2, "nat.pool = ['198.18.0.0/28']").open(CLIENT).as_ref().map(|it| it.ip())
+    );
+    assert_eq!(rig.inbound(&udp(SERVER, CLIENT)), Err(NoFlow));
+    assert_eq!(rig.inbound(&udp(OTHER_SERVER, external)), Err(NoFlow));
+
+    let mut passes =
+        |to, protocol| rig.send(Inside, &edit_ip(&udp(CLIENT, to), |ip| ip.protocol = protocol)).is_ok();
+    let verdicts = [
+        passes(OTHER_SERVER, IpNumber::GRE),
+        passes(SERVER, IpNumber::GRE),
+        passes(OTHER_SERVER, IpNumber::SCTP),
+    ];
+    assert_eq!(verdicts, [true, false, false]);
+    (0..2).for_each(|_| rig.wait(301.0));
+    assert_eq!(rig.records(), []);
+}

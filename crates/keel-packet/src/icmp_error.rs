@@ -1,0 +1,143 @@
+//! ICMP errors (RFC 792): reading the packet that one quotes, translating it (RFC 5508), and making one.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use zerocopy::IntoBytes;
+
+use crate::checksum::Sum;
+use crate::ipv4::{self, Header, OFFSET};
+use crate::{Protocol, Refusal, icmp, udp};
+
+const HEADER_LEN: usize = 8;
+/// Of a quoted packet's payload, this much is always there.
+const QUOTED_PAYLOAD: usize = 8;
+/// RFC 1812, section 4.3.2.3.
+const LONGEST: usize = 576;
+const TTL: u8 = 64;
+
+/// What an error of Keel's own says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Complaint {
+    /// The packet may pass no more routers.
+    TimeExceeded,
+    /// It is longer than this, and may not be split (RFC 1191).
+    TooBig(u16),
+    /// There is no room for its flow (RFC 6888, REQ-11).
+    HostUnreachable,
+}
+
+/// An error, and the two ends of the packet that it is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IcmpError {
+    /// How many more routers the error may pass.
+    pub ttl: u8,
+    /// Where the quoted packet came from, which is where the error goes. Ports are as in [`Headers`](crate::Headers).
+    pub quoted_source: SocketAddrV4,
+    /// Where the quoted packet was going.
+    pub quoted_destination: SocketAddrV4,
+    /// The quoted packet's.
+    pub protocol: Protocol,
+    /// Whether that was an echo request.
+    pub is_about_request: bool,
+    /// Where the message begins in the packet, and where the quoted payload does.
+    offsets: (usize, usize),
+}
+
+impl IcmpError {
+    /// Reads a [trimmed](ipv4::trim) packet. The checksums are verified, except the quoted payload's (RFC 5508, REQ-3).
+    pub fn parse(packet: &[u8]) -> Result<Self, Refusal> {
+        let (ip, message) = Header::parse(packet)?;
+        let (&[kind, ..], quote) = message.split_first_chunk::<HEADER_LEN>().ok_or(Refusal::Truncated)?;
+        if ip.protocol != Protocol::Icmp as u8 || !icmp::ERRORS.contains(&kind) {
+            return Err(Refusal::Protocol);
+        }
+        let (quoted, payload) = Header::parse_quoted(quote).map_err(|_| Refusal::IcmpError)?;
+        let is_sound = Sum::of(message).is_valid()
+            && quoted.fragment.get() & OFFSET == 0
+            && quoted.source == ip.destination;
+        let start: &[u8; QUOTED_PAYLOAD] =
+            payload.first_chunk().filter(|_| is_sound).ok_or(Refusal::IcmpError)?;
+        let port = |at: usize| u16::from_be_bytes([start[at], start[at + 1]]);
+        let protocol = Protocol::from_number(quoted.protocol).ok_or(Refusal::Protocol)?;
+        let (ports, is_about_request) = match protocol {
+            Protocol::Icmp if icmp::Echo::parse(start)?.is_request() => ([port(4), 0], true),
+            Protocol::Icmp => ([0, port(4)], false),
+            _ => ([port(0), port(2)], false),
+        };
+        Ok(Self {
+            ttl: ip.ttl,
+            quoted_source: SocketAddrV4::new(quoted.source.into(), ports[0]),
+            quoted_destination: SocketAddrV4::new(quoted.destination.into(), ports[1]),
+            protocol,
+            is_about_request,
+            offsets: (packet.len() - message.len(), packet.len() - payload.len()),
+        })
+    }
+
+    /// Makes the error in `packet` go to `source`, and be about a packet from there.
+    pub fn set_quoted_source(&self, packet: &mut [u8], source: SocketAddrV4) {
+        let address = source.ip().octets();
+        ipv4::edit(packet, |ip| ip.destination = address);
+        self.edit_quote(packet, |ip| ip.source = address, 0, [self.quoted_source, source]);
+    }
+
+    /// Makes the error in `packet` come from `destination`, and be about a packet to there.
+    pub fn set_quoted_destination(&self, packet: &mut [u8], destination: SocketAddrV4) {
+        let address = destination.ip().octets();
+        ipv4::edit(packet, |ip| ip.source = address);
+        self.edit_quote(packet, |ip| ip.destination = address, 2, [self.quoted_destination, destination]);
+    }
+
+    fn edit_quote(
+        &self,
+        packet: &mut [u8],
+        set_address: impl FnOnce(&mut Header),
+        port_at: usize,
+        [old, new]: [SocketAddrV4; 2],
+    ) {
+        let (message_at, payload_at) = self.offsets;
+        ipv4::edit(&mut packet[message_at + HEADER_LEN..], set_address);
+        let address = Sum::change(old.ip().octets(), new.ip().octets());
+        let port = Sum::change(old.port().to_be_bytes(), new.port().to_be_bytes());
+        let (port_at, checksum_at, change) = match self.protocol {
+            Protocol::Tcp => (port_at, 16, address + port),
+            Protocol::Udp => (port_at, 6, address + port),
+            Protocol::Icmp => (4, 2, port),
+        };
+        let payload = &mut packet[payload_at..];
+        payload[port_at..port_at + 2].copy_from_slice(&new.port().to_be_bytes());
+        if let Some(checksum) = payload.get_mut(checksum_at..).and_then(<[u8]>::first_chunk_mut) {
+            *checksum = match self.protocol {
+                Protocol::Udp if *checksum == udp::NO_CHECKSUM => udp::NO_CHECKSUM,
+                Protocol::Udp => udp::as_sent(change.applied_to(*checksum)),
+                _ => change.applied_to(*checksum),
+            };
+        }
+        seal(&mut packet[message_at..]);
+    }
+}
+
+impl Complaint {
+    /// The error about a sound packet, from `source` to whoever sent that.
+    pub fn about(self, packet: &[u8], source: Ipv4Addr) -> Vec<u8> {
+        let (kind, code, mtu) = match self {
+            Self::TimeExceeded => (icmp::TIME_EXCEEDED, 0, 0),
+            Self::TooBig(mtu) => (icmp::UNREACHABLE, 4, mtu),
+            Self::HostUnreachable => (icmp::UNREACHABLE, 1, 0),
+        };
+        let quote = &packet[..packet.len().min(LONGEST - size_of::<Header>() - HEADER_LEN)];
+        let len = size_of::<Header>() + HEADER_LEN + quote.len();
+        let to = ipv4::source(packet).unwrap_or(Ipv4Addr::UNSPECIFIED);
+        let mut ip = Header::new(source, to, Protocol::Icmp, TTL, len as u16);
+        ip.seal();
+        let mut error = [ip.as_bytes(), &[kind, code, 0, 0, 0, 0], &mtu.to_be_bytes(), quote].concat();
+        seal(&mut error[size_of::<Header>()..]);
+        error
+    }
+}
+
+fn seal(message: &mut [u8]) {
+    message[2..4].fill(0);
+    let checksum = Sum::of(message).checksum();
+    message[2..4].copy_from_slice(&checksum);
+}

@@ -1,0 +1,130 @@
+//! The log of who held each block of ports, from the point where a worker reports an event.
+//!
+//! Nothing here has to be reliable. An event stays in its shard, and is reported again, until it is confirmed, so a
+//! sink only has to keep from confirming too soon.
+
+mod collector;
+mod disk;
+mod files;
+mod holding;
+mod ipfix;
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use keel_cluster::Registration;
+use keel_functions::{BlockEvent, Sinks};
+use keel_state::ShardId;
+use tracing::{info, warn};
+
+pub use self::files::Files;
+pub use self::holding::Holding;
+use crate::config::Config;
+
+/// Events that may wait for one sink.
+const QUEUE: usize = 1 << 16;
+/// A sink lets them gather for this long. Waking it for each would cost a worker more than the event did.
+const GATHER: Duration = Duration::from_millis(250);
+
+/// An event and its shard.
+pub type Entry = (ShardId, BlockEvent);
+
+/// Milliseconds since 1970.
+pub fn calendar_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// What the sinks need of the node.
+pub(crate) trait Host: Clone + Send + 'static {
+    /// Tells the events' shards that `sinks` has them for good.
+    fn confirm(&self, entries: Vec<Entry>, sinks: Sinks);
+
+    /// The other nodes that are in contact.
+    async fn peers(&self) -> Vec<Registration>;
+}
+
+/// Where the workers put their reports.
+#[derive(Clone, Default)]
+pub(crate) struct Inlet(Vec<(Sinks, SyncSender<Entry>)>);
+
+/// The other ends of an [`Inlet`].
+pub(crate) struct Outlets(Vec<(Sinks, Receiver<Entry>)>);
+
+/// What is wrong with each sink, if anything.
+#[derive(Clone, Default)]
+pub(crate) struct Troubles(Arc<Mutex<BTreeMap<&'static str, String>>>);
+
+pub(crate) fn queues(config: &Config) -> (Inlet, Outlets) {
+    let sinks =
+        [(Sinks::DISK, config.log.directory.is_some()), (Sinks::COLLECTOR, config.log.collector.is_some())];
+    let queue = |(sink, _)| {
+        let (sender, receiver) = mpsc::sync_channel(QUEUE);
+        ((sink, sender), (sink, receiver))
+    };
+    let (senders, receivers) = sinks.into_iter().filter(|(_, wanted)| *wanted).map(queue).unzip();
+    (Inlet(senders), Outlets(receivers))
+}
+
+impl Inlet {
+    /// Never waits.
+    pub fn report(&self, shard: ShardId, report: &[u8]) {
+        let Some((event, pending)) = BlockEvent::from_report(report) else { return };
+        for (_, queue) in self.0.iter().filter(|(sink, _)| pending.has(*sink)) {
+            let _ = queue.try_send((shard, event));
+        }
+    }
+}
+
+impl Outlets {
+    /// Starts a thread for each sink, since either may be stuck for a long time.
+    pub fn start(
+        self,
+        config: &Config,
+        me: &Registration,
+        host: &impl Host,
+        troubles: &Troubles,
+    ) -> Result<()> {
+        for (sink, queue) in self.0 {
+            let (config, me, host, troubles) = (config.clone(), me.clone(), host.clone(), troubles.clone());
+            match sink {
+                Sinks::DISK => {
+                    crate::spawn("log-disk", move || disk::run(&config, &me, &queue, &host, &troubles))?
+                }
+                _ => {
+                    crate::spawn("log-ipfix", move || collector::run(&config, &me, &queue, &host, &troubles))?
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Troubles {
+    pub fn list(&self) -> Vec<String> {
+        self.0.lock().expect("nothing panics under this lock").values().cloned().collect()
+    }
+
+    /// Takes note of how a sink fared, and logs a change.
+    fn note<T>(&self, sink: &'static str, outcome: &Result<T>) {
+        let mut troubles = self.0.lock().expect("nothing panics under this lock");
+        match outcome {
+            Ok(_) if troubles.remove(sink).is_some() => info!("the port-block log reaches {sink} again"),
+            Ok(_) => {}
+            Err(error) => {
+                let trouble = format!("the port-block log does not reach {sink} ({error:#})");
+                if troubles.insert(sink, trouble.clone()).is_none() {
+                    warn!("{trouble}; new blocks will be refused once `log.backlog` is full");
+                }
+            }
+        }
+    }
+}
+
+/// Waits a moment, and returns the events that have come.
+fn gather(queue: &Receiver<Entry>) -> Vec<Entry> {
+    std::thread::sleep(GATHER);
+    queue.try_iter().take(QUEUE).collect()
+}
