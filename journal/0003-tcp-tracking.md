@@ -46,6 +46,9 @@ The cases that bounds do not settle:
   and the next empty segment still moves `end`. The client's correct acknowledgement was then dropped. The hand-written
   cases all passed; `tcp_lossy`, which runs two honest ends over random loss and reordering, failed on its eleventh
   seed. The flag now means "has moved past its SYN". After the fix, 2,000 seeds of 6,000 steps dropped no segment.
+- **"A repeated SYN repeats its options."** The comparison with Linux (`docs/tcp-verdicts.md`) showed that if only one
+  of two SYN-ACKs offered scaling, the tracker could follow the wrong one, and then drop data inside the real window.
+  It cannot know which arrived, so the largest offer now stands, at the price of wide bounds if the other was taken.
 
 ## What is left
 - An RST is checked against the window, not against the exact next number, which the tracker cannot know.

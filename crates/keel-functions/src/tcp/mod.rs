@@ -138,6 +138,7 @@ impl Connection {
             // A simultaneous open.
             sender.start(receiver, syn);
         } else if is_repeat && !is_open {
+            sender.offered(syn);
             sender.sent(syn);
         } else if is_abandoned && !is_repeat {
             return Verdict::NewConnection;
@@ -157,6 +158,9 @@ impl Connection {
             && receiver.has(SYN_SENT)
             && receiver.sent_lately(sender, acknowledgement)
         {
+            if !sender.has(SYN_ACKED) {
+                sender.offered(syn);
+            }
             sender.sent(syn);
             receiver.set(SYN_ACKED);
         } else if !sender.has(SYN_ACKED) && receiver.follows_syn(acknowledgement) {

@@ -9,7 +9,7 @@ pub const SYN_SENT: u8 = 1 << 0;
 pub const SYN_ACKED: u8 = 1 << 1;
 /// It has sent SYNs with different sequence numbers, and the other end may have taken any of them.
 pub const SYN_AMBIGUOUS: u8 = 1 << 2;
-/// Its SYN offered window scaling.
+/// One of its SYNs offered window scaling.
 pub const SCALES: u8 = 1 << 3;
 /// It has sent more than its SYN, whether or not the tracker saw that.
 pub const PAST_SYN: u8 = 1 << 4;
@@ -33,7 +33,7 @@ pub struct Peer {
     limit: u32,
     /// The largest window that it has advertised after its SYN, as sent.
     largest_window: u16,
-    /// The shift that it offered.
+    /// The largest shift that it offered.
     scale: u8,
     flags: u8,
 }
@@ -52,17 +52,26 @@ impl Peer {
     /// Takes this end's numbers from its SYN, whose window is never scaled (RFC 7323, section 2.2).
     pub fn start(&mut self, receiver: &mut Self, syn: &Segment) {
         self.move_to(syn.end());
-        self.flags &= !SCALES;
-        self.set(if self.has(SYN_SENT) { SYN_AMBIGUOUS } else { SYN_SENT });
-        if let Kind::Syn { window_scale: Some(scale) } = syn.kind {
-            self.scale = scale;
-            self.set(SCALES);
+        if !receiver.has(SYN_ACKED) {
+            // An earlier SYN acknowledged nothing, so anyone may have sent it.
+            self.flags &= !SCALES;
+            self.scale = 0;
         }
+        self.set(if self.has(SYN_SENT) { SYN_AMBIGUOUS } else { SYN_SENT });
+        self.offered(syn);
         receiver.limit = receiver.end.wrapping_add(syn.window.into());
         if syn.acknowledgement.is_some() {
             receiver.set(SYN_ACKED);
         }
         self.sent(syn);
+    }
+
+    /// Notes a SYN's offer to scale. The other end may take any of this end's SYNs, so the largest offer stands.
+    pub fn offered(&mut self, syn: &Segment) {
+        if let Kind::Syn { window_scale: Some(scale) } = syn.kind {
+            self.scale = self.scale.max(scale);
+            self.set(SCALES);
+        }
     }
 
     /// Shifts this end's numbers, and keeps the room that it was given.

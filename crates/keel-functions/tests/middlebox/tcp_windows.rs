@@ -28,6 +28,41 @@ fn windows_are_scaled_only_if_both_ends_offer() {
 }
 
 #[test]
+fn a_repeated_syn_may_be_the_first_to_offer_scaling() {
+    let mut tcp = Connection::new("");
+    assert_eq!([Tcp::syn(1_000_000), Tcp::syn(1_000_000).scale(7)].map(|syn| tcp.client(syn)), [PASS; 2]);
+    assert_eq!(tcp.server(Tcp::syn(5_000_000).ack(1_000_001).scale(0)), PASS);
+    assert_eq!(tcp.client(Tcp::at(1_000_001).ack(5_000_001).window(8192)), PASS);
+    assert_server_limit(&mut tcp, 1 << 20);
+}
+
+#[test]
+fn of_two_answers_the_client_may_take_the_one_that_scales() {
+    let scaling = || Tcp::syn(5_000_000).ack(1_000_001).scale(0);
+    for first in [5_000_000, 900_000_000] {
+        let other = || Tcp::syn(first).ack(1_000_001);
+        for answers in [[scaling(), other()], [other(), scaling()]] {
+            let mut tcp = Connection::new("");
+            assert_eq!(tcp.client(Tcp::syn(1_000_000).scale(7)), PASS);
+            assert_eq!(answers.map(|answer| tcp.server(answer)), [PASS; 2]);
+            assert_eq!(tcp.client(Tcp::at(1_000_001).ack(5_000_001).window(8192)), PASS);
+            assert_server_limit(&mut tcp, 1 << 20);
+        }
+    }
+}
+
+#[test]
+fn an_offer_that_the_client_cannot_have_taken_scales_nothing() {
+    let mut tcp = Connection::new("");
+    let answer = || Tcp::syn(5_000_000).ack(1_000_001);
+    assert_eq!(tcp.client(Tcp::syn(1_000_000).window(100).scale(7)), PASS);
+    assert_eq!([Tcp::syn(900_000_000).scale(14), answer()].map(|syn| tcp.server(syn)), [PASS; 2]);
+    let third = || Tcp::at(1_000_001).ack(5_000_001).window(8192);
+    assert_eq!([tcp.client(third()), tcp.server(answer().scale(14)), tcp.client(third())], [PASS; 3]);
+    assert_server_limit(&mut tcp, 8192);
+}
+
+#[test]
 fn the_window_in_a_syn_is_not_scaled() {
     let mut tcp = with_offers(Some(7), Some(7));
     assert_eq!(tcp.client(Tcp::at(1_010_002).ack(5_000_001).data(1)), OUT_OF_WINDOW);
