@@ -6,6 +6,7 @@
 mod support;
 
 mod bench;
+mod conntrack;
 mod etcd_down;
 mod etcd_gone_back;
 mod everyday_tools;
@@ -22,6 +23,7 @@ mod pauses;
 mod peer;
 mod remote;
 mod rules;
+mod scans;
 mod start_up_errors;
 mod three_copies;
 mod unsolicited;

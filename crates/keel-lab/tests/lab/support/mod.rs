@@ -1,6 +1,7 @@
 //! What the tests share.
 
 pub mod bench;
+pub mod nftables;
 pub mod packets;
 pub mod promises;
 pub mod sockets;
