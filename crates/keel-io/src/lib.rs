@@ -7,6 +7,7 @@ mod steering;
 mod thread;
 mod udp;
 mod wait;
+pub mod xdp;
 
 pub use clock::uptime;
 pub use outbox::Outbox;
@@ -14,4 +15,4 @@ pub use sorter::Sorter;
 pub use steering::{Instruction, steer};
 pub use thread::{hurry, pin};
 pub use udp::{Inbox, MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket, Train};
-pub use wait::{Bell, wait_readable};
+pub use wait::{Bell, Watch, wait_readable};

@@ -23,6 +23,11 @@ impl Outbox {
         self.frames
     }
 
+    /// Each of them, with its padding.
+    pub fn padded(&self) -> impl Iterator<Item = &[u8]> {
+        self.bytes.chunks(self.stride.max(1))
+    }
+
     /// Whether a frame of `len` bytes can join them.
     #[inline]
     pub(crate) fn can_take(&self, len: usize) -> bool {

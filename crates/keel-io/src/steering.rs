@@ -2,11 +2,12 @@
 #![allow(unsafe_code)]
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use crate::Socket;
 
-/// One instruction of a classic BPF program. Offsets count from the start of the UDP payload.
+/// One instruction of a classic BPF program. Offsets count from the start of the UDP payload, or in a tap's
+/// filter from the start of the frame.
 #[derive(Clone, Copy, Debug)]
 pub enum Instruction {
     /// Loads one byte.
@@ -32,6 +33,10 @@ pub enum Instruction {
 /// Attaches `program` to the group that `socket` is in. Sockets are numbered in the order they were bound. A
 /// datagram that is too short for the program goes to the first.
 pub fn steer(socket: &Socket, program: &[Instruction]) -> io::Result<()> {
+    attach(socket.as_fd(), libc::SO_ATTACH_REUSEPORT_CBPF, program)
+}
+
+pub(crate) fn attach(socket: BorrowedFd<'_>, option: libc::c_int, program: &[Instruction]) -> io::Result<()> {
     use libc::{
         BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_H, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_MOD, BPF_RET, BPF_W,
     };
@@ -54,9 +59,9 @@ pub fn steer(socket: &Socket, program: &[Instruction]) -> io::Result<()> {
     // SAFETY: `program` points at `len` instructions, which the kernel copies before the call returns.
     let result = unsafe {
         libc::setsockopt(
-            socket.as_fd().as_raw_fd(),
+            socket.as_raw_fd(),
             libc::SOL_SOCKET,
-            libc::SO_ATTACH_REUSEPORT_CBPF,
+            option,
             (&raw const program).cast(),
             size_of_val(&program) as libc::socklen_t,
         )

@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 
 /// Wakes a thread that is in [`wait_readable`].
@@ -31,6 +32,24 @@ impl Bell {
 impl AsFd for Bell {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.as_fd()
+    }
+}
+
+/// Stands for any number of sources in [`wait_readable`]: it is readable when one of them is.
+pub struct Watch(Epoll);
+
+impl Watch {
+    /// The sources must be kept open.
+    pub fn new(sources: &[impl AsFd]) -> io::Result<Self> {
+        let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+        sources.iter().try_for_each(|source| epoll.add(source, EpollEvent::new(EpollFlags::EPOLLIN, 0)))?;
+        Ok(Self(epoll))
+    }
+}
+
+impl AsFd for Watch {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.0.as_fd()
     }
 }
 

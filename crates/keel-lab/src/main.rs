@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use ipnet::Ipv4Net;
 use keel_lab::addresses::{DEFAULT_POOL, SERVERS, SUBSCRIBERS};
-use keel_lab::cluster::Setting;
+use keel_lab::cluster::{Setting, Wire};
 use keel_lab::system::{Site, wait};
 use keel_lab::{Cluster, Lab, Spec, bench, demo};
 
@@ -57,6 +57,8 @@ enum Action {
     Demo(demo::Options),
     /// Run a workload against a cluster, and judge every packet
     Bench(Box<bench::Options>),
+    /// Compare Keel on AF_XDP with a bare forwarder and with Linux's NAT, on the same veths
+    WireCost(bench::wire_cost::Options),
     /// One node of `bench --subject bare`
     #[command(hide = true)]
     Forward { config: PathBuf },
@@ -102,12 +104,6 @@ struct Up {
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
-enum Wire {
-    Vxlan,
-    Xdp,
-}
-
-#[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Steering {
     Ecmp,
     Direct,
@@ -146,6 +142,7 @@ impl Action {
             }
             Self::Demo(options) => demo::run(&options),
             Self::Bench(options) => return bench::run(&options),
+            Self::WireCost(options) => bench::wire_cost::run(&options),
             Self::Forward { config } => bench::yardstick::forward(&config),
         };
         done.map(|()| ExitCode::SUCCESS)
@@ -167,12 +164,12 @@ impl Target {
 impl Up {
     fn run(self) -> Result<()> {
         let Self { lab: Name { name }, zones, nodes, pool, wire, steering, settings } = self;
-        ensure!(wire == Wire::Vxlan, "--wire xdp is not supported yet; use --wire vxlan");
         ensure!(steering == Steering::Ecmp, "--steering direct is not supported yet; use --steering ecmp");
         if nodes == 2 {
             eprintln!("keel-lab: with 2 nodes, forwarding stops when either fails; it takes 3 to go on");
         }
-        Lab::up(&name, &Spec { zones: zones.map(usize::from), pool, settings, ..Spec::new(nodes)? })?.keep();
+        Lab::up(&name, &Spec { wire, zones: zones.map(usize::from), pool, settings, ..Spec::new(nodes)? })?
+            .keep();
         println!(
             "Lab {name} is up: {nodes} nodes translate {SUBSCRIBERS} to {pool}, toward servers in {SERVERS}.
   ip netns exec {name}-inside ping 198.19.0.1

@@ -6,7 +6,7 @@ use std::fs;
 use anyhow::{Result, ensure};
 
 use crate::addresses::{HOST_LINK, Network, Side, host, mac, router_tunnel};
-use crate::cluster::{Cluster, Router};
+use crate::cluster::{Cluster, Router, Wire};
 use crate::system::{Namespace, Site, command};
 
 /// How the nodes know this side's router.
@@ -57,11 +57,14 @@ fn add_tunnel(cluster: &Cluster, router: &Namespace, side: Side) -> Result<()> {
     cluster.switch().plug(router, Network::Wire, *tunnel.ip(), &nodes)?;
     // The blackhole lies under BIRD's route. Without it, a router with no node left would answer with ICMP
     // errors, and the hosts would give up on connections that are only stalled.
+    router.ip("route add blackhole default metric 1000")?;
+    if cluster.wire() == Wire::Xdp {
+        return cluster.plug_router(router, side, address);
+    }
     router.ip(&format!(
         "link add name overlay mtu 1500 address {mac} type vxlan id {vni} local {local} dstport {port}
          address add {address}/{length} dev overlay
-         link set dev overlay up
-         route add blackhole default metric 1000",
+         link set dev overlay up",
         mac = mac(address),
         vni = side.vni(),
         local = tunnel.ip(),

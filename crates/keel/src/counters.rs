@@ -12,10 +12,12 @@ pub enum Counter {
     PacketsIn,
     /// A packet went to a router.
     PacketsOut,
-    /// A tunnel packet came from an address that is not a router of its network.
+    /// A frame came from an address that is not a router of its network.
     DropUnknownRouter,
-    /// A tunnel packet was cut short, was for another Ethernet address, or carried neither IPv4 nor ARP.
+    /// A frame was cut short, was for another Ethernet address, or carried neither IP nor ARP.
     DropBadFrame,
+    /// A frame carried IPv6, which Keel does not forward.
+    DropIpv6,
     /// No router is known for the packet's destination.
     DropNoRoute,
     /// The packet was released in time, but the node stalled before it could be sent (rule 10).

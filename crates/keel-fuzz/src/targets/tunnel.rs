@@ -18,7 +18,7 @@ static WIRE: LazyLock<Wire> = LazyLock::new(|| config(EXAMPLE).expect("the examp
 pub fn run(input: &[u8]) {
     let [sender, segment, datagrams @ ..] = input else { return };
     let router = WIRE.routers().nth(usize::from(*sender));
-    let from: SocketAddrV4 = router.map_or(CLIENT, |(_, _, router)| router.tunnel);
+    let from: SocketAddrV4 = router.and_then(|(_, _, router)| router.tunnel).unwrap_or(CLIENT);
     let mut bytes = datagrams.to_vec();
     let train = Train { from, datagrams: bytes.chunks_mut(usize::from(*segment) + 1) };
     let for_the_node = |_| assert!(router.is_some(), "a stranger was heard");

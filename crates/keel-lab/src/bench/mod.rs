@@ -17,6 +17,7 @@ mod run;
 mod subject;
 mod summary;
 mod watch;
+pub mod wire_cost;
 pub mod yardstick;
 
 use std::process::ExitCode;

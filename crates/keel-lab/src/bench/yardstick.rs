@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use keel::config::Config;
-use keel::wire::{self, Ingress, Neighbours, NextHop};
-use keel_io::{Inbox, Socket, Sorter, wait_readable};
+use keel::wire::{self, Exit, Ingress, Neighbours, NextHop, Port};
+use keel_io::{Inbox, Sorter, wait_readable};
 use keel_load::FlowKey;
 use keel_load::net::Generator;
 use keel_packet::bfd::Permit;
 use keel_packet::{Headers, Rewrite, ethernet};
-use keel_state::Side;
+use keel_state::{Side, Tally, Time};
 
 use super::subject::{Blow, Health, Subject};
 use crate::Cluster;
@@ -37,18 +37,17 @@ pub(super) fn pool_for(subscribers: &Range<u32>) -> Range<u32> {
 /// Forwards until it is killed, on the wire that a node's configuration describes.
 pub fn forward(config: &Path) -> Result<()> {
     let config = Config::load(config)?;
-    let (tunnels, control) = wire::bind(&config)?;
+    let (ports, control) = wire::bind(&config)?;
     let next_hops = Arc::new(OnceLock::<Vec<_>>::new());
-    for (number, tunnel) in tunnels.into_iter().enumerate() {
+    for (number, port) in ports.into_iter().enumerate() {
         let (config, next_hops) = (config.clone(), next_hops.clone());
-        std::thread::spawn(move || work(&config, number, &tunnel, next_hops.wait()));
+        std::thread::spawn(move || work(&config, number, port, next_hops.wait()));
     }
     let (mut neighbours, mut ingress, mut inbox) =
         (Neighbours::new(&config.wire, control), Ingress::new(&config.wire), Inbox::default());
     loop {
-        wait_readable([neighbours.socket().as_fd()], Duration::from_millis(config.wire.bfd_interval_ms) / 4);
-        neighbours.socket().receive(&mut inbox);
-        ingress.packets(inbox.trains(), |frame| neighbours.handle(keel::now(), &frame));
+        wait_readable([neighbours.as_fd()], Duration::from_millis(config.wire.bfd_interval_ms) / 4);
+        neighbours.receive(keel::now(), &mut inbox, &mut ingress);
         if let Some(hops) =
             neighbours.run(keel::now(), Permit::Up).filter(|hops| hops.iter().all(|hop| hop.up))
         {
@@ -57,23 +56,25 @@ pub fn forward(config: &Path) -> Result<()> {
     }
 }
 
-fn work(config: &Config, number: usize, tunnel: &Socket, next_hops: &[NextHop]) {
+fn work(config: &Config, number: usize, Port { mut inlet, mut outlet }: Port, next_hops: &[NextHop]) {
     if let Some(&cpu) = config.node.cpus.get(number) {
         keel_io::pin(cpu).expect("the bench chose a CPU that exists");
     }
     let routers = config.wire.routers().zip(next_hops);
-    let exits = routers.map(|((_, network, router), hop)| {
+    let exits = routers.map(|((side, network, router), hop)| {
         (
-            router.tunnel,
+            Exit::to(&config.wire, side, router),
             wire::framing(network, hop.mac.unwrap_or_default(), ethernet::IPV4),
             Sorter::default(),
         )
     });
     let mut exits: Vec<_> = exits.collect();
     let (mut ingress, mut inbox, mut copy) = (Ingress::new(&config.wire), Inbox::default(), Vec::new());
+    ingress.set_next_hops(next_hops);
+    let (never, mut tally) = (Time::from_nanos(u64::MAX), Tally::default());
     loop {
-        let more = tunnel.receive(&mut inbox);
-        for (side, packet) in ingress.packets(inbox.trains(), drop) {
+        let more = inlet.receive(&mut inbox);
+        for (side, packet) in inlet.packets(&mut inbox, &mut ingress, drop) {
             let Ok(headers) = Headers::parse(packet) else { continue };
             let flip = |end: SocketAddrV4| SocketAddrV4::new((end.ip().to_bits() ^ FLIP).into(), end.port());
             packet.clone_into(&mut copy);
@@ -84,13 +85,13 @@ fn work(config: &Config, number: usize, tunnel: &Socket, next_hops: &[NextHop]) 
             }
             let (router, framing, sorter) = &mut exits[side.opposite() as usize];
             let flow = headers.source.ip().to_bits() ^ headers.destination.ip().to_bits();
-            sorter.push(flow, framing, &copy, |outbox| _ = outbox.send(tunnel, *router));
+            sorter.push(flow, framing, &copy, |outbox| outlet.send(outbox, *router, never, &mut tally));
         }
-        exits
-            .iter_mut()
-            .for_each(|(router, _, sorter)| sorter.flush(|outbox| _ = outbox.send(tunnel, *router)));
-        if inbox.trains().next().is_none() {
-            wait_readable([tunnel.as_fd()], Duration::from_secs(1));
+        exits.iter_mut().for_each(|(router, _, sorter)| {
+            sorter.flush(|outbox| outlet.send(outbox, *router, never, &mut tally))
+        });
+        if inlet.is_empty(&inbox) {
+            wait_readable([inlet.as_fd()], Duration::from_secs(1));
         } else if !more {
             std::thread::sleep(GATHER);
         }

@@ -10,7 +10,7 @@ use std::str::FromStr;
 use anyhow::{Context, Error, Result, ensure};
 use toml::{Table, Value, toml};
 
-use super::{Spec, etcd, node_name};
+use super::{Spec, Wire, etcd, node_name, wire};
 use crate::addresses::{Network, SUBSCRIBERS, Side};
 
 const KEY_FILE: &str = "key";
@@ -85,6 +85,9 @@ pub(crate) fn write_configs(directory: &Path, spec: &Spec, hosts: &[Host], route
     writeln!(key_file, "{}", hex::encode(rand::random::<[u8; 32]>()))?;
     for node in 0..spec.nodes {
         let mut config = base_config(directory, node, spec, hosts, routers);
+        if spec.wire == Wire::Xdp {
+            wire::use_interfaces(&mut config)?;
+        }
         if let Some(zones) = spec.zones {
             format!("node.zone=z{}", node % zones).parse::<Setting>()?.apply(&mut config)?;
         }
@@ -111,6 +114,7 @@ fn base_config(directory: &Path, node: usize, spec: &Spec, hosts: &[Host], route
 
         [wire]
         listen = (hosts[node].tunnel.to_string())
+        mtu = (Network::MTU)
         inside = (side_config(Side::Inside, node, routers))
         outside = (side_config(Side::Outside, node, routers))
 

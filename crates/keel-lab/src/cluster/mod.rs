@@ -6,6 +6,7 @@ mod etcd_faults;
 mod faults;
 mod reports;
 mod switch;
+mod wire;
 
 use std::ffi::OsStr;
 use std::path::PathBuf;
@@ -21,6 +22,7 @@ pub(crate) use config::{Host, config_path, write_configs};
 pub use config::{Router, Setting, shard_count};
 pub use reports::{Flow, NodeState, NodeStatus, ShardStatus, Status};
 pub use switch::Switch;
+pub use wire::{Wire, xdp_port};
 
 use crate::addresses::{self, DEFAULT_POOL, NODES_MAX, Network};
 use crate::system::{Daemon, Namespace, Site, command, require_tools, run, wait};
@@ -32,6 +34,8 @@ const MANIFEST_FILE: &str = "cluster.json";
 pub struct Spec {
     /// How many nodes.
     pub nodes: usize,
+    /// What joins them to the routers.
+    pub wire: Wire,
     /// The external addresses.
     pub pool: Ipv4Net,
     /// Changes to every node's configuration, applied in order.
@@ -48,7 +52,15 @@ impl Spec {
     /// A cluster with the default pool and settings, of the `keel` that lies beside this program.
     pub fn new(nodes: usize) -> Result<Self> {
         let keel = env::current_exe()?.with_file_name("keel");
-        Ok(Self { nodes, pool: DEFAULT_POOL, settings: Vec::new(), cpus: Vec::new(), zones: None, keel })
+        Ok(Self {
+            nodes,
+            wire: Wire::Vxlan,
+            pool: DEFAULT_POOL,
+            settings: Vec::new(),
+            cpus: Vec::new(),
+            zones: None,
+            keel,
+        })
     }
 
     fn check(&self) -> Result<()> {
@@ -66,6 +78,7 @@ impl Spec {
 /// What later commands need to know of a cluster.
 #[derive(Debug, Serialize, Deserialize)]
 struct Manifest {
+    wire: Wire,
     nodes: usize,
     keel: PathBuf,
 }
@@ -87,13 +100,16 @@ impl Cluster {
     pub fn create(site: &Site, spec: &Spec, routers: &[Router]) -> Result<Self> {
         spec.check()?;
         require_tools(&["etcd", "nft"])?;
-        let manifest = Manifest { nodes: spec.nodes, keel: spec.keel.clone() };
+        let manifest = Manifest { wire: spec.wire, nodes: spec.nodes, keel: spec.keel.clone() };
         let cluster = Self { site: site.clone(), manifest };
         let host = |node| Host { address: Network::Cluster.node(node), tunnel: addresses::node_tunnel(node) };
         write_configs(site.directory(), spec, &(0..spec.nodes).map(host).collect::<Vec<_>>(), routers)?;
         run(command(&spec.keel).args(["check-config", "--config"]).arg(cluster.config_file(0)))
             .context("keel refuses this configuration; check --set and --pool")?;
         cluster.build_network(routers)?;
+        if spec.wire == Wire::Xdp {
+            cluster.plug_interfaces()?;
+        }
         fs::write(site.path(MANIFEST_FILE), serde_json::to_string(&cluster.manifest)?)?;
         Ok(cluster)
     }

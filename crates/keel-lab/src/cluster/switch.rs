@@ -8,7 +8,8 @@ use std::net::Ipv4Addr;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::addresses::{Network, mac};
+use super::xdp_port;
+use crate::addresses::{Network, Side, mac};
 use crate::system::{Namespace, Site};
 
 const LINKS_FILE: &str = "links.json";
@@ -105,7 +106,8 @@ impl<'a> Switch<'a> {
         Ok(fs::write(path, serde_json::to_string(&links)?)?)
     }
 
-    fn namespace(&self) -> Namespace {
+    /// Where its bridges and ports are.
+    pub fn namespace(&self) -> Namespace {
         self.site.namespace("switch")
     }
 }
@@ -126,8 +128,11 @@ impl Links {
     fn transaction(&self) -> String {
         let quoted = |network: Network, node| format!("\"{}\"", port(network, network.node(node)));
         let wholly = self.powered_off.union(&self.isolated);
+        let interfaces =
+            wholly.clone().flat_map(|&node| Side::ALL.map(|side| format!("\"{}\"", xdp_port(side, node))));
         let ports: BTreeSet<_> = wholly
             .flat_map(|&node| Network::ALL.map(|network| quoted(network, node)))
+            .chain(interfaces)
             .chain(self.cut.iter().map(|&node| quoted(Network::Cluster, node)))
             .collect();
         let paths = self.blocked.iter().map(|&(from, to)| {

@@ -43,7 +43,6 @@ fn a_failed_up_says_why_and_leaves_nothing() -> Result<()> {
     for (arguments, reason) in [
         ("--nodes 1", "second copy"),
         ("--nodes 101", "2 to 100"),
-        ("--nodes 3 --wire xdp", "not supported yet"),
         ("--nodes 3 --steering direct", "not supported yet"),
         ("--nodes 3 --pool 198.19.0.0/24", "overlaps"),
         ("--nodes 3 --set node.no_such_setting=1", "no_such_setting"),

@@ -28,3 +28,4 @@ mod unsolicited;
 mod untrusted_senders;
 mod upkeep;
 mod workload_faults;
+mod xdp;

@@ -7,7 +7,7 @@ use keel_lab::Cluster;
 use crate::support::TestLab;
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 
-type Step = fn(&Cluster, usize) -> Result<()>;
+pub type Step = fn(&Cluster, usize) -> Result<()>;
 
 #[test]
 fn flows_survive_kill_and_restart() -> Result<()> {
@@ -55,9 +55,12 @@ fn flows_survive_kills_with_several_workers_on_each_node() -> Result<()> {
 }
 
 fn strike_each_node(settings: &[&str], faults: &[Step], repair: Step) -> Result<()> {
-    let lab = TestLab::up(3, settings)?;
+    strike_each_node_of(&TestLab::up(3, settings)?, faults, repair)
+}
+
+pub fn strike_each_node_of(lab: &TestLab, faults: &[Step], repair: Step) -> Result<()> {
     let cluster = lab.cluster();
-    let traffic = start_load(&lab)?;
+    let traffic = start_load(lab)?;
     // etcd's leader goes first. Otherwise it could move from node to node and never be struck.
     let leader = cluster.wait_for_etcd_leader()?;
     for node in (0..3).map(|turn| (leader + turn) % 3) {
@@ -70,5 +73,5 @@ fn strike_each_node(settings: &[&str], faults: &[Step], repair: Step) -> Result<
         lab.wait_until_settled().with_context(|| format!("with node {node} back"))?;
         expect_service(&traffic).with_context(|| format!("with node {node} back"))?;
     }
-    expect_promises_kept(&lab, traffic)
+    expect_promises_kept(lab, traffic)
 }

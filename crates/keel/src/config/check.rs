@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Result, ensure};
 
-use super::{Cluster, Node, Wire};
+use super::{Cluster, Network, Node, Wire};
 use crate::link::MAX_WORKERS;
 
 pub(super) fn node(node: &Node) -> Result<()> {
@@ -44,20 +44,20 @@ pub(super) fn cluster(cluster: &Cluster) -> Result<()> {
 pub(super) fn wire(wire: &Wire) -> Result<()> {
     within("wire.bfd_interval_ms", wire.bfd_interval_ms, 1..=10_000)?;
     within("wire.bfd_multiplier", wire.bfd_multiplier, 2..=u8::MAX)?;
-    ensure!(
-        wire.inside.vni != wire.outside.vni,
-        "`wire.inside.vni` and `wire.outside.vni` are both {}; give each side its own",
-        wire.inside.vni
-    );
+    within("wire.mtu", wire.mtu, 640..=65_000)?;
     for (section, network) in [("wire.inside", &wire.inside), ("wire.outside", &wire.outside)] {
-        within(&format!("{section}.vni"), network.vni, 0..=0xff_ffff)?;
+        one_kind_of_wire(wire, section, network)?;
+        within(&format!("{section}.vni"), network.vni.unwrap_or(0), 0..=0xff_ffff)?;
         unicast(&format!("{section}.address"), network.address)?;
         ensure!(
             !network.routers.is_empty(),
             "`{section}.routers` is empty; add a [[{section}.routers]] section"
         );
         for (at, router) in network.routers.iter().enumerate() {
-            unicast(&format!("{section}.routers.tunnel"), *router.tunnel.ip())?;
+            router
+                .tunnel
+                .iter()
+                .try_for_each(|end| unicast(&format!("{section}.routers.tunnel"), *end.ip()))?;
             unicast(&format!("{section}.routers.address"), router.address)?;
             let earlier = network.routers[..at].iter().map(|other| other.address);
             ensure!(
@@ -66,6 +66,37 @@ pub(super) fn wire(wire: &Wire) -> Result<()> {
                 router.address
             );
         }
+    }
+    let Wire { inside, outside, .. } = wire;
+    if let Some(vni) = inside.vni {
+        ensure!(
+            outside.vni != Some(vni),
+            "`wire.inside.vni` and `wire.outside.vni` are both {vni}; give each side its own"
+        );
+    } else {
+        within("wire.mtu", wire.mtu, 640..=keel_io::xdp::MAX_MTU)?;
+        // The Ethernet address follows from it, and is all that tells the sides apart on one interface.
+        ensure!(
+            inside.address != outside.address,
+            "`wire.inside.address` and `wire.outside.address` are both {}; give each side its own",
+            inside.address
+        );
+    }
+    Ok(())
+}
+
+fn one_kind_of_wire(wire: &Wire, section: &str, network: &Network) -> Result<()> {
+    let vxlan = wire.listen.is_some();
+    let tunnels = network.routers.iter().map(|router| ("routers.tunnel", router.tunnel.is_some(), vxlan));
+    let settings =
+        [("interface", network.interface.is_some(), !vxlan), ("vni", network.vni.is_some(), vxlan)];
+    for (setting, is_set, wanted) in settings.into_iter().chain(tunnels) {
+        ensure!(
+            is_set == wanted,
+            "`{section}.{setting}` is {}; for VXLAN set `wire.listen` and every `vni` and `tunnel`, and for \
+             AF_XDP set none of those but each side's `interface`",
+            if is_set { "out of place" } else { "missing" }
+        );
     }
     Ok(())
 }

@@ -8,6 +8,9 @@ use keel_functions::{FirewallSettings, FlowSettings, NatSettings, SubscriberSett
 use keel_state::Side;
 use serde::Deserialize;
 
+/// The outer IPv4, UDP and VXLAN headers, and the inner Ethernet header.
+const VXLAN_OVERHEAD: usize = 50;
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct File {
@@ -86,8 +89,11 @@ pub struct Cluster {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Wire {
-    /// This end of the VXLAN tunnels.
-    pub listen: SocketAddrV4,
+    /// This end of the VXLAN tunnels. Without it, each side has an interface.
+    pub listen: Option<SocketAddrV4>,
+    /// Of the network that the routers are on.
+    #[serde(default = "number::<_, 1500>")]
+    pub mtu: usize,
     /// Between BFD packets.
     #[serde(default = "number::<_, 10>")]
     pub bfd_interval_ms: u64,
@@ -101,6 +107,11 @@ pub struct Wire {
 }
 
 impl Wire {
+    /// The largest IP packet that the wire carries.
+    pub fn packet_mtu(&self) -> usize {
+        if self.listen.is_some() { self.mtu - VXLAN_OVERHEAD } else { self.mtu }
+    }
+
     /// Both networks, in the order of [`Side`]'s variants.
     pub fn networks(&self) -> [(Side, &Network); 2] {
         [(Side::Inside, &self.inside), (Side::Outside, &self.outside)]
@@ -114,12 +125,14 @@ impl Wire {
     }
 }
 
-/// `[wire.inside]` or `[wire.outside]`: one VXLAN network.
+/// `[wire.inside]` or `[wire.outside]`: one Ethernet network.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Network {
     /// Its VXLAN network identifier.
-    pub vni: u32,
+    pub vni: Option<u32>,
+    /// Or the interface that is plugged into it.
+    pub interface: Option<String>,
     /// This node's address on it.
     pub address: Ipv4Addr,
     /// The only senders that are listened to.
@@ -130,9 +143,9 @@ pub struct Network {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Router {
-    /// Its end of the tunnel.
-    pub tunnel: SocketAddrV4,
-    /// Its address inside the tunnel.
+    /// Its end of the tunnel, with VXLAN.
+    pub tunnel: Option<SocketAddrV4>,
+    /// Its address on the network.
     pub address: Ipv4Addr,
     /// The destinations behind it.
     #[serde(default = "everywhere")]

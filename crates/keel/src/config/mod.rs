@@ -184,11 +184,22 @@ mod tests {
             ("# shards = 48", "shards = 300", "cluster.shards"),
             ("http://192.0.2.10:2379", "192.0.2.10", "cluster.etcd"),
             ("vni = 200", "vni = 100", "wire.outside.vni"),
+            ("vni = 200", "interface = \"eth1\"", "wire.outside.interface"),
+            ("listen =", "# listen =", "wire.inside.interface"),
             ("\"203.0.113.1\"", "\"203.0.113.10\"", "wire.inside"),
         ] {
             let error = format!("{:#}", parse(&EXAMPLE.replace(right, wrong)).err().expect(wrong));
             assert!(error.contains(named), "{wrong}: {error}");
         }
+    }
+
+    #[test]
+    fn only_a_tunnel_takes_from_the_mtu() {
+        let real = EXAMPLE.replace("\nlisten", "\n#").replace("\ntunnel", "\n#");
+        let real = real.replace("\nvni", "\ninterface = \"eth1\" #");
+        assert_eq!([EXAMPLE, &real].map(|text| parse(text).unwrap().wire.packet_mtu()), [1450, 1500]);
+        let jumbo = parse(&real.replace("[wire]", "[wire]\nmtu = 9000"));
+        assert!(jumbo.is_err_and(|error| error.to_string().contains("wire.mtu")));
     }
 
     #[test]

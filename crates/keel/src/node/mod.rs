@@ -23,7 +23,7 @@ use anyhow::{Context, Result, bail};
 use keel_cluster::{Layout, Placement};
 use keel_etcd::{Etcd, Update};
 use tokio::net::TcpListener;
-use tracing::{info, warn};
+use tracing::info;
 
 use self::leave::Stop;
 use self::mailbox::mailbox;
@@ -33,7 +33,7 @@ use self::spares::Spares;
 use self::survey::Survey;
 use self::worker::{Progress, Worker};
 use crate::config::Config;
-use crate::link::{Bound, SOCKET_BUFFER};
+use crate::link::Bound;
 use crate::{admin, wire};
 
 /// Proposals that may wait for the main thread. One that is dropped is made again.
@@ -50,6 +50,7 @@ pub fn run(config: Config) -> Result<()> {
 }
 
 async fn serve(config: Config) -> Result<()> {
+    wire::wait_for_last_run(&config);
     // Sockets come first. A second process started by mistake then fails here, before it can register in place
     // of the one that is running.
     let heartbeats = Bound::new(&config, None)?;
@@ -59,10 +60,7 @@ async fn serve(config: Config) -> Result<()> {
     let commands = TcpListener::bind(config.address()).await;
     let commands = commands
         .with_context(|| format!("cannot listen on {}; choose a free `node.port`", config.address()))?;
-    let (tunnels, neighbours) = wire::bind(&config)?;
-    if neighbours.buffer_bytes()? < SOCKET_BUFFER {
-        warn!("socket buffers are small, and bursts will be lost; set net.core.rmem_max to {SOCKET_BUFFER}");
-    }
+    let (ports, neighbours) = wire::bind(&config)?;
 
     let etcd = Etcd::new(&config.cluster.etcd, &config.cluster.name)
         .await
@@ -76,18 +74,12 @@ async fn serve(config: Config) -> Result<()> {
     let mut workers = Vec::new();
     let mailboxes = lanes.iter().map(|_| mailbox(capacity)).collect::<Result<Vec<_>, _>>()?;
     let siblings = Siblings::join(mailboxes.iter().map(|(_, mail)| mail.bell()).collect());
-    let parts = lanes.into_iter().zip(tunnels).zip(mailboxes.into_iter().zip(siblings));
-    for (number, ((lane, tunnel), ((to_worker, mail), siblings))) in parts.enumerate() {
+    let parts = lanes.into_iter().zip(ports).zip(mailboxes.into_iter().zip(siblings));
+    for (number, ((lane, port), ((to_worker, mail), siblings))) in parts.enumerate() {
         let (link, progress) = (lane.into_link(&config, me.member), Arc::new(Progress::default()));
-        let ends = worker::Ends {
-            link,
-            siblings,
-            tunnel,
-            mail,
-            pulse: to_pulse.clone(),
-            progress: progress.clone(),
-        };
-        let worker = Worker::new(&config, me.member, number, ends, spares.clone())?;
+        let ends =
+            worker::Ends { link, siblings, port, mail, pulse: to_pulse.clone(), progress: progress.clone() };
+        let worker = Worker::new(&config, me.member, number, ends, spares.clone());
         spawn(format!("worker-{number}"), move || worker.run())?;
         workers.push((to_worker, progress));
     }

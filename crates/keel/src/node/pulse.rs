@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keel_cluster::{Action, Control, Failover, Layout, Placement, Proposal, Readiness, Registration};
 use keel_etcd::{Contents, Update};
-use keel_io::{Inbox, Socket, wait_readable};
+use keel_io::{Inbox, wait_readable};
 use keel_packet::bfd::Permit;
 use keel_state::{Channel, Report, ShardId, Tally, Time};
 use tracing::{info, warn};
@@ -21,7 +21,7 @@ use crate::Counter;
 use crate::admin::NodeView;
 use crate::config::Config;
 use crate::link::Link;
-use crate::wire::{Ingress, LinkFrame, Neighbours};
+use crate::wire::{Ingress, LinkFrame, LinkSocket, Neighbours};
 
 /// A worker that has begun no round for this long is stuck. An idle one begins a round every 50 ms, and a busy
 /// one was seen to wait 40 ms for a processor.
@@ -43,7 +43,7 @@ pub(super) enum Input {
 /// What joins the pulse thread to the rest of the node.
 pub(super) struct Ends {
     pub heartbeats: Link,
-    pub neighbours: Socket,
+    pub neighbours: LinkSocket,
     pub mail: Mailbox<Input>,
     pub workers: Vec<(Sender<Command>, Arc<Progress>)>,
     pub proposals: tokio::sync::mpsc::Sender<Proposal>,
@@ -109,7 +109,7 @@ impl Pulse {
             // Being woken for each heartbeat would cost more than all the rest.
             let can_wait = self.control.heartbeats_can_wait();
             let urgent = if can_wait { self.mail.as_fd() } else { self.heartbeats.as_fd() };
-            let sources = [self.mail.as_fd(), urgent, self.neighbours.socket().as_fd()];
+            let sources = [self.mail.as_fd(), urgent, self.neighbours.as_fd()];
             let [mail, heartbeats, frames] = wait_readable(sources, deadline.since(crate::now()));
             let now = crate::now();
             if now.since(std::mem::replace(&mut last, now)) > self.stall {
@@ -221,9 +221,7 @@ impl Pulse {
     }
 
     fn read_frames(&mut self, now: Time) {
-        self.neighbours.socket().receive(&mut self.inbox);
-        let strays =
-            self.ingress.packets(self.inbox.trains(), |frame| self.neighbours.handle(now, &frame)).len();
+        let strays = self.neighbours.receive(now, &mut self.inbox, &mut self.ingress);
         self.tally.add(Counter::DropMisdirected, strays);
     }
 

@@ -6,10 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::Result;
 use keel_cluster::Registration;
 use keel_functions::Middlebox;
-use keel_io::{Inbox, Socket, wait_readable};
+use keel_io::{Inbox, wait_readable};
 use keel_state::{
     Channel, Engine, Entry, Epoch, Member, NodeId, Output, Released, Report, ShardId, Tally, Time,
 };
@@ -22,7 +21,7 @@ use super::spares::Spares;
 use crate::Counter;
 use crate::config::Config;
 use crate::link::Link;
-use crate::wire::{Egress, Ingress, NextHop};
+use crate::wire::{Egress, Ingress, Inlet, NextHop, Port};
 
 /// A worker with a CPU of its own polls for this long before it sleeps. Being woken costs both ends about as much.
 const POLL: Duration = Duration::from_micros(100);
@@ -67,7 +66,7 @@ pub(super) enum Command {
 pub(super) struct Ends {
     pub link: Link,
     pub siblings: Siblings,
-    pub tunnel: Socket,
+    pub port: Port,
     pub mail: Mailbox<Command>,
     pub pulse: Sender<pulse::Input>,
     pub progress: Arc<Progress>,
@@ -98,7 +97,7 @@ impl Output for Sockets {
 pub(super) struct Worker {
     engine: Engine<Middlebox>,
     sockets: Sockets,
-    tunnel: Socket,
+    inlet: Inlet,
     ingress: Ingress,
     inbox: Inbox,
     from_siblings: Vec<u8>,
@@ -119,14 +118,14 @@ pub(super) struct Worker {
 }
 
 impl Worker {
-    pub fn new(config: &Config, me: Member, number: usize, ends: Ends, spares: Spares) -> Result<Self> {
-        let Ends { link, siblings, tunnel, mail, pulse, progress } = ends;
+    pub fn new(config: &Config, me: Member, number: usize, ends: Ends, spares: Spares) -> Self {
+        let Ends { link, siblings, port: Port { inlet, outlet }, mail, pulse, progress } = ends;
         let settings = config.engine_settings(number);
         progress.note(crate::now());
-        Ok(Self {
+        Self {
             engine: Engine::new(me, settings, Middlebox::new(config.plan.clone(), rand::random()), spares),
-            sockets: Sockets { me, link, siblings, egress: Egress::new(&config.wire, tunnel.try_clone()?) },
-            tunnel,
+            sockets: Sockets { me, link, siblings, egress: Egress::new(&config.wire, outlet) },
+            inlet,
             ingress: Ingress::new(&config.wire),
             inbox: Inbox::default(),
             from_siblings: Vec::new(),
@@ -141,7 +140,7 @@ impl Worker {
             hold: settings.hold,
             fresh_until: Time::default(),
             tally: Tally::default(),
-        })
+        }
     }
 
     pub fn run(mut self) {
@@ -184,7 +183,7 @@ impl Worker {
     fn sleep(&mut self, began: Time) {
         let deadline = self.engine.deadline();
         self.fresh_until = began.max(deadline) + self.hold;
-        let sources = [self.mail.as_fd(), self.sockets.link.as_fd(), self.tunnel.as_fd()];
+        let sources = [self.mail.as_fd(), self.sockets.link.as_fd(), self.inlet.as_fd()];
         if let Some([true, ..]) =
             self.sockets.siblings.sleep(|| wait_readable(sources, deadline.since(crate::now())))
         {
@@ -203,7 +202,7 @@ impl Worker {
         let mut busy = read_on(|| self.read_peers(overloaded)) | self.read_siblings();
         // Packets that other nodes have already spent time on come before new ones.
         if !self.behind {
-            busy |= read_on(|| self.read_tunnel());
+            busy |= read_on(|| self.read_wire());
         }
         if crate::now() > self.fresh_until {
             self.discard_queued_packets();
@@ -219,7 +218,10 @@ impl Worker {
             Command::Stop(shard, epoch) => self.engine.stop(now, shard, epoch),
             Command::Abandon(shard, epoch) => self.engine.abandon(shard, epoch),
             Command::Detour(detours) => self.engine.set_detours(detours),
-            Command::NextHops(next_hops) => self.sockets.egress.set_next_hops(&next_hops),
+            Command::NextHops(next_hops) => {
+                self.ingress.set_next_hops(&next_hops);
+                self.sockets.egress.set_next_hops(&next_hops);
+            }
             Command::Inspect(look) => look(self),
         }
     }
@@ -260,20 +262,17 @@ impl Worker {
         true
     }
 
-    fn read_tunnel(&mut self) -> Found {
-        let more = self.tunnel.receive(&mut self.inbox);
-        if self.inbox.is_empty() {
+    fn read_wire(&mut self) -> Found {
+        let more = self.inlet.receive(&mut self.inbox);
+        if self.inlet.is_empty(&self.inbox) {
             return Found::Nothing;
         }
         let now = crate::now();
         if now > self.fresh_until {
-            self.tally.add(
-                Counter::DropQueuedInStall,
-                self.inbox.trains().map(|train| train.datagrams.len()).sum(),
-            );
+            self.tally.add(Counter::DropQueuedInStall, self.inlet.count(&mut self.inbox));
             return Found::Input { more };
         }
-        let packets = self.ingress.packets(self.inbox.trains(), |frame| {
+        let packets = self.inlet.packets(&mut self.inbox, &mut self.ingress, |frame| {
             let passed_on = self.pulse.try_send(pulse::Input::Frame(frame));
             self.tally.add(Counter::DropMisdirected, usize::from(!passed_on));
         });
@@ -284,7 +283,7 @@ impl Worker {
     /// Rule 10: a packet that was sent long ago must not come out as if it were new.
     fn discard_queued_packets(&mut self) {
         for _ in 0..READS_TO_EMPTY / READS_IN_ROUND {
-            if !(read_on(|| self.read_peers(true)) | self.read_siblings() | read_on(|| self.read_tunnel())) {
+            if !(read_on(|| self.read_peers(true)) | self.read_siblings() | read_on(|| self.read_wire())) {
                 break;
             }
         }

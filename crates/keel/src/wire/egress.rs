@@ -1,25 +1,24 @@
 //! Wraps released packets and sends them to the routers, in trains.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddrV4;
 
-use keel_io::{Outbox, Socket, Sorter};
+use keel_io::Sorter;
 use keel_packet::{ethernet, ipv4};
 use keel_state::{Released, Tally, Time};
 
-use super::{FRAMING, NextHop, framing};
+use super::{Exit, FRAMING, NextHop, Outlet, framing};
 use crate::Counter;
 use crate::config::Wire;
 
-/// The frames that wait to go to one end of a tunnel. A router on both networks gets both in the same trains.
-struct Exit {
-    tunnel: SocketAddrV4,
+/// The frames that wait to leave by one exit. A router on both networks gets both in the same trains.
+struct Platform {
+    exit: Exit,
     sorter: Sorter,
     /// Of its oldest packet.
     stale_at: Time,
 }
 
-/// The addresses of one prefix, and the routers that share their flows: each one's exit, and its frames' headers.
+/// The addresses of one prefix, and the routers that share their flows: each one's platform, and its frames' headers.
 struct Route {
     mask: u32,
     network: u32,
@@ -29,8 +28,8 @@ struct Route {
 /// A worker's way out. It takes nothing but [`Released`] packets.
 pub struct Egress {
     wire: Wire,
-    socket: Socket,
-    exits: Vec<Exit>,
+    outlet: Outlet,
+    platforms: Vec<Platform>,
     /// For each side, the longest first.
     routes: [Vec<Route>; 2],
     tally: Tally<Counter>,
@@ -38,11 +37,12 @@ pub struct Egress {
 
 impl Egress {
     /// It drops everything until it is given next hops.
-    pub fn new(wire: &Wire, socket: Socket) -> Self {
-        let tunnels: BTreeSet<_> = wire.routers().map(|(_, _, router)| router.tunnel).collect();
-        let exit = |tunnel| Exit { tunnel, sorter: Sorter::default(), stale_at: Time::default() };
-        let exits = tunnels.into_iter().map(exit).collect();
-        Self { wire: wire.clone(), socket, exits, routes: Default::default(), tally: Tally::default() }
+    pub fn new(wire: &Wire, outlet: Outlet) -> Self {
+        let exits: BTreeSet<_> =
+            wire.routers().map(|(side, _, router)| Exit::to(wire, side, router)).collect();
+        let platform = |exit| Platform { exit, sorter: Sorter::default(), stale_at: Time::default() };
+        let platforms = exits.into_iter().map(platform).collect();
+        Self { wire: wire.clone(), outlet, platforms, routes: Default::default(), tally: Tally::default() }
     }
 
     /// Takes what is known of each router, by its number.
@@ -50,8 +50,9 @@ impl Egress {
         let mut candidates = Vec::new();
         for ((side, network, router), hop) in self.wire.routers().zip(next_hops) {
             let Some(mac) = hop.mac else { continue };
-            let exit = self.exits.partition_point(|exit| exit.tunnel < router.tunnel);
-            let way = (exit, framing(network, mac, ethernet::IPV4));
+            let exit = Exit::to(&self.wire, side, router);
+            let platform = self.platforms.partition_point(|platform| platform.exit < exit);
+            let way = (platform, framing(network, mac, ethernet::IPV4));
             // A router whose BFD is down is still a last resort: it may be this node that is out of the routes.
             candidates.extend(
                 router
@@ -82,18 +83,18 @@ impl Egress {
                 routes.find(|route| destination.to_bits() & route.mask == route.network)?;
             Some((flow, &routers[(flow.wrapping_mul(0x85eb_ca6b) as usize * routers.len()) >> 32]))
         });
-        let Some((flow, (exit, framing))) = routed else { return self.tally.count(Counter::DropNoRoute) };
-        let Exit { tunnel, sorter, stale_at } = &mut self.exits[*exit];
+        let Some((flow, (platform, framing))) = routed else { return self.tally.count(Counter::DropNoRoute) };
+        let Platform { exit, sorter, stale_at } = &mut self.platforms[*platform];
         *stale_at = if sorter.is_empty() { packet.stale_at() } else { packet.stale_at().min(*stale_at) };
         sorter.push(flow, framing, packet.bytes(), |outbox| {
-            send(outbox, &self.socket, *tunnel, *stale_at, &mut self.tally)
+            self.outlet.send(outbox, *exit, *stale_at, &mut self.tally)
         });
     }
 
     /// Sends all that is queued.
     pub fn flush(&mut self) {
-        for Exit { tunnel, sorter, stale_at, .. } in &mut self.exits {
-            sorter.flush(|outbox| send(outbox, &self.socket, *tunnel, *stale_at, &mut self.tally));
+        for Platform { exit, sorter, stale_at, .. } in &mut self.platforms {
+            sorter.flush(|outbox| self.outlet.send(outbox, *exit, *stale_at, &mut self.tally));
         }
     }
 
@@ -101,17 +102,4 @@ impl Egress {
     pub fn tally(&self) -> &Tally<Counter> {
         &self.tally
     }
-}
-
-fn send(outbox: &mut Outbox, socket: &Socket, to: SocketAddrV4, stale_at: Time, tally: &mut Tally<Counter>) {
-    let frames = outbox.frames();
-    let outcome = if crate::now() > stale_at {
-        outbox.clear();
-        Counter::DropStaleAtWire
-    } else if outbox.send(socket, to).is_err() {
-        Counter::DropSendFailed
-    } else {
-        Counter::PacketsOut
-    };
-    tally.add(outcome, frames);
 }

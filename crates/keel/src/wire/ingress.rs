@@ -3,12 +3,17 @@
 use std::net::Ipv4Addr;
 
 use keel_io::Train;
+use keel_packet::arp::Arp;
+use keel_packet::ethernet::Frame;
 use keel_packet::{Mac, ethernet, ipv4, vxlan};
 use keel_state::{Side, Tally};
 
-use super::mac_for;
+use super::{NextHop, mac_for, xdp};
 use crate::Counter;
 use crate::config::Wire;
+
+/// The EtherType of IPv6 (RFC 2464).
+const IPV6: u16 = 0x86dd;
 
 /// An ARP packet, or an IPv4 packet for the node itself.
 #[derive(Debug)]
@@ -24,7 +29,11 @@ struct Network {
     vni: u32,
     address: Ipv4Addr,
     mac: Mac,
+    /// With VXLAN, the routers' ends of their tunnels.
     routers: Vec<Ipv4Addr>,
+    /// Otherwise the number of its interface, and each router's Ethernet address once that is known.
+    interface: usize,
+    router_macs: Vec<Option<Mac>>,
 }
 
 /// Checks frames and takes the packets out.
@@ -38,12 +47,20 @@ impl Ingress {
     pub fn new(wire: &Wire) -> Self {
         let networks = wire.networks().map(|(side, network)| Network {
             side,
-            vni: network.vni,
+            vni: network.vni.unwrap_or(0),
             address: network.address,
             mac: mac_for(network.address),
-            routers: network.routers.iter().map(|router| *router.tunnel.ip()).collect(),
+            routers: network.routers.iter().filter_map(|router| Some(*router.tunnel?.ip())).collect(),
+            interface: xdp::interface_number(wire, side),
+            router_macs: vec![None; network.routers.len()],
         });
         Self { networks, tally: Tally::default() }
+    }
+
+    /// Takes what is known of each router, by its number.
+    pub fn set_next_hops(&mut self, next_hops: &[NextHop]) {
+        let macs = self.networks.iter_mut().flat_map(|network| &mut network.router_macs);
+        macs.zip(next_hops).for_each(|(mac, hop)| *mac = hop.mac);
     }
 
     /// The packets to be forwarded, each with the side it came from. Frames for the node itself go to `link`.
@@ -68,6 +85,23 @@ impl Ingress {
         packets
     }
 
+    /// The same for bare frames, each with the number of the interface that it came from.
+    pub(super) fn packets_in_frames<'a>(
+        &mut self,
+        frames: impl Iterator<Item = (usize, &'a [u8])>,
+        mut link: impl FnMut(LinkFrame),
+    ) -> Vec<(Side, &'a [u8])> {
+        let mut packets = Vec::with_capacity(256);
+        for (interface, frame) in frames {
+            match self.place(interface, frame).and_then(|(network, frame)| network.admit(frame, &mut link)) {
+                Ok(packet) => packets.extend(packet),
+                Err(reason) => self.tally.count(reason),
+            }
+        }
+        self.tally.add(Counter::PacketsIn, packets.len());
+        packets
+    }
+
     /// What it has counted.
     pub fn tally(&self) -> &Tally<Counter> {
         &self.tally
@@ -84,19 +118,49 @@ impl Ingress {
         let matches = |at: usize| (self.networks[at].vni == vni) & trusted[at];
         let at = usize::from(!matches(0));
         let network = matches(at).then_some(&self.networks[at]).ok_or(Counter::DropUnknownRouter)?;
+        network.admit(ethernet::parse(frame).ok_or(Counter::DropBadFrame)?, link)
+    }
+
+    /// Finds the network of a bare frame.
+    #[inline]
+    fn place<'a>(&self, interface: usize, frame: &'a [u8]) -> Result<(&Network, Frame<'a>), Counter> {
         let frame = ethernet::parse(frame).ok_or(Counter::DropBadFrame)?;
+        let target = match frame.ether_type {
+            ethernet::ARP => Arp::parse(frame.payload).map(|arp| arp.target),
+            _ => ipv4::destination(frame.payload),
+        };
+        let is_for = |network: &&Network| {
+            frame.destination == network.mac
+                || frame.ether_type == ethernet::ARP && target == Some(network.address)
+        };
+        let mut networks = self.networks.iter().filter(|network| network.interface == interface);
+        let network = networks.find(is_for).ok_or(Counter::DropBadFrame)?;
+        // ARP and BFD are how a router's Ethernet address becomes known, so they may come from any.
+        let trusted = network.router_macs.contains(&Some(frame.source)) || target == Some(network.address);
+        trusted.then_some((network, frame)).ok_or(Counter::DropUnknownRouter)
+    }
+}
+
+impl Network {
+    #[inline(always)]
+    fn admit<'a>(
+        &self,
+        frame: Frame<'a>,
+        link: &mut impl FnMut(LinkFrame),
+    ) -> Result<Option<(Side, &'a [u8])>, Counter> {
         // A router floods frames for a node that it has not located. Every node would forward its own copy.
-        let ours = frame.destination == network.mac;
+        let ours = frame.destination == self.mac;
         match frame.ether_type {
-            ethernet::IPV4 if ours && ipv4::destination(frame.payload) != Some(network.address) => {
-                return Ok(Some((network.side, ipv4::trim(frame.payload))));
+            ethernet::IPV4 if ours && ipv4::destination(frame.payload) != Some(self.address) => {
+                return Ok(Some((self.side, ipv4::trim(frame.payload))));
             }
             ethernet::IPV4 if ours => {}
             ethernet::ARP => {}
+            IPV6 => return Err(Counter::DropIpv6),
             _ => return Err(Counter::DropBadFrame),
         }
         let (source, ether_type, payload) = (frame.source, frame.ether_type, frame.payload.to_vec());
-        link(LinkFrame { side: network.side, source, ether_type, payload });
+        link(LinkFrame { side: self.side, source, ether_type, payload });
         Ok(None)
     }
 }

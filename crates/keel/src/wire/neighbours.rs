@@ -1,16 +1,17 @@
 //! ARP and BFD with the routers.
 
 use std::net::SocketAddrV4;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use keel_io::Socket;
+use keel_io::Inbox;
 use keel_packet::arp::{Arp, Operation};
 use keel_packet::bfd::{Control, Permit, Session};
 use keel_packet::{Mac, ethernet};
 use keel_state::{Side, Time};
 use tracing::info;
 
-use super::{LinkFrame, framing, mac_for};
+use super::{Exit, Ingress, LinkFrame, LinkSocket, framing, mac_for};
 use crate::config::{Network, Router, Wire};
 
 /// How often a router is asked for its Ethernet address while its BFD is down. BFD's own frames carry it after that.
@@ -33,6 +34,7 @@ struct Neighbour {
     side: Side,
     network: Network,
     router: Router,
+    exit: Exit,
     hop: NextHop,
     session: Session,
     ask_at: Time,
@@ -40,7 +42,7 @@ struct Neighbour {
 
 /// The node's dealings with all its routers.
 pub struct Neighbours {
-    socket: Socket,
+    socket: LinkSocket,
     neighbours: Vec<Neighbour>,
     changed: bool,
 }
@@ -51,12 +53,13 @@ fn since_start(now: Time) -> Duration {
 
 impl Neighbours {
     /// Sessions start down, and stay so until they are [permitted](Self::run) to come up.
-    pub fn new(wire: &Wire, socket: Socket) -> Self {
+    pub fn new(wire: &Wire, socket: LinkSocket) -> Self {
         let interval = Duration::from_millis(wire.bfd_interval_ms);
         let neighbour = |(side, network, router): (Side, &Network, &Router)| Neighbour {
             side,
             network: network.clone(),
             router: router.clone(),
+            exit: Exit::to(wire, side, router),
             hop: NextHop::default(),
             session: Session::new(rand::random_range(1..=u32::MAX), interval, wire.bfd_multiplier),
             ask_at: Time::default(),
@@ -64,9 +67,12 @@ impl Neighbours {
         Self { socket, neighbours: wire.routers().map(neighbour).collect(), changed: false }
     }
 
-    /// The socket that the routers' ARP and BFD come to.
-    pub fn socket(&self) -> &Socket {
-        &self.socket
+    /// Takes in what the routers have sent, and returns how many packets among it were meant for a worker.
+    pub fn receive(&mut self, now: Time, inbox: &mut Inbox, ingress: &mut Ingress) -> usize {
+        let mut frames = Vec::new();
+        let strays = self.socket.receive(inbox, ingress, |frame| frames.push(frame));
+        frames.iter().for_each(|frame| self.handle(now, frame));
+        strays
     }
 
     /// Takes in one frame.
@@ -129,28 +135,34 @@ impl Neighbours {
         self.neighbours.iter().map(|neighbour| Time::default() + neighbour.session.deadline()).min()
     }
 
-    /// The tunnel address of each router whose BFD is down.
+    /// Each router whose BFD is down, by its end of the tunnel if there is one.
     pub fn down(&self) -> Vec<SocketAddrV4> {
         self.neighbours
             .iter()
             .filter(|neighbour| !neighbour.hop.up)
-            .map(|neighbour| neighbour.router.tunnel)
+            .map(|Neighbour { router, .. }| router.tunnel.unwrap_or(SocketAddrV4::new(router.address, 0)))
             .collect()
     }
 }
 
+impl AsFd for Neighbours {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
 impl Neighbour {
-    fn send_arp(&self, socket: &Socket, operation: Operation, to: Mac) {
+    fn send_arp(&self, socket: &LinkSocket, operation: Operation, to: Mac) {
         let (sender, target) = (self.network.address, self.router.address);
         let target_mac = if operation == Operation::Reply { to } else { [0; 6] };
         let arp = Arp { operation, sender_mac: mac_for(sender), sender, target_mac, target };
         self.send(socket, to, ethernet::ARP, &arp.to_bytes());
     }
 
-    fn send(&self, socket: &Socket, to: Mac, ether_type: u16, payload: &[u8]) {
+    fn send(&self, socket: &LinkSocket, to: Mac, ether_type: u16, payload: &[u8]) {
         let mut datagram = [&framing(&self.network, to, ether_type), payload].concat();
         datagram.resize(datagram.len().max(keel_packet::vxlan::HEADER_LEN + SHORTEST_FRAME), 0);
         // Both protocols repeat themselves, so a failed send needs no remedy.
-        let _ = socket.send(self.router.tunnel, &datagram, datagram.len());
+        let _ = socket.send(self.exit, &datagram);
     }
 }

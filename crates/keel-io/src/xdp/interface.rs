@@ -1,0 +1,66 @@
+//! What the kernel knows of a network interface. It is asked by `ioctl`, since /sys may show another namespace.
+#![allow(unsafe_code)]
+
+use std::io;
+use std::mem::zeroed;
+use std::net::Ipv4Addr;
+use std::os::fd::AsRawFd;
+
+use socket2::{Domain, Socket, Type};
+
+use super::checked;
+
+const ETHTOOL_GCHANNELS: u32 = 0x3c;
+
+/// `struct ethtool_channels`.
+#[derive(Default)]
+#[repr(C)]
+struct Channels {
+    command: u32,
+    maxima: [u32; 4],
+    receive: u32,
+    send: u32,
+    other: u32,
+    combined: u32,
+}
+
+/// A network interface, as it was when it was found.
+#[derive(Clone, Copy, Debug)]
+pub struct Interface {
+    pub(super) index: u32,
+    /// The largest IP packet that it carries.
+    pub mtu: usize,
+    /// How many queues it receives on.
+    pub receive_queues: usize,
+    /// How many it sends on.
+    pub send_queues: usize,
+}
+
+impl Interface {
+    /// Looks in the calling thread's network namespace.
+    pub fn find(name: &str) -> io::Result<Self> {
+        let index = nix::net::if_::if_nametoindex(name)?;
+        let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+        // SAFETY: zeros are valid for this plain C structure.
+        let mut request: libc::ifreq = unsafe { zeroed() };
+        request.ifr_name.iter_mut().zip(name.bytes()).for_each(|(to, byte)| *to = byte as libc::c_char);
+        // SAFETY: the call writes within `request`, and if it succeeds it has set that field of the union.
+        let mtu = unsafe {
+            checked(libc::ioctl(socket.as_raw_fd(), libc::SIOCGIFMTU as _, &mut request))?;
+            request.ifr_ifru.ifru_mtu as usize
+        };
+        let mut channels = Channels { command: ETHTOOL_GCHANNELS, ..Channels::default() };
+        request.ifr_ifru.ifru_data = (&raw mut channels).cast();
+        // SAFETY: the call writes only `channels`. A driver that cannot answer has one queue, and leaves the zeros.
+        unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCETHTOOL as _, &mut request) };
+        let queues = |own: u32| (own + channels.combined).max(1) as usize;
+        Ok(Self { index, mtu, receive_queues: queues(channels.receive), send_queues: queues(channels.send) })
+    }
+
+    /// The name of the interface on which the kernel has `address`, if there is one.
+    pub fn with_address(address: Ipv4Addr) -> io::Result<Option<String>> {
+        let found = nix::ifaddrs::getifaddrs()?
+            .find(|entry| entry.address.and_then(|any| Some(any.as_sockaddr_in()?.ip())) == Some(address));
+        Ok(found.map(|entry| entry.interface_name))
+    }
+}

@@ -1,0 +1,167 @@
+//! The XDP program. It is two dozen instructions, assembled here so that the build needs no BPF compiler.
+#![allow(unsafe_code)]
+
+use std::io;
+use std::net::Ipv4Addr;
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
+
+use super::{Interface, Receiver, checked};
+
+// From linux/bpf.h.
+const MAP_CREATE: u32 = 0;
+const MAP_UPDATE_ELEM: u32 = 2;
+const PROG_LOAD: u32 = 5;
+const LINK_CREATE: u32 = 28;
+const MAP_TYPE_XSKMAP: u32 = 17;
+const PROG_TYPE_XDP: u32 = 6;
+const ATTACH_TYPE_XDP: u32 = 37;
+const PSEUDO_MAP_FD: u8 = 1;
+const REDIRECT_MAP: u32 = 51;
+const XDP_DROP: u32 = 1;
+const XDP_PASS: u32 = 2;
+
+// Opcodes (RFC 9669). The comparisons with a constant are of 32 bits.
+const LOAD_WORD: u8 = 0x61;
+const LOAD_SHORT: u8 = 0x69;
+const LOAD_WIDE_CONSTANT: u8 = 0x18;
+const SET: u8 = 0xb7;
+const COPY: u8 = 0xbf;
+const ADD: u8 = 0x07;
+const JUMP: u8 = 0x05;
+const JUMP_IF_ABOVE_REGISTER: u8 = 0x2d;
+const JUMP_IF_EQUAL: u8 = 0x16;
+const JUMP_UNLESS_EQUAL: u8 = 0x56;
+const CALL: u8 = 0x85;
+const EXIT: u8 = 0x95;
+
+/// A host on the interface's network that the kernel does not know of.
+#[derive(Clone, Copy, Debug)]
+pub struct Station {
+    /// Its Ethernet address.
+    pub mac: [u8; 6],
+    /// Its IP address.
+    pub address: Ipv4Addr,
+}
+
+/// Where a program runs. The values are the kernel's flags.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// In the kernel's common code, on any interface.
+    Generic = 2,
+    /// In the driver, which is faster, and which zero copy needs.
+    Native = 4,
+}
+
+/// Takes from the kernel the frames that are sent *through* some stations: to the Ethernet address of one, but
+/// neither ARP nor for its IP address. It is attached until this is dropped or the process dies.
+pub struct Program {
+    sockets: OwnedFd,
+    _link: OwnedFd,
+}
+
+impl Program {
+    /// A queue's frames for the stations are dropped until it is [given](Self::direct) a socket.
+    pub fn attach(interface: &Interface, stations: &[Station], mode: Mode) -> io::Result<Self> {
+        let sockets = create(MAP_CREATE, &[MAP_TYPE_XSKMAP, 4, 4, interface.receive_queues as u32])?;
+        let code = assemble(stations, &sockets);
+        let ([code_0, code_1], [licence_0, licence_1]) = (words(&code[0]), words(c"Apache-2.0".as_ptr()));
+        let program =
+            create(PROG_LOAD, &[PROG_TYPE_XDP, code.len() as u32, code_0, code_1, licence_0, licence_1])?;
+        let link = create(
+            LINK_CREATE,
+            &[program.as_raw_fd() as u32, interface.index, ATTACH_TYPE_XDP, mode as u32],
+        )?;
+        Ok(Self { sockets, _link: link })
+    }
+
+    /// Sends the frames of `queue` to the socket that is bound to it.
+    pub fn direct(&self, queue: u32, to: &Receiver) -> io::Result<()> {
+        let socket = to.as_fd().as_raw_fd();
+        let ([key_0, key_1], [value_0, value_1]) = (words(&queue), words(&socket));
+        bpf(MAP_UPDATE_ELEM, &[self.sockets.as_raw_fd() as u32, 0, key_0, key_1, value_0, value_1]).map(drop)
+    }
+}
+
+/// `struct bpf_insn`.
+#[repr(C)]
+struct Op {
+    code: u8,
+    registers: u8,
+    offset: i16,
+    constant: u32,
+}
+
+fn op(code: u8, target: u8, source: u8, offset: i16, constant: u32) -> Op {
+    let registers = if cfg!(target_endian = "little") { source << 4 | target } else { target << 4 | source };
+    Op { code, registers, offset, constant }
+}
+
+fn assemble(stations: &[Station], sockets: &OwnedFd) -> Vec<Op> {
+    // Stand-ins for the offsets of jumps, until their targets are known.
+    const OURS: i16 = -1;
+    const TAKE: i16 = -2;
+    const PASS: i16 = -3;
+    let ether_type = |value: libc::c_int| u32::from((value as u16).to_be());
+    // Register 1 is `struct xdp_md`, which has the frame's start at 0, its end at 4 and its queue at 16.
+    let mut code = vec![
+        op(LOAD_WORD, 2, 1, 0, 0),
+        op(LOAD_WORD, 3, 1, 4, 0),
+        op(COPY, 4, 2, 0, 0),
+        op(ADD, 4, 0, 0, 34),
+        op(JUMP_IF_ABOVE_REGISTER, 4, 3, PASS, 0),
+        op(LOAD_WORD, 3, 2, 0, 0),
+        op(LOAD_SHORT, 4, 2, 4, 0),
+    ];
+    for &Station { mac: [a, b, c, d, e, f], .. } in stations {
+        code.push(op(JUMP_UNLESS_EQUAL, 3, 0, 1, u32::from_ne_bytes([a, b, c, d])));
+        code.push(op(JUMP_IF_EQUAL, 4, 0, OURS, u16::from_ne_bytes([e, f]).into()));
+    }
+    code.push(op(JUMP, 0, 0, PASS, 0));
+    let ours = code.len();
+    code.extend([
+        op(LOAD_SHORT, 3, 2, 12, 0),
+        op(JUMP_IF_EQUAL, 3, 0, PASS, ether_type(libc::ETH_P_ARP)),
+        op(JUMP_UNLESS_EQUAL, 3, 0, TAKE, ether_type(libc::ETH_P_IP)),
+        op(LOAD_WORD, 3, 2, 30, 0),
+    ]);
+    code.extend(stations.iter().map(|to| op(JUMP_IF_EQUAL, 3, 0, PASS, to.address.to_bits().to_be())));
+    let take = code.len();
+    code.extend([
+        op(LOAD_WORD, 2, 1, 16, 0),
+        op(LOAD_WIDE_CONSTANT, 1, PSEUDO_MAP_FD, 0, sockets.as_raw_fd() as u32),
+        op(0, 0, 0, 0, 0),
+        op(SET, 3, 0, 0, XDP_DROP),
+        op(CALL, 0, 0, 0, REDIRECT_MAP),
+        op(EXIT, 0, 0, 0, 0),
+    ]);
+    let pass = code.len();
+    code.extend([op(SET, 0, 0, 0, XDP_PASS), op(EXIT, 0, 0, 0, 0)]);
+    for (at, op) in code.iter_mut().enumerate() {
+        let target = match op.offset {
+            OURS => ours,
+            TAKE => take,
+            PASS => pass,
+            _ => continue,
+        };
+        op.offset = (target - at - 1) as i16;
+    }
+    code
+}
+
+/// A pointer as two words of `union bpf_attr`.
+fn words<T>(pointer: *const T) -> [u32; 2] {
+    let [a, b, c, d, e, f, g, h] = (pointer.expose_provenance() as u64).to_ne_bytes();
+    [[a, b, c, d], [e, f, g, h]].map(u32::from_ne_bytes)
+}
+
+/// `attributes` is the start of `union bpf_attr`. The kernel takes the rest to be zeros.
+fn bpf(command: u32, attributes: &[u32]) -> io::Result<libc::c_long> {
+    // SAFETY: this module's commands only read `attributes` and what it points at, and the kernel checks both.
+    checked(unsafe { libc::syscall(libc::SYS_bpf, command, attributes.as_ptr(), size_of_val(attributes)) })
+}
+
+fn create(command: u32, attributes: &[u32]) -> io::Result<OwnedFd> {
+    let descriptor = bpf(command, attributes)?;
+    // SAFETY: the commands that create something return a new descriptor for it.
+    Ok(unsafe { OwnedFd::from_raw_fd(descriptor as libc::c_int) })
+}

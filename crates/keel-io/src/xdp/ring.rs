@@ -1,0 +1,97 @@
+//! The memory that an AF_XDP socket shares with the kernel.
+#![allow(unsafe_code)]
+
+use std::io;
+use std::marker::PhantomData;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::atomic::{AtomicU32, Ordering};
+
+/// Memory from `mmap`.
+pub(super) struct Mapping {
+    pub start: *mut u8,
+    pub len: usize,
+}
+
+// SAFETY: it is plain memory, and whoever goes through `start` answers for that.
+unsafe impl Send for Mapping {}
+// SAFETY: as above.
+unsafe impl Sync for Mapping {}
+
+impl Mapping {
+    /// Of a socket at an offset, or else of fresh zeros.
+    pub fn new(len: usize, of: Option<(BorrowedFd<'_>, u64)>) -> io::Result<Self> {
+        let (flags, file, offset) = match of {
+            Some((socket, offset)) => (libc::MAP_SHARED, socket.as_raw_fd(), offset as libc::off_t),
+            None => (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1, 0),
+        };
+        let (anywhere, access) = (std::ptr::null_mut(), libc::PROT_READ | libc::PROT_WRITE);
+        // SAFETY: the kernel chooses the address, so nothing that exists is replaced.
+        match unsafe { libc::mmap(anywhere, len, access, flags | libc::MAP_POPULATE, file, offset) } {
+            libc::MAP_FAILED => Err(io::Error::last_os_error()),
+            start => Ok(Self { start: start.cast(), len }),
+        }
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: every reference into the memory borrows from this.
+        unsafe { libc::munmap(self.start.cast(), self.len) };
+    }
+}
+
+/// A queue of `N` entries with the kernel at its other end. We only ever push to it, or only ever pop from it.
+pub(super) struct Ring<T, const N: u32> {
+    memory: Mapping,
+    layout: libc::xdp_ring_offset,
+    entries: PhantomData<T>,
+}
+
+impl<T: Copy, const N: u32> Ring<T, N> {
+    /// The socket must have been told that this ring has `N` entries, and `layout` is its answer.
+    pub fn map(socket: BorrowedFd<'_>, offset: u64, layout: libc::xdp_ring_offset) -> io::Result<Self> {
+        let len = layout.desc as usize + N as usize * size_of::<T>();
+        Ok(Self { memory: Mapping::new(len, Some((socket, offset)))?, layout, entries: PhantomData })
+    }
+
+    /// The entries that have been pushed and not yet popped.
+    pub fn waiting(&self) -> impl ExactSizeIterator<Item = T> {
+        let first = self.counter(self.layout.consumer).load(Ordering::Acquire);
+        let count = self.counter(self.layout.producer).load(Ordering::Acquire).wrapping_sub(first);
+        // SAFETY: the producer wrote these before it moved its counter, and leaves them until they are popped.
+        (0..count).map(move |at| unsafe { self.entry(first.wrapping_add(at)).read() })
+    }
+
+    /// Moves up to `most` entries to `into`.
+    pub fn pop(&mut self, most: usize, into: &mut Vec<T>) {
+        let before = into.len();
+        into.extend(self.waiting().take(most));
+        if into.len() > before {
+            self.counter(self.layout.consumer).fetch_add((into.len() - before) as u32, Ordering::Release);
+        }
+    }
+
+    /// There is always room, since each ring that we push to is as long as there are buffers for it.
+    pub fn push(&mut self, entries: impl Iterator<Item = T>) {
+        let mut next = self.counter(self.layout.producer).load(Ordering::Relaxed);
+        for entry in entries {
+            // SAFETY: the kernel does not read past the producer's counter, which is moved afterwards.
+            unsafe { self.entry(next).write(entry) };
+            next = next.wrapping_add(1);
+        }
+        self.counter(self.layout.producer).store(next, Ordering::Release);
+    }
+
+    fn counter(&self, offset: u64) -> &AtomicU32 {
+        // SAFETY: the kernel keeps an aligned counter at this offset of the mapping, and uses it atomically.
+        unsafe { AtomicU32::from_ptr(self.memory.start.add(offset as usize).cast()) }
+    }
+
+    fn entry(&self, number: u32) -> *mut T {
+        self.memory
+            .start
+            .wrapping_add(self.layout.desc as usize)
+            .cast::<T>()
+            .wrapping_add((number % N) as usize)
+    }
+}

@@ -1,0 +1,60 @@
+//! A packet socket, for the few frames that must not queue behind the many.
+#![allow(unsafe_code)]
+
+use std::io::{self, Read};
+use std::mem::zeroed;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+
+use socket2::{Domain, Socket, Type};
+
+use super::{Interface, Station, checked, set};
+use crate::Instruction;
+use crate::steering::attach;
+
+/// Hears some of the frames that an interface gives to the kernel, and sends frames of its own.
+pub struct Tap(Socket);
+
+impl Tap {
+    /// It hears the frames for which `filter` does not choose 0. While it is open, the card accepts frames for
+    /// `stations` as well as its own.
+    pub fn open(interface: &Interface, stations: &[Station], filter: &[Instruction]) -> io::Result<Self> {
+        // With no protocol it hears nothing until it is bound, and by then it has its filter.
+        let tap = Self(Socket::new(Domain::PACKET, Type::RAW.nonblocking(), None)?);
+        attach(tap.as_fd(), libc::SO_ATTACH_FILTER, filter)?;
+        set(&tap.0, libc::SOL_PACKET, libc::PACKET_IGNORE_OUTGOING, &1)?;
+        for &Station { mac: [a, b, c, d, e, f], .. } in stations {
+            let membership = libc::packet_mreq {
+                mr_ifindex: interface.index as i32,
+                mr_type: libc::PACKET_MR_UNICAST as u16,
+                mr_alen: 6,
+                mr_address: [a, b, c, d, e, f, 0, 0],
+            };
+            set(&tap.0, libc::SOL_PACKET, libc::PACKET_ADD_MEMBERSHIP, &membership)?;
+        }
+        // SAFETY: zeros are valid for this plain C structure.
+        let mut address: libc::sockaddr_ll = unsafe { zeroed() };
+        (address.sll_family, address.sll_ifindex) = (libc::AF_PACKET as u16, interface.index as i32);
+        address.sll_protocol = (libc::ETH_P_ALL as u16).to_be();
+        // SAFETY: the call only reads `address`, which is as long as it is told.
+        checked(unsafe {
+            libc::bind(tap.0.as_raw_fd(), (&raw const address).cast(), size_of_val(&address) as u32)
+        })?;
+        Ok(tap)
+    }
+
+    /// As much of the next frame as fits in `buffer`, if one is waiting.
+    pub fn receive<'a>(&self, buffer: &'a mut [u8]) -> Option<&'a [u8]> {
+        (&self.0).read(buffer).ok().map(|len| &buffer[..len])
+    }
+
+    /// Sends one frame.
+    pub fn send(&self, frame: &[u8]) -> io::Result<()> {
+        self.0.send(frame).map(drop)
+    }
+}
+
+impl AsFd for Tap {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}

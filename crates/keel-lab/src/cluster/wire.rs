@@ -1,0 +1,98 @@
+//! The two wires between the routers and the nodes.
+//!
+//! For AF_XDP there is a third bridge. Each router has a veth on it in place of its tunnel, and each node has one
+//! for each side. So `--set wire.outside.interface=inside` puts both sides on one, with no other change.
+
+use std::net::Ipv4Addr;
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+use toml::{Table, Value};
+
+use super::Cluster;
+use crate::addresses::{Side, mac};
+use crate::system::{Namespace, command};
+
+const BRIDGE: &str = "xdp";
+const MTU: u32 = 1500;
+/// Of a node's interface. It is also the most workers that a node can have.
+const QUEUES: usize = 4;
+
+/// What carries packets between the routers and the nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+pub enum Wire {
+    /// Frames in UDP
+    #[default]
+    Vxlan,
+    /// Bare frames on veth, through AF_XDP
+    Xdp,
+}
+
+/// The switch's end of a node's interface for one side.
+pub fn xdp_port(side: Side, node: usize) -> String {
+    format!("{}{node}", side.name())
+}
+
+/// Turns a node's configuration from VXLAN to its interfaces.
+pub(super) fn use_interfaces(config: &mut Table) -> Result<()> {
+    let wire = config["wire"].as_table_mut().context("no [wire]")?;
+    wire.remove("listen");
+    wire.insert("mtu".into(), MTU.into());
+    for side in Side::ALL {
+        let network = wire[side.name()].as_table_mut().context("no side")?;
+        network.remove("vni");
+        network.insert("interface".into(), side.name().into());
+        let routers = network["routers"].as_array_mut().context("no routers")?;
+        routers.iter_mut().filter_map(Value::as_table_mut).for_each(|router| _ = router.remove("tunnel"));
+    }
+    Ok(())
+}
+
+impl Cluster {
+    /// Its wire.
+    pub fn wire(&self) -> Wire {
+        self.manifest.wire
+    }
+
+    /// Makes the bridge, and gives each node an interface for each side, named after the side.
+    pub(super) fn plug_interfaces(&self) -> Result<()> {
+        let switch = self.switch().namespace();
+        switch.ip(&format!("link add name {BRIDGE} up type bridge mcast_snooping 0"))?;
+        for node in 0..self.nodes() {
+            let namespace = self.node_namespace(node);
+            // Both interfaces hear each request, and the kernel would answer on both.
+            namespace.sysctl(&[("ipv4/conf/all/arp_ignore", 1)])?;
+            for side in Side::ALL {
+                self.add_veth(&xdp_port(side, node), &namespace, side.name(), side.node(node), QUEUES)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a router the interface that its tunnel would have been.
+    pub(crate) fn plug_router(&self, router: &Namespace, side: Side, address: Ipv4Addr) -> Result<()> {
+        self.add_veth(side.name(), router, "overlay", address, 1)?;
+        router.ip(&format!("address add {address}/{} dev overlay", side.overlay().prefix_len()))?;
+        // As on the tunnel: a veth would pass on frames of 64 KB with incomplete checksums.
+        router.run(command("ethtool").args(["--offload", "overlay", "tx", "off"])).map(drop)
+    }
+
+    fn add_veth(
+        &self,
+        port: &str,
+        to: &Namespace,
+        name: &str,
+        address: Ipv4Addr,
+        queues: usize,
+    ) -> Result<()> {
+        let shape = format!("mtu {MTU} numtxqueues {queues} numrxqueues {queues}");
+        self.switch().namespace().ip(&format!(
+            "link add name {port} {shape} type veth peer name {name} {shape} address {} netns {}
+             link set dev {port} master {BRIDGE} up",
+            mac(address),
+            to.name(),
+        ))?;
+        to.ip(&format!("link set dev {name} up")).map(drop)
+    }
+}

@@ -1,0 +1,206 @@
+//! The AF_XDP wire: the faults of `node_faults`, and what only real interfaces have.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use keel_lab::addresses::Side;
+use keel_lab::cluster::{Setting, Wire, xdp_port};
+use keel_lab::system::{Namespace, command, wait};
+use keel_lab::{Cluster, Spec};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use toml::Table;
+
+use crate::node_faults::{Step, strike_each_node_of};
+use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+use crate::support::sockets::{TcpFlow, UdpFlow, deliver, receive};
+use crate::support::{QUIET, TestLab, server, spec, subscriber};
+
+const ONE_INTERFACE: &str = "wire.outside.interface=inside";
+
+fn up(settings: &[&str]) -> Result<TestLab> {
+    TestLab::of(&Spec { wire: Wire::Xdp, ..spec(3, settings)? })
+}
+
+fn strike_each_node(settings: &[&str], faults: &[Step], repair: Step) -> Result<()> {
+    strike_each_node_of(&up(settings)?, faults, repair)
+}
+
+#[test]
+fn flows_survive_kill_and_restart() -> Result<()> {
+    strike_each_node(&[], &[Cluster::kill], Cluster::restart)
+}
+
+#[test]
+fn flows_survive_pause_and_resume() -> Result<()> {
+    strike_each_node(&[], &[Cluster::pause], Cluster::resume)
+}
+
+#[test]
+fn flows_survive_isolate_and_heal() -> Result<()> {
+    strike_each_node(&[], &[Cluster::isolate], Cluster::heal)
+}
+
+#[test]
+fn flows_survive_a_cut_and_heal() -> Result<()> {
+    strike_each_node(&[], &[Cluster::cut], Cluster::heal)
+}
+
+#[test]
+fn flows_survive_a_cut_and_then_a_kill() -> Result<()> {
+    strike_each_node(&[], &[Cluster::cut, Cluster::kill], Cluster::restart)
+}
+
+/// The new process finds the old one's queues still busy.
+#[test]
+fn flows_survive_a_restart_with_no_warning() -> Result<()> {
+    strike_each_node(&[], &[], Cluster::restart)
+}
+
+/// Three workers share four queues unevenly.
+#[test]
+fn flows_survive_kills_with_several_workers_on_each_node() -> Result<()> {
+    strike_each_node(&["node.workers=3"], &[Cluster::kill], Cluster::restart)
+}
+
+#[test]
+fn flows_survive_kills_with_both_sides_on_one_interface() -> Result<()> {
+    strike_each_node(&[ONE_INTERFACE, "node.workers=2"], &[Cluster::kill], Cluster::restart)
+}
+
+#[test]
+fn the_kernel_keeps_its_own_traffic_and_the_program_ends_with_the_node() -> Result<()> {
+    let lab = up(&[ONE_INTERFACE])?;
+    let (node, router) = (lab.cluster().node_namespace(0), lab.router(Side::Inside));
+    let traffic = start_load(&lab)?;
+    let host = SocketAddrV4::new(Ipv4Addr::new(203, 0, 113, 120), 179);
+    node.ip(&format!("address add {}/25 dev inside", host.ip()))?;
+    add_ipv6(&node, "inside", "2001:db8::2")?;
+    add_ipv6(&router, "overlay", "2001:db8::1")?;
+    let (near, far) = (bind(&router, "203.0.113.1:179")?, bind(&node, &host.to_string())?);
+    let from = deliver(&near, host, &far)?;
+    deliver(&far, from, &near)?;
+    wait::until("IPv6", || router.run(command("ping").args(["-c1", "-W1", "2001:db8::2"])))?;
+    assert!(node.ip("link show dev inside")?.contains("prog/xdp"), "Keel was not on the interface");
+    assert_eq!(lab.counter("drop_ipv6")?, 0, "the kernel's IPv6 came to Keel");
+
+    router.ip(&format!("neighbour add 2001:db8::3 lladdr {} dev overlay", mac_of(&router, 0)?))?;
+    let sender = bind(&router, "[2001:db8::1]:0")?;
+    lab.expect_counted("drop_ipv6", || Ok(sender.send_to(b"?", "[2001:db8::3]:9").map(drop)?))?;
+    expect_service(&traffic)?;
+    expect_promises_kept(&lab, traffic)?;
+
+    lab.cluster().kill(0)?;
+    wait::until("the program to go", || {
+        ensure!(!node.ip("link show dev inside")?.contains("prog/xdp"), "it is still attached");
+        Ok(())
+    })
+}
+
+#[test]
+fn frames_are_taken_only_from_routers() -> Result<()> {
+    let lab = up(&[])?;
+    let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 53))?;
+    let impostor = lab.cluster().node_namespace(1);
+    impostor.ip(&format!(
+        "address add {}/32 dev inside
+         route add {remote} dev inside
+         neighbour add {remote} lladdr {} dev inside",
+        flow.inside.ip(),
+        mac_of(&lab.router(Side::Inside), 0)?,
+        remote = flow.remote.ip(),
+    ))?;
+    let socket = bind(&impostor, &flow.inside.to_string())?;
+    lab.expect_counted("drop_unknown_router", || Ok(socket.send_to(b"impostor", flow.remote).map(drop)?))?;
+    assert_eq!(receive(&flow.server, b"impostor"), None);
+    flow.expect_alive()
+}
+
+/// Rule 10. The route stays on the paused node, so the packets wait in its queues.
+#[test]
+fn what_queues_up_in_a_pause_is_dropped() -> Result<()> {
+    let lab = up(&[])?;
+    let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 53))?;
+    // Another node owns the flow, so nothing but their age stops these packets.
+    let node = (lab.owner_of(flow.inside)? + 1) % 3;
+    lab.router(Side::Inside).ip(&format!(
+        "route add {} via {}",
+        flow.remote.ip(),
+        Side::Inside.node(node)
+    ))?;
+    flow.expect_alive()?;
+    lab.cluster().pause(node)?;
+    (0..1000).try_for_each(|_| flow.client.send_to(b"stale", flow.remote).map(drop))?;
+    wait::sleep(QUIET)?;
+    lab.cluster().resume(node)?;
+    lab.wait_until_settled()?;
+    assert_eq!(receive(&flow.server, b"stale"), None);
+    assert!(lab.counter("drop_queued_in_stall")? > 0, "the packets never reached the node");
+    flow.expect_alive()
+}
+
+/// A veth refuses native XDP when its peer's frames may be larger than a page.
+#[test]
+fn generic_xdp_stands_in_for_native() -> Result<()> {
+    let lab = up(&[])?;
+    lab.expect_logged(0, "inside has 4 queues on native XDP, in copy mode")?;
+    let flow = TcpFlow::open(&lab, subscriber(1, 5000), server(1, 80))?;
+    for node in 0..3 {
+        lab.cluster().stop(node)?;
+        lab.cluster()
+            .switch()
+            .namespace()
+            .ip(&format!("link set {} mtu 9000", xdp_port(Side::Inside, node)))?;
+        lab.cluster().start_stopped(node)?;
+        lab.expect_logged(node, "inside has 4 queues on generic XDP, in copy mode")?;
+        lab.wait_until_settled()?;
+    }
+    flow.exchange()?;
+    (2..20).try_for_each(|host| UdpFlow::open(&lab, subscriber(host, 5000), server(host, 53)).map(drop))
+}
+
+#[test]
+fn a_mistake_is_named() -> Result<()> {
+    let lab = up(&[])?;
+    let (cluster, node) = (lab.cluster(), lab.cluster().node_namespace(0));
+    let expect_refusal = |wrapper: &[&str], setting: &str, words: &str| {
+        let mut config: Table = fs::read_to_string(cluster.config_file(0))?.parse()?;
+        setting.parse::<Setting>()?.apply(&mut config)?;
+        let file = cluster.site().path("spoiled.toml");
+        fs::write(&file, config.to_string())?;
+        let mut keel = command("timeout");
+        keel.arg("60").args(wrapper).arg(spec(3, &[])?.keel).args(["node", "--config"]).arg(file);
+        let error = format!("{:#}", node.run(&mut keel).err().context("the node started")?);
+        ensure!(error.contains(words), "with {setting} it should say {words:?}: {error}");
+        Ok(())
+    };
+    expect_refusal(&[], "node.port=7500", "another program has XDP on it")?;
+    kill(Pid::from_raw(cluster.node_daemon(0).pid().context("no node")?.cast_signed()), Signal::SIGKILL)?;
+    cluster.wait_until_protected_without(0)?;
+    expect_refusal(&[], "wire.inside.interface=eth9", "`wire.inside.interface` is \"eth9\"")?;
+    expect_refusal(&[], "wire.inside.interface=wire", "wire has an MTU of 9000")?;
+    expect_refusal(&[], "wire.mtu=2000", "`wire.mtu` is 2000")?;
+    expect_refusal(&[], "node.workers=5", "inside has 4 queues")?;
+    expect_refusal(&[], "wire.inside.address=198.51.100.10", "this host has on wire")?;
+    expect_refusal(&["setpriv", "--bounding-set=-all"], "node.workers=1", "CAP_BPF")
+}
+
+fn bind(namespace: &Namespace, address: &str) -> Result<UdpSocket> {
+    let socket = namespace.enter(|| Ok(UdpSocket::bind(address)?))?;
+    socket.set_read_timeout(Some(Duration::from_millis(200)))?;
+    Ok(socket)
+}
+
+fn add_ipv6(namespace: &Namespace, interface: &str, address: &str) -> Result<()> {
+    namespace.enter(|| Ok(fs::write(format!("/proc/sys/net/ipv6/conf/{interface}/disable_ipv6"), "0")?))?;
+    namespace.ip(&format!("address add {address}/64 dev {interface} nodad")).map(drop)
+}
+
+/// What the inside router has learnt by ARP.
+fn mac_of(router: &Namespace, node: usize) -> Result<String> {
+    let entry = router.ip(&format!("neighbour show {}", Side::Inside.node(node)))?;
+    let mac = entry.split(' ').skip_while(|&word| word != "lladdr").nth(1);
+    Ok(mac.context("the router does not know the node")?.to_owned())
+}

@@ -1,0 +1,171 @@
+//! Where the two wires differ. Each call here handles a whole read or a whole train, so the choice between them
+//! costs nothing for each packet.
+
+use std::io;
+use std::net::SocketAddrV4;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use keel_io::xdp::Sender;
+use keel_io::{Inbox, Outbox, Socket};
+use keel_packet::vxlan;
+use keel_state::{Side, Tally, Time};
+
+use super::xdp::{self, Queues, Taps};
+use super::{Ingress, LinkFrame};
+use crate::Counter;
+use crate::config::{Router, Wire};
+
+/// The way to a router.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Exit {
+    /// To the far end of a tunnel.
+    Tunnel(SocketAddrV4),
+    /// Through the interface of this number.
+    Interface(usize),
+}
+
+impl Exit {
+    /// The one that leads to `router`.
+    pub fn to(wire: &Wire, side: Side, router: &Router) -> Self {
+        router.tunnel.map_or(Self::Interface(xdp::interface_number(wire, side)), Self::Tunnel)
+    }
+}
+
+/// A worker's share of the wire.
+pub struct Port {
+    /// Where it reads.
+    pub inlet: Inlet,
+    /// Where it sends.
+    pub outlet: Outlet,
+}
+
+/// Where a worker reads the routers' frames.
+pub enum Inlet {
+    /// One of the sockets that share `wire.listen`.
+    Vxlan(Socket),
+    /// Some of each interface's queues. They have buffers of their own, and leave the inbox alone.
+    Xdp(Queues),
+}
+
+impl Inlet {
+    /// Replaces what was last received with what is waiting, and returns whether more may be.
+    pub fn receive(&mut self, inbox: &mut Inbox) -> bool {
+        match self {
+            Self::Vxlan(socket) => socket.receive(inbox),
+            Self::Xdp(queues) => queues.receive(),
+        }
+    }
+
+    /// Whether nothing was received.
+    pub fn is_empty(&self, inbox: &Inbox) -> bool {
+        match self {
+            Self::Vxlan(_) => inbox.is_empty(),
+            Self::Xdp(queues) => queues.frames().next().is_none(),
+        }
+    }
+
+    /// How many frames were received.
+    pub fn count(&self, inbox: &mut Inbox) -> usize {
+        match self {
+            Self::Vxlan(_) => inbox.trains().map(|train| train.datagrams.len()).sum(),
+            Self::Xdp(queues) => queues.frames().count(),
+        }
+    }
+
+    /// What [`Ingress::packets`] makes of them.
+    #[inline]
+    pub fn packets<'a>(
+        &'a self,
+        inbox: &'a mut Inbox,
+        ingress: &mut Ingress,
+        link: impl FnMut(LinkFrame),
+    ) -> Vec<(Side, &'a [u8])> {
+        match self {
+            Self::Vxlan(_) => ingress.packets(inbox.trains(), link),
+            Self::Xdp(queues) => ingress.packets_in_frames(queues.frames(), link),
+        }
+    }
+}
+
+impl AsFd for Inlet {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        match self {
+            Self::Vxlan(socket) => socket.as_fd(),
+            Self::Xdp(queues) => queues.as_fd(),
+        }
+    }
+}
+
+/// Where a worker sends its frames.
+pub enum Outlet {
+    /// The inlet's socket.
+    Vxlan(Socket),
+    /// One queue of each interface.
+    Xdp(Vec<Sender>),
+}
+
+impl Outlet {
+    /// Empties `outbox`, and counts what became of its frames. Rule 10: none is sent after `stale_at`.
+    pub fn send(&mut self, outbox: &mut Outbox, to: Exit, stale_at: Time, tally: &mut Tally<Counter>) {
+        match (self, to) {
+            (Self::Vxlan(socket), Exit::Tunnel(to)) => {
+                let frames = outbox.frames();
+                let outcome = if crate::now() > stale_at {
+                    Counter::DropStaleAtWire
+                } else if outbox.send(socket, to).is_err() {
+                    Counter::DropSendFailed
+                } else {
+                    Counter::PacketsOut
+                };
+                tally.add(outcome, frames);
+            }
+            (Self::Xdp(senders), Exit::Interface(at)) => xdp::send(&mut senders[at], outbox, stale_at, tally),
+            _ => unreachable!("a checked configuration has one kind of wire"),
+        }
+        outbox.clear();
+    }
+}
+
+/// Where ARP and BFD come and go.
+pub enum LinkSocket {
+    /// The socket of `wire.listen` that they are steered to.
+    Vxlan(Socket),
+    /// A packet socket on each interface.
+    Xdp(Taps),
+}
+
+impl LinkSocket {
+    /// Gives `link` the frames that are waiting, and returns how many others were among them.
+    pub(super) fn receive(
+        &self,
+        inbox: &mut Inbox,
+        ingress: &mut Ingress,
+        link: impl FnMut(LinkFrame),
+    ) -> usize {
+        match self {
+            Self::Vxlan(socket) => {
+                socket.receive(inbox);
+                ingress.packets(inbox.trains(), link).len()
+            }
+            Self::Xdp(taps) => taps.receive(ingress, link),
+        }
+    }
+
+    /// `datagram` starts with its [framing](super::framing).
+    pub(super) fn send(&self, to: Exit, datagram: &[u8]) -> io::Result<()> {
+        match (self, to) {
+            (Self::Vxlan(socket), Exit::Tunnel(to)) => socket.send(to, datagram, datagram.len()),
+            (Self::Xdp(taps), Exit::Interface(at)) => taps.send(at, &datagram[vxlan::HEADER_LEN..]),
+            _ => unreachable!("a checked configuration has one kind of wire"),
+        }
+    }
+}
+
+impl AsFd for LinkSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        match self {
+            Self::Vxlan(socket) => socket.as_fd(),
+            Self::Xdp(taps) => taps.as_fd(),
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Takes hold of the interfaces, or says why it cannot.
+
+use std::io::{self, ErrorKind};
+use std::net::{TcpListener, UdpSocket};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use keel_io::xdp::{self, Interface, MAX_MTU, Mode, Program, Receiver, Sender, Station, Tap};
+use keel_io::{Instruction, Watch};
+use keel_packet::ethernet;
+use tracing::{info, warn};
+
+use super::{LINK_FRAME_BYTES, Queues, Taps};
+use crate::config::{Config, Network, Wire};
+use crate::wire::{Inlet, LinkSocket, Outlet, Port, mac_for};
+
+/// The kernel frees a dead process's queues in the background, so a quick restart finds them busy.
+const BUSY_FOR: Duration = Duration::from_secs(5);
+const TRY_AGAIN: Duration = Duration::from_millis(20);
+
+/// A killed process keeps its ports while the kernel closes its AF_XDP sockets, one grace period at a time. This
+/// waits for that, and leaves a port that stays taken to be reported by whoever binds it.
+pub fn wait_for_last_run(config: &Config) {
+    if config.wire.listen.is_none() {
+        let _ =
+            patiently(|| UdpSocket::bind(config.address()).and_then(|_| TcpListener::bind(config.address())));
+    }
+}
+
+/// Worker `w` of `n` reads queues `w`, `w + n` and so on of each interface, and sends on queue `w`.
+pub(in crate::wire) fn bind(wire: &Wire, workers: usize) -> Result<(Vec<Port>, LinkSocket)> {
+    let (mut taps, mut programs) = (Vec::new(), Vec::new());
+    let mut shares: Vec<(Vec<Receiver>, Vec<usize>, Vec<Sender>)> =
+        (0..workers).map(|_| Default::default()).collect();
+    let sides = [("wire.inside", &wire.inside), ("wire.outside", &wire.outside)];
+    sides.iter().try_for_each(|(section, network)| check_address(section, network))?;
+    for (number, sides) in sides.chunk_by(|one, other| one.1.interface == other.1.interface).enumerate() {
+        let (section, name) = (sides[0].0, sides[0].1.interface.as_deref().expect("the file was checked"));
+        let interface = find(section, name, wire.mtu, workers)?;
+        let station =
+            |(_, side): &(_, &Network)| Station { mac: mac_for(side.address), address: side.address };
+        let stations: Vec<_> = sides.iter().map(station).collect();
+        let explain = |error| explain(name, error);
+        taps.push(Tap::open(&interface, &stations, &link_filter(wire)).map_err(explain)?);
+        let (program, mode) = attach(name, &interface, &stations).map_err(explain)?;
+        let mut zero_copy = true;
+        for queue in 0..interface.receive_queues {
+            let (receiver, sender) =
+                patiently(|| xdp::open(&interface, queue as u32, mode)).map_err(explain)?;
+            program.direct(queue as u32, &receiver).map_err(explain)?;
+            zero_copy &= sender.is_zero_copy();
+            let (receivers, interfaces, senders) = &mut shares[queue % workers];
+            receivers.push(receiver);
+            interfaces.push(number);
+            senders.extend((queue < workers).then_some(sender));
+        }
+        programs.push(program);
+        info!(
+            "{name} has {} queues on {} XDP, {}",
+            interface.receive_queues,
+            if mode == Mode::Native { "native" } else { "generic" },
+            if zero_copy { "with zero copy" } else { "in copy mode" }
+        );
+    }
+    let mut ports = Vec::new();
+    for (receivers, interfaces, senders) in shares {
+        let queues = Queues { watch: Watch::new(&receivers)?, receivers, interfaces };
+        ports.push(Port { inlet: Inlet::Xdp(queues), outlet: Outlet::Xdp(senders) });
+    }
+    Ok((ports, LinkSocket::Xdp(Taps { watch: Watch::new(&taps)?, taps, _programs: programs })))
+}
+
+/// The kernel would answer ARP for it too, and draw the packets to itself.
+fn check_address(section: &str, network: &Network) -> Result<()> {
+    match Interface::with_address(network.address)? {
+        Some(name) => bail!(
+            "`{section}.address` is {}, which this host has on {name}; give Keel an address of its own",
+            network.address
+        ),
+        None => Ok(()),
+    }
+}
+
+fn find(section: &str, name: &str, wire_mtu: usize, workers: usize) -> Result<Interface> {
+    let interface = Interface::find(name)
+        .with_context(|| format!("`{section}.interface` is {name:?}; name one that `ip link` lists"))?;
+    let (mtu, queues) = (interface.mtu, interface.receive_queues.min(interface.send_queues));
+    ensure!(
+        mtu <= MAX_MTU,
+        "{name} has an MTU of {mtu}, and the most on AF_XDP is {MAX_MTU}; run `ip link set {name} mtu {wire_mtu}`"
+    );
+    ensure!(wire_mtu <= mtu, "`wire.mtu` is {wire_mtu}, but {name} has an MTU of {mtu}; make them agree");
+    ensure!(
+        workers <= queues,
+        "`node.workers` is {workers}, but {name} has {queues} queues and each worker needs its own; lower it, or add \
+         queues with `ethtool -L {name}`"
+    );
+    Ok(interface)
+}
+
+fn attach(name: &str, interface: &Interface, stations: &[Station]) -> io::Result<(Program, Mode)> {
+    let attach =
+        |mode| patiently(|| Program::attach(interface, stations, mode)).map(|program| (program, mode));
+    attach(Mode::Native).or_else(|error| {
+        if is_busy(&error) || error.kind() == ErrorKind::PermissionDenied {
+            return Err(error);
+        }
+        warn!("the driver of {name} refuses XDP ({error}), so the kernel runs it, which is slower");
+        attach(Mode::Generic)
+    })
+}
+
+/// Keeps ARP about the node's addresses, and what a neighbour sends to them. Only a neighbour's packet can have a
+/// TTL of 255 (RFC 5881, 5), so nobody beyond the routers can flood the pulse thread.
+fn link_filter(wire: &Wire) -> [Instruction; 14] {
+    use Instruction::{Byte, Choose, Short, SkipIfEqual, Word};
+    let (inside, outside) = (wire.inside.address.into(), wire.outside.address.into());
+    let payload = ethernet::HEADER_LEN as u32;
+    [
+        Short(payload - 2),
+        SkipIfEqual(ethernet::ARP.into(), 7),
+        // IPv4's destination, and its TTL.
+        Word(payload + 16),
+        SkipIfEqual(inside, 2),
+        SkipIfEqual(outside, 1),
+        Choose(0),
+        Byte(payload + 8),
+        SkipIfEqual(255, 5),
+        Choose(0),
+        // ARP's target.
+        Word(payload + 24),
+        SkipIfEqual(inside, 2),
+        SkipIfEqual(outside, 1),
+        Choose(0),
+        Choose(LINK_FRAME_BYTES as u32),
+    ]
+}
+
+fn is_busy(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::ResourceBusy | ErrorKind::AlreadyExists | ErrorKind::AddrInUse)
+}
+
+fn patiently<T>(mut attempt: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    let start = Instant::now();
+    loop {
+        match attempt() {
+            Err(error) if is_busy(&error) && start.elapsed() < BUSY_FOR => std::thread::sleep(TRY_AGAIN),
+            result => return result,
+        }
+    }
+}
+
+fn explain(name: &str, error: io::Error) -> anyhow::Error {
+    let remedy = if is_busy(&error) {
+        "another program has XDP on it, as `ip link` shows; stop that one"
+    } else {
+        "it takes Linux 5.9 or later, and root or else CAP_NET_ADMIN, CAP_NET_RAW, CAP_BPF and CAP_IPC_LOCK"
+    };
+    anyhow!("cannot use AF_XDP on {name} ({error}); {remedy}")
+}

@@ -1,0 +1,106 @@
+//! The AF_XDP wire: bare frames on real interfaces.
+//!
+//! On each side the node is a station of its own beside the kernel, with its own Ethernet and IP addresses. What is
+//! sent through it goes to the workers' [`Queues`]. All else goes to the kernel, which ignores the node's ARP and
+//! BFD, and there the pulse thread's [`Taps`] hear them.
+
+mod bind;
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use keel_io::xdp::{BURST, Program, Receiver, Sender, Tap};
+use keel_io::{Outbox, Watch};
+use keel_packet::{ipv4, vxlan};
+use keel_state::{Side, Tally, Time};
+
+pub(super) use self::bind::bind;
+pub use self::bind::wait_for_last_run;
+use super::{FRAMING, Ingress, LinkFrame};
+use crate::Counter;
+use crate::config::Wire;
+
+/// Of one tap in one round: a limit under a flood.
+const TAP_READS: usize = 64;
+/// Enough for ARP and for BFD.
+const LINK_FRAME_BYTES: usize = 256;
+
+/// The inside's interface is number 0, and the outside's is 1 unless it is the same one.
+pub(super) fn interface_number(wire: &Wire, side: Side) -> usize {
+    usize::from(side == Side::Outside && wire.inside.interface != wire.outside.interface)
+}
+
+/// The queues that one worker reads.
+pub struct Queues {
+    receivers: Vec<Receiver>,
+    /// The number of each one's interface.
+    interfaces: Vec<usize>,
+    watch: Watch,
+}
+
+impl Queues {
+    pub(super) fn receive(&mut self) -> bool {
+        self.receivers.iter_mut().fold(false, |more, receiver| more | receiver.receive())
+    }
+
+    pub(super) fn frames(&self) -> impl Iterator<Item = (usize, &[u8])> {
+        let queues = self.interfaces.iter().zip(&self.receivers);
+        queues.flat_map(|(&interface, receiver)| receiver.frames().map(move |frame| (interface, frame)))
+    }
+}
+
+impl AsFd for Queues {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.watch.as_fd()
+    }
+}
+
+/// Sends a train's frames, without their VXLAN headers and their padding.
+pub(super) fn send(sender: &mut Sender, outbox: &Outbox, stale_at: Time, tally: &mut Tally<Counter>) {
+    let (mut datagrams, mut left) = (outbox.padded(), outbox.frames());
+    while left > 0 {
+        let burst = left.min(BURST);
+        for datagram in datagrams.by_ref().take(burst) {
+            sender.stage(&datagram[vxlan::HEADER_LEN..FRAMING + ipv4::trim(&datagram[FRAMING..]).len()]);
+        }
+        // Each burst is a system call of its own, and the node may have stalled since the last.
+        if crate::now() > stale_at {
+            sender.discard();
+            return tally.add(Counter::DropStaleAtWire, left);
+        }
+        let sent = sender.send();
+        tally.add(Counter::PacketsOut, sent);
+        tally.add(Counter::DropSendFailed, burst - sent);
+        left -= burst;
+    }
+}
+
+/// A tap on each interface, by its number. The interfaces' programs are attached for as long as this lives.
+pub struct Taps {
+    taps: Vec<Tap>,
+    watch: Watch,
+    _programs: Vec<Program>,
+}
+
+impl Taps {
+    pub(super) fn receive(&self, ingress: &mut Ingress, mut link: impl FnMut(LinkFrame)) -> usize {
+        let (mut buffer, mut strays) = ([0; LINK_FRAME_BYTES], 0);
+        for (interface, tap) in self.taps.iter().enumerate() {
+            for _ in 0..TAP_READS {
+                let Some(frame) = tap.receive(&mut buffer) else { break };
+                strays += ingress.packets_in_frames([(interface, frame)].into_iter(), &mut link).len();
+            }
+        }
+        strays
+    }
+
+    pub(super) fn send(&self, interface: usize, frame: &[u8]) -> io::Result<()> {
+        self.taps[interface].send(frame)
+    }
+}
+
+impl AsFd for Taps {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.watch.as_fd()
+    }
+}
