@@ -1,10 +1,10 @@
 //! The AF_XDP wire: the faults of `node_faults`, and what only real interfaces have.
 
-use std::fs;
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use keel_lab::addresses::Side;
 use keel_lab::cluster::{Setting, Wire, xdp_port};
 use keel_lab::system::{Namespace, command, wait};
@@ -53,7 +53,7 @@ fn flows_survive_a_cut_and_then_a_kill() -> Result<()> {
     strike_each_node(&[], &[Cluster::cut, Cluster::kill], Cluster::restart)
 }
 
-/// The new process finds the old one's queues still busy.
+/// The new process may find the old one's queues still busy.
 #[test]
 fn flows_survive_a_restart_with_no_warning() -> Result<()> {
     strike_each_node(&[], &[], Cluster::restart)
@@ -139,6 +139,64 @@ fn what_queues_up_in_a_pause_is_dropped() -> Result<()> {
     assert_eq!(receive(&flow.server, b"stale"), None);
     assert!(lab.counter("drop_queued_in_stall")? > 0, "the packets never reached the node");
     flow.expect_alive()
+}
+
+/// Rule 10 again: the kernel leaves these frames in the socket's ring, and sends them when the link is back.
+#[test]
+fn what_a_dead_link_did_not_send_never_leaves() -> Result<()> {
+    let lab = up(&[])?;
+    let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 53))?;
+    let owner = lab.cluster().node_namespace(lab.owner_of(flow.inside)?);
+    owner.ip("link set outside down")?;
+    lab.expect_counted("drop_send_failed", || Ok(flow.client.send_to(b"stale", flow.remote).map(drop)?))?;
+    wait::sleep(QUIET)?;
+    owner.ip("link set outside up")?;
+    let mut first = [0; 5];
+    wait::until("the link to carry packets again", || {
+        flow.client.send_to(b"fresh", flow.remote)?;
+        Ok(flow.server.recv(&mut first)?)
+    })?;
+    assert_eq!(&first, b"fresh");
+    flow.expect_alive()
+}
+
+/// Long rounds limit what a worker takes from one queue, however fast the machine, and BFD is made to share it.
+#[test]
+fn a_flood_is_shed_and_does_not_look_like_death() -> Result<()> {
+    const TRAIN: usize = 64;
+    let lab = up(&["node.round_us=5000"])?;
+    for node in 0..3 {
+        let port = xdp_port(Side::Inside, node);
+        lab.cluster().switch().namespace().run(command("ethtool").args(["-L", &port, "tx", "1"]))?;
+    }
+    let traffic = start_load(&lab)?;
+    let failovers = lab.cluster().status()?.failovers;
+    let socket = lab.host(Side::Inside).enter(|| Ok(keel_io::Socket::bind(subscriber(1, 5000), 1 << 20)?))?;
+    lab.router(Side::Outside).ip(&format!("route add blackhole {}", server(200, 9).ip()))?;
+    let flood = || {
+        let start = Instant::now();
+        let trains = (0..).take_while(|_| start.elapsed() < Duration::from_secs(3));
+        trains.filter(|_| socket.send(server(200, 9), &[0; TRAIN], 1).is_ok()).count() * TRAIN
+    };
+    for threads in [1, 2, 4, 8] {
+        let before = lab.counter("packets_out")?;
+        let offered: usize = thread::scope(|scope| {
+            let floods: Vec<_> = (0..threads).map(|_| scope.spawn(flood)).collect();
+            floods.into_iter().map(|flood| flood.join().expect("a flood does not panic")).sum()
+        });
+        let carried = lab.counter("packets_out")? - before;
+        println!("{threads} threads offered {offered} packets, and {carried} were carried");
+        assert!(carried > 0, "an overloaded cluster must still forward");
+        if offered as u64 >= 2 * carried {
+            expect_service(&traffic)?;
+            assert_eq!(lab.wait_until_settled()?.failovers, failovers, "load was taken for a failure");
+            for node in 0..3 {
+                assert!(!lab.cluster().node_daemon(node).log().contains("BFD is down"), "on node {node}");
+            }
+            return expect_promises_kept(&lab, traffic);
+        }
+    }
+    bail!("the cluster could not be overloaded; add more threads")
 }
 
 /// A veth refuses native XDP when its peer's frames may be larger than a page.
