@@ -169,7 +169,7 @@ pub struct Bypass {
 #[serde(default, deny_unknown_fields)]
 pub struct PathSettings {
     /// The longest IP packet that is forwarded whole.
-    pub mtu: usize,
+    pub mtu: Option<usize>,
     /// Whether TCP is told to send no longer ones.
     pub clamp_mss: bool,
     /// Whether Keel makes ICMP errors. Those of others are forwarded in any case.
@@ -178,9 +178,14 @@ pub struct PathSettings {
     pub icmp_source: Option<Ipv4Addr>,
 }
 
+impl PathSettings {
+    /// Ethernet's.
+    pub const USUAL_MTU: usize = 1500;
+}
+
 impl Default for PathSettings {
     fn default() -> Self {
-        Self { mtu: 1500, clamp_mss: true, icmp_errors: true, icmp_source: None }
+        Self { mtu: None, clamp_mss: true, icmp_errors: true, icmp_source: None }
     }
 }
 

@@ -241,6 +241,7 @@ impl Path {
     fn new(
         &PathSettings { mtu, clamp_mss, icmp_errors, icmp_source }: &PathSettings,
     ) -> Result<Self, SettingsError> {
+        let mtu = mtu.unwrap_or(PathSettings::USUAL_MTU);
         if !(LEAST_MTU..=u16::MAX.into()).contains(&mtu) {
             return Err(error(
                 "path.mtu",

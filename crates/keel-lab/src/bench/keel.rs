@@ -33,6 +33,8 @@ pub fn settings_for(scenario: &Scenario, shards: usize) -> Result<Vec<Setting>> 
     [
         format!("cluster.shards={shards}"),
         format!("nat.pool=[\"{first}-{last}\"]"),
+        // The generator's frames have the sizes that the workload says, whatever the path.
+        "path.mtu=9000".to_owned(),
         format!("nat.port_block={}", workload.port_block),
         format!("nat.port_rest_s={:?}", workload.port_rest_s),
         format!("subscribers.max={}", scenario.subscribers.len()),

@@ -30,3 +30,4 @@ mod unsolicited;
 mod untrusted_senders;
 mod upkeep;
 mod workload_faults;
+mod xdp;

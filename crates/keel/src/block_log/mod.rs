@@ -48,16 +48,16 @@ pub(crate) trait Host: Clone + Send + 'static {
 
 /// Where the workers put their reports.
 #[derive(Clone, Default)]
-pub(crate) struct Inlet(Vec<(Sinks, SyncSender<Entry>)>);
+pub(crate) struct Reports(Vec<(Sinks, SyncSender<Entry>)>);
 
-/// The other ends of an [`Inlet`].
-pub(crate) struct Outlets(Vec<(Sinks, Receiver<Entry>)>);
+/// The other ends of [`Reports`].
+pub(crate) struct Queues(Vec<(Sinks, Receiver<Entry>)>);
 
 /// What is wrong with each sink, if anything.
 #[derive(Clone, Default)]
 pub(crate) struct Troubles(Arc<Mutex<BTreeMap<&'static str, String>>>);
 
-pub(crate) fn queues(config: &Config) -> (Inlet, Outlets) {
+pub(crate) fn queues(config: &Config) -> (Reports, Queues) {
     let sinks =
         [(Sinks::DISK, config.log.directory.is_some()), (Sinks::COLLECTOR, config.log.collector.is_some())];
     let queue = |(sink, _)| {
@@ -65,10 +65,10 @@ pub(crate) fn queues(config: &Config) -> (Inlet, Outlets) {
         ((sink, sender), (sink, receiver))
     };
     let (senders, receivers) = sinks.into_iter().filter(|(_, wanted)| *wanted).map(queue).unzip();
-    (Inlet(senders), Outlets(receivers))
+    (Reports(senders), Queues(receivers))
 }
 
-impl Inlet {
+impl Reports {
     /// Never waits.
     pub fn report(&self, shard: ShardId, report: &[u8]) {
         let Some((event, pending)) = BlockEvent::from_report(report) else { return };
@@ -78,7 +78,7 @@ impl Inlet {
     }
 }
 
-impl Outlets {
+impl Queues {
     /// Starts a thread for each sink, since either may be stuck for a long time.
     pub fn start(
         self,

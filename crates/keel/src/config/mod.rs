@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use keel_etcd::Charter;
-use keel_functions::{LogSettings, Plan};
+use keel_functions::{LogSettings, PathSettings, Plan};
 use keel_seal::ClusterKey;
 
 use self::file::File;
@@ -75,7 +75,8 @@ impl Config {
         check::node(&node)?;
         check::cluster(&cluster)?;
         check::wire(&wire)?;
-        path.mtu = path.mtu.min(cluster.mtu - HAND_OFF_OVERHEAD);
+        let fits_hand_off = PathSettings::USUAL_MTU.min(cluster.mtu - HAND_OFF_OVERHEAD);
+        path.mtu = Some(path.mtu.unwrap_or(fits_hand_off).min(wire.packet_mtu()));
         path.icmp_source.get_or_insert(wire.inside.address);
         let functions =
             keel_functions::Settings { subscribers, flows, timeouts, nat, firewall, path, log: log.clone() };
@@ -195,11 +196,22 @@ mod tests {
             ("# shards = 48", "shards = 300", "cluster.shards"),
             ("http://192.0.2.10:2379", "192.0.2.10", "cluster.etcd"),
             ("vni = 200", "vni = 100", "wire.outside.vni"),
+            ("vni = 200", "interface = \"eth1\"", "wire.outside.interface"),
+            ("listen =", "# listen =", "wire.inside.interface"),
             ("\"203.0.113.1\"", "\"203.0.113.10\"", "wire.inside"),
         ] {
             let error = format!("{:#}", parse(&EXAMPLE.replace(right, wrong)).err().expect(wrong));
             assert!(error.contains(named), "{wrong}: {error}");
         }
+    }
+
+    #[test]
+    fn only_a_tunnel_takes_from_the_mtu() {
+        let real = EXAMPLE.replace("\nlisten", "\n#").replace("\ntunnel", "\n#");
+        let real = real.replace("\nvni", "\ninterface = \"eth1\" #");
+        assert_eq!([EXAMPLE, &real].map(|text| parse(text).unwrap().wire.packet_mtu()), [1450, 1500]);
+        let jumbo = parse(&real.replace("[wire]", "[wire]\nmtu = 9000"));
+        assert!(jumbo.is_err_and(|error| error.to_string().contains("wire.mtu")));
     }
 
     #[test]

@@ -6,10 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::Result;
 use keel_cluster::Registration;
 use keel_functions::{Middlebox, Sinks};
-use keel_io::{Inbox, Socket, wait_readable};
+use keel_io::{Inbox, wait_readable};
 use keel_state::{
     Channel, Engine, Entry, Epoch, Member, NodeId, Output, Released, Report, ShardId, Tally, Time,
 };
@@ -20,10 +19,10 @@ use super::pulse;
 use super::siblings::Siblings;
 use super::spares::Spares;
 use crate::Counter;
-use crate::block_log::{self, Inlet};
+use crate::block_log::{self, Reports};
 use crate::config::Config;
 use crate::link::Link;
-use crate::wire::{Egress, Ingress, NextHop};
+use crate::wire::{Egress, Ingress, Inlet, NextHop, Port};
 
 /// A worker with a CPU of its own polls for this long before it sleeps. Being woken costs both ends about as much.
 const POLL: Duration = Duration::from_micros(100);
@@ -70,11 +69,11 @@ pub(super) enum Command {
 pub(super) struct Ends {
     pub link: Link,
     pub siblings: Siblings,
-    pub tunnel: Socket,
+    pub port: Port,
     pub mail: Mailbox<Command>,
     pub pulse: Sender<pulse::Input>,
     pub progress: Arc<Progress>,
-    pub log: Inlet,
+    pub log: Reports,
 }
 
 struct Sockets {
@@ -82,7 +81,7 @@ struct Sockets {
     link: Link,
     siblings: Siblings,
     egress: Egress,
-    log: Inlet,
+    log: Reports,
 }
 
 impl Output for Sockets {
@@ -107,7 +106,7 @@ impl Output for Sockets {
 pub(super) struct Worker {
     engine: Engine<Middlebox>,
     sockets: Sockets,
-    tunnel: Socket,
+    inlet: Inlet,
     ingress: Ingress,
     inbox: Inbox,
     from_siblings: Vec<u8>,
@@ -128,20 +127,14 @@ pub(super) struct Worker {
 }
 
 impl Worker {
-    pub fn new(config: &Config, me: Member, number: usize, ends: Ends, spares: Spares) -> Result<Self> {
-        let Ends { link, siblings, tunnel, mail, pulse, progress, log } = ends;
+    pub fn new(config: &Config, me: Member, number: usize, ends: Ends, spares: Spares) -> Self {
+        let Ends { link, siblings, port: Port { inlet, outlet }, mail, pulse, progress, log } = ends;
         let settings = config.engine_settings(number);
         progress.note(crate::now());
-        Ok(Self {
+        Self {
             engine: Engine::new(me, settings, Middlebox::new(config.plan.clone(), rand::random()), spares),
-            sockets: Sockets {
-                me,
-                link,
-                siblings,
-                log,
-                egress: Egress::new(&config.wire, tunnel.try_clone()?),
-            },
-            tunnel,
+            sockets: Sockets { me, link, siblings, log, egress: Egress::new(&config.wire, outlet) },
+            inlet,
             ingress: Ingress::new(&config.wire),
             inbox: Inbox::default(),
             from_siblings: Vec::new(),
@@ -156,7 +149,7 @@ impl Worker {
             hold: settings.hold,
             fresh_until: Time::default(),
             tally: Tally::default(),
-        })
+        }
     }
 
     pub fn run(mut self) {
@@ -200,7 +193,7 @@ impl Worker {
     fn sleep(&mut self, began: Time) {
         let deadline = self.engine.deadline();
         self.fresh_until = began.max(deadline) + self.hold;
-        let sources = [self.mail.as_fd(), self.sockets.link.as_fd(), self.tunnel.as_fd()];
+        let sources = [self.mail.as_fd(), self.sockets.link.as_fd(), self.inlet.as_fd()];
         if let Some([true, ..]) =
             self.sockets.siblings.sleep(|| wait_readable(sources, deadline.since(crate::now())))
         {
@@ -220,7 +213,7 @@ impl Worker {
         let mut busy = read_on(|| self.read_peers(overloaded)) | self.read_siblings();
         // Packets that other nodes have already spent time on come before new ones.
         if !self.behind {
-            busy |= read_on(|| self.read_tunnel());
+            busy |= read_on(|| self.read_wire());
         }
         if crate::now() > self.fresh_until {
             self.discard_queued_packets();
@@ -236,7 +229,10 @@ impl Worker {
             Command::Stop(shard, epoch) => self.engine.stop(now, shard, epoch),
             Command::Abandon(shard, epoch) => self.engine.abandon(shard, epoch),
             Command::Detour(detours) => self.engine.set_detours(detours),
-            Command::NextHops(next_hops) => self.sockets.egress.set_next_hops(&next_hops),
+            Command::NextHops(next_hops) => {
+                self.ingress.set_next_hops(&next_hops);
+                self.sockets.egress.set_next_hops(&next_hops);
+            }
             Command::Confirm(entries, sinks) => {
                 for (shard, event) in entries {
                     self.engine
@@ -283,20 +279,17 @@ impl Worker {
         true
     }
 
-    fn read_tunnel(&mut self) -> Found {
-        let more = self.tunnel.receive(&mut self.inbox);
-        if self.inbox.is_empty() {
+    fn read_wire(&mut self) -> Found {
+        let more = self.inlet.receive(&mut self.inbox);
+        if self.inlet.is_empty(&self.inbox) {
             return Found::Nothing;
         }
         let now = crate::now();
         if now > self.fresh_until {
-            self.tally.add(
-                Counter::DropQueuedInStall,
-                self.inbox.trains().map(|train| train.datagrams.len()).sum(),
-            );
+            self.tally.add(Counter::DropQueuedInStall, self.inlet.count(&mut self.inbox));
             return Found::Input { more };
         }
-        let packets = self.ingress.packets(self.inbox.trains(), |frame| {
+        let packets = self.inlet.packets(&mut self.inbox, &mut self.ingress, |frame| {
             let passed_on = self.pulse.try_send(pulse::Input::Frame(frame));
             self.tally.add(Counter::DropMisdirected, usize::from(!passed_on));
         });
@@ -307,7 +300,7 @@ impl Worker {
     /// Rule 10: a packet that was sent long ago must not come out as if it were new.
     fn discard_queued_packets(&mut self) {
         for _ in 0..READS_TO_EMPTY / READS_IN_ROUND {
-            if !(read_on(|| self.read_peers(true)) | self.read_siblings() | read_on(|| self.read_tunnel())) {
+            if !(read_on(|| self.read_peers(true)) | self.read_siblings() | read_on(|| self.read_wire())) {
                 break;
             }
         }
