@@ -32,7 +32,9 @@ impl Lab {
         let lab = Self { cluster: Cluster::create(&site, spec, &Side::ALL.map(router::identity))?, teardown };
         Side::ALL.into_iter().try_for_each(|side| router::build(&lab.cluster, side))?;
         lab.cluster.start()?;
-        match lab.wait_until_settled().and_then(|_| lab.probe()) {
+        lab.start_agent()?;
+        let steered = |_| if spec.direct { lab.wait_until_steered() } else { Ok(()) };
+        match lab.wait_until_settled().and_then(steered).and_then(|()| lab.probe()) {
             Ok(()) => Ok(lab),
             Err(error) if error.is::<Hopeless>() => Err(error),
             // The logs are about to go with the rest of the lab.

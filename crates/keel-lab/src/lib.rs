@@ -17,6 +17,7 @@ pub mod cluster;
 pub mod demo;
 mod lab;
 mod router;
+mod steering;
 pub mod system;
 pub mod traffic;
 

@@ -168,11 +168,12 @@ impl Up {
     fn run(self) -> Result<()> {
         let Self { lab: Name { name }, zones, nodes, pool, wire, steering, settings } = self;
         ensure!(wire == Wire::Vxlan, "--wire xdp is not supported yet; use --wire vxlan");
-        ensure!(steering == Steering::Ecmp, "--steering direct is not supported yet; use --steering ecmp");
+        let direct = steering == Steering::Direct;
         if nodes == 2 {
             eprintln!("keel-lab: with 2 nodes, forwarding stops when either fails; it takes 3 to go on");
         }
-        Lab::up(&name, &Spec { zones: zones.map(usize::from), pool, settings, ..Spec::new(nodes)? })?.keep();
+        Lab::up(&name, &Spec { zones: zones.map(usize::from), pool, settings, direct, ..Spec::new(nodes)? })?
+            .keep();
         println!(
             "Lab {name} is up: {nodes} nodes translate {SUBSCRIBERS} to {pool}, toward servers in {SERVERS}.
   ip netns exec {name}-inside ping 198.19.0.1

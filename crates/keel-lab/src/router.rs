@@ -108,14 +108,15 @@ fn start_bird(cluster: &Cluster, router: &Namespace, side: Side) -> Result<()> {
         r#"router id {id};
 log stderr all;
 protocol device {{}}
-protocol kernel {{ ipv4 {{ export all; }}; }}
+protocol kernel {{ ipv4 {{ export where dest != RTD_UNREACHABLE; }}; }}
 protocol bfd {{
     debug {{ events }};
     interface "overlay" {{ interval 10 ms; multiplier 6; idle tx interval 200 ms; }};
 }}
 protocol static {{ ipv4; route 0.0.0.0/0{next_hops}; }}
-"#,
+{steering}"#,
         id = identity(side).address,
+        steering = crate::steering::prepare_router(cluster, side)?,
     );
     let site = cluster.site();
     let [config_file, socket] = ["conf", "socket"].map(|kind| site.path(&format!("{}.{kind}", role(side))));

@@ -6,6 +6,7 @@ pub mod config;
 mod counters;
 mod link;
 pub mod node;
+pub mod steering;
 pub mod wire;
 
 pub use counters::Counter;

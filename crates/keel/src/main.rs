@@ -21,7 +21,15 @@ struct Arguments {
     )]
     config: PathBuf,
     #[command(subcommand)]
-    command: Command,
+    place: Place,
+}
+
+#[derive(Subcommand)]
+enum Place {
+    #[command(flatten)]
+    Cluster(Command),
+    /// On a Linux router, send each subscriber's packets to its shard's owner. It needs no configuration or key.
+    Steer(keel::steering::Steer),
 }
 
 #[derive(Subcommand)]
@@ -45,7 +53,11 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { config, command } = Arguments::parse();
+    let Arguments { config, place } = Arguments::parse();
+    let command = match place {
+        Place::Cluster(command) => command,
+        Place::Steer(agent) => return report(agent.run()),
+    };
     let result = Config::load(&config).and_then(|config| match command {
         Command::Node => keel::node::run(config),
         Command::Status(command) => command.run(&config),
@@ -56,6 +68,10 @@ fn main() -> ExitCode {
         Command::RestoreMap(command) => command.run(&config),
         Command::CheckConfig => commands::check_config(&config),
     });
+    report(result)
+}
+
+fn report(result: anyhow::Result<()>) -> ExitCode {
     match result {
         Ok(()) => ExitCode::SUCCESS,
         // Whoever was reading, `head` for instance, has seen enough.

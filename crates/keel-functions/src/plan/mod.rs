@@ -2,6 +2,7 @@
 
 mod addresses;
 mod check;
+mod prefixes;
 mod sharding;
 
 use std::collections::BTreeMap;

@@ -43,3 +43,18 @@ fn subscribers_that_differ_only_in_their_high_bits_use_all_of_their_shards_addre
     let (_, most) = least_and_most((0..64).map(|n| *rig.open(subscriber(n << 16, 1)).unwrap().ip()), 4);
     assert!(most < 32);
 }
+
+#[test]
+fn the_shards_prefixes_cover_the_pool_once() {
+    let pool = "nat.pool = ['198.18.0.3-198.18.0.12', '203.0.113.0/30', '10.0.0.1-10.0.0.9']";
+    let (plan, mut addresses) = (Plan::new(settings(pool), 5).unwrap(), Vec::new());
+    for shard in (0..5).map(keel_state::ShardId) {
+        for prefix in plan.prefixes_of(shard) {
+            for address in ipnet::Ipv4AddrRange::new(prefix.network(), prefix.broadcast()) {
+                assert_eq!(plan.shard_of_external(address), Some(shard));
+                addresses.push(address);
+            }
+        }
+    }
+    assert_eq!(least_and_most(addresses.into_iter(), 23), (1, 1));
+}

@@ -88,6 +88,9 @@ pub(crate) fn write_configs(directory: &Path, spec: &Spec, hosts: &[Host], route
         if let Some(zones) = spec.zones {
             format!("node.zone=z{}", node % zones).parse::<Setting>()?.apply(&mut config)?;
         }
+        if spec.direct {
+            config.insert("bgp".to_owned(), super::bird::section(directory, node).into());
+        }
         spec.settings.iter().try_for_each(|setting| setting.apply(&mut config))?;
         fs::write(config_path(directory, node), config.to_string())?;
     }

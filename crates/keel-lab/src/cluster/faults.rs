@@ -79,6 +79,7 @@ impl Cluster {
             links.heal(node);
         })?;
         self.start_etcd(node)?;
+        self.start_bird(node)?;
         self.start_node(node)
     }
 

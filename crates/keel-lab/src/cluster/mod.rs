@@ -1,5 +1,6 @@
 //! The lab's first layer: the nodes, etcd, the switch between them, and the faults that can befall them.
 
+mod bird;
 mod config;
 pub(crate) mod etcd;
 mod etcd_faults;
@@ -8,7 +9,7 @@ mod reports;
 mod switch;
 
 use std::ffi::OsStr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 use std::{env, fs};
@@ -42,13 +43,23 @@ pub struct Spec {
     pub zones: Option<usize>,
     /// The `keel` program.
     pub keel: PathBuf,
+    /// Whether Linux routers are to steer each shard to its owner, which takes a BIRD beside each node.
+    pub direct: bool,
 }
 
 impl Spec {
     /// A cluster with the default pool and settings, of the `keel` that lies beside this program.
     pub fn new(nodes: usize) -> Result<Self> {
         let keel = env::current_exe()?.with_file_name("keel");
-        Ok(Self { nodes, pool: DEFAULT_POOL, settings: Vec::new(), cpus: Vec::new(), zones: None, keel })
+        Ok(Self {
+            nodes,
+            pool: DEFAULT_POOL,
+            settings: Vec::new(),
+            cpus: Vec::new(),
+            zones: None,
+            keel,
+            direct: false,
+        })
     }
 
     fn check(&self) -> Result<()> {
@@ -68,6 +79,7 @@ impl Spec {
 struct Manifest {
     nodes: usize,
     keel: PathBuf,
+    direct: bool,
 }
 
 /// A handle on a cluster. Its state is all on the machine, so any process can open it.
@@ -87,7 +99,7 @@ impl Cluster {
     pub fn create(site: &Site, spec: &Spec, routers: &[Router]) -> Result<Self> {
         spec.check()?;
         require_tools(&["etcd", "nft"])?;
-        let manifest = Manifest { nodes: spec.nodes, keel: spec.keel.clone() };
+        let manifest = Manifest { nodes: spec.nodes, keel: spec.keel.clone(), direct: spec.direct };
         let cluster = Self { site: site.clone(), manifest };
         let host = |node| Host { address: Network::Cluster.node(node), tunnel: addresses::node_tunnel(node) };
         write_configs(site.directory(), spec, &(0..spec.nodes).map(host).collect::<Vec<_>>(), routers)?;
@@ -109,6 +121,7 @@ impl Cluster {
     /// Starts etcd and then the nodes.
     pub fn start(&self) -> Result<()> {
         self.etcd_hosts().try_for_each(|node| self.start_etcd(node))?;
+        (0..self.nodes()).try_for_each(|node| self.start_bird(node))?;
         self.wait_for_etcd_leader()?;
         (0..self.nodes()).try_for_each(|node| self.start_node(node))
     }
@@ -149,6 +162,14 @@ impl Cluster {
     /// How many nodes it has.
     pub fn nodes(&self) -> usize {
         self.manifest.nodes
+    }
+
+    pub(crate) fn is_direct(&self) -> bool {
+        self.manifest.direct
+    }
+
+    pub(crate) fn program(&self) -> &Path {
+        &self.manifest.keel
     }
 
     /// Its directory and namespaces.
@@ -192,7 +213,11 @@ impl Cluster {
 
     /// All that runs on a node's server, and so shares its faults.
     pub fn daemons(&self, node: usize) -> Vec<Daemon> {
-        [self.node_daemon(node)].into_iter().chain(self.etcd_daemon(node)).collect()
+        [self.node_daemon(node)]
+            .into_iter()
+            .chain(self.etcd_daemon(node))
+            .chain(self.bird_daemon(node))
+            .collect()
     }
 
     fn start_node(&self, node: usize) -> Result<()> {

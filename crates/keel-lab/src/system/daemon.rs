@@ -78,7 +78,7 @@ impl Daemon {
     }
 
     /// Signals those of `daemons` that are alive, and returns once the signal is in force.
-    pub(crate) fn signal_all(daemons: &[Self], signal: Signal) -> Result<()> {
+    pub fn signal_all(daemons: &[Self], signal: Signal) -> Result<()> {
         signal_all(&daemons.iter().filter_map(Self::process).collect::<Vec<_>>(), signal)
     }
 

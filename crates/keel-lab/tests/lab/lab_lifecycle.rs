@@ -44,7 +44,7 @@ fn a_failed_up_says_why_and_leaves_nothing() -> Result<()> {
         ("--nodes 1", "second copy"),
         ("--nodes 101", "2 to 100"),
         ("--nodes 3 --wire xdp", "not supported yet"),
-        ("--nodes 3 --steering direct", "not supported yet"),
+        ("--nodes 3 --steering direct --set nat.enabled=false", "`[bgp]` announces the pool"),
         ("--nodes 3 --pool 198.19.0.0/24", "overlaps"),
         ("--nodes 3 --set node.no_such_setting=1", "no_such_setting"),
         // Valid on paper, so this one fails only when the nodes start.

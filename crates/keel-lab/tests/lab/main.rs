@@ -6,6 +6,7 @@
 mod support;
 
 mod bench;
+mod direct_steering;
 mod etcd_down;
 mod etcd_gone_back;
 mod everyday_tools;

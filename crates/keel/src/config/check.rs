@@ -25,13 +25,19 @@ pub(super) fn node(node: &Node) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn cluster(cluster: &Cluster) -> Result<()> {
-    name("cluster.name", &cluster.name)?;
-    ensure!(!cluster.etcd.is_empty(), "`cluster.etcd` is empty; list a URL for each of etcd's members");
-    for url in &cluster.etcd {
+/// A cluster's name and its etcd, given what those two settings are called.
+pub(crate) fn cluster_address([named, stored]: [&str; 2], cluster: &str, etcd: &[String]) -> Result<()> {
+    name(named, cluster)?;
+    ensure!(!etcd.is_empty(), "`{stored}` is empty; list a URL for each of etcd's members");
+    for url in etcd {
         let port = url.strip_prefix("http://").and_then(|rest| rest.rsplit_once(':')?.1.parse::<u16>().ok());
-        ensure!(port.is_some(), "`cluster.etcd` has {url:?}; write each member as \"http://HOST:PORT\"");
+        ensure!(port.is_some(), "`{stored}` has {url:?}; write each member as \"http://HOST:PORT\"");
     }
+    Ok(())
+}
+
+pub(super) fn cluster(cluster: &Cluster) -> Result<()> {
+    cluster_address(["cluster.name", "cluster.etcd"], &cluster.name, &cluster.etcd)?;
     within("cluster.shards", cluster.shards, 1..=16_384)?;
     within("cluster.copies", cluster.copies, 2..=3)?;
     within("cluster.mtu", cluster.mtu, 1200..=65_000)?;

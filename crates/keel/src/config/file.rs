@@ -23,6 +23,7 @@ pub(super) struct File {
     pub nat: NatSettings,
     #[serde(default)]
     pub firewall: FirewallSettings,
+    pub bgp: Option<crate::steering::Bgp>,
 }
 
 /// `[node]`: this server.

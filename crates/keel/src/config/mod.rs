@@ -13,6 +13,7 @@ use keel_etcd::Charter;
 use keel_functions::Plan;
 use keel_seal::ClusterKey;
 
+pub(crate) use self::check::cluster_address as check_cluster_address;
 use self::file::File;
 pub use self::file::{Cluster, Network, Node, Router, Wire};
 
@@ -33,6 +34,8 @@ pub struct Config {
     pub wire: Wire,
     /// What the network functions do.
     pub plan: Arc<Plan>,
+    /// Present if the node announces its shards' addresses.
+    pub bgp: Option<crate::steering::Bgp>,
     /// Read from `cluster.key_file`.
     pub key: ClusterKey,
 }
@@ -63,13 +66,18 @@ impl Config {
 
     /// Checks the text of a file. `read_key` is given `cluster.key_file`.
     pub fn parse(text: &str, read_key: impl FnOnce(&Path) -> Result<ClusterKey>) -> Result<Self> {
-        let File { node, cluster, wire, subscribers, flows, timeouts, nat, firewall } = toml::from_str(text)?;
+        let File { node, cluster, wire, subscribers, flows, timeouts, nat, firewall, bgp } =
+            toml::from_str(text)?;
         check::node(&node)?;
         check::cluster(&cluster)?;
         check::wire(&wire)?;
+        ensure!(
+            bgp.is_none() || nat.enabled,
+            "`[bgp]` announces the pool, and `nat.enabled` is false; remove that section, and use `ecmp` steering"
+        );
         let functions = keel_functions::Settings { subscribers, flows, timeouts, nat, firewall };
         let plan = Arc::new(Plan::new(functions, cluster.shards)?);
-        Ok(Self { key: read_key(&cluster.key_file)?, node, cluster, wire, plan })
+        Ok(Self { key: read_key(&cluster.key_file)?, node, cluster, wire, plan, bgp })
     }
 
     /// Where this node takes heartbeats and commands.

@@ -6,6 +6,7 @@
 //! | `pulse` | heartbeats, BFD and every decision about the map |
 //! | `spares` | makes and frees the shards' tables |
 //! | `placement` | works out where shards belong |
+//! | `bgp` (if configured) | tells BIRD which addresses to announce |
 //! | the main thread | etcd and the operator's commands, which may both take their time |
 
 mod join;
@@ -34,6 +35,7 @@ use self::survey::Survey;
 use self::worker::{Progress, Worker};
 use crate::config::Config;
 use crate::link::{Bound, SOCKET_BUFFER};
+use crate::steering::Announcer;
 use crate::{admin, wire};
 
 /// Proposals that may wait for the main thread. One that is dropped is made again.
@@ -101,7 +103,17 @@ async fn serve(config: Config) -> Result<()> {
     let (proposals, mut proposed) = tokio::sync::mpsc::channel(PROPOSALS);
     let layouts = place_elsewhere(config.cluster.shards.into(), to_pulse.clone())?;
     let heartbeats = heartbeats.into_link(&config, me.member);
-    let ends = pulse::Ends { heartbeats, neighbours, mail: pulse_mail, workers, proposals, spares, layouts };
+    let announcer = Announcer::start(&config, me.member)?;
+    let ends = pulse::Ends {
+        heartbeats,
+        neighbours,
+        mail: pulse_mail,
+        workers,
+        proposals,
+        spares,
+        layouts,
+        announcer,
+    };
     let pulse = Pulse::new(&config, &me, ends);
     spawn("pulse".to_owned(), move || pulse.run())?;
 

@@ -21,6 +21,7 @@ use crate::Counter;
 use crate::admin::NodeView;
 use crate::config::Config;
 use crate::link::Link;
+use crate::steering::Announcer;
 use crate::wire::{Ingress, LinkFrame, Neighbours};
 
 /// A worker that has begun no round for this long is stuck. An idle one begins a round every 50 ms, and a busy
@@ -49,6 +50,7 @@ pub(super) struct Ends {
     pub proposals: tokio::sync::mpsc::Sender<Proposal>,
     pub spares: Spares,
     pub layouts: mpsc::Sender<Layout>,
+    pub announcer: Option<Announcer>,
 }
 
 pub(super) struct Pulse {
@@ -63,6 +65,7 @@ pub(super) struct Pulse {
     proposals: tokio::sync::mpsc::Sender<Proposal>,
     spares: Spares,
     layouts: mpsc::Sender<Layout>,
+    announcer: Option<Announcer>,
     failovers: BTreeSet<Failover>,
     /// The members of etcd that are within reach.
     etcd: BTreeSet<usize>,
@@ -74,7 +77,7 @@ pub(super) struct Pulse {
 
 impl Pulse {
     pub fn new(config: &Config, me: &Registration, ends: Ends) -> Self {
-        let Ends { heartbeats, neighbours, mail, workers, proposals, spares, layouts } = ends;
+        let Ends { heartbeats, neighbours, mail, workers, proposals, spares, layouts, announcer } = ends;
         let (settings, now) = (config.control_settings(), crate::now());
         Self {
             me: me.clone(),
@@ -88,6 +91,7 @@ impl Pulse {
             proposals,
             spares,
             layouts,
+            announcer,
             failovers: BTreeSet::new(),
             etcd: BTreeSet::new(),
             stall: settings.timeout / 2,
@@ -237,7 +241,10 @@ impl Pulse {
                     self.heartbeats.send(to, ShardId(0), Channel::Log, &heartbeat, &[]);
                     self.heartbeats.flush();
                 }
-                Action::Adopt(shard, entry) => self.tell_workers(|| Command::Adopt(shard, entry.clone())),
+                Action::Adopt(shard, entry) => {
+                    self.tell_workers(|| Command::Adopt(shard, entry.clone()));
+                    self.announcer.iter().for_each(|announcer| announcer.adopt(shard, &entry));
+                }
                 Action::Stop(shard, epoch) => self.worker_of(shard).send(Command::Stop(shard, epoch)),
                 Action::Abandon(shard, epoch) => self.worker_of(shard).send(Command::Abandon(shard, epoch)),
                 Action::Detour(detours) => self.tell_workers(|| Command::Detour(detours.clone())),

@@ -1,0 +1,199 @@
+//! The routers send each shard's packets to its owner, and no stale or missing route costs more than a hand-off.
+
+use anyhow::{Context, Result, ensure};
+use keel_lab::addresses::Side;
+use keel_lab::system::{Daemon, command, wait};
+use keel_lab::traffic::Traffic;
+use keel_lab::{Cluster, Spec};
+use nix::sys::signal::Signal;
+
+use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+use crate::support::{QUIET, TestLab, spec};
+
+const HANDED_OFF: &str = "packets_handed_off";
+const WITHOUT_ETCD: usize = 3;
+
+type Step = fn(&Cluster, usize) -> Result<()>;
+
+#[test]
+fn routes_follow_a_kill_and_a_restart() -> Result<()> {
+    strike_each_node(Cluster::kill, Cluster::restart)
+}
+
+#[test]
+fn routes_follow_a_pause_of_the_whole_server() -> Result<()> {
+    strike_each_node(Cluster::pause, Cluster::resume)
+}
+
+#[test]
+fn routes_follow_a_pause_of_keel_while_its_bird_announces_on() -> Result<()> {
+    strike_each_node(
+        |cluster, node| signal(cluster.node_daemon(node), Signal::SIGSTOP),
+        |cluster, node| signal(cluster.node_daemon(node), Signal::SIGCONT),
+    )
+}
+
+/// Node 0 keeps its BFD up and would win a tie, so only the epoch can decide against its stale routes.
+#[test]
+fn a_newer_epoch_beats_the_route_of_a_live_node() -> Result<()> {
+    let (lab, traffic) = up(3)?;
+    let (cluster, bird) = (lab.cluster(), lab.cluster().bird_daemon(0).context("no BIRD")?);
+    cluster.kill(2)?;
+    cluster.wait_until_protected_without(2)?;
+    expect_direct(&lab, &traffic)?;
+    let announced = lab.steered_to(Side::Outside)?;
+
+    signal(bird.clone(), Signal::SIGSTOP)?;
+    cluster.restart(2)?;
+    let map = lab.wait_until_settled()?.map;
+    let taken = |&shard: &usize| announced[shard] == Some(0) && map[shard].owner == "n2";
+    let taken: Vec<_> = (0..map.len()).filter(taken).collect();
+    assert!(!taken.is_empty(), "node 0 has given nothing back");
+    wait::until("the newer routes to win", || {
+        let steered = lab.steered_to(Side::Outside)?;
+        ensure!(taken.iter().all(|&shard| steered[shard] == Some(2)), "{taken:?} are not in {steered:?}");
+        Ok(())
+    })?;
+    let all = lab.router(Side::Outside).run(
+        command("birdc").arg("-s").arg(cluster.site().path("orouter.socket")).arg("show route protocol n0"),
+    )?;
+    let stale = announced.iter().filter(|&&node| node == Some(0)).count();
+    assert!(all.matches("unicast").count() >= stale, "there was no contest: {all}");
+
+    signal(bird, Signal::SIGCONT)?;
+    expect_direct(&lab, &traffic)?;
+    expect_promises_kept(&lab, traffic)
+}
+
+#[test]
+fn a_bird_that_was_away_catches_up() -> Result<()> {
+    let (lab, traffic) = up(3)?;
+    let cluster = lab.cluster();
+    signal(cluster.bird_daemon(0).context("no BIRD")?, Signal::SIGKILL)?;
+    cluster.kill(1)?;
+    cluster.wait_until_protected_without(1)?;
+    lab.expect_logged(0, "no BIRD listens")?;
+    expect_service(&traffic)?;
+
+    std::fs::remove_file(cluster.site().path("n0-bird.routes"))?;
+    cluster.start_bird(0)?;
+    expect_direct(&lab, &traffic)?;
+    expect_promises_kept(&lab, traffic)
+}
+
+#[test]
+fn the_agent_leaves_plain_ecmp_however_it_stops() -> Result<()> {
+    let (lab, traffic) = up(3)?;
+    let router = lab.router(Side::Inside);
+    for how in [Signal::SIGKILL, Signal::SIGTERM] {
+        signal(lab.agent(), how)?;
+        wait::until("the agent and its table to go", || {
+            let tables = router.run(command("nft").args(["list", "tables"]))?;
+            ensure!(lab.agent().pid().is_none() && tables.is_empty(), "there is {tables:?}");
+            Ok(())
+        })?;
+        if how == Signal::SIGTERM {
+            assert_eq!(router.ip("rule show")?.lines().count(), 3, "only the kernel's own should be left");
+        }
+        lab.expect_counted(HANDED_OFF, || expect_service(&traffic))?;
+        lab.start_agent()?;
+        expect_direct(&lab, &traffic)?;
+    }
+    expect_promises_kept(&lab, traffic)
+}
+
+/// With no etcd the map goes on naming the paused node, and so do its BIRD and the agent.
+#[test]
+fn a_silent_owner_is_left_to_ecmp_with_no_etcd() -> Result<()> {
+    let (lab, traffic) = up(4)?;
+    let cluster = lab.cluster();
+    (0..3).try_for_each(|node| cluster.kill_etcd(node))?;
+    expect_agent_to_log(&lab, "etcd is out of reach")?;
+    expect_direct(&lab, &traffic)?;
+
+    let before = lab.steered_to(Side::Inside)?;
+    assert!(before.contains(&Some(WITHOUT_ETCD)));
+    signal(cluster.node_daemon(WITHOUT_ETCD), Signal::SIGSTOP)?;
+    expect_routes(
+        &lab,
+        &before.iter().map(|node| node.filter(|&node| node != WITHOUT_ETCD)).collect::<Vec<_>>(),
+    )?;
+
+    (0..3).try_for_each(|node| cluster.start_etcd(node))?;
+    cluster.wait_until_protected_without(WITHOUT_ETCD)?;
+    expect_direct(&lab, &traffic)?;
+    expect_promises_kept(&lab, traffic)
+}
+
+#[test]
+fn routes_do_not_go_back_with_etcd() -> Result<()> {
+    let (lab, traffic) = up(4)?;
+    let cluster = lab.cluster();
+    cluster.snapshot_etcd()?;
+    cluster.kill(WITHOUT_ETCD)?;
+    cluster.wait_until_protected_without(WITHOUT_ETCD)?;
+    expect_direct(&lab, &traffic)?;
+
+    let before = lab.steered_to(Side::Inside)?;
+    cluster.restore_etcd()?;
+    lab.expect_warning("older map")?;
+    expect_agent_to_log(&lab, "etcd is within reach again")?;
+    wait::sleep(QUIET)?;
+    expect_routes(&lab, &before)?;
+    expect_promises_kept(&lab, traffic)
+}
+
+fn strike_each_node(fault: Step, repair: Step) -> Result<()> {
+    let (lab, traffic) = up(3)?;
+    let cluster = lab.cluster();
+    for node in 0..3 {
+        fault(cluster, node)?;
+        cluster.wait_until_protected_without(node)?;
+        expect_direct(&lab, &traffic).with_context(|| format!("with node {node} out"))?;
+        repair(cluster, node)?;
+        lab.wait_until_settled()
+            .and_then(|_| expect_direct(&lab, &traffic))
+            .with_context(|| format!("with node {node} back"))?;
+    }
+    expect_promises_kept(&lab, traffic)
+}
+
+fn up(nodes: usize) -> Result<(TestLab, Traffic)> {
+    let lab = TestLab::of(&Spec { direct: true, ..spec(nodes, &[])? })?;
+    let traffic = start_load(&lab)?;
+    expect_direct(&lab, &traffic)?;
+    Ok((lab, traffic))
+}
+
+/// Waits until the routes lead to the owners, and every stream goes there and back with no hand-off at all.
+fn expect_direct(lab: &TestLab, traffic: &Traffic) -> Result<()> {
+    lab.wait_until_steered()?;
+    wait::until("hand-off to stop", || {
+        let before = lab.counter(HANDED_OFF)?;
+        expect_service(traffic)?;
+        let after = lab.counter(HANDED_OFF)?;
+        ensure!(after == before, "`{HANDED_OFF}` went from {before} to {after}");
+        Ok(())
+    })
+}
+
+fn expect_routes(lab: &TestLab, wanted: &[Option<usize>]) -> Result<()> {
+    wait::until(&format!("both routers to steer to {wanted:?}"), || {
+        Side::ALL.into_iter().try_for_each(|side| {
+            let steered = lab.steered_to(side)?;
+            ensure!(steered == wanted, "the {} router has {steered:?}", side.name());
+            Ok(())
+        })
+    })
+}
+
+fn expect_agent_to_log(lab: &TestLab, words: &str) -> Result<()> {
+    wait::until(&format!("the agent to log {words:?}"), || {
+        ensure!(lab.agent().log().contains(words), "{}", lab.agent().log_tail());
+        Ok(())
+    })
+}
+
+fn signal(daemon: Daemon, signal: Signal) -> Result<()> {
+    Daemon::signal_all(&[daemon], signal)
+}

@@ -1,0 +1,181 @@
+//! `keel steer`: keeps a Linux router's source routes in step with the map.
+//!
+//! All that it needs is in etcd in the clear, so a router has neither a node's configuration nor the key.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use ipnet::Ipv4Net;
+use keel_cluster::{Map, Members};
+use keel_etcd::{Charter, Contents, Etcd, Update};
+use keel_functions::Plan;
+use keel_state::Entry;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+use tracing::{info, warn};
+
+use super::marks::{Marks, UNMARKED};
+use super::rules::Rules;
+
+/// The kernel's `default`, `main` and `local`.
+const RESERVED_TABLES: [u32; 3] = [253, 254, 255];
+
+/// The arguments of `keel steer`.
+#[derive(clap::Args)]
+pub struct Steer {
+    /// etcd's members, as in a node's `cluster.etcd`.
+    #[arg(long, required = true, value_name = "URL,...", value_delimiter = ',')]
+    etcd: Vec<String>,
+    /// As in a node's `cluster.name`.
+    #[arg(long, default_value = "keel", value_name = "NAME")]
+    cluster: String,
+    /// The sources to steer, as in a node's `subscribers.prefixes`.
+    #[arg(long, required = true, value_name = "CIDR,...", value_delimiter = ',')]
+    subscribers: Vec<Ipv4Net>,
+    /// For each node, the routing table that has a default route to it while its BFD is up.
+    #[arg(long, required = true, value_name = "NODE=NUMBER,...", value_delimiter = ',', value_parser = table)]
+    tables: Vec<(String, u32)>,
+}
+
+fn table(text: &str) -> Result<(String, u32)> {
+    let parsed = text.split_once('=').and_then(|(node, table)| Some((node.to_owned(), table.parse().ok()?)));
+    parsed
+        .filter(|(_, table)| *table != UNMARKED && !RESERVED_TABLES.contains(table))
+        .context("write a node's name and a table other than 0 and 253 to 255, as in n0=1000")
+}
+
+impl Steer {
+    /// Runs until SIGTERM or SIGINT, and leaves the router as it found it.
+    pub fn run(mut self) -> Result<()> {
+        crate::config::check_cluster_address(["--cluster", "--etcd"], &self.cluster, &self.etcd)?;
+        self.subscribers = Ipv4Net::aggregate(&self.subscribers);
+        let distinct: BTreeSet<_> = self.tables.iter().map(|&(_, table)| table).collect();
+        ensure!(distinct.len() == self.tables.len(), "--tables has a number twice; give each node its own");
+        tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).with_target(false).init();
+        crate::commands::block_on(async {
+            let (mut terminate, mut interrupt) =
+                (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+            // In this order, so that a second agent fails before it can touch the first one's rules.
+            let mut marks = Marks::claim(&self.cluster)?;
+            let _rules = Rules::add(&self.subscribers, distinct.into_iter())?;
+            tokio::select! {
+                failure = self.follow(&mut marks) => return failure,
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+            info!("stopping; the router is back to ECMP");
+            Ok(())
+        })
+    }
+
+    async fn follow(&self, marks: &mut Marks) -> Result<()> {
+        let etcd = Etcd::new(&self.etcd, &self.cluster).await.context("cannot use --etcd")?;
+        let (sender, mut updates) = mpsc::unbounded_channel();
+        etcd.follow(move |member, update| drop(sender.send((member, update))));
+        let mut owners = Owners { tables: self.tables.iter().cloned().collect(), ..Owners::default() };
+        let mut lost = BTreeSet::new();
+        while let Some((member, update)) = updates.recv().await {
+            let contents = match update {
+                Update::Lost(error) => {
+                    if lost.insert(member) && lost.len() == self.etcd.len() {
+                        warn!("etcd is out of reach ({error}); the routes stay as they are");
+                    }
+                    continue;
+                }
+                Update::Whole(_, contents) => {
+                    if contents.charter.is_none() {
+                        warn!("etcd has no cluster {:?} yet; start a node, or check --cluster", self.cluster);
+                    }
+                    if lost.len() == self.etcd.len() {
+                        info!("etcd is within reach again");
+                    }
+                    lost.remove(&member);
+                    contents
+                }
+                Update::Changed(contents) => contents,
+            };
+            if let (None, Some(charter)) = (&owners.map, &contents.charter) {
+                let (plan, shards) = plan(charter, &self.subscribers).context(
+                    "cannot work out the cluster's shards; check --subscribers, and Keel's version",
+                )?;
+                marks.lay_out(&plan, shards.into(), &self.subscribers)?;
+                owners.map = Some(Map::new(shards.into()));
+            }
+            owners.learn(&contents);
+            let shards = marks.set(owners.marks())?;
+            if shards > 0 {
+                info!(shards, "steered to new owners");
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The part of the nodes' plan that decides a subscriber's shard, and the number of shards.
+fn plan(charter: &Charter, subscribers: &[Ipv4Net]) -> Result<(Plan, u16)> {
+    let fixed =
+        |name: &str| charter.settings.get(name).with_context(|| format!("the charter lacks `{name}`"));
+    let pool = fixed("nat.pool").map_or(Vec::new(), |pool| pool.split(", ").collect());
+    let settings = serde_json::json!({
+        "subscribers": { "prefixes": subscribers },
+        "flows": { "max": fixed("flows.max")?.parse::<usize>()? },
+        "nat": { "enabled": fixed("nat.enabled")?.parse::<bool>()?, "pool": pool },
+    });
+    let shards = fixed("cluster.shards")?.parse()?;
+    Ok((Plan::new(serde_json::from_value(settings)?, shards)?, shards))
+}
+
+/// Who owns each shard. Like a node's, this map only moves forward, whatever a slow or restored etcd says.
+#[derive(Default)]
+struct Owners {
+    tables: BTreeMap<String, u32>,
+    members: Members,
+    /// From when the charter is known, which is written before any entry.
+    map: Option<Map>,
+}
+
+impl Owners {
+    fn learn(&mut self, contents: &Contents) {
+        for node in &contents.registrations {
+            if self.members.learn(node) && !node.gone && !self.tables.contains_key(&node.name) {
+                warn!("node {} is not in --tables, so its shards are left to ECMP", node.name);
+            }
+        }
+        if let Some(map) = &mut self.map {
+            for (shard, entry) in &contents.entries {
+                map.learn(crate::now(), *shard, entry);
+            }
+        }
+    }
+
+    fn marks(&self) -> Vec<u32> {
+        let table =
+            |entry: &Entry| self.tables.get(&self.members.get(entry.owner.member.node)?.name).copied();
+        self.map
+            .iter()
+            .flat_map(Map::iter)
+            .map(|(_, entry)| entry.and_then(table).unwrap_or(UNMARKED))
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+    use crate::config::Config;
+
+    #[test]
+    fn the_charter_is_enough_to_find_every_subscribers_shard() {
+        let example = include_str!("../../../../examples/keel.toml");
+        let ranges = example.replace("\"198.18.0.0/24\"", "\"198.18.1.3-198.18.1.99\", \"198.18.0.0/26\"");
+        let no_nat = example.replacen("# enabled = true", "enabled = false", 1);
+        for text in [example, &ranges, &no_nat] {
+            let config = Config::parse(text, |_| Ok("0".repeat(64).parse()?)).unwrap();
+            let (ours, _) = plan(&config.charter(), &["100.64.0.0/10".parse().unwrap()]).unwrap();
+            let agree = |low| ours.shard_of_subscriber(low) == config.plan.shard_of_subscriber(low);
+            assert!((0..1 << 16).map(Ipv4Addr::from_bits).all(agree));
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! The nftables table that marks each subscriber's packets for the node that owns its shard.
+//!
+//! The table belongs to one `nft --interactive`, which ends when its input does. So however this process ends,
+//! the kernel removes the table, and meanwhile nobody else can change or flush it.
+
+use std::io::{self, BufRead, BufReader, PipeReader, Write};
+use std::net::Ipv4Addr;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+use ipnet::Ipv4Net;
+use keel_functions::Plan;
+
+/// The mark that no rule matches, which leaves a packet to ECMP.
+pub(super) const UNMARKED: u32 = 0;
+/// `nft` says nothing when all is well, so each command is followed by a question whose answer is one known line.
+const QUESTION: &str = "describe meta length";
+const ANSWER: &str = "meta expression";
+
+pub(super) struct Marks {
+    nft: Child,
+    output: BufReader<PipeReader>,
+    table: String,
+    /// By shard, as the kernel has them.
+    marks: Vec<u32>,
+}
+
+impl Marks {
+    /// Makes an empty table, which only one process at a time can have.
+    pub fn claim(cluster: &str) -> Result<Self> {
+        let (output, writer) = io::pipe()?;
+        let mut command = Command::new("nft");
+        // With a home it would save its history there. In our group, Ctrl-C would reach it first.
+        command.arg("--interactive").env("HOME", "/nonexistent").process_group(0);
+        let nft = command.stdin(Stdio::piped()).stdout(writer.try_clone()?).stderr(writer).spawn();
+        drop(command);
+        let nft = nft.context("cannot run `nft`; install nftables")?;
+        let table = format!("ip keel-{cluster}");
+        let mut marks = Self { nft, output: BufReader::new(output), table: table.clone(), marks: Vec::new() };
+        marks.run(&format!("create table {table} {{ flags owner; }}")).with_context(|| {
+            format!("cannot create the table `{table}`; run one `keel steer` for it, as root, on Linux 5.12 or later")
+        })?;
+        Ok(marks)
+    }
+
+    /// Fills the table, with every shard unmarked.
+    pub fn lay_out(&mut self, plan: &Plan, shards: usize, subscribers: &[Ipv4Net]) -> Result<()> {
+        let lows = (0..=u32::from(u16::MAX)).map(Ipv4Addr::from_bits);
+        let shard_of = list(lows.map(|low| format!("{low} : {}", plan.shard_of_subscriber(low).0)));
+        let owner_of = list((0..shards).map(|shard| format!("{shard} : {UNMARKED}")));
+        let (table, subscribers) = (&self.table, list(subscribers.iter().map(Ipv4Net::to_string)));
+        let commands = [
+            format!("add map {table} shards {{ type ipv4_addr : mark; }}"),
+            format!("add element {table} shards {shard_of}"),
+            format!("add map {table} owners {{ type mark : mark; }}"),
+            format!("add element {table} owners {owner_of}"),
+            format!("add chain {table} steer {{ type filter hook prerouting priority mangle; }}"),
+            format!(
+                "add rule {table} steer ip saddr {subscribers} meta mark set ip saddr & 0.0.255.255 map @shards \
+                 meta mark set meta mark map @owners"
+            ),
+            // A tunnel's outer packet inherits the mark, and would be routed back into the tunnel.
+            format!("add chain {table} unmark {{ type filter hook forward priority mangle; }}"),
+            format!("add rule {table} unmark ip saddr {subscribers} meta mark set {UNMARKED}"),
+        ];
+        self.marks = vec![UNMARKED; shards];
+        commands.iter().try_for_each(|command| self.run(command))
+    }
+
+    /// Gives each shard its mark, in one transaction, and returns how many have changed.
+    pub fn set(&mut self, marks: Vec<u32>) -> Result<usize> {
+        let changed: Vec<_> = (0..marks.len()).filter(|&shard| marks[shard] != self.marks[shard]).collect();
+        if !changed.is_empty() {
+            let old = list(changed.iter().map(usize::to_string));
+            let new = list(changed.iter().map(|&shard| format!("{shard} : {}", marks[shard])));
+            self.run(&format!("delete element {0} owners {old}; add element {0} owners {new}", self.table))?;
+            self.marks = marks;
+        }
+        Ok(changed.len())
+    }
+
+    fn run(&mut self, line: &str) -> Result<()> {
+        let input = self.nft.stdin.as_mut().expect("it is closed only on drop");
+        input.write_all(format!("{line}\n{QUESTION}\n").as_bytes()).context("`nft` has exited")?;
+        let mut complaint = None;
+        for said in (&mut self.output).lines() {
+            let said = said?;
+            if said.starts_with(ANSWER) {
+                ensure!(complaint.is_none(), "`nft` says {:?}", complaint.unwrap_or_default());
+                return Ok(());
+            }
+            complaint = complaint.or(said.contains("Error").then_some(said));
+        }
+        bail!("`nft` has exited")
+    }
+}
+
+impl Drop for Marks {
+    /// Waiting closes its input first.
+    fn drop(&mut self) {
+        let _ = self.nft.wait();
+    }
+}
+
+fn list(elements: impl Iterator<Item = String>) -> String {
+    format!("{{ {} }}", elements.collect::<Vec<_>>().join(", "))
+}
