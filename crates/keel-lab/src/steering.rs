@@ -121,7 +121,7 @@ impl Lab {
                     .collect::<Result<_>>()?
             }
             Side::Inside => {
-                let marks = self.marks(&config.cluster.name);
+                let marks = self.marks();
                 let mark = |shard| marks.get(&shard).copied().unwrap_or(0);
                 shards.map(|shard| format!("{} mark {}", host(SERVERS, 1), mark(shard))).collect()
             }
@@ -138,9 +138,9 @@ impl Lab {
     }
 
     /// The agent's marks by shard, of which there are none without its table.
-    fn marks(&self, cluster: &str) -> BTreeMap<u16, u32> {
+    fn marks(&self) -> BTreeMap<u16, u32> {
         let mut nft = command("nft");
-        nft.args(["--json", "list", "map", "ip", &format!("keel-{cluster}"), "owners"]);
+        nft.args(["--json", "list", "map", "ip", "keel", "owners"]);
         let listing = self.router(Side::Inside).run(&mut nft).unwrap_or_default();
         let mut listing: serde_json::Value = serde_json::from_str(&listing).unwrap_or_default();
         let pairs =

@@ -41,7 +41,13 @@ fn a_newer_epoch_beats_the_route_of_a_live_node() -> Result<()> {
     cluster.kill(2)?;
     cluster.wait_until_protected_without(2)?;
     expect_direct(&lab, &traffic)?;
-    let announced = lab.steered_to(Side::Outside)?;
+    let usable_routes_of_n0 = || -> Result<usize> {
+        let mut birdc = command("birdc");
+        birdc.arg("-s").arg(cluster.site().path("orouter.socket")).arg("show route protocol n0");
+        Ok(lab.router(Side::Outside).run(&mut birdc)?.matches("unicast").count())
+    };
+    let (announced, offered) = (lab.steered_to(Side::Outside)?, usable_routes_of_n0()?);
+    assert!(offered > 0);
 
     signal(bird.clone(), Signal::SIGSTOP)?;
     cluster.restart(2)?;
@@ -54,11 +60,7 @@ fn a_newer_epoch_beats_the_route_of_a_live_node() -> Result<()> {
         ensure!(taken.iter().all(|&shard| steered[shard] == Some(2)), "{taken:?} are not in {steered:?}");
         Ok(())
     })?;
-    let all = lab.router(Side::Outside).run(
-        command("birdc").arg("-s").arg(cluster.site().path("orouter.socket")).arg("show route protocol n0"),
-    )?;
-    let stale = announced.iter().filter(|&&node| node == Some(0)).count();
-    assert!(all.matches("unicast").count() >= stale, "there was no contest: {all}");
+    assert_eq!(usable_routes_of_n0()?, offered, "there was no contest");
 
     signal(bird, Signal::SIGCONT)?;
     expect_direct(&lab, &traffic)?;

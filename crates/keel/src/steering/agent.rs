@@ -56,7 +56,7 @@ impl Steer {
             let (mut terminate, mut interrupt) =
                 (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
             // In this order, so that a second agent fails before it can touch the first one's rules.
-            let mut marks = Marks::claim(&self.cluster)?;
+            let mut marks = Marks::claim()?;
             let _rules = Rules::add(&self.subscribers, distinct.into_iter())?;
             tokio::select! {
                 failure = self.follow(&mut marks) => return failure,

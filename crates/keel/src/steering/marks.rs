@@ -12,6 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use ipnet::Ipv4Net;
 use keel_functions::Plan;
 
+const TABLE: &str = "ip keel";
 /// The mark that no rule matches, which leaves a packet to ECMP.
 pub(super) const UNMARKED: u32 = 0;
 /// `nft` says nothing when all is well, so each command is followed by a question whose answer is one known line.
@@ -21,14 +22,13 @@ const ANSWER: &str = "meta expression";
 pub(super) struct Marks {
     nft: Child,
     output: BufReader<PipeReader>,
-    table: String,
     /// By shard, as the kernel has them.
     marks: Vec<u32>,
 }
 
 impl Marks {
     /// Makes an empty table, which only one process at a time can have.
-    pub fn claim(cluster: &str) -> Result<Self> {
+    pub fn claim() -> Result<Self> {
         let (output, writer) = io::pipe()?;
         let mut command = Command::new("nft");
         // With a home it would save its history there. In our group, Ctrl-C would reach it first.
@@ -36,10 +36,9 @@ impl Marks {
         let nft = command.stdin(Stdio::piped()).stdout(writer.try_clone()?).stderr(writer).spawn();
         drop(command);
         let nft = nft.context("cannot run `nft`; install nftables")?;
-        let table = format!("ip keel-{cluster}");
-        let mut marks = Self { nft, output: BufReader::new(output), table: table.clone(), marks: Vec::new() };
-        marks.run(&format!("create table {table} {{ flags owner; }}")).with_context(|| {
-            format!("cannot create the table `{table}`; run one `keel steer` for it, as root, on Linux 5.12 or later")
+        let mut marks = Self { nft, output: BufReader::new(output), marks: Vec::new() };
+        marks.run(&format!("create table {TABLE} {{ flags owner; }}")).with_context(|| {
+            format!("cannot create the table `{TABLE}`; run one `keel steer` on a router, as root, on Linux 5.12 or later")
         })?;
         Ok(marks)
     }
@@ -49,20 +48,20 @@ impl Marks {
         let lows = (0..=u32::from(u16::MAX)).map(Ipv4Addr::from_bits);
         let shard_of = list(lows.map(|low| format!("{low} : {}", plan.shard_of_subscriber(low).0)));
         let owner_of = list((0..shards).map(|shard| format!("{shard} : {UNMARKED}")));
-        let (table, subscribers) = (&self.table, list(subscribers.iter().map(Ipv4Net::to_string)));
+        let subscribers = list(subscribers.iter().map(Ipv4Net::to_string));
         let commands = [
-            format!("add map {table} shards {{ type ipv4_addr : mark; }}"),
-            format!("add element {table} shards {shard_of}"),
-            format!("add map {table} owners {{ type mark : mark; }}"),
-            format!("add element {table} owners {owner_of}"),
-            format!("add chain {table} steer {{ type filter hook prerouting priority mangle; }}"),
+            format!("add map {TABLE} shards {{ type ipv4_addr : mark; }}"),
+            format!("add element {TABLE} shards {shard_of}"),
+            format!("add map {TABLE} owners {{ type mark : mark; }}"),
+            format!("add element {TABLE} owners {owner_of}"),
+            format!("add chain {TABLE} steer {{ type filter hook prerouting priority mangle; }}"),
             format!(
-                "add rule {table} steer ip saddr {subscribers} meta mark set ip saddr & 0.0.255.255 map @shards \
+                "add rule {TABLE} steer ip saddr {subscribers} meta mark set ip saddr & 0.0.255.255 map @shards \
                  meta mark set meta mark map @owners"
             ),
             // A tunnel's outer packet inherits the mark, and would be routed back into the tunnel.
-            format!("add chain {table} unmark {{ type filter hook forward priority mangle; }}"),
-            format!("add rule {table} unmark ip saddr {subscribers} meta mark set {UNMARKED}"),
+            format!("add chain {TABLE} unmark {{ type filter hook forward priority mangle; }}"),
+            format!("add rule {TABLE} unmark ip saddr {subscribers} meta mark set {UNMARKED}"),
         ];
         self.marks = vec![UNMARKED; shards];
         commands.iter().try_for_each(|command| self.run(command))
@@ -74,7 +73,7 @@ impl Marks {
         if !changed.is_empty() {
             let old = list(changed.iter().map(usize::to_string));
             let new = list(changed.iter().map(|&shard| format!("{shard} : {}", marks[shard])));
-            self.run(&format!("delete element {0} owners {old}; add element {0} owners {new}", self.table))?;
+            self.run(&format!("delete element {TABLE} owners {old}; add element {TABLE} owners {new}"))?;
             self.marks = marks;
         }
         Ok(changed.len())
