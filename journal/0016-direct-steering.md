@@ -20,7 +20,7 @@ and wakes a thread that does the rest.
 out anyway. The test pauses only the BIRD of a live node, which then gives shards away.
 
 **A mark for each node, not each shard.** Linux walks its rules in order, and there are far fewer nodes. It costs a second look-up:
-low 16 bits to shard, and shard to mark. A failover rewrites a few elements of the second map. The first has 65,536, and took 1.3 s to load, once.
+low 16 bits to shard, and shard to mark. A failover rewrites a few elements of the second map. The first has 65,536, and takes about a second to load, once.
 
 **No key on a router.** The charter in etcd has the pool and the number of shards, which is all that the table of subscribers
 depends on. Asking the nodes would work without etcd, but needs the key, and no shard changes hands without etcd anyway.
@@ -30,6 +30,9 @@ depends on. Asking the nodes would work without etcd, but needs the key, and no 
 ## What failed
 The first version passed no packet. VXLAN's outer packet inherits the mark, so the rule that matches it routed the tunnel into itself.
 The mark is now cleared once the inner packet has been routed.
+
+The 65,536 elements first went in as one transaction. With the whole lab on two cores, 4 starts of 5 then had a false failover, and
+none of 5 with `ecmp`. We take it that the kernel kept a core for longer than the failure timeout. In transactions of 256 it was none of 8.
 
 ## Times
 Four nodes and 24 shards in the lab, with no traffic, eight faults of each kind on the nodes in turn. The machine was busy with other

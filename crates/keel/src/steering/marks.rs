@@ -15,6 +15,8 @@ use keel_functions::Plan;
 const TABLE: &str = "ip keel";
 /// The mark that no rule matches, which leaves a packet to ECMP.
 pub(super) const UNMARKED: u32 = 0;
+/// The kernel keeps its processor for a whole transaction. One with every subscriber outlasts BFD's timers.
+const ELEMENTS_AT_ONCE: usize = 256;
 /// `nft` says nothing when all is well, so each command is followed by a question whose answer is one known line.
 const QUESTION: &str = "describe meta length";
 const ANSWER: &str = "meta expression";
@@ -46,14 +48,14 @@ impl Marks {
     /// Fills the table, with every shard unmarked.
     pub fn lay_out(&mut self, plan: &Plan, shards: usize, subscribers: &[Ipv4Net]) -> Result<()> {
         let lows = (0..=u32::from(u16::MAX)).map(Ipv4Addr::from_bits);
-        let shard_of = list(lows.map(|low| format!("{low} : {}", plan.shard_of_subscriber(low).0)));
-        let owner_of = list((0..shards).map(|shard| format!("{shard} : {UNMARKED}")));
+        self.add_map(
+            "shards",
+            "ipv4_addr",
+            lows.map(|low| format!("{low} : {}", plan.shard_of_subscriber(low).0)),
+        )?;
+        self.add_map("owners", "mark", (0..shards).map(|shard| format!("{shard} : {UNMARKED}")))?;
         let subscribers = list(subscribers.iter().map(Ipv4Net::to_string));
         let commands = [
-            format!("add map {TABLE} shards {{ type ipv4_addr : mark; }}"),
-            format!("add element {TABLE} shards {shard_of}"),
-            format!("add map {TABLE} owners {{ type mark : mark; }}"),
-            format!("add element {TABLE} owners {owner_of}"),
             format!("add chain {TABLE} steer {{ type filter hook prerouting priority mangle; }}"),
             format!(
                 "add rule {TABLE} steer ip saddr {subscribers} meta mark set ip saddr & 0.0.255.255 map @shards \
@@ -77,6 +79,14 @@ impl Marks {
             self.marks = marks;
         }
         Ok(changed.len())
+    }
+
+    fn add_map(&mut self, name: &str, key: &str, elements: impl Iterator<Item = String>) -> Result<()> {
+        self.run(&format!("add map {TABLE} {name} {{ type {key} : mark; }}"))?;
+        let elements: Vec<_> = elements.collect();
+        elements.chunks(ELEMENTS_AT_ONCE).try_for_each(|some| {
+            self.run(&format!("add element {TABLE} {name} {}", list(some.iter().cloned())))
+        })
     }
 
     fn run(&mut self, line: &str) -> Result<()> {
