@@ -5,7 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use ipnet::Ipv4Net;
 use keel_lab::addresses::{DEFAULT_POOL, SERVERS, SUBSCRIBERS};
@@ -164,12 +164,15 @@ impl Target {
 impl Up {
     fn run(self) -> Result<()> {
         let Self { lab: Name { name }, zones, nodes, pool, wire, steering, settings } = self;
-        ensure!(steering == Steering::Ecmp, "--steering direct is not supported yet; use --steering ecmp");
+        let direct = steering == Steering::Direct;
         if nodes == 2 {
             eprintln!("keel-lab: with 2 nodes, forwarding stops when either fails; it takes 3 to go on");
         }
-        Lab::up(&name, &Spec { wire, zones: zones.map(usize::from), pool, settings, ..Spec::new(nodes)? })?
-            .keep();
+        Lab::up(
+            &name,
+            &Spec { wire, zones: zones.map(usize::from), pool, settings, direct, ..Spec::new(nodes)? },
+        )?
+        .keep();
         println!(
             "Lab {name} is up: {nodes} nodes translate {SUBSCRIBERS} to {pool}, toward servers in {SERVERS}.
   ip netns exec {name}-inside ping 198.19.0.1

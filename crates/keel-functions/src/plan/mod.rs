@@ -3,6 +3,7 @@
 mod addresses;
 mod check;
 mod nat;
+mod prefixes;
 mod sharding;
 
 use std::collections::BTreeMap;

@@ -32,6 +32,7 @@ pub(super) struct File {
     pub path: PathSettings,
     #[serde(default)]
     pub log: LogSettings,
+    pub bgp: Option<crate::steering::Bgp>,
 }
 
 /// `[node]`: this server.

@@ -13,6 +13,7 @@ use keel_etcd::Charter;
 use keel_functions::{LogSettings, PathSettings, Plan};
 use keel_seal::ClusterKey;
 
+pub(crate) use self::check::cluster_address as check_cluster_address;
 use self::file::File;
 pub use self::file::{Cluster, Network, Node, Router, Wire};
 
@@ -37,6 +38,8 @@ pub struct Config {
     pub plan: Arc<Plan>,
     /// Where the log of port blocks goes.
     pub log: LogSettings,
+    /// Present if the node announces its shards' addresses.
+    pub bgp: Option<crate::steering::Bgp>,
     /// Read from `cluster.key_file`.
     pub key: ClusterKey,
 }
@@ -70,18 +73,22 @@ impl Config {
 
     /// Checks the text of a file. `read_key` is given `cluster.key_file`.
     pub fn parse(text: &str, read_key: impl FnOnce(&Path) -> Result<ClusterKey>) -> Result<Self> {
-        let File { node, cluster, wire, subscribers, flows, timeouts, nat, firewall, mut path, log } =
+        let File { node, cluster, wire, subscribers, flows, timeouts, nat, firewall, mut path, log, bgp } =
             toml::from_str(text)?;
         check::node(&node)?;
         check::cluster(&cluster)?;
         check::wire(&wire)?;
+        ensure!(
+            bgp.is_none() || nat.enabled,
+            "`[bgp]` announces the pool, and `nat.enabled` is false; remove that section, and use `ecmp` steering"
+        );
         let fits_hand_off = PathSettings::USUAL_MTU.min(cluster.mtu - HAND_OFF_OVERHEAD);
         path.mtu = Some(path.mtu.unwrap_or(fits_hand_off).min(wire.packet_mtu()));
         path.icmp_source.get_or_insert(wire.inside.address);
         let functions =
             keel_functions::Settings { subscribers, flows, timeouts, nat, firewall, path, log: log.clone() };
         let plan = Arc::new(Plan::new(functions, cluster.shards)?);
-        Ok(Self { key: read_key(&cluster.key_file)?, node, cluster, wire, plan, log })
+        Ok(Self { key: read_key(&cluster.key_file)?, node, cluster, wire, plan, log, bgp })
     }
 
     /// Where this node takes heartbeats and commands.

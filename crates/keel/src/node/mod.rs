@@ -7,6 +7,7 @@
 //! | `spares` | makes and frees the shards' tables |
 //! | `placement` | works out where shards belong |
 //! | `log-disk`, `log-ipfix` | take the log of port blocks to the disks and the collector |
+//! | `bgp` (if configured) | tells BIRD which addresses to announce |
 //! | the main thread | etcd and the operator's commands, which may both take their time |
 
 mod join;
@@ -36,6 +37,7 @@ use self::worker::{Progress, Worker};
 use crate::block_log::{self, Files, Troubles};
 use crate::config::Config;
 use crate::link::Bound;
+use crate::steering::Announcer;
 use crate::{admin, spawn, wire};
 
 /// Proposals that may wait for the main thread. One that is dropped is made again.
@@ -108,7 +110,17 @@ async fn serve(config: Config) -> Result<()> {
     let (proposals, mut proposed) = tokio::sync::mpsc::channel(PROPOSALS);
     let layouts = place_elsewhere(config.cluster.shards.into(), to_pulse.clone())?;
     let heartbeats = heartbeats.into_link(&config, me.member);
-    let ends = pulse::Ends { heartbeats, neighbours, mail: pulse_mail, workers, proposals, spares, layouts };
+    let announcer = Announcer::start(&config, me.member)?;
+    let ends = pulse::Ends {
+        heartbeats,
+        neighbours,
+        mail: pulse_mail,
+        workers,
+        proposals,
+        spares,
+        layouts,
+        announcer,
+    };
     let pulse = Pulse::new(&config, &me, ends);
     spawn("pulse", move || pulse.run())?;
 
