@@ -6,6 +6,7 @@
 mod support;
 
 mod bench;
+mod block_log;
 mod etcd_down;
 mod etcd_gone_back;
 mod everyday_tools;
@@ -15,9 +16,11 @@ mod forged_tcp;
 mod functions_alone;
 mod lab_lifecycle;
 mod lost_shards;
+mod mappings;
 mod node_faults;
 mod overload;
 mod partitions;
+mod paths;
 mod pauses;
 mod peer;
 mod remote;

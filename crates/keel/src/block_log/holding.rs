@@ -35,9 +35,11 @@ impl Holding {
             let next_assigned = last_news.keys().map(|&(since_ms, _)| since_ms).find(|&next| next > at_ms);
             let end_ms =
                 if released { at_ms } else { next_assigned.unwrap_or(u64::MAX).min(at_ms + LAPSE_MS) };
+            // A block can change hands within a millisecond, which is then the new holder's: the old one had gone quiet.
+            let last_ms = end_ms.saturating_sub(1).max(since_ms);
             let holding =
                 Self { subscriber, since: timestamp(since_ms), until: released.then(|| timestamp(at_ms)) };
-            (since_ms <= *times.end() && end_ms >= *times.start()).then_some(holding)
+            (since_ms <= *times.end() && last_ms >= *times.start()).then_some(holding)
         };
         last_news.iter().filter_map(holding).collect()
     }
@@ -63,6 +65,8 @@ mod tests {
             event(100, Happening::Assigned, 100, 1),
             event(300, Happening::Assigned, 300, 2),
             event(500, Happening::Assigned, 500, 3),
+            event(50, Happening::Assigned, 50, 4),
+            event(100, Happening::Released, 50, 4),
             event(9000, Happening::Held, 500, 3),
         ];
         let holders = |times| {
@@ -70,11 +74,11 @@ mod tests {
         };
         let lapsed = 9000 + LAPSE_MS;
         assert_eq!(
-            [99, 150, 250, 400, 501].map(|at| holders(at..=at)),
-            [vec![], vec![1], vec![], vec![2], vec![3]]
+            [49, 99, 100, 250, 400, 500].map(|at| holders(at..=at)),
+            [vec![], vec![4], vec![1], vec![], vec![2], vec![3]]
         );
         assert_eq!(
-            [lapsed..=lapsed, lapsed + 1..=lapsed + 1, 150..=350].map(holders),
+            [lapsed - 1..=lapsed - 1, lapsed..=lapsed, 150..=350].map(holders),
             [vec![3], vec![], vec![1, 2]]
         );
     }

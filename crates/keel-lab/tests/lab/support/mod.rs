@@ -1,9 +1,11 @@
 //! What the tests share.
 
 pub mod bench;
+pub mod collector;
 pub mod packets;
 pub mod promises;
 pub mod sockets;
+pub mod tshark;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Deref;
@@ -14,6 +16,7 @@ use std::time::Duration;
 use std::{fs, process, thread};
 
 use anyhow::{Context, Result, ensure};
+use keel_lab::addresses::Side;
 use keel_lab::cluster::node_name;
 use keel_lab::system::wait;
 use keel_lab::{Lab, Spec};
@@ -100,6 +103,19 @@ impl TestLab {
         let flows = self.cluster().flows(&["--subscriber", &inside.ip().to_string()])?;
         let flow = flows.iter().find(|flow| flow.inside == inside).context("the flow is not listed")?;
         (0..self.cluster().nodes()).find(|&node| node_name(node) == flow.node).context("unknown owner")
+    }
+
+    /// Kills a node, and waits until neither the shards nor the routers rely on it.
+    pub fn kill_and_wait(&self, node: usize) -> Result<()> {
+        self.cluster().kill(node)?;
+        self.cluster().wait_until_protected_without(node)?;
+        wait::until("the routers to notice", || {
+            Side::ALL.into_iter().try_for_each(|side| {
+                let routes = self.router(side).ip("route show default")?;
+                ensure!(!routes.contains(&format!("via {} ", side.node(node))), routes);
+                Ok(())
+            })
+        })
     }
 
     pub fn counter(&self, name: &str) -> Result<u64> {

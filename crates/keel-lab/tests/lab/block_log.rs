@@ -1,0 +1,171 @@
+//! The log names the subscriber behind every port that was seen outside, whatever failed meanwhile.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use jiff::Timestamp;
+use keel_lab::Spec;
+use keel_lab::addresses::{SUBSCRIBERS, Side, host};
+use keel_lab::cluster::node_name;
+use keel_lab::system::wait;
+use serde_json::Value;
+
+use crate::support::collector::{BlockRecord, COLLECTOR, Collector};
+use crate::support::packets::{Forger, udp_packet};
+use crate::support::sockets::{UdpFlow, deliver, expect_blocked, udp};
+use crate::support::tshark::Capture;
+use crate::support::{TestLab, server, spec, subscriber};
+
+/// Each address has 64 blocks, and a block is free again about a second after its one datagram.
+const CHURN: [&str; 4] =
+    ["nat.first_port=65280", "nat.port_block=4", "timeouts.udp_s=0.5", "nat.port_rest_s=0.5"];
+const NEW_SUBSCRIBER_EVERY: Duration = Duration::from_millis(10);
+const PHASE: Duration = Duration::from_millis(1500);
+
+/// A datagram as the outside saw it. Its payload says who sent it.
+#[derive(Debug)]
+struct Sighting {
+    time: Timestamp,
+    external: SocketAddrV4,
+    subscriber: Ipv4Addr,
+}
+
+#[test]
+fn every_port_seen_outside_is_attributed_after_a_kill_under_churn() -> Result<()> {
+    let lab = logging_lab("198.18.0.0/30", &CHURN)?;
+    let (collector, capture) = (Collector::start(&lab)?, Capture::start(&lab, Side::Outside)?);
+    let _server = udp(&lab, Side::Outside, server(1, 9))?;
+    let (forger, (stop, stopped)) = (Forger::new(&lab.host(Side::Inside))?, mpsc::channel());
+    let churn = thread::spawn(move || churn(&forger, &stopped));
+
+    wait::sleep(PHASE)?;
+    let victim = owner_of_first_shard(&lab)?;
+    lab.cluster().kill(victim)?;
+    lab.cluster().wait_until_protected_without(victim)?;
+    let failed_over = Timestamp::now();
+    wait::sleep(PHASE)?;
+    collector.stop()?;
+    lab.expect_warning("does not reach the collector")?;
+    wait::sleep(PHASE)?;
+    let _collector = Collector::start(&lab)?;
+    wait::sleep(PHASE)?;
+    drop(stop);
+    churn.join().expect("sending does not panic")?;
+
+    let sightings = sightings(capture)?;
+    expect_churn(&sightings, failed_over);
+    wait_for_empty_backlog(&lab)?;
+    let records = BlockRecord::all(&lab)?;
+    sightings.iter().try_for_each(|sighting| expect_attributed(&lab, &records, sighting))
+}
+
+#[test]
+fn a_full_backlog_refuses_only_new_blocks_until_the_collector_is_back() -> Result<()> {
+    // One address makes one shard, so the lab's probe and three subscribers fill the backlog.
+    let lab = logging_lab("198.18.0.0/32", &["log.backlog=4"])?;
+    let open = |host| UdpFlow::open(&lab, subscriber(host, 5000), server(host, 53));
+    let flows = [open(1)?, open(2)?, open(3)?];
+    let (newcomer, remote) = (udp(&lab, Side::Inside, subscriber(4, 5000))?, &flows[0]);
+    let expect_only_newcomer_refused = |new_port| {
+        flows.iter().try_for_each(UdpFlow::expect_alive)?;
+        deliver(&udp(&lab, Side::Inside, subscriber(1, new_port))?, remote.remote, &remote.server)?;
+        lab.expect_counted("drop_backlog_full", || expect_blocked(&newcomer, remote.remote, &remote.server))?;
+        lab.expect_warning("new blocks are refused")
+    };
+    expect_only_newcomer_refused(5001)?;
+    let victim = owner_of_first_shard(&lab)?;
+    lab.cluster().kill(victim)?;
+    lab.cluster().wait_until_protected_without(victim)?;
+    expect_only_newcomer_refused(5002)?;
+
+    let _collector = Collector::start(&lab)?;
+    lab.cluster().restart(victim)?;
+    let admitted = (subscriber(4, 5000), deliver(&newcomer, remote.remote, &remote.server)?);
+    lab.expect_no_warning()?;
+    wait_for_empty_backlog(&lab)?;
+    let (records, time) = (BlockRecord::all(&lab)?, Timestamp::now());
+    for (inside, external) in flows.iter().map(|flow| (flow.inside, flow.external)).chain([admitted]) {
+        expect_attributed(&lab, &records, &Sighting { time, external, subscriber: *inside.ip() })?;
+    }
+    Ok(())
+}
+
+fn logging_lab(pool: &str, settings: &[&str]) -> Result<TestLab> {
+    let collector = format!("log.collector={COLLECTOR}");
+    let settings = [&["log.directory=blocks", &collector], settings].concat();
+    TestLab::of(&Spec { pool: pool.parse()?, ..spec(3, &settings)? })
+}
+
+fn owner_of_first_shard(lab: &TestLab) -> Result<usize> {
+    let owner = &lab.cluster().status()?.map[0].owner;
+    (0..lab.cluster().nodes()).find(|&node| node_name(node) == *owner).context("unknown owner")
+}
+
+/// Sends one datagram from each of ever new subscribers.
+fn churn(forger: &Forger, stopped: &Receiver<()>) -> Result<()> {
+    let mut number = 0;
+    while stopped.recv_timeout(NEW_SUBSCRIBER_EVERY) == Err(RecvTimeoutError::Timeout) {
+        number += 1;
+        let from = host(SUBSCRIBERS, number);
+        forger.send(&udp_packet(SocketAddrV4::new(from, 5000), server(1, 9), &from.octets())?)?;
+    }
+    Ok(())
+}
+
+fn sightings(capture: Capture) -> Result<Vec<Sighting>> {
+    let sighting = |[time, address, port, payload]: [Vec<String>; 4]| {
+        Ok(Sighting {
+            time: Timestamp::from_nanosecond(time[0].replace('.', "").parse()?)?,
+            external: SocketAddrV4::new(address[0].parse()?, port[0].parse()?),
+            subscriber: u32::from_str_radix(&payload[0], 16)?.into(),
+        })
+    };
+    capture
+        .finish(["frame.time_epoch", "ip.src", "udp.srcport", "udp.payload"])?
+        .into_iter()
+        .map(sighting)
+        .collect()
+}
+
+/// The test would show little unless, on every address, a port had changed subscribers across the failover.
+fn expect_churn(sightings: &[Sighting], failed_over: Timestamp) {
+    let (before, after): (Vec<_>, Vec<_>) = sightings.iter().partition(|seen| seen.time < failed_over);
+    let was_anothers = |late: &&&Sighting| before.iter().any(|early| early.external == late.external);
+    let addresses: BTreeSet<_> = after.iter().filter(was_anothers).map(|seen| seen.external.ip()).collect();
+    assert_eq!(addresses.len(), 4, "too little churn among {} datagrams", sightings.len());
+}
+
+fn wait_for_empty_backlog(lab: &TestLab) -> Result<()> {
+    wait::until("every event to be confirmed", || {
+        let status: Value = serde_json::from_str(&lab.keel(&["status", "--json"])?)?;
+        let (backlog, unprotected) = (&status["log_backlog"], &status["shards_unprotected"]);
+        // A shard whose owner did not answer is unprotected, and its events are not in the sum.
+        ensure!(backlog == 0 && unprotected == 0, "{backlog} wait, and {unprotected} shards are unprotected");
+        Ok(())
+    })
+}
+
+/// By the collector's records and by `keel who`, to the millisecond, and to nobody else.
+fn expect_attributed(lab: &TestLab, records: &[BlockRecord], sighting: &Sighting) -> Result<()> {
+    let &Sighting { time, external, subscriber } = sighting;
+    let records: Vec<_> = records.iter().filter(|record| record.covers(external)).collect();
+    ensure!(holders(&records, time) == [subscriber], "IPFIX is wrong about {sighting:?}: {records:#?}");
+    let (external, time) = (external.to_string(), time.to_string());
+    let answer = lab.keel(&["who", &external, "--at", &time, "--tolerance", "0", "--json"])?;
+    let named = &serde_json::from_str::<Value>(&answer)?["holders"];
+    let is_right = named[0]["subscriber"] == subscriber.to_string() && named[1].is_null();
+    ensure!(is_right, "`keel who` is wrong about {sighting:?}: {answer}");
+    Ok(())
+}
+
+/// Everyone who had been given a block and had not released it. So a lost release is noticed too.
+fn holders(records: &[&BlockRecord], time: Timestamp) -> Vec<Ipv4Addr> {
+    let mut earlier: Vec<_> = records.iter().filter(|record| record.time <= time).collect();
+    earlier.sort_by_key(|record| record.time);
+    let last: BTreeMap<_, _> = earlier.iter().map(|record| (record.subscriber, record.is_release)).collect();
+    last.into_iter().filter_map(|(subscriber, is_release)| (!is_release).then_some(subscriber)).collect()
+}
