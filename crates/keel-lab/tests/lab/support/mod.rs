@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod collector;
+pub mod nftables;
 pub mod packets;
 pub mod promises;
 pub mod sockets;
