@@ -24,6 +24,7 @@ use crate::support::{TestLab, server, spec, subscriber};
 const CHURN: [&str; 4] =
     ["nat.first_port=65280", "nat.port_block=4", "timeouts.udp_s=0.5", "nat.port_rest_s=0.5"];
 const NEW_SUBSCRIBER_EVERY: Duration = Duration::from_millis(10);
+const ASKERS: usize = 8;
 const PHASE: Duration = Duration::from_millis(1500);
 
 /// A datagram as the outside saw it. Its payload says who sent it.
@@ -60,7 +61,13 @@ fn every_port_seen_outside_is_attributed_after_a_kill_under_churn() -> Result<()
     expect_churn(&sightings, failed_over);
     wait_for_empty_backlog(&lab)?;
     let records = BlockRecord::all(&lab)?;
-    sightings.iter().try_for_each(|sighting| expect_attributed(&lab, &records, sighting))
+    // Several at once, because each `keel who` waits a moment for the dead node.
+    let check = |part: &[Sighting]| part.iter().try_for_each(|seen| expect_attributed(&lab, &records, seen));
+    thread::scope(|scope| {
+        let parts = sightings.chunks(sightings.len().div_ceil(ASKERS));
+        let askers: Vec<_> = parts.map(|part| scope.spawn(|| check(part))).collect();
+        askers.into_iter().try_for_each(|asker| asker.join().expect("asking does not panic"))
+    })
 }
 
 #[test]
