@@ -17,38 +17,38 @@ const SHARED: &str = "nat.mapping=endpoint-independent";
 
 /// RFC 4787 sorts mapping and filtering alike, by what they depend on. The most open comes first.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
-enum Depends {
-    OnNothing,
-    OnAddress,
-    OnAddressAndPort,
+enum Behaviour {
+    Independent,
+    AddressDependent,
+    AddressAndPortDependent,
 }
-use Depends::{OnAddress, OnAddressAndPort, OnNothing};
+use Behaviour::{AddressAndPortDependent, AddressDependent, Independent};
 
 /// As turnutils_natdiscovery says them.
-const VERDICTS: [(Depends, &str); 3] = [
-    (OnNothing, "NAT with Endpoint Independent"),
-    (OnAddress, "NAT with Address Dependent"),
-    (OnAddressAndPort, "NAT with Address and Port Dependent"),
+const VERDICTS: [(Behaviour, &str); 3] = [
+    (Independent, "NAT with Endpoint Independent"),
+    (AddressDependent, "NAT with Address Dependent"),
+    (AddressAndPortDependent, "NAT with Address and Port Dependent"),
 ];
 
 #[test]
 fn a_port_for_each_flow() -> Result<()> {
-    expect_behaviour(&[], OnAddressAndPort, OnAddressAndPort)
+    expect_behaviour(&[], AddressAndPortDependent, AddressAndPortDependent)
 }
 
 #[test]
 fn a_shared_port_filtered_by_address_and_port() -> Result<()> {
-    expect_behaviour(&[SHARED], OnNothing, OnAddressAndPort)
+    expect_behaviour(&[SHARED], Independent, AddressAndPortDependent)
 }
 
 #[test]
 fn a_shared_port_filtered_by_address() -> Result<()> {
-    expect_behaviour(&[SHARED, "nat.filtering=address-dependent"], OnNothing, OnAddress)
+    expect_behaviour(&[SHARED, "nat.filtering=address-dependent"], Independent, AddressDependent)
 }
 
 #[test]
 fn a_shared_port_open_to_all() -> Result<()> {
-    expect_behaviour(&[SHARED, "nat.filtering=endpoint-independent"], OnNothing, OnNothing)
+    expect_behaviour(&[SHARED, "nat.filtering=endpoint-independent"], Independent, Independent)
 }
 
 #[test]
@@ -106,14 +106,14 @@ fn listen_behind_nat(lab: &TestLab, inside: SocketAddrV4) -> Result<(TcpListener
     Ok((listener.into(), flows.first().context("the call is not listed")?.external))
 }
 
-fn expect_behaviour(settings: &[&str], mapping: Depends, filtering: Depends) -> Result<()> {
+fn expect_behaviour(settings: &[&str], mapping: Behaviour, filtering: Behaviour) -> Result<()> {
     let lab = TestLab::up(3, settings)?;
     start_stun_server(&lab)?;
     let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(10, 1000))?;
     let expect_all = |round: u8| {
         // Each round has remote ends of its own, so that the flows of the last cannot let it pass.
         for (stranger, strictest) in
-            [(server(10, 2000 + u16::from(round)), OnAddress), (server(20 + round, 1000), OnNothing)]
+            [(server(10, 2000 + u16::from(round)), AddressDependent), (server(20 + round, 1000), Independent)]
         {
             let socket = udp(&lab, Side::Outside, stranger)?;
             if filtering <= strictest {
@@ -125,11 +125,11 @@ fn expect_behaviour(settings: &[&str], mapping: Depends, filtering: Depends) -> 
         flow.expect_alive()?;
         let another = server(30 + round, 1000);
         let external = deliver(&flow.client, another, &udp(&lab, Side::Outside, another)?)?;
-        assert_eq!(external == flow.external, mapping == OnNothing, "{external} after {}", flow.external);
+        assert_eq!(external == flow.external, mapping == Independent, "{external} after {}", flow.external);
 
         // At once, because each waits for seconds on the answers that are filtered out.
         thread::scope(|scope| {
-            let hairpin = scope.spawn(|| expect_hairpinning(&lab, filtering == OnNothing));
+            let hairpin = scope.spawn(|| expect_hairpinning(&lab, filtering == Independent));
             expect_verdict(&lab, "-m", mapping, false)?;
             expect_verdict(&lab, "-f", filtering, true)?;
             hairpin.join().expect("running the tool does not panic")
@@ -162,7 +162,7 @@ fn start_stun_server(lab: &TestLab) -> Result<()> {
 }
 
 /// The tool sends nothing twice, so it is run again if a lost datagram would explain its verdict, and only then.
-fn expect_verdict(lab: &TestLab, test: &str, wanted: Depends, loss_looks_stricter: bool) -> Result<()> {
+fn expect_verdict(lab: &TestLab, test: &str, wanted: Behaviour, loss_looks_stricter: bool) -> Result<()> {
     wait::until("a verdict", || {
         let output = discover(lab, test)?;
         let &(verdict, _) =
