@@ -50,7 +50,7 @@ pub enum DropReason {
     Rule,
     /// It does not fit its TCP connection.
     OutOfWindow,
-    /// Its subscriber has as many flows as it may.
+    /// Its subscriber has as many flows, or blocks of ports, as it may.
     Quota,
     /// Its subscriber's external address has no port for it.
     PoolFull,

@@ -31,7 +31,10 @@ impl PortChooser {
     ) -> Result<(SocketAddrV4, bool), DropReason> {
         // A subscriber keeps to one address, and is refused if that is full (RFC 7857, section 4).
         let (address, own_block) = match occupancy.holding(subscriber) {
-            Some(holding) => (holding.address(), holding.block_with_room(protocol)),
+            Some(holding) => match holding.block_with_room(protocol) {
+                None if holding.blocks() >= nat.block_limit => return Err(DropReason::Quota),
+                block => (holding.address(), block),
+            },
             None => (first_address(occupancy, subscriber), None),
         };
         let ports = occupancy.ports();

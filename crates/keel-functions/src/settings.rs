@@ -108,6 +108,10 @@ pub struct NatSettings {
     pub port_block: u32,
     /// Seconds before a freed port goes to another flow. The default is that of RFC 6888, REQ-8.
     pub port_rest_s: f64,
+    /// Blocks that one subscriber may have (RFC 6888, REQ-4).
+    pub block_limit: Option<usize>,
+    /// Ports in the whole cluster that may rest at once (RFC 6888, REQ-8). Further ones are free at once.
+    pub resting_limit: Option<usize>,
     /// Which flows share an external port.
     pub mapping: Mapping,
     /// Who may send to an external port.
@@ -124,6 +128,8 @@ impl Default for NatSettings {
             first_port: 1024,
             port_block: 64,
             port_rest_s: 120.0,
+            block_limit: None,
+            resting_limit: None,
             mapping: Mapping::PerFlow,
             filtering: Filtering::AddressAndPortDependent,
             bypass: Vec::new(),

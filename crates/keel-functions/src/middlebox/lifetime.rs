@@ -137,13 +137,13 @@ impl Middlebox {
     /// Lets a record's port rest, or frees it if it has.
     #[inline]
     fn retire(&mut self, state: &mut State<'_>, slot: Slot, mut record: Flow) {
-        let rest = self.plan.port_rest();
-        if !record.is_resting() && !rest.is_zero() {
-            record.rest_until(state.now().after(rest));
+        let nat = self.plan.nat.as_ref().expect("only a NAT has ports");
+        if !record.is_resting() && !nat.port_rest.is_zero() && state.derived().resting() < nat.resting_limit {
+            record.rest_until(state.now().after(nat.port_rest));
             return state.update(slot, &record);
         }
         state.remove(slot);
-        if let (Some(nat), Some(log)) = (&self.plan.nat, &self.plan.log)
+        if let Some(log) = &self.plan.log
             && state.derived().is_block_free(record.external())
         {
             block_log::release(state, log, self.calendar_ms, nat.block_of(record.external()));

@@ -30,6 +30,7 @@ pub struct Occupancy {
     /// Of no addresses, without NAT.
     ports: Ports,
     live_flows: usize,
+    resting: usize,
     /// Events of the log that are not confirmed yet.
     backlog: usize,
 }
@@ -45,6 +46,7 @@ impl Occupancy {
                 None => Ports::new(0, u16::MAX, 1),
             },
             live_flows: 0,
+            resting: 0,
             backlog: 0,
             plan,
         }
@@ -84,13 +86,18 @@ impl Occupancy {
 
     /// A subscriber's part of the pool, if it has any.
     pub(crate) fn holding(&self, subscriber: Ipv4Addr) -> Option<&Holding> {
-        self.subscribers.get(subscriber).map(|known| &known.holding).filter(|holding| !holding.is_empty())
+        self.subscribers.get(subscriber).map(|known| &known.holding).filter(|holding| holding.blocks() > 0)
     }
 
     /// Whether the block of one of the shard's ports is nobody's.
     #[inline]
     pub(crate) fn is_block_free(&self, external: SocketAddrV4) -> bool {
         self.ports.is_block_free(self.place_of(*external.ip()), external.port())
+    }
+
+    /// How many ports rest.
+    pub(crate) fn resting(&self) -> usize {
+        self.resting
     }
 
     /// Events of the port-block log that have yet to reach a disk or the collector.
@@ -175,6 +182,8 @@ impl Derived<Flow> for Occupancy {
 
     #[inline]
     fn observe(&mut self, old: Option<&Flow>, new: Option<&Flow>) {
+        let rests = |record: Option<&Flow>| usize::from(record.is_some_and(Flow::is_resting));
+        self.resting = self.resting + rests(new) - rests(old);
         match (old, new) {
             (Some(old), Some(new)) if old.has_mapping_of(new) => {
                 if old.is_resting() != new.is_resting() && new.is_flow() {

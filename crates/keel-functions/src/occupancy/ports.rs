@@ -42,8 +42,8 @@ impl Holding {
         self.address.into()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.blocks == 0
+    pub fn blocks(&self) -> usize {
+        self.blocks.into()
     }
 
     pub fn block_with_room(&self, protocol: Protocol) -> Option<u16> {

@@ -14,6 +14,9 @@ pub(crate) struct NatPlan {
     pub first_port: u16,
     pub port_block: usize,
     pub port_rest: Duration,
+    pub block_limit: usize,
+    /// In one shard.
+    pub resting_limit: usize,
     /// Whether the mapping is endpoint-independent.
     pub shares_ports: bool,
     pub filtering: Filtering,
@@ -58,6 +61,12 @@ impl NatPlan {
             first_port: settings.first_port,
             port_block: check::count("nat.port_block", settings.port_block as usize, (1 << 16) - first_port)?,
             port_rest: check::seconds("nat.port_rest_s", settings.port_rest_s, 0.0)?,
+            block_limit: check::count(
+                "nat.block_limit",
+                settings.block_limit.unwrap_or(usize::MAX),
+                usize::MAX,
+            )?,
+            resting_limit: settings.resting_limit.unwrap_or(usize::MAX) / usize::from(shards),
             shares_ports,
             filtering,
             bypass: settings.bypass,

@@ -60,3 +60,26 @@ fn a_pool_gives_out_every_port_once_and_then_refuses() {
     rig.wait(200.0);
     assert_eq!(rig.open(inside(64_512)), Ok(externals[777]));
 }
+
+#[test]
+fn a_limit_on_blocks_counts_resting_ports_too() {
+    let mut rig = Rig::new("nat.port_block = 2\nnat.block_limit = 2");
+    let open = |rig: &mut Rig, port| rig.open(subscriber(1, port)).err();
+    assert_eq!([1, 2, 3, 4, 5].map(|port| open(&mut rig, port)), [None, None, None, None, Some(Quota)]);
+    assert!(rig.open(subscriber(2, 1)).is_ok());
+    rig.wait(301.0);
+    assert_eq!(open(&mut rig, 5), Some(Quota));
+    rig.wait(121.0);
+    assert_eq!(open(&mut rig, 5), None);
+}
+
+#[test]
+fn no_more_ports_rest_than_the_operator_allows() {
+    let mut rig = Rig::new("nat.resting_limit = 3");
+    for _ in 0..2 {
+        (0..5).for_each(|port| _ = rig.open(subscriber(1, port)));
+        rig.wait(301.0);
+        assert_eq!(rig.records().len(), 3);
+        rig.wait(121.0);
+    }
+}
