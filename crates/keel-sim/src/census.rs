@@ -3,6 +3,7 @@
 use keel_state::{Entry, NodeId};
 use serde::Serialize;
 
+use crate::setup::Traffic;
 use crate::world::World;
 use crate::{MILLISECOND, Overrides, Promise, SECOND, Violation, broken};
 
@@ -36,7 +37,7 @@ pub struct Census {
 /// Runs `nodes` nodes, with six shards for each.
 pub fn census(nodes: usize) -> Result<Census, Violation> {
     let overrides = Overrides { nodes: Some(nodes + 1), copies: Some(2), shards: Some(6 * nodes) };
-    let mut world = World::new(1, overrides);
+    let mut world = World::new(1, overrides, Traffic::Plain);
     world.faults.until = 0;
     (0..nodes).for_each(|node| world.start(node));
     let placed = world.settle()?;

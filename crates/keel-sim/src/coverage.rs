@@ -76,6 +76,26 @@ pub enum Situation {
     PortReused,
     FlowExpired,
     ForgedSegmentDroppedAfterTakeover,
+    // Mixed traffic, which must come last.
+    PortShared,
+    PortSharedAfterTakeover,
+    InvitedAfterTakeover,
+    KeptOutAfterTakeover,
+    Bypassed,
+    IcmpErrorMade,
+    IcmpErrorForwardedAfterTakeover,
+    FragmentsMadeUpADatagram,
+    Hairpin,
+    HairpinBetweenNodes,
+    HairpinInFragments,
+    HairpinOfIcmpError,
+    BacklogFull,
+    ReportLost,
+    SinkDown,
+    EventReportedAgain,
+    EventReportedByHeir,
+    BlockChangedHands,
+    PacketsAttributed,
 }
 
 impl Reason for Situation {
@@ -95,6 +115,15 @@ impl Coverage {
 
     pub(crate) fn reach(&mut self, situation: Situation) {
         self.0.count(situation);
+    }
+
+    /// Without the situations that plain traffic has to reach by itself.
+    pub(crate) fn of_mixed_traffic(&self) -> Self {
+        let mut kept = Self::default();
+        for &situation in &Situation::VARIANTS[Situation::PortShared.index()..] {
+            kept.add(situation, self.0.get(situation));
+        }
+        kept
     }
 
     /// The sum of the two.

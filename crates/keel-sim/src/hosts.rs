@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use keel_cluster::Readiness;
-use keel_state::Side;
+use keel_state::{Member, Side};
 use rand::prelude::*;
 
 use crate::node::Input;
@@ -85,6 +85,15 @@ impl World {
         if self.now >= self.faults.until {
             return;
         }
+        match self.mixed {
+            Some(_) => self.send_letter(),
+            None => self.send_plain(),
+        }
+        let delay = self.spread(100 * MICROSECOND, 20 * MILLISECOND);
+        self.schedule(delay, Event::Traffic);
+    }
+
+    fn send_plain(&mut self) {
         let count = self.hosts.conversations.len();
         let oldest = if self.random.random_ratio(1, 4) { 0 } else { count.saturating_sub(BUSY_FLOWS) };
         let from = if self.random.random() { Side::Inside } else { Side::Outside };
@@ -103,8 +112,6 @@ impl World {
             }
             (_, Some(at)) => (0..self.random.random_range(1..=3)).for_each(|_| _ = self.speak(at, from)),
         }
-        let delay = self.spread(100 * MICROSECOND, 20 * MILLISECOND);
-        self.schedule(delay, Event::Traffic);
     }
 
     pub fn converse(&mut self, subscriber: u32, tcp: bool, port: u16) -> usize {
@@ -156,19 +163,25 @@ impl World {
     }
 
     fn route(&mut self, from: Side, packet: Packet, conversation: Option<usize>) -> Option<PacketId> {
+        let hop = self.next_hop()?;
+        let id = PacketId::try_from(self.hosts.sent.len()).expect("a run is too short to run out");
+        self.hosts.sent.push((packet, conversation, false));
+        self.judge.note_sent(from, packet);
+        self.forward(hop, from, packet.build(id, TTL));
+        Some(id)
+    }
+
+    /// The worker that a router sends its next packet to.
+    pub fn next_hop(&mut self) -> Option<(Member, usize)> {
         let careless = self.now < self.faults.until && self.random.random_ratio(1, 3);
         let processes = self.nodes.iter().flat_map(|node| &node.process);
         let process = processes
             .filter(|process| careless || process.control.readiness() != Readiness::Withdrawn)
             .choose(&mut self.random)?;
-        let (member, worker) = (process.member, self.random.random_range(0..process.workers.len()));
-        let id = PacketId::try_from(self.hosts.sent.len()).expect("a run is too short to run out");
-        self.hosts.sent.push((packet, conversation, false));
-        self.judge.note_sent(from, packet);
-        self.schedule(
-            10 * MICROSECOND,
-            Event::Input(member, Some(worker), Input::Packet(from, packet.build(id, TTL))),
-        );
-        Some(id)
+        Some((process.member, self.random.random_range(0..process.workers.len())))
+    }
+
+    pub fn forward(&mut self, (member, worker): (Member, usize), from: Side, bytes: Vec<u8>) {
+        self.schedule(10 * MICROSECOND, Event::Input(member, Some(worker), Input::Packet(from, bytes)));
     }
 }

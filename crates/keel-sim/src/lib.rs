@@ -3,6 +3,8 @@
 //! The engines, the control logic, the NAT and the firewall are the real ones. The network (`network`), the
 //! clocks and threads (`node`) and etcd (`etcd`) are simulated, and `faults` abuses them while `hosts` send
 //! traffic. The `judge` sees everything, and holds each released packet against the five promises.
+//!
+//! Some seeds are run a second time with `mixed` traffic, which has its own judge.
 
 mod census;
 mod coverage;
@@ -10,6 +12,7 @@ mod etcd;
 mod faults;
 mod hosts;
 mod judge;
+mod mixed;
 mod network;
 mod node;
 mod packet;
@@ -24,6 +27,10 @@ use std::fmt;
 pub use census::{Census, census};
 pub use coverage::{Coverage, Situation};
 pub use setup::Overrides;
+use setup::Traffic;
+
+/// One seed in this many is run with mixed traffic too.
+const MIXED_SEEDS: u64 = 3;
 
 /// Simulated time since the run began, or a length of it.
 type Nanos = u64;
@@ -44,6 +51,8 @@ pub enum Promise {
     Order,
     /// A packet left when it should have waited or been dropped.
     FailClosed,
+    /// The log of port blocks does not name the subscriber who used a port, or names another too.
+    Attribution,
     /// The faults had stopped, and the cluster did not come back.
     Recovery,
 }
@@ -74,7 +83,15 @@ fn broken(promise: Promise, what: String) -> Verdict {
 
 /// Runs one seed, and returns what it got to see.
 pub fn simulate(seed: u64, overrides: Overrides) -> Result<Coverage, Violation> {
-    let mut world = world::World::new(seed, overrides);
+    let plain = run(seed, overrides, Traffic::Plain)?;
+    if !seed.is_multiple_of(MIXED_SEEDS) {
+        return Ok(plain);
+    }
+    Ok(plain.merged(&run(seed, overrides, Traffic::Mixed)?.of_mixed_traffic()))
+}
+
+fn run(seed: u64, overrides: Overrides, traffic: Traffic) -> Result<Coverage, Violation> {
+    let mut world = world::World::new(seed, overrides, traffic);
     match world.run() {
         Ok(()) => Ok(world.coverage),
         Err(violation) => Err(Violation { history: world.history(), ..violation }),

@@ -8,7 +8,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 
 use keel_cluster::{Action, Control, Placement, Registration};
-use keel_functions::{DropReason, Flow, Middlebox, Occupancy, Plan};
+use keel_functions::{BlockEvent, DropReason, Flow, Middlebox, Occupancy, Plan, Sinks};
 use keel_state::{
     Channel, Engine, Entry, Epoch, Event as Counted, HashKey, Member, NodeId, Output, Released, Report,
     ShardId, Side, Standing, Store, Stores, Time,
@@ -17,6 +17,7 @@ use rand::prelude::*;
 
 use crate::etcd::{News, Request};
 use crate::judge::Scene;
+use crate::mixed::Context;
 use crate::spy::{Notebook, Spy};
 use crate::world::{Event, World};
 use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND, Situation, Verdict};
@@ -44,6 +45,8 @@ pub enum Input {
     Stop(ShardId, Epoch),
     Abandon(ShardId, Epoch),
     Detour(Vec<(NodeId, Member)>),
+    /// An event of the port-block log has reached these sinks.
+    Confirm(ShardId, BlockEvent, Sinks),
     /// The end of a worker's round.
     Flush,
     /// A released packet reaches the wire.
@@ -108,6 +111,7 @@ struct Outbox {
     /// Messages to one worker share a datagram, as on the real network.
     datagrams: Vec<(Member, ShardId, Channel, Vec<u8>)>,
     released: Vec<(Side, Vec<u8>)>,
+    reports: Vec<(ShardId, Vec<u8>)>,
 }
 
 impl Output for Outbox {
@@ -122,6 +126,10 @@ impl Output for Outbox {
 
     fn transmit(&mut self, packet: Released<'_>) {
         self.released.push((packet.side(), packet.bytes().to_vec()));
+    }
+
+    fn report(&mut self, shard: ShardId, report: &[u8]) {
+        self.reports.push((shard, report.to_vec()));
     }
 }
 
@@ -197,6 +205,7 @@ impl World {
             let spy = Spy {
                 middlebox: Middlebox::new(plan.clone(), self.random.random()),
                 notebook: notebook.clone(),
+                is_mixed: self.mixed.is_some(),
             };
             let stores = Recycler { plan, key, spare: None };
             let engine = Engine::new(
@@ -225,7 +234,10 @@ impl World {
     pub fn end(&mut self, node: usize) {
         let Some(process) = self.nodes[node].process.take() else { return };
         for shard in (0..self.setup.control.shards as u16).map(ShardId) {
-            self.judge.look_at(&process, shard, None);
+            match &mut self.mixed {
+                Some(mixed) => mixed.copies.look_at(&process, shard, None),
+                None => self.judge.look_at(&process, shard, None),
+            }
         }
         for engine in process.workers.iter().map(|worker| &worker.engine) {
             for (event, situation) in [
@@ -364,9 +376,14 @@ impl World {
         let process =
             self.nodes[member.node.index()].process.as_mut().expect("its input has just been delivered");
         if let Input::Adopt(shard, _) | Input::Abandon(shard, _) = input {
-            self.judge.look_at(process, shard, None);
+            match &mut self.mixed {
+                Some(mixed) => mixed.copies.look_at(process, shard, None),
+                None => self.judge.look_at(process, shard, None),
+            }
         }
         let worker = &mut process.workers[number];
+        // Every node's calendar is right, since a log can be no better than that.
+        worker.engine.function_mut().middlebox.set_calendar(self.now / MILLISECOND);
         match input {
             Input::Emit(side, bytes) => {
                 self.hosts.receive(side, &bytes);
@@ -388,6 +405,9 @@ impl World {
             Input::Stop(shard, epoch) => worker.engine.stop(now, shard, epoch),
             Input::Abandon(shard, epoch) => worker.engine.abandon(shard, epoch),
             Input::Detour(detours) => worker.engine.set_detours(detours),
+            Input::Confirm(shard, event, sinks) => {
+                worker.engine.transact(now, shard, |spy, state| spy.middlebox.confirm(state, &event, sinks));
+            }
             Input::Flush => worker.engine.flush(now, &mut outbox),
             _ => {}
         }
@@ -412,11 +432,21 @@ impl World {
             nodes: &self.nodes,
             coverage: &mut self.coverage,
         };
-        deeds.into_iter().try_for_each(|deed| self.judge.witness(deed, flushing, &mut scene))?;
-        outbox
-            .released
-            .iter()
-            .try_for_each(|(side, bytes)| self.judge.release(*side, bytes, worker.heard_at, &mut scene))?;
+        let (mut deeds, mut released, heard_at) =
+            (deeds.into_iter(), outbox.released.iter(), worker.heard_at);
+        if let Some(mixed) = &mut self.mixed {
+            let mut context =
+                Context { scene: &mut scene, faults: &self.judge, plan: &self.setup.plan, heard_at };
+            deeds.try_for_each(|deed| mixed.witness(deed, &mut context))?;
+            released.try_for_each(|(side, bytes)| mixed.release(*side, bytes, false, &mut context))?;
+            outbox
+                .reports
+                .iter()
+                .try_for_each(|(shard, bytes)| mixed.release_report(*shard, bytes, &mut scene))?;
+        } else {
+            deeds.try_for_each(|deed| self.judge.witness(deed, flushing, &mut scene))?;
+            released.try_for_each(|(side, bytes)| self.judge.release(*side, bytes, heard_at, &mut scene))?;
+        }
 
         self.spring_trap(member, acknowledged, !outbox.released.is_empty());
         self.dispatch(member, number, outbox);
@@ -444,7 +474,12 @@ impl World {
                 );
             }
         }
-        for (side, bytes) in outbox.released {
+        for (shard, report) in outbox.reports {
+            self.sink(from, worker, shard, &report);
+        }
+        // The hosts of mixed traffic go by what its judge has seen.
+        let is_plain = self.mixed.is_none();
+        for (side, bytes) in outbox.released.into_iter().filter(|_| is_plain) {
             self.schedule(MICROSECOND, Event::Input(from, Some(worker), Input::Emit(side, bytes)));
         }
     }

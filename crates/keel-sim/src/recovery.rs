@@ -36,9 +36,14 @@ impl World {
             self.run_for(100 * MILLISECOND)?;
         }
         self.run_for(self.judge.closed_until().saturating_sub(self.now))?;
-        self.sweep()?;
-        self.open_new_flows()?;
-        self.compare_copies()?;
+        if self.mixed.is_some() {
+            self.compare_copies()?;
+            self.conclude_mixed()?;
+        } else {
+            self.sweep()?;
+            self.open_new_flows()?;
+            self.compare_copies()?;
+        }
         (0..self.nodes.len()).for_each(|node| self.end(node));
         Ok(())
     }

@@ -7,12 +7,13 @@ use std::time::Duration;
 use keel_functions::Plan;
 use rand::prelude::*;
 
+use crate::mixed::Features;
 use crate::{MILLISECOND, Nanos};
 
 /// The firewall's one rule drops flows to this port.
 pub const BLOCKED_PORT: u16 = 25;
 pub const FIRST_SUBSCRIBER: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 1);
-const FIRST_EXTERNAL: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
+pub const FIRST_EXTERNAL: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
 
 /// Choices that would otherwise be the seed's.
 #[derive(Clone, Copy, Debug, Default)]
@@ -23,6 +24,14 @@ pub struct Overrides {
     pub copies: Option<usize>,
     /// How many shards.
     pub shards: Option<usize>,
+}
+
+/// What the hosts send.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Traffic {
+    /// Each flow has one record, and each packet leaves as one packet or not at all.
+    Plain,
+    Mixed,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -41,20 +50,25 @@ pub struct Setup {
     /// Faults come at any time, so flows may be lost. Otherwise no more come at once than the copies allow for.
     pub chaos: bool,
     pub timeouts: Timeouts,
+    /// Only with mixed traffic.
+    pub features: Option<Features>,
     pub plan: Arc<Plan>,
     pub control: keel_cluster::Settings,
     pub engine: keel_state::Settings,
 }
 
 impl Setup {
-    pub fn draw(random: &mut impl Rng, overrides: Overrides) -> Self {
+    pub fn draw(random: &mut impl Rng, overrides: Overrides, traffic: Traffic) -> Self {
+        let is_mixed = traffic == Traffic::Mixed;
+        let features = is_mixed.then(|| Features::draw(random));
         let nodes = overrides.nodes.unwrap_or(random.random_range(3..=6));
         let copies = overrides.copies.unwrap_or(if nodes > 3 && random.random_ratio(1, 3) { 3 } else { 2 });
         let shards = overrides.shards.unwrap_or(random.random_range(nodes / 2 + 1..=nodes + 2));
         let subscribers = 3 * shards as u32;
         let mut pick = |choices: &[u64]| *choices.choose(random).expect("there are choices");
         let timeouts = Timeouts {
-            udp: pick(&[500, 2000, 60_000]) * MILLISECOND,
+            // Mixed traffic ends by waiting for every flow to.
+            udp: pick(&[500, 2000, if is_mixed { 4000 } else { 60_000 }]) * MILLISECOND,
             tcp: pick(&[3000, 120_000]) * MILLISECOND,
             transitory: pick(&[300, 1000]) * MILLISECOND,
             rest: pick(&[0, 300, 1000]) * MILLISECOND,
@@ -62,7 +76,7 @@ impl Setup {
         let seconds = |time: Nanos| time as f64 / 1e9;
         let last_external =
             Ipv4Addr::from_bits(FIRST_EXTERNAL.to_bits() + (shards as u64 + pick(&[0, 0, 3])) as u32 - 1);
-        let settings = serde_json::json!({
+        let mut settings = serde_json::json!({
             "subscribers": { "prefixes": ["100.64.0.0/10"], "max": subscribers, "flow_limit": pick(&[12, 4096]) },
             "flows": { "max": shards as u64 * pick(&[24, 200]) },
             "timeouts": {
@@ -75,6 +89,7 @@ impl Setup {
             "path": { "icmp_errors": false },
             "firewall": { "rules": [{ "action": "drop", "destination_ports": BLOCKED_PORT.to_string() }] },
         });
+        features.inspect(|features| features.add_to(&mut settings, shards));
         let settings = serde_json::from_value(settings).expect("the settings are well formed");
         let (heartbeat, timeout, rest) = (
             Duration::from_millis(10),
@@ -87,10 +102,12 @@ impl Setup {
             subscribers,
             chaos: pick(&[0, 1]) == 1,
             timeouts,
+            features,
             plan: Arc::new(Plan::new(settings, shards as u16).expect("the settings are valid")),
             control: keel_cluster::Settings { shards, copies, heartbeat, timeout, rest },
             engine: keel_state::Settings {
-                message_bytes: pick(&[200, 1400]) as usize,
+                // With shared ports and a log, one transaction can put five records.
+                message_bytes: pick(&[if is_mixed { 450 } else { 200 }, 1400]) as usize,
                 held_bytes: pick(&[600, 1 << 20, 1 << 20]) as usize,
                 log_bytes: pick(&[400, 1 << 20, 1 << 20]) as usize,
                 // Slow enough for a fault to land in the middle of a copy.

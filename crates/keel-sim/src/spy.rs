@@ -3,9 +3,10 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use keel_functions::{DropReason, Flow, Middlebox, Occupancy, Parsed};
-use keel_state::{Classified, Fate, NetworkFunction, Record, ShardId, Side, Slot, Transaction};
+use keel_functions::{DropReason, Flow, Middlebox, Note, Occupancy, Parsed};
+use keel_state::{Classified, Fate, NetworkFunction, Record, ShardId, ShardTime, Side, Slot, Transaction};
 
+use crate::mixed;
 use crate::packet::{PacketId, id_of};
 
 pub enum Deed {
@@ -18,6 +19,18 @@ pub enum Deed {
         before: Option<Flow>,
         after: Option<Flow>,
     },
+    /// With mixed traffic there are only these two: a worker looked at a packet that came from this side,
+    Steered(Side, Vec<u8>),
+    /// and an owner judged one that was whole, or that it had put together.
+    Decided(Decision),
+}
+
+#[derive(Clone, Copy)]
+pub struct Decision {
+    pub id: PacketId,
+    pub shard: ShardId,
+    pub time: ShardTime,
+    pub verdict: Result<(), DropReason>,
 }
 
 pub type Notebook = Rc<RefCell<Vec<Deed>>>;
@@ -25,9 +38,35 @@ pub type Notebook = Rc<RefCell<Vec<Deed>>>;
 pub struct Spy {
     pub middlebox: Middlebox,
     pub notebook: Notebook,
+    pub is_mixed: bool,
 }
 
 type State<'a> = Transaction<'a, Flow, Occupancy>;
+
+impl Spy {
+    /// It reads no record, since reading one sends it to a new backup.
+    fn process_mixed(
+        &mut self,
+        state: &mut State<'_>,
+        parsed: &Parsed,
+        found: Option<Slot>,
+        packet: &mut [u8],
+    ) -> Result<Fate, DropReason> {
+        let reassembled = |spy: &Self| spy.middlebox.notes().get(Note::DatagramsReassembled);
+        let (id, is_fragment, before) = (mixed::id_of(packet), mixed::is_fragment(packet), reassembled(self));
+        let verdict = self.middlebox.process(state, parsed, found, packet);
+        if !is_fragment || verdict.is_err() || reassembled(self) > before {
+            let decision =
+                Decision { id, shard: state.shard(), time: state.now(), verdict: verdict.map(drop) };
+            self.notebook.borrow_mut().push(Deed::Decided(decision));
+        }
+        verdict
+    }
+}
+
+fn with_key(class: Classified<Parsed>) -> Classified<Classified<Parsed>> {
+    Classified { index: class.index, key: class.key, parsed: class }
+}
 
 impl NetworkFunction for Spy {
     type Record = Flow;
@@ -36,13 +75,18 @@ impl NetworkFunction for Spy {
     type Drop = DropReason;
 
     fn steer(&self, side: Side, packet: &[u8]) -> Result<ShardId, DropReason> {
-        self.notebook.borrow_mut().push(Deed::Met(id_of(packet)));
+        let deed =
+            if self.is_mixed { Deed::Steered(side, packet.to_vec()) } else { Deed::Met(id_of(packet)) };
+        self.notebook.borrow_mut().push(deed);
         self.middlebox.steer(side, packet)
     }
 
     fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Self::Parsed>, DropReason> {
-        let class = self.middlebox.classify(side, packet)?;
-        Ok(Classified { index: class.index, key: class.key, parsed: class })
+        self.middlebox.classify(side, packet).map(with_key)
+    }
+
+    fn classify_looped(&self, side: Side, packet: &[u8]) -> Result<Classified<Self::Parsed>, DropReason> {
+        self.middlebox.classify_looped(side, packet).map(with_key)
     }
 
     fn process(
@@ -52,6 +96,9 @@ impl NetworkFunction for Spy {
         found: Option<Slot>,
         packet: &mut [u8],
     ) -> Result<Fate, DropReason> {
+        if self.is_mixed {
+            return self.process_mixed(state, &class.parsed, found, packet);
+        }
         let before = found.map(|slot| state.get(slot));
         let verdict = self.middlebox.process(state, &class.parsed, found, packet);
         let after = state.find(class.index, class.key).map(|slot| state.get(slot));
@@ -65,6 +112,9 @@ impl NetworkFunction for Spy {
     }
 
     fn expire(&mut self, state: &mut State<'_>, slot: Slot) {
+        if self.is_mixed {
+            return self.middlebox.expire(state, slot);
+        }
         let before = state.get(slot);
         self.middlebox.expire(state, slot);
         let after = state.find(0, before.key(0)).map(|slot| state.get(slot));

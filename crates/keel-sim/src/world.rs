@@ -10,9 +10,10 @@ use crate::etcd::{self, Etcd};
 use crate::faults::{Faults, Remedy};
 use crate::hosts::Hosts;
 use crate::judge::Judge;
+use crate::mixed::Mixed;
 use crate::network::Network;
 use crate::node::{Input, Node};
-use crate::setup::Setup;
+use crate::setup::{Setup, Traffic};
 use crate::{Coverage, Nanos, Overrides, SECOND, Situation, Verdict};
 
 /// Lines of history that a violation comes with.
@@ -42,6 +43,8 @@ pub struct World {
     pub faults: Faults,
     pub hosts: Hosts,
     pub judge: Judge,
+    /// Takes the place of `hosts`, and of the `judge` of packets.
+    pub mixed: Option<Mixed>,
     pub coverage: Coverage,
     /// The last that any node asked for. The next is likely to ask for the same.
     pub placement: keel_cluster::Placement,
@@ -53,9 +56,9 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(seed: u64, overrides: Overrides) -> Self {
+    pub fn new(seed: u64, overrides: Overrides, traffic: Traffic) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
-        let setup = Setup::draw(&mut random, overrides);
+        let setup = Setup::draw(&mut random, overrides, traffic);
         Self {
             now: 0,
             nodes: (0..setup.nodes).map(|_| Node::new(&mut random)).collect(),
@@ -64,6 +67,7 @@ impl World {
             faults: Faults::new(&mut random),
             hosts: Hosts::default(),
             judge: Judge::new(&setup),
+            mixed: setup.features.map(|features| Mixed::new(&setup, features)),
             coverage: Coverage::default(),
             placement: Default::default(),
             agenda: BinaryHeap::new(),
@@ -135,9 +139,11 @@ impl World {
     }
 
     pub fn history(&mut self) -> Vec<String> {
-        let Setup { nodes, chaos, control, .. } = &self.setup;
+        let Setup { nodes, chaos, control, features, .. } = &self.setup;
         let mode = if *chaos { "overlapping faults" } else { "no more faults at once than it must survive" };
         let heading = format!("{nodes} nodes, {} shards, {} copies, {mode}", control.shards, control.copies);
+        let heading =
+            heading + &features.map(|it| format!(", mixed traffic with {it:?}")).unwrap_or_default();
         self.note("the violation".to_owned());
         std::iter::once(heading)
             .chain(self.history.split_off(self.history.len().saturating_sub(HISTORY)))

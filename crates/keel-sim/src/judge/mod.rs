@@ -133,6 +133,21 @@ impl Judge {
         self.delayed += lasts;
     }
 
+    /// How far clocks have jumped.
+    pub fn jumped(&self) -> Nanos {
+        self.jumped
+    }
+
+    /// How many times a shard has lost its state.
+    pub fn era(&self, shard: ShardId) -> u32 {
+        self.losses[shard.index()].len() as u32
+    }
+
+    /// The longest that a gate may hold a packet, by true time.
+    pub fn longest_hold(&self) -> Nanos {
+        self.hold + self.hold / 1000 + self.stopped
+    }
+
     /// When every shard that lost its state must be open again.
     pub fn closed_until(&self) -> Nanos {
         self.losses
@@ -180,6 +195,7 @@ impl Judge {
     /// `replayed` packets are those that a worker takes up again after making them wait.
     pub fn witness(&mut self, deed: Deed, replayed: bool, scene: &mut Scene<'_>) -> Verdict {
         match deed {
+            Deed::Steered(..) | Deed::Decided(_) => unreachable!("mixed traffic has its own judge"),
             Deed::Met(id) => {
                 self.arrivals += 1;
                 if !replayed {
@@ -323,7 +339,7 @@ impl Judge {
         Ok(())
     }
 
-    fn is_deposed(&self, shard: ShardId, scene: &Scene<'_>) -> bool {
+    pub fn is_deposed(&self, shard: ShardId, scene: &Scene<'_>) -> bool {
         self.owners[shard.index()]
             .iter()
             .any(|&(epoch, owner)| epoch > scene.adopted[&shard].epoch && owner != scene.member)

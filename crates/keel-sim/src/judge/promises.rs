@@ -61,7 +61,7 @@ impl Judge {
         let lost = era.checked_sub(1).map(|loss| self.losses[shard.index()][loss as usize]);
         let fault = if heard_at < at {
             "with no word from another node since it was processed"
-        } else if scene.now - at > self.hold + self.hold / 1000 + self.stopped {
+        } else if scene.now - at > self.longest_hold() {
             "after holding it for too long"
         } else if lost.is_some_and(|(lost_at, jumped)| at + (self.jumped - jumped) < lost_at + rest) {
             "before the ports of the shard's lost flows had rested"

@@ -1,0 +1,101 @@
+//! Which nodes have been seen to have which records.
+//!
+//! A copy is looked at when a packet is released, and before it can be thrown away.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::Ipv4Addr;
+
+use keel_functions::{BlockEvent, Flow};
+use keel_state::{NodeId, Record, ShardId, ShardTime, Slot, Standing};
+use zerocopy::IntoBytes;
+
+use super::ports::{ANYONE, Ends};
+use crate::judge::Scene;
+use crate::node::Process;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Subject {
+    Flow(Ends),
+    /// A mapping or a block, neither of which has a remote end.
+    Port(Ends),
+    Event(BlockEvent),
+}
+
+impl Subject {
+    fn of(record: &Flow) -> Self {
+        let ends = Ends { inside: record.inside(), external: record.external(), remote: record.remote() };
+        match BlockEvent::from_report(record.as_bytes()) {
+            Some((event, _)) => Self::Event(event),
+            None if record.is_flow() => Self::Flow(ends),
+            None => Self::Port(ends),
+        }
+    }
+
+    pub fn port_of(ends: Ends) -> Self {
+        Self::Port(Ends { remote: ANYONE, ..ends })
+    }
+
+    fn subscriber(&self) -> Ipv4Addr {
+        match self {
+            Self::Flow(ends) | Self::Port(ends) => *ends.inside.ip(),
+            Self::Event(event) => event.subscriber,
+        }
+    }
+}
+
+/// By era and record: the latest deadline that each node has had. No run is long enough for that to wrap.
+#[derive(Default)]
+pub struct Copies(HashMap<(u32, Subject), BTreeMap<NodeId, u32>>);
+
+impl Copies {
+    /// Notes what a process has in a shard: all its records, or only one.
+    pub fn look_at(&mut self, process: &Process, shard: ShardId, only: Option<Subject>) {
+        for (subject, record) in records(process, shard, only) {
+            let era = process.workers[shard.worker(process.workers.len())].adopted[&shard].losses;
+            let latest = self.0.entry((era, subject)).or_default().entry(process.member.node).or_default();
+            *latest = record.deadline().0.max(*latest);
+        }
+    }
+
+    /// Whether two nodes have had the record, with that deadline or a later one.
+    pub fn are_two(
+        &mut self,
+        shard: ShardId,
+        subject: Subject,
+        deadline: ShardTime,
+        scene: &Scene<'_>,
+    ) -> bool {
+        let entry = &scene.adopted[&shard];
+        for process in entry.holders().filter_map(|it| scene.nodes[it.member.node.index()].process.as_ref()) {
+            self.look_at(process, shard, Some(subject));
+        }
+        let nodes = self.0.get(&(entry.losses, subject)).into_iter().flat_map(BTreeMap::values);
+        nodes.filter(|&&latest| latest >= deadline.0).count() > 1
+    }
+}
+
+/// Whether the worker that releases a packet still has a record of that live flow.
+pub fn is_still_live(shard: ShardId, ends: Ends, scene: &Scene<'_>) -> bool {
+    let owner = scene.nodes[scene.member.node.index()].process.as_ref().expect("it is running");
+    records(owner, shard, Some(Subject::Flow(ends))).any(|(_, record)| !record.is_resting())
+}
+
+/// Whether one of that worker's backups has every record. One that is filling has only those that a packet touched.
+pub fn has_complete_backup(shard: ShardId, scene: &Scene<'_>) -> bool {
+    let entry = &scene.adopted[&shard];
+    let processes =
+        entry.backups.iter().filter_map(|it| scene.nodes[it.member.node.index()].process.as_ref());
+    let mut reports = processes.filter_map(|process| process.standing(shard));
+    reports.any(|report| report.epoch == entry.epoch && report.standing == Standing::Complete)
+}
+
+fn records(
+    process: &Process,
+    shard: ShardId,
+    only: Option<Subject>,
+) -> impl Iterator<Item = (Subject, &Flow)> {
+    let all = process.store(shard).into_iter().flat_map(|store| store.records_from(Slot(0)));
+    all.filter(move |(_, record)| only.is_none_or(|only| only.subscriber() == *record.inside().ip()))
+        .map(|(_, record)| (Subject::of(record), record))
+        .filter(move |(subject, _)| only.is_none_or(|only| only == *subject))
+}

@@ -1,0 +1,71 @@
+//! What must be true once the faults and the traffic have stopped.
+
+use std::net::SocketAddrV4;
+
+use keel_state::{ShardId, Side, Slot};
+
+use super::hosts::SERVER;
+use super::letter::Letter;
+use super::{MTU, is_in_pool};
+use crate::setup::FIRST_SUBSCRIBER;
+use crate::world::World;
+use crate::{MILLISECOND, Nanos, Promise, SECOND, Verdict, broken};
+
+/// Twice the longest that an event waits to be reported again.
+const PATIENCE: Nanos = 120 * SECOND;
+/// The network still loses a few packets.
+const TRIES: usize = 8;
+
+impl World {
+    pub fn conclude_mixed(&mut self) -> Verdict {
+        self.wait_for_empty_tables()?;
+        let mixed = self.mixed.as_ref().expect("the run has this traffic");
+        mixed.log.check(&self.judge, &mut self.coverage)?;
+        let is_roomy = self.setup.engine.held_bytes > 100 * MTU;
+        if let Some(letter) = mixed.journeys.iter().find_map(|journey| journey.torn()).filter(|_| is_roomy) {
+            return broken(Promise::Survival, format!("only some fragments of {letter:?} left"));
+        }
+        self.knock_at_closed_ports()?;
+        self.open_a_flow()
+    }
+
+    /// Flows end, then mappings and blocks do, and then the sinks confirm the last events.
+    fn wait_for_empty_tables(&mut self) -> Verdict {
+        let give_up_at = self.now + PATIENCE;
+        for shard in (0..self.setup.control.shards as u16).map(ShardId) {
+            loop {
+                let stores = self.nodes.iter().flat_map(|node| node.process.as_ref()?.store(shard));
+                let Some((_, record)) = stores.flat_map(|store| store.records_from(Slot(0))).next() else {
+                    break;
+                };
+                if self.now >= give_up_at {
+                    return broken(Promise::Recovery, format!("shard {shard} never gives up {record:?}"));
+                }
+                self.run_for(100 * MILLISECOND)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn knock_at_closed_ports(&mut self) -> Verdict {
+        let ports = &mut self.mixed().ports;
+        ports.forget_invitations();
+        let flows = ports.known.iter().rev().filter(|flow| !is_in_pool(flow.remote.ip()));
+        for flow in flows.take(20).copied().collect::<Vec<_>>() {
+            self.mail(Side::Outside, Letter::new(flow.remote, flow.external), None);
+        }
+        self.run_for(20 * MILLISECOND)
+    }
+
+    fn open_a_flow(&mut self) -> Verdict {
+        for _ in 0..TRIES {
+            let id =
+                self.mail(Side::Inside, Letter::new(SocketAddrV4::new(FIRST_SUBSCRIBER, 2000), SERVER), None);
+            self.run_for(20 * MILLISECOND)?;
+            if self.mixed().journeys[usize::from(id)].has_passed() {
+                return Ok(());
+            }
+        }
+        broken(Promise::Recovery, "a subscriber cannot open a flow in an empty table".to_owned())
+    }
+}

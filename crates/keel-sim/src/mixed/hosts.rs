@@ -1,0 +1,87 @@
+//! Subscribers who talk to servers and to each other, and strangers who try the ports that they use.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use etherparse::icmpv4::DestUnreachableHeader;
+use keel_state::Side;
+use rand::prelude::*;
+
+use super::judge::Journey;
+use super::letter::{self, IP_HEADER, Letter};
+use super::ports::Ends;
+use super::{BYPASSED, Mixed, is_in_pool};
+use crate::packet::PacketId;
+use crate::setup::FIRST_SUBSCRIBER;
+use crate::world::World;
+
+pub const SERVER: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(198, 19, 0, 1), 443);
+/// Most packets belong to a flow that has just been used, which so is busy when a fault comes.
+const BUSY_FLOWS: usize = 12;
+
+impl World {
+    pub(super) fn mixed(&mut self) -> &mut Mixed {
+        self.mixed.as_mut().expect("the run has this traffic")
+    }
+
+    pub fn send_letter(&mut self) {
+        let known = &self.mixed.as_ref().expect("the run has this traffic").ports.known;
+        let oldest = if self.random.random_ratio(1, 4) { 0 } else { known.len().saturating_sub(BUSY_FLOWS) };
+        let flow = known[oldest..].choose(&mut self.random).copied();
+        let (side, source, destination) = match (self.random.random_range(0..12), flow) {
+            (0, _) | (_, None) => (Side::Inside, self.some_endpoint(), self.some_server()),
+            (1, Some(Ends { inside, .. })) => (Side::Inside, inside, self.some_server()),
+            (2, Some(Ends { external, .. })) if is_in_pool(external.ip()) => {
+                (Side::Inside, self.some_endpoint(), external)
+            }
+            (3, Some(Ends { inside, .. })) => (Side::Inside, inside, SocketAddrV4::new(BYPASSED, 53)),
+            (4..=5, Some(Ends { external, .. })) => (Side::Outside, self.some_server(), external),
+            (6..=8, Some(Ends { external, remote, .. })) if !is_in_pool(remote.ip()) => {
+                (Side::Outside, remote, external)
+            }
+            (_, Some(Ends { inside, remote, .. })) => (Side::Inside, inside, remote),
+        };
+        let mut letter = Letter::new(source, destination);
+        let mut piece_size = None;
+        match self.random.random_range(0..16) {
+            0..=1 => letter = Letter::new(destination, source).refused(DestUnreachableHeader::Port, None),
+            2 => letter.ttl = self.random.random_range(1..=2),
+            3 => (letter.len, letter.dont_fragment) = (self.some_len(), self.random.random()),
+            4..=6 => (letter.len, piece_size) = (self.some_len(), Some(8 * self.random.random_range(20..90))),
+            _ => {}
+        }
+        self.mail(side, letter, piece_size);
+    }
+
+    /// Each fragment goes to a node of its own, in any order, and now and then one is lost.
+    pub(super) fn mail(&mut self, side: Side, letter: Letter, piece_size: Option<usize>) -> PacketId {
+        let id = PacketId::try_from(self.mixed().journeys.len()).expect("a run is too short to run out");
+        let whole = letter.build(id);
+        let mut pieces = letter::split(&whole, piece_size.unwrap_or(whole.len() - IP_HEADER));
+        self.mixed().journeys.push(Journey::new(side, letter, pieces[0].len()));
+        pieces.shuffle(&mut self.random);
+        if pieces.len() > 1 && self.random.random_ratio(1, 10) {
+            pieces.pop();
+        }
+        for piece in pieces {
+            if let Some(hop) = self.next_hop() {
+                self.forward(hop, side, piece);
+            }
+        }
+        id
+    }
+
+    fn some_len(&mut self) -> usize {
+        4 * self.random.random_range(130..350)
+    }
+
+    fn some_endpoint(&mut self) -> SocketAddrV4 {
+        let subscriber = FIRST_SUBSCRIBER.to_bits() + self.random.random_range(0..self.setup.subscribers);
+        SocketAddrV4::new(subscriber.into(), self.random.random_range(2000..2003))
+    }
+
+    /// So few that they often share an address or are the same.
+    fn some_server(&mut self) -> SocketAddrV4 {
+        let address = SERVER.ip().to_bits() + self.random.random_range(0..4);
+        SocketAddrV4::new(address.into(), SERVER.port() + self.random.random_range(0..3))
+    }
+}

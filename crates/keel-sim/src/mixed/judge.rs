@@ -1,0 +1,341 @@
+//! Follows each letter through every owner that judges it and every gate that releases it.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use etherparse::Icmpv4Type;
+use etherparse::icmpv4::{DestUnreachableHeader, TimeExceededCode};
+use keel_functions::{DropReason, Plan};
+use keel_state::{ShardTime, Side};
+
+use super::copies::{self, Subject};
+use super::letter::{IP_HEADER, Letter, Piece, TRANSPORT_HEADER, id_of};
+use super::ports::{ANYONE, Ends, Moment};
+use super::{ICMP_SOURCE, MTU, Mixed, is_in_pool};
+use crate::judge::{Judge, Scene};
+use crate::spy::{Decision, Deed};
+use crate::{Nanos, Promise, Situation, Verdict, broken};
+
+/// A letter's way. A hairpin adds a leg, and so does an error about that leg.
+pub struct Journey {
+    legs: Vec<Leg>,
+    /// The pieces that have been looped. Each is steered again by every worker that it comes to.
+    looped: Vec<Vec<u8>>,
+}
+
+struct Leg {
+    from: Side,
+    letter: Letter,
+    /// Nothing may leave that is longer.
+    largest_piece: usize,
+    judged: Option<(Moment, Decision)>,
+    left: Option<Left>,
+}
+
+/// What has been released of a leg.
+struct Left {
+    identification: u16,
+    /// As it leaves, if its first piece has.
+    letter: Option<Letter>,
+    /// Where the last piece ended, and how much payload is still missing.
+    end: usize,
+    missing: usize,
+}
+
+/// The rest of the world, as far as this judge needs it.
+pub struct Context<'a, 'b> {
+    pub scene: &'a mut Scene<'b>,
+    /// It hears of the faults and of the map, whichever traffic there is.
+    pub faults: &'a Judge,
+    pub plan: &'a Plan,
+    /// When the newest message that the worker has had from another node was sent.
+    pub heard_at: Nanos,
+}
+
+impl Journey {
+    pub fn new(from: Side, letter: Letter, largest_piece: usize) -> Self {
+        Self { legs: vec![Leg::new(from, letter, largest_piece)], looped: Vec::new() }
+    }
+
+    /// Whether the first owner accepted it, and released all of it.
+    pub fn has_passed(&self) -> bool {
+        let Leg { judged, left, .. } = &self.legs[0];
+        judged.is_some_and(|(_, it)| it.verdict.is_ok())
+            && left.as_ref().is_some_and(|left| left.missing == 0)
+    }
+
+    /// A letter of which only some pieces were released.
+    pub fn torn(&self) -> Option<&Letter> {
+        let is_torn = |leg: &&Leg| leg.left.as_ref().is_some_and(|left| left.missing > 0);
+        self.legs.iter().find(is_torn).map(|leg| &leg.letter)
+    }
+}
+
+impl Leg {
+    fn new(from: Side, letter: Letter, largest_piece: usize) -> Self {
+        Self { from, letter, largest_piece: largest_piece.min(MTU), judged: None, left: None }
+    }
+
+    /// Why no router could forward it.
+    fn obstacle(&self) -> Option<DropReason> {
+        let Letter { ttl, len, dont_fragment, ref error, .. } = self.letter;
+        let is_too_big = len > MTU && dont_fragment && error.is_none();
+        (ttl <= 1).then_some(DropReason::TtlExpired).or(is_too_big.then_some(DropReason::TooBig))
+    }
+
+    /// What may leave and by which side, given the ends that the NAT chose.
+    fn due(
+        &self,
+        verdict: Result<(), DropReason>,
+        ends: (SocketAddrV4, SocketAddrV4),
+    ) -> Option<(Side, Letter)> {
+        let (letter, router) = (&self.letter, (self.from == Side::Inside).then_some(ICMP_SOURCE));
+        let complaint = match verdict {
+            Ok(()) => {
+                let mut letter = Letter { ttl: letter.ttl - 1, ..letter.clone() };
+                match self.from {
+                    Side::Inside => letter.source = ends.0,
+                    Side::Outside => letter.destination = ends.1,
+                }
+                return Some((self.from.opposite(), letter));
+            }
+            Err(_) if letter.error.is_some() => return None,
+            Err(DropReason::TtlExpired) => {
+                letter.answered_by(Icmpv4Type::TimeExceeded(TimeExceededCode::TtlExceededInTransit), router)
+            }
+            Err(DropReason::TooBig) => letter
+                .refused(DestUnreachableHeader::FragmentationNeeded { next_hop_mtu: MTU as u16 }, router),
+            Err(reason) if is_for_want_of_room(reason) && self.from == Side::Inside => {
+                letter.refused(DestUnreachableHeader::Host, router)
+            }
+            Err(_) => return None,
+        };
+        Some((self.from, complaint))
+    }
+}
+
+fn is_for_want_of_room(reason: DropReason) -> bool {
+    use DropReason::{BacklogFull, PoolFull, Quota, SubscribersFull, TableFull};
+    matches!(reason, BacklogFull | PoolFull | Quota | SubscribersFull | TableFull)
+}
+
+impl Mixed {
+    pub fn witness(&mut self, deed: Deed, context: &mut Context<'_, '_>) -> Verdict {
+        match deed {
+            Deed::Decided(decision) => self.witness_decision(decision, context),
+            // No host forges an address of the pool, so this has come from a gate.
+            Deed::Steered(Side::Outside, bytes)
+                if Piece::parse(&bytes).is_some_and(|piece| is_in_pool(&piece.header.source.into())) =>
+            {
+                let looped = &mut self.journeys[usize::from(id_of(&bytes))].looped;
+                if looped.contains(&bytes) {
+                    return Ok(());
+                }
+                looped.push(bytes.clone());
+                self.release(Side::Outside, &bytes, true, context)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Promise 2: what the released packets have shown to be live or invited is let through, by any owner.
+    fn witness_decision(&mut self, decision: Decision, context: &mut Context<'_, '_>) -> Verdict {
+        let (Context { scene, faults, .. }, Decision { shard, verdict, .. }) = (context, decision);
+        let (owner, era) = (scene.member, scene.adopted[&shard].losses);
+        let now = Moment { owner, shard, era, at: scene.now, jumped: faults.jumped() };
+        let legs = &mut self.journeys[usize::from(decision.id)].legs;
+        let is_looped = legs.len() > 1;
+        let leg = legs.last_mut().expect("there is always one");
+        // Keel draws a hairpin's identification at random, and may draw one that is in use.
+        if verdict == Err(DropReason::BadFragment) && is_looped {
+            return Ok(());
+        }
+        if leg.judged.replace((now, decision)).is_some() {
+            return broken(Promise::FailClosed, format!("{:?} was judged twice", leg.letter));
+        }
+        let (local, remote) = leg.letter.local_and_remote(leg.from);
+        let is_datagram = leg.letter.error.is_none();
+        let is_knock = is_datagram && leg.from == Side::Outside;
+        let live = self.ports.live_flow(leg.from, local, remote, &now);
+        let inviter = self.ports.inviter(local, remote, &now).filter(|_| is_knock);
+        let may_open = inviter.is_some() || is_datagram && leg.from == Side::Inside;
+        let is_right = match verdict {
+            Ok(()) => leg.obstacle().is_none(),
+            Err(reason) if Some(reason) == leg.obstacle() => true,
+            // Its state may be out of date, and dropping is all that it is entitled to do.
+            Err(_) if faults.is_deposed(shard, scene) => true,
+            Err(DropReason::NoFlow | DropReason::Rule) => live.is_none() && !may_open,
+            Err(reason) => live.is_none() && is_for_want_of_room(reason),
+        };
+        if !is_right {
+            let what = format!("node {} judged {:?} {verdict:?}", owner.node, leg.letter);
+            return broken(
+                Promise::Survival,
+                format!("{what}, given the flow {live:?} and the inviter {inviter:?}"),
+            );
+        }
+        if verdict.is_ok() && is_datagram && leg.from == Side::Inside {
+            self.ports.note_invitation(local, remote, &now);
+        }
+        let is_inherited = |last: Option<Moment>| last.is_some_and(|last| last.owner != owner);
+        let is_kept_out = is_knock && verdict == Err(DropReason::NoFlow);
+        for (situation, is_reached) in [
+            (Situation::InvitedAfterTakeover, verdict.is_ok() && live.is_none() && is_inherited(inviter)),
+            (Situation::KeptOutAfterTakeover, is_kept_out && is_inherited(self.ports.live_port(local, &now))),
+            (
+                Situation::IcmpErrorForwardedAfterTakeover,
+                verdict.is_ok() && !is_datagram && is_inherited(live),
+            ),
+            (Situation::BacklogFull, verdict == Err(DropReason::BacklogFull)),
+        ] {
+            scene.coverage.add(situation, is_reached.into());
+        }
+        Ok(())
+    }
+
+    /// A gate has let a packet go to the wire, or round again.
+    pub fn release(
+        &mut self,
+        side: Side,
+        bytes: &[u8],
+        is_looped: bool,
+        context: &mut Context<'_, '_>,
+    ) -> Verdict {
+        let (id, node) = (id_of(bytes), context.scene.member.node);
+        let wrong = |promise, how: &str| broken(promise, format!("node {node} released {how}: {bytes:02x?}"));
+        let (Some(piece), Some(Journey { legs, .. })) =
+            (Piece::parse(bytes), self.journeys.get_mut(usize::from(id)))
+        else {
+            return wrong(Promise::Survival, "a damaged packet");
+        };
+        let Some(number) = legs.iter().rposition(|leg| leg.judged.is_some()) else {
+            return wrong(Promise::FailClosed, "a packet that was never judged whole");
+        };
+        let leg = &mut legs[number];
+        let (moment, decision) = leg.judged.expect("it was just found");
+        if context.heard_at < moment.at || moment.owner != context.scene.member {
+            return wrong(
+                Promise::OutputCommit,
+                "a packet with no word from another node since it was judged",
+            );
+        }
+        if !is_looped && context.scene.now - moment.at > context.faults.longest_hold() {
+            return wrong(Promise::FailClosed, "a packet after holding it for too long");
+        }
+
+        // A gate that is full may drop the first piece, and then the ports of the rest are not known.
+        let address = |octets: [u8; 4]| SocketAddrV4::new(octets.into(), 0);
+        let earlier = leg.left.as_ref().and_then(|left| left.letter.as_ref());
+        let ends = earlier.map(|letter| (letter.source, letter.destination)).or(piece.ends());
+        let addresses = (address(piece.header.source), address(piece.header.destination));
+        let Some((due_side, due)) = leg.due(decision.verdict, ends.unwrap_or(addresses)) else {
+            return wrong(Promise::FailClosed, "a packet that was dropped");
+        };
+        let whole = due.build(id);
+        let left = leg.left.get_or_insert(Left {
+            identification: piece.header.identification,
+            letter: ends.map(|_| due.clone()),
+            end: 0,
+            missing: whole.len() - IP_HEADER,
+        });
+        let is_right = side == due_side
+            && is_looped == (side == Side::Outside && is_in_pool(due.destination.ip()))
+            && bytes.len() <= if decision.verdict.is_ok() { leg.largest_piece } else { MTU }
+            && piece.is_part_of(&whole)
+            && piece.header.identification == left.identification
+            && piece.offset >= left.end.max(if ends.is_some() { 0 } else { TRANSPORT_HEADER });
+        if !is_right {
+            return wrong(Promise::Survival, &format!("a packet that is no new part of {due:?}"));
+        }
+        (left.end, left.missing) = (piece.offset + piece.payload.len(), left.missing - piece.payload.len());
+
+        let (from, came, is_whole) = (leg.from, leg.letter.clone(), left.missing == 0);
+        let is_hairpin = number > 0 && !is_looped && is_whole;
+        let was_split = is_whole && piece.offset > 0;
+        for (situation, is_reached) in [
+            (Situation::FragmentsMadeUpADatagram, was_split),
+            (Situation::Hairpin, is_hairpin && due.error.is_none()),
+            (
+                Situation::HairpinBetweenNodes,
+                is_hairpin && legs[0].judged.is_some_and(|it| it.0.owner.node != node),
+            ),
+            (Situation::HairpinInFragments, is_hairpin && was_split),
+            (Situation::HairpinOfIcmpError, is_hairpin && due.error.is_some()),
+            (Situation::IcmpErrorMade, decision.verdict.is_err()),
+        ] {
+            context.scene.coverage.add(situation, is_reached.into());
+        }
+        if piece.offset > 0 {
+            return Ok(());
+        }
+        if is_looped {
+            let largest_piece =
+                legs[number].largest_piece.max(if piece.header.more_fragments { 0 } else { MTU });
+            legs.push(Leg::new(Side::Outside, due.clone(), largest_piece));
+        }
+
+        let (local, remote) = came.local_and_remote(from);
+        let ends = match from {
+            Side::Inside => Ends { inside: local, external: due.source, remote },
+            Side::Outside => Ends { inside: due.destination, external: local, remote },
+        };
+        let receiver = decision.verdict.is_ok().then_some(ends.inside);
+        if from == Side::Outside && !self.ports.may_let_in(receiver, remote, &moment) {
+            return wrong(Promise::FailClosed, &format!("a packet for {came:?}, which nobody had invited"));
+        }
+        if decision.verdict.is_err() {
+            return Ok(());
+        }
+        let wrote_at = came.error.is_none().then_some(decision.time);
+        self.check_output_commit(ends, &moment, wrote_at, context)?;
+        self.ports.check(&ends, &moment)?;
+        if wrote_at.is_some() {
+            self.ports.note_use(ends, moment, context.scene.coverage);
+        }
+        match block_of(ends, context.plan) {
+            Some(block) => self.log.note_use(block.external, *ends.inside.ip(), moment),
+            None => context.scene.coverage.reach(Situation::Bypassed),
+        }
+        Ok(())
+    }
+
+    /// Promise 1: two nodes have had the flow as the packet left it, and the records that give it its port.
+    fn check_output_commit(
+        &mut self,
+        ends: Ends,
+        &Moment { shard, .. }: &Moment,
+        wrote_at: Option<ShardTime>,
+        Context { scene, plan, .. }: &Context<'_, '_>,
+    ) -> Verdict {
+        // An error does not keep its flow alive, so a backup may have had that and lost it without being seen to.
+        if wrote_at.is_none() && !copies::is_still_live(shard, ends, scene) {
+            return Ok(());
+        }
+        let (any, timeout) = (ShardTime(0), Duration::from_nanos(self.ports.timeouts.udp));
+        let mut needed = vec![(Subject::Flow(ends), wrote_at.map_or(any, |time| time.after(timeout)))];
+        if let Some(block) = block_of(ends, plan).filter(|_| copies::has_complete_backup(shard, scene)) {
+            needed.push((Subject::Port(block), any));
+            needed.extend(self.ports.features.shares_ports.then_some((Subject::port_of(ends), any)));
+        }
+        match needed
+            .into_iter()
+            .find(|&(subject, deadline)| !self.copies.are_two(shard, subject, deadline, scene))
+        {
+            Some((subject, _)) => broken(
+                Promise::OutputCommit,
+                format!(
+                    "node {} released a packet of {subject:?}, which no other node has",
+                    scene.member.node
+                ),
+            ),
+            None => Ok(()),
+        }
+    }
+}
+
+/// The ends in the record of a translated flow's block.
+fn block_of(Ends { inside, external, .. }: Ends, plan: &Plan) -> Option<Ends> {
+    let [first, _] = plan.block_around(external.port()).filter(|_| external != inside)?;
+    let [inside, external] = [inside, external].map(|end| SocketAddrV4::new(*end.ip(), first));
+    Some(Ends { inside, external, remote: ANYONE })
+}

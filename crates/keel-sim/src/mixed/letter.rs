@@ -1,0 +1,147 @@
+//! Datagrams and the ICMP errors about them, built and read by a library that Keel does not use.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use etherparse::icmpv4::DestUnreachableHeader;
+use etherparse::{Icmpv4Type, IpFragOffset, IpHeaders, IpNumber, Ipv4Header, PacketBuilder};
+use keel_state::Side;
+
+use crate::hosts::TTL;
+use crate::packet::PacketId;
+
+pub const IP_HEADER: usize = 20;
+/// Of UDP, and of ICMP.
+pub const TRANSPORT_HEADER: usize = 8;
+/// What fits in an error of 576 bytes.
+const LONGEST_QUOTE: usize = 548;
+
+/// A datagram, or an error about one that went the opposite way. A NAT changes the ends of both alike.
+#[derive(Clone, Debug)]
+pub struct Letter {
+    pub source: SocketAddrV4,
+    pub destination: SocketAddrV4,
+    pub ttl: u8,
+    /// The datagram's, in whole 32-bit words.
+    pub len: usize,
+    pub dont_fragment: bool,
+    pub error: Option<Error>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Error {
+    kind: Icmpv4Type,
+    /// Who complains, unless it is the end that the datagram was for.
+    pub router: Option<Ipv4Addr>,
+    quoted_ttl: u8,
+}
+
+/// Each word of a payload is its own number and then the id, so every fragment and every quote ends with that. The
+/// header's identification would not do: Keel changes it.
+pub fn id_of(bytes: &[u8]) -> PacketId {
+    u16::from_be_bytes(*bytes.last_chunk().expect("no packet is empty"))
+}
+
+pub fn is_fragment(bytes: &[u8]) -> bool {
+    Piece::parse(bytes).is_some_and(|piece| piece.header.is_fragmenting_payload())
+}
+
+impl Letter {
+    pub fn new(source: SocketAddrV4, destination: SocketAddrV4) -> Self {
+        Self { source, destination, ttl: TTL, len: 48, dont_fragment: false, error: None }
+    }
+
+    /// The error that answers this datagram.
+    pub fn answered_by(&self, kind: Icmpv4Type, router: Option<Ipv4Addr>) -> Self {
+        let error = Some(Error { kind, router, quoted_ttl: self.ttl });
+        Self { source: self.destination, destination: self.source, ttl: TTL, error, ..*self }
+    }
+
+    pub fn refused(&self, why: DestUnreachableHeader, router: Option<Ipv4Addr>) -> Self {
+        self.answered_by(Icmpv4Type::DestinationUnreachable(why), router)
+    }
+
+    /// The subscriber's end and the other, if it comes from `side`.
+    pub fn local_and_remote(&self, side: Side) -> (SocketAddrV4, SocketAddrV4) {
+        if side == Side::Inside { (self.source, self.destination) } else { (self.destination, self.source) }
+    }
+
+    /// With correct checksums.
+    pub fn build(&self, id: PacketId) -> Vec<u8> {
+        let source = self.error.as_ref().and_then(|error| error.router).unwrap_or(*self.source.ip());
+        let header =
+            Ipv4Header::new(0, self.ttl, IpNumber::UDP, source.octets(), self.destination.ip().octets());
+        let header = Ipv4Header {
+            identification: id,
+            dont_fragment: self.dont_fragment,
+            ..header.expect("it is empty")
+        };
+        let (ip, mut bytes) = (PacketBuilder::ip(IpHeaders::Ipv4(header, Default::default())), Vec::new());
+        let written = if let Some(Error { kind, quoted_ttl, .. }) = &self.error {
+            let (source, destination) = (self.destination, self.source);
+            let quote = Self { source, destination, ttl: *quoted_ttl, error: None, ..*self }.build(id);
+            ip.icmpv4(kind.clone()).write(&mut bytes, &quote[..quote.len().min(LONGEST_QUOTE)])
+        } else {
+            let words = 0..((self.len - IP_HEADER - TRANSPORT_HEADER) / 4) as u16;
+            let payload: Vec<_> = words.flat_map(|word| [word, id]).flat_map(u16::to_be_bytes).collect();
+            ip.udp(self.source.port(), self.destination.port()).write(&mut bytes, &payload)
+        };
+        written.expect("a vector takes anything");
+        bytes
+    }
+}
+
+/// Fragments with this much payload each, which is a multiple of eight.
+pub fn split(packet: &[u8], size: usize) -> Vec<Vec<u8>> {
+    let (header, payload) = Ipv4Header::from_slice(packet).expect("the hosts' packets are sound");
+    let piece = |(number, chunk): (usize, &[u8])| {
+        let mut header = header.clone();
+        header.fragment_offset =
+            IpFragOffset::try_new((number * size / 8) as u16).expect("it is short enough");
+        header.more_fragments = (number + 1) * size < payload.len();
+        header.set_payload_len(chunk.len()).expect("it is short enough");
+        header.header_checksum = header.calc_header_checksum();
+        [&header.to_bytes(), chunk].concat()
+    };
+    payload.chunks(size).enumerate().map(piece).collect()
+}
+
+/// A packet or a fragment of one.
+pub struct Piece<'a> {
+    pub header: Ipv4Header,
+    pub offset: usize,
+    pub payload: &'a [u8],
+}
+
+impl<'a> Piece<'a> {
+    /// Only if its header is sound.
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let (header, payload) = Ipv4Header::from_slice(bytes).ok()?;
+        let is_sound = header.header_checksum == header.calc_header_checksum()
+            && usize::from(header.total_len) == bytes.len();
+        is_sound.then(|| Self { offset: usize::from(header.fragment_offset.value()) * 8, header, payload })
+    }
+
+    /// The source and the destination of its [`Letter`], if it is the first piece.
+    pub fn ends(&self) -> Option<(SocketAddrV4, SocketAddrV4)> {
+        let is_error = self.header.protocol == IpNumber::ICMP;
+        let (header, payload) = match is_error {
+            _ if self.offset > 0 => return None,
+            true => Ipv4Header::from_slice(self.payload.get(TRANSPORT_HEADER..)?).ok()?,
+            false => (self.header.clone(), self.payload),
+        };
+        let &[a, b, c, d] = payload.first_chunk()?;
+        let source = SocketAddrV4::new(header.source.into(), u16::from_be_bytes([a, b]));
+        let destination = SocketAddrV4::new(header.destination.into(), u16::from_be_bytes([c, d]));
+        Some(if is_error { (destination, source) } else { (source, destination) })
+    }
+
+    /// Whether it is a part of `whole`, or all of it.
+    pub fn is_part_of(&self, whole: &[u8]) -> bool {
+        let (due, payload) = Ipv4Header::from_slice(whole).expect("the hosts' packets are sound");
+        let fields = |it: &Ipv4Header| (it.source, it.destination, it.protocol, it.time_to_live);
+        let end = self.offset + self.payload.len();
+        fields(&self.header) == fields(&due)
+            && payload.get(self.offset..end) == Some(self.payload)
+            && self.header.more_fragments == (end < payload.len())
+    }
+}

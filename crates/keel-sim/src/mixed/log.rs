@@ -1,0 +1,138 @@
+//! The sinks of the port-block log, which lose reports and are down at times, and what they must know in the end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use keel_functions::{BlockEvent, Happening, Sinks};
+use keel_state::{Member, ShardId, ShardTime};
+use rand::prelude::*;
+
+use super::Mixed;
+use super::copies::Subject;
+use super::ports::Moment;
+use crate::judge::{Judge, Scene};
+use crate::node::Input;
+use crate::world::{Event, World};
+use crate::{Coverage, MILLISECOND, Nanos, Promise, SECOND, Situation, Verdict, broken};
+
+struct Sink {
+    name: Sinks,
+    down_until: Nanos,
+    events: BTreeSet<BlockEvent>,
+}
+
+pub struct Log {
+    sinks: Vec<Sink>,
+    /// Who last reported each event.
+    reporters: BTreeMap<BlockEvent, Member>,
+    /// By block: the subscriber of each packet that was released.
+    uses: BTreeMap<SocketAddrV4, Vec<(Ipv4Addr, Moment)>>,
+}
+
+impl Log {
+    pub fn new(has_collector: bool) -> Self {
+        let names = std::iter::once(Sinks::DISK).chain(has_collector.then_some(Sinks::COLLECTOR));
+        let sinks = names.map(|name| Sink { name, down_until: 0, events: BTreeSet::new() }).collect();
+        Self { sinks, reporters: BTreeMap::new(), uses: BTreeMap::new() }
+    }
+
+    pub fn note_use(&mut self, block: SocketAddrV4, subscriber: Ipv4Addr, moment: Moment) {
+        self.uses.entry(block).or_default().push((subscriber, moment));
+    }
+
+    /// Once every block has been freed, each sink must name the subscriber of every packet, and no other. A shard that
+    /// lost its state is excused for what came before.
+    pub fn check(&self, faults: &Judge, coverage: &mut Coverage) -> Verdict {
+        for (sink, (block, uses)) in
+            self.sinks.iter().flat_map(|sink| self.uses.iter().map(move |it| (sink, it)))
+        {
+            let events: Vec<_> = sink.events.iter().filter(|event| event.block == *block).collect();
+            let holdings = holdings(&events);
+            for (subscriber, moment) in uses.iter().filter(|(_, it)| it.era == faults.era(it.shard)) {
+                let at = moment.at / MILLISECOND;
+                let is_named = |it: &Holding| it.is_released && (it.since..=it.until).contains(&at);
+                // Two can share the millisecond in which a block changes hands.
+                let is_rival = |it: &Holding| it.subscriber != *subscriber && it.since < at && at < it.until;
+                if !holdings.iter().any(|it| it.subscriber == *subscriber && is_named(it))
+                    || holdings.iter().any(is_rival)
+                {
+                    let what =
+                        format!("{subscriber} used {block} at {at} ms, but {:?} has {events:?}", sink.name);
+                    return broken(Promise::Attribution, what);
+                }
+                coverage.reach(Situation::PacketsAttributed);
+            }
+            let changed_hands = holdings.windows(2).any(|two| two[0].subscriber != two[1].subscriber);
+            coverage.add(Situation::BlockChangedHands, changed_hands.into());
+        }
+        Ok(())
+    }
+}
+
+struct Holding {
+    subscriber: Ipv4Addr,
+    since: u64,
+    until: u64,
+    is_released: bool,
+}
+
+/// From one block's events, oldest first. One that is never released lasts until the next begins.
+fn holdings(events: &[&BlockEvent]) -> Vec<Holding> {
+    let of = |happening| events.iter().filter(move |event| event.happening == happening);
+    let holding = |&&BlockEvent { subscriber, since_ms: since, .. }: &&BlockEvent| {
+        let release = of(Happening::Released).find(|it| (it.subscriber, it.since_ms) == (subscriber, since));
+        let end = release.or_else(|| of(Happening::Assigned).find(|it| it.since_ms > since));
+        Holding {
+            subscriber,
+            since,
+            until: end.map_or(u64::MAX, |it| it.time_ms),
+            is_released: release.is_some(),
+        }
+    };
+    of(Happening::Assigned).map(holding).collect()
+}
+
+impl Mixed {
+    /// Promise 1 for a report: nothing is logged that a failure could undo.
+    pub fn release_report(&mut self, shard: ShardId, report: &[u8], scene: &mut Scene<'_>) -> Verdict {
+        let (event, _) = BlockEvent::from_report(report).expect("only events are reported");
+        if !self.copies.are_two(shard, Subject::Event(event), ShardTime(0), scene) {
+            let what = format!("node {} reported {event:?}, which no other node has", scene.member.node);
+            return broken(Promise::OutputCommit, what);
+        }
+        let earlier = self.log.reporters.insert(event, scene.member);
+        scene.coverage.add(Situation::EventReportedAgain, earlier.is_some().into());
+        scene
+            .coverage
+            .add(Situation::EventReportedByHeir, earlier.is_some_and(|it| it != scene.member).into());
+        Ok(())
+    }
+}
+
+impl World {
+    /// Gives a report to the sinks that lack it. They confirm it to the worker that it came from, as the real ones do.
+    pub fn sink(&mut self, from: Member, worker: usize, shard: ShardId, report: &[u8]) {
+        let (event, pending) = BlockEvent::from_report(report).expect("only events are reported");
+        let (now, is_faulty) = (self.now, self.now < self.faults.until);
+        for at in 0..self.mixed().log.sinks.len() {
+            let (luck, outage) =
+                (self.random.random_range(0..40), self.spread(50 * MILLISECOND, 10 * SECOND));
+            let sink = &mut self.mixed().log.sinks[at];
+            let name = sink.name;
+            match luck {
+                _ if !pending.has(name) => {}
+                _ if now < sink.down_until => self.coverage.reach(Situation::SinkDown),
+                0 if is_faulty => sink.down_until = now + outage,
+                1..=2 if is_faulty => self.coverage.reach(Situation::ReportLost),
+                _ => {
+                    sink.events.insert(event);
+                    let delay = self.spread(MILLISECOND, 300 * MILLISECOND);
+                    self.schedule(
+                        delay,
+                        Event::Input(from, Some(worker), Input::Confirm(shard, event, name)),
+                    );
+                }
+            }
+        }
+    }
+}

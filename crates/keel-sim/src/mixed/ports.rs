@@ -1,0 +1,163 @@
+//! Who must have which port, and whom that must and may let in, going by the packets that were released.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use keel_functions::Filtering;
+use keel_state::{Member, ShardId, Side};
+
+use super::{BYPASSED, Features, is_in_pool};
+use crate::setup::Timeouts;
+use crate::{Coverage, Nanos, Promise, Situation, Verdict, broken};
+
+pub const ANYONE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Ends {
+    pub inside: SocketAddrV4,
+    pub external: SocketAddrV4,
+    pub remote: SocketAddrV4,
+}
+
+/// Where and when a packet was judged.
+#[derive(Clone, Copy, Debug)]
+pub struct Moment {
+    pub owner: Member,
+    pub shard: ShardId,
+    /// How many times the shard had lost its state.
+    pub era: u32,
+    pub at: Nanos,
+    /// How far clocks had jumped by then.
+    pub jumped: Nanos,
+}
+
+impl Moment {
+    /// Whether a wait that began at the earlier of the two cannot be over at the later. Clocks drift by less than a
+    /// thousandth.
+    fn is_within(&self, wait: Nanos, other: &Self) -> bool {
+        let apart = self.at.abs_diff(other.at) + self.jumped.abs_diff(other.jumped);
+        (self.shard, self.era) == (other.shard, other.era) && apart < wait - wait / 1000
+    }
+}
+
+/// Whose a port is: an inside endpoint's, with its remote end unless flows share ports.
+type Holder = (SocketAddrV4, SocketAddrV4);
+
+pub struct Ports {
+    pub features: Features,
+    pub timeouts: Timeouts,
+    /// The flow of each datagram that was released, for the hosts to use again.
+    pub known: Vec<Ends>,
+    /// The last such datagram: of each holder, and on each external port from each remote end.
+    by_holder: HashMap<Holder, (Ends, Moment)>,
+    by_port: BTreeMap<SocketAddrV4, BTreeMap<SocketAddrV4, (Ends, Moment)>>,
+    /// By shard, era and [`scope`](Self::scope): the endpoints that have had a datagram to there accepted.
+    invited: HashMap<(ShardId, u32, SocketAddrV4), HashSet<SocketAddrV4>>,
+}
+
+impl Ports {
+    pub fn new(features: Features, timeouts: Timeouts) -> Self {
+        let (known, by_holder, by_port, invited) = Default::default();
+        Self { features, timeouts, known, by_holder, by_port, invited }
+    }
+
+    /// An owner has accepted a datagram from inside, which may never be released.
+    pub fn note_invitation(&mut self, inside: SocketAddrV4, remote: SocketAddrV4, now: &Moment) {
+        self.invited.entry((now.shard, now.era, self.scope(remote))).or_default().insert(inside);
+    }
+
+    /// Every flow has ended.
+    pub fn forget_invitations(&mut self) {
+        self.invited.clear();
+    }
+
+    /// Whether that endpoint, or else any in the shard, has ever let `remote` in.
+    pub fn may_let_in(&self, inside: Option<SocketAddrV4>, remote: SocketAddrV4, now: &Moment) -> bool {
+        let endpoints = self.invited.get(&(now.shard, now.era, self.scope(remote)));
+        endpoints.is_some_and(|endpoints| inside.is_none_or(|inside| endpoints.contains(&inside)))
+    }
+
+    /// The last packet of the flow that one from `side` belongs to, if that flow must be live.
+    pub fn live_flow(
+        &self,
+        side: Side,
+        local: SocketAddrV4,
+        remote: SocketAddrV4,
+        now: &Moment,
+    ) -> Option<Moment> {
+        let external = match side {
+            Side::Inside => self.by_holder.get(&self.holder(local, remote))?.0.external,
+            Side::Outside => local,
+        };
+        let (ends, last) = self.by_port.get(&external)?.get(&remote)?;
+        let is_same = side == Side::Outside || ends.inside == local;
+        (is_same && last.is_within(self.timeouts.udp, now)).then_some(*last)
+    }
+
+    /// The last packet of a flow that must be live, and for whose sake the filtering must let `remote` in.
+    pub fn inviter(&self, external: SocketAddrV4, remote: SocketAddrV4, now: &Moment) -> Option<Moment> {
+        let mut flows = self.by_port.get(&external).filter(|_| is_in_pool(external.ip()))?.values();
+        let invites = |(ends, last): &&(Ends, Moment)| {
+            self.scope(ends.remote) == self.scope(remote) && last.is_within(self.timeouts.udp, now)
+        };
+        flows.find(invites).map(|(_, last)| *last)
+    }
+
+    /// Promises 2 and 3: a holder keeps its port while it must be live, and nobody else has that until it has rested.
+    pub fn check(&self, ends: &Ends, now: &Moment) -> Verdict {
+        let (holder, Timeouts { udp, rest, .. }) = (self.holder(ends.inside, ends.remote), self.timeouts);
+        if (*ends.remote.ip() == BYPASSED) != (ends.external == ends.inside) {
+            return broken(Promise::Survival, format!("{ends:?} is wrong about the bypass"));
+        }
+        if let Some((old, last)) = self.by_holder.get(&holder)
+            && old.external != ends.external
+            && last.is_within(udp, now)
+        {
+            return broken(Promise::Survival, format!("{old:?} became {ends:?}"));
+        }
+        let mut others = self.by_port.get(&ends.external).into_iter().flat_map(BTreeMap::values);
+        match others
+            .find(|(it, last)| self.holder(it.inside, it.remote) != holder && last.is_within(udp + rest, now))
+        {
+            Some((other, _)) => broken(Promise::Uniqueness, format!("{ends:?} has the port of {other:?}")),
+            None => Ok(()),
+        }
+    }
+
+    /// A datagram was released, and has kept its flow alive.
+    pub fn note_use(&mut self, ends: Ends, now: Moment, coverage: &mut Coverage) {
+        self.known.push(ends);
+        let holder = self.holder(ends.inside, ends.remote);
+        let by_holder = self.by_holder.entry(holder).or_insert((ends, now));
+        if by_holder.0.remote != ends.remote && by_holder.1.is_within(self.timeouts.udp, &now) {
+            coverage.reach(Situation::PortShared);
+            coverage.add(Situation::PortSharedAfterTakeover, (by_holder.1.owner != now.owner).into());
+        }
+        let by_port =
+            self.by_port.entry(ends.external).or_default().entry(ends.remote).or_insert((ends, now));
+        // An owner that was paused may release a packet after its successor has released later ones.
+        for last in [by_holder, by_port].into_iter().filter(|(_, last)| last.at <= now.at) {
+            *last = (ends, now);
+        }
+    }
+
+    /// The last packet on an external port, if it must still be somebody's.
+    pub fn live_port(&self, external: SocketAddrV4, now: &Moment) -> Option<Moment> {
+        let flows = self.by_port.get(&external)?.values().map(|(_, last)| *last);
+        flows.filter(|last| last.is_within(self.timeouts.udp, now)).max_by_key(|last| last.at)
+    }
+
+    fn holder(&self, inside: SocketAddrV4, remote: SocketAddrV4) -> Holder {
+        (inside, if self.features.shares_ports && *remote.ip() != BYPASSED { ANYONE } else { remote })
+    }
+
+    /// What the filtering looks at in a remote end.
+    fn scope(&self, remote: SocketAddrV4) -> SocketAddrV4 {
+        match self.features.filtering {
+            _ if *remote.ip() == BYPASSED => remote,
+            Filtering::AddressAndPortDependent => remote,
+            Filtering::AddressDependent => SocketAddrV4::new(*remote.ip(), 0),
+            Filtering::EndpointIndependent => ANYONE,
+        }
+    }
+}
