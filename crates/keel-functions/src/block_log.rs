@@ -182,7 +182,10 @@ pub(crate) fn repeat(state: &mut State<'_>, log: &LogPlan, now_ms: u64, slot: Sl
 }
 
 pub(crate) fn confirm(state: &mut State<'_>, event: &BlockEvent, sinks: Sinks) {
-    if let Some((slot, record)) = find(state, Side::Outside, &event.to_record()) {
+    // The key leaves out the subscriber, and a calendar that is set back can give the block's next event the same one.
+    if let Some((slot, record)) = find(state, Side::Outside, &event.to_record())
+        && BlockEvent::from_report(record.as_bytes()).is_some_and(|(waiting, _)| waiting == *event)
+    {
         keep_for(state, slot, record, !sinks.0);
     }
 }

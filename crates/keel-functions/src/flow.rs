@@ -138,6 +138,11 @@ impl Flow {
         self.flags & SHARES_PORT != 0
     }
 
+    #[inline]
+    pub(crate) fn is_translated(&self) -> bool {
+        self.flags & (HOLDS_PORT | SHARES_PORT) != 0
+    }
+
     pub(crate) fn protocol_number(&self) -> u8 {
         self.protocol
     }

@@ -76,6 +76,13 @@ impl Middlebox {
         inside: SocketAddrV4,
     ) -> Result<Flow, DropReason> {
         let protocol = headers.protocol();
+        // A remote end that is bypassed can reach an endpoint at two addresses, but the answers would look alike.
+        if side == Side::Outside
+            && mapping::find(state, Side::Inside, &Flow::opened_by(side, headers, inside, Port::None))
+                .is_some()
+        {
+            return Err(DropReason::NoFlow);
+        }
         let Some(nat) = self.plan.nat.as_ref().filter(|_| self.plan.translates(side, headers)) else {
             return Ok(Flow::opened_by(side, headers, inside, Port::None));
         };

@@ -101,7 +101,7 @@ impl Middlebox {
         if let Transport::Tcp(Segment { kind: Kind::Syn { .. }, .. }) = headers.transport {
             packet.clamp_mss(self.plan.path.mss);
         }
-        if self.plan.nat.is_some() {
+        if flow.is_translated() {
             nat::translate(&flow, side, &mut packet);
         }
         Ok(())

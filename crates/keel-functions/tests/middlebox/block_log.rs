@@ -72,3 +72,17 @@ fn with_the_backlog_full_only_new_blocks_are_refused() {
     assert_eq!(deliver(&mut rig, Sinks::DISK).len(), 2);
     assert!(rig.open(subscriber(2, 1)).is_ok());
 }
+
+#[test]
+fn a_late_confirmation_is_not_taken_for_that_of_the_next_subscribers_event() {
+    let mut rig = rig("nat.first_port = 65472\nnat.port_rest_s = 0");
+    rig.open(subscriber(0, 1)).unwrap();
+    let [first] = deliver(&mut rig, Sinks::DISK)[..] else { panic!("there is not exactly one event") };
+    rig.wait(301.0);
+    deliver(&mut rig, Sinks::DISK);
+    rig.open(subscriber(1, 1)).unwrap();
+    let lost = reported(&mut rig);
+    rig.pair.transact(Default::default(), |function, state| function.confirm(state, &first, Sinks::DISK));
+    rig.wait(9.0);
+    assert_eq!(reported(&mut rig), lost);
+}

@@ -4,11 +4,11 @@ use std::net::SocketAddrV4;
 
 use etherparse::IpNumber;
 use keel_functions::DropReason::*;
-use keel_state::Side::Inside;
+use keel_state::Side::{Inside, Outside};
 
 use crate::icmp_errors::error;
 use crate::rig::Rig;
-use crate::wire::{CLIENT, SERVER, TTL, Tcp, edit_ip, ends, ping, subscriber, udp, with_port};
+use crate::wire::{CLIENT, SERVER, TTL, Tcp, edit_ip, ends, ping, pong, subscriber, udp, with_port};
 
 const OTHER_SERVER: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::new(192, 0, 2, 2), 443);
 
@@ -137,4 +137,22 @@ fn chosen_destinations_bypass_translation_but_not_the_firewall() {
     assert_eq!(verdicts, [true, false, false]);
     (0..2).for_each(|_| rig.wait(301.0));
     assert_eq!(rig.records(), []);
+}
+
+#[test]
+fn a_ping_from_a_bypassed_address_keeps_its_identifier() {
+    let mut rig = Rig::new("nat.bypass = [{ destination = '192.0.2.2/32' }]\nfirewall.enabled = false");
+    let one_hop_on = |packet: &[u8]| Ok(edit_ip(packet, |ip| ip.time_to_live -= 1));
+    let (request, reply) = (ping(OTHER_SERVER, CLIENT), pong(CLIENT, OTHER_SERVER));
+    assert_eq!(rig.send(Outside, &request), one_hop_on(&request));
+    assert_eq!(rig.send(Inside, &reply), one_hop_on(&reply));
+}
+
+#[test]
+fn a_bypassed_end_cannot_have_a_second_flow_with_an_endpoint_by_way_of_its_port() {
+    let bypass = "nat.bypass = [{ destination = '192.0.2.2/32' }]";
+    let mut rig = Rig::new(&(settings("endpoint-independent") + bypass));
+    let external = rig.open(CLIENT).unwrap();
+    assert_eq!(rig.outbound(&udp(CLIENT, OTHER_SERVER)), Ok(CLIENT));
+    assert_eq!(rig.inbound(&udp(OTHER_SERVER, external)), Err(NoFlow));
 }

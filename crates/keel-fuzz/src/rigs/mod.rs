@@ -1,6 +1,7 @@
 //! The real code, joined up in memory for the targets to drive.
 
 pub mod cluster;
+pub mod forwarding;
 pub mod marker;
 pub mod middlebox;
 

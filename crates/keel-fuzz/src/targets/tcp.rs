@@ -40,7 +40,8 @@ impl End {
 
 pub fn run(input: &[u8]) {
     let Some((&nat, input)) = input.split_first() else { return };
-    let mut pair = middlebox::pair([&FIREWALL, &BOTH][usize::from(nat) % 2], 1);
+    let plan = [&FIREWALL, &BOTH][usize::from(nat) % 2];
+    let mut pair = middlebox::pair(plan, 1);
     let (mut inside, mut outside, mut external) = (End::default(), End::default(), CLIENT);
     for (choice, bytes) in steps(input) {
         let (side, sender, receiver, from, to) = match choice & FROM_OUTSIDE {
@@ -49,7 +50,9 @@ pub fn run(input: &[u8]) {
         };
         let (header, scale, len) = segment(choice, bytes, sender, receiver);
         let established = middlebox::records(&pair).iter().any(|flow| flow.state_name() == "established");
-        let Some(left) = middlebox::send(&mut pair, side, &packet(from, to, &header, len)) else { continue };
+        let Some(left) = middlebox::send(&mut pair, plan, side, &packet(from, to, &header, len), None) else {
+            continue;
+        };
         // A SYN passes wherever it lies, so that an end which has restarted can be told (RFC 5961, section 4).
         if established && !header.syn {
             assert!(!sender.is_far(header.sequence_number), "a segment far outside the window passed");
