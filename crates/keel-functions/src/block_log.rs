@@ -1,8 +1,8 @@
 //! The record of who held each block of ports, up to the point where the node takes over.
 //!
-//! An *event* is a record in the shard's table, written in the transaction that takes or frees the block. So it is on
-//! two nodes before any packet uses the block. It is reported through the gate, so that nothing is reported which a
-//! failure could undo, and again and again, by whoever owns the shard, until every sink has confirmed it.
+//! An *event* is a record in the shard's table, written in the transaction that takes or frees the block. So every
+//! complete copy has it before any packet uses the block. It is reported through the gate, so that nothing is reported
+//! which a failure could undo, and again and again, by whoever owns the shard, until every sink has confirmed it.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;

@@ -12,6 +12,8 @@ const ICMP: u8 = Protocol::Icmp as u8;
 const TCP: u8 = Protocol::Tcp as u8;
 const UDP: u8 = Protocol::Udp as u8;
 const ICMP_HEADER: usize = 8;
+/// Nothing is rewritten further into a payload than this: an error, the header that it quotes, and a TCP header.
+const HEADERS: usize = ICMP_HEADER + 60 + 60;
 const LONGEST_ERROR: usize = 576;
 
 pub fn header_len(packet: &[u8]) -> usize {
@@ -106,6 +108,11 @@ fn check_contents(came: &[u8], left: &[u8]) {
     assert_eq!((&old_ip[..4], old_ip[9], &old_ip[20..]), (&new_ip[..4], new_ip[9], &new_ip[20..]));
     assert_eq!(sum(new_ip), 0);
     let (protocol, is_error) = (old_ip[9], Headers::parse(came) == Err(Refusal::IcmpError));
+    if is_error {
+        check_contents(&old[ICMP_HEADER..], &new[ICMP_HEADER..]);
+    }
+    let [(old, old_rest), (new, new_rest)] =
+        [old, new].map(|payload| payload.split_at(payload.len().min(HEADERS)));
     let is_syn = old.get(13).is_some_and(|flags| flags & 2 != 0);
     let may_differ = |at: usize| match protocol {
         TCP => matches!(at, 0..4 | 16..18) || is_syn && (20..usize::from(old[12] >> 4) * 4).contains(&at),
@@ -114,15 +121,15 @@ fn check_contents(came: &[u8], left: &[u8]) {
         ICMP => matches!(at, 2..6),
         _ => false,
     };
-    assert!((0..old.len()).all(|at| old[at] == new[at] || may_differ(at)), "the payload has changed");
+    assert!(
+        old_rest == new_rest && (0..old.len()).all(|at| old[at] == new[at] || may_differ(at)),
+        "the payload has changed"
+    );
     match protocol {
         UDP if old[6..8] == [0; 2] || new[6..8] == [0; 2] => assert_eq!(old[6..8], new[6..8]),
         TCP if old.len() < 18 => {}
         TCP | UDP => assert_eq!(sum(&[&old_ip[12..20], old].concat()), sum(&[&new_ip[12..20], new].concat())),
         _ => assert_eq!(sum(old), sum(new)),
-    }
-    if is_error {
-        check_contents(&old[ICMP_HEADER..], &new[ICMP_HEADER..]);
     }
 }
 
