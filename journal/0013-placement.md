@@ -18,9 +18,10 @@ We chose 3. `keel-sim --census --nodes N` measures it, with six shards a node, s
 | 8 | 6, 6 | 7 | 10 | 700; 24,000 | 8 | 7 | 44 |
 | 48 | 6, 6 | 7 | 10 | 1,728; 76,000 | 50 | 12 | 43 |
 | 150 | 6, 6 | 7 | 10 | 1,898; 113,000 | 157 | 12 | 41 |
+| 500 | 6, 6 | 7 | 10 | 1,965; 217,000 | 527 | 12 | 37 |
 
-A census of 500 nodes had not ended after half an hour. Each beat still looks at every peer, and the simulator does that for all of
-them on one thread.
+A heartbeat has a bit for each node, so its bytes do grow, slowly. The census of 500 takes 20 minutes. At first it had not ended after 30, because each
+heartbeat with news in it had a node judge all its peers again. Those can now wait for the next beat.
 
 ## What failed
 - The first version took **30 s** for 500 nodes and 0.3 s for 100, on the thread that sends heartbeats. The simulator's clock
@@ -46,7 +47,7 @@ shortened `harborline-failover.toml` on 12 nodes, with `direct` steering at scal
 | 2 | 50 | 150% | 1.2 | 38 | 0.46 |
 | 6 | 75 | 117% | 0.6 | 47 | 0.39 |
 
-We chose six. With `ecmp` the log rides in trains that go to every node anyway, and an heir's load decides the pace that passes.
+We chose six. With 48 nodes on one machine, three did better ([scale.md](../docs/scale.md)). With `ecmp` the log rides in trains that go to every node anyway, and an heir's load decides the pace that passes.
 
 ## A second copy after a crash
 Side by side, on 4 nodes at scale 1 and pace 0.5, through one kill. One run each.

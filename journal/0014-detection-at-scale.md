@@ -37,5 +37,22 @@ which did. Shorter timers do nothing for that group.
 Two minutes say nothing about rare stalls, and virtual machines have been seen to stall for 30 ms. So the default is the shortest
 setting that rides those out. On hardware of one's own, the third line is worth trying.
 
-## Still open
-etcd's election keeps some outages above 50 ms. A standby that consents to one takeover in each epoch has not been tried.
+## Taking etcd off the path
+Twenty kills each on six nodes, side by side, showed that the slow group was indeed etcd's election.
+
+| Killed | etcd's heartbeat and election, ms | Median, least and most, ms | Cores |
+|---|---|---|---|
+| A node with no member of etcd | 10, 50 | 38; 29 to 41 | 2.84 |
+| The leader's | 10, 50 | 73; 52 to 114 | 2.79 |
+| The leader's | **5, 25** | 38; 33 to 59 | 2.96 |
+
+**A standby**, named in the entry, that consents to one takeover was model-checked first: `3bda37e`, "Model-check a standby that stands in for etcd in
+a failover". It is an abstract model of one shard, with 3,000 to 46,000 states.
+
+- If a holder may still go to etcd when the standby is silent, state is lost. The owner rewrites the entry while the backup gets the standby's consent, and both serve.
+- If every rewrite needs the standby's consent, nothing is lost. But a shard then stalls when the standby fails together with either holder, as it would with a rack. Today it does not.
+
+So we did not build it. The most that it could gain is the difference between the first and the last line, which is none at the median.
+
+**A quicker election** is what we kept. One that is held for no reason costs nothing, since forwarding does not wait for etcd. The price is about 0.15 of a core for the whole
+cluster. That is 4% of the project's number on four nodes, and would be 0.3% on 48. etcd's disk must sync in a few milliseconds.
