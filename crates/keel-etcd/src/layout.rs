@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! /keel/CLUSTER/charter          what all nodes must agree on
+//! /keel/CLUSTER/policy           what `keel apply` last stored
 //! /keel/CLUSTER/nodes/ID         a node's newest registration
 //! /keel/CLUSTER/shards/ID        a shard's entry
 //! /keel/CLUSTER/failovers/NAME   one for each eviction
@@ -35,6 +36,8 @@ pub struct Charter {
 pub struct Contents {
     /// Absent until the first node has started.
     pub charter: Option<Charter>,
+    /// Absent until it is first changed. It means nothing to this crate.
+    pub policy: Option<String>,
     /// The nodes.
     pub registrations: Vec<Registration>,
     /// The map.
@@ -57,6 +60,10 @@ impl Layout {
 
     pub fn charter(&self) -> String {
         format!("{}charter", self.0)
+    }
+
+    pub fn policy(&self) -> String {
+        format!("{}policy", self.0)
     }
 
     pub fn reread(&self) -> String {
@@ -82,6 +89,7 @@ impl Layout {
             let name = key.strip_prefix(self.prefix()).unwrap_or_default();
             match name.split_once('/').unwrap_or((name, "")) {
                 ("charter", _) => contents.charter = Some(decode(&key, pair.value())?),
+                ("policy", _) => contents.policy = Some(String::from_utf8_lossy(pair.value()).into_owned()),
                 ("nodes", _) => contents.registrations.push(decode(&key, pair.value())?),
                 ("shards", id) => {
                     contents.entries.push((decode(&key, id.as_bytes())?, decode(&key, pair.value())?))

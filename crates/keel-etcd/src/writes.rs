@@ -41,6 +41,12 @@ impl Etcd {
         Ok(now.registrations.contains(new))
     }
 
+    /// Replaces the policy if it is still `old`, and returns whether it is now `new`.
+    pub async fn set_policy(&self, old: Option<&str>, new: &str) -> Result<bool, Error> {
+        let swap = Swap { key: self.layout.policy(), old: old.map(Vec::from), new: new.into() };
+        Ok(self.swap(&[swap], Vec::new()).await?.policy.as_deref() == Some(new))
+    }
+
     /// Changes the duty of the node that `is_meant`, and returns false if there is none.
     pub async fn change_duty(
         &self,

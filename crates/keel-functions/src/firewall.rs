@@ -50,16 +50,20 @@ pub struct Rule {
 }
 
 impl Rule {
-    fn matches(&self, direction: Direction, headers: &Headers) -> bool {
-        let protocol = headers.protocol();
+    fn matches(
+        &self,
+        direction: Direction,
+        protocol: Protocol,
+        [source, destination]: [SocketAddrV4; 2],
+    ) -> bool {
         let end_matches = |prefix: Option<Ipv4Net>, ports: Option<PortRange>, end: SocketAddrV4| {
             prefix.is_none_or(|prefix| prefix.contains(end.ip()))
                 && ports.is_none_or(|ports| protocol != Protocol::Icmp && ports.contains(end.port()))
         };
         self.direction.is_none_or(|wanted| wanted == direction)
             && self.protocol.is_none_or(|wanted| wanted == protocol)
-            && end_matches(self.source, self.source_ports, headers.source)
-            && end_matches(self.destination, self.destination_ports, headers.destination)
+            && end_matches(self.source, self.source_ports, source)
+            && end_matches(self.destination, self.destination_ports, destination)
     }
 }
 
@@ -73,11 +77,22 @@ impl Firewall {
     /// Whether a packet that came from `side` may open a flow. If the NAT's filtering has invited it, it takes a rule
     /// to keep it out.
     pub fn admit(&self, side: Side, headers: &Headers, is_invited: bool) -> Result<(), DropReason> {
+        self.judge(side, headers.protocol(), [headers.source, headers.destination], is_invited)
+    }
+
+    /// The same, given the source and the destination.
+    pub fn judge(
+        &self,
+        side: Side,
+        protocol: Protocol,
+        ends: [SocketAddrV4; 2],
+        is_invited: bool,
+    ) -> Result<(), DropReason> {
         let (direction, default) = match side {
             Side::Inside => (Direction::Out, Action::Accept),
             Side::Outside => (Direction::In, if is_invited { Action::Accept } else { Action::Drop }),
         };
-        let rule = self.rules.iter().find(|rule| rule.matches(direction, headers));
+        let rule = self.rules.iter().find(|rule| rule.matches(direction, protocol, ends));
         match rule.map_or(default, |rule| rule.action) {
             Action::Accept => Ok(()),
             Action::Drop => Err(DropReason::Rule),

@@ -232,7 +232,7 @@ impl Flow {
     }
 
     #[inline]
-    fn opener(&self) -> Side {
+    pub(crate) fn opener(&self) -> Side {
         if self.flags & OPENED_FROM_OUTSIDE == 0 { Side::Inside } else { Side::Outside }
     }
 }

@@ -9,7 +9,7 @@
 //! | what happens to a packet | `middlebox`, then `firewall`, `nat` and `tcp` |
 //! | what happens to fragments, ICMP errors and hairpins | `middlebox::unusual`, `reassembly`, `pacer` |
 //! | what is remembered | `flow`, `occupancy`, `mapping`, `block_log` |
-//! | what an operator can set, and which shard a packet belongs to | `settings`, `plan` |
+//! | what an operator can set, and which shard a packet belongs to | `settings`, `plan`, `policy` |
 
 mod block_log;
 mod drop_reason;
@@ -22,6 +22,7 @@ mod note;
 mod occupancy;
 mod pacer;
 mod plan;
+mod policy;
 mod ranges;
 mod reassembly;
 mod settings;
@@ -36,6 +37,7 @@ pub use middlebox::{Middlebox, Parsed};
 pub use note::Note;
 pub use occupancy::Occupancy;
 pub use plan::{Plan, SettingsError};
+pub use policy::Policy;
 pub use ranges::{AddressRange, PortRange};
 pub use settings::{
     Bypass, Filtering, FirewallSettings, FlowSettings, LogSettings, Mapping, NatSettings, PathSettings,

@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use keel_packet::{Protocol, Rewrite};
-use keel_state::Side;
+use keel_state::{ShardId, Side};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -25,25 +25,23 @@ impl PortChooser {
     pub fn choose(
         &mut self,
         nat: &NatPlan,
+        shard: ShardId,
         occupancy: &Occupancy,
         subscriber: Ipv4Addr,
         protocol: Protocol,
     ) -> Result<(SocketAddrV4, bool), DropReason> {
         // A subscriber keeps to one address, and is refused if that is full (RFC 7857, section 4).
-        let (address, own_block) = match occupancy.holding(subscriber) {
+        let ((address, external), own_block) = match occupancy.holding(subscriber) {
             Some(holding) => match holding.block_with_room(protocol) {
                 None if holding.blocks() >= nat.block_limit => return Err(DropReason::Quota),
-                block => (holding.address(), block),
+                block => ((holding.address(), occupancy.address_at(nat, holding.address())), block),
             },
-            None => (first_address(occupancy, subscriber), None),
+            None => (first_address(nat, shard, occupancy, subscriber).ok_or(DropReason::PoolFull)?, None),
         };
         let ports = occupancy.ports();
         let block = own_block.or_else(|| ports.free_blocks().draw(address, &mut self.random));
         let port = ports.draw_port(address, block.ok_or(DropReason::PoolFull)?, protocol, &mut self.random);
-        Ok((
-            SocketAddrV4::new(nat.pool.get(occupancy.addresses().start + address as u64), port),
-            own_block.is_none(),
-        ))
+        Ok((SocketAddrV4::new(external, port), own_block.is_none()))
     }
 
     /// For the fragments of one datagram (RFC 7739, section 5.2).
@@ -52,13 +50,22 @@ impl PortChooser {
     }
 }
 
-/// The address for a subscriber that has no ports: always the same one, unless that is nearly out of ports.
-fn first_address(occupancy: &Occupancy, subscriber: Ipv4Addr) -> usize {
+/// The place and the address for a subscriber that has no ports: always the same, unless that is nearly full or retired.
+fn first_address(
+    nat: &NatPlan,
+    shard: ShardId,
+    occupancy: &Occupancy,
+    subscriber: Ipv4Addr,
+) -> Option<(usize, Ipv4Addr)> {
     let (home, free) = (occupancy.home_address(subscriber), occupancy.ports().free_blocks());
-    if !free.is_crowded(home) {
-        return home;
-    }
-    (0..occupancy.addresses().count()).max_by_key(|&address| free.count(address)).unwrap_or(home)
+    let founding = |place| (place, occupancy.address_at(nat, place));
+    let is_in_use = |&(_, address): &(usize, Ipv4Addr)| !nat.is_retired(address);
+    let usual = Some(founding(home)).filter(|_| !free.is_crowded(home)).filter(is_in_use);
+    usual.or_else(|| {
+        let added = nat.added_to(shard).iter().map(|&address| (occupancy.place_of(address), address));
+        let all = (0..occupancy.founding_addresses()).map(founding).chain(added);
+        all.filter(is_in_use).max_by_key(|&(place, _)| free.count(place))
+    })
 }
 
 /// Rewrites a packet of `flow` that came from `side`.

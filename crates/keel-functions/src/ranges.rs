@@ -33,6 +33,16 @@ impl AddressRange {
         self.last
     }
 
+    /// The fewest ranges that cover these addresses, which are in order.
+    pub(crate) fn runs(addresses: &[Ipv4Addr]) -> Vec<Self> {
+        let runs = addresses.chunk_by(|one, next| next.to_bits() - one.to_bits() == 1);
+        runs.map(|run| Self { first: run[0], last: run[run.len() - 1] }).collect()
+    }
+
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = Ipv4Addr> + use<> {
+        self.first..=self.last
+    }
+
     pub(crate) fn overlaps(&self, other: &Self) -> bool {
         self.first <= other.last && other.first <= self.last
     }

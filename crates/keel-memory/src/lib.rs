@@ -19,6 +19,8 @@ const MAPPED_FROM: usize = 64 * 1024;
 pub struct Flat<T: FromZeros + Copy> {
     start: NonNull<T>,
     len: usize,
+    /// The elements from here on are a reserve.
+    expected: usize,
 }
 
 // SAFETY: a `Flat` is the only owner of its elements, as a `Box<[T]>` is.
@@ -28,6 +30,17 @@ impl<T: FromZeros + Copy> Flat<T> {
     /// Reserves `len` elements. A large array takes no memory until it is written or [touched](Self::touch).
     pub fn zeroed(len: usize) -> Self {
         Self::advised(len, libc::MADV_HUGEPAGE)
+    }
+
+    /// The same, followed by `reserve` elements that take memory only as they are used.
+    pub fn with_reserve(len: usize, reserve: usize) -> Self {
+        let mut flat = Self::sparse(len + reserve);
+        flat.expected = len;
+        if Self::layout(flat.len).size() >= MAPPED_FROM {
+            // SAFETY: advice on the first part of this array's own mapping.
+            unsafe { libc::madvise(flat.start.as_ptr().cast(), len * size_of::<T>(), libc::MADV_HUGEPAGE) };
+        }
+        flat
     }
 
     /// The same on small pages, for an array of which little will be used.
@@ -43,13 +56,17 @@ impl<T: FromZeros + Copy> Flat<T> {
         } else {
             map(layout.size(), advice)
         };
-        Self { start: NonNull::new(start.cast()).unwrap_or_else(|| handle_alloc_error(layout)), len }
+        Self {
+            start: NonNull::new(start.cast()).unwrap_or_else(|| handle_alloc_error(layout)),
+            len,
+            expected: len,
+        }
     }
 
     /// Faults in every page now, so that no packet has to wait for one.
     pub fn touch(&mut self) {
         let bytes = self.start.as_ptr().cast::<std::mem::MaybeUninit<u8>>();
-        for offset in (0..self.len * size_of::<T>()).step_by(PAGE) {
+        for offset in (0..self.expected * size_of::<T>()).step_by(PAGE) {
             // SAFETY: the offset lies inside the array, and the byte is written back unchanged.
             unsafe { bytes.add(offset).write_volatile(bytes.add(offset).read()) };
         }

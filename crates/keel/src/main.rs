@@ -38,10 +38,12 @@ enum Command {
     Node,
     /// Show the nodes, their flows, and whether every shard is protected.
     Status(commands::Status),
-    /// List flows.
+    /// List flows, or end some.
     Flows(commands::Flows),
     /// Name the subscriber who had an external address and port at some time.
     Who(commands::Who),
+    /// Show, and then make, a change of the whole cluster's rules, timeouts, quotas or pool.
+    Apply(commands::Apply),
     /// Move every shard off a node, which then leaves the routes. No flow is lost.
     Drain(commands::Drain),
     /// Let a drained node have shards again.
@@ -65,6 +67,7 @@ fn main() -> ExitCode {
         Command::Status(command) => command.run(&config),
         Command::Flows(command) => command.run(&config),
         Command::Who(command) => command.run(&config),
+        Command::Apply(command) => command.run(&config),
         Command::Drain(command) => command.drain(&config),
         Command::Undrain(command) => command.undrain(&config),
         Command::Forget(command) => command.run(&config),

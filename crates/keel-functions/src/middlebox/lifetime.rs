@@ -56,7 +56,7 @@ impl Middlebox {
         let inside = self.inside_end(state, side, headers)?;
         let opened = match ended {
             Some(ended) if !ended.is_resting() => Ok(ended.reopened_by(side, headers)),
-            _ => state.derived().check_room_for(*inside.ip(), side).and_then(|()| match ended {
+            _ => state.derived().check_room_for(&self.plan, *inside.ip(), side).and_then(|()| match ended {
                 Some(ended) => Ok(ended.reopened_by(side, headers)),
                 None => self.create(state, side, headers, inside),
             }),
@@ -111,7 +111,8 @@ impl Middlebox {
         records: usize,
     ) -> Result<SocketAddrV4, DropReason> {
         let nat = self.plan.nat.as_ref().expect("only a NAT has ports");
-        let (external, is_new_block) = self.chooser.choose(nat, state.derived(), *inside.ip(), protocol)?;
+        let (external, is_new_block) =
+            self.chooser.choose(nat, state.shard(), state.derived(), *inside.ip(), protocol)?;
         let log = self.plan.log.as_ref().filter(|_| is_new_block);
         if state.vacancies() < records + log.map_or(0, |_| block_log::RECORDS) {
             return Err(DropReason::TableFull);
@@ -121,6 +122,17 @@ impl Middlebox {
         }
         self.notes.add(Note::BlocksAssigned, is_new_block.into());
         Ok(external)
+    }
+
+    /// Ends the flow with the ends of `flow` as if it had timed out, and returns whether it was live.
+    pub fn end(&mut self, state: &mut State<'_>, flow: &Flow) -> bool {
+        let Some((slot, flow)) = mapping::find(state, Side::Inside, flow).filter(|_| flow.is_flow()) else {
+            return false;
+        };
+        if !flow.is_resting() || self.plan.is_retired(*flow.external().ip()) {
+            self.time_out(state, slot);
+        }
+        !flow.is_resting()
     }
 
     pub(super) fn time_out(&mut self, state: &mut State<'_>, slot: Slot) {
@@ -145,7 +157,11 @@ impl Middlebox {
     #[inline]
     fn retire(&mut self, state: &mut State<'_>, slot: Slot, mut record: Flow) {
         let nat = self.plan.nat.as_ref().expect("only a NAT has ports");
-        if !record.is_resting() && !nat.port_rest.is_zero() && state.derived().resting() < nat.resting_limit {
+        // Nobody else will get a retired address's port, and resting would keep the subscriber on that address.
+        let rests = !nat.port_rest.is_zero()
+            && state.derived().resting() < nat.resting_limit
+            && !nat.is_retired(*record.external().ip());
+        if rests && !record.is_resting() {
             record.rest_until(state.now().after(nat.port_rest));
             return state.update(slot, &record);
         }

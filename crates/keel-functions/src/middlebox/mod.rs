@@ -57,6 +57,16 @@ impl Middlebox {
         }
     }
 
+    /// What it goes by.
+    pub fn plan(&self) -> &Arc<Plan> {
+        &self.plan
+    }
+
+    /// Goes by a plan that was made [from the last](Plan::with_policy). Flows that are open stay as they are.
+    pub fn set_plan(&mut self, plan: Arc<Plan>) {
+        self.plan = plan;
+    }
+
     /// Sets the time that the log of port blocks records, in milliseconds since 1970.
     pub fn set_calendar(&mut self, calendar_ms: u64) {
         self.calendar_ms = calendar_ms;

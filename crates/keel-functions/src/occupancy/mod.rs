@@ -9,6 +9,7 @@ mod ports;
 mod ring;
 mod subscribers;
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,13 +20,19 @@ use keel_state::{Derived, ShardId, Side};
 pub(crate) use self::ports::{Holding, MAX_ADDRESSES, Ports};
 use self::subscribers::Subscribers;
 use crate::flow::Class;
+use crate::plan::NatPlan;
 use crate::{DropReason, Flow, Plan};
 
 /// One copy of a shard's subscribers, blocks and ports.
 pub struct Occupancy {
+    /// Only for what no policy changes.
     plan: Arc<Plan>,
     /// The numbers in the pool of the shard's addresses.
     addresses: Range<u64>,
+    /// Those that were added later come after them, in the order that they were first seen in a record. So a backup
+    /// need not have heard of an address.
+    added: Vec<Ipv4Addr>,
+    places_of_added: BTreeMap<Ipv4Addr, usize>,
     subscribers: Subscribers,
     /// Of no addresses, without NAT.
     ports: Ports,
@@ -40,10 +47,17 @@ impl Occupancy {
     pub fn new(plan: Arc<Plan>) -> Self {
         Self {
             addresses: plan.sharding.addresses_of(ShardId(0)),
+            added: Vec::new(),
+            places_of_added: BTreeMap::new(),
             subscribers: Subscribers::new(plan.subscribers_per_shard()),
             ports: match &plan.nat {
-                Some(nat) => Ports::new(plan.sharding.most_addresses(), nat.first_port, nat.port_block),
-                None => Ports::new(0, u16::MAX, 1),
+                Some(nat) => Ports::new(
+                    plan.sharding.most_addresses(),
+                    plan.sharding.most_added(),
+                    nat.first_port,
+                    nat.port_block,
+                ),
+                None => Ports::new(0, 0, u16::MAX, 1),
             },
             live_flows: 0,
             resting: 0,
@@ -71,12 +85,13 @@ impl Occupancy {
     /// Whether a subscriber may have one more live flow, opened from `side`. Those whom a NAT lets in get only half of
     /// its quota.
     #[inline]
-    pub(crate) fn check_room_for(&self, subscriber: Ipv4Addr, side: Side) -> Result<(), DropReason> {
-        let limit = self.plan.flow_limit.div_ceil(if side == Side::Outside && self.plan.nat.is_some() {
-            2
-        } else {
-            1
-        });
+    pub(crate) fn check_room_for(
+        &self,
+        plan: &Plan,
+        subscriber: Ipv4Addr,
+        side: Side,
+    ) -> Result<(), DropReason> {
+        let limit = plan.flow_limit.div_ceil(if side == Side::Outside && plan.nat.is_some() { 2 } else { 1 });
         match self.subscribers.get(subscriber) {
             Some(known) if known.live_flows >= limit => Err(DropReason::Quota),
             None if self.subscribers.is_full() => Err(DropReason::SubscribersFull),
@@ -109,9 +124,19 @@ impl Occupancy {
         &self.ports
     }
 
-    /// The numbers in the pool of the shard's addresses. [`Ports`] counts from the first of them.
-    pub(crate) fn addresses(&self) -> Range<u64> {
-        self.addresses.clone()
+    /// How many addresses the shard was founded with. They have the first places.
+    #[inline]
+    pub(crate) fn founding_addresses(&self) -> usize {
+        (self.addresses.end - self.addresses.start) as usize
+    }
+
+    /// The address in a place.
+    #[inline]
+    pub(crate) fn address_at(&self, nat: &NatPlan, place: usize) -> Ipv4Addr {
+        match place.checked_sub(self.founding_addresses()) {
+            None => nat.pool.get(self.addresses.start + place as u64),
+            Some(later) => self.added[later],
+        }
     }
 
     /// Which of the shard's addresses a subscriber starts on.
@@ -128,12 +153,30 @@ impl Occupancy {
         }
     }
 
-    /// Which of the shard's addresses this is.
+    /// The place that [`Ports`] knows one of the shard's addresses by. One that no record has had yet would get the next.
     #[inline]
-    fn place_of(&self, address: Ipv4Addr) -> usize {
-        let number = self.plan.nat.as_ref().and_then(|nat| nat.pool.number_of(address));
-        let number = number.filter(|at| self.addresses.contains(at));
-        (number.expect("a flow has an address of its own shard") - self.addresses.start) as usize
+    pub(crate) fn place_of(&self, address: Ipv4Addr) -> usize {
+        match self.plan.nat.as_ref().and_then(|nat| nat.pool.number_of(address)) {
+            Some(number) => {
+                assert!(self.addresses.contains(&number), "{address} is another shard's");
+                (number - self.addresses.start) as usize
+            }
+            None => self
+                .places_of_added
+                .get(&address)
+                .copied()
+                .unwrap_or(self.founding_addresses() + self.added.len()),
+        }
+    }
+
+    #[inline]
+    fn give_place(&mut self, address: Ipv4Addr) -> usize {
+        let place = self.place_of(address);
+        if place == self.founding_addresses() + self.added.len() {
+            self.added.push(address);
+            self.places_of_added.insert(address, place);
+        }
+        place
     }
 
     fn add(&mut self, record: &Flow) {
@@ -143,7 +186,7 @@ impl Occupancy {
         }
         let is_live = record.is_flow() && !record.is_resting();
         self.live_flows += usize::from(is_live);
-        let address = record.holds_port().then(|| self.place_of(*record.external().ip()));
+        let address = record.holds_port().then(|| self.give_place(*record.external().ip()));
         let subscriber = self.subscribers.add_record(*record.inside().ip());
         subscriber.live_flows += u32::from(is_live);
         if let Some(address) = address {
@@ -178,6 +221,8 @@ impl Occupancy {
 impl Derived<Flow> for Occupancy {
     fn assign(&mut self, shard: ShardId) {
         self.addresses = self.plan.sharding.addresses_of(shard);
+        self.added.clear();
+        self.places_of_added.clear();
     }
 
     #[inline]

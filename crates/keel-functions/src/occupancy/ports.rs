@@ -82,7 +82,8 @@ pub(crate) struct Ports {
 }
 
 impl Ports {
-    pub(super) fn new(addresses: usize, first_port: u16, block_size: usize) -> Self {
+    /// It can take `reserve` more addresses, which cost no memory until then.
+    pub(super) fn new(addresses: usize, reserve: usize, first_port: u16, block_size: usize) -> Self {
         let (first_port, ports) = (first_port.into(), (1 << 16) - usize::from(first_port));
         let blocks_per_address = ports / block_size;
         Self {
@@ -90,17 +91,21 @@ impl Ports {
             ports,
             block_size,
             blocks_per_address,
-            free: FreeBlocks::new(addresses, blocks_per_address),
-            blocks: Flat::zeroed(addresses * blocks_per_address),
-            taken: [Flat::zeroed, Flat::zeroed, Flat::sparse]
-                .map(|flat| flat((addresses * ports).div_ceil(WORD))),
+            free: FreeBlocks::new(addresses + reserve, blocks_per_address),
+            blocks: Flat::with_reserve(addresses * blocks_per_address, reserve * blocks_per_address),
+            taken: [addresses, addresses, 0].map(|used| {
+                Flat::with_reserve(
+                    (used * ports).div_ceil(WORD),
+                    ((addresses + reserve - used) * ports).div_ceil(WORD),
+                )
+            }),
         }
     }
 
     pub(super) fn touch(&mut self) {
         self.free.touch();
         self.blocks.touch();
-        self.taken[..space_of(Protocol::Icmp)].iter_mut().for_each(Flat::touch);
+        self.taken.iter_mut().for_each(Flat::touch);
     }
 
     pub fn free_blocks(&self) -> &FreeBlocks {

@@ -21,7 +21,9 @@ pub(crate) use self::nat::NatPlan;
 use self::sharding::Sharding;
 use crate::block_log::LogPlan;
 use crate::firewall::Firewall;
-use crate::{DropReason, FirewallSettings, Flow, LogSettings, PathSettings, Settings, Timeouts, flow};
+use crate::{
+    DropReason, FirewallSettings, Flow, LogSettings, PathSettings, Policy, Settings, Timeouts, flow,
+};
 
 /// The resolution of a shard's time.
 const SHORTEST_TIMEOUT_S: f64 = 0.001;
@@ -32,7 +34,7 @@ const TCP_OVERHEAD: usize = 40;
 /// For a node that has no address to call its own (RFC 7600, section 4.8).
 const DUMMY_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 8);
 
-/// What the network functions are to do. It never changes, and all workers share one.
+/// What the network functions are to do. All workers share one, and a change of policy makes a new one.
 #[derive(Debug)]
 pub struct Plan {
     subscribers: Addresses,
@@ -46,6 +48,8 @@ pub struct Plan {
     pub(crate) path: Path,
     pub(crate) log: Option<LogPlan>,
     pass_protocols: Vec<u8>,
+    /// What it was made from.
+    source: Box<(Settings, Policy)>,
 }
 
 #[derive(Debug)]
@@ -67,7 +71,22 @@ struct IdleTimeouts {
 impl Plan {
     /// Checks the settings for a cluster of `shards`.
     pub fn new(settings: Settings, shards: u16) -> Result<Self, SettingsError> {
-        let Settings { subscribers, flows, timeouts, nat, firewall, path, log } = settings;
+        let policy = Policy::of(&settings);
+        Self::build(settings, policy, shards)
+    }
+
+    /// The same plan with another policy.
+    pub fn with_policy(&self, policy: &Policy) -> Result<Self, SettingsError> {
+        Self::build(policy.put_over(self.source.0.clone()), policy.clone(), self.sharding.shards() as u16)
+    }
+
+    /// The part of it that can change.
+    pub fn policy(&self) -> &Policy {
+        &self.source.1
+    }
+
+    fn build(settings: Settings, policy: Policy, shards: u16) -> Result<Self, SettingsError> {
+        let Settings { subscribers, flows, timeouts, nat, firewall, path, log } = settings.clone();
         if !nat.enabled && !firewall.enabled {
             return Err(error("nat.enabled", "and `firewall.enabled` are both false", "enable at least one"));
         }
@@ -76,7 +95,9 @@ impl Plan {
         let prefixes =
             subscribers.prefixes.iter().map(|&prefix| check::prefix("subscribers.prefixes", prefix));
         let prefixes = check::addresses("subscribers.prefixes", prefixes.collect::<Result<_, _>>()?)?;
-        let nat = nat.enabled.then(|| NatPlan::new(nat, &prefixes, shards)).transpose()?;
+        let nat = nat.enabled.then(|| NatPlan::new(nat, &policy, &prefixes, shards)).transpose()?;
+        let sharding = Sharding::new(shards, nat.as_ref().map_or(shards.into(), |nat| nat.pool.len()));
+        nat.iter().try_for_each(|nat| nat.check_shares(&sharding))?;
         let log = check_log(&log, nat.is_some(), shards)?;
         let backlog = log.as_ref().map_or(0, LogPlan::backlog);
         Ok(Self {
@@ -85,12 +106,13 @@ impl Plan {
             max_flows: check_max_flows(flows.max, backlog, shards)?,
             timeouts: IdleTimeouts::new(&timeouts)?,
             flow_limit: subscribers.flow_limit,
-            sharding: Sharding::new(shards, nat.as_ref().map_or(shards.into(), |nat| nat.pool.len())),
+            sharding,
             nat,
             pass_protocols: firewall.pass_protocols.clone(),
             firewall: check_firewall(firewall)?,
             path: Path::new(&path)?,
             log,
+            source: Box::new((settings, policy)),
         })
     }
 
@@ -153,7 +175,10 @@ impl Plan {
     #[inline]
     pub fn shard_of_external(&self, address: Ipv4Addr) -> Option<ShardId> {
         match &self.nat {
-            Some(nat) => nat.pool.number_of(address).map(|number| self.sharding.of_address(number)),
+            Some(nat) => {
+                let founding = nat.pool.number_of(address).map(|number| self.sharding.of_address(number));
+                founding.or_else(|| nat.shard_of_added(address))
+            }
             None => self.subscribers.contains(address).then(|| self.shard_of_subscriber(address)),
         }
     }
@@ -167,7 +192,7 @@ impl Plan {
             None => (&self.subscribers, false),
         };
         let Some(number) = select_unpredictable(by_pool, pool, &self.subscribers).number_of(local) else {
-            return if by_pool { self.steer_untranslated(local) } else { Err(DropReason::NotASubscriber) };
+            return if by_pool { self.steer_beyond_pool(local) } else { Err(DropReason::NotASubscriber) };
         };
         let subscriber = select_unpredictable(by_pool, 0, local.to_bits());
         Ok(select_unpredictable(
@@ -177,8 +202,12 @@ impl Plan {
         ))
     }
 
-    #[cold]
-    fn steer_untranslated(&self, local: Ipv4Addr) -> Result<ShardId, DropReason> {
+    /// For an address that was added later, or that bypasses translation.
+    #[inline(never)]
+    fn steer_beyond_pool(&self, local: Ipv4Addr) -> Result<ShardId, DropReason> {
+        if let Some(shard) = self.nat.as_ref().and_then(|nat| nat.shard_of_added(local)) {
+            return Ok(shard);
+        }
         let may_be = self.nat.as_ref().is_some_and(NatPlan::has_bypass) && self.subscribers.contains(local);
         may_be.then(|| self.shard_of_subscriber(local)).ok_or(DropReason::NotInPool)
     }
@@ -190,15 +219,28 @@ impl Plan {
     #[inline(always)]
     pub(crate) fn is_stranger(&self, address: Ipv4Addr) -> bool {
         ipv4::is_unicast(address)
-            && self
-                .nat
-                .as_ref()
-                .is_none_or(|nat| !(nat.pool.contains(address) || self.subscribers.contains(address)))
+            && self.nat.as_ref().is_none_or(|nat| !(nat.has(address) || self.subscribers.contains(address)))
     }
 
     #[inline]
     pub(crate) fn is_in_pool(&self, address: Ipv4Addr) -> bool {
-        self.nat.as_ref().is_some_and(|nat| nat.pool.contains(address))
+        self.nat.as_ref().is_some_and(|nat| nat.has(address))
+    }
+
+    /// Whether an address was in the pool, and no longer is.
+    pub fn is_retired(&self, address: Ipv4Addr) -> bool {
+        self.nat.as_ref().is_some_and(|nat| nat.is_retired(address))
+    }
+
+    /// Whether the rules would not let a flow open now.
+    pub fn forbids(&self, flow: &Flow) -> bool {
+        let ends = match flow.opener() {
+            Side::Inside => [flow.inside(), flow.remote()],
+            Side::Outside => [flow.remote(), flow.external()],
+        };
+        self.firewall.as_ref().is_some_and(|firewall| {
+            firewall.judge(flow.opener(), flow.protocol(), ends, flow.shares_port()).is_err()
+        })
     }
 
     /// Whether the flow that a packet from `side` opens is translated.

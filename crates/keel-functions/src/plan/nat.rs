@@ -3,14 +3,21 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
+use keel_state::ShardId;
+
 use super::check::{self, error};
-use super::{Addresses, SettingsError};
+use super::{Addresses, SettingsError, Sharding};
 use crate::occupancy::MAX_ADDRESSES;
-use crate::{Bypass, Filtering, Mapping, NatSettings};
+use crate::{AddressRange, Bypass, Filtering, Mapping, NatSettings, Policy};
 
 #[derive(Debug)]
 pub(crate) struct NatPlan {
+    /// As the cluster was founded.
     pub pool: Addresses,
+    /// In order of address, and then for each shard.
+    added: Vec<(AddressRange, ShardId)>,
+    added_to: Vec<Vec<Ipv4Addr>>,
+    retired: Addresses,
     pub first_port: u16,
     pub port_block: usize,
     pub port_rest: Duration,
@@ -26,6 +33,7 @@ pub(crate) struct NatPlan {
 impl NatPlan {
     pub(super) fn new(
         settings: NatSettings,
+        policy: &Policy,
         subscribers: &Addresses,
         shards: u16,
     ) -> Result<Self, SettingsError> {
@@ -41,7 +49,13 @@ impl NatPlan {
         let pool = check::addresses("nat.pool", settings.pool)?;
         let clash =
             |ours| subscribers.ranges().find(|theirs| theirs.overlaps(ours)).map(|theirs| (ours, theirs));
-        if let Some((ours, theirs)) = pool.ranges().find_map(clash) {
+        let mut added = policy.added().to_vec();
+        added.sort_unstable();
+        let all = check::addresses(
+            "nat.pool",
+            pool.ranges().copied().chain(added.iter().map(|(range, _)| *range)).collect(),
+        )?;
+        if let Some((ours, theirs)) = all.ranges().find_map(clash) {
             let problem = format!("has {ours}, which overlaps {theirs} in `subscribers.prefixes`");
             return Err(error("nat.pool", problem, "take the shared addresses out of one of them"));
         }
@@ -56,8 +70,25 @@ impl NatPlan {
             return Err(error("nat.pool", problem, remedy));
         }
         let first_port = check::count("nat.first_port", settings.first_port.into(), usize::MAX)?;
+        let mut added_to = vec![Vec::new(); shards.into()];
+        for (range, shard) in &added {
+            let problem = || {
+                error(
+                    "cluster.shards",
+                    format!("is {shards}, but the pool has addresses for shard {shard}"),
+                    "raise it",
+                )
+            };
+            added_to.get_mut(shard.index()).ok_or_else(problem)?.extend(range.addresses());
+        }
         Ok(Self {
             pool,
+            added,
+            added_to,
+            retired: match policy.retired() {
+                [] => Addresses::default(),
+                retired => check::addresses("nat.pool", retired.to_vec())?,
+            },
             first_port: settings.first_port,
             port_block: check::count("nat.port_block", settings.port_block as usize, (1 << 16) - first_port)?,
             port_rest: check::seconds("nat.port_rest_s", settings.port_rest_s, 0.0)?,
@@ -71,6 +102,50 @@ impl NatPlan {
             filtering,
             bypass: settings.bypass,
         })
+    }
+
+    /// Checks that each shard has an address to use, and no more than it can keep track of.
+    pub(super) fn check_shares(&self, sharding: &Sharding) -> Result<(), SettingsError> {
+        for (shard, added) in (0..).map(ShardId).zip(&self.added_to) {
+            let founding = sharding.addresses_of(shard).map(|number| self.pool.get(number));
+            if founding.chain(added.iter().copied()).all(|address| self.is_retired(address)) {
+                let its_own = self.pool.get(sharding.addresses_of(shard).start);
+                let problem = format!("would leave shard {shard} with no address");
+                return Err(error("nat.pool", problem, format!("keep {its_own}, or add more addresses")));
+            }
+            if added.len() > sharding.most_added() {
+                let problem =
+                    format!("would add more than {} addresses to shard {shard}", sharding.most_added());
+                return Err(error(
+                    "nat.pool",
+                    problem,
+                    "add fewer, or create a new cluster with the larger pool",
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether an address is the cluster's, even if it is retired.
+    #[inline(always)]
+    pub fn has(&self, address: Ipv4Addr) -> bool {
+        self.pool.contains(address) || !self.added.is_empty() && self.shard_of_added(address).is_some()
+    }
+
+    #[inline]
+    pub fn is_retired(&self, address: Ipv4Addr) -> bool {
+        self.retired.len() > 0 && self.retired.contains(address)
+    }
+
+    pub fn added_to(&self, shard: ShardId) -> &[Ipv4Addr] {
+        &self.added_to[shard.index()]
+    }
+
+    #[inline(never)]
+    pub(super) fn shard_of_added(&self, address: Ipv4Addr) -> Option<ShardId> {
+        let (range, shard) =
+            self.added.get(self.added.partition_point(|(range, _)| range.last() < address))?;
+        (range.first() <= address).then_some(*shard)
     }
 
     /// The address and the first port of the block that an external port is in.
@@ -95,6 +170,6 @@ impl NatPlan {
             destination.contains(&remote)
                 && destination_ports.is_none_or(|ports| remote_port.is_some_and(|port| ports.contains(port)))
         };
-        self.bypass.iter().any(matches) && !self.pool.contains(local) && !self.pool.contains(remote)
+        self.bypass.iter().any(matches) && !self.has(local) && !self.has(remote)
     }
 }

@@ -7,6 +7,8 @@ use std::ops::Range;
 
 use keel_state::ShardId;
 
+use crate::occupancy::MAX_ADDRESSES;
+
 /// 2^32 divided by the golden ratio. Steps of that fraction of a circle spread more evenly than any others.
 const GOLDEN: u64 = 0x9e37_79b9;
 
@@ -58,6 +60,11 @@ impl Sharding {
     /// How many addresses the shards with the most have.
     pub fn most_addresses(&self) -> usize {
         self.addresses.div_ceil(self.shards) as usize
+    }
+
+    /// How many addresses a shard can be given later. Each copy keeps address space for them, but no memory.
+    pub fn most_added(&self) -> usize {
+        (3 * self.most_addresses() + 16).min(MAX_ADDRESSES - self.most_addresses())
     }
 
     /// How many of `subscribers` such a shard has, if they are spread evenly.

@@ -9,6 +9,7 @@ mod icmp_errors;
 mod limits;
 mod mappings;
 mod overdue;
+mod policy;
 mod rig;
 mod rules;
 mod settings;

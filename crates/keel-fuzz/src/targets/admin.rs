@@ -9,22 +9,24 @@ use keel_state::{ShardId, Side, Slot};
 use crate::rigs::middlebox::{self, BOTH, CLIENT, SERVER};
 
 pub fn run(input: &[u8]) {
-    let Ok(Request::Flows { shard, from, filter }) = postcard::from_bytes(input) else { return };
+    let Ok(Request::Flows { shard, from, filter, .. }) = postcard::from_bytes(input) else { return };
     let mut pair = middlebox::pair(&BOTH, 1);
     pair.send(Side::Inside, &middlebox::udp(CLIENT));
     if let Some(store) = pair.owner().store(shard) {
-        black_box(store.records_from(from).filter(|(_, flow)| filter.admits(flow)).count());
+        black_box(store.records_from(from).filter(|(_, flow)| filter.admits(&middlebox::BOTH, flow)).count());
     }
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let filter = Filter {
+        forbidden: true,
         subscriber: Some((*CLIENT.ip()).into()),
         external: Some(([198, 18, 0, 1].into(), None)),
         remote: Some((*SERVER.ip(), Some(SERVER.port()))),
         protocol: Some(Protocol::Udp),
         resting: false,
     };
-    let requests = [Request::Status, Request::Flows { shard: ShardId(0), from: Slot(0), filter }];
+    let requests =
+        [Request::Status, Request::Flows { shard: ShardId(0), from: Slot(0), filter, kill: false }];
     requests.iter().map(|request| postcard::to_allocvec(request).expect("a request can be encoded")).collect()
 }

@@ -5,6 +5,7 @@
 
 mod support;
 
+mod apply;
 mod bench;
 mod block_log;
 mod conntrack;

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use keel_cluster::Registration;
 use keel_etcd::Etcd;
-use keel_functions::{BlockEvent, Flow};
+use keel_functions::{BlockEvent, Flow, Plan};
 use keel_seal::ClusterKey;
 use keel_state::{Record, ShardId, ShardTime, Slot};
 use tokio::task::JoinSet;
@@ -17,7 +18,7 @@ use zerocopy::FromBytes;
 
 use super::connection::{Connection, Fault};
 use super::{Filter, NodeStatus, Request, Response, Summary};
-use crate::config::Config;
+use crate::config::{Config, policy};
 
 /// For a node that others can still hear.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -104,12 +105,54 @@ impl Client {
         }
     }
 
+    /// The plan of `config` with the cluster's policy, from the first node to answer. The file's own may have been edited.
+    pub async fn plan(&self, config: &Config) -> Result<Arc<Plan>> {
+        let ask =
+            |node: &Registration| timeout(PATIENCE, ask(node.address, self.key.clone(), Request::Policy));
+        let mut asking: JoinSet<_> = self.members.iter().map(ask).collect();
+        while let Some(answer) = asking.join_next().await {
+            if let Ok(Ok(Ok(Response::Policy(text)))) = answer {
+                return policy::plan(&config.plan, &text);
+            }
+        }
+        bail!("no node answers; see `keel status`")
+    }
+
     /// Shows `visit` the flows of `shards` that pass `filter`, until it breaks off. Returns the shards that could
     /// not be listed in full, because their owner is out of reach.
     pub async fn flows(
         &self,
         shards: impl Fn(ShardId) -> bool,
         filter: &Filter,
+        visit: impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
+    ) -> Vec<ShardId> {
+        self.walk(
+            shards,
+            |shard, from| Request::Flows { shard, from, filter: filter.clone(), kill: false },
+            visit,
+        )
+        .await
+    }
+
+    /// The same, but ends the flows.
+    pub async fn kill_flows(
+        &self,
+        shards: impl Fn(ShardId) -> bool,
+        filter: &Filter,
+        visit: impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
+    ) -> Vec<ShardId> {
+        self.walk(
+            shards,
+            |shard, from| Request::Flows { shard, from, filter: filter.clone(), kill: true },
+            visit,
+        )
+        .await
+    }
+
+    async fn walk(
+        &self,
+        shards: impl Fn(ShardId) -> bool,
+        request: impl Fn(ShardId, Slot) -> Request,
         mut visit: impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
     ) -> Vec<ShardId> {
         let mut summary = self.summary().await;
@@ -119,7 +162,7 @@ impl Client {
             let (mut listed, mut next) = (None, Some(Slot(0)));
             for _ in 0..OWNERS_TRIED {
                 let Some(owner) = self.owner(&summary, shard) else { break };
-                listed = self.list(owner, shard, &mut next, filter, &mut visit).await.ok();
+                listed = self.list(owner, shard, &mut next, &request, &mut visit).await.ok();
                 if listed.is_some() {
                     break;
                 }
@@ -173,13 +216,14 @@ impl Client {
         owner: &Registration,
         shard: ShardId,
         next: &mut Option<Slot>,
-        filter: &Filter,
+        request: impl Fn(ShardId, Slot) -> Request,
         visit: &mut impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, Fault> {
         let mut connection = timeout(PATIENCE, Connection::connect(owner.address, &self.key)).await??;
         while let Some(from) = *next {
-            let request = Request::Flows { shard, from, filter: filter.clone() };
-            let Response::Flows(Some(page)) = timeout(PATIENCE, connection.ask(&request)).await?? else {
+            let Response::Flows(Some(page)) =
+                timeout(PATIENCE, connection.ask(&request(shard, from))).await??
+            else {
                 return Err(Fault::Malformed);
             };
             for record in page.records.chunks(size_of::<Flow>()) {

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use ipnet::Ipv4Net;
 use keel_cluster::{Health, Registration};
 use keel_etcd::Charter;
-use keel_functions::{BlockEvent, Flow, Protocol};
+use keel_functions::{BlockEvent, Flow, Plan, Protocol};
 use keel_state::{Entry, NodeId, Report, ShardId, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,11 @@ pub enum Request {
         from: Slot,
         /// Which of them to list.
         filter: Filter,
+        /// Whether to end them too.
+        kill: bool,
     },
+    /// The policy that the node goes by.
+    Policy,
     /// All that the node has read from etcd.
     Recall,
     /// Another node wants a second copy of these events of the port-block log.
@@ -43,6 +47,7 @@ pub(crate) enum Response {
     Status(Box<NodeStatus>),
     /// `None` if the node does not own the shard.
     Flows(Option<FlowPage>),
+    Policy(String),
     Recall(Box<Recollection>),
     Stored(Result<(), String>),
     BlockEvents(Result<Vec<BlockEvent>, String>),
@@ -53,6 +58,8 @@ pub(crate) enum Response {
 pub(crate) struct Recollection {
     pub cluster: String,
     pub charter: Charter,
+    /// With its version.
+    pub policy: (u64, String),
     pub me: Registration,
     /// Those of nodes that are gone too.
     pub registrations: Vec<Registration>,
@@ -64,6 +71,8 @@ pub(crate) struct Recollection {
 pub struct NodeStatus {
     /// What it knows of the cluster.
     pub view: NodeView,
+    /// The version of its policy.
+    pub policy: u64,
     /// How many more shards it has the memory for.
     pub room: usize,
     /// Events of the port-block log that wait in the shards that it owns.
@@ -128,11 +137,13 @@ pub struct Filter {
     pub protocol: Option<Protocol>,
     /// Flows that have ended, and whose port is resting, are listed too.
     pub resting: bool,
+    /// The rules would no longer let it open.
+    pub forbidden: bool,
 }
 
 impl Filter {
     /// Whether the flow is to be listed.
-    pub fn admits(&self, flow: &Flow) -> bool {
+    pub fn admits(&self, plan: &Plan, flow: &Flow) -> bool {
         let is = |end: SocketAddrV4| {
             move |(address, port): (Ipv4Addr, Option<u16>)| {
                 address == *end.ip() && port.is_none_or(|port| port == end.port())
@@ -143,6 +154,7 @@ impl Filter {
             && self.subscriber.is_none_or(|prefix| prefix.contains(flow.inside().ip()))
             && self.external.is_none_or(is(flow.external()))
             && self.remote.is_none_or(is(flow.remote()))
+            && (!self.forbidden || plan.forbids(flow))
             && self.protocol.is_none_or(|protocol| protocol == flow.protocol())
     }
 }

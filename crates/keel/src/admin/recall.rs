@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::connection::{Connection, Fault};
 use super::{Recollection, Request, Response};
-use crate::config::Config;
+use crate::config::{Config, policy};
 
 /// The remedy when some nodes have believed an etcd that went back.
 const FORKED: &str = "stop every node that has started since etcd was restored or wiped, delete the cluster's \
@@ -28,13 +28,18 @@ pub(crate) struct Recall(Vec<Recollection>);
 pub(crate) struct Repairs {
     pub charter: Option<Charter>,
     /// What etcd has, and what it should have.
+    pub policy: Option<(Option<String>, String)>,
+    /// Likewise.
     pub registrations: Vec<(Option<Registration>, Registration)>,
     pub entries: Vec<Rewrite>,
 }
 
 impl Repairs {
     pub fn is_empty(&self) -> bool {
-        self.charter.is_none() && self.registrations.is_empty() && self.entries.is_empty()
+        self.charter.is_none()
+            && self.policy.is_none()
+            && self.registrations.is_empty()
+            && self.entries.is_empty()
     }
 }
 
@@ -84,7 +89,12 @@ impl Recall {
             let old = stored.registrations.iter().find(|old| old.member.node == new.member.node);
             (old != Some(new)).then(|| (old.cloned(), new.clone()))
         };
+        let stored_version =
+            stored.policy.as_deref().map(policy::parse).transpose()?.map_or(0, |it| it.version);
+        let newer =
+            self.0.iter().map(|answer| &answer.policy).max().filter(|(version, _)| *version > stored_version);
         Ok(Repairs {
+            policy: newer.map(|(_, text)| (stored.policy.clone(), text.clone())),
             charter: self.0.first().filter(|_| stored.charter.is_none()).map(|answer| answer.charter.clone()),
             registrations: self.newest_registrations(stored)?.into_values().filter_map(replacement).collect(),
             entries: self.newest_entries()?.into_iter().filter_map(rewrite).collect(),
@@ -130,9 +140,7 @@ impl Recall {
 }
 
 async fn recollection(address: SocketAddrV4, key: ClusterKey) -> Result<Recollection, Fault> {
-    let mut connection = Connection::connect(address, &key).await?;
-    connection.send(&Request::Recall).await?;
-    match connection.receive().await? {
+    match Connection::connect(address, &key).await?.ask(&Request::Recall).await? {
         Response::Recall(recollection) => Ok(*recollection),
         _ => Err(Fault::Malformed),
     }

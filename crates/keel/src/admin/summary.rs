@@ -40,6 +40,8 @@ pub struct NodeSummary {
     pub state: &'static str,
     /// Its zone, if it was given one.
     pub zone: Option<String>,
+    /// The version of its policy. It is 0 until `keel apply` has been used.
+    pub policy: u64,
     /// Live flows in the shards that it owns.
     pub flows_owned: usize,
     /// Live flows in the shards that it backs up.
@@ -148,6 +150,7 @@ impl Answers<'_> {
             _ if holds => "draining",
             _ => "drained",
         };
+        summary.policy = answer.policy;
         summary.counters.clone_from(&answer.counters);
         for (report, flows) in
             answer.shards.iter().filter(|(report, _)| self.is_current(answer.view.me.member, report))
@@ -225,6 +228,14 @@ impl Answers<'_> {
             !ahead.is_empty(),
             format!(
                 "etcd holds an older map than {ahead}: it was restored or wiped, and no shard can change hands; run `keel restore-map`, which loses no flow"
+            ),
+        );
+        let newest = self.answers.iter().map(|answer| answer.policy).max();
+        let outdated = nodes(&|answer| Some(answer.policy) < newest);
+        warn(
+            !outdated.is_empty(),
+            format!(
+                "the last `keel apply` has not reached {outdated}; see their logs, and whether they reach etcd"
             ),
         );
         let cramped = nodes(&|answer| answer.room < answer.view.to_inherit);
@@ -308,6 +319,7 @@ mod tests {
             let answer = NodeStatus {
                 view,
                 room,
+                policy: 0,
                 log_backlog: 0,
                 log_troubles: Vec::new(),
                 shards: Vec::new(),

@@ -80,8 +80,12 @@ impl Files {
     }
 
     /// The events of a block during `times`, and the last before them. There may be others too.
-    pub fn search(&self, block: SocketAddrV4, times: RangeInclusive<u64>) -> Result<Vec<BlockEvent>> {
-        let shard = self.plan.shard_of_external(*block.ip()).context("the address is not in the pool")?;
+    pub fn search(
+        &self,
+        shard: ShardId,
+        block: SocketAddrV4,
+        times: RangeInclusive<u64>,
+    ) -> Result<Vec<BlockEvent>> {
         let needle = format!(r#""address":"{}","first_port":{},"#, block.ip(), block.port());
         let mut events = Vec::new();
         for hour in (times.start().saturating_sub(LAPSE_MS) / HOUR_MS..=times.end() / HOUR_MS).rev() {
@@ -212,12 +216,15 @@ mod tests {
             .unwrap();
         files.append(&entries[1..]).unwrap();
         files.append(&[(ShardId(0), event(now - HOUR_MS)), (ShardId(0), event(long_ago))]).unwrap();
-        assert_eq!(files.search(block, now..=now + 5000).unwrap().len(), 5001);
-        assert_eq!(files.search("198.18.0.1:1024".parse().unwrap(), now..=now).unwrap(), []);
+        assert_eq!(files.search(ShardId(0), block, now..=now + 5000).unwrap().len(), 5001);
+        assert_eq!(files.search(ShardId(0), "198.18.0.1:1024".parse().unwrap(), now..=now).unwrap(), []);
 
-        assert_eq!(files.search(block, long_ago..=long_ago).unwrap().len(), 1);
+        assert_eq!(files.search(ShardId(0), block, long_ago..=long_ago).unwrap().len(), 1);
         files.delete_older_than(1).unwrap();
-        assert_eq!([long_ago, now].map(|at| files.search(block, at..=at).unwrap().len()), [0, 5001]);
+        assert_eq!(
+            [long_ago, now].map(|at| files.search(ShardId(0), block, at..=at).unwrap().len()),
+            [0, 5001]
+        );
         fs::remove_dir_all(root).unwrap();
     }
 }

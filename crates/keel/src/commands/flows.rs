@@ -6,15 +6,43 @@ use std::ops::ControlFlow;
 
 use anyhow::{Result, ensure};
 use ipnet::Ipv4Net;
-use keel_functions::Protocol;
+use keel_functions::{Plan, Protocol};
 use keel_state::ShardId;
 
 use crate::admin::{Client, Filter, FoundFlow};
 use crate::config::Config;
 
+/// A subscriber stays on a retired address if it opens a flow while its others are being ended.
+const PASSES_OVER_RETIRED: usize = 20;
+
 /// The arguments of `keel flows`.
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Flows {
+    #[command(subcommand)]
+    action: Option<Action>,
+    #[command(flatten)]
+    choice: Choice,
+    /// Also flows that have ended and whose port is resting.
+    #[arg(long)]
+    resting: bool,
+    /// Stop after this many.
+    #[arg(long, value_name = "N")]
+    limit: Option<usize>,
+    /// Print one JSON document.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// End the flows that match. Their ends are not told.
+    #[command(arg_required_else_help = true)]
+    Kill(Choice),
+}
+
+#[derive(clap::Args, Clone, Copy, Default, PartialEq)]
+struct Choice {
     /// Only flows of this subscriber, or of the subscribers in this prefix.
     #[arg(long, value_name = "ADDRESS|PREFIX", value_parser = prefix)]
     subscriber: Option<Ipv4Net>,
@@ -27,30 +55,74 @@ pub struct Flows {
     /// Only flows of this protocol: tcp, udp or icmp.
     #[arg(long)]
     protocol: Option<Protocol>,
-    /// Also flows that have ended and whose port is resting.
+    /// Only flows that the rules would no longer let open.
     #[arg(long)]
-    resting: bool,
-    /// Stop after this many.
-    #[arg(long, value_name = "N")]
-    limit: Option<usize>,
-    /// Print one JSON document.
-    #[arg(long)]
-    json: bool,
+    forbidden: bool,
+}
+
+impl Choice {
+    fn filter(self, resting: bool) -> Filter {
+        let Self { subscriber, external, remote, protocol, forbidden } = self;
+        Filter { subscriber, external, remote, protocol, resting, forbidden }
+    }
+
+    /// Says which shards may have such flows.
+    fn shards(self, plan: &Plan) -> impl Fn(ShardId) -> bool + Copy + use<> {
+        let one = self.subscriber.filter(|prefix| prefix.prefix_len() == 32);
+        let only = one
+            .map(|one| plan.shard_of_subscriber(one.addr()))
+            .or_else(|| plan.shard_of_external(self.external?.0));
+        move |shard| only.is_none_or(|only| only == shard)
+    }
+
+    async fn kill(self, config: &Config) -> Result<()> {
+        ensure!(self != Self::default(), "say which flows to end; `--subscriber 0.0.0.0/0` means all");
+        let client = Client::find(config).await?;
+        let plan = client.plan(config).await?;
+        let is_retired = self.external.is_some_and(|(address, _)| plan.is_retired(address));
+        let mut ended = 0;
+        for _ in 0..if is_retired { PASSES_OVER_RETIRED } else { 1 } {
+            match kill(&client, self.shards(&plan), &self.filter(true)).await? {
+                0 => break,
+                more => ended += more,
+            }
+        }
+        println!("{ended} flows were ended.");
+        Ok(())
+    }
+}
+
+/// Ends flows, and returns how many were live.
+pub(super) async fn kill(
+    client: &Client,
+    shards: impl Fn(ShardId) -> bool,
+    filter: &Filter,
+) -> Result<usize> {
+    let mut ended = 0;
+    let count = |_: FoundFlow<'_>| {
+        ended += 1;
+        ControlFlow::Continue(())
+    };
+    let missing = client.kill_flows(shards, filter, count).await;
+    ensure!(
+        missing.is_empty(),
+        "{ended} flows were ended, but the owners of {} shards did not answer; try again",
+        missing.len()
+    );
+    Ok(ended)
 }
 
 impl Flows {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
-        let Self { subscriber, external, remote, protocol, resting, limit, json } = *self;
-        let filter = Filter { subscriber, external, remote, protocol, resting };
-        let only = subscriber
-            .filter(|prefix| prefix.prefix_len() == 32)
-            .map(|one| config.plan.shard_of_subscriber(one.addr()));
-        let only = only.or_else(|| config.plan.shard_of_external(external?.0));
-
+        let Self { choice, resting, limit, json, .. } = *self;
+        if let Some(Action::Kill(choice)) = self.action {
+            return super::block_on(choice.kill(config));
+        }
         let mut out = BufWriter::new(io::stdout().lock());
         let missing = super::block_on(async {
             let client = Client::find(config).await?;
+            let plan = client.plan(config).await.unwrap_or_else(|_| config.plan.clone());
             write_opening(&mut out, json)?;
             let (mut listed, mut written) = (0, Ok(()));
             let visit = |found: FoundFlow<'_>| {
@@ -65,7 +137,7 @@ impl Flows {
                 listed += 1;
                 ControlFlow::Continue(())
             };
-            let missing = client.flows(|shard| only.is_none_or(|only| only == shard), &filter, visit).await;
+            let missing = client.flows(choice.shards(&plan), &choice.filter(resting), visit).await;
             Ok(written.map(|()| missing)?)
         })?;
         let numbers = missing.iter().map(ShardId::to_string).collect::<Vec<_>>().join(", ");

@@ -1,5 +1,6 @@
 //! The operator's commands.
 
+mod apply;
 mod drain;
 mod flows;
 mod forget;
@@ -11,6 +12,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 
+pub use self::apply::Apply;
 pub use self::drain::Drain;
 pub use self::flows::Flows;
 pub use self::forget::Forget;

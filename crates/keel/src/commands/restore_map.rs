@@ -91,6 +91,9 @@ async fn write(etcd: &Etcd, repairs: Repairs) -> Result<(), keel_etcd::Error> {
     if let Some(charter) = &repairs.charter {
         etcd.establish(charter).await?;
     }
+    if let Some((old, new)) = &repairs.policy {
+        etcd.set_policy(old.as_deref(), new).await?;
+    }
     for (old, new) in &repairs.registrations {
         etcd.register(old.as_ref(), new).await?;
     }

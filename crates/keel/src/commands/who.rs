@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use keel_functions::BlockEvent;
+use keel_state::ShardId;
 
 use crate::admin::Client;
 use crate::block_log::{Files, Holding};
@@ -38,10 +39,6 @@ impl Who {
     pub fn run(&self, config: &Config) -> Result<()> {
         let (external, at) = (self.external, self.at.unwrap_or_else(Timestamp::now));
         let address = *external.ip();
-        ensure!(
-            config.plan.shard_of_external(address).is_some(),
-            "{address} is not in `nat.pool`; check the address"
-        );
         let [first_port, last_port] = config
             .plan
             .block_around(external.port())
@@ -89,13 +86,30 @@ impl Who {
                 "there is no log of port blocks; set `log.directory` to keep one"
             );
             return super::block_on(async {
-                Ok(Client::find(config).await?.block_events(block, times).await)
+                let client = Client::find(config).await?;
+                let is_known = client.plan(config).await?.shard_of_external(*block.ip()).is_some();
+                ensure!(is_known, "{} has never been in `nat.pool`; check the address", block.ip());
+                Ok(client.block_events(block, times).await)
             });
         }
         let mut events = Vec::new();
-        for folder in &self.archive {
-            ensure!(folder.is_dir(), "--archive {} is not a folder", folder.display());
-            events.extend(Files::at(folder.clone(), config.plan.clone()).search(block, times.clone())?);
+        // If the pool has changed, the file no longer says which shard had the address.
+        let likeliest = config.plan.shard_of_external(*block.ip());
+        for shard in likeliest
+            .into_iter()
+            .chain((0..config.cluster.shards).map(ShardId).filter(|&shard| Some(shard) != likeliest))
+        {
+            for folder in &self.archive {
+                ensure!(folder.is_dir(), "--archive {} is not a folder", folder.display());
+                events.extend(Files::at(folder.clone(), config.plan.clone()).search(
+                    shard,
+                    block,
+                    times.clone(),
+                )?);
+            }
+            if !events.is_empty() {
+                break;
+            }
         }
         Ok((events, Vec::new()))
     }

@@ -2,6 +2,7 @@
 
 mod check;
 mod file;
+pub(crate) mod policy;
 
 use std::net::SocketAddrV4;
 use std::path::Path;
@@ -120,9 +121,12 @@ impl Config {
     pub fn check_fixed_settings(&self, charter: &Charter) -> Result<()> {
         for (setting, ours) in &self.charter().settings {
             if let Some(theirs) = charter.settings.get(setting).filter(|theirs| *theirs != ours) {
+                let remedy = match setting.as_str() {
+                    "nat.pool" => "change the pool with `keel apply`",
+                    _ => "create a new cluster under another `cluster.name`",
+                };
                 bail!(
-                    "`{setting}` is {ours} here, but cluster {:?} was created with {theirs}; use that value, or \
-                     create a new cluster under another `cluster.name`",
+                    "`{setting}` is {ours} here, but cluster {:?} was created with {theirs}; use that value, or {remedy}",
                     self.cluster.name
                 );
             }

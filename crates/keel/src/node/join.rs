@@ -7,10 +7,10 @@ use keel_cluster::{Duty, Registration};
 use keel_etcd::{Contents, Etcd};
 use keel_state::{Member, NodeId};
 use tokio::time::{Instant, sleep};
-use tracing::warn;
+use tracing::{info, warn};
 
 use crate::admin::{Recall, addresses_to_ask};
-use crate::config::Config;
+use crate::config::{Config, policy};
 
 /// etcd may be starting at the same moment, on the same server.
 const ETCD_PATIENCE: Duration = Duration::from_secs(10);
@@ -18,6 +18,18 @@ const ETCD_PATIENCE: Duration = Duration::from_secs(10);
 const WITNESSES: usize = 8;
 /// Every start waits this long if a node is down.
 const WITNESS_PATIENCE: Duration = Duration::from_millis(250);
+
+/// Puts the cluster's policy, if it has one, in place of the file's.
+pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<()> {
+    if let Some(stored) = persist(config, async || etcd.read().await).await?.policy {
+        config.plan = policy::plan(&config.plan, &stored)?;
+        info!(
+            version = config.plan.policy().version,
+            "rules, timeouts, quotas and pool are those of the last `keel apply`, not this file's"
+        );
+    }
+    Ok(())
+}
 
 /// Checks this node against the cluster's charter, and registers it. Also returns how many nodes there now are.
 pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registration, usize)> {

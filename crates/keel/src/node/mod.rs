@@ -13,6 +13,7 @@
 mod join;
 mod leave;
 mod mailbox;
+mod policy;
 mod pulse;
 mod siblings;
 mod spares;
@@ -29,6 +30,7 @@ use tracing::info;
 
 use self::leave::Stop;
 use self::mailbox::mailbox;
+use self::policy::CurrentPlan;
 use self::pulse::Pulse;
 use self::siblings::Siblings;
 use self::spares::Spares;
@@ -53,7 +55,7 @@ pub fn run(config: Config) -> Result<()> {
     crate::commands::block_on(serve(config))
 }
 
-async fn serve(config: Config) -> Result<()> {
+async fn serve(mut config: Config) -> Result<()> {
     wire::wait_for_last_run(&config);
     // Sockets come first. A second process started by mistake then fails here, before it can register in place
     // of the one that is running.
@@ -72,6 +74,7 @@ async fn serve(config: Config) -> Result<()> {
     let etcd = Etcd::new(&config.cluster.etcd, &config.cluster.name)
         .await
         .with_context(|| config.etcd_unreachable())?;
+    join::take_policy(&mut config, &etcd).await?;
     let (me, nodes) = join::register(&config, &etcd).await?;
     info!(name = me.name, id = %me.member.node, workers = me.workers, "registered with cluster {:?}", config.cluster.name);
     let spares = Spares::start(&config, nodes)?;
@@ -100,6 +103,7 @@ async fn serve(config: Config) -> Result<()> {
     let survey = Survey {
         cluster: config.cluster.name.clone(),
         charter: config.charter(),
+        plan: CurrentPlan::new(config.plan.clone()),
         pulse: to_pulse.clone(),
         spares: spares.clone(),
         workers: workers.iter().map(|(worker, _)| worker.clone()).collect(),
@@ -126,7 +130,11 @@ async fn serve(config: Config) -> Result<()> {
 
     tokio::spawn(admin::serve(commands, config.key.clone(), survey.clone()));
     let (news, store, registration) = (to_pulse.clone(), etcd.clone(), me.clone());
+    let (plan, to_workers) = (survey.plan.clone(), survey.workers.clone());
     etcd.follow(move |member, update| {
+        if let Update::Whole(_, stored) | Update::Changed(stored) = &update {
+            stored.policy.iter().for_each(|policy| plan.learn(policy, &to_workers));
+        }
         if let Update::Whole(_, stored) = &update {
             join::stay_registered(&store, stored, &registration);
         }

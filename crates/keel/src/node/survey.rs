@@ -10,22 +10,26 @@ use tokio::sync::oneshot;
 use zerocopy::IntoBytes;
 
 use super::mailbox::Sender;
+use super::policy::CurrentPlan;
 use super::pulse::{Input, Pulse};
 use super::spares::Spares;
 use super::worker::{Command, Worker};
 use crate::admin::{Filter, FlowPage, NodeStatus, NodeView, Recollection, Request, Responder, Response};
 use crate::block_log::{self, Entry, Files, Troubles};
+use crate::config::policy;
 
 /// Records that a worker copies out in one go: about a tenth of a millisecond's work.
 const PAGE: usize = 4096;
-/// Likewise for events of the port-block log that it confirms, with a pause for the packets after each piece.
-const CONFIRMATIONS: usize = 128;
+/// Likewise for flows that it ends, and events of the port-block log that it confirms.
+const CHANGES: usize = 128;
+/// For the packets.
 const BETWEEN_CONFIRMATIONS: Duration = Duration::from_millis(1);
 
 #[derive(Clone)]
 pub(super) struct Survey {
     pub cluster: String,
     pub charter: Charter,
+    pub plan: CurrentPlan,
     pub pulse: Sender<Input>,
     pub spares: Spares,
     pub workers: Vec<Sender<Command>>,
@@ -37,15 +41,17 @@ impl Responder for Survey {
     async fn respond(&self, request: Request) -> Option<Response> {
         Some(match request {
             Request::Status => Response::Status(Box::new(self.status().await?)),
-            Request::Flows { shard, from, filter } => {
-                Response::Flows(self.flows(shard, from, &filter).await?)
+            Request::Flows { shard, from, filter, kill } => {
+                Response::Flows(self.flows(shard, from, &filter, kill).await?)
             }
+            Request::Policy => Response::Policy(policy::text(self.plan.get().policy())),
             Request::Recall => Response::Recall(Box::new(self.recollection().await?)),
             Request::Store(entries) => {
                 Response::Stored(self.with_log(move |log| log.append(&entries)).await?)
             }
             Request::BlockEvents { block, times } => {
-                Response::BlockEvents(self.with_log(move |log| log.search(block, times)).await?)
+                let shard = self.plan.get().shard_of_external(*block.ip()).unwrap_or_default();
+                Response::BlockEvents(self.with_log(move |log| log.search(shard, block, times)).await?)
             }
         })
     }
@@ -55,7 +61,7 @@ impl block_log::Host for Survey {
     fn confirm(&self, entries: Vec<Entry>, sinks: Sinks) {
         for (number, worker) in self.workers.iter().enumerate() {
             let its_own = entries.iter().filter(|(shard, _)| shard.worker(self.workers.len()) == number);
-            for piece in its_own.copied().collect::<Vec<_>>().chunks(CONFIRMATIONS) {
+            for piece in its_own.copied().collect::<Vec<_>>().chunks(CHANGES) {
                 worker.send(Command::Confirm(piece.to_vec(), sinks));
                 std::thread::sleep(BETWEEN_CONFIRMATIONS);
             }
@@ -80,6 +86,8 @@ impl Survey {
 
         let mut status = NodeStatus {
             view,
+            // Each worker has it by the time that it answers below.
+            policy: self.plan.get().policy().version,
             room: self.spares.room(),
             log_backlog: 0,
             log_troubles: self.log_troubles.list(),
@@ -103,7 +111,9 @@ impl Survey {
         let entries =
             (0..).zip(view.map).filter_map(|(shard, entry)| Some((ShardId(shard), entry?))).collect();
         let (cluster, charter) = (self.cluster.clone(), self.charter.clone());
-        Some(Recollection { cluster, charter, me: view.me, registrations, entries })
+        let plan = self.plan.get();
+        let policy = (plan.policy().version, policy::text(plan.policy()));
+        Some(Recollection { cluster, charter, policy, me: view.me, registrations, entries })
     }
 
     /// On another thread, since this one also talks to etcd in a failover.
@@ -123,18 +133,29 @@ impl Survey {
     }
 
     /// The inner `None` means that this node does not own the shard.
-    async fn flows(&self, shard: ShardId, from: Slot, filter: &Filter) -> Option<Option<FlowPage>> {
+    async fn flows(
+        &self,
+        shard: ShardId,
+        from: Slot,
+        filter: &Filter,
+        kill: bool,
+    ) -> Option<Option<FlowPage>> {
         let copy_out = move |worker: &Worker| {
             let now = worker.engine().owned_time(crate::now(), shard)?;
             let mut records = worker.engine().store(shard)?.records_from(from);
             let flows: Vec<Flow> = records.by_ref().take(PAGE).map(|(_, flow)| *flow).collect();
             Some((now, flows, records.next().map(|(slot, _)| slot)))
         };
-        let page = inspect(&self.workers[shard.worker(self.workers.len())], copy_out).await?;
-        Some(page.map(|(now, mut flows, next)| {
-            flows.retain(|flow| filter.admits(flow));
-            FlowPage { now_ms: now.0, records: flows.as_bytes().to_vec(), next }
-        }))
+        let (worker, plan) = (&self.workers[shard.worker(self.workers.len())], self.plan.get());
+        let Some((now, mut flows, next)) = inspect(worker, copy_out).await? else { return Some(None) };
+        flows.retain(|flow| filter.admits(&plan, flow));
+        for chosen in if kill { std::mem::take(&mut flows) } else { Vec::new() }.chunks(CHANGES) {
+            let (answer, answered) = oneshot::channel();
+            worker.try_send(Command::End(shard, chosen.to_vec(), answer));
+            let Some(ended) = answered.await.ok()? else { return Some(None) };
+            flows.extend(ended);
+        }
+        Some(Some(FlowPage { now_ms: now.0, records: flows.as_bytes().to_vec(), next }))
     }
 }
 

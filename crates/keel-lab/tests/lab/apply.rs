@@ -1,0 +1,77 @@
+//! `keel apply` and `keel flows kill`, under load and through failures.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use keel_lab::addresses::Side;
+use keel_lab::cluster::Setting;
+use keel_lab::system::wait;
+
+use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+use crate::support::sockets::{UdpFlow, expect_blocked, udp};
+use crate::support::{TestLab, server, subscriber};
+
+const NEW_POOL: &str = "nat.pool=['198.18.1.0/26']";
+const NO_MAIL: &str = "firewall.rules=[{action='drop', destination_ports='25'}]";
+
+/// Applies a node's file with these changes.
+fn apply(lab: &TestLab, settings: &[&str], flag: &str) -> Result<String> {
+    let mut config = fs::read_to_string(lab.cluster().config_file(0))?.parse()?;
+    settings.iter().try_for_each(|setting| setting.parse::<Setting>()?.apply(&mut config))?;
+    let file = lab.cluster().site().path("wanted.toml");
+    fs::write(&file, config.to_string())?;
+    lab.keel(&["apply", &file.display().to_string(), flag])
+}
+
+#[test]
+fn rules_and_the_pool_change_without_a_restart_and_outlast_one() -> Result<()> {
+    let lab = TestLab::up(3, &["log.directory=blocks", "log.backlog=10000"])?;
+    let cluster = lab.cluster();
+    let traffic = start_load(&lab)?;
+    let old = UdpFlow::open(&lab, subscriber(201, 1), server(201, 53))?;
+    let mail = UdpFlow::open(&lab, subscriber(201, 2), server(201, 25))?;
+
+    for (wrong, words) in [
+        ("timeouts.udp_s=-1", "timeouts.udp_s"),
+        ("nat.port_block=32", "nat.port_block"),
+        ("nat.pool=['198.18.0.0/25']", "with no address"),
+    ] {
+        let error = apply(&lab, &[NO_MAIL, wrong], "--yes").expect_err(wrong).to_string();
+        assert!(error.contains(words), "{error}");
+    }
+    let shown = apply(&lab, &[NO_MAIL, NEW_POOL], "--dry-run")?;
+    assert!(
+        shown.contains("+ firewall.rules [0]") && shown.contains("+ nat.retired \"198.18.0.0/24\""),
+        "{shown}"
+    );
+    assert_eq!(UdpFlow::open(&lab, subscriber(202, 1), server(202, 25))?.external.ip().octets()[2], 0);
+
+    cluster.kill(2)?;
+    cluster.wait_until_protected_without(2)?;
+    apply(&lab, &[NO_MAIL, NEW_POOL], "--yes")?;
+    let new = UdpFlow::open(&lab, subscriber(203, 1), server(203, 53))?;
+    assert_eq!(new.external.ip().octets()[2], 1);
+    // Each starts with the file that it always had.
+    for node in [2, 0, 1] {
+        cluster.restart(node)?;
+        lab.wait_until_settled()?;
+    }
+    expect_service(&traffic)?;
+    [&old, &mail, &new].into_iter().try_for_each(UdpFlow::expect_alive)?;
+    expect_blocked(&udp(&lab, Side::Inside, subscriber(204, 1))?, mail.remote, &mail.server)?;
+    wait::until("the log to know the new address", || {
+        let answer = lab.keel(&["who", &new.external.to_string()])?;
+        ensure!(answer.starts_with("100.64.0.203 "), "{answer}");
+        Ok(())
+    })?;
+
+    let rejudge = ["apply", "--yes", "--rejudge", &cluster.site().path("wanted.toml").display().to_string()];
+    assert!(lab.keel(&rejudge)?.contains("2 flows were ended"));
+    expect_blocked(&mail.server, mail.external, &mail.client)?;
+    old.expect_alive()?;
+    assert!(lab.keel(&["flows", "kill"]).is_err(), "it must not end every flow unasked");
+    assert!(lab.keel(&["flows", "kill", "--subscriber", "100.64.0.201"])?.contains("1 flows were ended"));
+    expect_blocked(&old.server, old.external, &old.client)?;
+    assert_eq!(UdpFlow::open(&lab, subscriber(201, 3), server(204, 53))?.external.ip().octets()[2], 1);
+    expect_promises_kept(&lab, traffic)
+}

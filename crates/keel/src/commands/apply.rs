@@ -1,0 +1,174 @@
+//! `keel apply`: changes the rules, timeouts, quotas or pool of a running cluster.
+
+use std::io::{self, IsTerminal, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use keel_etcd::Etcd;
+use keel_functions::{Plan, Policy};
+use serde_json::Value;
+use tokio::time::{Instant, sleep};
+
+use crate::admin::{Client, Filter};
+use crate::config::{Config, policy};
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// The arguments of `keel apply`.
+#[derive(clap::Args)]
+pub struct Apply {
+    /// A node's configuration, as it should be [default: the one that --config names].
+    file: Option<PathBuf>,
+    /// Only show what would change.
+    #[arg(long, conflicts_with_all = ["yes", "rejudge"])]
+    dry_run: bool,
+    /// Do not ask.
+    #[arg(long, short)]
+    yes: bool,
+    /// Also end the flows that the new rules would not let open. Otherwise they keep their verdict.
+    #[arg(long)]
+    rejudge: bool,
+}
+
+impl Apply {
+    /// Runs the command.
+    pub fn run(&self, config: &Config) -> Result<()> {
+        let wanted = self.file.as_deref().map_or_else(|| Ok(config.clone()), Config::load)?;
+        super::block_on(async {
+            let (client, etcd) =
+                (Client::find(config).await?, Etcd::new(&config.cluster.etcd, &config.cluster.name).await?);
+            let known = client.plan(&wanted).await?;
+            let stored = etcd.read().await.with_context(|| config.etcd_unreachable())?;
+            let running = stored
+                .policy
+                .as_deref()
+                .map_or_else(|| Ok(known.clone()), |text| policy::plan(&known, text))?;
+            let charter = stored.charter.filter(|_| running.policy().version >= known.policy().version);
+            let charter =
+                charter.context("etcd has lost some of what the nodes know; run `keel restore-map` first")?;
+            let steps = Policy::steps(&running, &wanted.plan).context("nothing was changed")?;
+            let last = steps.last().expect("there is always one");
+            Config { plan: running.with_policy(last)?.into(), ..wanted.clone() }
+                .check_fixed_settings(&charter)?;
+
+            let changes = changes(&running, last);
+            if changes.is_empty() {
+                println!(
+                    "The cluster has these rules, timeouts, quotas and addresses already. Other settings take a restart."
+                );
+            } else {
+                println!("{}", changes.join("\n"));
+            }
+            if self.dry_run || changes.is_empty() && !self.rejudge {
+                return Ok(());
+            }
+            self.ask()?;
+            let mut old = stored.policy;
+            for step in steps.iter().filter(|_| !changes.is_empty()) {
+                let new = policy::text(step);
+                let is_stored =
+                    etcd.set_policy(old.as_deref(), &new).await.with_context(|| config.etcd_unreachable())?;
+                ensure!(
+                    is_stored,
+                    "someone else has just changed the policy; run this again to see what is left"
+                );
+                wait_for_nodes(&client, step.version).await?;
+                old = Some(new);
+            }
+            if !changes.is_empty() {
+                println!(
+                    "Version {} is in force. Nodes that start later take it in place of their own files'.",
+                    last.version
+                );
+            }
+            if self.rejudge {
+                let ended =
+                    super::flows::kill(&client, |_| true, &Filter { forbidden: true, ..Filter::default() })
+                        .await?;
+                println!("{ended} flows were ended.");
+            }
+            Ok(())
+        })
+    }
+
+    fn ask(&self) -> Result<()> {
+        if self.yes {
+            return Ok(());
+        }
+        ensure!(io::stdin().is_terminal(), "nothing was changed; add --yes to go ahead");
+        print!("Go ahead? [y/N] ");
+        io::stdout().flush()?;
+        let mut answer = String::new();
+        io::stdin().read_line(&mut answer)?;
+        ensure!(matches!(answer.trim(), "y" | "Y" | "yes"), "nothing was changed");
+        Ok(())
+    }
+}
+
+/// A node that is down reads the policy when it starts.
+async fn wait_for_nodes(client: &Client, version: u64) -> Result<()> {
+    let give_up_at = Instant::now() + PATIENCE;
+    loop {
+        let mut behind = client.summary().await.nodes;
+        behind.retain(|node| node.answered() && node.policy < version);
+        if behind.is_empty() {
+            return Ok(());
+        }
+        if Instant::now() > give_up_at {
+            let names: Vec<_> = behind.into_iter().map(|node| node.name).collect();
+            bail!(
+                "version {version} is stored, but has not reached {}; see `keel status`, and then run this again",
+                names.join(", ")
+            );
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+/// The lines that go and those that come, with those about one setting together.
+fn changes(running: &Plan, new: &Policy) -> Vec<String> {
+    let [old, new] = [running.policy(), new].map(|policy| {
+        let mut lines = Vec::new();
+        describe("", &serde_json::to_value(policy).expect("it is stored as JSON"), &mut lines);
+        lines
+    });
+    let only_in = |these: &[(String, String)], others: &[(String, String)], is_new| {
+        these
+            .iter()
+            .filter(|line| !others.contains(line))
+            .map(|(name, value)| (name.clone(), is_new, value.clone()))
+            .collect::<Vec<_>>()
+    };
+    let mut changes = [only_in(&old, &new, false), only_in(&new, &old, true)].concat();
+    changes.sort_by(|one, other| (&one.0, one.1).cmp(&(&other.0, other.1)));
+    changes
+        .iter()
+        .map(|(name, is_new, value)| format!("{} {name} {value}", if *is_new { '+' } else { '-' }))
+        .collect()
+}
+
+fn describe(name: &str, value: &Value, lines: &mut Vec<(String, String)>) {
+    match (name, value) {
+        ("version", _) | (_, Value::Null) => {}
+        (_, Value::Object(fields)) => fields.iter().for_each(|(key, value)| {
+            describe(format!("{name}.{key}").trim_start_matches('.'), value, lines);
+        }),
+        (_, Value::Array(items)) => lines.extend(items.iter().enumerate().map(|(at, item)| {
+            let text = match item {
+                Value::Object(fields) => {
+                    let set = fields.iter().filter(|(_, value)| !value.is_null());
+                    format!(
+                        "[{at}]: {}",
+                        set.map(|(key, value)| format!("{key} = {value}")).collect::<Vec<_>>().join(", ")
+                    )
+                }
+                Value::Array(share) => format!("{}, to shard {}", share[0], share[1]),
+                item => item.to_string(),
+            };
+            (name.to_owned(), text)
+        })),
+        _ => lines.push((name.to_owned(), format!("= {value}"))),
+    }
+}
