@@ -73,6 +73,7 @@ pub struct Control {
     reports: Vec<Option<Report>>,
     stopped: Vec<(Epoch, Time)>,
     working: bool,
+    unrouted: bool,
     life: u32,
     stranded: Vec<(ShardId, Epoch)>,
     detours: Vec<(NodeId, Member)>,
@@ -108,6 +109,7 @@ impl Control {
             reports: vec![None; settings.shards],
             stopped: vec![(Epoch(0), now); settings.shards],
             working: true,
+            unrouted: false,
             life: 0,
             stranded: Vec::new(),
             detours: Vec::new(),
@@ -192,6 +194,13 @@ impl Control {
     pub fn handle_report(&mut self, now: Time, report: Report) {
         self.reports[report.shard.index()] = Some(report);
         self.plan_at = now;
+    }
+
+    /// Says whether the node has lost its routers. Its shards then move as in a drain, and come back with them.
+    pub fn set_unrouted(&mut self, unrouted: bool) {
+        if std::mem::replace(&mut self.unrouted, unrouted) != unrouted && unrouted {
+            warn!("no router answers on one side, so this node's shards will move to nodes that have one");
+        }
     }
 
     /// Judges peers, plans, and beats. While the workers are not `working`, the node falls silent, so that the
@@ -368,6 +377,9 @@ impl Control {
             let (held, more) = self.placement.burden(self.me.node, self.settings.copies, |_| true);
             self.actions.push_back(Action::Provide(held + more));
         }
+        let unrouted =
+            self.detector.in_contact().filter(|peer| peer.view.unrouted).map(|peer| peer.member.node);
+        self.members.set_unrouted(unrouted.chain(self.unrouted.then_some(self.me.node)).collect());
         self.detector.set_partners(self.map.partners_of(self.me));
         let steward = self.steward(now);
         let stranded = |(shard, entry): (ShardId, Option<&Entry>)| {
@@ -439,6 +451,7 @@ impl Control {
             height: self.map.height(),
             store_is_behind: self.store_is_behind(),
             ready: self.readiness() != Readiness::Withdrawn,
+            unrouted: self.unrouted,
             life: self.life,
             stranded: self.stranded.clone(),
         };

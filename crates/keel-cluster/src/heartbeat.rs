@@ -31,6 +31,8 @@ pub(crate) struct View {
     pub store_is_behind: bool,
     /// It is fit to be given shards.
     pub ready: bool,
+    /// It cannot reach its routers, so the packets of its shards would be lost.
+    pub unrouted: bool,
     /// Changes after each eviction of the sender, so that its peers can tell one failover from the next.
     pub life: u32,
     /// Shards whose owner has ended, and of which the sender has no complete copy (rule 11).

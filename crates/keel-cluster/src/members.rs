@@ -72,14 +72,18 @@ impl Registration {
 
 /// The newest registration of each node.
 #[derive(Clone, Debug, Default)]
-pub struct Members(BTreeMap<NodeId, Registration>);
+pub struct Members {
+    nodes: BTreeMap<NodeId, Registration>,
+    /// Those that say they have lost their routers.
+    unrouted: Vec<NodeId>,
+}
 
 impl Members {
     /// Takes in a registration, and returns whether it was news. They may come in any order.
     pub fn learn(&mut self, new: &Registration) -> bool {
-        let news = self.0.get(&new.member.node).is_none_or(|old| new.supersedes(old));
+        let news = self.nodes.get(&new.member.node).is_none_or(|old| new.supersedes(old));
         if news {
-            self.0.insert(new.member.node, new.clone());
+            self.nodes.insert(new.member.node, new.clone());
         }
         news
     }
@@ -91,12 +95,12 @@ impl Members {
 
     /// Every node, even if it is gone.
     pub fn all(&self) -> impl Iterator<Item = &Registration> {
-        self.0.values()
+        self.nodes.values()
     }
 
     /// A node's newest registration.
     pub fn get(&self, node: NodeId) -> Option<&Registration> {
-        self.0.get(&node)
+        self.nodes.get(&node)
     }
 
     /// Whether a node is to give up its shards.
@@ -104,16 +108,25 @@ impl Members {
         self.get(node).is_some_and(|node| node.duty != Duty::Serve)
     }
 
+    /// Whether a node is to have shards only if too few others can. If every node is, none has to move.
+    pub fn is_last_resort(&self, node: NodeId) -> bool {
+        self.is_draining(node) || self.unrouted.contains(&node)
+    }
+
+    pub(crate) fn set_unrouted(&mut self, nodes: Vec<NodeId>) {
+        self.unrouted = nodes;
+    }
+
     /// Whether this run of a node is known to be over. Unlike a suspicion, that is never wrong.
     pub fn has_ended(&self, member: Member) -> bool {
-        self.0.get(&member.node).is_some_and(|newest| {
+        self.nodes.get(&member.node).is_some_and(|newest| {
             newest.member.incarnation > member.incarnation || (newest.member == member && newest.gone)
         })
     }
 
     /// A node's name, or its number if it has not registered.
     pub fn name(&self, node: NodeId) -> String {
-        self.0.get(&node).map_or_else(|| format!("#{node}"), |registration| registration.name.clone())
+        self.nodes.get(&node).map_or_else(|| format!("#{node}"), |registration| registration.name.clone())
     }
 }
 

@@ -160,13 +160,12 @@ impl Steward<'_> {
         })
     }
 
-    /// Makes up `chosen` to the number of copies, from the reachable nodes that are `fit`. One that is draining is a
-    /// last resort.
+    /// Makes up `chosen` to the number of copies, from the reachable nodes that are `fit`.
     fn choose(&self, shard: ShardId, mut chosen: Vec<Member>, fit: impl Fn(Member) -> bool) -> Vec<Member> {
-        for draining in [false, true] {
+        for last_resort in [false, true] {
             let candidates = self
                 .reachable(shard)
-                .filter(|&member| fit(member) && self.members.is_draining(member.node) == draining);
+                .filter(|&member| fit(member) && self.members.is_last_resort(member.node) == last_resort);
             self.placement.fill(&mut chosen, self.settings.copies, candidates, |member| member.node);
         }
         chosen

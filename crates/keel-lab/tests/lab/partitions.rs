@@ -1,7 +1,8 @@
 //! Links between nodes fail while every node stays up.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use keel_lab::Cluster;
+use keel_lab::addresses::{Side, router_tunnel};
 use keel_lab::system::wait;
 
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
@@ -41,6 +42,26 @@ fn flows_survive_a_split_down_the_middle() -> Result<()> {
     wait::sleep(QUIET)?;
     [0, 1].into_iter().try_for_each(|node| lab.cluster().heal(node))?;
     lab.wait_until_settled()?;
+    expect_service(&traffic)?;
+    expect_promises_kept(&lab, traffic)
+}
+
+/// The other nodes still hear it, so it has not failed. But nothing that it forwards can leave.
+#[test]
+fn shards_leave_a_node_that_has_lost_a_router() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let traffic = start_load(&lab)?;
+    for (node, side) in Side::ALL.into_iter().enumerate() {
+        let (namespace, router) = (lab.cluster().node_namespace(node), *router_tunnel(side).ip());
+        namespace.ip(&format!("route add blackhole {router}"))?;
+        lab.cluster().wait_until_protected_without(node)?;
+        expect_service(&traffic)?;
+        namespace.ip(&format!("route delete blackhole {router}"))?;
+        wait::until("its shards to return", || {
+            ensure!(lab.wait_until_settled()?.nodes[node].flows_owned > 0, "it has no flow");
+            Ok(())
+        })?;
+    }
     expect_service(&traffic)?;
     expect_promises_kept(&lab, traffic)
 }

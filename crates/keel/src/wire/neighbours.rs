@@ -16,6 +16,10 @@ use crate::config::{Network, Router, Wire};
 
 /// How often a router is asked for its Ethernet address while its BFD is down. BFD's own frames carry it after that.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
+/// How long a side may have no router before the node counts as cut off from it: after it had one, and after BFD was
+/// first allowed up, which takes a few of its slowest packets.
+const LOST_AFTER: Duration = Duration::from_millis(300);
+const NOT_FOUND_AFTER: Duration = Duration::from_secs(4);
 /// RFC 5881, 4: any fixed port from this one up.
 const BFD_SOURCE_PORT: u16 = 49_152;
 /// Without its check sequence.
@@ -45,6 +49,7 @@ pub struct Neighbours {
     socket: LinkSocket,
     neighbours: Vec<Neighbour>,
     changed: bool,
+    routed_until: Time,
 }
 
 fn since_start(now: Time) -> Duration {
@@ -64,7 +69,12 @@ impl Neighbours {
             session: Session::new(rand::random_range(1..=u32::MAX), interval, wire.bfd_multiplier),
             ask_at: Time::default(),
         };
-        Self { socket, neighbours: wire.routers().map(neighbour).collect(), changed: false }
+        Self {
+            socket,
+            neighbours: wire.routers().map(neighbour).collect(),
+            changed: false,
+            routed_until: crate::now() + NOT_FOUND_AFTER,
+        }
     }
 
     /// Takes in what the routers have sent, and returns how many packets among it were meant for a worker.
@@ -126,8 +136,20 @@ impl Neighbours {
                 neighbour.send_arp(&self.socket, Operation::Request, ethernet::BROADCAST);
             }
         }
+        let has_router =
+            |side| self.neighbours.iter().any(|neighbour| neighbour.side == side && neighbour.hop.up);
+        if has_router(Side::Inside) && has_router(Side::Outside) {
+            self.routed_until = now + LOST_AFTER;
+        } else if permit == Permit::Down {
+            self.routed_until = now + NOT_FOUND_AFTER;
+        }
         std::mem::take(&mut self.changed)
             .then(|| self.neighbours.iter().map(|neighbour| neighbour.hop).collect())
+    }
+
+    /// Whether either side has had no router for a while, through no wish of this node's.
+    pub fn is_unrouted(&self, now: Time) -> bool {
+        now > self.routed_until
     }
 
     /// When [`run`](Self::run) next has BFD to send or to miss.
