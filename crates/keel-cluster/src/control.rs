@@ -6,7 +6,7 @@ use std::time::Duration;
 use keel_state::{Cause, Entry, Epoch, Member, NodeId, Report, ShardId, Time};
 use tracing::{error, info, warn};
 
-use crate::detector::{Detector, Peer};
+use crate::detector::{Detector, Peer, Verdict};
 use crate::heartbeat::{Heartbeat, View};
 use crate::steward::{Step, Steward};
 use crate::{Failover, Health, Layout, Map, Members, Placement, Proposal, Registration, Rewrite, Settings};
@@ -42,6 +42,8 @@ pub enum Action {
     Provide(usize),
     /// Ask etcd for these changes, and pass back whatever entries it answers with.
     Propose(Proposal),
+    /// Keep this for the operator. Nothing depends on it.
+    Record(Verdict),
 }
 
 /// Whether routers should send packets here.
@@ -138,6 +140,7 @@ impl Control {
             info!(node = registration.name, "its duty is now to {:?}", registration.duty);
             return false;
         }
+        self.record(member.node, |peer| (peer.health, Health::Failed));
         if registration.gone {
             self.detector.forget(member.node);
         } else if member.node != self.me.node {
@@ -211,6 +214,7 @@ impl Control {
             let health = self.health(node).expect("the detector has just judged it");
             contact_changed |= was.in_contact() != health.in_contact();
             info!(peer = self.members.name(node), "{was:?} -> {health:?}");
+            self.record(node, |_| (was, health));
         }
         if !changes.is_empty() || now >= self.plan_at {
             self.plan(now);
@@ -298,6 +302,12 @@ impl Control {
             .iter()
             .filter(|&(shard, entry)| entry.is_some_and(|entry| steward.is_misplaced(shard, entry)))
             .count()
+    }
+
+    fn record(&mut self, node: NodeId, change: impl FnOnce(&Peer) -> (Health, Health)) {
+        let Some(peer) = self.detector.peer(node) else { return };
+        let (Peer { member, heard_at, .. }, (was, health)) = (peer, change(peer));
+        self.actions.push_back(Action::Record(Verdict { member: *member, was, health, heard_at: *heard_at }));
     }
 
     fn is_at_ease(&self) -> bool {

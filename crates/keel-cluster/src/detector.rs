@@ -43,6 +43,19 @@ impl Health {
     }
 }
 
+/// A change in what a node thinks of one run of a peer.
+#[derive(Clone, Copy, Debug)]
+pub struct Verdict {
+    /// The peer.
+    pub member: Member,
+    /// What it was.
+    pub was: Health,
+    /// What it is now.
+    pub health: Health,
+    /// When its newest heartbeat came.
+    pub heard_at: Time,
+}
+
 pub(crate) struct Peer {
     pub member: Member,
     pub health: Health,
@@ -52,7 +65,7 @@ pub(crate) struct Peer {
     /// Our newest heartbeat that it has echoed.
     echoed: Option<Time>,
     /// When its newest heartbeat came.
-    heard_at: Time,
+    pub heard_at: Time,
     /// Since when this node has wanted to hear from it at every beat, and whether it wants the same.
     pub close_since: Option<Time>,
     wants_close: bool,

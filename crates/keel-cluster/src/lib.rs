@@ -13,7 +13,7 @@ mod settings;
 mod steward;
 
 pub use control::{Action, Control, REWRITES_AT_ONCE, Readiness};
-pub use detector::Health;
+pub use detector::{Health, Verdict};
 pub use map::Map;
 pub use members::{Duty, Members, Registration};
 pub use placement::{Layout, Placement};

@@ -34,7 +34,7 @@ pub use flow::Flow;
 pub use keel_packet::Protocol;
 pub use middlebox::{Middlebox, Parsed};
 pub use note::Note;
-pub use occupancy::Occupancy;
+pub use occupancy::{Occupancy, Usage};
 pub use plan::{Plan, SettingsError};
 pub use ranges::{AddressRange, PortRange};
 pub use settings::{

@@ -347,7 +347,7 @@ impl World {
             Action::Send(to, bytes) => {
                 return self.transmit(member, to, None, Input::Heartbeat(member, bytes));
             }
-            Action::Provide(_) => return,
+            Action::Provide(_) | Action::Record(_) => return,
             Action::Place(layout) => {
                 if *self.placement.layout() != layout {
                     self.placement = Placement::new(layout, self.setup.control.shards);

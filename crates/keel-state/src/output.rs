@@ -1,5 +1,7 @@
 //! Where an engine's packets and messages go.
 
+use std::time::Duration;
+
 use crate::{Event, Member, Released, Settings, ShardId, Tally, Time};
 
 /// The two kinds of message between workers. They may share a datagram.
@@ -22,6 +24,9 @@ pub trait Output {
 
     /// Takes what a network function emitted as a [report](crate::Exit::Report). Like a packet, one can be lost.
     fn report(&mut self, _shard: ShardId, _report: &[u8]) {}
+
+    /// Learns how long the oldest packet of a release had waited for its acknowledgement.
+    fn committed_after(&mut self, _wait: Duration) {}
 }
 
 /// What every step of the protocol needs to hand.

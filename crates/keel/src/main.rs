@@ -38,6 +38,10 @@ enum Command {
     Node,
     /// Show the nodes, their flows, and whether every shard is protected.
     Status(commands::Status),
+    /// Watch the nodes, their traffic and their shards live.
+    Top(commands::Top),
+    /// List failures: what failed, who noticed, and how long each step of the recovery took.
+    Events(commands::Events),
     /// List flows.
     Flows(commands::Flows),
     /// Name the subscriber who had an external address and port at some time.
@@ -63,6 +67,8 @@ fn main() -> ExitCode {
     let result = Config::load(&config).and_then(|config| match command {
         Command::Node => keel::node::run(config),
         Command::Status(command) => command.run(&config),
+        Command::Top(command) => command.run(&config),
+        Command::Events(command) => command.run(&config),
         Command::Flows(command) => command.run(&config),
         Command::Who(command) => command.run(&config),
         Command::Drain(command) => command.drain(&config),

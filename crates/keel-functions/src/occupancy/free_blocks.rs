@@ -45,6 +45,10 @@ impl FreeBlocks {
         self.per_address - usize::from(self.taken[address])
     }
 
+    pub fn per_address(&self) -> usize {
+        self.per_address
+    }
+
     /// Whether less than a fifth of an address's blocks are free.
     pub fn is_crowded(&self, address: usize) -> bool {
         self.count(address) * 5 < self.per_address

@@ -8,6 +8,7 @@ mod free_blocks;
 mod ports;
 mod ring;
 mod subscribers;
+mod usage;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Range;
@@ -18,6 +19,7 @@ use keel_state::{Derived, ShardId, Side};
 
 pub(crate) use self::ports::{Holding, MAX_ADDRESSES, Ports};
 use self::subscribers::Subscribers;
+pub use self::usage::Usage;
 use crate::flow::Class;
 use crate::{DropReason, Flow, Plan};
 

@@ -107,6 +107,7 @@ fn base_config(directory: &Path, node: usize, spec: &Spec, hosts: &[Host], route
         [node]
         name = (node_name(node))
         address = (hosts[node].address.to_string())
+        http = (format!("{}:9740", hosts[node].address))
         cpus = (cpus.iter().map(|&cpu| cpu as i64).collect::<Vec<_>>())
 
         [cluster]

@@ -19,6 +19,7 @@ mod functions_alone;
 mod lab_lifecycle;
 mod lost_shards;
 mod mappings;
+mod monitoring;
 mod node_faults;
 mod overload;
 mod partitions;

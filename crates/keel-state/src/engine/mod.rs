@@ -182,6 +182,15 @@ impl<F: NetworkFunction> Engine<F> {
         }
     }
 
+    /// How many packets wait for an acknowledgement or for a change of owner. It counts them one by one.
+    pub fn held(&self) -> usize {
+        let held = |shard: &Shard<_, _>| match &shard.role {
+            Role::Owner(owner) => owner.held() + shard.waiting.iter().count(),
+            _ => shard.waiting.iter().count(),
+        };
+        self.active.iter().map(|shard| held(&self.shards[shard.index()])).sum()
+    }
+
     /// What the state layer has counted.
     pub fn events(&self) -> &Tally<Event> {
         &self.events

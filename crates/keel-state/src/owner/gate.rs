@@ -68,6 +68,11 @@ impl Gate {
         self.held.is_empty()
     }
 
+    /// Counts them one by one.
+    pub fn packets(&self) -> usize {
+        self.held.iter().count()
+    }
+
     pub fn has_room_for(&self, packet: &[u8]) -> bool {
         self.held.has_room_for(packet)
     }
@@ -109,6 +114,12 @@ impl Gate {
 
     /// Releases, in order, the packets whose batch every backup has applied. Time only ever drops a packet.
     pub fn release(&mut self, shard: ShardId, committed: Seq, context: &mut Context<'_, impl Output>) {
+        if let Some((oldest, _)) = self.held.iter().next()
+            && Seq(oldest.needs) <= committed
+        {
+            let wait = (context.now + self.hold).since(Time::from_nanos(oldest.stale_at));
+            context.output.committed_after(wait);
+        }
         self.held.pop_while(|held, bytes| {
             let stale_at = Time::from_nanos(held.stale_at);
             if context.now > stale_at {
@@ -134,7 +145,7 @@ impl Gate {
 
     /// Drops every packet, and returns how many there were.
     pub fn clear(&mut self) -> usize {
-        let packets = self.held.iter().count();
+        let packets = self.packets();
         self.held.pop_while(|_, _| true);
         packets
     }

@@ -74,6 +74,11 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             && self.gate.is_empty()
     }
 
+    /// How many packets wait in the gate.
+    pub fn held(&self) -> usize {
+        self.gate.packets()
+    }
+
     /// Whether the store is ahead of the log.
     pub fn has_unsealed_changes(&self) -> bool {
         !self.writer.changes.bytes().is_empty()

@@ -94,11 +94,13 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         self.derived.assign(shard);
     }
 
-    pub(crate) fn capacity(&self) -> usize {
+    /// How many records it can hold.
+    pub fn capacity(&self) -> usize {
         self.records.len()
     }
 
-    pub(crate) fn vacancies(&self) -> usize {
+    /// How many more records it can take.
+    pub fn vacancies(&self) -> usize {
         self.capacity() - self.len
     }
 

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use zerocopy::FromBytes;
 
 use super::connection::{Connection, Fault};
-use super::{Filter, NodeStatus, Request, Response, Summary};
+use super::{Filter, Incident, NodeStatus, Request, Response, Summary};
 use crate::config::Config;
 
 /// For a node that others can still hear.
@@ -159,6 +159,27 @@ impl Client {
             found.map_or_else(|node| silent.push(node), |found| events.extend(found));
         }
         (events, silent)
+    }
+
+    /// The failures that the nodes remember, oldest first, and the nodes that could not be asked.
+    pub async fn incidents(&self, summary: &Summary) -> (Vec<Incident>, Vec<String>) {
+        let recall = |node: &Registration| {
+            let answered = summary.nodes.iter().any(|it| it.name == node.name && it.answered());
+            let name = node.name.clone();
+            let asking = timeout(PATIENCE, ask(node.address, self.key.clone(), Request::History));
+            async move {
+                match if answered { asking.await.ok() } else { None } {
+                    Some(Ok(Response::History(seen))) => Ok((name, jiff::Timestamp::now(), seen)),
+                    _ => Err(name),
+                }
+            }
+        };
+        let (mut histories, mut silent) = (Vec::new(), Vec::new());
+        for history in self.members.iter().map(recall).collect::<JoinSet<_>>().join_all().await {
+            history.map_or_else(|node| silent.push(node), |history| histories.push(history));
+        }
+        silent.sort();
+        (Incident::gather(histories), silent)
     }
 
     /// `None` if it did not answer.

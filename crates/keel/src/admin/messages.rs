@@ -36,6 +36,8 @@ pub enum Request {
         /// In milliseconds since 1970.
         times: RangeInclusive<u64>,
     },
+    /// The failures that the node has seen.
+    History,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,6 +48,7 @@ pub(crate) enum Response {
     Recall(Box<Recollection>),
     Stored(Result<(), String>),
     BlockEvents(Result<Vec<BlockEvent>, String>),
+    History(Vec<super::Sighting>),
 }
 
 /// What one node remembers of all that it has read from etcd.

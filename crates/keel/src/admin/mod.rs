@@ -2,6 +2,7 @@
 
 mod client;
 mod connection;
+mod incidents;
 mod messages;
 mod recall;
 mod summary;
@@ -17,6 +18,7 @@ use tokio::time::{sleep, timeout};
 pub use self::client::{Client, FoundFlow};
 pub(crate) use self::connection::Connection;
 use self::connection::Fault;
+pub use self::incidents::{Incident, Outcome, Shards, Sighting, Steps, Witness};
 pub use self::messages::{Filter, FlowPage, NodeStatus, NodeView, Request};
 pub(crate) use self::messages::{Recollection, Response};
 pub(crate) use self::recall::{Recall, Repairs, addresses_to_ask};

@@ -1,6 +1,6 @@
 //! The configuration file as it is written. `examples/keel.toml` explains every setting.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::path::PathBuf;
 
 use ipnet::Ipv4Net;
@@ -48,6 +48,9 @@ pub struct Node {
     /// The first of its ports.
     #[serde(default = "number::<_, 7400>")]
     pub port: u16,
+    /// Where it serves metrics, health and readiness.
+    #[serde(default = "loopback_http")]
+    pub http: SocketAddr,
     /// Threads that handle packets.
     #[serde(default = "number::<_, 1>")]
     pub workers: usize,
@@ -165,6 +168,10 @@ fn number<T: TryFrom<u16, Error: std::fmt::Debug>, const N: u16>() -> T {
 
 fn yes() -> bool {
     true
+}
+
+fn loopback_http() -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, 9740).into()
 }
 
 fn cluster_name() -> String {

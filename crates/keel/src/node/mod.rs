@@ -8,11 +8,15 @@
 //! | `placement` | works out where shards belong |
 //! | `log-disk`, `log-ipfix` | take the log of port blocks to the disks and the collector |
 //! | `bgp` (if configured) | tells BIRD which addresses to announce |
+//! | `http` | metrics, health and readiness |
 //! | the main thread | etcd and the operator's commands, which may both take their time |
 
+mod history;
+mod http;
 mod join;
 mod leave;
 mod mailbox;
+mod metrics;
 mod pulse;
 mod siblings;
 mod spares;
@@ -65,6 +69,7 @@ async fn serve(config: Config) -> Result<()> {
     let commands = commands
         .with_context(|| format!("cannot listen on {}; choose a free `node.port`", config.address()))?;
     let (ports, neighbours) = wire::bind(&config)?;
+    let http = http::Server::bind(&config)?;
 
     let log = Files::of(&config);
     log.iter().try_for_each(Files::prepare)?;
@@ -92,6 +97,7 @@ async fn serve(config: Config) -> Result<()> {
             pulse: to_pulse.clone(),
             progress: progress.clone(),
             log: to_log.clone(),
+            commit_latency: http.commit_latency(),
         };
         let worker = Worker::new(&config, me.member, number, ends, spares.clone());
         spawn(&format!("worker-{number}"), move || worker.run())?;
@@ -124,6 +130,7 @@ async fn serve(config: Config) -> Result<()> {
     let pulse = Pulse::new(&config, &me, ends);
     spawn("pulse", move || pulse.run())?;
 
+    http.start(survey.clone())?;
     tokio::spawn(admin::serve(commands, config.key.clone(), survey.clone()));
     let (news, store, registration) = (to_pulse.clone(), etcd.clone(), me.clone());
     etcd.follow(move |member, update| {

@@ -14,15 +14,16 @@ use keel_packet::bfd::Permit;
 use keel_state::{Channel, Report, ShardId, Tally, Time};
 use tracing::{info, warn};
 
+use super::history::History;
 use super::mailbox::{Mailbox, Sender};
 use super::spares::Spares;
 use super::worker::{Command, Progress};
 use crate::Counter;
-use crate::admin::NodeView;
+use crate::admin::{NodeView, Sighting};
 use crate::config::Config;
 use crate::link::Link;
 use crate::steering::Announcer;
-use crate::wire::{Ingress, LinkFrame, LinkSocket, Neighbours};
+use crate::wire::{Bfd, Ingress, LinkFrame, LinkSocket, Neighbours};
 
 /// A worker that has begun no round for this long is stuck. An idle one begins a round every 50 ms, and a busy
 /// one was seen to wait 40 ms for a processor.
@@ -67,6 +68,7 @@ pub(super) struct Pulse {
     layouts: mpsc::Sender<Layout>,
     announcer: Option<Announcer>,
     failovers: BTreeSet<Failover>,
+    history: History,
     /// The members of etcd that are within reach.
     etcd: BTreeSet<usize>,
     /// A longer gap between two rounds means that the whole node was stalled.
@@ -93,6 +95,7 @@ impl Pulse {
             layouts,
             announcer,
             failovers: BTreeSet::new(),
+            history: History::new(me.member),
             etcd: BTreeSet::new(),
             stall: settings.timeout / 2,
             woke_at: now,
@@ -163,6 +166,14 @@ impl Pulse {
         self.control.members().all().cloned().collect()
     }
 
+    pub fn history(&self) -> Vec<Sighting> {
+        self.history.sightings(crate::now(), self.control.members())
+    }
+
+    pub fn sessions(&self) -> Vec<Bfd> {
+        self.neighbours.sessions()
+    }
+
     pub fn counters(&self) -> impl Iterator<Item = (String, u64)> {
         let tallies = [&self.tally, self.heartbeats.tally(), self.ingress.tally()];
         tallies.into_iter().flat_map(Tally::iter).map(|(name, count)| (name.to_owned(), count))
@@ -194,7 +205,10 @@ impl Pulse {
                     );
                 }
             }
-            Input::Report(report) => self.control.handle_report(now, report),
+            Input::Report(report) => {
+                self.history.report(now, report);
+                self.control.handle_report(now, report);
+            }
             Input::Placement(placement) => self.control.handle_placement(now, placement),
             Input::Frame(frame) => self.neighbours.handle(now, &frame),
             Input::Inspect(look) => look(self),
@@ -240,6 +254,7 @@ impl Pulse {
                     self.heartbeats.flush();
                 }
                 Action::Adopt(shard, entry) => {
+                    self.history.adopt(now, shard, &entry);
                     self.tell_workers(|| Command::Adopt(shard, entry.clone()));
                     self.announcer.iter().for_each(|announcer| announcer.adopt(shard, &entry));
                 }
@@ -249,6 +264,7 @@ impl Pulse {
                 Action::Place(layout) => self.layouts.send(layout).expect("that thread never ends"),
                 Action::Provide(tables) => self.spares.want(tables, self.control.members().iter().count()),
                 Action::Propose(proposal) => drop(self.proposals.try_send(proposal)),
+                Action::Record(verdict) => self.history.judge(now, verdict, self.control.members()),
             }
         }
         let permit = match self.control.readiness() {

@@ -40,6 +40,7 @@ impl Responder for Survey {
             Request::Flows { shard, from, filter } => {
                 Response::Flows(self.flows(shard, from, &filter).await?)
             }
+            Request::History => Response::History(self.inspect_pulse(Pulse::history).await?),
             Request::Recall => Response::Recall(Box::new(self.recollection().await?)),
             Request::Store(entries) => {
                 Response::Stored(self.with_log(move |log| log.append(&entries)).await?)
@@ -74,7 +75,7 @@ impl Survey {
         self.inspect_pulse(Pulse::view).await
     }
 
-    async fn status(&self) -> Option<NodeStatus> {
+    pub async fn status(&self) -> Option<NodeStatus> {
         let (view, mut counters) =
             self.inspect_pulse(|pulse| (pulse.view(), pulse.counters().collect::<Vec<_>>())).await?;
 
@@ -116,7 +117,7 @@ impl Survey {
     }
 
     /// `None` if its mailbox is full.
-    async fn inspect_pulse<T: Send + 'static>(&self, look: fn(&Pulse) -> T) -> Option<T> {
+    pub async fn inspect_pulse<T: Send + 'static>(&self, look: fn(&Pulse) -> T) -> Option<T> {
         let (answer, answered) = oneshot::channel();
         self.pulse.try_send(Input::Inspect(Box::new(move |pulse| drop(answer.send(look(pulse))))));
         answered.await.ok()
@@ -154,7 +155,7 @@ fn backlog(worker: &Worker) -> usize {
 }
 
 /// `None` if the worker's mailbox is full.
-async fn inspect<T: Send + 'static>(
+pub(super) async fn inspect<T: Send + 'static>(
     worker: &Sender<Command>,
     look: impl FnOnce(&Worker) -> T + Send + 'static,
 ) -> Option<T> {

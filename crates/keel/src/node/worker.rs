@@ -12,6 +12,7 @@ use keel_io::{Inbox, wait_readable};
 use keel_state::{
     Channel, Engine, Entry, Epoch, Member, NodeId, Output, Released, Report, ShardId, Tally, Time,
 };
+use prometheus::local::LocalHistogram;
 use tracing::warn;
 
 use super::mailbox::{Mailbox, Sender};
@@ -74,6 +75,7 @@ pub(super) struct Ends {
     pub pulse: Sender<pulse::Input>,
     pub progress: Arc<Progress>,
     pub log: Reports,
+    pub commit_latency: LocalHistogram,
 }
 
 struct Sockets {
@@ -82,6 +84,7 @@ struct Sockets {
     siblings: Siblings,
     egress: Egress,
     log: Reports,
+    commit_latency: LocalHistogram,
 }
 
 impl Output for Sockets {
@@ -100,6 +103,10 @@ impl Output for Sockets {
 
     fn report(&mut self, shard: ShardId, report: &[u8]) {
         self.log.report(shard, report);
+    }
+
+    fn committed_after(&mut self, wait: Duration) {
+        self.commit_latency.observe(wait.as_secs_f64());
     }
 }
 
@@ -128,12 +135,20 @@ pub(super) struct Worker {
 
 impl Worker {
     pub fn new(config: &Config, me: Member, number: usize, ends: Ends, spares: Spares) -> Self {
-        let Ends { link, siblings, port: Port { inlet, outlet }, mail, pulse, progress, log } = ends;
+        let Ends { link, siblings, port: Port { inlet, outlet }, mail, pulse, progress, log, commit_latency } =
+            ends;
         let settings = config.engine_settings(number);
         progress.note(crate::now());
         Self {
             engine: Engine::new(me, settings, Middlebox::new(config.plan.clone(), rand::random()), spares),
-            sockets: Sockets { me, link, siblings, log, egress: Egress::new(&config.wire, outlet) },
+            sockets: Sockets {
+                me,
+                link,
+                siblings,
+                log,
+                commit_latency,
+                egress: Egress::new(&config.wire, outlet),
+            },
             inlet,
             ingress: Ingress::new(&config.wire),
             inbox: Inbox::default(),
@@ -178,6 +193,11 @@ impl Worker {
 
     pub fn engine(&self) -> &Engine<Middlebox> {
         &self.engine
+    }
+
+    /// Adds its samples to the node's histogram.
+    pub fn share_commit_latency(&self) {
+        self.sockets.commit_latency.flush();
     }
 
     pub fn counters(&self) -> impl Iterator<Item = (String, u64)> {

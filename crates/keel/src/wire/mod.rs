@@ -18,7 +18,7 @@ use tracing::warn;
 
 pub use self::egress::Egress;
 pub use self::ingress::{Ingress, LinkFrame};
-pub use self::neighbours::{Neighbours, NextHop};
+pub use self::neighbours::{Bfd, Neighbours, NextHop};
 pub use self::sockets::{Exit, Inlet, LinkSocket, Outlet, Port};
 pub use self::xdp::wait_for_last_run;
 use crate::config::{Config, Network};

@@ -1,6 +1,6 @@
 //! ARP and BFD with the routers.
 
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
@@ -27,6 +27,17 @@ pub struct NextHop {
     /// Its Ethernet address.
     pub mac: Option<Mac>,
     /// Whether the BFD session with it is up.
+    pub up: bool,
+}
+
+/// The state of BFD with one router.
+#[derive(Clone, Copy, Debug)]
+pub struct Bfd {
+    /// The side that the router is on.
+    pub side: Side,
+    /// Its address there.
+    pub router: Ipv4Addr,
+    /// Whether the session is up.
     pub up: bool,
 }
 
@@ -133,6 +144,12 @@ impl Neighbours {
     /// When [`run`](Self::run) next has BFD to send or to miss.
     pub fn deadline(&self) -> Option<Time> {
         self.neighbours.iter().map(|neighbour| Time::default() + neighbour.session.deadline()).min()
+    }
+
+    /// The state of BFD with each router.
+    pub fn sessions(&self) -> Vec<Bfd> {
+        let session = |it: &Neighbour| Bfd { side: it.side, router: it.router.address, up: it.hop.up };
+        self.neighbours.iter().map(session).collect()
     }
 
     /// Each router whose BFD is down, by its end of the tunnel if there is one.

@@ -4,6 +4,7 @@ pub mod bench;
 pub mod collector;
 pub mod nftables;
 pub mod packets;
+pub mod prometheus;
 pub mod promises;
 pub mod sockets;
 pub mod tshark;

@@ -1,0 +1,94 @@
+//! `keel events`.
+
+use std::io::{self, Write};
+
+use anyhow::{Result, ensure};
+
+use crate::admin::{Client, Incident, Outcome, Shards, Steps};
+use crate::config::Config;
+
+/// The arguments of `keel events`.
+#[derive(clap::Args)]
+pub struct Events {
+    /// Print one JSON document, with each witness's own times as well.
+    #[arg(long)]
+    json: bool,
+    /// Show no more than this many, the newest.
+    #[arg(long, default_value_t = 20, value_name = "N")]
+    last: usize,
+}
+
+impl Events {
+    /// Runs the command.
+    pub fn run(&self, config: &Config) -> Result<()> {
+        let (incidents, silent) = super::block_on(async {
+            let client = Client::find(config).await?;
+            let summary = client.summary().await;
+            let (incidents, silent) = client.incidents(&summary).await;
+            ensure!(
+                silent.len() < summary.nodes.len(),
+                "no node answers, and only running nodes remember failures; read their logs"
+            );
+            Ok((incidents, silent))
+        })?;
+        let incidents = &incidents[incidents.len().saturating_sub(self.last)..];
+        let mut out = io::stdout().lock();
+        if self.json {
+            let document = serde_json::json!({ "events": incidents, "not_asked": silent });
+            return Ok(writeln!(out, "{document:#}")?);
+        }
+        if incidents.is_empty() {
+            writeln!(out, "No node that answered has lost contact with another since it started.")?;
+        }
+        incidents.iter().try_for_each(|incident| tell(&mut out, incident))?;
+        if !silent.is_empty() {
+            writeln!(out, "warning: {} did not answer, and may have seen more", silent.join(", "))?;
+        }
+        Ok(())
+    }
+}
+
+fn tell(out: &mut impl Write, incident: &Incident) -> io::Result<()> {
+    let Incident { node, outcome, last_heard, steps, shards, witnesses } = incident;
+    let noticed: Vec<_> = witnesses.iter().map(|witness| witness.node.as_str()).collect();
+    writeln!(out, "{last_heard:.3}  {node} {outcome}; noticed by {}", noticed.join(", "))?;
+    writeln!(out, "  {:<17}{:>10}", "last heard", interval(0.0))?;
+    let mut before = 0.0;
+    for (step, ms) in named(steps) {
+        writeln!(out, "  {step:<17}{:>10}  (+{})", interval(ms), interval((ms - before).max(0.0)))?;
+        before = ms;
+    }
+    writeln!(out, "  {}\n", consequence(*outcome, steps, shards))
+}
+
+/// An incident in one line.
+pub(super) fn headline(incident: &Incident) -> String {
+    let Incident { node, outcome, last_heard, steps, .. } = incident;
+    let steps: Vec<_> = named(steps).map(|(step, ms)| format!("{step} {}", interval(ms))).collect();
+    format!("{} {node} {outcome}: {}", last_heard.strftime("%H:%M:%S"), steps.join(", "))
+}
+
+fn named(steps: &Steps) -> impl Iterator<Item = (&'static str, f64)> {
+    let Steps { suspected_ms, confirmed_ms, map_rewritten_ms, two_copies_ms, back_ms } = *steps;
+    let names = ["suspected", "confirmed", "map rewritten", "two copies again", "back in contact"];
+    let times = [suspected_ms, confirmed_ms, map_rewritten_ms, two_copies_ms, back_ms];
+    names.into_iter().zip(times).filter_map(|(name, ms)| Some((name, ms?)))
+}
+
+fn consequence(outcome: Outcome, steps: &Steps, shards: &Shards) -> String {
+    let Shards { taken_over, given_new_backup, lost } = shards;
+    let moved =
+        format!("Shards: {taken_over} taken over, {given_new_backup} given a new backup, {lost} lost.");
+    match (steps.map_rewritten_ms, steps.two_copies_ms) {
+        (Some(_), Some(_)) => moved,
+        (Some(_), None) => format!("{moved} Not all were seen to get their second copy; see `keel status`."),
+        (None, _) if outcome == Outcome::Failed && steps.back_ms.is_none() => {
+            "No shard has changed hands. If it held any, they are stalled; see `keel status`.".to_owned()
+        }
+        (None, _) => "No shard changed hands.".to_owned(),
+    }
+}
+
+fn interval(ms: f64) -> String {
+    if ms < 1000.0 { format!("{ms:.1} ms") } else { format!("{:.1} s", ms / 1000.0) }
+}

@@ -1,0 +1,230 @@
+//! The node's metrics. They are worked out for each scrape, from what the threads keep for themselves anyway.
+
+use std::collections::BTreeMap;
+
+use keel_cluster::Duty;
+use keel_functions::Usage;
+use keel_state::{Holder, Report, Side, Standing};
+use prometheus::core::Collector;
+use prometheus::{
+    Gauge, GaugeVec, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, Result, TextEncoder,
+};
+
+use super::pulse::Pulse;
+use super::survey::{Survey, inspect};
+use super::worker::Worker;
+use crate::admin::{NodeStatus, NodeView};
+use crate::wire::Bfd;
+
+/// From a round trip in a rack to the default `cluster.hold_ms`.
+const LATENCY_BUCKETS: [f64; 12] = [50e-6, 1e-4, 2e-4, 5e-4, 1e-3, 2e-3, 5e-3, 0.01, 0.02, 0.05, 0.1, 0.2];
+
+/// How full one owned shard is.
+struct Fill {
+    records: usize,
+    capacity: usize,
+    usage: Usage,
+}
+
+struct Page(Registry);
+
+/// Picks some of a node's copies.
+type Choice<'a> = &'a dyn Fn(&Report) -> bool;
+
+pub(super) fn commit_latency() -> Histogram {
+    let help = "How long the oldest packet of each release waited for its second copy.";
+    let options = HistogramOpts::new("commit_latency_seconds", help).buckets(LATENCY_BUCKETS.into());
+    Histogram::with_opts(options).expect("the buckets are in order")
+}
+
+/// `None` if a thread's mailbox is full.
+pub(super) async fn scrape(survey: &Survey, commit_latency: &Histogram) -> Option<String> {
+    let (status, sessions) = (survey.status().await?, survey.inspect_pulse(Pulse::sessions).await?);
+    let (mut held, mut fills) = (0, Vec::new());
+    for worker in &survey.workers {
+        let (packets, shards) = inspect(worker, look_at).await?;
+        held += packets;
+        fills.extend(shards);
+    }
+    let write = || {
+        let page = Page(Registry::new_custom(Some("keel".to_owned()), None)?);
+        page.add(commit_latency.clone())?;
+        page.gauge("held_packets", "Packets that wait for a second copy or a new owner.", held as f64)?;
+        page.counters(&status.counters)?;
+        page.copies(&status)?;
+        page.cluster(&status.view)?;
+        page.room(&status, &fills)?;
+        page.routers(&sessions)?;
+        TextEncoder::new().encode_to_string(&page.0.gather())
+    };
+    write().inspect_err(|error| tracing::error!("cannot write the metrics: {error}")).ok()
+}
+
+fn look_at(worker: &Worker) -> (usize, Vec<Fill>) {
+    worker.share_commit_latency();
+    let owned = worker.engine().standings().filter(is_owner);
+    let fills = owned.filter_map(|report| worker.engine().store(report.shard)).map(|store| Fill {
+        records: store.capacity() - store.vacancies(),
+        capacity: store.capacity(),
+        usage: store.derived().usage(),
+    });
+    (worker.engine().held(), fills.collect())
+}
+
+fn is_owner(report: &Report) -> bool {
+    matches!(report.standing, Standing::Owner { .. })
+}
+
+/// Whether a holder is this node, or a run that it is in contact with.
+fn is_heard(view: &NodeView, holder: &Holder) -> bool {
+    holder.member == view.me.member
+        || view.members.iter().any(|node| node.member == holder.member)
+            && view.health.get(&holder.member.node).is_some_and(|health| health.in_contact())
+}
+
+/// Whether this node's copy is the only complete one that it can reach.
+fn is_only_copy(view: &NodeView, report: &Report) -> bool {
+    let Some(Some(entry)) = view.map.get(report.shard.index()) else { return false };
+    match report.standing {
+        Standing::Owner { complete_backups, .. } => !(0..)
+            .zip(&entry.backups)
+            .any(|(at, backup)| complete_backups >> at & 1 == 1 && is_heard(view, backup)),
+        Standing::Complete => !entry.holders().any(|it| it.member != view.me.member && is_heard(view, it)),
+        Standing::Filling | Standing::Bystander => false,
+    }
+}
+
+impl Page {
+    fn counters(&self, counters: &BTreeMap<String, u64>) -> Result<()> {
+        let drops = IntCounterVec::new(Opts::new("drops_total", "Packets dropped."), &["reason"])?;
+        for (name, &count) in counters {
+            match name.strip_prefix("drop_") {
+                Some(reason) => drops.with_label_values(&[reason]).inc_by(count),
+                None => {
+                    self.counter(name, &format!("The node's count of {}.", name.replace('_', " ")), count)?
+                }
+            }
+        }
+        self.add(drops)
+    }
+
+    fn copies(&self, status: &NodeStatus) -> Result<()> {
+        let kinds: [(_, _, Choice); 4] = [
+            ("owned", "that this node owns", &is_owner),
+            ("backed_up", "that this node backs up", &|report| !is_owner(report)),
+            ("with_one_copy", "of which this node has the only complete copy in reach", &|report| {
+                is_only_copy(&status.view, report)
+            }),
+            ("resting", "that lost every copy, and are closed until their ports have rested", &|report| {
+                matches!(report.standing, Standing::Owner { resting: true, .. })
+            }),
+        ];
+        for (kind, which, test) in kinds {
+            let flows = || status.shards.iter().filter(|(report, _)| test(report)).map(|(_, flows)| flows);
+            self.gauge(&format!("shards_{kind}"), &format!("Shards {which}."), flows().count() as f64)?;
+            if kind != "resting" {
+                let help = format!("Live flows in the shards {which}.");
+                self.gauge(&format!("flows_{kind}"), &help, flows().sum::<usize>() as f64)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn cluster(&self, view: &NodeView) -> Result<()> {
+        let entries = || view.map.iter().flatten();
+        let losses = entries().map(|entry| u64::from(entry.losses)).sum();
+        self.counter("failovers", "Evictions of a node in the whole cluster.", view.failovers as u64)?;
+        self.counter("shard_losses", "Times that any shard of the cluster lost every copy.", losses)?;
+        let in_contact = view.health.values().filter(|health| health.in_contact()).count();
+        let ownerless = view.map.len() - entries().filter(|entry| is_heard(view, &entry.owner)).count();
+        let gauges = [
+            ("peers", "Other nodes that are registered.", view.health.len()),
+            ("peers_in_contact", "Other nodes that this one is in contact with.", in_contact),
+            ("shards_without_owner", "Shards of the cluster whose owner this node does not hear.", ownerless),
+            (
+                "shards_moving",
+                "Shards that this node owns and that have yet to reach their place.",
+                view.misplaced,
+            ),
+            ("serving", "Whether this node offers itself to the routers.", view.serving.into()),
+            ("draining", "Whether this node is to give up its shards.", (view.me.duty != Duty::Serve).into()),
+            ("etcd_reachable", "Whether any member of etcd answers this node.", view.reaches_etcd.into()),
+            ("etcd_behind", "Whether etcd holds an older map than this node.", view.etcd_is_behind.into()),
+        ];
+        gauges.into_iter().try_for_each(|(name, help, value)| self.gauge(name, help, value as f64))
+    }
+
+    /// Limits apply to each shard or address alone, so the fullest says more than the sum.
+    fn room(&self, status: &NodeStatus, fills: &[Fill]) -> Result<()> {
+        let sum = |part: fn(&Fill) -> usize| fills.iter().map(part).sum::<usize>() as f64;
+        let most = |share: fn(&Fill) -> f64| fills.iter().map(share).fold(0.0, f64::max);
+        let gauges = [
+            ("pool_blocks", "Blocks of ports in the shards owned.", sum(|it| it.usage.blocks)),
+            ("pool_blocks_used", "Blocks of ports that subscribers have.", sum(|it| it.usage.blocks_taken)),
+            (
+                "pool_fullest_ratio",
+                "The share of blocks taken on the fullest address.",
+                most(|it| it.usage.fullest_address),
+            ),
+            ("table_records", "Room for records in the shards owned.", sum(|it| it.capacity)),
+            (
+                "table_records_used",
+                "Records in the shards owned, resting flows included.",
+                sum(|it| it.records),
+            ),
+            (
+                "table_fullest_ratio",
+                "The share of records used in the fullest shard.",
+                most(|it| it.records as f64 / it.capacity as f64),
+            ),
+            (
+                "block_log_backlog",
+                "Events that have yet to reach two disks or the collector.",
+                status.log_backlog as f64,
+            ),
+            (
+                "block_log_fullest_ratio",
+                "The share of its backlog that the fullest shard uses.",
+                most(|it| it.usage.backlog),
+            ),
+            (
+                "block_log_troubles",
+                "Sinks of the port-block log that fail.",
+                status.log_troubles.len() as f64,
+            ),
+            ("room_shards", "More shards that this node has the memory for.", status.room as f64),
+            (
+                "shards_to_inherit",
+                "The most shards that one more failure would bring.",
+                status.view.to_inherit as f64,
+            ),
+        ];
+        gauges.into_iter().try_for_each(|(name, help, value)| self.gauge(name, help, value))
+    }
+
+    fn routers(&self, sessions: &[Bfd]) -> Result<()> {
+        let bfd =
+            GaugeVec::new(Opts::new("bfd_up", "Whether BFD is up with a router."), &["side", "router"])?;
+        for Bfd { side, router, up } in sessions {
+            let side = if *side == Side::Inside { "inside" } else { "outside" };
+            bfd.with_label_values(&[side, &router.to_string()]).set(u8::from(*up).into());
+        }
+        self.add(bfd)
+    }
+
+    fn counter(&self, name: &str, help: &str, count: u64) -> Result<()> {
+        let counter = IntCounter::new(format!("{name}_total"), help)?;
+        counter.inc_by(count);
+        self.add(counter)
+    }
+
+    fn gauge(&self, name: &str, help: &str, value: f64) -> Result<()> {
+        let gauge = Gauge::new(name, help)?;
+        gauge.set(value);
+        self.add(gauge)
+    }
+
+    fn add(&self, metric: impl Collector + 'static) -> Result<()> {
+        self.0.register(Box::new(metric))
+    }
+}

@@ -1,0 +1,295 @@
+# For `promtool test rules`. In each test all is well for five minutes, and then the trouble begins.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+tests:
+  - interval: 30s
+    input_series:
+      - {series: 'keel_shards_without_owner{job="keel",instance="n0"}', values: 0x10 6x30}
+      - {series: 'keel_shards_without_owner{job="keel",instance="n1"}', values: 12x10 12x30}
+    alert_rule_test:
+      - {alertname: KeelShardsWithoutOwner, eval_time: 5m}
+      - alertname: KeelShardsWithoutOwner
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel}
+            exp_annotations:
+              summary: "Some shards have no owner, and their subscribers have no service"
+              runbook: docs/runbook.md#keelshardswithoutowner
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_bfd_up{job="keel",instance="n0",side="inside",router="a"}', values: 0x10 0x30}
+      - {series: 'keel_bfd_up{job="keel",instance="n0",side="inside",router="b"}', values: 1x10 0x30}
+      - {series: 'keel_shards_owned{job="keel",instance="n0"}', values: 6x10 6x30}
+      - {series: 'keel_peers_in_contact{job="keel",instance="n0"}', values: 2x10 2x30}
+      - {series: 'keel_bfd_up{job="keel",instance="n1",side="inside",router="a"}', values: 0x10 0x30}
+      - {series: 'keel_shards_owned{job="keel",instance="n1"}', values: 0x10 0x30}
+      - {series: 'keel_peers_in_contact{job="keel",instance="n1"}', values: 2x10 2x30}
+    alert_rule_test:
+      - {alertname: KeelBfdDownWithShards, eval_time: 5m}
+      - alertname: KeelBfdDownWithShards
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel, instance: n0, side: inside}
+            exp_annotations:
+              summary: "n0 owns shards but has no router on one side; drain it"
+              runbook: docs/runbook.md#keelbfddownwithshards
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_shard_losses_total{job="keel",instance="n0"}', values: 1x10 2x30}
+      - {series: 'keel_shard_losses_total{job="keel",instance="n1"}', values: 0x3 1x40}
+    alert_rule_test:
+      - {alertname: KeelFlowsLost, eval_time: 5m}
+      - alertname: KeelFlowsLost
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel}
+            exp_annotations:
+              summary: "A shard lost every copy of its flows"
+              runbook: docs/runbook.md#keelflowslost
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_shards_with_one_copy{job="keel",instance="n0"}', values: 0x10 3x30}
+      - {series: 'keel_peers_in_contact{job="keel",instance="n0"}', values: 1x10 1x30}
+      - {series: 'keel_shards_with_one_copy{job="keel",instance="n1"}', values: 12x10 12x30}
+      - {series: 'keel_peers_in_contact{job="keel",instance="n1"}', values: 0x10 0x30}
+    alert_rule_test:
+      - {alertname: KeelFlowsWithOneCopy, eval_time: 5m}
+      - alertname: KeelFlowsWithOneCopy
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel}
+            exp_annotations:
+              summary: "Some shards have one copy, and another failure would lose their flows"
+              runbook: docs/runbook.md#keelflowswithonecopy
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_verify_differences_total{job="keel",instance="n0"}', values: 0x10 1x30}
+    alert_rule_test:
+      - {alertname: KeelCopiesDiffer, eval_time: 5m}
+      - alertname: KeelCopiesDiffer
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel, instance: n0}
+            exp_annotations:
+              summary: "n0 found a backup that differs from its owner"
+              runbook: docs/runbook.md#keelcopiesdiffer
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_drops_total{job="keel",instance="n0",reason="pool_full"}', values: 0x10 9+9x30}
+      - {series: 'keel_drops_total{job="keel",instance="n0",reason="no_flow"}', values: 0+9x41}
+    alert_rule_test:
+      - {alertname: KeelPoolFull, eval_time: 5m}
+      - alertname: KeelPoolFull
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel}
+            exp_annotations:
+              summary: "New flows are refused for lack of ports"
+              runbook: docs/runbook.md#keelpoolfull
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_drops_total{job="keel",instance="n0",reason="subscribers_full"}', values: 0x10 9+9x30}
+    alert_rule_test:
+      - {alertname: KeelTableFull, eval_time: 5m}
+      - alertname: KeelTableFull
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel}
+            exp_annotations:
+              summary: "New flows are refused for lack of room in a table"
+              runbook: docs/runbook.md#keeltablefull
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_block_log_fullest_ratio{job="keel",instance="n0"}', values: 0.2x10 1x30}
+    alert_rule_test:
+      - {alertname: KeelBlockLogFull, eval_time: 5m}
+      - alertname: KeelBlockLogFull
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel}
+            exp_annotations:
+              summary: "The port-block log's backlog is full, and new blocks are refused"
+              runbook: docs/runbook.md#keelblocklogfull
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_block_log_troubles{job="keel",instance="n0"}', values: 0x10 1x30}
+    alert_rule_test:
+      - {alertname: KeelBlockLogFailing, eval_time: 5m}
+      - alertname: KeelBlockLogFailing
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel, instance: n0}
+            exp_annotations:
+              summary: "The port-block log of n0 is not getting through"
+              runbook: docs/runbook.md#keelblocklogfailing
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_etcd_reachable{job="keel",instance="n0"}', values: 1x10 0x30}
+    alert_rule_test:
+      - {alertname: KeelEtcdUnreachable, eval_time: 5m}
+      - alertname: KeelEtcdUnreachable
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel, instance: n0}
+            exp_annotations:
+              summary: "n0 cannot reach etcd, so a failure now would stall shards"
+              runbook: docs/runbook.md#keeletcdunreachable
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_etcd_behind{job="keel",instance="n0"}', values: 0x10 1x30}
+    alert_rule_test:
+      - {alertname: KeelEtcdBehind, eval_time: 5m}
+      - alertname: KeelEtcdBehind
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel}
+            exp_annotations:
+              summary: "etcd has lost data, and no shard can change hands"
+              runbook: docs/runbook.md#keeletcdbehind
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_drops_total{job="keel",instance="n0",reason="shed"}', values: 0+1x10 500+500x30}
+      - {series: 'keel_packets_in_total{job="keel",instance="n0"}', values: 0+10000x41}
+    alert_rule_test:
+      - {alertname: KeelOverloaded, eval_time: 5m}
+      - alertname: KeelOverloaded
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel, instance: n0}
+            exp_annotations:
+              summary: "n0 drops more than one packet in a thousand because it cannot keep up"
+              runbook: docs/runbook.md#keeloverloaded
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_failovers_total{job="keel",instance="n0"}', values: 4x10 5x30}
+    alert_rule_test:
+      - {alertname: KeelFailover, eval_time: 5m}
+      - alertname: KeelFailover
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: keel}
+            exp_annotations:
+              summary: "A node failed, and its shards were given to others"
+              runbook: docs/runbook.md#keelfailover
+
+  - interval: 30s
+    input_series:
+      - {series: 'up{job="keel",instance="n0"}', values: 1x10 0x30}
+    alert_rule_test:
+      - {alertname: KeelNodeDown, eval_time: 5m}
+      - alertname: KeelNodeDown
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: keel, instance: n0}
+            exp_annotations:
+              summary: "n0 does not answer Prometheus"
+              runbook: docs/runbook.md#keelnodedown
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_peers_in_contact{job="keel",instance="n0"}', values: 2x10 0x30}
+    alert_rule_test:
+      - {alertname: KeelNodeIsolated, eval_time: 5m}
+      - alertname: KeelNodeIsolated
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: keel, instance: n0}
+            exp_annotations:
+              summary: "n0 runs, but is in contact with no other node"
+              runbook: docs/runbook.md#keelnodeisolated
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_serving{job="keel",instance="n0"}', values: 1x10 0x30}
+      - {series: 'keel_serving{job="keel",instance="n1"}', values: 1x10 1x30}
+      - {series: 'keel_serving{job="keel",instance="n2"}', values: 1x10 1x30}
+    alert_rule_test:
+      - {alertname: KeelTooFewNodes, eval_time: 5m}
+      - alertname: KeelTooFewNodes
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: keel}
+            exp_annotations:
+              summary: "Fewer than three nodes serve, so the next failure may stop all forwarding"
+              runbook: docs/runbook.md#keeltoofewnodes
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_bfd_up{job="keel",instance="n0",side="inside",router="a"}', values: 1x10 0x30}
+      - {series: 'keel_serving{job="keel",instance="n0"}', values: 1x10 1x30}
+    alert_rule_test:
+      - {alertname: KeelBfdDown, eval_time: 5m}
+      - alertname: KeelBfdDown
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: keel, instance: n0, side: inside, router: a}
+            exp_annotations:
+              summary: "BFD is down between n0 and a router"
+              runbook: docs/runbook.md#keelbfddown
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_pool_fullest_ratio{job="keel",instance="n0"}', values: 0.8x10 0.95x30}
+    alert_rule_test:
+      - {alertname: KeelPoolNearlyFull, eval_time: 5m}
+      - alertname: KeelPoolNearlyFull
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: keel}
+            exp_annotations:
+              summary: "An external address has given out nine tenths of its ports"
+              runbook: docs/runbook.md#keelpoolnearlyfull
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_table_fullest_ratio{job="keel",instance="n0"}', values: 0.8x10 0.95x30}
+    alert_rule_test:
+      - {alertname: KeelTableNearlyFull, eval_time: 5m}
+      - alertname: KeelTableNearlyFull
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: keel}
+            exp_annotations:
+              summary: "A shard's table is nine tenths full"
+              runbook: docs/runbook.md#keeltablenearlyfull
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_commit_latency_seconds_bucket{job="keel",instance="n0",le="0.001"}', values: 0+100x10 1000x30}
+      - {series: 'keel_commit_latency_seconds_bucket{job="keel",instance="n0",le="0.05"}', values: 0+100x41}
+      - {series: 'keel_commit_latency_seconds_bucket{job="keel",instance="n0",le="+Inf"}', values: 0+100x41}
+    alert_rule_test:
+      - {alertname: KeelCommitSlow, eval_time: 5m}
+      - alertname: KeelCommitSlow
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: keel, instance: n0}
+            exp_annotations:
+              summary: "Packets on n0 wait over 10 ms for their second copy"
+              runbook: docs/runbook.md#keelcommitslow
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_room_shards{job="keel",instance="n0"}', values: 6x10 2x30}
+      - {series: 'keel_shards_to_inherit{job="keel",instance="n0"}', values: 6x10 6x30}
+    alert_rule_test:
+      - {alertname: KeelNoRoomForFailure, eval_time: 5m}
+      - alertname: KeelNoRoomForFailure
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: keel, instance: n0}
+            exp_annotations:
+              summary: "One more failure would not fit in the memory of n0"
+              runbook: docs/runbook.md#keelnoroomforfailure

@@ -1,0 +1,176 @@
+# Each alert has an entry in docs/runbook.md, and a test in alerts-test.yml. One `job` is one cluster.
+groups:
+  - name: keel
+    rules:
+      # A node that is cut off hears no owner but itself, so the best-informed node counts.
+      - alert: KeelShardsWithoutOwner
+        expr: min by (job) (keel_shards_without_owner) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Some shards have no owner, and their subscribers have no service"
+          runbook: docs/runbook.md#keelshardswithoutowner
+
+      # A node that is alone takes its BFD down itself, and the others take its shards.
+      - alert: KeelBfdDownWithShards
+        expr: max by (job, instance, side) (keel_bfd_up) == 0 and on (job, instance) keel_shards_owned > 0
+          and on (job, instance) keel_peers_in_contact > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} owns shards but has no router on one side; drain it"
+          runbook: docs/runbook.md#keelbfddownwithshards
+
+      # Every node reports the cluster's count, and one that has just started may briefly report zero.
+      - alert: KeelFlowsLost
+        expr: max by (job) (keel_shard_losses_total) > max by (job) (min_over_time(keel_shard_losses_total[30m]))
+        labels: {severity: critical}
+        annotations:
+          summary: "A shard lost every copy of its flows"
+          runbook: docs/runbook.md#keelflowslost
+
+      # A node that is cut off goes on counting shards that others have long taken over.
+      - alert: KeelFlowsWithOneCopy
+        expr: sum by (job) (keel_shards_with_one_copy and keel_peers_in_contact > 0) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some shards have one copy, and another failure would lose their flows"
+          runbook: docs/runbook.md#keelflowswithonecopy
+
+      - alert: KeelCopiesDiffer
+        expr: increase(keel_verify_differences_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found a backup that differs from its owner"
+          runbook: docs/runbook.md#keelcopiesdiffer
+
+      - alert: KeelPoolFull
+        expr: sum by (job) (rate(keel_drops_total{reason="pool_full"}[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "New flows are refused for lack of ports"
+          runbook: docs/runbook.md#keelpoolfull
+
+      - alert: KeelTableFull
+        expr: sum by (job) (rate(keel_drops_total{reason=~"table_full|subscribers_full"}[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "New flows are refused for lack of room in a table"
+          runbook: docs/runbook.md#keeltablefull
+
+      - alert: KeelBlockLogFull
+        expr: max by (job) (keel_block_log_fullest_ratio) >= 1
+          or sum by (job) (rate(keel_drops_total{reason="backlog_full"}[1m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The port-block log's backlog is full, and new blocks are refused"
+          runbook: docs/runbook.md#keelblocklogfull
+
+      # At full load the default backlog lasts less than a minute.
+      - alert: KeelBlockLogFailing
+        expr: keel_block_log_troubles > 0 or keel_block_log_fullest_ratio > 0.5
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The port-block log of {{ $labels.instance }} is not getting through"
+          runbook: docs/runbook.md#keelblocklogfailing
+
+      - alert: KeelEtcdUnreachable
+        expr: keel_etcd_reachable == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach etcd, so a failure now would stall shards"
+          runbook: docs/runbook.md#keeletcdunreachable
+
+      - alert: KeelEtcdBehind
+        expr: max by (job) (keel_etcd_behind) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd has lost data, and no shard can change hands"
+          runbook: docs/runbook.md#keeletcdbehind
+
+      - alert: KeelOverloaded
+        expr: sum by (job, instance)
+          (rate(keel_drops_total{reason=~"shed|worker_behind|gate_full|log_full|stale.*|send_failed|queued_in_stall"}[1m]))
+          > 0.001 * rate(keel_packets_in_total[1m])
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} drops more than one packet in a thousand because it cannot keep up"
+          runbook: docs/runbook.md#keeloverloaded
+
+      - alert: KeelFailover
+        expr: max by (job) (keel_failovers_total) > max by (job) (min_over_time(keel_failovers_total[10m]))
+        labels: {severity: warning}
+        annotations:
+          summary: "A node failed, and its shards were given to others"
+          runbook: docs/runbook.md#keelfailover
+
+      - alert: KeelNodeDown
+        expr: up{job=~"keel.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer Prometheus"
+          runbook: docs/runbook.md#keelnodedown
+
+      - alert: KeelNodeIsolated
+        expr: keel_peers_in_contact == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but is in contact with no other node"
+          runbook: docs/runbook.md#keelnodeisolated
+
+      - alert: KeelTooFewNodes
+        expr: sum by (job) (keel_serving) < 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Fewer than three nodes serve, so the next failure may stop all forwarding"
+          runbook: docs/runbook.md#keeltoofewnodes
+
+      - alert: KeelBfdDown
+        expr: keel_bfd_up == 0 and on (job, instance) keel_serving == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "BFD is down between {{ $labels.instance }} and a router"
+          runbook: docs/runbook.md#keelbfddown
+
+      - alert: KeelPoolNearlyFull
+        expr: max by (job) (keel_pool_fullest_ratio) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "An external address has given out nine tenths of its ports"
+          runbook: docs/runbook.md#keelpoolnearlyfull
+
+      - alert: KeelTableNearlyFull
+        expr: max by (job) (keel_table_fullest_ratio) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A shard's table is nine tenths full"
+          runbook: docs/runbook.md#keeltablenearlyfull
+
+      - alert: KeelCommitSlow
+        expr: histogram_quantile(0.99, rate(keel_commit_latency_seconds_bucket[2m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Packets on {{ $labels.instance }} wait over 10 ms for their second copy"
+          runbook: docs/runbook.md#keelcommitslow
+
+      - alert: KeelNoRoomForFailure
+        expr: keel_room_shards < keel_shards_to_inherit
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One more failure would not fit in the memory of {{ $labels.instance }}"
+          runbook: docs/runbook.md#keelnoroomforfailure
