@@ -27,6 +27,9 @@ pub struct Registration {
     /// How many times `duty` has changed in this run.
     #[serde(default)]
     pub revision: u32,
+    /// The fingerprints of the cluster keys that this run holds.
+    #[serde(default)]
+    pub keys: Vec<String>,
 }
 
 /// Whether a node is to have shards. One that is not gives them up, unless too few others are left.
@@ -54,6 +57,7 @@ impl Registration {
             zone: None,
             duty: Duty::Serve,
             revision: 0,
+            keys: Vec::new(),
         }
     }
 

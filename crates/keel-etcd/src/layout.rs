@@ -24,7 +24,7 @@ use crate::Error;
 pub struct Charter {
     /// The version of the messages between nodes.
     pub format: u8,
-    /// Of the cluster key.
+    /// Of a key that every node holds. It changes when the key is rotated.
     pub key_fingerprint: String,
     /// The settings on which the layout of the state depends, by name.
     pub settings: BTreeMap<String, String>,
@@ -81,7 +81,7 @@ impl Layout {
             let key = String::from_utf8_lossy(pair.key());
             let name = key.strip_prefix(self.prefix()).unwrap_or_default();
             match name.split_once('/').unwrap_or((name, "")) {
-                ("charter", _) => contents.charter = Some(decode(&key, pair.value())?),
+                ("charter", _) => contents.charter = Some(decode_charter(&key, pair.value())?),
                 ("nodes", _) => contents.registrations.push(decode(&key, pair.value())?),
                 ("shards", id) => {
                     contents.entries.push((decode(&key, id.as_bytes())?, decode(&key, pair.value())?))
@@ -98,6 +98,18 @@ impl Layout {
 /// Equal values give equal bytes, which is what a conditional write compares.
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("these types have nothing that JSON cannot hold")
+}
+
+/// The charter's key sorts first, so another format is named before its values can fail to make sense.
+fn decode_charter(key: &str, bytes: &[u8]) -> Result<Charter, Error> {
+    #[derive(Deserialize)]
+    struct AnyCharter {
+        format: u8,
+    }
+    match decode(key, bytes)? {
+        AnyCharter { format: keel_seal::FORMAT } => decode(key, bytes),
+        AnyCharter { format } => Err(Error::Format(format)),
+    }
 }
 
 fn decode<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T, Error> {

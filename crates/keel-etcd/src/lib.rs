@@ -6,17 +6,21 @@
 
 mod follow;
 mod layout;
+mod tls;
 mod writes;
 
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use etcd_client::{Client, GetOptions};
+use keel_seal::FORMAT;
 use tokio::task::JoinSet;
 
 pub use crate::follow::Update;
 use crate::layout::Layout;
 pub use crate::layout::{Charter, Contents};
+pub use crate::tls::Tls;
 
 /// How long one request may take.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -40,13 +44,36 @@ pub enum Error {
         /// What is wrong with its value.
         reason: String,
     },
+    /// The cluster was created by a version of Keel whose messages differ.
+    #[error(
+        "the cluster speaks format {0} and this program speaks {FORMAT}; use the same version of Keel as its nodes"
+    )]
+    Format(u8),
+    /// One of the files for TLS is of no use.
+    #[error("{} should hold {wanted} in PEM, but: {reason}", file.display())]
+    File {
+        /// The file.
+        file: PathBuf,
+        /// What it is for.
+        wanted: &'static str,
+        /// What is wrong with it.
+        reason: String,
+    },
 }
 
 impl From<etcd_client::Error> for Error {
     fn from(error: etcd_client::Error) -> Self {
-        Self::Refused(match error {
-            etcd_client::Error::GRpcStatus(status) => status.message().to_owned(),
-            other => other.to_string(),
+        use std::error::Error as _;
+        let (what, cause) = match &error {
+            etcd_client::Error::GRpcStatus(status) => (status.message().to_owned(), status.source()),
+            etcd_client::Error::TransportError(error) => (error.to_string(), error.source()),
+            other => (other.to_string(), None),
+        };
+        // Only the innermost says what was wrong with a certificate.
+        let root = std::iter::successors(cause, |&cause| cause.source()).last().map(ToString::to_string);
+        Self::Refused(match root {
+            Some(root) if !what.contains(&root) => format!("{what}: {root}"),
+            _ => what,
         })
     }
 }
@@ -60,6 +87,7 @@ pub struct Etcd {
 
 struct Member {
     endpoint: String,
+    tls: Option<Tls>,
     client: Mutex<Client>,
 }
 
@@ -70,7 +98,7 @@ impl Member {
 
     /// A connection that was cut off can take minutes to notice that it no longer is.
     async fn reconnect(&self) {
-        if let Ok(client) = Client::connect([&self.endpoint], None).await {
+        if let Ok(client) = connect(&self.endpoint, self.tls.as_ref()).await {
             *self.client.lock().expect("nothing panics under this lock") = client;
         }
     }
@@ -78,11 +106,11 @@ impl Member {
 
 impl Etcd {
     /// Nothing is sent until the first request.
-    pub async fn new(endpoints: &[String], cluster: &str) -> Result<Self, Error> {
+    pub async fn new(endpoints: &[String], tls: Option<&Tls>, cluster: &str) -> Result<Self, Error> {
         let mut members = Vec::new();
         for endpoint in endpoints {
-            let client = Mutex::new(Client::connect([endpoint], None).await?);
-            members.push(Member { endpoint: endpoint.clone(), client });
+            let client = Mutex::new(connect(endpoint, tls).await?);
+            members.push(Member { endpoint: endpoint.clone(), tls: tls.cloned(), client });
         }
         Ok(Self { layout: Layout::new(cluster), members: members.into() })
     }
@@ -106,12 +134,18 @@ impl Etcd {
         let mut failure = Error::Silent;
         while let Some(Ok(answer)) = requests.join_next().await {
             match answer {
-                Err(error @ (Error::Silent | Error::Refused(_))) => failure = error,
+                // A member that is down must not hide why the others refuse.
+                Err(Error::Silent) => {}
+                Err(error @ Error::Refused(_)) => failure = error,
                 answer => return answer,
             }
         }
         Err(failure)
     }
+}
+
+async fn connect(endpoint: &str, tls: Option<&Tls>) -> Result<Client, Error> {
+    Ok(Client::connect([endpoint], tls.map(Tls::options).transpose()?).await?)
 }
 
 async fn in_time<T>(request: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {

@@ -35,6 +35,12 @@ impl Etcd {
         now.charter.ok_or_else(|| Error::Refused("the charter was not stored".to_owned()))
     }
 
+    /// Replaces the charter if it is still `old`, and returns whether it is now `new`.
+    pub async fn amend(&self, old: &Charter, new: &Charter) -> Result<bool, Error> {
+        let now = self.swap(&[Swap::new(self.layout.charter(), Some(old), new)], Vec::new()).await?;
+        Ok(now.charter.as_ref() == Some(new))
+    }
+
     /// Replaces a node's registration if it is still `old`, and returns whether it is now `new`.
     pub async fn register(&self, old: Option<&Registration>, new: &Registration) -> Result<bool, Error> {
         let now = self.swap(&[Swap::new(self.layout.node(new.member.node), old, new)], Vec::new()).await?;

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
 use anyhow::{Context, Result, ensure};
-use keel::config::Config;
+use keel::config::{Config, EtcdTls};
 use keel_state::ShardId;
 
 use crate::addresses::{Network, SERVERS, SUBSCRIBERS, Side, host};
-use crate::cluster::{Cluster, etcd, node_name};
+use crate::cluster::{Cluster, node_name};
 use crate::system::{Daemon, command, wait};
 use crate::{Lab, router};
 
@@ -80,17 +80,22 @@ impl Lab {
             return Ok(());
         }
         let Config { cluster: settings, .. } = Config::load(&cluster.config_file(0))?;
-        let etcd = etcd::endpoints((0..cluster.nodes()).map(|node| Network::Cluster.node(node)));
         let tables = (0..cluster.nodes()).map(|node| format!("{}={}", node_name(node), FIRST_TABLE + node));
         let words = [
             cluster.program().display().to_string(),
             "steer".to_owned(),
             format!("--cluster={}", settings.name),
-            format!("--etcd={}", etcd.join(",")),
+            format!("--etcd={}", settings.etcd.join(",")),
             format!("--subscribers={SUBSCRIBERS}"),
             format!("--tables={}", tables.collect::<Vec<_>>().join(",")),
         ];
-        self.agent().start(&self.router(Side::Inside), &words)
+        let EtcdTls { ca_file, cert_file, key_file } = settings.etcd_tls;
+        let tls = [("ca", ca_file), ("cert", cert_file), ("key", key_file)].into_iter().filter_map(
+            |(flag, file)| {
+                Some(format!("--etcd-{flag}-file={}", cluster.site().directory().join(file?).display()))
+            },
+        );
+        self.agent().start(&self.router(Side::Inside), &words.into_iter().chain(tls).collect::<Vec<_>>())
     }
 
     /// Waits until both routers send each shard's packets to its owner.

@@ -8,9 +8,12 @@ use aws_lc_rs::hkdf::{HKDF_SHA256, Prk, Salt};
 #[derive(Clone)]
 pub struct ClusterKey(Prk);
 
-/// The text is not a key.
+/// The text is not a key. It is never quoted, since it may be most of one.
 #[derive(Debug, thiserror::Error)]
-#[error("a cluster key is 64 hexadecimal digits; make one with `openssl rand -hex 32`")]
+#[error(
+    "a key file has one key, or two while it is rotated, each a line of 64 hexadecimal digits; make one with \
+     `openssl rand -hex 32`"
+)]
 pub struct KeyError;
 
 impl FromStr for ClusterKey {
@@ -24,6 +27,9 @@ impl FromStr for ClusterKey {
 }
 
 impl ClusterKey {
+    /// The digits in a fingerprint.
+    pub const FINGERPRINT_LEN: usize = 16;
+
     /// A secret that is unrelated to those for any other `purpose` or `context`.
     pub fn derive(&self, purpose: &str, context: &[u8]) -> [u8; 32] {
         let mut secret = [0; 32];
@@ -37,7 +43,7 @@ impl ClusterKey {
 
     /// Tells keys apart without revealing them.
     pub fn fingerprint(&self) -> String {
-        hex::encode(&self.derive("fingerprint", &[])[..8])
+        hex::encode(&self.derive("fingerprint", &[])[..Self::FINGERPRINT_LEN / 2])
     }
 
     /// A key of its own for one conversation, which both ends name by the same `context`.

@@ -6,7 +6,9 @@
 
 mod key;
 mod replay;
+mod ring;
 mod stream;
 
 pub use key::{ClusterKey, KeyError};
+pub use ring::KeyRing;
 pub use stream::{Endpoint, FORMAT, HEADER_LEN, OVERHEAD, Opener, Rejected, Sealer, sender};

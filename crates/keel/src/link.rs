@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use anyhow::{Context, Result};
 use keel_cluster::Registration;
 use keel_io::{MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket};
-use keel_seal::{ClusterKey, Endpoint, HEADER_LEN, OVERHEAD, Opener, Rejected, Sealer};
+use keel_seal::{Endpoint, HEADER_LEN, KeyRing, OVERHEAD, Opener, Rejected, Sealer};
 use keel_state::{Channel, Member, ShardId, Tally};
 
 use crate::Counter;
@@ -59,7 +59,7 @@ impl Bound {
 
 pub(crate) struct Link {
     sender: Sender,
-    key: ClusterKey,
+    key: KeyRing,
     me: Endpoint,
     /// By node id.
     peers: Vec<Option<Peer>>,
@@ -102,12 +102,12 @@ impl Link {
     /// Call this once for each registration. A second stream to the same run would repeat its nonces.
     pub fn meet(&mut self, registration: &Registration) {
         let Registration { member, address, workers, gone, .. } = *registration;
-        let stream = |worker| {
+        let stream = |key, worker| {
             let lane = lane_of((!self.sender.heartbeats).then_some(worker));
             Stream {
                 address: SocketAddrV4::new(*address.ip(), address.port().wrapping_add(lane.into())),
-                sealer: Sealer::new(&self.key, self.me, endpoint(member, lane)),
-                opener: Opener::new(&self.key, endpoint(member, lane), self.me),
+                sealer: Sealer::new(key, self.me, endpoint(member, lane)),
+                opener: Opener::new(key, endpoint(member, lane), self.me),
                 train: Vec::new(),
                 open: 0,
                 handed_off: 0,
@@ -115,7 +115,8 @@ impl Link {
             }
         };
         let streams = if self.sender.heartbeats { 1 } else { workers.clamp(1, MAX_WORKERS) };
-        let peer = (!gone).then(|| Peer { member, streams: (0..streams).map(stream).collect() });
+        let key = self.key.shared_with(&registration.keys).filter(|_| !gone);
+        let peer = key.map(|key| Peer { member, streams: (0..streams).map(|at| stream(key, at)).collect() });
         self.flush();
         self.peers.resize_with(self.peers.len().max(member.node.index() + 1), || None);
         self.peers[member.node.index()] = peer;

@@ -80,7 +80,7 @@ fn report(result: anyhow::Result<()>) -> ExitCode {
         // Whoever was reading, `head` for instance, has seen enough.
         Err(error) if commands::is_broken_pipe(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("keel: {error:#}");
+            eprintln!("keel: {}", keel::config::without_secrets(&format!("{error:#}")));
             ExitCode::FAILURE
         }
     }

@@ -15,5 +15,5 @@ pub fn key() -> ClusterKey {
 }
 
 pub fn config(text: &str) -> Option<Config> {
-    Config::parse(text, |_| Ok(key())).ok()
+    Config::parse(text, |_| Ok(key().into())).ok()
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Result, ensure};
 use keel::admin::{Client, Filter};
 use keel::config::Config;
-use keel_etcd::{Etcd, Update};
+use keel_etcd::Update;
 use keel_functions::Protocol;
 use keel_load::net::{Generator, ShardOf};
 use keel_load::workload::{Direction, HostileKind};
@@ -101,7 +101,7 @@ impl Operator {
         let (numbers, epochs) = (BTreeMap::new(), BTreeMap::new());
         let known = Arc::new(Mutex::new((numbers, epochs)));
         self.run(async move {
-            Etcd::new(&config.cluster.etcd, &config.cluster.name).await?.follow(move |_, update| {
+            config.etcd().await?.follow(move |_, update| {
                 let (Update::Whole(_, contents) | Update::Changed(contents)) = update else { return };
                 let (numbers, epochs) = &mut *known.lock().expect("nothing panics under this lock");
                 numbers.extend(

@@ -10,7 +10,7 @@ use std::str::FromStr;
 use anyhow::{Context, Error, Result, ensure};
 use toml::{Table, Value, toml};
 
-use super::{Spec, Wire, etcd, node_name, wire};
+use super::{Spec, Wire, etcd, etcd_tls, node_name, wire};
 use crate::addresses::{Network, SUBSCRIBERS, Side};
 
 const KEY_FILE: &str = "key";
@@ -83,10 +83,17 @@ pub(crate) fn write_configs(directory: &Path, spec: &Spec, hosts: &[Host], route
     let mut key_file =
         File::options().write(true).create_new(true).mode(0o600).open(directory.join(KEY_FILE))?;
     writeln!(key_file, "{}", hex::encode(rand::random::<[u8; 32]>()))?;
+    let members: Vec<_> = hosts.iter().take(etcd::MEMBERS).map(|host| host.address).collect();
+    if spec.etcd_tls {
+        etcd_tls::issue_certificates(directory, &members)?;
+    }
     for node in 0..spec.nodes {
         let mut config = base_config(directory, node, spec, hosts, routers);
         if spec.wire == Wire::Xdp {
             wire::use_interfaces(&mut config)?;
+        }
+        if let Some(cluster) = config["cluster"].as_table_mut().filter(|_| spec.etcd_tls) {
+            cluster.extend(etcd_tls::settings(&etcd::endpoints(members.iter().copied())));
         }
         if let Some(zones) = spec.zones {
             format!("node.zone=z{}", node % zones).parse::<Setting>()?.apply(&mut config)?;

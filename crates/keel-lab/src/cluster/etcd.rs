@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 
-use super::{Cluster, node_name};
+use super::{Cluster, etcd_tls, node_name};
 use crate::addresses::Network;
 use crate::system::{Daemon, wait};
 
@@ -40,6 +40,8 @@ impl Cluster {
         wait::until("etcd to elect a leader", || {
             let links = self.switch().links()?;
             let is_running = |node| self.etcd_daemon(node).is_some_and(|member| member.is_running());
+            let port = if self.manifest.etcd_tls { etcd_tls::METRICS_PORT } else { CLIENT_PORT };
+            let leads = |host| leads_at(host, port);
             self.etcd_hosts()
                 .filter(|&node| links.reaches(node) && is_running(node))
                 .find(|&node| self.admin().enter(|| Ok(leads(Network::Cluster.node(node)))).unwrap_or(false))
@@ -59,7 +61,12 @@ impl Cluster {
 
     pub(super) fn etcd_command_line(&self, node: usize) -> Vec<String> {
         let hosts: Vec<_> = self.etcd_hosts().map(|host| Network::Cluster.node(host)).collect();
-        command_line(&hosts, node, self.site.directory())
+        let words = command_line(&hosts, node, self.site.directory());
+        if self.manifest.etcd_tls {
+            etcd_tls::secure(words, hosts[node], self.site.directory())
+        } else {
+            words
+        }
     }
 
     fn etcd_log_tails(&self) -> String {
@@ -104,11 +111,15 @@ pub(super) fn disk(directory: &Path, node: usize) -> PathBuf {
 
 /// Whether the member on `host` answers, and claims to be the leader.
 pub fn leads(host: Ipv4Addr) -> bool {
-    metrics(host).is_ok_and(|text| text.contains("\netcd_server_is_leader 1"))
+    leads_at(host, CLIENT_PORT)
 }
 
-fn metrics(host: Ipv4Addr) -> Result<String> {
-    let mut stream = TcpStream::connect_timeout(&(host, CLIENT_PORT).into(), QUERY_TIMEOUT)?;
+fn leads_at(host: Ipv4Addr, port: u16) -> bool {
+    metrics(host, port).is_ok_and(|text| text.contains("\netcd_server_is_leader 1"))
+}
+
+fn metrics(host: Ipv4Addr, port: u16) -> Result<String> {
+    let mut stream = TcpStream::connect_timeout(&(host, port).into(), QUERY_TIMEOUT)?;
     stream.set_read_timeout(Some(QUERY_TIMEOUT))?;
     stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
     let mut response = String::new();

@@ -4,6 +4,7 @@ mod bird;
 mod config;
 pub(crate) mod etcd;
 mod etcd_faults;
+mod etcd_tls;
 mod faults;
 mod reports;
 mod switch;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use config::{Host, config_path, write_configs};
 pub use config::{Router, Setting, shard_count};
+pub use etcd_tls::issue_certificates;
 pub use reports::{Flow, NodeState, NodeStatus, ShardStatus, Status};
 pub use switch::Switch;
 pub use wire::{Wire, xdp_port};
@@ -49,6 +51,8 @@ pub struct Spec {
     pub keel: PathBuf,
     /// Whether Linux routers are to steer each shard to its owner, which takes a BIRD beside each node.
     pub direct: bool,
+    /// Whether etcd demands TLS and a certificate of its clients.
+    pub etcd_tls: bool,
 }
 
 impl Spec {
@@ -64,6 +68,7 @@ impl Spec {
             zones: None,
             keel,
             direct: false,
+            etcd_tls: false,
         })
     }
 
@@ -86,6 +91,7 @@ struct Manifest {
     nodes: usize,
     keel: PathBuf,
     direct: bool,
+    etcd_tls: bool,
 }
 
 /// A handle on a cluster. Its state is all on the machine, so any process can open it.
@@ -105,8 +111,13 @@ impl Cluster {
     pub fn create(site: &Site, spec: &Spec, routers: &[Router]) -> Result<Self> {
         spec.check()?;
         require_tools(&["etcd", "nft"])?;
-        let manifest =
-            Manifest { wire: spec.wire, direct: spec.direct, nodes: spec.nodes, keel: spec.keel.clone() };
+        let manifest = Manifest {
+            wire: spec.wire,
+            direct: spec.direct,
+            etcd_tls: spec.etcd_tls,
+            nodes: spec.nodes,
+            keel: spec.keel.clone(),
+        };
         let cluster = Self { site: site.clone(), manifest };
         let host = |node| Host { address: Network::Cluster.node(node), tunnel: addresses::node_tunnel(node) };
         write_configs(site.directory(), spec, &(0..spec.nodes).map(host).collect::<Vec<_>>(), routers)?;

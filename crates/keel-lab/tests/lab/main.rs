@@ -28,6 +28,7 @@ mod peer;
 mod remote;
 mod rules;
 mod scans;
+mod security;
 mod start_up_errors;
 mod three_copies;
 mod unsolicited;

@@ -5,11 +5,10 @@ use std::net::SocketAddrV4;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, ensure};
 use keel_cluster::Registration;
-use keel_etcd::Etcd;
 use keel_functions::{BlockEvent, Flow};
-use keel_seal::ClusterKey;
+use keel_seal::KeyRing;
 use keel_state::{Record, ShardId, ShardTime, Slot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -45,7 +44,7 @@ pub struct FoundFlow<'a> {
 
 /// A way to every node of a cluster.
 pub struct Client {
-    key: ClusterKey,
+    key: KeyRing,
     shards: usize,
     members: Vec<Registration>,
 }
@@ -53,13 +52,18 @@ pub struct Client {
 impl Client {
     /// Finds the nodes through etcd or through the node that `config` describes, whichever answers first.
     pub async fn find(config: &Config) -> Result<Self> {
-        let from_etcd = async { Etcd::new(&config.cluster.etcd, &config.cluster.name).await?.read().await };
+        let from_etcd =
+            async { config.etcd().await?.read().await.map_err(|error| config.etcd_failure(error)) };
         let from_node = timeout(PATIENCE, status(config.address(), config.key.clone()));
         tokio::pin!(from_etcd, from_node);
         let from_node = tokio::select! {
-            Ok(contents) = &mut from_etcd => Err(contents),
+            contents = &mut from_etcd => match contents {
+                Ok(contents) => Err(contents),
+                Err(error) => Ok(from_node.await.unwrap_or_else(|late| Err(late.into())).map_err(|fault| {
+                    anyhow!("{error:#}; nor can the node at {} be asked: {fault}", config.address())
+                })?),
+            },
             Ok(Ok(status)) = &mut from_node => Ok(status),
-            else => bail!("{}; the node at {} does not answer either, or has another `cluster.key_file`", config.etcd_unreachable(), config.address()),
         };
         let (shards, members) = match from_node {
             Ok(status) => (status.view.map.len(), status.view.members),
@@ -70,7 +74,11 @@ impl Client {
                         config.cluster.name
                     )
                 })?;
-                config.check_access(&charter)?;
+                // Half way through a rotation, the charter does not name the new key yet.
+                let running = contents.registrations.iter().filter(|node| !node.gone);
+                let keys: Vec<_> =
+                    running.flat_map(|node| &node.keys).chain([&charter.key_fingerprint]).collect();
+                ensure!(config.key.shared_with(&keys).is_some(), config.wrong_key());
                 (
                     config.cluster.shards.into(),
                     contents.registrations.into_iter().filter(|node| !node.gone).collect(),
@@ -83,21 +91,33 @@ impl Client {
     /// Asks every node how it is, and puts the answers together.
     pub async fn summary(&self) -> Summary {
         let give_up_at = Instant::now() + PATIENCE;
-        let ask = |node: &Registration| status(node.address, self.key.clone());
+        let ask = |node: &Registration| {
+            let (name, asking) = (node.name.clone(), status(node.address, self.key.clone()));
+            async move { (name, asking.await) }
+        };
         let mut asking: JoinSet<_> = self.members.iter().map(ask).collect();
-        let mut answers = BTreeMap::new();
+        let (mut answers, mut refusals) = (BTreeMap::new(), BTreeMap::new());
         loop {
             let round_ends = Instant::now() + ROUND;
             while let Ok(Some(answer)) = timeout_at(round_ends, asking.join_next()).await {
-                answers.extend(
-                    answer.ok().and_then(Result::ok).map(|answer| (answer.view.me.member.node, answer)),
-                );
+                match answer {
+                    Ok((_, Ok(answer))) => drop(answers.insert(answer.view.me.member.node, answer)),
+                    Ok((name, Err(fault @ (Fault::Format(_) | Fault::Key)))) => {
+                        drop(refusals.insert(name, fault))
+                    }
+                    _ => {}
+                }
             }
             let mut heard = answers.values().flat_map(|answer| &answer.view.health);
             let hopeful = answers.is_empty()
                 || heard.any(|(node, health)| health.in_contact() && !answers.contains_key(node));
             if asking.is_empty() || !hopeful || round_ends >= give_up_at {
-                return Summary::new(self.shards, &self.members, &answers.into_values().collect::<Vec<_>>());
+                let mut summary =
+                    Summary::new(self.shards, &self.members, &answers.into_values().collect::<Vec<_>>());
+                summary
+                    .warnings
+                    .extend(refusals.iter().map(|(name, why)| format!("{name} cannot be asked: {why}")));
+                return summary;
             }
             // The silent node may have died just now. Its peers will know in a moment.
             answers.values().for_each(|answer| drop(asking.spawn(ask(&answer.view.me))));
@@ -196,13 +216,13 @@ impl Client {
     }
 }
 
-async fn status(address: SocketAddrV4, key: ClusterKey) -> Result<NodeStatus, Fault> {
+async fn status(address: SocketAddrV4, key: KeyRing) -> Result<NodeStatus, Fault> {
     match ask(address, key, Request::Status).await? {
         Response::Status(status) => Ok(*status),
         _ => Err(Fault::Malformed),
     }
 }
 
-async fn ask(address: SocketAddrV4, key: ClusterKey, request: Request) -> Result<Response, Fault> {
+async fn ask(address: SocketAddrV4, key: KeyRing, request: Request) -> Result<Response, Fault> {
     Connection::connect(address, &key).await?.ask(&request).await
 }

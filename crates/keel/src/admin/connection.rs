@@ -2,7 +2,7 @@
 
 use std::net::SocketAddrV4;
 
-use keel_seal::{ClusterKey, Endpoint, FORMAT, HEADER_LEN, OVERHEAD, Opener, Sealer};
+use keel_seal::{ClusterKey, Endpoint, FORMAT, HEADER_LEN, KeyRing, OVERHEAD, Opener, Sealer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -12,6 +12,9 @@ use super::{Request, Response};
 
 const CLIENT: Endpoint = Endpoint { node: 0, incarnation: 0, lane: 0 };
 const SERVER: Endpoint = Endpoint { node: 1, incarnation: 0, lane: 0 };
+/// A greeting is the format and a random number, which every version begins with, and then the sender's fingerprints.
+const OPENING: usize = 24;
+const GREETING: usize = OPENING + KeyRing::MAX * ClusterKey::FINGERPRINT_LEN;
 /// Until the other end has shown that it has the key, and afterwards.
 const LONGEST_FIRST: usize = 4096;
 const LONGEST: usize = 64 << 20;
@@ -24,7 +27,7 @@ pub(crate) enum Fault {
     Silent(#[from] tokio::time::error::Elapsed),
     #[error("it speaks format {0} and this program speaks {FORMAT}; use the same version of Keel")]
     Format(u8),
-    #[error("it has another key")]
+    #[error("it has another key; compare `cluster.key_file` here and there")]
     Key,
     #[error("its message makes no sense")]
     Malformed,
@@ -38,24 +41,42 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub async fn connect(address: SocketAddrV4, key: &ClusterKey) -> Result<Self, Fault> {
-        let mut stream = TcpStream::connect(address).await?;
-        let (ours, theirs) = greet(&mut stream).await?;
-        let key = key.for_conversation(&[ours, theirs].concat());
-        let (sealer, opener) = (Sealer::new(&key, CLIENT, SERVER), Opener::new(&key, SERVER, CLIENT));
-        let mut connection = Self { stream, sealer, opener, longest: LONGEST };
+    pub async fn connect(address: SocketAddrV4, keys: &KeyRing) -> Result<Self, Fault> {
+        let mut connection = Self::greet(TcpStream::connect(address).await?, keys, CLIENT, SERVER).await?;
         connection.receive::<()>().await?;
+        connection.trust();
         Ok(connection)
     }
 
-    pub async fn accept(mut stream: TcpStream, key: &ClusterKey) -> Result<Self, Fault> {
-        let (ours, theirs) = greet(&mut stream).await?;
-        let key = key.for_conversation(&[theirs, ours].concat());
-        let (sealer, opener) = (Sealer::new(&key, SERVER, CLIENT), Opener::new(&key, CLIENT, SERVER));
-        let mut connection = Self { stream, sealer, opener, longest: LONGEST_FIRST };
-        // Lets a client with the wrong key tell that from a node that has died.
+    pub async fn accept(stream: TcpStream, keys: &KeyRing) -> Result<Self, Fault> {
+        let mut connection = Self::greet(stream, keys, SERVER, CLIENT).await?;
+        // Shows the client that this end has the key, and not only its fingerprint.
         connection.send(&()).await?;
         Ok(connection)
+    }
+
+    async fn greet(
+        mut stream: TcpStream,
+        keys: &KeyRing,
+        me: Endpoint,
+        peer: Endpoint,
+    ) -> Result<Self, Fault> {
+        stream.set_nodelay(true)?;
+        let mut ours = [&[FORMAT][..], &rand::random::<[u8; OPENING - 1]>()].concat();
+        ours.extend(keys.fingerprints().concat().bytes());
+        ours.resize(GREETING, 0);
+        stream.write_all(&ours).await?;
+        let mut theirs = vec![0; GREETING];
+        stream.read_exact(&mut theirs[..OPENING]).await?;
+        if theirs[0] != FORMAT {
+            return Err(Fault::Format(theirs[0]));
+        }
+        stream.read_exact(&mut theirs[OPENING..]).await?;
+        let fingerprints: Vec<_> = theirs[OPENING..].chunks(ClusterKey::FINGERPRINT_LEN).collect();
+        let key = keys.shared_with(&fingerprints).ok_or(Fault::Key)?;
+        let key = key.for_conversation(&if me == CLIENT { [ours, theirs] } else { [theirs, ours] }.concat());
+        let (sealer, opener) = (Sealer::new(&key, me, peer), Opener::new(&key, peer, me));
+        Ok(Self { stream, sealer, opener, longest: LONGEST_FIRST })
     }
 
     /// Says that a genuine message has come.
@@ -86,14 +107,4 @@ impl Connection {
         postcard::from_bytes(self.opener.open(&mut bytes).map_err(|_| Fault::Key)?)
             .map_err(|_| Fault::Malformed)
     }
-}
-
-/// Returns our random number and theirs.
-async fn greet(stream: &mut TcpStream) -> Result<([u8; 24], [u8; 24]), Fault> {
-    stream.set_nodelay(true)?;
-    let (mut ours, mut theirs): ([u8; 24], _) = (rand::random(), [0; 24]);
-    ours[0] = FORMAT;
-    stream.write_all(&ours).await?;
-    stream.read_exact(&mut theirs).await?;
-    if theirs[0] == FORMAT { Ok((ours, theirs)) } else { Err(Fault::Format(theirs[0])) }
 }

@@ -81,6 +81,8 @@ pub struct NodeStatus {
 pub struct NodeView {
     /// The node.
     pub me: Registration,
+    /// What it has to say of heartbeats from another version of Keel, if any have just come.
+    pub other_format: Option<String>,
     /// Whether it offers itself to the routers.
     pub serving: bool,
     /// Every node, this one included.

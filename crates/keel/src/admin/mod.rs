@@ -2,14 +2,17 @@
 
 mod client;
 mod connection;
+mod lobby;
 mod messages;
 mod recall;
 mod summary;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_seal::ClusterKey;
+use keel_seal::KeyRing;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -17,11 +20,13 @@ use tokio::time::{sleep, timeout};
 pub use self::client::{Client, FoundFlow};
 pub(crate) use self::connection::Connection;
 use self::connection::Fault;
+use self::lobby::Lobby;
 pub use self::messages::{Filter, FlowPage, NodeStatus, NodeView, Request};
 pub(crate) use self::messages::{Recollection, Response};
 pub(crate) use self::recall::{Recall, Repairs, addresses_to_ask};
 pub use self::summary::{NodeSummary, ShardSummary, Summary};
 
+/// Of clients that have the key.
 const CONNECTIONS: usize = 64;
 /// For the first request, which shows that the client has the key.
 const FIRST_REQUEST: Duration = Duration::from_secs(2);
@@ -33,27 +38,40 @@ pub(crate) trait Responder: Clone + Send + Sync + 'static {
     fn respond(&self, request: Request) -> impl Future<Output = Option<Response>> + Send;
 }
 
-pub(crate) async fn serve(listener: TcpListener, key: ClusterKey, responder: impl Responder) {
-    let places = Arc::new(Semaphore::new(CONNECTIONS));
-    while let Ok(place) = places.clone().acquire_owned().await {
-        let Ok((stream, _)) = listener.accept().await else {
+pub(crate) async fn serve(listener: TcpListener, keys: KeyRing, responder: impl Responder) {
+    let (places, mut lobby) = (Arc::new(Semaphore::new(CONNECTIONS)), Lobby::default());
+    loop {
+        let Ok((stream, from)) = listener.accept().await else {
             // Out of descriptors, most likely. Trying again at once would only spin.
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let (key, responder) = (key.clone(), responder.clone());
-        tokio::spawn(async move {
-            // Whatever went wrong, the client is the one to report it.
-            let _ = converse(stream, &key, &responder).await;
-            drop(place);
-        });
+        let (keys, responder, places) = (keys.clone(), responder.clone(), places.clone());
+        let admit = async move {
+            // Whatever goes wrong, the client is the one to report it.
+            if let Ok(Ok((connection, request))) = timeout(FIRST_REQUEST, authenticate(stream, &keys)).await {
+                tokio::spawn(async move {
+                    let _place = places.acquire().await;
+                    let _ = converse(connection, request, &responder).await;
+                });
+            }
+        };
+        lobby.enter(from.ip(), admit).await;
     }
 }
 
-async fn converse(stream: TcpStream, key: &ClusterKey, responder: &impl Responder) -> Result<(), Fault> {
-    let mut connection = timeout(FIRST_REQUEST, Connection::accept(stream, key)).await??;
-    let mut request = timeout(FIRST_REQUEST, connection.receive()).await??;
+async fn authenticate(stream: TcpStream, keys: &KeyRing) -> Result<(Connection, Request), Fault> {
+    let mut connection = Connection::accept(stream, keys).await?;
+    let request = connection.receive().await?;
     connection.trust();
+    Ok((connection, request))
+}
+
+async fn converse(
+    mut connection: Connection,
+    mut request: Request,
+    responder: &impl Responder,
+) -> Result<(), Fault> {
     while let Some(response) = responder.respond(request).await {
         timeout(NEXT_REQUEST, connection.send(&response)).await??;
         request = timeout(NEXT_REQUEST, connection.receive()).await??;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use keel_cluster::{Registration, Rewrite};
 use keel_etcd::{Charter, Contents};
-use keel_seal::ClusterKey;
+use keel_seal::KeyRing;
 use keel_state::{Entry, NodeId, ShardId};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -129,7 +129,7 @@ impl Recall {
     }
 }
 
-async fn recollection(address: SocketAddrV4, key: ClusterKey) -> Result<Recollection, Fault> {
+async fn recollection(address: SocketAddrV4, key: KeyRing) -> Result<Recollection, Fault> {
     let mut connection = Connection::connect(address, &key).await?;
     connection.send(&Request::Recall).await?;
     match connection.receive().await? {

@@ -245,6 +245,9 @@ impl Answers<'_> {
             ),
         );
         for answer in self.answers {
+            if let Some(warning) = &answer.view.other_format {
+                warn(true, format!("on {}, {warning}", answer.view.me.name));
+            }
             for trouble in &answer.log_troubles {
                 warn(
                     true,
@@ -295,6 +298,7 @@ mod tests {
             let view = NodeView {
                 members: vec![me.clone()],
                 me,
+                other_format: None,
                 serving: true,
                 health: BTreeMap::new(),
                 map: Vec::new(),

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use keel_cluster::Duty;
-use keel_etcd::Etcd;
 use tokio::time::{Instant, sleep};
 
 use crate::admin::{Client, NodeSummary, Summary};
@@ -71,7 +70,7 @@ impl Drain {
     }
 
     async fn set_duty(&self, config: &Config, duty: Duty) -> Result<()> {
-        let etcd = Etcd::new(&config.cluster.etcd, &config.cluster.name).await?;
+        let etcd = config.etcd().await?;
         let is_set = etcd.change_duty(|node| node.name == self.node, |_| duty).await;
         let is_set = is_set.with_context(|| config.etcd_unreachable())?;
         ensure!(

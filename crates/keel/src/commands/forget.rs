@@ -2,7 +2,6 @@
 
 use anyhow::{Context, Result, ensure};
 use keel_cluster::Registration;
-use keel_etcd::Etcd;
 
 use crate::admin::Client;
 use crate::config::Config;
@@ -25,7 +24,7 @@ impl Forget {
                 node.with_context(|| format!("the cluster has no node {name:?}; `keel status` lists them"))?;
             ensure!(!node.answered(), "{name} is running; stop it first");
 
-            let etcd = Etcd::new(&config.cluster.etcd, &config.cluster.name).await?;
+            let etcd = config.etcd().await?;
             let registrations = etcd.read().await.with_context(|| config.etcd_unreachable())?.registrations;
             let old = registrations.iter().find(|node| node.name == *name);
             let gone = Registration {

@@ -24,7 +24,7 @@ pub fn check_config(config: &Config) -> Result<()> {
     let mut out = io::stdout().lock();
     writeln!(out, "The configuration of node {:?} is valid. Every node must agree on:", config.node.name)?;
     let charter = config.charter();
-    writeln!(out, "  the key with fingerprint {}", charter.key_fingerprint)?;
+    writeln!(out, "  the key with fingerprint {}", config.key.fingerprints().join(" or "))?;
     for (setting, value) in charter.settings {
         writeln!(out, "  {setting} = {value}")?;
     }

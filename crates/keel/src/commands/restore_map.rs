@@ -25,7 +25,7 @@ impl RestoreMap {
     /// Runs the command. It never takes etcd back, so it is safe to repeat, and on a healthy cluster.
     pub fn run(&self, config: &Config) -> Result<()> {
         super::block_on(async {
-            let etcd = Etcd::new(&config.cluster.etcd, &config.cluster.name).await?;
+            let etcd = config.etcd().await?;
             let read = async || etcd.read().await.with_context(|| config.etcd_unreachable());
             let recall = ask_everyone(config, &read().await?).await;
             loop {

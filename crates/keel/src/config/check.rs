@@ -30,8 +30,16 @@ pub(crate) fn cluster_address([named, stored]: [&str; 2], cluster: &str, etcd: &
     name(named, cluster)?;
     ensure!(!etcd.is_empty(), "`{stored}` is empty; list a URL for each of etcd's members");
     for url in etcd {
-        let port = url.strip_prefix("http://").and_then(|rest| rest.rsplit_once(':')?.1.parse::<u16>().ok());
-        ensure!(port.is_some(), "`{stored}` has {url:?}; write each member as \"http://HOST:PORT\"");
+        ensure!(
+            !url.contains('@'),
+            "`{stored}` has a URL with a user in it; use a client certificate instead"
+        );
+        let rest = url.strip_prefix("http://").or(url.strip_prefix("https://"));
+        let port = rest.and_then(|rest| rest.rsplit_once(':')?.1.parse::<u16>().ok());
+        ensure!(
+            port.is_some(),
+            "`{stored}` has {url:?}; write each member as \"https://HOST:PORT\", or with http"
+        );
     }
     Ok(())
 }

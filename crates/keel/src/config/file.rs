@@ -70,6 +70,9 @@ pub struct Cluster {
     pub name: String,
     /// A URL for each of etcd's members.
     pub etcd: Vec<String>,
+    /// For URLs with https.
+    #[serde(default)]
+    pub etcd_tls: super::EtcdTls,
     /// Holds the cluster key. A relative path starts from the configuration's folder.
     pub key_file: PathBuf,
     /// How many parts the state is split into.

@@ -1,7 +1,9 @@
 //! A node's configuration, checked, and what follows from it.
 
 mod check;
+mod etcd_tls;
 mod file;
+mod secrets;
 
 use std::net::SocketAddrV4;
 use std::path::Path;
@@ -9,13 +11,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use keel_etcd::Charter;
+use keel_etcd::{Charter, Etcd, Tls};
 use keel_functions::{LogSettings, PathSettings, Plan};
-use keel_seal::ClusterKey;
+use keel_seal::KeyRing;
 
 pub(crate) use self::check::cluster_address as check_cluster_address;
+pub use self::etcd_tls::EtcdTls;
 use self::file::File;
 pub use self::file::{Cluster, Network, Node, Router, Wire};
+pub use self::secrets::without_secrets;
 
 /// A batch that does not fit in what is left of a datagram leaves that as padding, so it is kept well below a
 /// jumbo frame.
@@ -41,7 +45,9 @@ pub struct Config {
     /// Present if the node announces its shards' addresses.
     pub bgp: Option<crate::steering::Bgp>,
     /// Read from `cluster.key_file`.
-    pub key: ClusterKey,
+    pub key: KeyRing,
+    /// From `cluster.etcd_tls`, once the files have been found.
+    etcd_tls: Option<Tls>,
 }
 
 impl Config {
@@ -56,6 +62,7 @@ impl Config {
         let folder = path.parent().unwrap_or(Path::new(""));
         let read_key = |file: &Path| {
             let file = folder.join(file);
+            secrets::warn_if_exposed(&file);
             let key = std::fs::read_to_string(&file)
                 .map_err(anyhow::Error::from)
                 .and_then(|text| Ok(text.parse()?));
@@ -67,12 +74,13 @@ impl Config {
             })
         };
         let mut config = Self::parse(&text, read_key).with_context(|| path.display().to_string())?;
+        config.etcd_tls = config.cluster.etcd_tls.load(EtcdTls::SETTINGS, &config.cluster.etcd, folder)?;
         config.log.directory = config.log.directory.map(|directory| folder.join(directory));
         Ok(config)
     }
 
     /// Checks the text of a file. `read_key` is given `cluster.key_file`.
-    pub fn parse(text: &str, read_key: impl FnOnce(&Path) -> Result<ClusterKey>) -> Result<Self> {
+    pub fn parse(text: &str, read_key: impl FnOnce(&Path) -> Result<KeyRing>) -> Result<Self> {
         let File { node, cluster, wire, subscribers, flows, timeouts, nat, firewall, mut path, log, bgp } =
             toml::from_str(text)?;
         check::node(&node)?;
@@ -88,7 +96,7 @@ impl Config {
         let functions =
             keel_functions::Settings { subscribers, flows, timeouts, nat, firewall, path, log: log.clone() };
         let plan = Arc::new(Plan::new(functions, cluster.shards)?);
-        Ok(Self { key: read_key(&cluster.key_file)?, node, cluster, wire, plan, log, bgp })
+        Ok(Self { key: read_key(&cluster.key_file)?, etcd_tls: None, node, cluster, wire, plan, log, bgp })
     }
 
     /// Where this node takes heartbeats and commands.
@@ -100,20 +108,13 @@ impl Config {
     pub fn charter(&self) -> Charter {
         let mut settings = self.plan.fixed_settings();
         settings.insert("cluster.copies".to_owned(), self.cluster.copies.to_string());
-        Charter { format: keel_seal::FORMAT, key_fingerprint: self.key.fingerprint(), settings }
+        Charter { format: keel_seal::FORMAT, key_fingerprint: self.key.fingerprints().remove(0), settings }
     }
 
-    /// Checks that this configuration can talk to a cluster that has `charter`.
-    pub fn check_access(&self, charter: &Charter) -> Result<()> {
-        ensure!(
-            charter.format == keel_seal::FORMAT,
-            "cluster {:?} speaks format {} and this program speaks {}; use the same version of Keel as its nodes",
-            self.cluster.name,
-            charter.format,
-            keel_seal::FORMAT
-        );
-        ensure!(charter.key_fingerprint == self.key.fingerprint(), self.wrong_key());
-        Ok(())
+    /// The cluster's etcd. Nothing is sent until the first request.
+    pub async fn etcd(&self) -> Result<Etcd> {
+        let etcd = Etcd::new(&self.cluster.etcd, self.etcd_tls.as_ref(), &self.cluster.name).await;
+        etcd.with_context(|| self.etcd_unreachable())
     }
 
     /// Checks that a node with this configuration would lay out its state as the cluster does.
@@ -141,10 +142,19 @@ impl Config {
 
     /// What to tell someone whose etcd does not answer.
     pub fn etcd_unreachable(&self) -> String {
+        let tls = if self.etcd_tls.is_some() { " the certificates in `cluster.etcd_tls`," } else { "" };
         format!(
-            "cannot use etcd at {}; check `cluster.etcd`, and that most of its members are running",
+            "cannot use etcd at {}; check `cluster.etcd`,{tls} and that most of its members are running",
             self.cluster.etcd.join(", ")
         )
+    }
+
+    /// The same with its cause, unless etcd did answer and the cluster is of another version.
+    pub(crate) fn etcd_failure(&self, error: keel_etcd::Error) -> anyhow::Error {
+        match error {
+            keel_etcd::Error::Format(_) => error.into(),
+            _ => anyhow::Error::from(error).context(self.etcd_unreachable()),
+        }
     }
 
     pub(crate) fn datagram_bytes(&self) -> usize {

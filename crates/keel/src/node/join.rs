@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use keel_cluster::{Duty, Registration};
-use keel_etcd::{Contents, Etcd};
+use keel_etcd::{Charter, Contents, Etcd};
 use keel_state::{Member, NodeId};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
@@ -23,11 +23,15 @@ const WITNESS_PATIENCE: Duration = Duration::from_millis(250);
 pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registration, usize)> {
     check_etcd_is_current(config, etcd).await?;
     let ours = config.charter();
-    let charter = persist(config, async || etcd.establish(&ours).await).await?;
-    config.check_access(&charter)?;
-    config.check_fixed_settings(&charter)?;
     loop {
+        let charter = persist(config, async || etcd.establish(&ours).await).await?;
+        config.check_fixed_settings(&charter)?;
         let others = persist(config, async || etcd.read().await).await?.registrations;
+        let key_fingerprint = super::keys::common_key(config, &charter.key_fingerprint, &others)?;
+        let amended = Charter { key_fingerprint, ..charter.clone() };
+        if amended != charter && !persist(config, async || etcd.amend(&charter, &amended).await).await? {
+            continue;
+        }
         let old = others.iter().find(|other| other.name == config.node.name);
         let unused = || (0..).map(NodeId).find(|&id| others.iter().all(|other| other.member.node != id));
         let node =
@@ -35,6 +39,7 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
         let member = Member { node, incarnation: next_incarnation(old) };
         let stays_drained = old.is_some_and(|old| old.duty == Duty::Drain && !old.gone);
         let me = Registration {
+            keys: config.key.fingerprints(),
             zone: config.node.zone.clone(),
             duty: if stays_drained { Duty::Drain } else { Duty::Serve },
             ..Registration::new(member, &config.node.name, config.address(), config.node.workers)
@@ -92,8 +97,10 @@ async fn persist<T>(config: &Config, request: impl AsyncFn() -> Result<T, keel_e
     let give_up_at = Instant::now() + ETCD_PATIENCE;
     loop {
         match request().await {
-            Err(_) if Instant::now() < give_up_at => sleep(Duration::from_millis(50)).await,
-            answer => return answer.with_context(|| config.etcd_unreachable()),
+            Err(error) if Instant::now() < give_up_at && !matches!(error, keel_etcd::Error::Format(_)) => {
+                sleep(Duration::from_millis(50)).await
+            }
+            answer => return answer.map_err(|error| config.etcd_failure(error)),
         }
     }
 }

@@ -11,8 +11,10 @@
 //! | the main thread | etcd and the operator's commands, which may both take their time |
 
 mod join;
+mod keys;
 mod leave;
 mod mailbox;
+mod other_format;
 mod pulse;
 mod siblings;
 mod spares;
@@ -23,7 +25,7 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result, bail};
 use keel_cluster::{Layout, Placement};
-use keel_etcd::{Etcd, Update};
+use keel_etcd::Update;
 use tokio::net::TcpListener;
 use tracing::info;
 
@@ -69,9 +71,7 @@ async fn serve(config: Config) -> Result<()> {
     let log = Files::of(&config);
     log.iter().try_for_each(Files::prepare)?;
 
-    let etcd = Etcd::new(&config.cluster.etcd, &config.cluster.name)
-        .await
-        .with_context(|| config.etcd_unreachable())?;
+    let etcd = config.etcd().await?;
     let (me, nodes) = join::register(&config, &etcd).await?;
     info!(name = me.name, id = %me.member.node, workers = me.workers, "registered with cluster {:?}", config.cluster.name);
     let spares = Spares::start(&config, nodes)?;

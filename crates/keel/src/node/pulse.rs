@@ -15,6 +15,7 @@ use keel_state::{Channel, Report, ShardId, Tally, Time};
 use tracing::{info, warn};
 
 use super::mailbox::{Mailbox, Sender};
+use super::other_format::OtherFormat;
 use super::spares::Spares;
 use super::worker::{Command, Progress};
 use crate::Counter;
@@ -57,6 +58,7 @@ pub(super) struct Pulse {
     me: Registration,
     control: Control,
     heartbeats: Link,
+    other_format: OtherFormat,
     ingress: Ingress,
     neighbours: Neighbours,
     inbox: Inbox,
@@ -83,6 +85,7 @@ impl Pulse {
             me: me.clone(),
             control: Control::new(me, settings, now),
             heartbeats,
+            other_format: OtherFormat::default(),
             ingress: Ingress::new(&config.wire),
             neighbours: Neighbours::new(&config.wire, neighbours),
             inbox: Inbox::default(),
@@ -146,6 +149,7 @@ impl Pulse {
                 .filter(|_| !control.is_replaced())
                 .unwrap_or(&self.me)
                 .clone(),
+            other_format: self.other_format.warning(crate::now()),
             serving: control.readiness() != Readiness::Withdrawn,
             members: control.members().iter().cloned().collect(),
             health: control.members().iter().filter_map(health).collect(),
@@ -206,6 +210,12 @@ impl Pulse {
         for node in &contents.registrations {
             if self.control.handle_registration(now, node) {
                 self.heartbeats.meet(node);
+                if !node.gone && !node.keys.iter().any(|key| self.me.keys.contains(key)) {
+                    warn!(
+                        "{} holds none of this node's keys, so neither hears the other; compare their `cluster.key_file`",
+                        node.name
+                    );
+                }
                 self.tell_workers(|| Command::Meet(node.clone()));
             }
         }
@@ -214,7 +224,9 @@ impl Pulse {
     /// Returns whether there may be more.
     fn read_heartbeats(&mut self, now: Time) -> bool {
         let more = self.heartbeats.socket().receive(&mut self.inbox);
-        for datagram in self.inbox.trains().flat_map(|train| train.datagrams) {
+        let datagrams = self.inbox.trains().flat_map(|train| train.datagrams.map(move |it| (train.from, it)));
+        for (source, datagram) in datagrams {
+            self.other_format.notice(now, source, datagram);
             if let Some((from, heartbeat)) = self.heartbeats.open(datagram)
                 && !self.control.handle_heartbeat(now, from, heartbeat)
             {

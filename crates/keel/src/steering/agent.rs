@@ -3,11 +3,12 @@
 //! All that it needs is in etcd in the clear, so a router has neither a node's configuration nor the key.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use ipnet::Ipv4Net;
 use keel_cluster::{Map, Members};
-use keel_etcd::{Charter, Contents, Etcd, Update};
+use keel_etcd::{Charter, Contents, Etcd, Tls, Update};
 use keel_functions::Plan;
 use keel_state::Entry;
 use tokio::signal::unix::{SignalKind, signal};
@@ -16,6 +17,7 @@ use tracing::{info, warn};
 
 use super::marks::{Marks, UNMARKED};
 use super::rules::Rules;
+use crate::config::EtcdTls;
 
 /// The kernel's `default`, `main` and `local`.
 const RESERVED_TABLES: [u32; 3] = [253, 254, 255];
@@ -26,6 +28,8 @@ pub struct Steer {
     /// etcd's members, as in a node's `cluster.etcd`.
     #[arg(long, required = true, value_name = "URL,...", value_delimiter = ',')]
     etcd: Vec<String>,
+    #[command(flatten)]
+    etcd_tls: EtcdTls,
     /// As in a node's `cluster.name`.
     #[arg(long, default_value = "keel", value_name = "NAME")]
     cluster: String,
@@ -48,6 +52,7 @@ impl Steer {
     /// Runs until SIGTERM or SIGINT, and leaves the router as it found it.
     pub fn run(mut self) -> Result<()> {
         crate::config::check_cluster_address(["--cluster", "--etcd"], &self.cluster, &self.etcd)?;
+        let tls = self.etcd_tls.load(EtcdTls::FLAGS, &self.etcd, Path::new(""))?;
         self.subscribers = Ipv4Net::aggregate(&self.subscribers);
         let distinct: BTreeSet<_> = self.tables.iter().map(|&(_, table)| table).collect();
         ensure!(distinct.len() == self.tables.len(), "--tables has a number twice; give each node its own");
@@ -59,7 +64,7 @@ impl Steer {
             let mut marks = Marks::claim()?;
             let _rules = Rules::add(&self.subscribers, distinct.into_iter())?;
             tokio::select! {
-                failure = self.follow(&mut marks) => return failure,
+                failure = self.follow(tls, &mut marks) => return failure,
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}
             }
@@ -68,14 +73,15 @@ impl Steer {
         })
     }
 
-    async fn follow(&self, marks: &mut Marks) -> Result<()> {
-        let etcd = Etcd::new(&self.etcd, &self.cluster).await.context("cannot use --etcd")?;
+    async fn follow(&self, tls: Option<Tls>, marks: &mut Marks) -> Result<()> {
+        let etcd = Etcd::new(&self.etcd, tls.as_ref(), &self.cluster).await.context("cannot use --etcd")?;
         let (sender, mut updates) = mpsc::unbounded_channel();
         etcd.follow(move |member, update| drop(sender.send((member, update))));
         let mut owners = Owners { tables: self.tables.iter().cloned().collect(), ..Owners::default() };
         let mut lost = BTreeSet::new();
         while let Some((member, update)) = updates.recv().await {
             let contents = match update {
+                Update::Lost(error @ keel_etcd::Error::Format(_)) => return Err(error.into()),
                 Update::Lost(error) => {
                     if lost.insert(member) && lost.len() == self.etcd.len() {
                         warn!("etcd is out of reach ({error}); the routes stay as they are");

@@ -24,7 +24,7 @@ pub fn describe(options: &Options, scenario: &Scenario, config: &Config) -> Resu
         ("--steering", format!("{:?}", options.steering)),
         ("--at", format!("{:?}", options.remote.at)),
         ("--generators", format!("{:?}", options.remote.generators)),
-        ("key in --configs", format!("{:?}", config.key.fingerprint())),
+        ("key in --configs", format!("{:?}", config.key.fingerprints())),
     ];
     Ok(run.map(|(what, value)| (what.to_owned(), value)).into())
 }

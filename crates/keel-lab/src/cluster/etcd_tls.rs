@@ -1,0 +1,49 @@
+//! An etcd that speaks only TLS to its clients, and demands a certificate of each.
+
+use std::net::Ipv4Addr;
+use std::path::Path;
+
+use anyhow::Result;
+use toml::{Table, toml};
+
+use crate::system::{command, require_tools, run};
+
+/// Without TLS, so that the lab can find the leader.
+pub(super) const METRICS_PORT: u16 = 2381;
+
+/// Writes `NAME.pem` and `NAME.key` for `ca`, and for the `member` and `client` that it signs.
+pub fn issue_certificates(directory: &Path, members: &[Ipv4Addr]) -> Result<()> {
+    require_tools(&["openssl"])?;
+    let issue = |name: &str, more: &str| {
+        let words = format!(
+            "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 30 -subj /CN={name} \
+             -keyout {name}.key -out {name}.pem {more}"
+        );
+        run(command("openssl").current_dir(directory).args(words.split_whitespace())).map(drop)
+    };
+    let signed = "-CA ca.pem -CAkey ca.key -addext basicConstraints=CA:FALSE";
+    let names: Vec<_> = members.iter().map(|host| format!("IP:{host}")).collect();
+    issue("ca", "")?;
+    issue("member", &format!("{signed} -addext subjectAltName={}", names.join(",")))?;
+    issue("client", signed)
+}
+
+/// A member's command line, changed to use those files.
+pub(super) fn secure(words: Vec<String>, host: Ipv4Addr, directory: &Path) -> Vec<String> {
+    let files = [("trusted-ca", "ca.pem"), ("cert", "member.pem"), ("key", "member.key")];
+    (words.into_iter().map(|word| word.replace("client-urls=http:", "client-urls=https:")))
+        .chain(files.map(|(flag, file)| format!("--{flag}-file={}", directory.join(file).display())))
+        .chain([
+            "--client-cert-auth".to_owned(),
+            format!("--listen-metrics-urls=http://{host}:{METRICS_PORT}"),
+        ])
+        .collect()
+}
+
+/// What a node's `[cluster]` needs in place of the plain `urls`.
+pub(super) fn settings(urls: &[String]) -> Table {
+    toml! {
+        etcd = (urls.iter().map(|url| url.replace("http:", "https:")).collect::<Vec<_>>())
+        etcd_tls = { ca_file = "ca.pem", cert_file = "client.pem", key_file = "client.key" }
+    }
+}

@@ -1,0 +1,115 @@
+//! What someone without the key can do to the admin interface.
+
+use std::io::ErrorKind;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use keel_seal::FORMAT;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpSocket;
+
+use super::*;
+
+#[derive(Clone, Default)]
+struct Counting(Arc<AtomicUsize>);
+
+impl Responder for Counting {
+    async fn respond(&self, _: Request) -> Option<Response> {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        Some(Response::Flows(None))
+    }
+}
+
+fn key(digit: &str) -> KeyRing {
+    digit.repeat(64).parse().unwrap()
+}
+
+async fn listen() -> (TcpListener, SocketAddrV4) {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    let address = SocketAddrV4::new(Ipv4Addr::LOCALHOST, listener.local_addr().unwrap().port());
+    (listener, address)
+}
+
+async fn node() -> (SocketAddrV4, Counting) {
+    let ((listener, address), answered) = (listen().await, Counting::default());
+    tokio::spawn(serve(listener, key("a"), answered.clone()));
+    (address, answered)
+}
+
+/// A greeting that names the right key. Fingerprints are no secret.
+fn greeting(format: u8) -> Vec<u8> {
+    [&[format; 24][..], key("a").fingerprints()[0].as_bytes(), &[0; 16]].concat()
+}
+
+#[tokio::test]
+async fn only_the_key_gets_an_answer() {
+    let (address, answered) = node().await;
+    assert!(matches!(Connection::connect(address, &key("b")).await, Err(Fault::Key)));
+
+    // A genuine conversation is recorded on its way, and played again.
+    let (tap, tap_address) = listen().await;
+    let recording = tokio::spawn(async move {
+        let (mut client, mut node) =
+            (tap.accept().await.unwrap().0, TcpStream::connect(address).await.unwrap());
+        let (mut recorded, mut up, mut down) = (Vec::new(), [0; 256], [0; 256]);
+        loop {
+            tokio::select! {
+                Ok(len) = node.read(&mut down) => client.write_all(&down[..len]).await.unwrap(),
+                Ok(len) = client.read(&mut up) => {
+                    if len == 0 {
+                        return recorded;
+                    }
+                    recorded.extend(&up[..len]);
+                    node.write_all(&up[..len]).await.unwrap();
+                }
+            }
+        }
+    });
+    Connection::connect(tap_address, &key("a")).await.unwrap().ask(&Request::Status).await.unwrap();
+    let mut stranger = TcpStream::connect(address).await.unwrap();
+    stranger.write_all(&recording.await.unwrap()).await.unwrap();
+    stranger.shutdown().await.unwrap();
+    let _ = stranger.read_to_end(&mut Vec::new()).await;
+    assert_eq!(answered.0.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn neither_end_takes_a_long_message_or_another_format_from_a_stranger() {
+    let long = [greeting(FORMAT), (1u32 << 20).to_be_bytes().into()].concat();
+    let other = greeting(FORMAT + 1)[..24].to_vec();
+    for (bytes, refusal) in [(long, Fault::Malformed), (other, Fault::Format(FORMAT + 1))] {
+        let ((listener, address), key) = (listen().await, key("a"));
+        let say = async |mut stream: TcpStream| {
+            stream.write_all(&bytes).await.unwrap();
+            stream.shutdown().await.unwrap();
+            stream
+        };
+        let (as_client, _open) = tokio::join!(Connection::connect(address, &key), async {
+            say(listener.accept().await.unwrap().0).await
+        });
+        let _open = say(TcpStream::connect(address).await.unwrap()).await;
+        let as_server = authenticate(listener.accept().await.unwrap().0, &key).await;
+        for fault in [as_client.err(), as_server.err()] {
+            assert_eq!(fault.unwrap().to_string(), refusal.to_string());
+        }
+    }
+}
+
+#[tokio::test]
+async fn idle_strangers_push_out_only_each_other() {
+    let (address, _) = node().await;
+    let mut earlier = Connection::connect(address, &key("a")).await.unwrap();
+    let mut strangers = Vec::new();
+    for _ in 0..2 * lobby::ROOM {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        let mut stranger = socket.connect(address.into()).await.unwrap();
+        stranger.read_exact(&mut greeting(FORMAT)).await.unwrap();
+        strangers.push(stranger.into_std().unwrap());
+    }
+    earlier.ask(&Request::Status).await.unwrap();
+    Connection::connect(address, &key("a")).await.unwrap().ask(&Request::Status).await.unwrap();
+    let is_open =
+        |it: &&std::net::TcpStream| it.peek(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock);
+    assert!((1..=lobby::ROOM).contains(&strangers.iter().filter(is_open).count()));
+}

@@ -1,0 +1,68 @@
+//! Mistakes with keys and certificates are named, and no key is quoted.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+const EXAMPLE: &str = include_str!("../../../examples/keel.toml");
+const KEY: &str = "5c1e9b7a40d2f6835c1e9b7a40d2f6835c1e9b7a40d2f6835c1e9b7a40d2f683";
+const PRIVATE: &str = "TopSecretTopSecretTopSecret";
+const KEY_FILE: &str = r#"key_file = "/etc/keel/key""#;
+
+fn folder(name: &str) -> PathBuf {
+    let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
+    fs::create_dir_all(&folder).unwrap();
+    folder
+}
+
+/// Whether `keel check-config` accepts the two files, and its complaints.
+fn check(folder: &Path, config: &str, key: &str, mode: u32) -> (bool, String) {
+    fs::write(folder.join("keel.toml"), config.replace("/etc/keel/key", "key")).unwrap();
+    fs::write(folder.join("key"), key).unwrap();
+    fs::set_permissions(folder.join("key"), Permissions::from_mode(mode)).unwrap();
+    let mut keel = Command::new(env!("CARGO_BIN_EXE_keel"));
+    let output = keel.args(["check-config", "--config"]).arg(folder.join("keel.toml")).output().unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr.clone()].concat()).unwrap();
+    assert!(!said.contains(&KEY[..12]) && !said.contains(PRIVATE), "{said}");
+    (output.status.success(), String::from_utf8(output.stderr).unwrap())
+}
+
+#[test]
+fn a_mistake_is_named_and_no_key_is_quoted() {
+    let folder = folder("mistakes");
+    let pem = |label| format!("-----BEGIN {label}-----\n{PRIVATE}A\n-----END {label}-----\n");
+    fs::write(folder.join("some.pem"), pem("CERTIFICATE")).unwrap();
+    fs::write(folder.join("broken.key"), pem("PRIVATE KEY").replace("A\n", "!\n")).unwrap();
+    let https = EXAMPLE.replace("http://", "https://");
+    let tls = |config: &str, files: &str| {
+        config.replace(KEY_FILE, &format!("{KEY_FILE}\netcd_tls = {{ {files} }}"))
+    };
+    let client =
+        |key: &str| tls(&https, &format!("ca_file = 'some.pem', cert_file = 'some.pem', key_file = {key}"));
+    for (config, key, named) in [
+        (KEY.to_owned(), KEY, "line 1"),
+        (EXAMPLE.replace("/etc/keel/key", KEY), KEY, "cluster.key_file"),
+        (EXAMPLE.replace(KEY_FILE, &format!("key = '{KEY}'")), KEY, "unknown field `key`"),
+        (EXAMPLE.to_owned(), &KEY[..63], "64 hexadecimal digits"),
+        (EXAMPLE.replace("http://", &format!("http://keel:{PRIVATE}@")), KEY, "cluster.etcd"),
+        (https.clone(), KEY, "needs `cluster.etcd_tls.ca_file`"),
+        (tls(EXAMPLE, "ca_file = 'some.pem'"), KEY, "would not use TLS"),
+        (tls(&https, "ca_file = 'absent.pem'"), KEY, "absent.pem"),
+        (tls(&https, "ca_file = 'key'"), KEY, "check `cluster.etcd_tls.ca_file`"),
+        (tls(&https, "ca_file = 'some.pem', cert_file = 'some.pem'"), KEY, "takes both"),
+        (client("'broken.key'"), KEY, "check `cluster.etcd_tls.key_file`"),
+        (client(&format!("{:?}", pem("PRIVATE KEY"))), KEY, "a file of its own"),
+    ] {
+        let (accepted, complaints) = check(&folder, &config, key, 0o600);
+        assert!(!accepted && complaints.contains(named), "{named}: {complaints}");
+    }
+}
+
+#[test]
+fn a_key_that_anyone_can_read_gets_a_warning() {
+    let folder = folder("modes");
+    assert_eq!(check(&folder, EXAMPLE, KEY, 0o640), (true, String::new()));
+    let (accepted, complaints) = check(&folder, EXAMPLE, KEY, 0o644);
+    assert!(accepted && complaints.contains("chmod o-rw"), "{complaints}");
+}
