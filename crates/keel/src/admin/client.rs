@@ -54,16 +54,20 @@ impl Client {
     pub async fn find(config: &Config) -> Result<Self> {
         let from_etcd =
             async { config.etcd().await?.read().await.map_err(|error| config.etcd_failure(error)) };
-        let from_node = timeout(PATIENCE, status(config.address(), config.key.clone()));
+        let from_node = async { timeout(PATIENCE, status(config.address(), config.key.clone())).await? };
         tokio::pin!(from_etcd, from_node);
+        let neither = |etcd: anyhow::Error, node: Fault| {
+            anyhow!("{etcd:#}; nor can the node at {} be asked: {node}", config.address())
+        };
         let from_node = tokio::select! {
             contents = &mut from_etcd => match contents {
                 Ok(contents) => Err(contents),
-                Err(error) => Ok(from_node.await.unwrap_or_else(|late| Err(late.into())).map_err(|fault| {
-                    anyhow!("{error:#}; nor can the node at {} be asked: {fault}", config.address())
-                })?),
+                Err(etcd) => Ok(from_node.await.map_err(|node| neither(etcd, node))?),
             },
-            Ok(Ok(status)) = &mut from_node => Ok(status),
+            status = &mut from_node => match status {
+                Ok(status) => Ok(status),
+                Err(node) => Err(from_etcd.await.map_err(|etcd| neither(etcd, node))?),
+            },
         };
         let (shards, members) = match from_node {
             Ok(status) => (status.view.map.len(), status.view.members),
