@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use keel_cluster::{Registration, Rewrite};
 use keel_etcd::{Charter, Contents};
-use keel_seal::ClusterKey;
+use keel_seal::KeyRing;
 use keel_state::{Entry, NodeId, ShardId};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -139,7 +139,7 @@ impl Recall {
     }
 }
 
-async fn recollection(address: SocketAddrV4, key: ClusterKey) -> Result<Recollection, Fault> {
+async fn recollection(address: SocketAddrV4, key: KeyRing) -> Result<Recollection, Fault> {
     match Connection::connect(address, &key).await?.ask(&Request::Recall).await? {
         Response::Recall(recollection) => Ok(*recollection),
         _ => Err(Fault::Malformed),

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use keel_etcd::Etcd;
 use keel_functions::{Plan, Policy};
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
@@ -37,8 +36,7 @@ impl Apply {
     pub fn run(&self, config: &Config) -> Result<()> {
         let wanted = self.file.as_deref().map_or_else(|| Ok(config.clone()), Config::load)?;
         super::block_on(async {
-            let (client, etcd) =
-                (Client::find(config).await?, Etcd::new(&config.cluster.etcd, &config.cluster.name).await?);
+            let (client, etcd) = (Client::find(config).await?, config.etcd().await?);
             let known = client.plan(&wanted).await?;
             let stored = etcd.read().await.with_context(|| config.etcd_unreachable())?;
             let running = stored

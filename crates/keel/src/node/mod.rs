@@ -14,9 +14,11 @@
 mod history;
 mod http;
 mod join;
+mod keys;
 mod leave;
 mod mailbox;
 mod metrics;
+mod other_format;
 mod policy;
 mod pulse;
 mod siblings;
@@ -28,7 +30,7 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result, bail};
 use keel_cluster::{Layout, Placement};
-use keel_etcd::{Etcd, Update};
+use keel_etcd::Update;
 use tokio::net::TcpListener;
 use tracing::info;
 
@@ -76,9 +78,7 @@ async fn serve(mut config: Config) -> Result<()> {
     let log = Files::of(&config);
     log.iter().try_for_each(Files::prepare)?;
 
-    let etcd = Etcd::new(&config.cluster.etcd, &config.cluster.name)
-        .await
-        .with_context(|| config.etcd_unreachable())?;
+    let etcd = config.etcd().await?;
     join::take_policy(&mut config, &etcd).await?;
     let (me, nodes) = join::register(&config, &etcd).await?;
     info!(name = me.name, id = %me.member.node, workers = me.workers, "registered with cluster {:?}", config.cluster.name);
