@@ -34,7 +34,7 @@ pub struct Apply {
 impl Apply {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
-        let wanted = self.file.as_deref().map_or_else(|| Ok(config.clone()), Config::load)?;
+        let mut wanted = self.file.as_deref().map_or_else(|| Ok(config.clone()), Config::load)?;
         super::block_on(async {
             let (client, etcd) = (Client::find(config).await?, config.etcd().await?);
             let known = client.plan(&wanted).await?;
@@ -48,8 +48,8 @@ impl Apply {
                 charter.context("etcd has lost some of what the nodes know; run `keel restore-map` first")?;
             let steps = Policy::steps(&running, &wanted.plan).context("nothing was changed")?;
             let last = steps.last().expect("there is always one");
-            Config { plan: running.with_policy(last)?.into(), ..wanted.clone() }
-                .check_fixed_settings(&charter)?;
+            wanted.plan = running.with_policy(last)?.into();
+            wanted.check_fixed_settings(&charter)?;
 
             let changes = changes(&running, last);
             if changes.is_empty() {
