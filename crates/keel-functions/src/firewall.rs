@@ -73,14 +73,17 @@ impl Firewall {
     /// Whether a packet that came from `side` may open a flow. If the NAT's filtering has invited it, it takes a rule
     /// to keep it out.
     pub fn admit(&self, side: Side, headers: &Headers, is_invited: bool) -> Result<(), DropReason> {
-        let (direction, default) = match side {
-            Side::Inside => (Direction::Out, Action::Accept),
-            Side::Outside => (Direction::In, if is_invited { Action::Accept } else { Action::Drop }),
-        };
-        let rule = self.rules.iter().find(|rule| rule.matches(direction, headers));
-        match rule.map_or(default, |rule| rule.action) {
+        let default = if side == Side::Inside || is_invited { Action::Accept } else { Action::Drop };
+        match self.first_match(side, headers).map_or(default, |at| self.rules[at].action) {
             Action::Accept => Ok(()),
             Action::Drop => Err(DropReason::Rule),
         }
+    }
+
+    /// The place of the rule that decides.
+    #[inline]
+    pub fn first_match(&self, side: Side, headers: &Headers) -> Option<usize> {
+        let direction = if side == Side::Inside { Direction::Out } else { Direction::In };
+        self.rules.iter().position(|rule| rule.matches(direction, headers))
     }
 }

@@ -32,6 +32,7 @@ pub use drop_reason::DropReason;
 pub use firewall::{Action, Direction, Rule};
 pub use flow::Flow;
 pub use keel_packet::Protocol;
+pub use middlebox::explain::{Explanation, FilteringVerdict, FirewallVerdict, MatchedFlow, Outcome, Room};
 pub use middlebox::{Middlebox, Parsed};
 pub use note::Note;
 pub use occupancy::Occupancy;

@@ -69,6 +69,7 @@ pub enum Situation {
     GateFull,
     LogFull,
     ClosedWhileResting,
+    CopyVerified,
     // The network functions.
     PoolFull,
     QuotaReached,

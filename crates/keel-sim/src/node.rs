@@ -251,6 +251,7 @@ impl World {
                 (Counted::DropLogFull, Situation::LogFull),
                 (Counted::DropShardResting, Situation::ClosedWhileResting),
                 (Counted::RecordsExpired, Situation::FlowExpired),
+                (Counted::VerifyPasses, Situation::CopyVerified),
             ] {
                 self.coverage.add(situation, engine.events().get(event));
             }
@@ -265,6 +266,11 @@ impl World {
                 engine.events().get(Counted::MessagesMalformed),
                 0,
                 "one node could not make sense of another"
+            );
+            assert_eq!(
+                engine.events().get(Counted::VerifyDifferences),
+                0,
+                "a backup differed from its owner"
             );
         }
     }

@@ -112,6 +112,8 @@ impl Setup {
                 log_bytes: pick(&[400, 1 << 20, 1 << 20]) as usize,
                 // Slow enough for a fault to land in the middle of a copy.
                 copy_rate: pick(&[1000, 1000, 500_000]) as u32,
+                // Not in every run, since digests keep a log moving that might otherwise be seen to stick.
+                verify_rate: if (nodes + shards).is_multiple_of(2) { 10_000 } else { 0 },
                 ..keel_state::Settings::new(shards)
             },
         }

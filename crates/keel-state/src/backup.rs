@@ -23,7 +23,8 @@ pub(crate) struct Backup<R: Record, D> {
 impl<R: Record, D: Derived<R>> Backup<R, D> {
     /// `replica` is either complete or empty. The first acknowledgement goes unasked, because the owner may
     /// have adopted this epoch first and sent batches that were fenced.
-    pub fn new(replica: Replica<R, D>, term: Term, owner: Member) -> Self {
+    pub fn new(mut replica: Replica<R, D>, term: Term, owner: Member) -> Self {
+        replica.comparison.forget_findings();
         Self { replica, term, owner, ack_due: true, gap: true }
     }
 
@@ -39,7 +40,11 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
         }
         self.ack_due = true;
         match message {
-            Message::Batch(batch) => self.handle_batch(context.now, &batch),
+            Message::Batch(batch) => {
+                self.handle_batch(context.now, &batch)?;
+                self.replica.comparison.tell(self.term.shard, context);
+                Ok(())
+            }
             Message::Probe(theirs) => {
                 let last = self.replica.log.last().0.min(theirs.0.saturating_add(WINDOW));
                 for seq in theirs.0..last {

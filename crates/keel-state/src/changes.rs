@@ -3,6 +3,9 @@
 //! Each change starts with a 32-bit word, whose top bits give its kind and whose rest gives a slot. A new record
 //! goes whole, and a changed one as a [`Delta`].
 
+use zerocopy::IntoBytes;
+
+use crate::comparison::Digest;
 use crate::delta::{self, Delta};
 use crate::message::{Malformed, take};
 use crate::store::Bitmap;
@@ -15,6 +18,7 @@ const COPY_BEGINS: u32 = 2;
 const COPY_ENDS: u32 = 3;
 const ADD: u32 = 4;
 const COPY_REACHES: u32 = 5;
+const DIGEST: u32 = 6;
 
 /// One step of the log.
 pub(crate) enum Change<'a, R> {
@@ -28,6 +32,8 @@ pub(crate) enum Change<'a, R> {
     CopyReaches(Slot),
     /// Every record has been sent since the copy began.
     CopyEnds,
+    /// What some slots hold at this point of the log.
+    Digest(Digest),
 }
 
 impl<'a, R: Record> Change<'a, R> {
@@ -46,6 +52,7 @@ impl<'a, R: Record> Change<'a, R> {
             COPY_BEGINS => Self::CopyBegins(Epoch(take(bytes)?)),
             COPY_REACHES => Self::CopyReaches(slot),
             COPY_ENDS => Self::CopyEnds,
+            DIGEST => Self::Digest(take(bytes)?),
             _ => return Err(Malformed),
         })
     }
@@ -57,9 +64,27 @@ pub(crate) struct Changes {
     bytes: Vec<u8>,
     /// While a new backup fills: the slots that it already has, or will have from these changes.
     copied: Option<Bitmap>,
+    /// If the changes are to be undone: what each removal took away, which is nothing for a vacant slot.
+    removed: Option<Vec<Vec<u8>>>,
 }
 
 impl Changes {
+    pub fn undoable() -> Self {
+        Self { removed: Some(Vec::new()), ..Self::default() }
+    }
+
+    /// Notes what a removal is about to take away, if it is to be undone.
+    #[inline]
+    pub fn keep_for_undo<'a, R: Record>(&mut self, record: impl FnOnce() -> Option<&'a R>) {
+        if let Some(removed) = &mut self.removed {
+            removed.push(record().map_or(Vec::new(), |record| record.as_bytes().to_vec()));
+        }
+    }
+
+    pub fn removed<R: Record>(&self) -> impl DoubleEndedIterator<Item = Option<R>> {
+        self.removed.iter().flatten().map(|bytes| R::read_from_bytes(bytes).ok())
+    }
+
     pub fn bytes(&self) -> &[u8] {
         &self.bytes
     }
@@ -114,6 +139,11 @@ impl Changes {
 
     pub fn copy_reaches(&mut self, slot: Slot) {
         self.word(COPY_REACHES, slot.0);
+    }
+
+    pub fn digest(&mut self, digest: Digest) {
+        self.word(DIGEST, 0);
+        self.bytes.extend_from_slice(digest.as_bytes());
     }
 
     pub fn end_copy(&mut self) {

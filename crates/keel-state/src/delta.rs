@@ -86,6 +86,13 @@ impl<'a> Delta<'a> {
         }
         R::read_from_prefix(&cast::<_, [u8; RECORD_BYTES]>(halves)).expect("a record fits").0
     }
+
+    /// The record that became `new`.
+    pub fn taken_from<R: Record>(self, new: &R) -> R {
+        let (mut old, added) = (halves(new), halves(&self.added_to(&R::new_zeroed())));
+        old.iter_mut().zip(added).for_each(|(old, added)| *old -= added);
+        R::read_from_prefix(&cast::<_, [u8; RECORD_BYTES]>(old)).expect("a record fits").0
+    }
 }
 
 #[inline(always)]

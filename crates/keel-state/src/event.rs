@@ -1,11 +1,11 @@
 //! What the state layer counts.
 
-use strum::{IntoStaticStr, VariantArray};
+use strum::{EnumMessage, IntoStaticStr, VariantArray};
 
 use crate::Reason;
 
 /// Something that happened to a packet or a message. A network function counts its own drops.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantArray)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumMessage, IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "snake_case")]
 pub enum Event {
     /// A packet passed the gate.
@@ -46,6 +46,10 @@ pub enum Event {
     RecordsCopied,
     /// A record reached its deadline.
     RecordsExpired,
+    /// A backup compared the whole table of one shard with its owner's.
+    VerifyPasses,
+    /// A backup found some slots to differ from its owner's. They are counted again in every pass.
+    VerifyDifferences,
     /// A message belongs to another epoch, or its sender has no such role in this one (rule 2).
     MessagesFenced,
     /// A message could not be decoded, or makes no sense.

@@ -10,12 +10,14 @@
 //! | how a packet travels | `engine::packets`, then `owner`, then `owner::gate` |
 //! | how state travels | `log`, `message`, `owner::follower`, `backup` |
 //! | what a change of the map does | `map`, `engine::roles` |
+//! | how copies are checked against each other | `comparison`, `engine::verify` |
 
 #[cfg(target_endian = "big")]
 compile_error!("records travel between nodes as they lie in memory, which must be little-endian");
 
 mod backup;
 mod changes;
+mod comparison;
 mod delta;
 mod engine;
 mod event;
@@ -36,6 +38,7 @@ pub mod testing;
 mod time;
 mod transaction;
 
+pub use comparison::{Findings, Pass};
 pub use engine::{Engine, Post, Progress, Report, Standing, Stores};
 pub use event::Event;
 pub use function::{Classified, Derived, Exit, Fate, Key, NetworkFunction, Record, Side};

@@ -1,5 +1,7 @@
 //! Where an engine's packets and messages go.
 
+use std::ops::RangeInclusive;
+
 use crate::{Event, Member, Released, Settings, ShardId, Tally, Time};
 
 /// The two kinds of message between workers. They may share a datagram.
@@ -22,6 +24,9 @@ pub trait Output {
 
     /// Takes what a network function emitted as a [report](crate::Exit::Report). Like a packet, one can be lost.
     fn report(&mut self, _shard: ShardId, _report: &[u8]) {}
+
+    /// This backup's copy has come to differ from the owner's. Only a copy's first few differences are told.
+    fn differs(&mut self, _shard: ShardId, _slots: RangeInclusive<u32>) {}
 }
 
 /// What every step of the protocol needs to hand.

@@ -4,6 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use crate::changes::Change;
+use crate::comparison::Comparison;
 use crate::delta;
 use crate::log::Log;
 use crate::message::{Batch, Malformed, Message, Term};
@@ -19,6 +20,7 @@ pub(crate) struct Replica<R: Record, D> {
     pub since: Epoch,
     /// Whether it has every record. Only a complete copy may lead (rule 5).
     pub complete: bool,
+    pub comparison: Comparison,
 }
 
 impl<R: Record, D: Derived<R>> Replica<R, D> {
@@ -29,6 +31,7 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
             clock: ShardClock::new(now, Duration::ZERO),
             since,
             complete: false,
+            comparison: Comparison::default(),
         }
     }
 
@@ -57,6 +60,7 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
                 Change::CopyBegins(_) if !self.complete => self.store.put_off_indexing(),
                 Change::CopyBegins(_) => {}
                 Change::CopyReaches(slot) => self.store.index_before(slot),
+                Change::Digest(digest) => self.comparison.compare(digest, &self.store, self.complete),
                 Change::CopyEnds => {
                     self.store.index_before(Slot(u32::MAX));
                     self.complete = true;
@@ -108,7 +112,7 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
             }
             Change::Put(slot, record) => self.store.prefetch_change(slot, Some(&record)),
             Change::Remove(slot) => self.store.prefetch_change(slot, None),
-            Change::CopyBegins(_) | Change::CopyReaches(_) | Change::CopyEnds => {}
+            Change::CopyBegins(_) | Change::CopyReaches(_) | Change::CopyEnds | Change::Digest(_) => {}
         }
     }
 
@@ -141,7 +145,7 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
 
 impl<R: Record, D: Derived<R>> Hash for Replica<R, D> {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let Self { store, log, clock: _, since, complete } = self;
+        let Self { store, log, clock: _, since, complete, comparison: _ } = self;
         (log, since, complete).hash(hasher);
         store.records_from(Slot(0)).for_each(|(slot, record)| (slot, record.as_bytes()).hash(hasher));
     }

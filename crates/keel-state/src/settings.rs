@@ -23,6 +23,8 @@ pub struct Settings {
     pub retransmit: Duration,
     /// Records a second that the worker copies to new backups however busy it is, beside those that packets touch.
     pub copy_rate: u32,
+    /// Slots a second that the worker has compared with their backups unasked. Zero is for none.
+    pub verify_rate: u32,
 }
 
 impl Settings {
@@ -38,6 +40,7 @@ impl Settings {
             log_bytes: 2 << 20,
             retransmit: Duration::from_millis(5),
             copy_rate: 130_000,
+            verify_rate: 0,
         }
     }
 }

@@ -221,6 +221,12 @@ impl<F: NetworkFunction> Pair<F> {
         &self.network.engines[self.holder(0)]
     }
 
+    /// The same, for rehearsals.
+    pub fn owner_mut(&mut self) -> &mut Engine<F> {
+        let owner = self.holder(0);
+        &mut self.network.engines[owner]
+    }
+
     /// The present backup.
     pub fn backup(&self) -> &Engine<F> {
         &self.network.engines[self.holder(1)]

@@ -64,6 +64,11 @@ impl<R: Record, D: Derived<R>> Transaction<'_, R, D> {
         self.emitted.offer(bytes, exit.to_byte());
     }
 
+    /// Where each thing that this transaction has emitted goes.
+    pub fn emitted(&self) -> impl Iterator<Item = Exit> {
+        self.emitted.iter().map(|(exit, _)| Exit::from_byte(exit))
+    }
+
     /// Adds a record, unless the table is full. Nothing is ever evicted to make room.
     pub fn insert(&mut self, record: &R) -> Option<Slot> {
         let slot = self.store.vacant_slot()?;
@@ -82,6 +87,7 @@ impl<R: Record, D: Derived<R>> Transaction<'_, R, D> {
 
     /// Removes the record in a slot.
     pub fn remove(&mut self, slot: Slot) {
+        self.changes.keep_for_undo(|| self.store.get(slot));
         self.changes.remove(slot);
         self.store.remove(slot);
     }

@@ -42,6 +42,10 @@ enum Command {
     Flows(commands::Flows),
     /// Name the subscriber who had an external address and port at some time.
     Who(commands::Who),
+    /// Compare every shard's owner with its backups, and fail if any differ. Traffic goes on meanwhile.
+    Verify(commands::Verify),
+    /// Say what would happen to a packet, and why. Nothing is sent or changed.
+    Explain(commands::Explain),
     /// Move every shard off a node, which then leaves the routes. No flow is lost.
     Drain(commands::Drain),
     /// Let a drained node have shards again.
@@ -65,6 +69,8 @@ fn main() -> ExitCode {
         Command::Status(command) => command.run(&config),
         Command::Flows(command) => command.run(&config),
         Command::Who(command) => command.run(&config),
+        Command::Verify(command) => command.run(&config),
+        Command::Explain(command) => command.run(&config),
         Command::Drain(command) => command.drain(&config),
         Command::Undrain(command) => command.undrain(&config),
         Command::Forget(command) => command.run(&config),

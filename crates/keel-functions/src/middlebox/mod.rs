@@ -3,6 +3,7 @@
 //! Every check comes before the first write, so a dropped packet changes nothing and keeps nothing alive
 //! (RFC 7857, section 7). This file has the way that nearly all packets take.
 
+pub(crate) mod explain;
 mod lifetime;
 mod unusual;
 

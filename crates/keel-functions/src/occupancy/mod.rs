@@ -95,6 +95,11 @@ impl Occupancy {
         self.ports.is_block_free(self.place_of(*external.ip()), external.port())
     }
 
+    /// What counts against a subscriber's quota.
+    pub(crate) fn live_flows_of(&self, subscriber: Ipv4Addr) -> u32 {
+        self.subscribers.get(subscriber).map_or(0, |known| known.live_flows)
+    }
+
     /// How many ports rest.
     pub(crate) fn resting(&self) -> usize {
         self.resting

@@ -3,6 +3,7 @@
 mod backup;
 mod block_log;
 mod blocks;
+mod explain;
 mod fragments;
 mod hostile;
 mod icmp_errors;

@@ -7,6 +7,7 @@ mod support;
 
 mod bench;
 mod block_log;
+mod checking;
 mod conntrack;
 mod direct_steering;
 mod etcd_down;

@@ -33,13 +33,14 @@ pub(super) struct Chores {
 }
 
 impl<F: NetworkFunction> Engine<F> {
-    /// Expires records and advances background copies, if it is time to.
+    /// Expires records, writes digests and advances background copies, if it is time to.
     pub fn tick(&mut self, now: Time) {
         let elapsed = now.since(self.chores.done_at);
         if elapsed < SHORTEST_STEP {
             return;
         }
         self.chores.done_at = now;
+        self.write_digests(now, elapsed);
         // Time that was not used is not saved up: a burst of either kind of work would delay packets.
         let elapsed = elapsed.min(TURN);
         for _ in 0..=elapsed.subsec_nanos() / CATCH_UP.subsec_nanos() {
@@ -81,6 +82,7 @@ impl<F: NetworkFunction> Engine<F> {
     pub fn deadline(&self) -> Time {
         let wait = |shard: &ShardId| match &self.shards[shard.index()].role {
             _ if !self.chores.behind.is_empty() => SHORTEST_STEP,
+            _ if self.verifier.is_hurried() => COPY_STEP,
             Role::Owner(owner) if owner.is_copying() => COPY_STEP,
             Role::Owner(owner) if !owner.is_idle() => self.settings.retransmit,
             _ => IDLE_TURN,

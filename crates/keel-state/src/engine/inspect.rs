@@ -33,7 +33,7 @@ impl<F: NetworkFunction> Engine<F> {
     }
 
     /// Hashes all that decides what the engine does next, as long as no record expires, no packet goes stale
-    /// and no shard idles. Counters and clock readings are left out, so that different pasts can meet.
+    /// and no shard idles or is verified. Counters and clock readings are left out, so that different pasts can meet.
     ///
     /// Each part names all its fields here, so that a new one cannot be left out by accident.
     pub fn hash_state(&self, now: Time, hasher: &mut impl Hasher) {

@@ -4,13 +4,16 @@ mod chores;
 mod inspect;
 mod packets;
 mod post;
+mod rehearsal;
 mod roles;
+mod verify;
 
 use self::chores::Chores;
 pub use self::inspect::Progress;
 use self::packets::Waiting;
 pub use self::post::Post;
 pub use self::roles::{Report, Standing};
+use self::verify::Verifier;
 use crate::backup::Backup;
 use crate::output::Context;
 use crate::owner::Owner;
@@ -68,6 +71,7 @@ pub struct Engine<F: NetworkFunction> {
     /// For each node that cannot be reached directly, a member that can reach it.
     detours: Vec<(NodeId, Member)>,
     chores: Chores,
+    verifier: Verifier,
     reports: Vec<Report>,
     events: Tally<Event>,
     drops: Tally<F::Drop>,
@@ -98,6 +102,7 @@ impl<F: NetworkFunction> Engine<F> {
             active: Vec::new(),
             detours: Vec::new(),
             chores: Chores::default(),
+            verifier: Verifier::default(),
             reports: Vec::new(),
             events: Tally::default(),
             drops: Tally::default(),

@@ -1,4 +1,4 @@
-//! What an owner writes to its log with no packet to prompt it: expiries, and the copy for a new backup.
+//! What an owner writes to its log with no packet to prompt it: expiries, digests, and the copy for a new backup.
 
 use super::Owner;
 use crate::log::WINDOW;
@@ -31,6 +31,18 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             self.replica.store.rearm(slot, ShardTime(horizon.0.wrapping_add(1)));
         }
         (expired, more)
+    }
+
+    /// Writes the next digest, and returns whether it reached the end of the table.
+    pub fn write_digest(&mut self) -> bool {
+        let (digest, ends_table) = self.replica.comparison.next(&self.replica.store);
+        self.transact(|state| state.changes.digest(digest));
+        ends_table
+    }
+
+    /// Whether each backup would compare a digest that was written now.
+    pub fn all_backups_are_complete(&self) -> bool {
+        self.followers.iter().all(|follower| follower.complete)
     }
 
     /// Whether a backup is still being filled.

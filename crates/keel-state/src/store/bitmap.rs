@@ -1,6 +1,7 @@
 //! One bit for each slot.
 
 use std::hash::{Hash, Hasher};
+use std::ops::Range;
 
 use keel_memory::{Flat, prefetch};
 
@@ -32,6 +33,11 @@ impl Bitmap {
     pub fn set(&mut self, bit: usize, value: bool) {
         let word = &mut self.words[bit / 64];
         *word = *word & !(1 << (bit % 64)) | u64::from(value) << (bit % 64);
+    }
+
+    /// The words that these bits are in.
+    pub fn words_of(&self, bits: Range<usize>) -> &[u64] {
+        &self.words[bits.start / 64..bits.end.div_ceil(64)]
     }
 
     /// The first bit at or after `from` that has `value`.

@@ -10,8 +10,12 @@ mod index;
 mod tests;
 mod timers;
 
+use std::ops::Range;
+
 use arrayvec::ArrayVec;
 use keel_memory::{Flat, prefetch};
+use twox_hash::XxHash3_64;
+use zerocopy::IntoBytes;
 
 pub(crate) use self::bitmap::Bitmap;
 use self::index::Index;
@@ -96,6 +100,12 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
 
     pub(crate) fn capacity(&self) -> usize {
         self.records.len()
+    }
+
+    /// The same on every node whose slots hold the same, the vacant ones included.
+    pub(crate) fn digest(&self, slots: Range<usize>) -> u64 {
+        let occupied = XxHash3_64::oneshot(self.occupied.words_of(slots.clone()).as_bytes());
+        XxHash3_64::oneshot_with_seed(occupied, self.records[slots].as_bytes())
     }
 
     pub(crate) fn vacancies(&self) -> usize {

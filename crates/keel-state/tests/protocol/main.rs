@@ -2,6 +2,7 @@
 
 mod bounds;
 mod commit;
+mod comparison;
 mod counting;
 mod expiry;
 mod new_backup;

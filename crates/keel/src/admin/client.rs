@@ -161,6 +161,35 @@ impl Client {
         (events, silent)
     }
 
+    /// Asks several nodes at once, and returns the answers by name. Those that `summary` found silent are not asked.
+    pub(crate) async fn ask_each<'a>(
+        &self,
+        summary: &Summary,
+        requests: impl IntoIterator<Item = (&'a str, Request)>,
+    ) -> BTreeMap<String, Response> {
+        let ask_one = |(name, request): (&str, Request)| {
+            summary.nodes.iter().find(|node| node.name == name && node.answered())?;
+            let address = self.members.iter().find(|node| node.name == name)?.address;
+            let (name, key) = (name.to_owned(), self.key.clone());
+            let asking = timeout(PATIENCE, async move {
+                let mut connection = Connection::connect(address, &key).await?;
+                // Only a short message may come first, and a probe can be as long as any packet.
+                connection.ask(&Request::Verify(Vec::new())).await?;
+                connection.ask(&request).await
+            });
+            Some(async move { Some((name, asking.await.ok()?.ok()?)) })
+        };
+        requests
+            .into_iter()
+            .filter_map(ask_one)
+            .collect::<JoinSet<_>>()
+            .join_all()
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
+    }
+
     /// `None` if it did not answer.
     fn owner(&self, summary: &Summary, shard: ShardId) -> Option<&Registration> {
         let name = summary.map[shard.index()].owner.as_ref()?;

@@ -7,8 +7,8 @@ use std::ops::RangeInclusive;
 use ipnet::Ipv4Net;
 use keel_cluster::{Health, Registration};
 use keel_etcd::Charter;
-use keel_functions::{BlockEvent, Flow, Protocol};
-use keel_state::{Entry, NodeId, Report, ShardId, Slot};
+use keel_functions::{BlockEvent, Explanation, Flow, Protocol};
+use keel_state::{Entry, Findings, NodeId, Pass, Report, ShardId, Side, Slot};
 use serde::{Deserialize, Serialize};
 
 /// A command's question.
@@ -25,6 +25,12 @@ pub enum Request {
         /// Which of them to list.
         filter: Filter,
     },
+    /// Have these shards, which the node owns, compared with their backups.
+    Verify(Vec<ShardId>),
+    /// What the node has found as a backup.
+    Findings,
+    /// What would happen to a packet.
+    Explain(Probe),
     /// All that the node has read from etcd.
     Recall,
     /// Another node wants a second copy of these events of the port-block log.
@@ -43,6 +49,10 @@ pub(crate) enum Response {
     Status(Box<NodeStatus>),
     /// `None` if the node does not own the shard.
     Flows(Option<FlowPage>),
+    /// The passes that have begun.
+    Verify(Vec<Pass>),
+    Findings(Vec<Findings>),
+    Explain(Box<Prospect>),
     Recall(Box<Recollection>),
     Stored(Result<(), String>),
     BlockEvents(Result<Vec<BlockEvent>, String>),
@@ -70,6 +80,8 @@ pub struct NodeStatus {
     pub log_backlog: usize,
     /// What keeps them there.
     pub log_troubles: Vec<String>,
+    /// The shards that it backs up and has found to differ from their owners.
+    pub differing: Vec<ShardId>,
     /// The shards that it has a copy of, each with its flows.
     pub shards: Vec<(Report, usize)>,
     /// Everything that it has counted since it started.
@@ -101,6 +113,27 @@ pub struct NodeView {
     pub etcd_is_behind: bool,
     /// The routers with which its BFD is down.
     pub routers_down: Vec<SocketAddrV4>,
+}
+
+/// A packet that is only asked about.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Probe {
+    /// From its IP header on.
+    pub packet: Vec<u8>,
+    /// `None` leaves it to the node.
+    pub side: Option<Side>,
+    /// It is the second half of a hairpin.
+    pub looped: bool,
+}
+
+/// What a node can say of a [`Probe`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Prospect {
+    pub side: Side,
+    /// `None` if it is dropped before it has one.
+    pub shard: Option<ShardId>,
+    /// `None` if this node does not serve that shard.
+    pub explanation: Option<Explanation>,
 }
 
 /// Some of a shard's flows.

@@ -17,8 +17,8 @@ use tokio::time::{sleep, timeout};
 pub use self::client::{Client, FoundFlow};
 pub(crate) use self::connection::Connection;
 use self::connection::Fault;
-pub use self::messages::{Filter, FlowPage, NodeStatus, NodeView, Request};
-pub(crate) use self::messages::{Recollection, Response};
+pub use self::messages::{Filter, FlowPage, NodeStatus, NodeView, Probe, Request};
+pub(crate) use self::messages::{Prospect, Recollection, Response};
 pub(crate) use self::recall::{Recall, Repairs, addresses_to_ask};
 pub use self::summary::{NodeSummary, ShardSummary, Summary};
 

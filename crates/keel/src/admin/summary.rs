@@ -206,6 +206,16 @@ impl Answers<'_> {
                 .count()
         };
 
+        for answer in self.answers {
+            let shards: Vec<_> = answer.differing.iter().map(ShardId::to_string).collect();
+            let (shards, node) = (shards.join(", "), &answer.view.me.name);
+            warn(
+                !shards.is_empty(),
+                format!(
+                    "the copies of shards {shards} on {node} differ from their owners'; run `keel verify`"
+                ),
+            );
+        }
         let up = self.answers.len();
         warn(
             up < 3,
@@ -310,6 +320,7 @@ mod tests {
                 room,
                 log_backlog: 0,
                 log_troubles: Vec::new(),
+                differing: Vec::new(),
                 shards: Vec::new(),
                 counters: BTreeMap::new(),
             };

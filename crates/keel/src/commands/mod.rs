@@ -1,10 +1,12 @@
 //! The operator's commands.
 
 mod drain;
+mod explain;
 mod flows;
 mod forget;
 mod restore_map;
 mod status;
+mod verify;
 mod who;
 
 use std::io::{self, Write};
@@ -12,10 +14,12 @@ use std::io::{self, Write};
 use anyhow::Result;
 
 pub use self::drain::Drain;
+pub use self::explain::Explain;
 pub use self::flows::Flows;
 pub use self::forget::Forget;
 pub use self::restore_map::RestoreMap;
 pub use self::status::Status;
+pub use self::verify::Verify;
 pub use self::who::Who;
 use crate::config::Config;
 

@@ -42,6 +42,7 @@ pub(super) fn cluster(cluster: &Cluster) -> Result<()> {
     within("cluster.copies", cluster.copies, 2..=3)?;
     within("cluster.mtu", cluster.mtu, 1200..=65_000)?;
     within("cluster.heartbeat_ms", cluster.heartbeat_ms, 1..=1000)?;
+    within("cluster.verify_slots_per_s", cluster.verify_slots_per_s, 0..=80_000)?;
     // One lost heartbeat must not be enough.
     within("cluster.failure_timeout_ms", cluster.failure_timeout_ms, 3 * cluster.heartbeat_ms..=60_000)?;
     within("cluster.hold_ms", cluster.hold_ms, 10..=900)

@@ -90,6 +90,9 @@ pub struct Cluster {
     /// The longest that a packet may wait.
     #[serde(default = "number::<_, 200>")]
     pub hold_ms: u64,
+    /// Slots a second that each worker has compared with their backups in the background.
+    #[serde(default = "number::<_, 10_000>")]
+    pub verify_slots_per_s: u32,
 }
 
 /// `[wire]`: how packets come and go.

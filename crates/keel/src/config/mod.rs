@@ -167,6 +167,7 @@ impl Config {
             workers: self.node.workers,
             message_bytes: (self.datagram_bytes() - keel_seal::OVERHEAD).min(LONGEST_BATCH),
             hold: Duration::from_millis(self.cluster.hold_ms),
+            verify_rate: self.cluster.verify_slots_per_s,
             ..keel_state::Settings::new(self.cluster.shards.into())
         }
     }

@@ -10,6 +10,7 @@
 //! | `bgp` (if configured) | tells BIRD which addresses to announce |
 //! | the main thread | etcd and the operator's commands, which may both take their time |
 
+mod checks;
 mod join;
 mod leave;
 mod mailbox;

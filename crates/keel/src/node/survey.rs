@@ -40,6 +40,9 @@ impl Responder for Survey {
             Request::Flows { shard, from, filter } => {
                 Response::Flows(self.flows(shard, from, &filter).await?)
             }
+            Request::Verify(shards) => Response::Verify(self.verify(shards).await?),
+            Request::Findings => Response::Findings(self.findings().await?),
+            Request::Explain(probe) => Response::Explain(Box::new(self.explain(probe).await?)),
             Request::Recall => Response::Recall(Box::new(self.recollection().await?)),
             Request::Store(entries) => {
                 Response::Stored(self.with_log(move |log| log.append(&entries)).await?)
@@ -83,6 +86,7 @@ impl Survey {
             room: self.spares.room(),
             log_backlog: 0,
             log_troubles: self.log_troubles.list(),
+            differing: self.differing().await?,
             shards: Vec::new(),
             counters: Default::default(),
         };

@@ -1,6 +1,7 @@
 //! A worker thread: an engine, its two sockets, and the loop that joins them.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,7 +13,7 @@ use keel_io::{Inbox, wait_readable};
 use keel_state::{
     Channel, Engine, Entry, Epoch, Member, NodeId, Output, Released, Report, ShardId, Tally, Time,
 };
-use tracing::warn;
+use tracing::{error, warn};
 
 use super::mailbox::{Mailbox, Sender};
 use super::pulse;
@@ -52,6 +53,8 @@ impl Progress {
     }
 }
 
+type Errand = Box<dyn FnOnce(&mut Engine<Middlebox>, Time) + Send>;
+
 pub(super) enum Command {
     Meet(Registration),
     Adopt(ShardId, Entry),
@@ -61,6 +64,8 @@ pub(super) enum Command {
     NextHops(Vec<NextHop>),
     /// These events of the port-block log have reached those sinks.
     Confirm(Vec<block_log::Entry>, Sinks),
+    /// Lets another thread use the engine between two rounds.
+    Drive(Errand),
     /// Lets another thread look at the worker between two rounds.
     Inspect(Box<dyn FnOnce(&Worker) + Send>),
 }
@@ -100,6 +105,13 @@ impl Output for Sockets {
 
     fn report(&mut self, shard: ShardId, report: &[u8]) {
         self.log.report(shard, report);
+    }
+
+    fn differs(&mut self, shard: ShardId, slots: RangeInclusive<u32>) {
+        let (first, last) = slots.into_inner();
+        error!(
+            "this copy of shard {shard} differs from its owner's in slots {first}-{last}; run `keel verify`"
+        );
     }
 }
 
@@ -239,6 +251,7 @@ impl Worker {
                         .transact(now, shard, |function, state| function.confirm(state, &event, sinks));
                 }
             }
+            Command::Drive(errand) => errand(&mut self.engine, now),
             Command::Inspect(look) => look(self),
         }
     }

@@ -1,0 +1,252 @@
+//! What would happen to a packet, and why. The verdict is that of the very code that packets go through.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use keel_packet::{Headers, ipv4};
+use keel_state::{Exit, Fate, NetworkFunction, Record, Side};
+use serde::{Deserialize, Serialize};
+use strum::EnumMessage;
+
+use super::{Middlebox, is_live};
+use crate::{DropReason, Flow, State, flow, mapping};
+
+/// One packet's prospects in its shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Explanation {
+    /// The live flow that it belongs to.
+    pub flow: Option<MatchedFlow>,
+    /// The `nat.filtering` that decides, for a packet from outside with no flow.
+    pub filtering: Option<FilteringVerdict>,
+    /// Present if the firewall is asked whether it may open a flow.
+    pub firewall: Option<FirewallVerdict>,
+    /// Present if its subscriber is known.
+    pub room: Option<Room>,
+    /// How it ends.
+    pub outcome: Outcome,
+}
+
+/// A flow, before the packet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MatchedFlow {
+    /// The subscriber's end.
+    pub inside: SocketAddrV4,
+    /// The same, as it is seen outside.
+    pub external: SocketAddrV4,
+    /// The far end.
+    pub remote: SocketAddrV4,
+    /// As `keel flows` names it.
+    pub state: String,
+    /// So far.
+    pub packets: u64,
+    /// Until its deadline.
+    pub expires_in_ms: u32,
+}
+
+/// What the NAT's filtering makes of a packet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FilteringVerdict {
+    /// The value of `nat.filtering`.
+    pub setting: String,
+    /// The endpoint whose mapping lets it in.
+    pub invited_by: Option<SocketAddrV4>,
+}
+
+/// What the firewall makes of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FirewallVerdict {
+    /// The place in `firewall.rules`, from 0, of the first rule that matches. With none, the default decides.
+    pub rule: Option<usize>,
+    /// Whether it may open a flow.
+    pub accepts: bool,
+}
+
+/// What a subscriber and its shard have left, before the packet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Room {
+    /// Whose it is.
+    pub subscriber: Ipv4Addr,
+    /// Its live flows.
+    pub flows: u32,
+    /// The most that it may have.
+    pub flow_limit: u32,
+    /// The blocks of ports that it holds.
+    pub blocks: usize,
+    /// Free blocks on its address, or in the whole shard if it has none yet. `None` without NAT.
+    pub free_blocks: Option<usize>,
+    /// Records that the shard's table can still take.
+    pub free_records: usize,
+}
+
+/// How a packet ends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// It goes on.
+    Forwarded {
+        /// The side that it leaves by.
+        side: Side,
+        /// Its source then.
+        source: SocketAddrV4,
+        /// Its destination then.
+        destination: SocketAddrV4,
+        /// Its source port is drawn at random, so the real packet's may be another.
+        port_is_drawn: bool,
+        /// It is for another subscriber, and comes in again from outside to be judged once more.
+        hairpin: bool,
+        /// More than one if it is fragmented.
+        pieces: usize,
+    },
+    /// It does not.
+    Dropped {
+        /// The counter that would rise.
+        counter: String,
+        /// What that means.
+        reason: String,
+        /// Its sender is told by an ICMP error, unless it has had too many.
+        icmp_error: bool,
+    },
+}
+
+impl From<DropReason> for Outcome {
+    fn from(reason: DropReason) -> Self {
+        Self::dropped(format!("drop_{}", <&str>::from(reason)), reason.get_documentation())
+    }
+}
+
+impl From<keel_state::Event> for Outcome {
+    fn from(event: keel_state::Event) -> Self {
+        Self::dropped(<&str>::from(event).to_owned(), event.get_documentation())
+    }
+}
+
+impl Outcome {
+    fn dropped(counter: String, reason: Option<&str>) -> Self {
+        Self::Dropped { counter, reason: reason.unwrap_or_default().to_owned(), icmp_error: false }
+    }
+}
+
+impl<T: Into<Outcome>> From<T> for Explanation {
+    fn from(outcome: T) -> Self {
+        Self { flow: None, filtering: None, firewall: None, room: None, outcome: outcome.into() }
+    }
+}
+
+impl Middlebox {
+    /// The side that a packet from this source would come from.
+    pub fn usual_side(&self, packet: &[u8]) -> Side {
+        let steered = ipv4::addresses(packet).map(|(source, _)| self.plan.steer(Side::Inside, source));
+        if matches!(steered, Ok(Ok(_))) { Side::Inside } else { Side::Outside }
+    }
+
+    /// Puts a whole TCP, UDP or echo packet through `state`, which must be [a rehearsal](keel_state::Engine::rehearse).
+    /// A `looped` packet is the second half of a hairpin. `seed` is for the port, if one is drawn.
+    pub fn explain(
+        &self,
+        state: &mut State<'_>,
+        side: Side,
+        looped: bool,
+        packet: &[u8],
+        seed: [u8; 32],
+    ) -> Explanation {
+        let class = if looped { self.classify_looped(side, packet) } else { self.classify(side, packet) };
+        let (class, headers) = match class.and_then(|class| Ok((class, Headers::parse(packet)?))) {
+            Ok(both) => both,
+            Err(reason) => return reason.into(),
+        };
+        let known =
+            state.find(flow::index_for(side), flow::key_for(side, &headers)).map(|slot| state.get(slot));
+        let live = known.filter(|flow| is_live(state, flow));
+        let nat = self.plan.nat.as_ref().filter(|_| self.plan.translates(side, &headers));
+        let filtering = nat.filter(|_| side == Side::Outside && live.is_none()).map(|nat| FilteringVerdict {
+            setting: <&str>::from(nat.filtering).to_owned(),
+            invited_by: mapping::inviter(state, nat.filtering, &headers),
+        });
+        let invited_by = filtering.as_ref().and_then(|filtering| filtering.invited_by);
+        let local = (side == Side::Inside || nat.is_none()).then(|| flow::local_and_remote(side, &headers).0);
+        let room =
+            live.map(|flow| flow.inside()).or(invited_by).or(local).map(|end| self.room(state, *end.ip()));
+        let is_mapped = nat.is_some_and(|nat| nat.shares_ports)
+            && mapping::external_of(state, headers.protocol(), headers.source).is_some();
+        let port_is_drawn = side == Side::Inside && nat.is_some() && known.is_none() && !is_mapped;
+
+        // A stand-in, so that this one's counters, allowances and random numbers stay as they are.
+        let mut stand_in = Self::new(self.plan.clone(), seed);
+        let (mut rewritten, found) = (packet.to_vec(), state.find(class.index, class.key));
+        let fate = stand_in.process(state, &class.parsed, found, &mut rewritten);
+
+        let is_stopped_sooner = {
+            use DropReason::*;
+            matches!(
+                fate,
+                Err(NoFlow | NotUnicast | SpoofedSource | BetweenSubscribers | MalformedTcpChecksum)
+            )
+        };
+        let firewall = self.plan.firewall.as_ref().filter(|_| live.is_none() && !is_stopped_sooner);
+        Explanation {
+            flow: live.map(|flow| matched(state, &flow)),
+            filtering,
+            firewall: firewall.map(|firewall| FirewallVerdict {
+                rule: firewall.first_match(side, &headers),
+                accepts: fate != Err(DropReason::Rule),
+            }),
+            room,
+            outcome: outcome(state, fate, &rewritten, port_is_drawn),
+        }
+    }
+
+    fn room(&self, state: &State<'_>, subscriber: Ipv4Addr) -> Room {
+        let occupancy = state.derived();
+        let (holding, free) = (occupancy.holding(subscriber), occupancy.ports().free_blocks());
+        let free_blocks = || match holding {
+            Some(holding) => free.count(holding.address()),
+            None => (0..occupancy.addresses().count()).map(|address| free.count(address)).sum(),
+        };
+        Room {
+            subscriber,
+            flows: occupancy.live_flows_of(subscriber),
+            flow_limit: self.plan.flow_limit,
+            blocks: holding.map_or(0, |holding| holding.blocks()),
+            free_blocks: self.plan.nat.is_some().then(free_blocks),
+            free_records: state.vacancies(),
+        }
+    }
+}
+
+fn matched(state: &State<'_>, flow: &Flow) -> MatchedFlow {
+    MatchedFlow {
+        inside: flow.inside(),
+        external: flow.external(),
+        remote: flow.remote(),
+        state: flow.state_name().to_owned(),
+        packets: flow.packets(),
+        expires_in_ms: flow.deadline().millis_since(state.now()).max(0) as u32,
+    }
+}
+
+fn outcome(
+    state: &State<'_>,
+    fate: Result<Fate, DropReason>,
+    rewritten: &[u8],
+    port_is_drawn: bool,
+) -> Outcome {
+    let mut exits: Vec<_> = state.emitted().filter(|&exit| exit != Exit::Report).collect();
+    match fate {
+        Ok(Fate::Leaves(side)) => exits.push(Exit::Wire(side)),
+        Ok(Fate::Taken) => {}
+        Err(reason) => {
+            let mut outcome = Outcome::from(reason);
+            if let Outcome::Dropped { icmp_error, .. } = &mut outcome {
+                *icmp_error = !exits.is_empty();
+            }
+            return outcome;
+        }
+    }
+    match (exits.first(), Headers::parse(rewritten)) {
+        (Some(&exit @ (Exit::Wire(side) | Exit::Loop(side))), Ok(Headers { source, destination, .. })) => {
+            let (hairpin, pieces) = (exit == Exit::Loop(side), exits.len());
+            Outcome::Forwarded { side, source, destination, port_is_drawn, hairpin, pieces }
+        }
+        // What a function emits is lost only for want of room.
+        _ => keel_state::Event::DropGateFull.into(),
+    }
+}

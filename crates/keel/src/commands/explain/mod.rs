@@ -1,0 +1,202 @@
+//! `keel explain`. The shard's owner rehearses the packet; this finds the owner and puts its answer into words.
+
+mod packet;
+
+use std::io::{self, Write};
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use keel_functions::{Explanation, Outcome, Protocol, Room};
+use keel_state::{ShardId, Side};
+use serde::Serialize;
+
+use self::packet::Packet;
+use crate::admin::{Client, Probe, Prospect, Request, Response, Summary};
+use crate::config::Config;
+
+/// Enough to sit out a failover.
+const ATTEMPTS: usize = 20;
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(100);
+
+/// The arguments of `keel explain`.
+#[derive(clap::Args)]
+pub struct Explain {
+    #[command(flatten)]
+    packet: Packet,
+    /// Where it comes from: inside or outside. By default it is inside if its source is a subscriber.
+    #[arg(long, value_parser = side)]
+    side: Option<Side>,
+    /// Print one JSON document.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Account {
+    protocol: Protocol,
+    source: SocketAddrV4,
+    destination: SocketAddrV4,
+    side: Side,
+    /// `None` if it is dropped by whichever node it comes to.
+    shard: Option<ShardId>,
+    owner: Option<String>,
+    backups: Vec<String>,
+    #[serde(flatten)]
+    explanation: Explanation,
+    /// The second half of a hairpin.
+    then: Option<Box<Account>>,
+}
+
+impl Explain {
+    /// Runs the command.
+    pub fn run(&self, config: &Config) -> Result<()> {
+        self.packet.build()?;
+        let account = super::block_on(async {
+            let client = Client::find(config).await?;
+            let mut account = ask_owner(&client, &self.packet, self.side, false).await?;
+            if let Outcome::Forwarded { side, source, destination, hairpin: true, .. } =
+                account.explanation.outcome
+            {
+                let mut packet = self.packet.clone();
+                (packet.source, packet.destination, packet.ttl) = (source, destination, packet.ttl - 1);
+                account.then = Some(Box::new(ask_owner(&client, &packet, Some(side), true).await?));
+            }
+            Ok(account)
+        })?;
+        let mut out = io::stdout().lock();
+        match self.json {
+            true => Ok(writeln!(out, "{}", serde_json::to_string_pretty(&account)?)?),
+            false => Ok(account.write(&mut out)?),
+        }
+    }
+}
+
+/// Any node can name the shard, and only its owner can say more.
+async fn ask_owner(client: &Client, packet: &Packet, side: Option<Side>, looped: bool) -> Result<Account> {
+    let probe = Probe { packet: packet.build()?, side, looped };
+    let mut shard: Option<ShardId> = None;
+    for _ in 0..ATTEMPTS {
+        let summary = client.summary().await;
+        let node = match shard {
+            Some(shard) => summary.map[shard.index()].owner.as_deref(),
+            None => summary.nodes.iter().find(|node| node.answered()).map(|node| node.name.as_str()),
+        };
+        let request = node.map(|node| (node, Request::Explain(probe.clone())));
+        match client.ask_each(&summary, request).await.pop_first() {
+            Some((node, Response::Explain(prospect)))
+                if shard.is_none() || prospect.explanation.is_some() =>
+            {
+                shard = prospect.shard;
+                if let Some(account) = Account::new(packet, *prospect, node, &summary) {
+                    return Ok(account);
+                }
+            }
+            _ => tokio::time::sleep(BETWEEN_ATTEMPTS).await,
+        }
+    }
+    match shard {
+        Some(shard) => bail!(
+            "the packet belongs to shard {shard}, and no node that answers serves it; see `keel status`"
+        ),
+        None => bail!("no node answers; see `keel status`"),
+    }
+}
+
+impl Account {
+    /// `None` unless `node` could explain the packet.
+    fn new(packet: &Packet, prospect: Prospect, node: String, summary: &Summary) -> Option<Self> {
+        let (&Packet { protocol, source, destination, .. }, Prospect { side, shard, explanation }) =
+            (packet, prospect);
+        let owner = shard.map(|_| node);
+        let backups = shard.map(|shard| summary.map[shard.index()].backups.clone()).unwrap_or_default();
+        Some(Self {
+            protocol,
+            source,
+            destination,
+            side,
+            shard,
+            owner,
+            backups,
+            explanation: explanation?,
+            then: None,
+        })
+    }
+
+    fn write(&self, out: &mut impl Write) -> io::Result<()> {
+        let Explanation { flow, filtering, firewall, room, outcome } = &self.explanation;
+        let mut line = |topic: &str, text: String| writeln!(out, "{topic:10} {text}");
+        line(
+            "packet",
+            format!("{} {} > {}, from {}", self.protocol, self.source, self.destination, name(self.side)),
+        )?;
+        if let Some((shard, owner)) = self.shard.zip(self.owner.as_ref()) {
+            line(
+                "shard",
+                format!("{shard}, owned by {owner} and backed up by {}", self.backups.join(" and ")),
+            )?;
+            let flow = flow.as_ref().map(|flow| {
+                let (ends, seconds) = (
+                    format!("{} as {} with {}", flow.inside, flow.external, flow.remote),
+                    flow.expires_in_ms / 1000,
+                );
+                format!("{ends}: {}, {} packets, expires in {seconds} s", flow.state, flow.packets)
+            });
+            line("flow", flow.unwrap_or("none matches".to_owned()))?;
+        }
+        if let Some(filtering) = filtering {
+            let verdict = filtering
+                .invited_by
+                .map_or("no mapping lets it in".to_owned(), |end| format!("the mapping of {end} lets it in"));
+            line("filtering", format!("{}: {verdict}", filtering.setting))?;
+        }
+        if let Some(firewall) = firewall {
+            let rule = firewall
+                .rule
+                .map_or("no rule matches, and the default".to_owned(), |at| format!("firewall.rules[{at}]"));
+            line("firewall", format!("{rule} {} it", if firewall.accepts { "accepts" } else { "drops" }))?;
+        }
+        if let Some(Room { subscriber, flows, flow_limit, blocks, free_blocks, free_records }) = room {
+            line("quota", format!("{subscriber} has {flows} of {flow_limit} flows"))?;
+            if let Some(free) = free_blocks {
+                let place = if *blocks == 0 { "in its shard" } else { "on its address" };
+                line("pool", format!("it holds {blocks} blocks of ports, and {free} are free {place}"))?;
+            }
+            line("table", format!("the shard has room for {free_records} more records"))?;
+        }
+        line("verdict", verdict(outcome))?;
+        let Some(second_half) = &self.then else { return Ok(()) };
+        writeln!(out)?;
+        second_half.write(out)
+    }
+}
+
+fn verdict(outcome: &Outcome) -> String {
+    let note = |applies: bool, words: &str| if applies { words.to_owned() } else { String::new() };
+    match outcome {
+        Outcome::Forwarded { side, source, destination, port_is_drawn, hairpin, pieces } => [
+            format!("forwarded {} as {source} > {destination}", name(*side)),
+            note(*pieces > 1, &format!(", in {pieces} fragments")),
+            note(*hairpin, ", and comes in again"),
+            note(*port_is_drawn, " (the source port is drawn at random)"),
+        ]
+        .concat(),
+        Outcome::Dropped { counter, reason, icmp_error } => {
+            format!(
+                "dropped, and counted in {counter}. {reason}{}",
+                note(*icmp_error, " Its sender gets an ICMP error.")
+            )
+        }
+    }
+}
+
+fn name(side: Side) -> &'static str {
+    if side == Side::Inside { "inside" } else { "outside" }
+}
+
+fn side(text: &str) -> Result<Side, &'static str> {
+    [Side::Inside, Side::Outside]
+        .into_iter()
+        .find(|&side| name(side) == text)
+        .ok_or("write inside or outside")
+}
