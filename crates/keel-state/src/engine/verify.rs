@@ -7,7 +7,7 @@ use crate::comparison::DIGEST_SLOTS;
 use crate::{Findings, NetworkFunction, Pass, ShardId, Time};
 
 /// Slots a second while an operator waits.
-const HURRIED_RATE: u32 = 2_000_000;
+const HURRIED_RATE: u32 = 500_000;
 /// In one step, so that no packet waits for more than some tens of microseconds.
 const DIGESTS_AT_ONCE: u64 = 16;
 /// A digest, in the unit that credit is kept in: slots a second, times nanoseconds.

@@ -86,7 +86,7 @@ fn a_pass_that_is_asked_for_covers_the_whole_table_and_only_complete_copies() {
     assert_eq!(findings(&story, 2).differing, []);
     let pass = story.0.engines[0].verify(SHARD).unwrap();
     assert!(!findings(&story, 2).compared.covers(&pass));
-    story.run(20);
+    story.run(50);
     assert!(findings(&story, 2).compared.covers(&pass));
     assert_eq!(findings(&story, 2).differing, [256..=511]);
 

@@ -42,6 +42,8 @@ struct Account {
     shard: Option<ShardId>,
     owner: Option<String>,
     backups: Vec<String>,
+    /// Nothing leaves the shard without these, whatever the outcome says (rule 1).
+    silent_backups: Vec<String>,
     #[serde(flatten)]
     explanation: Explanation,
     /// The second half of a hairpin.
@@ -110,6 +112,8 @@ impl Account {
             (packet, prospect);
         let owner = shard.map(|_| node);
         let backups = shard.map(|shard| summary.map[shard.index()].backups.clone()).unwrap_or_default();
+        let answered = |name: &String| summary.nodes.iter().any(|node| node.name == *name && node.answered());
+        let silent_backups = backups.iter().filter(|name| !answered(name)).cloned().collect();
         Some(Self {
             protocol,
             source,
@@ -118,6 +122,7 @@ impl Account {
             shard,
             owner,
             backups,
+            silent_backups,
             explanation: explanation?,
             then: None,
         })
@@ -165,6 +170,14 @@ impl Account {
             line("table", format!("the shard has room for {free_records} more records"))?;
         }
         line("verdict", verdict(outcome))?;
+        for backup in &self.silent_backups {
+            line(
+                "but",
+                format!(
+                    "{backup} does not answer, and nothing leaves this shard until it does or is replaced"
+                ),
+            )?;
+        }
         let Some(second_half) = &self.then else { return Ok(()) };
         writeln!(out)?;
         second_half.write(out)
