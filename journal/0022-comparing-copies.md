@@ -25,9 +25,12 @@ under load.
 | CPU | 0.14% | 0.25–0.29% | 0.42–0.47% | 9% for 3.7 s | 21% for 1 s |
 
 `keel verify` first ran at the last of these, which is too much to take from a worker under load.
+It also gave up if it began just as the node in its configuration died, and etcd could not answer either. The lab test
+found that in one run of six. It now tries for 10 s.
 
 The simulator runs the check in about half of its setups, and fails on any difference. The other half stay without,
-since digests keep a log moving that might otherwise be seen to stick. The model check runs without them.
+since digests keep a log moving that might otherwise be seen to stick. Three of the planted bugs are now first caught
+by a digest. The model check runs without them.
 
 ## Explaining a packet
 Calling the checks one by one would have been a second copy of their order, and a read-only mode in `Transaction` a

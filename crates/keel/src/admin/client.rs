@@ -24,6 +24,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// For one that none of them can.
 const ROUND: Duration = Duration::from_millis(100);
 
+/// For etcd to choose another leader.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(10);
+
 /// For a node to read a few files.
 const SEARCH_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -78,6 +81,17 @@ impl Client {
             }
         };
         Ok(Self { key: config.key.clone(), shards, members })
+    }
+
+    /// The same, but it sits out a failure that has taken both that node and etcd's leader.
+    pub async fn find_patiently(config: &Config) -> Result<Self> {
+        let give_up_at = Instant::now() + ELECTION_PATIENCE;
+        loop {
+            match Self::find(config).await {
+                Err(_) if Instant::now() < give_up_at => sleep(ROUND).await,
+                found => return found,
+            }
+        }
     }
 
     /// Asks every node how it is, and puts the answers together.

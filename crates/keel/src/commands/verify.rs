@@ -76,7 +76,7 @@ impl Verify {
 
     async fn compare(&self, config: &Config) -> Result<Verdict> {
         let began = Instant::now();
-        let mut client = Client::find(config).await?;
+        let mut client = Client::find_patiently(config).await?;
         let mut checks = Vec::new();
         loop {
             let summary = client.summary().await;

@@ -55,7 +55,7 @@ impl Explain {
     pub fn run(&self, config: &Config) -> Result<()> {
         self.packet.build()?;
         let account = super::block_on(async {
-            let client = Client::find(config).await?;
+            let client = Client::find_patiently(config).await?;
             let mut account = ask_owner(&client, &self.packet, self.side, false).await?;
             if let Outcome::Forwarded { side, source, destination, hairpin: true, .. } =
                 account.explanation.outcome
