@@ -58,14 +58,11 @@ fn first_address(
     subscriber: Ipv4Addr,
 ) -> Option<(usize, Ipv4Addr)> {
     let (home, free) = (occupancy.home_address(subscriber), occupancy.ports().free_blocks());
-    let founding = |place| (place, occupancy.address_at(nat, place));
-    let is_in_use = |&(_, address): &(usize, Ipv4Addr)| !nat.is_retired(address);
-    let usual = Some(founding(home)).filter(|_| !free.is_crowded(home)).filter(is_in_use);
-    usual.or_else(|| {
-        let added = nat.added_to(shard).iter().map(|&address| (occupancy.place_of(address), address));
-        let all = (0..occupancy.founding_addresses()).map(founding).chain(added);
-        all.filter(is_in_use).max_by_key(|&(place, _)| free.count(place))
-    })
+    let usual = (home, occupancy.address_at(nat, home));
+    if !free.is_crowded(home) && !nat.is_retired(usual.1) {
+        return Some(usual);
+    }
+    occupancy.places_in_use(nat, shard).max_by_key(|&(place, _)| free.count(place))
 }
 
 /// Rewrites a packet of `flow` that came from `side`.

@@ -1,5 +1,6 @@
 //! Where an engine's packets and messages go.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::{Event, Member, Released, Settings, ShardId, Tally, Time};
@@ -27,6 +28,9 @@ pub trait Output {
 
     /// Learns how long the oldest packet of a release had waited for its acknowledgement.
     fn committed_after(&mut self, _wait: Duration) {}
+
+    /// This backup's copy has come to differ from the owner's. Only a copy's first few differences are told.
+    fn differs(&mut self, _shard: ShardId, _slots: RangeInclusive<u32>) {}
 }
 
 /// What every step of the protocol needs to hand.

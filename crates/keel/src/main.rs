@@ -48,6 +48,10 @@ enum Command {
     Who(commands::Who),
     /// Show, and then make, a change of the whole cluster's rules, timeouts, quotas or pool.
     Apply(commands::Apply),
+    /// Compare every shard's owner with its backups, and fail if any differ. Traffic goes on meanwhile.
+    Verify(commands::Verify),
+    /// Say what would happen to a packet, and why. Nothing is sent or changed.
+    Explain(commands::Explain),
     /// Move every shard off a node, which then leaves the routes. No flow is lost.
     Drain(commands::Drain),
     /// Let a drained node have shards again.
@@ -74,6 +78,8 @@ fn main() -> ExitCode {
         Command::Flows(command) => command.run(&config),
         Command::Who(command) => command.run(&config),
         Command::Apply(command) => command.run(&config),
+        Command::Verify(command) => command.run(&config),
+        Command::Explain(command) => command.run(&config),
         Command::Drain(command) => command.drain(&config),
         Command::Undrain(command) => command.undrain(&config),
         Command::Forget(command) => command.run(&config),

@@ -112,6 +112,11 @@ impl Occupancy {
         self.ports.is_block_free(self.place_of(*external.ip()), external.port())
     }
 
+    /// What counts against a subscriber's quota.
+    pub(crate) fn live_flows_of(&self, subscriber: Ipv4Addr) -> u32 {
+        self.subscribers.get(subscriber).map_or(0, |known| known.live_flows)
+    }
+
     /// How many ports rest.
     pub(crate) fn resting(&self) -> usize {
         self.resting
@@ -130,6 +135,17 @@ impl Occupancy {
     #[inline]
     pub(crate) fn founding_addresses(&self) -> usize {
         (self.addresses.end - self.addresses.start) as usize
+    }
+
+    /// The shard's addresses that are not retired, each after its place.
+    pub(crate) fn places_in_use(
+        &self,
+        nat: &NatPlan,
+        shard: ShardId,
+    ) -> impl Iterator<Item = (usize, Ipv4Addr)> {
+        let founding = (0..self.founding_addresses()).map(|place| (place, self.address_at(nat, place)));
+        let added = nat.added_to(shard).iter().map(|&address| (self.place_of(address), address));
+        founding.chain(added).filter(|&(_, address)| !nat.is_retired(address))
     }
 
     /// The address in a place.

@@ -8,6 +8,7 @@ mod support;
 mod apply;
 mod bench;
 mod block_log;
+mod checking;
 mod conntrack;
 mod direct_steering;
 mod etcd_down;

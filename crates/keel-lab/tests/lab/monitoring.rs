@@ -13,8 +13,6 @@ use crate::support::promises::{expect_promises_kept, expect_service, start_load}
 
 const KILLED: usize = 0;
 const UNPLUGGED: usize = 3;
-/// An alert names it, but no node counts it yet.
-const NOT_YET_COUNTED: &str = "keel_verify_differences_total";
 
 #[test]
 fn each_alert_is_valid_tested_and_in_the_runbook() -> Result<()> {
@@ -88,7 +86,7 @@ fn check_pages(lab: &TestLab) -> Result<()> {
     // A rule that misspells a metric or a reason would never fire.
     let rules = fs::read_to_string(monitoring_file("alerts.yml"))?;
     let words = rules.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
-    for metric in words.filter(|word| word.starts_with("keel_") && *word != NOT_YET_COUNTED) {
+    for metric in words.filter(|word| word.starts_with("keel_")) {
         assert!([' ', '{'].iter().any(|end| page.contains(&format!("\n{metric}{end}"))), "no {metric}");
     }
     for reasons in rules.split("{reason=").skip(1).filter_map(|rest| rest.split('"').nth(1)) {

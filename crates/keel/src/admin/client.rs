@@ -24,6 +24,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// For one that none of them can.
 const ROUND: Duration = Duration::from_millis(100);
 
+/// For etcd to choose another leader.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(10);
+
 /// For a node to read a few files.
 const SEARCH_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -91,6 +94,17 @@ impl Client {
             }
         };
         Ok(Self { key: config.key.clone(), shards, members })
+    }
+
+    /// The same, but it sits out a failure that has taken both that node and etcd's leader.
+    pub async fn find_patiently(config: &Config) -> Result<Self> {
+        let give_up_at = Instant::now() + ELECTION_PATIENCE;
+        loop {
+            match Self::find(config).await {
+                Err(_) if Instant::now() < give_up_at => sleep(ROUND).await,
+                found => return found,
+            }
+        }
     }
 
     /// Asks every node how it is, and puts the answers together.
@@ -230,23 +244,43 @@ impl Client {
 
     /// The failures that the nodes remember, oldest first, and the nodes that could not be asked.
     pub async fn incidents(&self, summary: &Summary) -> (Vec<Incident>, Vec<String>) {
-        let recall = |node: &Registration| {
-            let answered = summary.nodes.iter().any(|it| it.name == node.name && it.answered());
-            let name = node.name.clone();
-            let asking = timeout(PATIENCE, ask(node.address, self.key.clone(), Request::History));
-            async move {
-                match if answered { asking.await.ok() } else { None } {
-                    Some(Ok(Response::History(seen))) => Ok((name, jiff::Timestamp::now(), seen)),
-                    _ => Err(name),
-                }
-            }
+        let names = || summary.nodes.iter().map(|node| node.name.as_str());
+        let answers = self.ask_each(summary, names().map(|name| (name, Request::History))).await;
+        let silent = names().filter(|&name| !answers.contains_key(name)).map(str::to_owned).collect();
+        let history = |(name, answer)| match answer {
+            Response::History(seen) => Some((name, jiff::Timestamp::now(), seen)),
+            _ => None,
         };
-        let (mut histories, mut silent) = (Vec::new(), Vec::new());
-        for history in self.members.iter().map(recall).collect::<JoinSet<_>>().join_all().await {
-            history.map_or_else(|node| silent.push(node), |history| histories.push(history));
-        }
-        silent.sort();
-        (Incident::gather(histories), silent)
+        (Incident::gather(answers.into_iter().filter_map(history).collect()), silent)
+    }
+
+    /// Asks several nodes at once, and returns the answers by name. Those that `summary` found silent are not asked.
+    pub(crate) async fn ask_each<'a>(
+        &self,
+        summary: &Summary,
+        requests: impl IntoIterator<Item = (&'a str, Request)>,
+    ) -> BTreeMap<String, Response> {
+        let ask_one = |(name, request): (&str, Request)| {
+            summary.nodes.iter().find(|node| node.name == name && node.answered())?;
+            let address = self.members.iter().find(|node| node.name == name)?.address;
+            let (name, key) = (name.to_owned(), self.key.clone());
+            let asking = timeout(PATIENCE, async move {
+                let mut connection = Connection::connect(address, &key).await?;
+                // Only a short message may come first, and a probe can be as long as any packet.
+                connection.ask(&Request::Verify(Vec::new())).await?;
+                connection.ask(&request).await
+            });
+            Some(async move { Some((name, asking.await.ok()?.ok()?)) })
+        };
+        requests
+            .into_iter()
+            .filter_map(ask_one)
+            .collect::<JoinSet<_>>()
+            .join_all()
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     /// `None` if it did not answer.

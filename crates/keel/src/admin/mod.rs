@@ -23,8 +23,8 @@ pub(crate) use self::connection::Connection;
 use self::connection::Fault;
 pub use self::incidents::{Incident, Outcome, Shards, Sighting, Steps, Witness};
 use self::lobby::Lobby;
-pub use self::messages::{Filter, FlowPage, NodeStatus, NodeView, Request};
-pub(crate) use self::messages::{Recollection, Response};
+pub use self::messages::{Filter, FlowPage, NodeStatus, NodeView, Probe, Request};
+pub(crate) use self::messages::{Prospect, Recollection, Response};
 pub(crate) use self::recall::{Recall, Repairs, addresses_to_ask};
 pub use self::summary::{NodeSummary, ShardSummary, Summary};
 

@@ -3,11 +3,13 @@
 mod apply;
 mod drain;
 mod events;
+mod explain;
 mod flows;
 mod forget;
 mod restore_map;
 mod status;
 mod top;
+mod verify;
 mod who;
 
 use std::io::{self, Write};
@@ -17,11 +19,13 @@ use anyhow::Result;
 pub use self::apply::Apply;
 pub use self::drain::Drain;
 pub use self::events::Events;
+pub use self::explain::Explain;
 pub use self::flows::Flows;
 pub use self::forget::Forget;
 pub use self::restore_map::RestoreMap;
 pub use self::status::Status;
 pub use self::top::Top;
+pub use self::verify::Verify;
 pub use self::who::Who;
 use crate::config::Config;
 

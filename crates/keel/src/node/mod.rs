@@ -11,6 +11,7 @@
 //! | `http` | metrics, health and readiness |
 //! | the main thread | etcd and the operator's commands, which may both take their time |
 
+mod checks;
 mod history;
 mod http;
 mod join;

@@ -46,6 +46,9 @@ impl Responder for Survey {
             }
             Request::Policy => Response::Policy(policy::text(self.plan.get().policy())),
             Request::History => Response::History(self.inspect_pulse(Pulse::history).await?),
+            Request::Verify(shards) => Response::Verify(self.verify(shards).await?),
+            Request::Findings => Response::Findings(self.findings().await?),
+            Request::Explain(probe) => Response::Explain(Box::new(self.explain(probe).await?)),
             Request::Recall => Response::Recall(Box::new(self.recollection().await?)),
             Request::Store(entries) => {
                 Response::Stored(self.with_log(move |log| log.append(&entries)).await?)
@@ -92,6 +95,7 @@ impl Survey {
             room: self.spares.room(),
             log_backlog: 0,
             log_troubles: self.log_troubles.list(),
+            differing: self.differing().await?,
             shards: Vec::new(),
             counters: Default::default(),
         };

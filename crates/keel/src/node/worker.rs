@@ -1,6 +1,7 @@
 //! A worker thread: an engine, its two sockets, and the loop that joins them.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,7 +15,7 @@ use keel_state::{
 };
 use prometheus::local::LocalHistogram;
 use tokio::sync::oneshot;
-use tracing::warn;
+use tracing::{error, warn};
 
 use super::mailbox::{Mailbox, Sender};
 use super::pulse;
@@ -54,6 +55,8 @@ impl Progress {
     }
 }
 
+type Errand = Box<dyn FnOnce(&mut Engine<Middlebox>, Time) + Send>;
+
 pub(super) enum Command {
     Meet(Registration),
     Adopt(ShardId, Entry),
@@ -66,6 +69,8 @@ pub(super) enum Command {
     End(ShardId, Vec<Flow>, oneshot::Sender<Option<Vec<Flow>>>),
     /// These events of the port-block log have reached those sinks.
     Confirm(Vec<block_log::Entry>, Sinks),
+    /// Lets another thread use the engine between two rounds.
+    Drive(Errand),
     /// Lets another thread look at the worker between two rounds.
     Inspect(Box<dyn FnOnce(&Worker) + Send>),
 }
@@ -111,6 +116,13 @@ impl Output for Sockets {
 
     fn committed_after(&mut self, wait: Duration) {
         self.commit_latency.observe(wait.as_secs_f64());
+    }
+
+    fn differs(&mut self, shard: ShardId, slots: RangeInclusive<u32>) {
+        let (first, last) = slots.into_inner();
+        error!(
+            "this copy of shard {shard} differs from its owner's in slots {first}-{last}; run `keel verify`"
+        );
     }
 }
 
@@ -272,6 +284,7 @@ impl Worker {
                         .transact(now, shard, |function, state| function.confirm(state, &event, sinks));
                 }
             }
+            Command::Drive(errand) => errand(&mut self.engine, now),
             Command::Inspect(look) => look(self),
         }
     }
