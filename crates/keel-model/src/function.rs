@@ -2,10 +2,10 @@
 //!
 //! A plain count would not do: two owners that disagree could both count to two.
 
+use keel_state::testing::Refused;
 use keel_state::{
-    Classified, Fate, Key, NetworkFunction, Reason, Record, ShardId, ShardTime, Side, Slot, Transaction,
+    Classified, Fate, Key, NetworkFunction, Record, ShardId, ShardTime, Side, Slot, Transaction,
 };
-use strum::{IntoStaticStr, VariantArray};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::SHARD;
@@ -69,18 +69,6 @@ impl Record for Flow {
     }
 }
 
-#[derive(Clone, Copy, IntoStaticStr, VariantArray)]
-pub enum Refused {
-    Malformed,
-    Full,
-}
-
-impl Reason for Refused {
-    fn index(self) -> usize {
-        self as usize
-    }
-}
-
 pub struct Marking;
 
 impl NetworkFunction for Marking {
@@ -108,10 +96,7 @@ impl NetworkFunction for Marking {
         let mut flow = found.map_or(Flow { id: packet.flow, trail: Trail(0) }, |slot| state.get(slot));
         if packet.mark != 0 {
             flow.trail.0 = flow.trail.0 * 10 + packet.mark;
-            match found {
-                Some(slot) => state.update(slot, &flow),
-                None => drop(state.insert(&flow).ok_or(Refused::Full)?),
-            }
+            state.put(found, &flow).ok_or(Refused::Full)?;
         }
         bytes.copy_from_slice(Packet { trail: flow.trail, ..*packet }.as_bytes());
         Ok(Fate::Leaves(Side::Outside))

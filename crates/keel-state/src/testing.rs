@@ -3,10 +3,27 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use strum::{IntoStaticStr, VariantArray};
+
 use crate::{
-    Cause, Channel, Engine, Entry, Epoch, Holder, Member, NetworkFunction, NodeId, Output, Released,
+    Cause, Channel, Engine, Entry, Epoch, Holder, Member, NetworkFunction, NodeId, Output, Reason, Released,
     Settings, ShardId, Side, Store, Stores, Time, Transaction,
 };
+
+/// Why a test's own network function drops a packet.
+#[derive(Clone, Copy, Debug, IntoStaticStr, VariantArray)]
+pub enum Refused {
+    /// It cannot be read.
+    Malformed,
+    /// There is no room for its record.
+    Full,
+}
+
+impl Reason for Refused {
+    fn index(self) -> usize {
+        self as usize
+    }
+}
 
 /// A message on its way.
 #[derive(Clone, Debug)]

@@ -85,4 +85,9 @@ impl<R: Record, D: Derived<R>> Transaction<'_, R, D> {
         self.changes.remove(slot);
         self.store.remove(slot);
     }
+
+    /// Replaces the record that was `found`. If none was, adds one, unless the table is full.
+    pub fn put(&mut self, found: Option<Slot>, record: &R) -> Option<Slot> {
+        found.inspect(|&slot| self.update(slot, record)).or_else(|| self.insert(record))
+    }
 }

@@ -5,12 +5,11 @@
 
 use std::time::Duration;
 
-use keel_state::testing::Network;
+use keel_state::testing::{Network, Refused};
 use keel_state::{
-    Classified, Fate, HashKey, Key, NetworkFunction, Reason, Record, Settings, ShardId, ShardTime, Side,
-    Slot, Store, Transaction,
+    Classified, Fate, HashKey, Key, NetworkFunction, Record, Settings, ShardId, ShardTime, Side, Slot, Store,
+    Transaction,
 };
-use strum::{IntoStaticStr, VariantArray};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 pub const NODES: usize = 3;
@@ -35,18 +34,6 @@ impl Record for Mark {
     }
 }
 
-#[derive(Clone, Copy, IntoStaticStr, VariantArray)]
-pub enum Refused {
-    Empty,
-    Full,
-}
-
-impl Reason for Refused {
-    fn index(self) -> usize {
-        self as usize
-    }
-}
-
 /// Remembers the first byte of each packet for a second.
 pub struct Marker {
     shards: u16,
@@ -59,11 +46,11 @@ impl NetworkFunction for Marker {
     type Drop = Refused;
 
     fn steer(&self, _: Side, packet: &[u8]) -> Result<ShardId, Refused> {
-        Ok(ShardId(u16::from(*packet.first().ok_or(Refused::Empty)?) % self.shards))
+        Ok(ShardId(u16::from(*packet.first().ok_or(Refused::Malformed)?) % self.shards))
     }
 
     fn classify(&self, _: Side, packet: &[u8]) -> Result<Classified<u8>, Refused> {
-        let &flow = packet.first().ok_or(Refused::Empty)?;
+        let &flow = packet.first().ok_or(Refused::Malformed)?;
         Ok(Classified { index: 0, key: Key(flow.into()), parsed: flow })
     }
 
@@ -75,10 +62,7 @@ impl NetworkFunction for Marker {
         _: &mut [u8],
     ) -> Result<Fate, Refused> {
         let mark = Mark { flow: flow.into(), deadline: state.now().after(Duration::from_secs(1)) };
-        match found {
-            Some(slot) => state.update(slot, &mark),
-            None => drop(state.insert(&mark).ok_or(Refused::Full)?),
-        }
+        state.put(found, &mark).ok_or(Refused::Full)?;
         Ok(Fate::Leaves(Side::Outside))
     }
 }

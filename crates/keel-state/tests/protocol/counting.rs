@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use keel_state::testing::{Network, entry};
+use keel_state::testing::{Network, Refused, entry};
 use keel_state::*;
-use strum::{IntoStaticStr, VariantArray};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 pub const SHARD: ShardId = ShardId(0);
@@ -27,17 +26,6 @@ impl Record for Count {
 
     fn deadline(&self) -> ShardTime {
         self.deadline
-    }
-}
-
-#[derive(Clone, Copy, IntoStaticStr, VariantArray)]
-pub enum Refused {
-    Full,
-}
-
-impl Reason for Refused {
-    fn index(self) -> usize {
-        self as usize
     }
 }
 
@@ -68,10 +56,8 @@ impl NetworkFunction for Counting {
     ) -> Result<Fate, Refused> {
         let packets = found.map_or(0, |slot| state.get(slot).packets) + u32::from(side == Side::Inside);
         let count = Count { flow, packets, deadline: state.now().after(IDLE) };
-        match found {
-            _ if side == Side::Outside => {}
-            Some(slot) => state.update(slot, &count),
-            None => drop(state.insert(&count).ok_or(Refused::Full)?),
+        if side == Side::Inside {
+            state.put(found, &count).ok_or(Refused::Full)?;
         }
         packet[4..].copy_from_slice(packets.as_bytes());
         Ok(Fate::Leaves(side.opposite()))
