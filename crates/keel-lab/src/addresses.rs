@@ -20,6 +20,8 @@ pub(crate) const HOST_LINK: Ipv4Net = network(169, 254, 0, 30);
 const OVERLAYS: Ipv4Net = network(203, 0, 113, 24);
 const FIRST_NODE_HOST: usize = 10;
 pub(crate) const VXLAN_PORT: u16 = 4789;
+/// The first for private use (RFC 6996). Nodes and routers share it.
+pub(crate) const AUTONOMOUS_SYSTEM: u32 = 64_512;
 
 /// One of the two bridges that every node is plugged into.
 #[derive(Clone, Copy, Debug)]
@@ -100,6 +102,11 @@ impl Side {
         host(self.overlay(), FIRST_NODE_HOST + node)
     }
 
+    /// The router's address inside the tunnel.
+    pub fn router(self) -> Ipv4Addr {
+        host(self.overlay(), 1)
+    }
+
     /// The addresses that are local to this side's host.
     pub fn hosts(self) -> Ipv4Net {
         match self {
@@ -121,6 +128,11 @@ pub fn router_tunnel(side: Side) -> SocketAddrV4 {
         Side::Outside => 2,
     };
     SocketAddrV4::new(host(Network::Wire.prefix(), index), VXLAN_PORT)
+}
+
+/// A router's address on the cluster network.
+pub(crate) fn control_address(side: Side) -> Ipv4Addr {
+    host(Network::Cluster.prefix(), 2 + side as usize)
 }
 
 /// The address `index` places into `prefix`.

@@ -16,8 +16,7 @@ pub mod bench;
 pub mod cluster;
 pub mod demo;
 mod lab;
-mod router;
-mod steering;
+mod overlay;
 pub mod system;
 pub mod traffic;
 

@@ -9,6 +9,7 @@
 
 mod findings;
 pub mod frame;
+mod histogram;
 mod lane;
 pub mod net;
 mod record;

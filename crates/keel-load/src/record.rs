@@ -1,12 +1,12 @@
 //! What the lanes saw. Records from any number of threads and machines merge into one.
 
 use std::collections::BTreeMap;
-use std::ops::AddAssign;
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{End, Packet, Reading, Sighting, Tag};
+use crate::histogram::Histogram;
 use crate::{MILLISECOND, Nanos, Side};
 
 /// Wrong answers. Any one of them fails a run, at any load.
@@ -24,50 +24,6 @@ pub struct Breaches {
     pub lost_flows: u64,
     /// Flows whose packet counter was below the packets delivered, or above the packets sent.
     pub counter_behind: u64,
-}
-
-/// Microseconds, to within 1%.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
-pub(crate) struct Histogram(hdrhistogram::Histogram<u64>);
-
-impl Default for Histogram {
-    fn default() -> Self {
-        Self(hdrhistogram::Histogram::new(2).expect("two digits are allowed"))
-    }
-}
-
-impl Histogram {
-    #[inline]
-    pub fn record(&mut self, micros: u32) {
-        self.0 += u64::from(micros);
-    }
-
-    pub fn millis_at(&self, quantile: f64) -> f64 {
-        self.0.value_at_quantile(quantile) as f64 / 1e3
-    }
-}
-
-impl AddAssign for Histogram {
-    fn add_assign(&mut self, other: Self) {
-        self.0 += other.0;
-    }
-}
-
-impl From<Histogram> for Vec<(u64, u64)> {
-    fn from(histogram: Histogram) -> Self {
-        histogram.0.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value())).collect()
-    }
-}
-
-impl From<Vec<(u64, u64)>> for Histogram {
-    fn from(counts: Vec<(u64, u64)>) -> Self {
-        let mut histogram = Self::default();
-        counts
-            .into_iter()
-            .for_each(|(value, count)| histogram.0.record_n(value, count).expect("it grows as needed"));
-        histogram
-    }
 }
 
 /// The packets that were due in one slice of the run. Hostile ones are not among them.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
+use std::num::NonZeroU16;
 use std::time::Duration;
 
 use keel_packet::tcp::Kind;
@@ -107,7 +108,7 @@ pub struct Balancer {
     /// Where new connections may go. Their answers must be routed back through the cluster.
     pub backends: Vec<SocketAddrV4>,
     /// Shards in the cluster.
-    pub shards: std::num::NonZeroU16,
+    pub shards: NonZeroU16,
 }
 
 impl Balancer {

@@ -130,7 +130,7 @@ fn build(
     spec.settings.push(format!("node.workers={workers}").parse()?);
     spec.settings.extend(options.settings.iter().cloned());
     let tunnel = router_tunnel(Side::Inside);
-    let routers = Side::ALL.map(|side| Router { side, tunnel, address: addresses::host(side.overlay(), 1) });
+    let routers = Side::ALL.map(|side| Router { side, tunnel, address: side.router() });
     let cluster = Cluster::create(site, &spec, &routers)?;
 
     let config = Config::load(&cluster.config_file(0))?;

@@ -15,8 +15,9 @@ use nix::sys::signal::Signal;
 
 use crate::addresses::{SERVERS, SUBSCRIBERS, Side, host};
 use crate::cluster::{Setting, Wire, xdp_port};
+use crate::lab::router;
 use crate::system::{Daemon, command, wait};
-use crate::{Lab, Spec, router};
+use crate::{Lab, Spec};
 
 const NODES: usize = 3;
 /// With its headers and its check sequence, this makes a frame of 64 bytes.
@@ -84,7 +85,7 @@ fn use_linux(lab: &Lab, spec: &Spec) -> Result<()> {
             let (address, length) = (side.node(node), side.overlay().prefix_len());
             namespace.ip(&format!("address add {address}/{length} dev {}", side.name()))?;
         }
-        namespace.ip(&format!("route add default via {}", router::identity(Side::Outside).address))?;
+        namespace.ip(&format!("route add default via {}", Side::Outside.router()))?;
         let rule = format!("oifname outside snat to {}", host(spec.pool, node));
         let table =
             format!("table ip nat {{\nchain out {{\ntype nat hook postrouting priority 100\n{rule}\n}}\n}}");

@@ -7,8 +7,7 @@ use anyhow::Result;
 use toml::{Table, toml};
 
 use super::{Cluster, node_name};
-use crate::addresses::{Network, Side};
-use crate::steering::{AUTONOMOUS_SYSTEM, control_address};
+use crate::addresses::{AUTONOMOUS_SYSTEM, Network, Side, control_address};
 use crate::system::Daemon;
 
 impl Cluster {

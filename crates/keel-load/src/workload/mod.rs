@@ -2,11 +2,14 @@
 #![expect(missing_docs, reason = "the fields are the file's keys, and are documented with the format")]
 
 mod check;
+mod kinds;
 
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
+
+pub use self::kinds::Kind;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -212,20 +215,6 @@ pub enum Direction {
     In,
 }
 
-/// One combination of class, count and ending.
-#[derive(Clone, Copy, Debug)]
-pub struct Kind<'a> {
-    pub class: &'a Class,
-    pub count: u32,
-    pub ending: Ending,
-    /// Of all new flows.
-    pub share: f64,
-    /// How long such a flow is in the table, at pace 1.
-    pub life_s: f64,
-    /// All that it sends.
-    pub packets: f64,
-}
-
 impl Workload {
     /// Reads and checks a file.
     pub fn load(path: &Path) -> Result<Self> {
@@ -241,27 +230,6 @@ impl Workload {
         Ok(workload)
     }
 
-    /// Every kind of flow that can occur.
-    pub fn kinds(&self) -> impl Iterator<Item = Kind<'_>> {
-        let counts =
-            self.classes.iter().flat_map(|class| class.packets.iter().map(move |&count| (class, count)));
-        let kinds = counts.flat_map(|(class, count)| {
-            let Endings { fin, rst, silence } =
-                if class.proto == Protocol::Udp { silence() } else { class.end };
-            [(Ending::Fin, fin), (Ending::Rst, rst), (Ending::Silence, silence)]
-                .map(|end| self.kind(class, count, end))
-        });
-        kinds.filter(|kind| kind.share > 0.0)
-    }
-
-    /// What the classes come to for one node, at load 1.
-    pub fn derive(&self) -> Derived {
-        let total = |of: fn(&Kind<'_>) -> f64| {
-            self.kinds().map(|kind| self.connections_per_s * kind.share * of(&kind)).sum()
-        };
-        Derived { packets_per_s: total(|kind| kind.packets), live_flows: total(|kind| kind.life_s) }
-    }
-
     /// The limits in force during `phase`.
     pub fn limits_in(&self, phase: &Phase) -> Limits {
         Limits {
@@ -271,34 +239,6 @@ impl Workload {
             outage_ms: phase.outage_ms.unwrap_or(self.limits.outage_ms),
             reordered: phase.reordered.unwrap_or(self.limits.reordered),
             reprotect_s: phase.reprotect_s.unwrap_or(self.limits.reprotect_s),
-        }
-    }
-
-    fn idle_s(&self, class: &Class) -> f64 {
-        if class.proto == Protocol::Tcp { self.timeouts.tcp_s } else { self.timeouts.udp_s }
-    }
-
-    fn kind<'a>(
-        &self,
-        class: &'a Class,
-        (count, weight): (u32, f64),
-        (ending, chance): (Ending, f64),
-    ) -> Kind<'a> {
-        let gap_s = class.gap_ms / 1e3;
-        let (closing, lingers_s) = match ending {
-            Ending::Fin => (3.0, gap_s + self.timeouts.tcp_transitory_s),
-            Ending::Rst => (1.0, gap_s + self.timeouts.tcp_transitory_s),
-            Ending::Silence => (0.0, self.idle_s(class)),
-        };
-        let opening = if class.proto == Protocol::Tcp { 3.0 } else { 1.0 };
-        let life_s = f64::from(count.div_ceil(class.train)) * gap_s + lingers_s;
-        Kind {
-            class,
-            count,
-            ending,
-            share: class.share * weight * chance,
-            life_s,
-            packets: opening + f64::from(count) + closing,
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::Ipv4Addr;
 
-use smoltcp::iface::{Config, Interface, SocketSet};
+use smoltcp::iface::{Config, Context, Interface, SocketSet};
 use smoltcp::phy::{self, Device, DeviceCapabilities, Medium};
 use smoltcp::socket::{AnySocket, tcp};
 use smoltcp::time::Instant;
@@ -28,7 +28,7 @@ impl Host {
     }
 
     /// Adds a socket, which `open` has listen or connect.
-    pub fn add_socket(&mut self, open: impl FnOnce(&mut tcp::Socket, &mut smoltcp::iface::Context)) {
+    pub fn add_socket(&mut self, open: impl FnOnce(&mut tcp::Socket, &mut Context)) {
         let buffer = || tcp::SocketBuffer::new(vec![0; WINDOW]);
         let mut socket = tcp::Socket::new(buffer(), buffer());
         open(&mut socket, self.interface.context());

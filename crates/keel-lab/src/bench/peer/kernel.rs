@@ -6,8 +6,9 @@ use anyhow::Result;
 use keel_load::Scenario;
 
 use super::other;
-use crate::addresses::{Network, SERVERS, SUBSCRIBERS, Side, host, mac, node_tunnel, router_tunnel};
+use crate::addresses::{Network, SERVERS, SUBSCRIBERS, Side, node_tunnel, router_tunnel};
 use crate::cluster::Switch;
+use crate::overlay::Overlay;
 use crate::system::{Namespace, command, run};
 
 /// The VXLAN, UDP, IP and Ethernet headers.
@@ -18,11 +19,6 @@ pub struct Kernel {
     pool: [Ipv4Addr; 2],
     timeouts: Vec<(String, u32)>,
     cpus: Vec<usize>,
-}
-
-/// The router's address inside a side's tunnel.
-pub fn router(side: Side) -> Ipv4Addr {
-    host(side.overlay(), 1)
 }
 
 impl Kernel {
@@ -42,8 +38,8 @@ impl Kernel {
         // A packet for the pool that matches no flow stays untranslated, and ends in the blackhole unanswered.
         namespace.ip(&format!(
             "route add {SUBSCRIBERS} via {}\nroute add {SERVERS} via {}\nroute add blackhole default",
-            router(Side::Inside),
-            router(Side::Outside),
+            Side::Inside.router(),
+            Side::Outside.router(),
         ))?;
         namespace.script("nft", &["-f", "-"], &self.rules())?;
         namespace.sysctl(&[
@@ -100,21 +96,9 @@ impl Kernel {
 /// Broadcasts go to both `tunnels`: the routers' and the other node's.
 fn add_tunnel(namespace: &Namespace, node: usize, side: Side, tunnels: [Ipv4Addr; 2]) -> Result<()> {
     let (name, address, tunnel) = (side.name(), side.node(node), node_tunnel(node));
-    namespace.ip(&format!(
-        "link add name {name} mtu {mtu} address {mac} type vxlan id {vni} local {local} dstport {port}
-         address add {address}/{length} dev {name}
-         link set dev {name} up",
-        mtu = Network::MTU - TUNNEL_BYTES,
-        mac = mac(address),
-        vni = side.vni(),
-        local = tunnel.ip(),
-        port = tunnel.port(),
-        length = side.overlay().prefix_len(),
-    ))?;
+    Overlay { name, side, mtu: Network::MTU - TUNNEL_BYTES, address, tunnel }.add(namespace, &tunnels)?;
     // A veth never finishes what offload leaves undone. And segments that GRO has merged would be counted as one.
-    namespace.run(command("ethtool").args(["--offload", name, "tx", "off", "gro", "off"]))?;
-    let flood = tunnels.map(|tunnel| format!("fdb append 00:00:00:00:00:00 dev {name} dst {tunnel}\n"));
-    namespace.script("bridge", &["-batch", "-"], &flood.concat()).map(drop)
+    namespace.run(command("ethtool").args(["--offload", name, "tx", "off", "gro", "off"])).map(drop)
 }
 
 /// conntrack takes whole seconds. They are rounded up, so that no flow ends early.

@@ -87,7 +87,7 @@ pub fn build(scenario: &Scenario, site: &Site, cores: &Cores) -> Result<(Box<dyn
     };
     let network = |side: Side| net::Network {
         vni: side.vni(),
-        address: kernel::router(side),
+        address: side.router(),
         next_hops: vec![virtual_address(side)],
     };
     let setup = Setup {

@@ -2,24 +2,17 @@
 //! and `keel steer` on the inside. Both go over the cluster network, and so work with any wire.
 
 use std::collections::BTreeMap;
-use std::net::Ipv4Addr;
 
 use anyhow::{Context, Result, ensure};
 use keel::config::Config;
 use keel_state::ShardId;
 
-use crate::addresses::{Network, SERVERS, SUBSCRIBERS, Side, host};
+use super::{Lab, router};
+use crate::addresses::{AUTONOMOUS_SYSTEM, Network, SERVERS, SUBSCRIBERS, Side, control_address, host};
 use crate::cluster::{Cluster, etcd, node_name};
 use crate::system::{Daemon, command, wait};
-use crate::{Lab, router};
 
-pub(crate) const AUTONOMOUS_SYSTEM: u32 = 64_512;
 const FIRST_TABLE: usize = 1000;
-
-/// A router's address on the cluster network.
-pub(crate) fn control_address(side: Side) -> Ipv4Addr {
-    host(Network::Cluster.prefix(), 2 + side as usize)
-}
 
 /// Plugs a router into the cluster network, and returns what its BIRD needs beyond ECMP.
 pub(crate) fn prepare_router(cluster: &Cluster, side: Side) -> Result<String> {

@@ -1,5 +1,8 @@
 //! The lab's second layer: a cluster with a Linux router and a Linux host on each side.
 
+pub(crate) mod router;
+mod steering;
+
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 use std::time::Duration;
 
@@ -7,7 +10,6 @@ use anyhow::{Context, Result, anyhow};
 
 use crate::addresses::Side;
 use crate::cluster::{Cluster, Spec, Status};
-use crate::router;
 use crate::system::wait::{self, Hopeless};
 use crate::system::{Namespace, Site, Teardown, require_tools};
 

@@ -1,30 +1,14 @@
 //! What goes wrong, when, and for how long.
 
+mod remedy;
+
 use keel_state::{Member, ShardId};
 use rand::prelude::*;
 
-use crate::etcd::Contents;
+pub use self::remedy::Remedy;
 use crate::network::Weather;
 use crate::world::{Event, World};
 use crate::{MILLISECOND, Nanos, SECOND, Situation};
-
-/// Undoes a fault.
-pub enum Remedy {
-    Restart(usize),
-    /// The operator declares a dead node gone. It is started again later all the same.
-    Forget(usize),
-    /// Links to mend, and nodes that can reach etcd again.
-    Mend(Vec<(usize, usize)>, Vec<usize>),
-    /// Cuts a node off this many more times, with pauses between.
-    Flap(usize, u32),
-    Calm,
-    EtcdUp,
-    EtcdQuick,
-    /// The operator puts back the map that the nodes have.
-    RestoreMap(Contents),
-    /// For a fault that ends by itself.
-    Nothing,
-}
 
 pub struct Faults {
     /// No fault begins after this.
@@ -122,52 +106,6 @@ impl World {
                 node,
                 if on_release { Situation::PauseAfterRelease } else { Situation::PauseAfterAcknowledgement },
             );
-        }
-    }
-
-    pub fn remedy(&mut self, remedy: Remedy) {
-        self.faults.pending -= 1;
-        match remedy {
-            Remedy::Restart(node) => self.start(node),
-            Remedy::Forget(node) => {
-                let registration = self.etcd.contents.registrations[node]
-                    .clone()
-                    .filter(|_| self.nodes[node].process.is_none() && self.etcd.down == 0);
-                if let Some(registration) = registration {
-                    self.reach(Situation::DeclaredGone, node);
-                    self.register(keel_cluster::Registration { gone: true, ..registration });
-                }
-            }
-            Remedy::Mend(links, nodes) => {
-                self.note(format!("{} links are mended", links.len()));
-                links.iter().for_each(|link| remove_one(&mut self.network.cuts, link));
-                nodes.iter().for_each(|node| remove_one(&mut self.etcd.cut_off, node));
-            }
-            Remedy::Flap(node, times) => {
-                let (down, up) = (
-                    self.spread(20 * MILLISECOND, 200 * MILLISECOND),
-                    self.spread(10 * MILLISECOND, 200 * MILLISECOND),
-                );
-                self.partition(&[node], [true; 2], true, down);
-                if times > 0 {
-                    self.later(down + up, Remedy::Flap(node, times - 1));
-                }
-            }
-            Remedy::Calm => _ = self.network.storms.remove(0),
-            Remedy::EtcdUp => self.etcd.down -= 1,
-            Remedy::EtcdQuick => self.etcd.slow -= 1,
-            Remedy::RestoreMap(contents) => {
-                let refused = self
-                    .nodes
-                    .iter()
-                    .flat_map(|node| &node.process)
-                    .any(|process| process.control.store_is_behind());
-                self.coverage.add(Situation::OlderMapRefused, refused.into());
-                self.note("the map is put back".to_owned());
-                (self.etcd.contents, self.faults.restoring) = (contents, false);
-                self.etcd.drop_connections();
-            }
-            Remedy::Nothing => self.faults.trap = None,
         }
     }
 
@@ -367,13 +305,4 @@ impl World {
         self.coverage.reach(situation);
         self.note(format!("{situation:?}: {detail:?}"));
     }
-
-    fn later(&mut self, delay: Nanos, remedy: Remedy) {
-        self.faults.pending += 1;
-        self.schedule(delay, Event::Remedy(remedy));
-    }
-}
-
-fn remove_one<T: PartialEq>(list: &mut Vec<T>, item: &T) {
-    list.remove(list.iter().position(|listed| listed == item).expect("its fault put it there"));
 }

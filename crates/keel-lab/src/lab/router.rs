@@ -1,17 +1,17 @@
 //! One side's router and the host behind it: the kernel's VXLAN and ECMP, with BIRD watching each node by BFD.
 
-use std::fmt::Write;
 use std::fs;
 
 use anyhow::{Result, ensure};
 
-use crate::addresses::{HOST_LINK, Network, Side, host, mac, router_tunnel};
+use crate::addresses::{HOST_LINK, Network, Side, host, router_tunnel};
 use crate::cluster::{Cluster, Router, Wire};
+use crate::overlay::Overlay;
 use crate::system::{Namespace, Site, command};
 
 /// How the nodes know this side's router.
 pub(crate) fn identity(side: Side) -> Router {
-    Router { side, tunnel: router_tunnel(side), address: host(side.overlay(), 1) }
+    Router { side, tunnel: router_tunnel(side), address: side.router() }
 }
 
 pub(crate) fn namespace(site: &Site, side: Side) -> Namespace {
@@ -61,24 +61,10 @@ fn add_tunnel(cluster: &Cluster, router: &Namespace, side: Side) -> Result<()> {
     if cluster.wire() == Wire::Xdp {
         return cluster.plug_router(router, side, address);
     }
-    router.ip(&format!(
-        "link add name overlay mtu 1500 address {mac} type vxlan id {vni} local {local} dstport {port}
-         address add {address}/{length} dev overlay
-         link set dev overlay up",
-        mac = mac(address),
-        vni = side.vni(),
-        local = tunnel.ip(),
-        port = tunnel.port(),
-        length = side.overlay().prefix_len(),
-    ))?;
+    Overlay { name: "overlay", side, mtu: 1500, address, tunnel }.add(router, &nodes)?;
     // A veth never finishes what offload leaves undone, so a node's socket would otherwise get frames of
     // up to 64 KB with incomplete checksums, which no real wire carries.
-    router.run(command("ethtool").args(["--offload", "overlay", "tx", "off"]))?;
-    let mut flood = String::new();
-    for node in nodes {
-        writeln!(flood, "fdb append 00:00:00:00:00:00 dev overlay dst {node}")?;
-    }
-    router.script("bridge", &["-batch", "-"], &flood).map(drop)
+    router.run(command("ethtool").args(["--offload", "overlay", "tx", "off"])).map(drop)
 }
 
 /// All that is not local to the host goes to the cluster. On the outside that is more than the pool, so
@@ -118,8 +104,8 @@ protocol bfd {{
 }}
 protocol static {{ ipv4; route 0.0.0.0/0{next_hops}; }}
 {steering}"#,
-        id = identity(side).address,
-        steering = crate::steering::prepare_router(cluster, side)?,
+        id = side.router(),
+        steering = super::steering::prepare_router(cluster, side)?,
     );
     let site = cluster.site();
     let [config_file, socket] = ["conf", "socket"].map(|kind| site.path(&format!("{}.{kind}", role(side))));

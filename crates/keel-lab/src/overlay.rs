@@ -1,0 +1,37 @@
+//! The kernel's own end of a side's VXLAN tunnel, for the routers and for the peer's nodes.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use anyhow::Result;
+
+use crate::addresses::{Side, mac};
+use crate::system::Namespace;
+
+pub(crate) struct Overlay<'a> {
+    pub name: &'a str,
+    pub side: Side,
+    pub mtu: u32,
+    /// Inside the tunnel.
+    pub address: Ipv4Addr,
+    /// Where it receives VXLAN.
+    pub tunnel: SocketAddrV4,
+}
+
+impl Overlay<'_> {
+    /// Makes the interface. Its broadcasts go to all the `others`.
+    pub fn add(&self, namespace: &Namespace, others: &[Ipv4Addr]) -> Result<()> {
+        let &Self { name, side, mtu, address, tunnel } = self;
+        namespace.ip(&format!(
+            "link add name {name} mtu {mtu} address {mac} type vxlan id {vni} local {local} dstport {port}
+             address add {address}/{length} dev {name}
+             link set dev {name} up",
+            mac = mac(address),
+            vni = side.vni(),
+            local = tunnel.ip(),
+            port = tunnel.port(),
+            length = side.overlay().prefix_len(),
+        ))?;
+        let flood = |other| format!("fdb append 00:00:00:00:00:00 dev {name} dst {other}\n");
+        namespace.script("bridge", &["-batch", "-"], &others.iter().map(flood).collect::<String>()).map(drop)
+    }
+}

@@ -1,0 +1,239 @@
+//! A server: its clock, and the threads of the process that runs on it.
+//!
+//! `pulse` and `worker` do what `keel`'s threads of those names do with their sockets and mailboxes, except that any
+//! thread can be held up between any two steps.
+
+mod pulse;
+mod worker;
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use keel_cluster::{Control, Placement, Registration};
+use keel_functions::{BlockEvent, DropReason, Flow, Occupancy, Sinks};
+use keel_state::{
+    Channel, Entry, Epoch, Event as Counted, Member, NodeId, Report, ShardId, Side, Standing, Store, Time,
+};
+use rand::prelude::*;
+
+use self::worker::Worker;
+use crate::etcd::News;
+use crate::spy::Notebook;
+use crate::world::{Event, World};
+use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND, Situation, Verdict};
+
+#[derive(Clone)]
+pub enum Input {
+    /// The deadline that the thread asked to be woken at.
+    Timer(Nanos),
+    Heartbeat(Member, Vec<u8>),
+    Etcd(News),
+    Report(Report),
+    Placement(Placement),
+    Packet(Side, Vec<u8>),
+    Datagram {
+        from: Member,
+        channel: Channel,
+        bytes: Vec<u8>,
+        sent_at: Nanos,
+    },
+    Adopt(ShardId, Entry),
+    Stop(ShardId, Epoch),
+    Abandon(ShardId, Epoch),
+    Detour(Vec<(NodeId, Member)>),
+    /// An event of the port-block log has reached these sinks.
+    Confirm(ShardId, BlockEvent, Sinks),
+    /// The end of a worker's round.
+    Flush,
+    /// A released packet reaches the wire.
+    Emit(Side, Vec<u8>),
+}
+
+pub struct Node {
+    /// The clock reads `offset` plus true time, fast or slow by `drift` parts in a million.
+    pub offset: Nanos,
+    drift: i64,
+    starts: u64,
+    pub process: Option<Process>,
+}
+
+#[derive(Default)]
+pub struct Thread {
+    pub paused: std::ops::Range<Nanos>,
+    timer: Option<Nanos>,
+    /// When all that was put in its mailbox so far will have been read.
+    mail_by: Nanos,
+}
+
+pub struct Process {
+    pub member: Member,
+    pub control: Control,
+    pub thread: Thread,
+    pub workers: Vec<Worker>,
+    notebook: Notebook,
+    asked_etcd_at: Nanos,
+}
+
+impl Node {
+    pub fn new(random: &mut impl Rng) -> Self {
+        Self {
+            offset: random.random_range(1000..1_000_000) * SECOND,
+            drift: random.random_range(-500..=500),
+            starts: 0,
+            process: None,
+        }
+    }
+
+    fn clock(&self, now: Nanos) -> Time {
+        Time::from_nanos((self.offset + now).strict_add_signed(now as i64 * self.drift / 1_000_000))
+    }
+}
+
+impl Process {
+    pub fn standing(&self, shard: ShardId) -> Option<Report> {
+        self.workers[shard.worker(self.workers.len())].engine.standings().find(|report| report.shard == shard)
+    }
+
+    pub fn store(&self, shard: ShardId) -> Option<&Store<Flow, Occupancy>> {
+        self.workers[shard.worker(self.workers.len())].engine.store(shard)
+    }
+
+    fn thread(&mut self, worker: Option<usize>) -> &mut Thread {
+        worker.map_or(&mut self.thread, |worker| &mut self.workers[worker].thread)
+    }
+}
+
+impl World {
+    pub fn process(&self, member: Member) -> Option<&Process> {
+        self.nodes[member.node.index()]
+            .process
+            .as_ref()
+            .filter(|process| process.member.incarnation == member.incarnation)
+    }
+
+    /// How many of an entry's holders really have a complete copy under it.
+    pub fn complete_copies(&self, shard: ShardId, entry: &Entry) -> usize {
+        let complete = |report: Report, since| {
+            report.epoch >= since && matches!(report.standing, Standing::Complete | Standing::Owner { .. })
+        };
+        let standing = |member| self.process(member)?.standing(shard);
+        entry
+            .holders()
+            .filter(|holder| standing(holder.member).is_some_and(|report| complete(report, holder.since)))
+            .count()
+    }
+
+    /// Starts a process, as soon as it can register.
+    pub fn start(&mut self, node: usize) {
+        if self.nodes[node].process.is_some() {
+            return;
+        }
+        // A real node refuses to start while etcd is behind the nodes that run.
+        if !self.etcd.serves(NodeId(node as u16)) || self.faults.is_restoring() {
+            return self.schedule(50 * MILLISECOND, Event::Start(node));
+        }
+        self.note(format!("{node} starts"));
+        self.nodes[node].starts += 1;
+        let member = Member { node: NodeId(node as u16), incarnation: self.nodes[node].starts };
+        let (workers, notebook) = (self.random.random_range(1..=2), Notebook::default());
+        let address = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
+        let me = Registration {
+            zone: self.setup.zones.map(|zones| (node % zones).to_string()),
+            ..Registration::new(member, &node.to_string(), address, workers)
+        };
+        let workers =
+            (0..workers).map(|worker| self.new_worker(member, worker, workers, &notebook)).collect();
+        let control = Control::new(&me, self.setup.control, self.nodes[node].clock(self.now));
+        self.nodes[node].process =
+            Some(Process { member, control, thread: Thread::default(), workers, notebook, asked_etcd_at: 0 });
+        self.register(me);
+        self.wake_at(member, None, Time::default());
+    }
+
+    /// Ends a process, and keeps count of what it had counted.
+    pub fn end(&mut self, node: usize) {
+        let Some(process) = self.nodes[node].process.take() else { return };
+        for shard in (0..self.setup.control.shards as u16).map(ShardId) {
+            match &mut self.mixed {
+                Some(mixed) => mixed.copies.look_at(&process, shard, None),
+                None => self.judge.look_at(&process, shard, None),
+            }
+        }
+        for engine in process.workers.iter().map(|worker| &worker.engine) {
+            for (event, situation) in [
+                (Counted::HandoversOverdue, Situation::HandoverOverdue),
+                (Counted::BatchesCaughtUp, Situation::NewOwnerCaughtUp),
+                (Counted::MessagesFenced, Situation::MessageFenced),
+                (Counted::BatchesResent, Situation::BatchResent),
+                (Counted::BatchesOutOfOrder, Situation::BatchOutOfOrder),
+                (Counted::DropStale, Situation::StalePacketDropped),
+                (Counted::DropGateFull, Situation::GateFull),
+                (Counted::DropLogFull, Situation::LogFull),
+                (Counted::DropShardResting, Situation::ClosedWhileResting),
+                (Counted::RecordsExpired, Situation::FlowExpired),
+            ] {
+                self.coverage.add(situation, engine.events().get(event));
+            }
+            for (reason, situation) in [
+                (DropReason::PoolFull, Situation::PoolFull),
+                (DropReason::Quota, Situation::QuotaReached),
+                (DropReason::TableFull, Situation::TableFull),
+            ] {
+                self.coverage.add(situation, engine.drops().get(reason));
+            }
+            assert_eq!(
+                engine.events().get(Counted::MessagesMalformed),
+                0,
+                "one node could not make sense of another"
+            );
+        }
+    }
+
+    pub fn deliver(&mut self, member: Member, worker: Option<usize>, input: Input) -> Verdict {
+        let now = self.now;
+        if self.process(member).is_none() {
+            return Ok(());
+        }
+        let thread = self.running(member).thread(worker);
+        if thread.paused.contains(&now) {
+            let left = thread.paused.end - now;
+            self.schedule(left, Event::Input(member, worker, input));
+            return Ok(());
+        }
+        if let Input::Timer(at) = input
+            && thread.timer.take_if(|timer| *timer == at).is_none()
+        {
+            return Ok(());
+        }
+        match worker {
+            Some(worker) => self.work(member, worker, input),
+            None => {
+                self.pulse(member, input);
+                Ok(())
+            }
+        }
+    }
+
+    fn running(&mut self, member: Member) -> &mut Process {
+        self.nodes[member.node.index()].process.as_mut().expect("its input has just been delivered")
+    }
+
+    /// From one thread to another: in order, and never lost.
+    fn post(&mut self, member: Member, worker: Option<usize>, input: Input) {
+        let at = self.now + self.spread(5 * MICROSECOND, 2 * MILLISECOND);
+        let thread = self.running(member).thread(worker);
+        // Letters that wait out a pause are queued again behind whatever is due when it ends.
+        thread.mail_by = at.max(thread.mail_by).max(thread.paused.end + 1);
+        let at = thread.mail_by;
+        self.schedule(at - self.now, Event::Input(member, worker, input));
+    }
+
+    fn wake_at(&mut self, member: Member, worker: Option<usize>, deadline: Time) {
+        let wait = deadline.since(self.nodes[member.node.index()].clock(self.now)).as_nanos() as Nanos;
+        let at = self.now + wait + wait / 1000 + 10 * MICROSECOND;
+        let thread = self.running(member).thread(worker);
+        if thread.timer.is_none_or(|timer| at + 20 * MICROSECOND < timer) {
+            thread.timer = Some(at);
+            self.schedule(at - self.now, Event::Input(member, worker, Input::Timer(at)));
+        }
+    }
+}

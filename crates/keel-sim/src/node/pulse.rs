@@ -1,0 +1,86 @@
+//! The thread that runs a node's `Control`, and carries out what it decides.
+
+use keel_cluster::{Action, Placement};
+use keel_state::{Member, ShardId};
+
+use super::{Input, Worker};
+use crate::etcd::{News, Request};
+use crate::world::{Event, World};
+use crate::{MILLISECOND, Nanos, Situation};
+
+/// As in the real node.
+const STUCK: Nanos = 250 * MILLISECOND;
+const RECONNECT: Nanos = 200 * MILLISECOND;
+
+impl World {
+    pub(super) fn pulse(&mut self, member: Member, input: Input) {
+        let (true_now, now) = (self.now, self.nodes[member.node.index()].clock(self.now));
+        let process = self.running(member);
+        let (control, from_peer) = (&mut process.control, matches!(input, Input::Heartbeat(..)));
+        match input {
+            Input::Heartbeat(from, bytes) => assert!(control.handle_heartbeat(now, from, &bytes)),
+            Input::Placement(placement) => control.handle_placement(now, placement),
+            Input::Report(report) => control.handle_report(now, report),
+            Input::Etcd(News::Registered(node)) => _ = control.handle_registration(now, &node),
+            Input::Etcd(News::Entries(entries)) => {
+                entries.iter().for_each(|(shard, entry)| control.handle_entry(now, *shard, entry))
+            }
+            Input::Etcd(News::Whole(asked_at, contents)) => {
+                contents
+                    .registrations
+                    .iter()
+                    .flatten()
+                    .for_each(|node| _ = control.handle_registration(now, node));
+                let entries =
+                    (0..).zip(contents.entries).filter_map(|(shard, entry)| Some((ShardId(shard), entry?)));
+                control.handle_snapshot(now, asked_at, &entries.collect::<Vec<_>>());
+            }
+            _ => {}
+        }
+        let stuck = |worker: &Worker| {
+            (worker.thread.paused.start + STUCK..worker.thread.paused.end).contains(&true_now)
+        };
+        process.control.tick(now, !process.workers.iter().any(stuck));
+        while let Some(action) = self.running(member).control.poll_action() {
+            self.coverage.add(
+                Situation::EntryLearntFromPeer,
+                (from_peer && matches!(action, Action::Adopt(..))).into(),
+            );
+            self.carry_out(member, action);
+        }
+        if !self.etcd.is_watched_by(member) && true_now >= self.running(member).asked_etcd_at {
+            self.running(member).asked_etcd_at = true_now + RECONNECT;
+            self.ask_etcd(Request::Follow(member, now));
+        }
+        let deadline = self.running(member).control.deadline();
+        self.wake_at(member, None, deadline);
+    }
+
+    fn carry_out(&mut self, member: Member, action: Action) {
+        let workers = self.running(member).workers.len();
+        let (input, only) = match action {
+            Action::Send(to, bytes) => {
+                return self.transmit(member, to, None, Input::Heartbeat(member, bytes));
+            }
+            Action::Provide(_) => return,
+            Action::Place(layout) => {
+                if *self.placement.layout() != layout {
+                    self.placement = Placement::new(layout, self.setup.control.shards);
+                }
+                let (delay, answer) = (self.spread(MILLISECOND, 100 * MILLISECOND), self.placement.clone());
+                return self.schedule(delay, Event::Input(member, None, Input::Placement(answer)));
+            }
+            Action::Propose(proposal) => return self.ask_etcd(Request::Propose(member, proposal)),
+            Action::Adopt(shard, entry) => (Input::Adopt(shard, entry), None),
+            Action::Stop(shard, epoch) => (Input::Stop(shard, epoch), Some(shard.worker(workers))),
+            Action::Abandon(shard, epoch) => (Input::Abandon(shard, epoch), Some(shard.worker(workers))),
+            Action::Detour(detours) => {
+                self.coverage.add(Situation::DetourUsed, detours.len() as u64);
+                (Input::Detour(detours), None)
+            }
+        };
+        for worker in (0..workers).filter(|&worker| only.is_none_or(|only| only == worker)) {
+            self.post(member, Some(worker), input.clone());
+        }
+    }
+}
