@@ -29,6 +29,8 @@ fn every_connection_survives_a_kill_at_any_moment() {
     for millis in 7..60 {
         let mut rig = killed_after(millis);
         rig.take_over();
+        // One for each shard. They change the load, so that a choice which was lost is not made again by luck.
+        (0..3).for_each(|_| rig.connect());
         assert_eq!(rig.stragglers(|client| client.has_its_echo()), NONE, "killed at {millis} ms");
         rig.clients.iter_mut().for_each(|client| client.socket().close());
         let closed = rig.stragglers(|client| client.socket().state() == State::TimeWait);
