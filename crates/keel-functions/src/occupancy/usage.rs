@@ -1,11 +1,14 @@
 //! How full a shard is, for the operator.
 
+use keel_state::ShardId;
+
 use super::Occupancy;
+use crate::Plan;
 
 /// How much of its limits one shard uses.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
-    /// Blocks of ports that its addresses have.
+    /// Blocks of ports that its addresses have, other than the retired ones.
     pub blocks: usize,
     /// Those that belong to a subscriber.
     pub blocks_taken: usize,
@@ -17,11 +20,11 @@ pub struct Usage {
 
 impl Occupancy {
     /// Looks at each of the shard's addresses once.
-    pub fn usage(&self) -> Usage {
+    pub fn usage(&self, plan: &Plan, shard: ShardId) -> Usage {
         let backlog = self.plan.log.as_ref().map_or(0.0, |log| self.backlog as f64 / log.backlog() as f64);
         let mut usage = Usage { backlog, ..Usage::default() };
-        let (free, addresses) = (self.ports.free_blocks(), self.addresses.end - self.addresses.start);
-        for address in self.plan.nat.iter().flat_map(|_| 0..addresses as usize) {
+        let free = self.ports.free_blocks();
+        for (address, _) in plan.nat.iter().flat_map(|nat| self.places_in_use(nat, shard)) {
             let taken = free.per_address() - free.count(address);
             usage.blocks += free.per_address();
             usage.blocks_taken += taken;

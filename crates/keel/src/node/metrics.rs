@@ -66,7 +66,7 @@ fn look_at(worker: &Worker) -> (usize, Vec<Fill>) {
     let fills = owned.filter_map(|report| worker.engine().store(report.shard)).map(|store| Fill {
         records: store.capacity() - store.vacancies(),
         capacity: store.capacity(),
-        usage: store.derived().usage(),
+        usage: store.derived().usage(worker.engine().function().plan(), report.shard),
     });
     (worker.engine().held(), fills.collect())
 }
