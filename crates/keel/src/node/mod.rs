@@ -11,18 +11,11 @@
 //! | `http` | metrics, health and readiness |
 //! | the main thread | etcd and the operator's commands, which may both take their time |
 
-mod checks;
-mod history;
-mod http;
 mod join;
-mod keys;
 mod leave;
 mod mailbox;
-mod metrics;
-mod other_format;
 mod policy;
 mod pulse;
-mod siblings;
 mod spares;
 mod survey;
 mod worker;
@@ -39,10 +32,9 @@ use self::leave::Stop;
 use self::mailbox::mailbox;
 use self::policy::CurrentPlan;
 use self::pulse::Pulse;
-use self::siblings::Siblings;
 use self::spares::Spares;
 use self::survey::Survey;
-use self::worker::{Progress, Worker};
+use self::worker::{Progress, Siblings, Worker};
 use crate::block_log::{self, Files, Troubles};
 use crate::config::Config;
 use crate::link::Bound;
@@ -74,7 +66,7 @@ async fn serve(mut config: Config) -> Result<()> {
     let commands = commands
         .with_context(|| format!("cannot listen on {}; choose a free `node.port`", config.address()))?;
     let (ports, neighbours) = wire::bind(&config)?;
-    let http = http::Server::bind(&config)?;
+    let http = survey::http::Server::bind(&config)?;
 
     let log = Files::of(&config);
     log.iter().try_for_each(Files::prepare)?;

@@ -31,7 +31,10 @@ impl CurrentPlan {
         match policy::plan(&current, stored) {
             Ok(plan) => {
                 info!(version = plan.policy().version, "a new policy is in force");
-                workers.iter().for_each(|worker| worker.send(Command::Plan(plan.clone())));
+                for worker in workers {
+                    let plan = plan.clone();
+                    worker.send(Command::Drive(Box::new(|engine, _| engine.function_mut().set_plan(plan))));
+                }
                 *current = plan;
             }
             Err(error) => error!("{error:#}; this node keeps the one that it has"),

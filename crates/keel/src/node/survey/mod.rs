@@ -1,29 +1,27 @@
 //! Answers the operator's questions by looking in on the other threads between their rounds.
 
-use std::time::Duration;
+mod checks;
+mod flows;
+pub(super) mod http;
+mod log_host;
+mod metrics;
 
-use keel_cluster::{Health, Registration};
 use keel_etcd::Charter;
-use keel_functions::{Flow, Sinks};
-use keel_state::{Report, ShardId, Slot, Standing};
+use keel_functions::Middlebox;
+use keel_state::{Engine, Report, ShardId, Standing, Time};
 use tokio::sync::oneshot;
-use zerocopy::IntoBytes;
 
 use super::mailbox::Sender;
 use super::policy::CurrentPlan;
 use super::pulse::{Input, Pulse};
 use super::spares::Spares;
 use super::worker::{Command, Worker};
-use crate::admin::{Filter, FlowPage, NodeStatus, NodeView, Recollection, Request, Responder, Response};
-use crate::block_log::{self, Entry, Files, Troubles};
+use crate::admin::{NodeStatus, NodeView, Recollection, Request, Responder, Response};
+use crate::block_log::{Files, Troubles};
 use crate::config::policy;
 
-/// Records that a worker copies out in one go: about a tenth of a millisecond's work.
-const PAGE: usize = 4096;
-/// Likewise for flows that it ends, and events of the port-block log that it confirms.
+/// Transactions that a worker is asked to run in one go: about a tenth of a millisecond's work.
 const CHANGES: usize = 128;
-/// For the packets.
-const BETWEEN_CONFIRMATIONS: Duration = Duration::from_millis(1);
 
 #[derive(Clone)]
 pub(super) struct Survey {
@@ -58,24 +56,6 @@ impl Responder for Survey {
                 Response::BlockEvents(self.with_log(move |log| log.search(shard, block, times)).await?)
             }
         })
-    }
-}
-
-impl block_log::Host for Survey {
-    fn confirm(&self, entries: Vec<Entry>, sinks: Sinks) {
-        for (number, worker) in self.workers.iter().enumerate() {
-            let its_own = entries.iter().filter(|(shard, _)| shard.worker(self.workers.len()) == number);
-            for piece in its_own.copied().collect::<Vec<_>>().chunks(CHANGES) {
-                worker.send(Command::Confirm(piece.to_vec(), sinks));
-                std::thread::sleep(BETWEEN_CONFIRMATIONS);
-            }
-        }
-    }
-
-    async fn peers(&self) -> Vec<Registration> {
-        let Some(NodeView { mut members, health, .. }) = self.view().await else { return Vec::new() };
-        members.retain(|node| health.get(&node.member.node).copied().is_some_and(Health::in_contact));
-        members
     }
 }
 
@@ -137,30 +117,16 @@ impl Survey {
         answered.await.ok()
     }
 
-    /// The inner `None` means that this node does not own the shard.
-    async fn flows(
+    /// `None` if the worker's mailbox is full.
+    async fn drive<T: Send + 'static>(
         &self,
-        shard: ShardId,
-        from: Slot,
-        filter: &Filter,
-        kill: bool,
-    ) -> Option<Option<FlowPage>> {
-        let copy_out = move |worker: &Worker| {
-            let now = worker.engine().owned_time(crate::now(), shard)?;
-            let mut records = worker.engine().store(shard)?.records_from(from);
-            let flows: Vec<Flow> = records.by_ref().take(PAGE).map(|(_, flow)| *flow).collect();
-            Some((now, flows, records.next().map(|(slot, _)| slot)))
-        };
-        let (worker, plan) = (&self.workers[shard.worker(self.workers.len())], self.plan.get());
-        let Some((now, mut flows, next)) = inspect(worker, copy_out).await? else { return Some(None) };
-        flows.retain(|flow| filter.admits(&plan, flow));
-        for chosen in if kill { std::mem::take(&mut flows) } else { Vec::new() }.chunks(CHANGES) {
-            let (answer, answered) = oneshot::channel();
-            worker.try_send(Command::End(shard, chosen.to_vec(), answer));
-            let Some(ended) = answered.await.ok()? else { return Some(None) };
-            flows.extend(ended);
-        }
-        Some(Some(FlowPage { now_ms: now.0, records: flows.as_bytes().to_vec(), next }))
+        worker: usize,
+        work: impl FnOnce(&mut Engine<Middlebox>, Time) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (answer, answered) = oneshot::channel();
+        self.workers[worker]
+            .try_send(Command::Drive(Box::new(|engine, now| drop(answer.send(work(engine, now))))));
+        answered.await.ok()
     }
 }
 

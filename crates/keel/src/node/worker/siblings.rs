@@ -30,7 +30,7 @@ struct Way {
 }
 
 /// One worker's ends of the queues.
-pub(super) struct Siblings {
+pub(in crate::node) struct Siblings {
     me: Arc<Sleeper>,
     /// By worker. There is no way to oneself.
     ways: Vec<Option<Way>>,

@@ -1,11 +1,9 @@
 //! A node's part in `keel verify` and `keel explain`.
 
 use keel_functions::{Explanation, Middlebox};
-use keel_state::{Engine, Findings, NetworkFunction, Pass, ShardId, Time};
-use tokio::sync::oneshot;
+use keel_state::{Engine, Findings, NetworkFunction, Pass, ShardId};
 
-use super::survey::Survey;
-use super::worker::Command;
+use super::Survey;
 use crate::admin::{Probe, Prospect};
 
 impl Survey {
@@ -56,17 +54,5 @@ impl Survey {
         let rehearsed = self.drive(shard.worker(self.workers.len()), rehearse).await?;
         let explanation = rehearsed.map(|admitted| admitted.unwrap_or_else(Explanation::from));
         Some(Prospect { side, shard: Some(shard), explanation })
-    }
-
-    /// `None` if the worker's mailbox is full.
-    async fn drive<T: Send + 'static>(
-        &self,
-        worker: usize,
-        work: impl FnOnce(&mut Engine<Middlebox>, Time) -> T + Send + 'static,
-    ) -> Option<T> {
-        let (answer, answered) = oneshot::channel();
-        self.workers[worker]
-            .try_send(Command::Drive(Box::new(|engine, now| drop(answer.send(work(engine, now))))));
-        answered.await.ok()
     }
 }

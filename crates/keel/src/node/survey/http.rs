@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use tracing::error;
 
 use super::metrics;
-use super::survey::{Survey, inspect};
+use super::{Survey, inspect};
 use crate::config::Config;
 
 const CONNECTIONS: usize = 32;
@@ -32,7 +32,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const BETWEEN_ANSWERS: Duration = Duration::from_millis(10);
 
 /// A socket that is not served yet.
-pub(super) struct Server {
+pub(in crate::node) struct Server {
     listener: std::net::TcpListener,
     commit_latency: Histogram,
 }

@@ -10,10 +10,10 @@ use prometheus::{
     Gauge, GaugeVec, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, Result, TextEncoder,
 };
 
-use super::pulse::Pulse;
-use super::survey::{Survey, inspect};
-use super::worker::Worker;
+use super::{Survey, inspect};
 use crate::admin::{NodeStatus, NodeView};
+use crate::node::pulse::Pulse;
+use crate::node::worker::Worker;
 use crate::wire::Bfd;
 
 /// From a round trip in a rack to the default `cluster.hold_ms`.
@@ -63,10 +63,10 @@ pub(super) async fn scrape(survey: &Survey, commit_latency: &Histogram) -> Optio
 fn look_at(worker: &Worker) -> (usize, Vec<Fill>) {
     worker.share_commit_latency();
     let owned = worker.engine().standings().filter(is_owner);
-    let fills = owned.filter_map(|report| worker.engine().store(report.shard)).map(|store| Fill {
-        records: store.capacity() - store.vacancies(),
-        capacity: store.capacity(),
-        usage: store.derived().usage(worker.engine().function().plan(), report.shard),
+    let fills = owned.filter_map(|Report { shard, .. }| {
+        let store = worker.engine().store(shard)?;
+        let usage = store.derived().usage(worker.engine().function().plan(), shard);
+        Some(Fill { records: store.capacity() - store.vacancies(), capacity: store.capacity(), usage })
     });
     (worker.engine().held(), fills.collect())
 }

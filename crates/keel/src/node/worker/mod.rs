@@ -1,5 +1,7 @@
 //! A worker thread: an engine, its two sockets, and the loop that joins them.
 
+mod siblings;
+
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
@@ -8,18 +10,17 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use keel_cluster::Registration;
-use keel_functions::{Flow, Middlebox, Plan, Sinks};
+use keel_functions::Middlebox;
 use keel_io::{Inbox, wait_readable};
 use keel_state::{
     Channel, Engine, Entry, Epoch, Member, NodeId, Output, Released, Report, ShardId, Tally, Time,
 };
 use prometheus::local::LocalHistogram;
-use tokio::sync::oneshot;
 use tracing::{error, warn};
 
+pub(super) use self::siblings::Siblings;
 use super::mailbox::{Mailbox, Sender};
 use super::pulse;
-use super::siblings::Siblings;
 use super::spares::Spares;
 use crate::Counter;
 use crate::block_log::{self, Reports};
@@ -64,11 +65,6 @@ pub(super) enum Command {
     Abandon(ShardId, Epoch),
     Detour(Vec<(NodeId, Member)>),
     NextHops(Vec<NextHop>),
-    Plan(Arc<Plan>),
-    /// Ends these flows, and answers with those that were live, unless it cannot write to the shard.
-    End(ShardId, Vec<Flow>, oneshot::Sender<Option<Vec<Flow>>>),
-    /// These events of the port-block log have reached those sinks.
-    Confirm(Vec<block_log::Entry>, Sinks),
     /// Lets another thread use the engine between two rounds.
     Drive(Errand),
     /// Lets another thread look at the worker between two rounds.
@@ -268,21 +264,6 @@ impl Worker {
             Command::NextHops(next_hops) => {
                 self.ingress.set_next_hops(&next_hops);
                 self.sockets.egress.set_next_hops(&next_hops);
-            }
-            Command::Plan(plan) => self.engine.function_mut().set_plan(plan),
-            Command::End(shard, flows, answer) => {
-                let end = |flow| {
-                    self.engine
-                        .transact(now, shard, |function, state| function.end(state, &flow).then_some(flow))
-                };
-                let ended: Option<Vec<_>> = flows.into_iter().map(end).collect();
-                let _ = answer.send(ended.map(|ended| ended.into_iter().flatten().collect()));
-            }
-            Command::Confirm(entries, sinks) => {
-                for (shard, event) in entries {
-                    self.engine
-                        .transact(now, shard, |function, state| function.confirm(state, &event, sinks));
-                }
             }
             Command::Drive(errand) => errand(&mut self.engine, now),
             Command::Inspect(look) => look(self),

@@ -1,27 +1,21 @@
 //! One node's part in running the cluster: joins the detector, the map and the steward.
 
+mod beats;
+mod planning;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use keel_state::{Cause, Entry, Epoch, Member, NodeId, Report, ShardId, Time};
 use tracing::{error, info, warn};
 
+pub use self::planning::REWRITES_AT_ONCE;
 use crate::detector::{Detector, Peer, Verdict};
-use crate::heartbeat::{Heartbeat, View};
-use crate::steward::{Step, Steward};
-use crate::{Failover, Health, Layout, Map, Members, Placement, Proposal, Registration, Rewrite, Settings};
+use crate::heartbeat::Heartbeat;
+use crate::{Health, Layout, Map, Members, Placement, Proposal, Registration, Rewrite, Settings};
 
-/// A write that was sent to a dying etcd leader is never answered, so it is simply sent again, this often.
-const RETRY: Duration = Duration::from_millis(20);
-/// Once an election would long be over, retries slow down to this.
-const SLOW_RETRY: Duration = Duration::from_millis(500);
 /// Nodes are often started together. Planning waits this long after the last, so as to plan once.
 const CALM_AFTER: Duration = Duration::from_millis(400);
-/// etcd allows 128 operations in a transaction.
-pub const REWRITES_AT_ONCE: usize = 48;
-/// These two keep a heartbeat within one datagram.
-const ENTRIES_IN_HEARTBEAT: usize = 8;
-const STRANDED_IN_HEARTBEAT: usize = 32;
 
 /// Something that the node must do.
 #[derive(Clone, Debug)]
@@ -354,135 +348,5 @@ impl Control {
         }
         self.actions.push_back(Action::Adopt(shard, entry.clone()));
         self.plan_at = now;
-    }
-
-    fn steward(&self, now: Time) -> Steward<'_> {
-        Steward {
-            me: self.me,
-            settings: &self.settings,
-            members: &self.members,
-            placement: &self.placement,
-            detector: &self.detector,
-            map: &self.map,
-            reports: &self.reports,
-            stopped: &self.stopped,
-            now,
-            calm: self.is_calm(now),
-        }
-    }
-
-    /// One at a time, since many nodes may start together.
-    fn place(&mut self) {
-        if !self.placing && std::mem::take(&mut self.placement_is_stale) {
-            let layout = Layout::new(self.members.all());
-            self.placing = layout != *self.placement.layout();
-            self.actions.extend(self.placing.then_some(Action::Place(layout)));
-        }
-    }
-
-    fn plan(&mut self, now: Time) {
-        self.plan_at = now + RETRY;
-        self.place();
-        if self.is_calm(now) && !std::mem::replace(&mut self.provided, true) {
-            let (held, more) = self.placement.burden(self.me.node, self.settings.copies, |_| true);
-            self.actions.push_back(Action::Provide(held + more));
-        }
-        let unrouted =
-            self.detector.in_contact().filter(|peer| peer.view.unrouted).map(|peer| peer.member.node);
-        self.members.set_unrouted(unrouted.chain(self.unrouted.then_some(self.me.node)).collect());
-        self.detector.set_partners(self.map.partners_of(self.me));
-        let steward = self.steward(now);
-        let stranded = |(shard, entry): (ShardId, Option<&Entry>)| {
-            entry.filter(|entry| steward.is_stranded(shard, entry)).map(|entry| (shard, entry.epoch))
-        };
-        let stranded = self.map.iter().filter_map(stranded).take(STRANDED_IN_HEARTBEAT).collect();
-        // Against a store that went backwards, a node with an old map would find its swaps succeed.
-        let trusted = self.store_is_behind == Some(false)
-            && self.is_current()
-            && !self.detector.in_contact().any(|peer| peer.view.store_is_behind);
-        let steps = if trusted && !self.is_replaced() { steward.steps() } else { Vec::new() };
-        self.stranded = stranded;
-
-        let mut rewrites = Vec::new();
-        for (shard, step) in steps {
-            match step {
-                Step::Write(new) => rewrites.push(Rewrite { shard, old: self.map.get(shard).cloned(), new }),
-                Step::Abandon(epoch) => self.actions.push_back(Action::Abandon(shard, epoch)),
-                Step::Stop(epoch) => {
-                    self.stopped[shard.index()] = (epoch, now);
-                    self.actions.push_back(Action::Stop(shard, epoch));
-                }
-            }
-        }
-        self.propose(now, rewrites);
-    }
-
-    fn propose(&mut self, now: Time, rewrites: Vec<Rewrite>) {
-        let (proposed, first_at, last_at) = &mut self.proposed;
-        let patience = if now.since(*first_at) < 2 * SLOW_RETRY { RETRY } else { SLOW_RETRY };
-        if rewrites.iter().any(|rewrite| !proposed.contains(rewrite)) {
-            *first_at = now;
-        } else if now.since(*last_at) < patience {
-            return;
-        }
-        (*proposed, *last_at) = (rewrites.clone(), now);
-        for rewrites in rewrites.chunks(REWRITES_AT_ONCE) {
-            let mut failovers: Vec<_> = rewrites.iter().flat_map(|rewrite| self.evictions(rewrite)).collect();
-            failovers.sort();
-            failovers.dedup();
-            self.actions.push_back(Action::Propose(Proposal { rewrites: rewrites.to_vec(), failovers }));
-        }
-    }
-
-    fn evictions(&self, rewrite: &Rewrite) -> Vec<Failover> {
-        let evicts = matches!(rewrite.new.cause, Cause::Takeover | Cause::BackupFailed);
-        let holders = rewrite.old.iter().flat_map(Entry::holders).map(|holder| holder.member);
-        let life = |member: Member| {
-            self.detector
-                .peer(member.node)
-                .filter(|peer| peer.member == member)
-                .map_or(0, |peer| peer.view.life)
-        };
-        let evicted = holders.filter(|&member| evicts && rewrite.new.holder(member).is_none());
-        evicted.map(|member| Failover { member, life: life(member) }).collect()
-    }
-
-    /// Sends heartbeats: to close peers at each beat or when there is `news`, to the rest in turn, and to any who asked.
-    fn beat(&mut self, now: Time, news: bool) {
-        let regular = now >= self.beat_at;
-        if regular {
-            (self.beat_at, self.beats) = (now + self.settings.heartbeat, self.beats + 1);
-        } else if !news && self.answers_due.is_empty() {
-            return;
-        }
-        let view = View {
-            hears: self.detector.in_contact().map(|peer| peer.member.node).collect(),
-            partners: self.detector.partners().to_vec(),
-            height: self.map.height(),
-            store_is_behind: self.store_is_behind(),
-            ready: self.readiness() != Readiness::Withdrawn,
-            unrouted: self.unrouted,
-            life: self.life,
-            stranded: self.stranded.clone(),
-        };
-        let mut heartbeat = Heartbeat { stamp: now.as_nanos(), urgent: news, view, ..Heartbeat::default() };
-        for peer in self.detector.peers() {
-            let node = peer.member.node;
-            let close = self.detector.is_close(peer);
-            let its_turn =
-                (self.beats + node.index() + self.me.node.index()).is_multiple_of(self.detector.period());
-            if !(close && (regular || news) || regular && its_turn || self.answers_due.contains(&node)) {
-                continue;
-            }
-            let lagging = self.lagging.entry(node).or_default();
-            let behind = close && peer.health.in_contact() && peer.view.height < self.map.height();
-            *lagging = if behind { *lagging + usize::from(regular) } else { 0 };
-            (heartbeat.echo, heartbeat.close) = (peer.stamp, peer.close_since.is_some());
-            // Its own watch is usually quicker, so it is given two heartbeats' start.
-            heartbeat.entries =
-                lagging.checked_sub(2).map_or(Vec::new(), |page| self.map.page(page, ENTRIES_IN_HEARTBEAT));
-            self.actions.push_back(Action::Send(peer.member, heartbeat.encode()));
-        }
-        self.answers_due.clear();
     }
 }

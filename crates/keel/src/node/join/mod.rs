@@ -1,5 +1,7 @@
 //! How a starting node becomes a member.
 
+mod keys;
+
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -39,7 +41,7 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
         let charter = persist(config, async || etcd.establish(&ours).await).await?;
         config.check_fixed_settings(&charter)?;
         let others = persist(config, async || etcd.read().await).await?.registrations;
-        let key_fingerprint = super::keys::common_key(config, &charter.key_fingerprint, &others)?;
+        let key_fingerprint = keys::common_key(config, &charter.key_fingerprint, &others)?;
         let amended = Charter { key_fingerprint, ..charter.clone() };
         if amended != charter && !persist(config, async || etcd.amend(&charter, &amended).await).await? {
             continue;

@@ -2,6 +2,9 @@
 //!
 //! It runs ahead of all ordinary threads and never touches a subscriber's packet, so load does not look like death.
 
+mod history;
+mod other_format;
+
 use std::collections::BTreeSet;
 use std::os::fd::AsFd;
 use std::sync::{Arc, mpsc};
@@ -14,9 +17,9 @@ use keel_packet::bfd::Permit;
 use keel_state::{Channel, Report, ShardId, Tally, Time};
 use tracing::{info, warn};
 
-use super::history::History;
+use self::history::History;
+use self::other_format::OtherFormat;
 use super::mailbox::{Mailbox, Sender};
-use super::other_format::OtherFormat;
 use super::spares::Spares;
 use super::worker::{Command, Progress};
 use crate::Counter;

@@ -1,0 +1,50 @@
+//! Which heartbeats go out, and what is in them.
+
+use keel_state::Time;
+
+use super::{Action, Control, Readiness};
+use crate::heartbeat::{Heartbeat, View};
+
+/// So that a heartbeat fits in one datagram.
+const ENTRIES_IN_HEARTBEAT: usize = 8;
+
+impl Control {
+    /// Sends heartbeats: to close peers at each beat or when there is `news`, to the rest in turn, and to any who asked.
+    pub(super) fn beat(&mut self, now: Time, news: bool) {
+        let regular = now >= self.beat_at;
+        if regular {
+            (self.beat_at, self.beats) = (now + self.settings.heartbeat, self.beats + 1);
+        } else if !news && self.answers_due.is_empty() {
+            return;
+        }
+        let view = View {
+            hears: self.detector.in_contact().map(|peer| peer.member.node).collect(),
+            partners: self.detector.partners().to_vec(),
+            height: self.map.height(),
+            store_is_behind: self.store_is_behind(),
+            ready: self.readiness() != Readiness::Withdrawn,
+            unrouted: self.unrouted,
+            life: self.life,
+            stranded: self.stranded.clone(),
+        };
+        let mut heartbeat = Heartbeat { stamp: now.as_nanos(), urgent: news, view, ..Heartbeat::default() };
+        for peer in self.detector.peers() {
+            let node = peer.member.node;
+            let close = self.detector.is_close(peer);
+            let its_turn =
+                (self.beats + node.index() + self.me.node.index()).is_multiple_of(self.detector.period());
+            if !(close && (regular || news) || regular && its_turn || self.answers_due.contains(&node)) {
+                continue;
+            }
+            let lagging = self.lagging.entry(node).or_default();
+            let behind = close && peer.health.in_contact() && peer.view.height < self.map.height();
+            *lagging = if behind { *lagging + usize::from(regular) } else { 0 };
+            (heartbeat.echo, heartbeat.close) = (peer.stamp, peer.close_since.is_some());
+            // Its own watch is usually quicker, so it is given two heartbeats' start.
+            heartbeat.entries =
+                lagging.checked_sub(2).map_or(Vec::new(), |page| self.map.page(page, ENTRIES_IN_HEARTBEAT));
+            self.actions.push_back(Action::Send(peer.member, heartbeat.encode()));
+        }
+        self.answers_due.clear();
+    }
+}

@@ -1,0 +1,111 @@
+//! Asks the steward what is to be done, and proposes it to etcd until the map says that it is.
+
+use std::time::Duration;
+
+use keel_state::{Cause, Entry, Member, ShardId, Time};
+
+use super::{Action, Control};
+use crate::steward::{Step, Steward};
+use crate::{Failover, Layout, Proposal, Rewrite};
+
+/// A write that was sent to a dying etcd leader is never answered, so it is simply sent again, this often.
+const RETRY: Duration = Duration::from_millis(20);
+/// Once an election would long be over, retries slow down to this.
+const SLOW_RETRY: Duration = Duration::from_millis(500);
+/// etcd allows 128 operations in a transaction.
+pub const REWRITES_AT_ONCE: usize = 48;
+/// So that a heartbeat fits in one datagram.
+const STRANDED_IN_HEARTBEAT: usize = 32;
+
+impl Control {
+    pub(super) fn steward(&self, now: Time) -> Steward<'_> {
+        Steward {
+            me: self.me,
+            settings: &self.settings,
+            members: &self.members,
+            placement: &self.placement,
+            detector: &self.detector,
+            map: &self.map,
+            reports: &self.reports,
+            stopped: &self.stopped,
+            now,
+            calm: self.is_calm(now),
+        }
+    }
+
+    /// One at a time, since many nodes may start together.
+    fn place(&mut self) {
+        if !self.placing && std::mem::take(&mut self.placement_is_stale) {
+            let layout = Layout::new(self.members.all());
+            self.placing = layout != *self.placement.layout();
+            self.actions.extend(self.placing.then_some(Action::Place(layout)));
+        }
+    }
+
+    pub(super) fn plan(&mut self, now: Time) {
+        self.plan_at = now + RETRY;
+        self.place();
+        if self.is_calm(now) && !std::mem::replace(&mut self.provided, true) {
+            let (held, more) = self.placement.burden(self.me.node, self.settings.copies, |_| true);
+            self.actions.push_back(Action::Provide(held + more));
+        }
+        let unrouted =
+            self.detector.in_contact().filter(|peer| peer.view.unrouted).map(|peer| peer.member.node);
+        self.members.set_unrouted(unrouted.chain(self.unrouted.then_some(self.me.node)).collect());
+        self.detector.set_partners(self.map.partners_of(self.me));
+        let steward = self.steward(now);
+        let stranded = |(shard, entry): (ShardId, Option<&Entry>)| {
+            entry.filter(|entry| steward.is_stranded(shard, entry)).map(|entry| (shard, entry.epoch))
+        };
+        let stranded = self.map.iter().filter_map(stranded).take(STRANDED_IN_HEARTBEAT).collect();
+        // Against a store that went backwards, a node with an old map would find its swaps succeed.
+        let trusted = self.store_is_behind == Some(false)
+            && self.is_current()
+            && !self.detector.in_contact().any(|peer| peer.view.store_is_behind);
+        let steps = if trusted && !self.is_replaced() { steward.steps() } else { Vec::new() };
+        self.stranded = stranded;
+
+        let mut rewrites = Vec::new();
+        for (shard, step) in steps {
+            match step {
+                Step::Write(new) => rewrites.push(Rewrite { shard, old: self.map.get(shard).cloned(), new }),
+                Step::Abandon(epoch) => self.actions.push_back(Action::Abandon(shard, epoch)),
+                Step::Stop(epoch) => {
+                    self.stopped[shard.index()] = (epoch, now);
+                    self.actions.push_back(Action::Stop(shard, epoch));
+                }
+            }
+        }
+        self.propose(now, rewrites);
+    }
+
+    fn propose(&mut self, now: Time, rewrites: Vec<Rewrite>) {
+        let (proposed, first_at, last_at) = &mut self.proposed;
+        let patience = if now.since(*first_at) < 2 * SLOW_RETRY { RETRY } else { SLOW_RETRY };
+        if rewrites.iter().any(|rewrite| !proposed.contains(rewrite)) {
+            *first_at = now;
+        } else if now.since(*last_at) < patience {
+            return;
+        }
+        (*proposed, *last_at) = (rewrites.clone(), now);
+        for rewrites in rewrites.chunks(REWRITES_AT_ONCE) {
+            let mut failovers: Vec<_> = rewrites.iter().flat_map(|rewrite| self.evictions(rewrite)).collect();
+            failovers.sort();
+            failovers.dedup();
+            self.actions.push_back(Action::Propose(Proposal { rewrites: rewrites.to_vec(), failovers }));
+        }
+    }
+
+    fn evictions(&self, rewrite: &Rewrite) -> Vec<Failover> {
+        let evicts = matches!(rewrite.new.cause, Cause::Takeover | Cause::BackupFailed);
+        let holders = rewrite.old.iter().flat_map(Entry::holders).map(|holder| holder.member);
+        let life = |member: Member| {
+            self.detector
+                .peer(member.node)
+                .filter(|peer| peer.member == member)
+                .map_or(0, |peer| peer.view.life)
+        };
+        let evicted = holders.filter(|&member| evicts && rewrite.new.holder(member).is_none());
+        evicted.map(|member| Failover { member, life: life(member) }).collect()
+    }
+}

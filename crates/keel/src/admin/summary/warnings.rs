@@ -1,0 +1,164 @@
+//! What `keel status` warns of, each with its remedy.
+
+use keel_state::{Entry, Holder, ShardId, Standing};
+
+use super::Answers;
+use crate::admin::NodeStatus;
+
+impl Answers<'_> {
+    pub(super) fn warnings(&self) -> Vec<String> {
+        let mut warnings = Vec::new();
+        let mut warn = |applies: bool, warning: String| warnings.extend(applies.then_some(warning));
+        let nodes = |test: &dyn Fn(&NodeStatus) -> bool| {
+            let names =
+                self.answers.iter().filter(|answer| test(answer)).map(|answer| answer.view.me.name.as_str());
+            let mut names: Vec<_> = names.collect();
+            names.sort_unstable();
+            names.join(", ")
+        };
+        let shards = |test: &dyn Fn(ShardId, &Entry) -> bool| {
+            (0..)
+                .zip(&self.map)
+                .filter(|(shard, entry)| entry.is_some_and(|entry| test(ShardId(*shard), entry)))
+                .count()
+        };
+
+        for answer in self.answers {
+            let shards: Vec<_> = answer.differing.iter().map(ShardId::to_string).collect();
+            let (shards, node) = (shards.join(", "), &answer.view.me.name);
+            warn(
+                !shards.is_empty(),
+                format!(
+                    "the copies of shards {shards} on {node} differ from their owners'; run `keel verify`"
+                ),
+            );
+        }
+        let up = self.answers.len();
+        warn(
+            up < 3,
+            format!(
+                "{up} nodes answer; it takes 3 to go on forwarding after a failure, and 2 to forward at all"
+            ),
+        );
+        let cut_off = nodes(&|answer| !answer.view.reaches_etcd);
+        warn(
+            !cut_off.is_empty(),
+            format!(
+                "etcd is out of reach of {cut_off}, so a failure now would stall shards; check `cluster.etcd`"
+            ),
+        );
+        let ahead = nodes(&|answer| answer.view.etcd_is_behind);
+        warn(
+            !ahead.is_empty(),
+            format!(
+                "etcd holds an older map than {ahead}: it was restored or wiped, and no shard can change hands; run `keel restore-map`, which loses no flow"
+            ),
+        );
+        let newest = self.answers.iter().map(|answer| answer.policy).max();
+        let outdated = nodes(&|answer| Some(answer.policy) < newest);
+        warn(
+            !outdated.is_empty(),
+            format!(
+                "the last `keel apply` has not reached {outdated}; see their logs, and whether they reach etcd"
+            ),
+        );
+        let cramped = nodes(&|answer| answer.room < answer.view.to_inherit);
+        warn(
+            !cramped.is_empty(),
+            format!("one more failure would not fit in the memory of {cramped}; add memory or nodes"),
+        );
+        let zone = |holder: &Holder| {
+            self.members.iter().find(|node| node.member.node == holder.member.node)?.zone.as_ref()
+        };
+        let together = shards(&|_, entry| {
+            zone(&entry.owner).is_some() && entry.backups.iter().all(|it| zone(it) == zone(&entry.owner))
+        });
+        warn(
+            together > 0,
+            format!(
+                "{together} shards have every copy in one zone, and would be lost with it; bring up a node in another"
+            ),
+        );
+        for answer in self.answers {
+            if let Some(warning) = &answer.view.other_format {
+                warn(true, format!("on {}, {warning}", answer.view.me.name));
+            }
+            for trouble in &answer.log_troubles {
+                warn(
+                    true,
+                    format!(
+                        "on {}, {trouble}; new blocks are refused once `log.backlog` is full",
+                        answer.view.me.name
+                    ),
+                );
+            }
+        }
+        let unrouted = nodes(&|answer| answer.view.serving && !answer.view.routers_down.is_empty());
+        warn(!unrouted.is_empty(), format!("BFD is down between a router and {unrouted}"));
+        let closed = shards(&|shard, entry| {
+            !entry
+                .holders()
+                .any(|holder| self.standing(shard, holder.member).is_some_and(|it| it != Standing::Filling))
+        });
+        warn(
+            closed > 0,
+            format!(
+                "{closed} shards are closed until a node with a complete copy returns; if none will, run `keel forget NODE` for each of their holders"
+            ),
+        );
+        let resting = shards(&|shard, entry| {
+            matches!(self.standing(shard, entry.owner.member), Some(Standing::Owner { resting: true, .. }))
+        });
+        warn(
+            resting > 0,
+            format!(
+                "{resting} shards lost every copy of their flows, and stay closed until their ports have rested"
+            ),
+        );
+        warnings
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use keel_cluster::Registration;
+    use keel_state::testing::member;
+
+    use super::*;
+    use crate::admin::{NodeView, Summary};
+
+    #[test]
+    fn warns_when_one_more_failure_would_not_fit() {
+        let warns = |room, to_inherit| {
+            let me = Registration::new(member(0), "n0", "192.0.2.10:7400".parse().unwrap(), 1);
+            let view = NodeView {
+                members: vec![me.clone()],
+                me,
+                other_format: None,
+                serving: true,
+                health: BTreeMap::new(),
+                map: Vec::new(),
+                misplaced: 0,
+                to_inherit,
+                failovers: 0,
+                reaches_etcd: true,
+                etcd_is_behind: false,
+                routers_down: Vec::new(),
+            };
+            let answer = NodeStatus {
+                view,
+                room,
+                policy: 0,
+                log_backlog: 0,
+                log_troubles: Vec::new(),
+                differing: Vec::new(),
+                shards: Vec::new(),
+                counters: BTreeMap::new(),
+            };
+            Summary::new(0, &[], &[answer]).warnings.iter().any(|warning| warning.contains("memory of n0"))
+        };
+        assert_eq!([warns(3, 4), warns(4, 4)], [true, false]);
+    }
+}

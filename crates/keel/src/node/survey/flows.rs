@@ -1,0 +1,44 @@
+//! A node's part in `keel flows`.
+
+use keel_functions::{Flow, Middlebox};
+use keel_state::{Engine, ShardId, Slot};
+use zerocopy::IntoBytes;
+
+use super::{CHANGES, Survey};
+use crate::admin::{Filter, FlowPage};
+
+/// Records that a worker copies out in one go: about a tenth of a millisecond's work.
+const PAGE: usize = 4096;
+
+impl Survey {
+    /// With `kill`, it ends the flows and lists those that were live. The inner `None` means that this node does not own the shard.
+    pub(super) async fn flows(
+        &self,
+        shard: ShardId,
+        from: Slot,
+        filter: &Filter,
+        kill: bool,
+    ) -> Option<Option<FlowPage>> {
+        let copy_out = move |engine: &mut Engine<Middlebox>, now| {
+            let now = engine.owned_time(now, shard)?;
+            let mut records = engine.store(shard)?.records_from(from);
+            let flows: Vec<Flow> = records.by_ref().take(PAGE).map(|(_, flow)| *flow).collect();
+            Some((now, flows, records.next().map(|(slot, _)| slot)))
+        };
+        let (worker, plan) = (shard.worker(self.workers.len()), self.plan.get());
+        let Some((now, mut flows, next)) = self.drive(worker, copy_out).await? else { return Some(None) };
+        flows.retain(|flow| filter.admits(&plan, flow));
+        let doomed = if kill { std::mem::take(&mut flows) } else { Vec::new() };
+        for chosen in doomed.chunks(CHANGES).map(<[Flow]>::to_vec) {
+            let end = move |engine: &mut Engine<Middlebox>, now| {
+                let end = |flow| {
+                    engine.transact(now, shard, |function, state| function.end(state, &flow).then_some(flow))
+                };
+                chosen.into_iter().map(end).collect::<Option<Vec<_>>>()
+            };
+            let Some(ended) = self.drive(worker, end).await? else { return Some(None) };
+            flows.extend(ended.into_iter().flatten());
+        }
+        Some(Some(FlowPage { now_ms: now.0, records: flows.as_bytes().to_vec(), next }))
+    }
+}
