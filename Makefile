@@ -3,10 +3,15 @@ SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
 RUN_AS_ROOT := $(if $(SUDO),--config 'target."cfg(unix)".runner = "$(SUDO)"')
 
-.PHONY: bench break-rules build demo fuzz test setup soak yardsticks
+.PHONY: bench break-rules build deb demo fuzz test setup soak yardsticks
 
 build: setup
 	cargo build --release --workspace
+
+# A Debian package for this machine's architecture; see docs/deploy.md.
+deb: setup
+	cargo build --release -p keel
+	packaging/build-deb $(RELEASE)/keel $(RELEASE)
 
 demo: build
 	$(SUDO) $(RELEASE)/keel-lab demo

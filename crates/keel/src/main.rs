@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use keel::commands;
 use keel::config::Config;
 
@@ -30,6 +30,11 @@ enum Place {
     Cluster(Command),
     /// On a Linux router, send each subscriber's packets to its shard's owner. It needs no configuration or key.
     Steer(keel::steering::Steer),
+    /// Make a new cluster's key, and a configuration for each of its nodes.
+    Init(commands::Init),
+    /// Write the manual pages and the shells' completions, for a package.
+    #[command(hide = true)]
+    Manual(commands::Manual),
 }
 
 #[derive(Subcommand)]
@@ -59,6 +64,8 @@ fn main() -> ExitCode {
     let command = match place {
         Place::Cluster(command) => command,
         Place::Steer(agent) => return report(agent.run()),
+        Place::Init(command) => return report(command.run()),
+        Place::Manual(command) => return report(command.run(Arguments::command())),
     };
     let result = Config::load(&config).and_then(|config| match command {
         Command::Node => keel::node::run(config),

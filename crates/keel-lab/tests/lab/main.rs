@@ -8,6 +8,7 @@ mod support;
 mod bench;
 mod block_log;
 mod conntrack;
+mod deploy_guide;
 mod direct_steering;
 mod etcd_down;
 mod etcd_gone_back;

@@ -3,6 +3,8 @@
 mod drain;
 mod flows;
 mod forget;
+mod init;
+mod manual;
 mod restore_map;
 mod status;
 mod who;
@@ -14,6 +16,8 @@ use anyhow::Result;
 pub use self::drain::Drain;
 pub use self::flows::Flows;
 pub use self::forget::Forget;
+pub use self::init::Init;
+pub use self::manual::Manual;
 pub use self::restore_map::RestoreMap;
 pub use self::status::Status;
 pub use self::who::Who;

@@ -1,0 +1,106 @@
+//! `docs/deploy.md`, followed word for word, with the real package. The guide's last section says what is stood in for.
+
+mod host;
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use keel_lab::system::{Site, command, run};
+
+use self::host::Host;
+use crate::support::{Turn, spec, unique_name};
+
+const GUIDE: &str = include_str!("../../../../../docs/deploy.md");
+const BUILD_DEB: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/build-deb");
+const NODES: [&str; 3] = ["n0", "n1", "n2"];
+/// The guide's table: each host's networks and addresses, from `eth0` on.
+const HOSTS: [(&str, &[(&str, &str)]); 7] = [
+    ("n0", &[("cluster", "192.0.2.10/24"), ("wire", "198.51.100.10/24")]),
+    ("n1", &[("cluster", "192.0.2.11/24"), ("wire", "198.51.100.11/24")]),
+    ("n2", &[("cluster", "192.0.2.12/24"), ("wire", "198.51.100.12/24")]),
+    ("inside", &[("access", "100.64.0.1/10"), ("wire", "198.51.100.1/24")]),
+    ("outside", &[("internet", "198.19.0.1/16"), ("wire", "198.51.100.2/24")]),
+    ("subscriber", &[("access", "100.64.0.2/10")]),
+    ("server", &[("internet", "198.19.0.2/16")]),
+];
+
+// Capabilities, as bits of `CapPrm` in /proc.
+const NET_ADMIN: u64 = 1 << 12;
+const NET_RAW: u64 = 1 << 13;
+const IPC_LOCK: u64 = 1 << 14;
+const SYS_NICE: u64 = 1 << 23;
+const BPF: u64 = 1 << 39;
+
+#[test]
+fn on_vxlan() -> Result<()> {
+    follow("VXLAN", SYS_NICE)
+}
+
+#[test]
+fn on_af_xdp() -> Result<()> {
+    follow("AF_XDP", SYS_NICE | NET_ADMIN | NET_RAW | IPC_LOCK | BPF)
+}
+
+fn follow(wire: &str, capabilities: u64) -> Result<()> {
+    let _turn = Turn::take()?;
+    let site = Site::named(&unique_name())?;
+    let _teardown = site.claim()?;
+    run(command(BUILD_DEB).arg(spec(3, &[])?.keel).arg(site.directory()))?;
+    let mut hosts = cable(&site)?;
+
+    for block in GUIDE.split("```sh\n").skip(1) {
+        let (commands, _) = block.split_once("```").context("a block has no end")?;
+        let heading = commands.lines().next().and_then(|line| line.strip_prefix("# On "));
+        let heading =
+            heading.with_context(|| format!("this block does not say where it runs:\n{commands}"))?;
+        let (names, meant_for) = heading.split_once(", for ").unwrap_or((heading, wire));
+        ensure!(["VXLAN", "AF_XDP"].contains(&meant_for), "there is no wire {meant_for}");
+        for name in names.split(", ").filter(|_| meant_for == wire) {
+            let host = hosts.get_mut(name).with_context(|| format!("there is no host {name}"))?;
+            host.run(commands).with_context(|| format!("on {name}"))?;
+        }
+    }
+
+    let runs: usize =
+        NODES.iter().map(|node| hosts[node].log("keel").matches("registered with").count()).sum();
+    ensure!(runs > NODES.len(), "no node was killed and started again");
+    for node in NODES {
+        let host = hosts.get_mut(node).context("no such node")?;
+        ensure!(!host.log("keel").contains("ordinary priority"), "{node} lacks a capability");
+        host.run(&format!(
+            "test $(stat -c %U /proc/$(cat /run/keel.pid)/) = keel
+             grep -x 'CapPrm:.{capabilities:016x}' /proc/$(cat /run/keel.pid)/status"
+        ))?;
+    }
+    // The service's user can write the log of port blocks, and the package has what a shell and `man` look for.
+    hosts.get_mut("n0").context("no n0")?.run(
+        "until keel who $(keel flows --protocol icmp | awk 'END { print $3 }'); do sleep 1; done
+         test -s /usr/share/man/man1/keel-status.1.gz
+         . /usr/share/bash-completion/completions/keel
+         complete -p keel",
+    )
+}
+
+/// Makes the hosts as the guide expects to find them.
+fn cable(site: &Site) -> Result<BTreeMap<&'static str, Host>> {
+    let switch = site.add_namespace("switch")?;
+    for network in ["cluster", "wire", "access", "internet"] {
+        switch.ip(&format!("link add name {network} up type bridge"))?;
+    }
+    let mut hosts = BTreeMap::new();
+    for (name, cables) in HOSTS {
+        let host = site.add_namespace(name)?;
+        for (at, (network, address)) in cables.iter().enumerate() {
+            let port = format!("name {name}-{at} up master {network}");
+            switch.ip(&format!("link add {port} type veth peer name eth{at} netns {}", host.name()))?;
+            host.ip(&format!("address add {address} dev eth{at}\nlink set eth{at} up"))?;
+            // A veth would pass on frames of 64 KB with incomplete checksums, which no real cable does.
+            host.run(command("ethtool").args(["--offload", &format!("eth{at}"), "tx", "off"]))?;
+        }
+        let (address, _) = cables[0].1.split_once('/').context("no prefix")?;
+        hosts.insert(name, Host::boot(site, name, address)?);
+    }
+    site.namespace("subscriber").ip("route add default via 100.64.0.1")?;
+    site.namespace("server").ip("route add default via 198.19.0.1")?;
+    Ok(hosts)
+}

@@ -1,0 +1,235 @@
+//! `keel init`: a new cluster's key and configurations.
+
+mod template;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use ipnet::Ipv4Net;
+use keel_functions::{AddressRange, FlowSettings};
+
+use self::template::Template;
+use crate::config::Config;
+
+const KEY_FILE: &str = "key";
+/// Under the service's `StateDirectory`.
+const LOG_DIRECTORY: &str = "/var/lib/keel/blocks";
+const ETCD_MEMBERS: usize = 3;
+const ETCD_PORT: u16 = 2379;
+/// RFC 7348, section 5.
+const VXLAN_PORT: u16 = 4789;
+/// Enough for a failed node's load to spread evenly over its heirs.
+const SHARDS_PER_WORKER: usize = 12;
+/// The count can never change, so a small cluster gets room to grow.
+const LEAST_WORKERS: usize = 4;
+
+/// The arguments of `keel init`.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  keel init cluster --nodes n0=192.0.2.10,n1=192.0.2.11,n2=192.0.2.12 --pool 198.18.0.0/24 \\
+      --inside 203.0.113.10 --inside-routers 203.0.113.1@198.51.100.1 \\
+      --outside 203.0.113.138 --outside-routers 203.0.113.129@198.51.100.2 --vxlan 198.51.100.10")]
+pub struct Init {
+    /// Where to write `key`, and NAME.toml for each node. Nothing there is overwritten.
+    folder: PathBuf,
+    /// The nodes, with their addresses on the network between them.
+    #[arg(long, required = true, value_delimiter = ',', value_name = "NAME=ADDRESS", value_parser = node)]
+    nodes: Vec<(String, Ipv4Addr)>,
+    /// The external addresses: prefixes, or ranges such as 198.18.0.1-198.18.0.9.
+    #[arg(long, required = true, value_delimiter = ',', value_name = "PREFIX")]
+    pool: Vec<AddressRange>,
+    /// The first node's address as the inside routers' next hop. The other nodes count up from it.
+    #[arg(long, value_name = "ADDRESS")]
+    inside: Ipv4Addr,
+    /// The routers towards the subscribers. With VXLAN, each has its end of the tunnel after an @.
+    #[arg(long, required = true, value_delimiter = ',', value_name = "ADDRESS[@TUNNEL]", value_parser = router)]
+    inside_routers: Vec<Router>,
+    /// The first node's address as the outside routers' next hop. The other nodes count up from it.
+    #[arg(long, value_name = "ADDRESS")]
+    outside: Ipv4Addr,
+    /// The routers towards the Internet. With VXLAN, each has its end of the tunnel after an @.
+    #[arg(long, required = true, value_delimiter = ',', value_name = "ADDRESS[@TUNNEL]", value_parser = router)]
+    outside_routers: Vec<Router>,
+    /// Use VXLAN. This is the first node's end of the tunnels, and the other nodes count up from it.
+    #[arg(long, value_name = "ADDRESS", required_unless_present = "interfaces")]
+    vxlan: Option<Ipv4Addr>,
+    /// Use AF_XDP on these interfaces, which may be the same.
+    #[arg(long, num_args = 2, value_names = ["INSIDE", "OUTSIDE"], conflicts_with = "vxlan", action = clap::ArgAction::Set)]
+    interfaces: Vec<String>,
+    /// The subscribers' addresses.
+    #[arg(long, value_delimiter = ',', value_name = "PREFIX", default_value = "100.64.0.0/10")]
+    subscribers: Vec<Ipv4Net>,
+    /// etcd's members [default: port 2379 of the first three nodes]
+    #[arg(long, value_delimiter = ',', value_name = "URL")]
+    etcd: Vec<String>,
+    /// Threads that handle packets, on each node.
+    #[arg(long, default_value_t = 1)]
+    workers: u8,
+    /// Live and resting flows in the whole cluster. It can never change.
+    #[arg(long, default_value_t = FlowSettings::default().max as u32)]
+    flows: u32,
+    /// It can never change [default: 12 for each worker and at least 48, if the pool has that many addresses]
+    #[arg(long)]
+    shards: Option<u16>,
+    /// Keep no log of who held each block of ports. One cannot be added later.
+    #[arg(long)]
+    no_log: bool,
+}
+
+#[derive(Clone)]
+struct Router {
+    address: Ipv4Addr,
+    tunnel: Option<Ipv4Addr>,
+}
+
+impl Init {
+    /// Runs the command. It checks everything before it writes anything.
+    pub fn run(&self) -> Result<()> {
+        self.check()?;
+        let key: String = rand::random::<[u8; 32]>().iter().map(|byte| format!("{byte:02x}")).collect();
+        let mut files = vec![(self.folder.join(KEY_FILE), format!("{key}\n"), 0o600)];
+        for (number, (name, _)) in self.nodes.iter().enumerate() {
+            let text = self.configuration(number);
+            Config::parse(&text, |_| Ok(key.parse()?))
+                .with_context(|| format!("these flags make an invalid configuration for {name}"))?;
+            files.push((self.folder.join(format!("{name}.toml")), text, 0o644));
+        }
+        for (path, ..) in &files {
+            ensure!(
+                path.symlink_metadata().is_err(),
+                "{} exists, and may be a running cluster's; name another folder",
+                path.display()
+            );
+        }
+        for (path, text, mode) in &files {
+            let write = || {
+                fs::create_dir_all(&self.folder)?;
+                File::options()
+                    .write(true)
+                    .create_new(true)
+                    .mode(*mode)
+                    .open(path)?
+                    .write_all(text.as_bytes())
+            };
+            write().with_context(|| format!("cannot write {}; name another folder", path.display()))?;
+        }
+        Ok(writeln!(
+            io::stdout(),
+            "{} has the key and configurations of {} nodes, with {} shards.\nOn each node, install its own file as \
+             /etc/keel/keel.toml, and the key as /etc/keel/key for the user keel alone.",
+            self.folder.display(),
+            self.nodes.len(),
+            self.shards()
+        )?)
+    }
+
+    /// What no one node's configuration can show to be wrong.
+    fn check(&self) -> Result<()> {
+        ensure!(
+            self.nodes.len() >= 2,
+            "--nodes has one node; list two to forward, and three to survive a failure"
+        );
+        let mut seen = BTreeSet::new();
+        for word in self.nodes.iter().flat_map(|(name, address)| [name.clone(), address.to_string()]) {
+            ensure!(seen.insert(word.clone()), "--nodes has {word} twice; give each node its own");
+        }
+        for Router { address, tunnel } in self.inside_routers.iter().chain(&self.outside_routers) {
+            ensure!(
+                tunnel.is_some() == self.vxlan.is_some(),
+                "router {address} does not suit the wire; write {address}@TUNNEL with --vxlan, and only {address} with \
+                 --interfaces"
+            );
+        }
+        let distance = self.inside.to_bits().abs_diff(self.outside.to_bits()) as usize;
+        ensure!(
+            self.vxlan.is_some() || distance >= self.nodes.len(),
+            "counting up from --inside {} and --outside {} gives an address twice; set them further apart",
+            self.inside,
+            self.outside
+        );
+        Ok(())
+    }
+
+    fn shards(&self) -> u16 {
+        let size = |range: &AddressRange| (range.last().to_bits() - range.first().to_bits()) as usize + 1;
+        let workers = (self.nodes.len() * usize::from(self.workers)).max(LEAST_WORKERS);
+        let fitting = (SHARDS_PER_WORKER * workers).min(self.pool.iter().map(size).sum());
+        self.shards.unwrap_or(fitting.try_into().unwrap_or(u16::MAX))
+    }
+
+    fn etcd(&self) -> Vec<String> {
+        if !self.etcd.is_empty() {
+            return self.etcd.clone();
+        }
+        self.nodes.iter().take(ETCD_MEMBERS).map(|(_, host)| format!("http://{host}:{ETCD_PORT}")).collect()
+    }
+
+    fn configuration(&self, number: usize) -> String {
+        let (name, address) = &self.nodes[number];
+        let mut file = Template::new();
+        file.section("node")
+            .set("name", name.as_str())
+            .set("address", address.to_string())
+            .set("workers", self.workers);
+        file.section("cluster")
+            .set("etcd", self.etcd())
+            .set("key_file", KEY_FILE)
+            .set("shards", u32::from(self.shards()));
+        self.fill_wire(&mut file, number);
+        file.section("subscribers").set("prefixes", strings(&self.subscribers));
+        file.section("flows").set("max", self.flows);
+        file.section("nat").set("pool", strings(&self.pool));
+        if !self.no_log {
+            file.section("log").set("directory", LOG_DIRECTORY);
+        }
+        file.section("firewall.rules").comment_out();
+        file.text()
+    }
+
+    fn fill_wire(&self, file: &mut Template, number: usize) {
+        let own = |first: Ipv4Addr| Ipv4Addr::from_bits(first.to_bits().saturating_add(number as u32));
+        let end = |address| SocketAddrV4::new(address, VXLAN_PORT).to_string();
+        match self.vxlan {
+            Some(first) => file.section("wire").set("listen", end(own(first))),
+            None => file.section("wire").unset("listen"),
+        };
+        let sides = [
+            ("wire.inside", self.inside, &self.inside_routers),
+            ("wire.outside", self.outside, &self.outside_routers),
+        ];
+        for (at, (side, first, routers)) in sides.into_iter().enumerate() {
+            let section = file.section(side).set("address", own(first).to_string());
+            if let Some(interface) = self.interfaces.get(at) {
+                section.unset("vni").set("interface", interface.as_str());
+            }
+            file.repeat(&format!("{side}.routers"), routers, |section, router| {
+                section.set("address", router.address.to_string());
+                match router.tunnel {
+                    Some(tunnel) => section.set("tunnel", end(tunnel)),
+                    None => section.unset("tunnel"),
+                };
+            });
+        }
+    }
+}
+
+fn strings(values: &[impl ToString]) -> Vec<String> {
+    values.iter().map(ToString::to_string).collect()
+}
+
+fn node(text: &str) -> Result<(String, Ipv4Addr)> {
+    let (name, address) = text.split_once('=').context("write a node as in n0=192.0.2.10")?;
+    Ok((name.to_owned(), address.parse()?))
+}
+
+fn router(text: &str) -> Result<Router> {
+    let (address, tunnel) = text.split_once('@').map_or((text, None), |(address, end)| (address, Some(end)));
+    Ok(Router { address: address.parse()?, tunnel: tunnel.map(str::parse).transpose()? })
+}

@@ -1,0 +1,76 @@
+use std::os::unix::fs::PermissionsExt;
+
+use clap::Parser;
+
+use super::*;
+
+const COMMON: &str =
+    "--nodes a=10.0.0.1,b=10.0.0.2,c=10.0.0.3 --pool 10.9.0.0/24 --inside 10.1.0.10 --outside 10.2.0.10";
+const VXLAN: &str = "--vxlan 10.3.0.10 --inside-routers 10.1.0.1@10.3.0.1,10.1.0.2@10.3.0.2 --outside-routers 10.2.0.1@10.3.0.3";
+const XDP: &str = "--interfaces eth1 eth2 --inside-routers 10.1.0.1,10.1.0.2 --outside-routers 10.2.0.1";
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    init: Init,
+}
+
+fn init(test: &str, flags: &str) -> Init {
+    let folder = std::env::temp_dir().join(format!("keel-init-{}-{test}", std::process::id()));
+    Arguments::parse_from(["init", folder.to_str().unwrap()].into_iter().chain(flags.split(' '))).init
+}
+
+#[test]
+fn every_node_gets_its_own_addresses_and_none_of_the_examples() {
+    for (wire, listen) in [(VXLAN, "10.3.0.12:4789".parse().ok()), (XDP, None)] {
+        let init = init("addresses", &format!("{COMMON} {wire}"));
+        init.run().unwrap();
+        let [first, last] = ["a.toml", "c.toml"].map(|file| Config::load(&init.folder.join(file)).unwrap());
+        fs::remove_dir_all(&init.folder).unwrap();
+        assert_eq!(first.charter(), last.charter());
+        assert_eq!((last.wire.inside.address, last.wire.listen), (Ipv4Addr::new(10, 1, 0, 12), listen));
+        assert_eq!(last.wire.routers().count(), 3);
+        for line in init.configuration(0).lines().filter(|line| !line.starts_with('#')) {
+            assert!(
+                !["192.0.2.", "198.", "203.0.113.", "rules"].iter().any(|it| line.contains(it)),
+                "{line}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_key_is_private_and_never_replaced() {
+    let init = init("key", &format!("{COMMON} {VXLAN}"));
+    let key = init.folder.join(KEY_FILE);
+    init.run().unwrap();
+    let first = fs::read(&key).unwrap();
+    assert_eq!(key.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(init.run().unwrap_err().to_string().contains("exists"));
+    assert_eq!(fs::read(&key).unwrap(), first);
+    fs::remove_dir_all(&init.folder).unwrap();
+}
+
+#[test]
+fn shards_follow_the_workers_and_fit_the_pool() {
+    let shards = |flags: &str| init("shards", &format!("{flags} {XDP}")).shards();
+    assert_eq!(shards(COMMON), 48);
+    assert_eq!(shards(&format!("{COMMON} --workers 4")), 144);
+    assert_eq!(shards(&COMMON.replace("/24", "/28")), 16);
+}
+
+#[test]
+fn a_mistake_is_named_and_writes_nothing() {
+    for (right, wrong, named) in [
+        ("b=", "a=", "a twice"),
+        ("b=", "../b=", "node.name"),
+        ("10.2.0.1@10.3.0.3", "10.2.0.1", "10.2.0.1@TUNNEL"),
+        ("10.1.0.2@", "10.1.0.12@", "10.1.0.12 twice"),
+        ("10.9.0.0", "100.64.0.0", "nat.pool"),
+    ] {
+        let init = init("mistake", &format!("{COMMON} {VXLAN}").replace(right, wrong));
+        let error = format!("{:#}", init.run().expect_err(wrong));
+        assert!(error.contains(named), "{wrong}: {error}");
+        assert!(!init.folder.exists());
+    }
+}
