@@ -61,9 +61,9 @@ fn follow(wire: &str, capabilities: u64) -> Result<()> {
         }
     }
 
-    let runs: usize =
-        NODES.iter().map(|node| hosts[node].log("keel").matches("registered with").count()).sum();
-    ensure!(runs > NODES.len(), "no node was killed and started again");
+    let logs = NODES.map(|node| hosts[node].log("keel")).concat();
+    ensure!(logs.contains(" Killed "), "no node was killed");
+    ensure!(logs.contains("drained; stopping"), "no node drained before it stopped");
     for node in NODES {
         let host = hosts.get_mut(node).context("no such node")?;
         ensure!(!host.log("keel").contains("ordinary priority"), "{node} lacks a capability");
@@ -72,12 +72,15 @@ fn follow(wire: &str, capabilities: u64) -> Result<()> {
              grep -x 'CapPrm:.{capabilities:016x}' /proc/$(cat /run/keel.pid)/status"
         ))?;
     }
-    // The service's user can write the log of port blocks, and the package has what a shell and `man` look for.
+    // The service's user can write the log of port blocks, the package has what a shell and `man` look for,
+    // and removing it spares the key.
     hosts.get_mut("n0").context("no n0")?.run(
         "until keel who $(keel flows --protocol icmp | awk 'END { print $3 }'); do sleep 1; done
          test -s /usr/share/man/man1/keel-status.1.gz
          . /usr/share/bash-completion/completions/keel
-         complete -p keel",
+         complete -p keel
+         dpkg --no-triggers --purge keel
+         test -s /etc/keel/key",
     )
 }
 
