@@ -6,7 +6,7 @@ use std::time::Duration;
 use keel_state::{Cause, Entry, Epoch, Member, NodeId, Report, ShardId, Time};
 use tracing::{error, info, warn};
 
-use crate::detector::{Detector, Peer};
+use crate::detector::{Detector, Peer, Verdict};
 use crate::heartbeat::{Heartbeat, View};
 use crate::steward::{Step, Steward};
 use crate::{Failover, Health, Layout, Map, Members, Placement, Proposal, Registration, Rewrite, Settings};
@@ -42,6 +42,8 @@ pub enum Action {
     Provide(usize),
     /// Ask etcd for these changes, and pass back whatever entries it answers with.
     Propose(Proposal),
+    /// Keep this for the operator. Nothing depends on it.
+    Record(Verdict),
 }
 
 /// Whether routers should send packets here.
@@ -73,6 +75,7 @@ pub struct Control {
     reports: Vec<Option<Report>>,
     stopped: Vec<(Epoch, Time)>,
     working: bool,
+    unrouted: bool,
     life: u32,
     stranded: Vec<(ShardId, Epoch)>,
     detours: Vec<(NodeId, Member)>,
@@ -108,6 +111,7 @@ impl Control {
             reports: vec![None; settings.shards],
             stopped: vec![(Epoch(0), now); settings.shards],
             working: true,
+            unrouted: false,
             life: 0,
             stranded: Vec::new(),
             detours: Vec::new(),
@@ -138,6 +142,7 @@ impl Control {
             info!(node = registration.name, "its duty is now to {:?}", registration.duty);
             return false;
         }
+        self.record(member.node, |peer| (peer.health, Health::Failed));
         if registration.gone {
             self.detector.forget(member.node);
         } else if member.node != self.me.node {
@@ -194,6 +199,13 @@ impl Control {
         self.plan_at = now;
     }
 
+    /// Says whether the node has lost its routers. Its shards then move as in a drain, and come back with them.
+    pub fn set_unrouted(&mut self, unrouted: bool) {
+        if std::mem::replace(&mut self.unrouted, unrouted) != unrouted && unrouted {
+            warn!("no router answers on one side, so this node's shards will move to nodes that have one");
+        }
+    }
+
     /// Judges peers, plans, and beats. While the workers are not `working`, the node falls silent, so that the
     /// others replace it.
     pub fn tick(&mut self, now: Time, working: bool) {
@@ -211,6 +223,7 @@ impl Control {
             let health = self.health(node).expect("the detector has just judged it");
             contact_changed |= was.in_contact() != health.in_contact();
             info!(peer = self.members.name(node), "{was:?} -> {health:?}");
+            self.record(node, |_| (was, health));
         }
         if !changes.is_empty() || now >= self.plan_at {
             self.plan(now);
@@ -300,6 +313,12 @@ impl Control {
             .count()
     }
 
+    fn record(&mut self, node: NodeId, change: impl FnOnce(&Peer) -> (Health, Health)) {
+        let Some(peer) = self.detector.peer(node) else { return };
+        let (Peer { member, heard_at, .. }, (was, health)) = (peer, change(peer));
+        self.actions.push_back(Action::Record(Verdict { member: *member, was, health, heard_at: *heard_at }));
+    }
+
     fn is_at_ease(&self) -> bool {
         self.detector.lost_partners().next().is_none()
     }
@@ -368,6 +387,9 @@ impl Control {
             let (held, more) = self.placement.burden(self.me.node, self.settings.copies, |_| true);
             self.actions.push_back(Action::Provide(held + more));
         }
+        let unrouted =
+            self.detector.in_contact().filter(|peer| peer.view.unrouted).map(|peer| peer.member.node);
+        self.members.set_unrouted(unrouted.chain(self.unrouted.then_some(self.me.node)).collect());
         self.detector.set_partners(self.map.partners_of(self.me));
         let steward = self.steward(now);
         let stranded = |(shard, entry): (ShardId, Option<&Entry>)| {
@@ -439,6 +461,7 @@ impl Control {
             height: self.map.height(),
             store_is_behind: self.store_is_behind(),
             ready: self.readiness() != Readiness::Withdrawn,
+            unrouted: self.unrouted,
             life: self.life,
             stranded: self.stranded.clone(),
         };

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! /keel/CLUSTER/charter          what all nodes must agree on
+//! /keel/CLUSTER/policy           what `keel apply` last stored
 //! /keel/CLUSTER/nodes/ID         a node's newest registration
 //! /keel/CLUSTER/shards/ID        a shard's entry
 //! /keel/CLUSTER/failovers/NAME   one for each eviction
@@ -24,7 +25,7 @@ use crate::Error;
 pub struct Charter {
     /// The version of the messages between nodes.
     pub format: u8,
-    /// Of the cluster key.
+    /// Of a key that every node holds. It changes when the key is rotated.
     pub key_fingerprint: String,
     /// The settings on which the layout of the state depends, by name.
     pub settings: BTreeMap<String, String>,
@@ -35,6 +36,8 @@ pub struct Charter {
 pub struct Contents {
     /// Absent until the first node has started.
     pub charter: Option<Charter>,
+    /// Absent until it is first changed. It means nothing to this crate.
+    pub policy: Option<String>,
     /// The nodes.
     pub registrations: Vec<Registration>,
     /// The map.
@@ -59,6 +62,10 @@ impl Layout {
         format!("{}charter", self.0)
     }
 
+    pub fn policy(&self) -> String {
+        format!("{}policy", self.0)
+    }
+
     pub fn reread(&self) -> String {
         format!("{}reread", self.0)
     }
@@ -81,7 +88,8 @@ impl Layout {
             let key = String::from_utf8_lossy(pair.key());
             let name = key.strip_prefix(self.prefix()).unwrap_or_default();
             match name.split_once('/').unwrap_or((name, "")) {
-                ("charter", _) => contents.charter = Some(decode(&key, pair.value())?),
+                ("charter", _) => contents.charter = Some(decode_charter(&key, pair.value())?),
+                ("policy", _) => contents.policy = Some(String::from_utf8_lossy(pair.value()).into_owned()),
                 ("nodes", _) => contents.registrations.push(decode(&key, pair.value())?),
                 ("shards", id) => {
                     contents.entries.push((decode(&key, id.as_bytes())?, decode(&key, pair.value())?))
@@ -98,6 +106,18 @@ impl Layout {
 /// Equal values give equal bytes, which is what a conditional write compares.
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("these types have nothing that JSON cannot hold")
+}
+
+/// The charter's key sorts first, so another format is named before its values can fail to make sense.
+fn decode_charter(key: &str, bytes: &[u8]) -> Result<Charter, Error> {
+    #[derive(Deserialize)]
+    struct AnyCharter {
+        format: u8,
+    }
+    match decode(key, bytes)? {
+        AnyCharter { format: keel_seal::FORMAT } => decode(key, bytes),
+        AnyCharter { format } => Err(Error::Format(format)),
+    }
 }
 
 fn decode<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T, Error> {

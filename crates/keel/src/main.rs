@@ -43,10 +43,16 @@ enum Command {
     Node,
     /// Show the nodes, their flows, and whether every shard is protected.
     Status(commands::Status),
-    /// List flows.
+    /// Watch the nodes, their traffic and their shards live.
+    Top(commands::Top),
+    /// List failures: what failed, who noticed, and how long each step of the recovery took.
+    Events(commands::Events),
+    /// List flows, or end some.
     Flows(commands::Flows),
     /// Name the subscriber who had an external address and port at some time.
     Who(commands::Who),
+    /// Show, and then make, a change of the whole cluster's rules, timeouts, quotas or pool.
+    Apply(commands::Apply),
     /// Move every shard off a node, which then leaves the routes. No flow is lost.
     Drain(commands::Drain),
     /// Let a drained node have shards again.
@@ -70,8 +76,11 @@ fn main() -> ExitCode {
     let result = Config::load(&config).and_then(|config| match command {
         Command::Node => keel::node::run(config),
         Command::Status(command) => command.run(&config),
+        Command::Top(command) => command.run(&config),
+        Command::Events(command) => command.run(&config),
         Command::Flows(command) => command.run(&config),
         Command::Who(command) => command.run(&config),
+        Command::Apply(command) => command.run(&config),
         Command::Drain(command) => command.drain(&config),
         Command::Undrain(command) => command.undrain(&config),
         Command::Forget(command) => command.run(&config),
@@ -87,7 +96,7 @@ fn report(result: anyhow::Result<()>) -> ExitCode {
         // Whoever was reading, `head` for instance, has seen enough.
         Err(error) if commands::is_broken_pipe(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("keel: {error:#}");
+            eprintln!("keel: {}", keel::config::without_secrets(&format!("{error:#}")));
             ExitCode::FAILURE
         }
     }

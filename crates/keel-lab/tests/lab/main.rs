@@ -5,6 +5,7 @@
 
 mod support;
 
+mod apply;
 mod bench;
 mod block_log;
 mod conntrack;
@@ -20,6 +21,7 @@ mod functions_alone;
 mod lab_lifecycle;
 mod lost_shards;
 mod mappings;
+mod monitoring;
 mod node_faults;
 mod overload;
 mod partitions;
@@ -29,6 +31,7 @@ mod peer;
 mod remote;
 mod rules;
 mod scans;
+mod security;
 mod start_up_errors;
 mod three_copies;
 mod unsolicited;

@@ -3,21 +3,21 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use keel_cluster::Registration;
-use keel_etcd::Etcd;
-use keel_functions::{BlockEvent, Flow};
-use keel_seal::ClusterKey;
+use keel_functions::{BlockEvent, Flow, Plan};
+use keel_seal::KeyRing;
 use keel_state::{Record, ShardId, ShardTime, Slot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use zerocopy::FromBytes;
 
 use super::connection::{Connection, Fault};
-use super::{Filter, NodeStatus, Request, Response, Summary};
-use crate::config::Config;
+use super::{Filter, Incident, NodeStatus, Request, Response, Summary};
+use crate::config::{Config, policy};
 
 /// For a node that others can still hear.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -45,7 +45,7 @@ pub struct FoundFlow<'a> {
 
 /// A way to every node of a cluster.
 pub struct Client {
-    key: ClusterKey,
+    key: KeyRing,
     shards: usize,
     members: Vec<Registration>,
 }
@@ -53,13 +53,22 @@ pub struct Client {
 impl Client {
     /// Finds the nodes through etcd or through the node that `config` describes, whichever answers first.
     pub async fn find(config: &Config) -> Result<Self> {
-        let from_etcd = async { Etcd::new(&config.cluster.etcd, &config.cluster.name).await?.read().await };
-        let from_node = timeout(PATIENCE, status(config.address(), config.key.clone()));
+        let from_etcd =
+            async { config.etcd().await?.read().await.map_err(|error| config.etcd_failure(error)) };
+        let from_node = async { timeout(PATIENCE, status(config.address(), config.key.clone())).await? };
         tokio::pin!(from_etcd, from_node);
+        let neither = |etcd: anyhow::Error, node: Fault| {
+            anyhow!("{etcd:#}; nor can the node at {} be asked: {node}", config.address())
+        };
         let from_node = tokio::select! {
-            Ok(contents) = &mut from_etcd => Err(contents),
-            Ok(Ok(status)) = &mut from_node => Ok(status),
-            else => bail!("{}; the node at {} does not answer either, or has another `cluster.key_file`", config.etcd_unreachable(), config.address()),
+            contents = &mut from_etcd => match contents {
+                Ok(contents) => Err(contents),
+                Err(etcd) => Ok(from_node.await.map_err(|node| neither(etcd, node))?),
+            },
+            status = &mut from_node => match status {
+                Ok(status) => Ok(status),
+                Err(node) => Err(from_etcd.await.map_err(|etcd| neither(etcd, node))?),
+            },
         };
         let (shards, members) = match from_node {
             Ok(status) => (status.view.map.len(), status.view.members),
@@ -70,7 +79,11 @@ impl Client {
                         config.cluster.name
                     )
                 })?;
-                config.check_access(&charter)?;
+                // Half way through a rotation, the charter does not name the new key yet.
+                let running = contents.registrations.iter().filter(|node| !node.gone);
+                let keys: Vec<_> =
+                    running.flat_map(|node| &node.keys).chain([&charter.key_fingerprint]).collect();
+                ensure!(config.key.shared_with(&keys).is_some(), config.wrong_key());
                 (
                     config.cluster.shards.into(),
                     contents.registrations.into_iter().filter(|node| !node.gone).collect(),
@@ -83,25 +96,50 @@ impl Client {
     /// Asks every node how it is, and puts the answers together.
     pub async fn summary(&self) -> Summary {
         let give_up_at = Instant::now() + PATIENCE;
-        let ask = |node: &Registration| status(node.address, self.key.clone());
+        let ask = |node: &Registration| {
+            let (name, asking) = (node.name.clone(), status(node.address, self.key.clone()));
+            async move { (name, asking.await) }
+        };
         let mut asking: JoinSet<_> = self.members.iter().map(ask).collect();
-        let mut answers = BTreeMap::new();
+        let (mut answers, mut refusals) = (BTreeMap::new(), BTreeMap::new());
         loop {
             let round_ends = Instant::now() + ROUND;
             while let Ok(Some(answer)) = timeout_at(round_ends, asking.join_next()).await {
-                answers.extend(
-                    answer.ok().and_then(Result::ok).map(|answer| (answer.view.me.member.node, answer)),
-                );
+                match answer {
+                    Ok((_, Ok(answer))) => drop(answers.insert(answer.view.me.member.node, answer)),
+                    Ok((name, Err(fault @ (Fault::Format(_) | Fault::Key)))) => {
+                        drop(refusals.insert(name, fault))
+                    }
+                    _ => {}
+                }
             }
             let mut heard = answers.values().flat_map(|answer| &answer.view.health);
             let hopeful = answers.is_empty()
                 || heard.any(|(node, health)| health.in_contact() && !answers.contains_key(node));
             if asking.is_empty() || !hopeful || round_ends >= give_up_at {
-                return Summary::new(self.shards, &self.members, &answers.into_values().collect::<Vec<_>>());
+                let mut summary =
+                    Summary::new(self.shards, &self.members, &answers.into_values().collect::<Vec<_>>());
+                summary
+                    .warnings
+                    .extend(refusals.iter().map(|(name, why)| format!("{name} cannot be asked: {why}")));
+                return summary;
             }
             // The silent node may have died just now. Its peers will know in a moment.
             answers.values().for_each(|answer| drop(asking.spawn(ask(&answer.view.me))));
         }
+    }
+
+    /// The plan of `config` with the cluster's policy, from the first node to answer. The file's own may have been edited.
+    pub async fn plan(&self, config: &Config) -> Result<Arc<Plan>> {
+        let ask =
+            |node: &Registration| timeout(PATIENCE, ask(node.address, self.key.clone(), Request::Policy));
+        let mut asking: JoinSet<_> = self.members.iter().map(ask).collect();
+        while let Some(answer) = asking.join_next().await {
+            if let Ok(Ok(Ok(Response::Policy(text)))) = answer {
+                return policy::plan(&config.plan, &text);
+            }
+        }
+        bail!("no node answers; see `keel status`")
     }
 
     /// Shows `visit` the flows of `shards` that pass `filter`, until it breaks off. Returns the shards that could
@@ -110,6 +148,35 @@ impl Client {
         &self,
         shards: impl Fn(ShardId) -> bool,
         filter: &Filter,
+        visit: impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
+    ) -> Vec<ShardId> {
+        self.walk(
+            shards,
+            |shard, from| Request::Flows { shard, from, filter: filter.clone(), kill: false },
+            visit,
+        )
+        .await
+    }
+
+    /// The same, but ends the flows.
+    pub async fn kill_flows(
+        &self,
+        shards: impl Fn(ShardId) -> bool,
+        filter: &Filter,
+        visit: impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
+    ) -> Vec<ShardId> {
+        self.walk(
+            shards,
+            |shard, from| Request::Flows { shard, from, filter: filter.clone(), kill: true },
+            visit,
+        )
+        .await
+    }
+
+    async fn walk(
+        &self,
+        shards: impl Fn(ShardId) -> bool,
+        request: impl Fn(ShardId, Slot) -> Request,
         mut visit: impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
     ) -> Vec<ShardId> {
         let mut summary = self.summary().await;
@@ -119,7 +186,7 @@ impl Client {
             let (mut listed, mut next) = (None, Some(Slot(0)));
             for _ in 0..OWNERS_TRIED {
                 let Some(owner) = self.owner(&summary, shard) else { break };
-                listed = self.list(owner, shard, &mut next, filter, &mut visit).await.ok();
+                listed = self.list(owner, shard, &mut next, &request, &mut visit).await.ok();
                 if listed.is_some() {
                     break;
                 }
@@ -161,6 +228,27 @@ impl Client {
         (events, silent)
     }
 
+    /// The failures that the nodes remember, oldest first, and the nodes that could not be asked.
+    pub async fn incidents(&self, summary: &Summary) -> (Vec<Incident>, Vec<String>) {
+        let recall = |node: &Registration| {
+            let answered = summary.nodes.iter().any(|it| it.name == node.name && it.answered());
+            let name = node.name.clone();
+            let asking = timeout(PATIENCE, ask(node.address, self.key.clone(), Request::History));
+            async move {
+                match if answered { asking.await.ok() } else { None } {
+                    Some(Ok(Response::History(seen))) => Ok((name, jiff::Timestamp::now(), seen)),
+                    _ => Err(name),
+                }
+            }
+        };
+        let (mut histories, mut silent) = (Vec::new(), Vec::new());
+        for history in self.members.iter().map(recall).collect::<JoinSet<_>>().join_all().await {
+            history.map_or_else(|node| silent.push(node), |history| histories.push(history));
+        }
+        silent.sort();
+        (Incident::gather(histories), silent)
+    }
+
     /// `None` if it did not answer.
     fn owner(&self, summary: &Summary, shard: ShardId) -> Option<&Registration> {
         let name = summary.map[shard.index()].owner.as_ref()?;
@@ -173,13 +261,14 @@ impl Client {
         owner: &Registration,
         shard: ShardId,
         next: &mut Option<Slot>,
-        filter: &Filter,
+        request: impl Fn(ShardId, Slot) -> Request,
         visit: &mut impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, Fault> {
         let mut connection = timeout(PATIENCE, Connection::connect(owner.address, &self.key)).await??;
         while let Some(from) = *next {
-            let request = Request::Flows { shard, from, filter: filter.clone() };
-            let Response::Flows(Some(page)) = timeout(PATIENCE, connection.ask(&request)).await?? else {
+            let Response::Flows(Some(page)) =
+                timeout(PATIENCE, connection.ask(&request(shard, from))).await??
+            else {
                 return Err(Fault::Malformed);
             };
             for record in page.records.chunks(size_of::<Flow>()) {
@@ -196,13 +285,13 @@ impl Client {
     }
 }
 
-async fn status(address: SocketAddrV4, key: ClusterKey) -> Result<NodeStatus, Fault> {
+async fn status(address: SocketAddrV4, key: KeyRing) -> Result<NodeStatus, Fault> {
     match ask(address, key, Request::Status).await? {
         Response::Status(status) => Ok(*status),
         _ => Err(Fault::Malformed),
     }
 }
 
-async fn ask(address: SocketAddrV4, key: ClusterKey, request: Request) -> Result<Response, Fault> {
+async fn ask(address: SocketAddrV4, key: KeyRing, request: Request) -> Result<Response, Fault> {
     Connection::connect(address, &key).await?.ask(&request).await
 }

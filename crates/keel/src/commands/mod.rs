@@ -1,25 +1,31 @@
 //! The operator's commands.
 
+mod apply;
 mod drain;
+mod events;
 mod flows;
 mod forget;
 mod init;
 mod manual;
 mod restore_map;
 mod status;
+mod top;
 mod who;
 
 use std::io::{self, Write};
 
 use anyhow::Result;
 
+pub use self::apply::Apply;
 pub use self::drain::Drain;
+pub use self::events::Events;
 pub use self::flows::Flows;
 pub use self::forget::Forget;
 pub use self::init::Init;
 pub use self::manual::Manual;
 pub use self::restore_map::RestoreMap;
 pub use self::status::Status;
+pub use self::top::Top;
 pub use self::who::Who;
 use crate::config::Config;
 
@@ -28,7 +34,7 @@ pub fn check_config(config: &Config) -> Result<()> {
     let mut out = io::stdout().lock();
     writeln!(out, "The configuration of node {:?} is valid. Every node must agree on:", config.node.name)?;
     let charter = config.charter();
-    writeln!(out, "  the key with fingerprint {}", charter.key_fingerprint)?;
+    writeln!(out, "  the key with fingerprint {}", config.key.fingerprints().join(" or "))?;
     for (setting, value) in charter.settings {
         writeln!(out, "  {setting} = {value}")?;
     }

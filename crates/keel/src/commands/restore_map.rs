@@ -25,7 +25,7 @@ impl RestoreMap {
     /// Runs the command. It never takes etcd back, so it is safe to repeat, and on a healthy cluster.
     pub fn run(&self, config: &Config) -> Result<()> {
         super::block_on(async {
-            let etcd = Etcd::new(&config.cluster.etcd, &config.cluster.name).await?;
+            let etcd = config.etcd().await?;
             let read = async || etcd.read().await.with_context(|| config.etcd_unreachable());
             let recall = ask_everyone(config, &read().await?).await;
             loop {
@@ -90,6 +90,9 @@ async fn ask_everyone(config: &Config, stored: &Contents) -> Recall {
 async fn write(etcd: &Etcd, repairs: Repairs) -> Result<(), keel_etcd::Error> {
     if let Some(charter) = &repairs.charter {
         etcd.establish(charter).await?;
+    }
+    if let Some((old, new)) = &repairs.policy {
+        etcd.set_policy(old.as_deref(), new).await?;
     }
     for (old, new) in &repairs.registrations {
         etcd.register(old.as_ref(), new).await?;

@@ -4,13 +4,13 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use keel_cluster::{Duty, Registration};
-use keel_etcd::{Contents, Etcd};
+use keel_etcd::{Charter, Contents, Etcd};
 use keel_state::{Member, NodeId};
 use tokio::time::{Instant, sleep};
-use tracing::warn;
+use tracing::{info, warn};
 
 use crate::admin::{Recall, addresses_to_ask};
-use crate::config::Config;
+use crate::config::{Config, policy};
 
 /// etcd may be starting at the same moment, on the same server.
 const ETCD_PATIENCE: Duration = Duration::from_secs(10);
@@ -19,15 +19,31 @@ const WITNESSES: usize = 8;
 /// Every start waits this long if a node is down.
 const WITNESS_PATIENCE: Duration = Duration::from_millis(250);
 
+/// Puts the cluster's policy, if it has one, in place of the file's.
+pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<()> {
+    if let Some(stored) = persist(config, async || etcd.read().await).await?.policy {
+        config.plan = policy::plan(&config.plan, &stored)?;
+        info!(
+            version = config.plan.policy().version,
+            "rules, timeouts, quotas and pool are those of the last `keel apply`, not this file's"
+        );
+    }
+    Ok(())
+}
+
 /// Checks this node against the cluster's charter, and registers it. Also returns how many nodes there now are.
 pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registration, usize)> {
     check_etcd_is_current(config, etcd).await?;
     let ours = config.charter();
-    let charter = persist(config, async || etcd.establish(&ours).await).await?;
-    config.check_access(&charter)?;
-    config.check_fixed_settings(&charter)?;
     loop {
+        let charter = persist(config, async || etcd.establish(&ours).await).await?;
+        config.check_fixed_settings(&charter)?;
         let others = persist(config, async || etcd.read().await).await?.registrations;
+        let key_fingerprint = super::keys::common_key(config, &charter.key_fingerprint, &others)?;
+        let amended = Charter { key_fingerprint, ..charter.clone() };
+        if amended != charter && !persist(config, async || etcd.amend(&charter, &amended).await).await? {
+            continue;
+        }
         let old = others.iter().find(|other| other.name == config.node.name);
         let unused = || (0..).map(NodeId).find(|&id| others.iter().all(|other| other.member.node != id));
         let node =
@@ -35,6 +51,7 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
         let member = Member { node, incarnation: next_incarnation(old) };
         let stays_drained = old.is_some_and(|old| old.duty == Duty::Drain && !old.gone);
         let me = Registration {
+            keys: config.key.fingerprints(),
             zone: config.node.zone.clone(),
             duty: if stays_drained { Duty::Drain } else { Duty::Serve },
             ..Registration::new(member, &config.node.name, config.address(), config.node.workers)
@@ -92,8 +109,10 @@ async fn persist<T>(config: &Config, request: impl AsyncFn() -> Result<T, keel_e
     let give_up_at = Instant::now() + ETCD_PATIENCE;
     loop {
         match request().await {
-            Err(_) if Instant::now() < give_up_at => sleep(Duration::from_millis(50)).await,
-            answer => return answer.with_context(|| config.etcd_unreachable()),
+            Err(error) if Instant::now() < give_up_at && !matches!(error, keel_etcd::Error::Format(_)) => {
+                sleep(Duration::from_millis(50)).await
+            }
+            answer => return answer.map_err(|error| config.etcd_failure(error)),
         }
     }
 }

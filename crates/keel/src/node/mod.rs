@@ -8,11 +8,18 @@
 //! | `placement` | works out where shards belong |
 //! | `log-disk`, `log-ipfix` | take the log of port blocks to the disks and the collector |
 //! | `bgp` (if configured) | tells BIRD which addresses to announce |
+//! | `http` | metrics, health and readiness |
 //! | the main thread | etcd and the operator's commands, which may both take their time |
 
+mod history;
+mod http;
 mod join;
+mod keys;
 mod leave;
 mod mailbox;
+mod metrics;
+mod other_format;
+mod policy;
 mod pulse;
 mod siblings;
 mod spares;
@@ -23,12 +30,13 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result, bail};
 use keel_cluster::{Layout, Placement};
-use keel_etcd::{Etcd, Update};
+use keel_etcd::Update;
 use tokio::net::TcpListener;
 use tracing::info;
 
 use self::leave::Stop;
 use self::mailbox::mailbox;
+use self::policy::CurrentPlan;
 use self::pulse::Pulse;
 use self::siblings::Siblings;
 use self::spares::Spares;
@@ -53,7 +61,7 @@ pub fn run(config: Config) -> Result<()> {
     crate::commands::block_on(serve(config))
 }
 
-async fn serve(config: Config) -> Result<()> {
+async fn serve(mut config: Config) -> Result<()> {
     wire::wait_for_last_run(&config);
     // Sockets come first. A second process started by mistake then fails here, before it can register in place
     // of the one that is running.
@@ -65,13 +73,13 @@ async fn serve(config: Config) -> Result<()> {
     let commands = commands
         .with_context(|| format!("cannot listen on {}; choose a free `node.port`", config.address()))?;
     let (ports, neighbours) = wire::bind(&config)?;
+    let http = http::Server::bind(&config)?;
 
     let log = Files::of(&config);
     log.iter().try_for_each(Files::prepare)?;
 
-    let etcd = Etcd::new(&config.cluster.etcd, &config.cluster.name)
-        .await
-        .with_context(|| config.etcd_unreachable())?;
+    let etcd = config.etcd().await?;
+    join::take_policy(&mut config, &etcd).await?;
     let (me, nodes) = join::register(&config, &etcd).await?;
     info!(name = me.name, id = %me.member.node, workers = me.workers, "registered with cluster {:?}", config.cluster.name);
     let spares = Spares::start(&config, nodes)?;
@@ -92,6 +100,7 @@ async fn serve(config: Config) -> Result<()> {
             pulse: to_pulse.clone(),
             progress: progress.clone(),
             log: to_log.clone(),
+            commit_latency: http.commit_latency(),
         };
         let worker = Worker::new(&config, me.member, number, ends, spares.clone());
         spawn(&format!("worker-{number}"), move || worker.run())?;
@@ -100,6 +109,7 @@ async fn serve(config: Config) -> Result<()> {
     let survey = Survey {
         cluster: config.cluster.name.clone(),
         charter: config.charter(),
+        plan: CurrentPlan::new(config.plan.clone()),
         pulse: to_pulse.clone(),
         spares: spares.clone(),
         workers: workers.iter().map(|(worker, _)| worker.clone()).collect(),
@@ -124,9 +134,14 @@ async fn serve(config: Config) -> Result<()> {
     let pulse = Pulse::new(&config, &me, ends);
     spawn("pulse", move || pulse.run())?;
 
+    http.start(survey.clone())?;
     tokio::spawn(admin::serve(commands, config.key.clone(), survey.clone()));
     let (news, store, registration) = (to_pulse.clone(), etcd.clone(), me.clone());
+    let (plan, to_workers) = (survey.plan.clone(), survey.workers.clone());
     etcd.follow(move |member, update| {
+        if let Update::Whole(_, stored) | Update::Changed(stored) = &update {
+            stored.policy.iter().for_each(|policy| plan.learn(policy, &to_workers));
+        }
         if let Update::Whole(_, stored) = &update {
             join::stay_registered(&store, stored, &registration);
         }

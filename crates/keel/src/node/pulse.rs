@@ -14,15 +14,17 @@ use keel_packet::bfd::Permit;
 use keel_state::{Channel, Report, ShardId, Tally, Time};
 use tracing::{info, warn};
 
+use super::history::History;
 use super::mailbox::{Mailbox, Sender};
+use super::other_format::OtherFormat;
 use super::spares::Spares;
 use super::worker::{Command, Progress};
 use crate::Counter;
-use crate::admin::NodeView;
+use crate::admin::{NodeView, Sighting};
 use crate::config::Config;
 use crate::link::Link;
 use crate::steering::Announcer;
-use crate::wire::{Ingress, LinkFrame, LinkSocket, Neighbours};
+use crate::wire::{Bfd, Ingress, LinkFrame, LinkSocket, Neighbours};
 
 /// A worker that has begun no round for this long is stuck. An idle one begins a round every 50 ms, and a busy
 /// one was seen to wait 40 ms for a processor.
@@ -57,6 +59,7 @@ pub(super) struct Pulse {
     me: Registration,
     control: Control,
     heartbeats: Link,
+    other_format: OtherFormat,
     ingress: Ingress,
     neighbours: Neighbours,
     inbox: Inbox,
@@ -67,6 +70,7 @@ pub(super) struct Pulse {
     layouts: mpsc::Sender<Layout>,
     announcer: Option<Announcer>,
     failovers: BTreeSet<Failover>,
+    history: History,
     /// The members of etcd that are within reach.
     etcd: BTreeSet<usize>,
     /// A longer gap between two rounds means that the whole node was stalled.
@@ -83,6 +87,7 @@ impl Pulse {
             me: me.clone(),
             control: Control::new(me, settings, now),
             heartbeats,
+            other_format: OtherFormat::default(),
             ingress: Ingress::new(&config.wire),
             neighbours: Neighbours::new(&config.wire, neighbours),
             inbox: Inbox::default(),
@@ -93,6 +98,7 @@ impl Pulse {
             layouts,
             announcer,
             failovers: BTreeSet::new(),
+            history: History::new(me.member),
             etcd: BTreeSet::new(),
             stall: settings.timeout / 2,
             woke_at: now,
@@ -146,6 +152,7 @@ impl Pulse {
                 .filter(|_| !control.is_replaced())
                 .unwrap_or(&self.me)
                 .clone(),
+            other_format: self.other_format.warning(crate::now()),
             serving: control.readiness() != Readiness::Withdrawn,
             members: control.members().iter().cloned().collect(),
             health: control.members().iter().filter_map(health).collect(),
@@ -161,6 +168,14 @@ impl Pulse {
 
     pub fn registrations(&self) -> Vec<Registration> {
         self.control.members().all().cloned().collect()
+    }
+
+    pub fn history(&self) -> Vec<Sighting> {
+        self.history.sightings(crate::now(), self.control.members())
+    }
+
+    pub fn sessions(&self) -> Vec<Bfd> {
+        self.neighbours.sessions()
     }
 
     pub fn counters(&self) -> impl Iterator<Item = (String, u64)> {
@@ -194,7 +209,10 @@ impl Pulse {
                     );
                 }
             }
-            Input::Report(report) => self.control.handle_report(now, report),
+            Input::Report(report) => {
+                self.history.report(now, report);
+                self.control.handle_report(now, report);
+            }
             Input::Placement(placement) => self.control.handle_placement(now, placement),
             Input::Frame(frame) => self.neighbours.handle(now, &frame),
             Input::Inspect(look) => look(self),
@@ -206,6 +224,12 @@ impl Pulse {
         for node in &contents.registrations {
             if self.control.handle_registration(now, node) {
                 self.heartbeats.meet(node);
+                if !node.gone && !node.keys.iter().any(|key| self.me.keys.contains(key)) {
+                    warn!(
+                        "{} holds none of this node's keys, so neither hears the other; compare their `cluster.key_file`",
+                        node.name
+                    );
+                }
                 self.tell_workers(|| Command::Meet(node.clone()));
             }
         }
@@ -214,7 +238,9 @@ impl Pulse {
     /// Returns whether there may be more.
     fn read_heartbeats(&mut self, now: Time) -> bool {
         let more = self.heartbeats.socket().receive(&mut self.inbox);
-        for datagram in self.inbox.trains().flat_map(|train| train.datagrams) {
+        let datagrams = self.inbox.trains().flat_map(|train| train.datagrams.map(move |it| (train.from, it)));
+        for (source, datagram) in datagrams {
+            self.other_format.notice(now, source, datagram);
             if let Some((from, heartbeat)) = self.heartbeats.open(datagram)
                 && !self.control.handle_heartbeat(now, from, heartbeat)
             {
@@ -232,6 +258,7 @@ impl Pulse {
     fn act(&mut self, now: Time) {
         let working =
             self.workers.iter().all(|(_, progress)| now.since(progress.last().max(self.woke_at)) < STUCK);
+        self.control.set_unrouted(self.neighbours.is_unrouted(now));
         self.control.tick(now, working);
         while let Some(action) = self.control.poll_action() {
             match action {
@@ -240,6 +267,7 @@ impl Pulse {
                     self.heartbeats.flush();
                 }
                 Action::Adopt(shard, entry) => {
+                    self.history.adopt(now, shard, &entry);
                     self.tell_workers(|| Command::Adopt(shard, entry.clone()));
                     self.announcer.iter().for_each(|announcer| announcer.adopt(shard, &entry));
                 }
@@ -249,6 +277,7 @@ impl Pulse {
                 Action::Place(layout) => self.layouts.send(layout).expect("that thread never ends"),
                 Action::Provide(tables) => self.spares.want(tables, self.control.members().iter().count()),
                 Action::Propose(proposal) => drop(self.proposals.try_send(proposal)),
+                Action::Record(verdict) => self.history.judge(now, verdict, self.control.members()),
             }
         }
         let permit = match self.control.readiness() {

@@ -7,11 +7,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use keel_cluster::Registration;
-use keel_functions::{Middlebox, Sinks};
+use keel_functions::{Flow, Middlebox, Plan, Sinks};
 use keel_io::{Inbox, wait_readable};
 use keel_state::{
     Channel, Engine, Entry, Epoch, Member, NodeId, Output, Released, Report, ShardId, Tally, Time,
 };
+use prometheus::local::LocalHistogram;
+use tokio::sync::oneshot;
 use tracing::warn;
 
 use super::mailbox::{Mailbox, Sender};
@@ -59,6 +61,9 @@ pub(super) enum Command {
     Abandon(ShardId, Epoch),
     Detour(Vec<(NodeId, Member)>),
     NextHops(Vec<NextHop>),
+    Plan(Arc<Plan>),
+    /// Ends these flows, and answers with those that were live, unless it cannot write to the shard.
+    End(ShardId, Vec<Flow>, oneshot::Sender<Option<Vec<Flow>>>),
     /// These events of the port-block log have reached those sinks.
     Confirm(Vec<block_log::Entry>, Sinks),
     /// Lets another thread look at the worker between two rounds.
@@ -74,6 +79,7 @@ pub(super) struct Ends {
     pub pulse: Sender<pulse::Input>,
     pub progress: Arc<Progress>,
     pub log: Reports,
+    pub commit_latency: LocalHistogram,
 }
 
 struct Sockets {
@@ -82,6 +88,7 @@ struct Sockets {
     siblings: Siblings,
     egress: Egress,
     log: Reports,
+    commit_latency: LocalHistogram,
 }
 
 impl Output for Sockets {
@@ -100,6 +107,10 @@ impl Output for Sockets {
 
     fn report(&mut self, shard: ShardId, report: &[u8]) {
         self.log.report(shard, report);
+    }
+
+    fn committed_after(&mut self, wait: Duration) {
+        self.commit_latency.observe(wait.as_secs_f64());
     }
 }
 
@@ -128,12 +139,20 @@ pub(super) struct Worker {
 
 impl Worker {
     pub fn new(config: &Config, me: Member, number: usize, ends: Ends, spares: Spares) -> Self {
-        let Ends { link, siblings, port: Port { inlet, outlet }, mail, pulse, progress, log } = ends;
+        let Ends { link, siblings, port: Port { inlet, outlet }, mail, pulse, progress, log, commit_latency } =
+            ends;
         let settings = config.engine_settings(number);
         progress.note(crate::now());
         Self {
             engine: Engine::new(me, settings, Middlebox::new(config.plan.clone(), rand::random()), spares),
-            sockets: Sockets { me, link, siblings, log, egress: Egress::new(&config.wire, outlet) },
+            sockets: Sockets {
+                me,
+                link,
+                siblings,
+                log,
+                commit_latency,
+                egress: Egress::new(&config.wire, outlet),
+            },
             inlet,
             ingress: Ingress::new(&config.wire),
             inbox: Inbox::default(),
@@ -178,6 +197,11 @@ impl Worker {
 
     pub fn engine(&self) -> &Engine<Middlebox> {
         &self.engine
+    }
+
+    /// Adds its samples to the node's histogram.
+    pub fn share_commit_latency(&self) {
+        self.sockets.commit_latency.flush();
     }
 
     pub fn counters(&self) -> impl Iterator<Item = (String, u64)> {
@@ -232,6 +256,15 @@ impl Worker {
             Command::NextHops(next_hops) => {
                 self.ingress.set_next_hops(&next_hops);
                 self.sockets.egress.set_next_hops(&next_hops);
+            }
+            Command::Plan(plan) => self.engine.function_mut().set_plan(plan),
+            Command::End(shard, flows, answer) => {
+                let end = |flow| {
+                    self.engine
+                        .transact(now, shard, |function, state| function.end(state, &flow).then_some(flow))
+                };
+                let ended: Option<Vec<_>> = flows.into_iter().map(end).collect();
+                let _ = answer.send(ended.map(|ended| ended.into_iter().flatten().collect()));
             }
             Command::Confirm(entries, sinks) => {
                 for (shard, event) in entries {
