@@ -10,6 +10,7 @@ mod bench;
 mod block_log;
 mod checking;
 mod conntrack;
+mod deploy_guide;
 mod direct_steering;
 mod etcd_down;
 mod etcd_gone_back;
