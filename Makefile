@@ -3,7 +3,7 @@ SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
 RUN_AS_ROOT := $(if $(SUDO),--config 'target."cfg(unix)".runner = "$(SUDO)"')
 
-.PHONY: bench break-rules build deb demo fuzz test setup soak yardsticks
+.PHONY: bench break-rules build deb demo fuzz outages test setup soak yardsticks
 
 build: setup
 	cargo build --release --workspace
@@ -23,6 +23,13 @@ PACE := 0.7
 bench: build
 	@$(SUDO) $(RELEASE)/keel-lab bench workloads/harborline.toml --nodes 4 --pace $(PACE) --warmup 30 --seconds 20 \
 		--seed $$(date +%s) || [ $$? -eq 3 ]
+
+# Twenty kills at a light load, for Keel and then for Linux with conntrackd. Only Keel's breaches fail it.
+OUTAGES := $(SUDO) $(RELEASE)/keel-lab bench $(RELEASE)/outages.toml --nodes 4 --scale 0.01 --warmup 5
+outages: build
+	scripts/outage-workload kill 8 >$(RELEASE)/outages.toml
+	@$(OUTAGES) --workers 2 || [ $$? -eq 3 ]
+	-@$(OUTAGES) --subject peer
 
 # Plants each bug of variants/broken/ in the real code, and checks that the simulator catches it.
 break-rules: setup

@@ -1,4 +1,4 @@
-# Rotating the cluster key
+# 0020: Rotating the cluster key
 
 **Problem.** The key has to change while flows run. No nonce may repeat, the packet path may do no more work, and a slip by the
 operator must not leave two halves that cannot hear each other. Only the last option was built; the others were judged on paper.

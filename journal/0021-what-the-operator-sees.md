@@ -1,4 +1,4 @@
-# What the operator sees
+# 0021: What the operator sees
 
 The problem: to show what a node does, without adding work to each packet or delaying a failover.
 

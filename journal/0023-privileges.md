@@ -1,4 +1,4 @@
-# What the packaged node may do
+# 0023: What the packaged node may do
 
 **The problem.** One package has to serve both wires, and a node parses packets from the whole Internet, so it should hold as little as it can.
 

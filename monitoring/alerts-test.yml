@@ -32,7 +32,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: keel, instance: n0, side: inside}
             exp_annotations:
-              summary: "n0 owns shards but has no router on one side; drain it"
+              summary: "n0 owns shards but has no router on one side"
               runbook: docs/runbook.md#keelbfddownwithshards
 
   - interval: 30s

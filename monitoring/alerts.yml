@@ -18,7 +18,7 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} owns shards but has no router on one side; drain it"
+          summary: "{{ $labels.instance }} owns shards but has no router on one side"
           runbook: docs/runbook.md#keelbfddownwithshards
 
       # Every node reports the cluster's count, and one that has just started may briefly report zero.

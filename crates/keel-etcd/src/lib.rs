@@ -11,7 +11,7 @@ mod writes;
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use etcd_client::{Client, GetOptions};
 use keel_seal::FORMAT;
@@ -24,6 +24,9 @@ pub use crate::tls::Tls;
 
 /// How long one request may take.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A request that is sent as the leader dies is refused or never answered. By this time there is another.
+const ELECTION: Duration = Duration::from_millis(1500);
+const BETWEEN_TRIES: Duration = Duration::from_millis(50);
 /// A whole map of thousands of shards comes in one answer.
 const LARGEST_ANSWER: usize = 256 << 20;
 
@@ -83,6 +86,8 @@ impl From<etcd_client::Error> for Error {
 pub struct Etcd {
     layout: Layout,
     members: Arc<[Member]>,
+    /// For how long a request that fails is made again.
+    persistence: Duration,
 }
 
 struct Member {
@@ -112,7 +117,7 @@ impl Etcd {
             let client = Mutex::new(connect(endpoint, tls).await?);
             members.push(Member { endpoint: endpoint.clone(), tls: tls.cloned(), client });
         }
-        Ok(Self { layout: Layout::new(cluster), members: members.into() })
+        Ok(Self { layout: Layout::new(cluster), members: members.into(), persistence: ELECTION })
     }
 
     /// Everything that the cluster has stored, by a linearizable read.
@@ -120,8 +125,26 @@ impl Etcd {
         self.race(|client, layout| async move { Ok(read(&client, &layout).await?.0) }).await
     }
 
-    /// Asks every member, and returns the first answer.
+    /// Asks every member, and returns the first answer. It sits out an election.
     async fn race<T: Send + 'static, Request>(
+        &self,
+        request: impl Fn(Client, Layout) -> Request,
+    ) -> Result<T, Error>
+    where
+        Request: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        let began = Instant::now();
+        loop {
+            match self.race_once(&request).await {
+                Err(Error::Silent | Error::Refused(_)) if began.elapsed() < self.persistence => {
+                    tokio::time::sleep(BETWEEN_TRIES).await
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    async fn race_once<T: Send + 'static, Request>(
         &self,
         request: impl Fn(Client, Layout) -> Request,
     ) -> Result<T, Error>

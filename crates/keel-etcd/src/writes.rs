@@ -1,5 +1,7 @@
 //! Every write that Keel makes. Each that matters is a compare-and-swap, so sending it twice does no harm (rule 6).
 
+use std::time::Duration;
+
 use etcd_client::{Compare, CompareOp, Txn, TxnOp, TxnOpResponse};
 use keel_cluster::{Duty, Proposal, Registration};
 use serde::Serialize;
@@ -70,7 +72,8 @@ impl Etcd {
         }
     }
 
-    /// Makes all the rewrites or none, and returns the shards' entries as they are afterwards.
+    /// Makes all the rewrites or none, and returns the shards' entries as they are afterwards. It is tried once,
+    /// since a node makes its proposal afresh from what it knows by then.
     pub async fn propose(&self, proposal: &Proposal) -> Result<Contents, Error> {
         let swaps = proposal
             .rewrites
@@ -80,7 +83,8 @@ impl Etcd {
             .failovers
             .iter()
             .map(|&note| TxnOp::put(self.layout.failover(note), encode(&note), None));
-        self.swap(&swaps.collect::<Vec<_>>(), notes.collect()).await
+        let once = Self { persistence: Duration::ZERO, ..self.clone() };
+        once.swap(&swaps.collect::<Vec<_>>(), notes.collect()).await
     }
 
     /// Makes everyone who [follows](Self::follow) read the whole again, as they do after any deletion.

@@ -162,13 +162,19 @@ fn check_dashboard(lab: &TestLab, prometheus: &Prometheus) -> Result<()> {
     Ok(())
 }
 
-/// Follows the runbook for a node whose cable to the routers is pulled.
+/// One node's cable to the routers is pulled, and its shards leave. Then the others' are, and they have nowhere better to be.
 fn check_unplugged(lab: &TestLab, prometheus: &Prometheus) -> Result<()> {
     let alert = format!(r#"ALERTS{{alertname="KeelBfdDownWithShards", instance="{}"}}"#, instance(UNPLUGGED));
-    lab.cluster().node_namespace(UNPLUGGED).ip(&format!("link set dev {} down", Network::Wire.name()))?;
+    let unplug =
+        |node| lab.cluster().node_namespace(node).ip(&format!("link set dev {} down", Network::Wire.name()));
+    unplug(UNPLUGGED)?;
+    lab.cluster().wait_until_protected_without(UNPLUGGED)?;
+    prometheus
+        .expect(&format!(r#"ALERTS{{alertname="KeelBfdDown", instance="{}"}}"#, instance(UNPLUGGED)))?;
+    prometheus.expect(&format!("absent({alert})"))?;
+    [1, 2].into_iter().try_for_each(|node| unplug(node).map(drop))?;
     prometheus.expect(&alert)?;
     assert_eq!(get(lab, UNPLUGGED, "/readyz")?, "not ready: BFD is down with every inside router\n503");
     assert_eq!(get(lab, UNPLUGGED, "/healthz")?, "alive\n200");
-    lab.keel(&["drain", "n3"])?;
-    prometheus.expect(&format!("absent({alert})"))
+    Ok(())
 }

@@ -150,7 +150,12 @@ fn expect_no_secret_written(lab: &TestLab, keys: &[String; 2]) -> Result<()> {
 /// A fourth node, on the first one's server.
 fn expect_node_refused(lab: &TestLab, setting: &str, words: &str) -> Result<()> {
     let listen = format!("wire.listen={}:4790", Network::Wire.node(0));
-    expect_refusal(lab, "node", &[NO_NODE, "node.name=n3", &listen, setting], &[words])
+    expect_refusal(
+        lab,
+        "node",
+        &[NO_NODE, "node.name=n3", "node.http=127.0.0.1:9741", &listen, setting],
+        &[words],
+    )
 }
 
 /// Runs `keel` with the first node's configuration and `settings`. It must fail, and say all of `words`.
