@@ -22,7 +22,8 @@ use self::sharding::Sharding;
 use crate::block_log::LogPlan;
 use crate::firewall::Firewall;
 use crate::{
-    DropReason, FirewallSettings, Flow, LogSettings, PathSettings, Policy, Settings, Timeouts, flow,
+    AddressRange, DropReason, FirewallSettings, Flow, LogSettings, PathSettings, Policy, Settings, Timeouts,
+    flow,
 };
 
 /// The resolution of a shard's time.
@@ -232,15 +233,24 @@ impl Plan {
         self.nat.as_ref().is_some_and(|nat| nat.is_retired(address))
     }
 
-    /// Whether the rules would not let a flow open now.
+    /// Whether every address that is a subscriber's in `other` is one here too.
+    pub fn has_subscribers_of(&self, other: &Self) -> bool {
+        let is_within = |ours: &AddressRange, theirs: &AddressRange| {
+            ours.first() <= theirs.first() && theirs.last() <= ours.last()
+        };
+        other.subscribers.ranges().all(|theirs| self.subscribers.ranges().any(|ours| is_within(ours, theirs)))
+    }
+
+    /// Whether a flow could not open now, because of the rules or because its inside end is no subscriber's.
     pub fn forbids(&self, flow: &Flow) -> bool {
         let ends = match flow.opener() {
             Side::Inside => [flow.inside(), flow.remote()],
             Side::Outside => [flow.remote(), flow.external()],
         };
-        self.firewall.as_ref().is_some_and(|firewall| {
-            firewall.judge(flow.opener(), flow.protocol(), ends, flow.shares_port()).is_err()
-        })
+        !self.subscribers.contains(*flow.inside().ip())
+            || self.firewall.as_ref().is_some_and(|firewall| {
+                firewall.judge(flow.opener(), flow.protocol(), ends, flow.shares_port()).is_err()
+            })
     }
 
     /// Whether the flow that a packet from `side` opens is translated.

@@ -47,6 +47,9 @@ fn flows_keep_their_verdict_until_they_are_judged_again() {
         [mail, SERVER].map(|to| rig.outbound(&udp(with_port(CLIENT, 1), to))),
         [Err(Rule), Err(Quota)]
     );
+    let narrower =
+        Plan::new(settings(&format!("{pool}subscribers.prefixes = ['100.65.0.0/16']")), SHARDS).unwrap();
+    assert!(rig.records().iter().all(|flow| narrower.forbids(flow)));
     end_flows(&mut rig, |flow| plan.forbids(flow));
     assert_eq!(
         [rig.inbound(&udp(mail, for_mail)), rig.inbound(&udp(SERVER, external))],

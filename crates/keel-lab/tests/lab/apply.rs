@@ -33,6 +33,7 @@ fn rules_and_the_pool_change_without_a_restart_and_outlast_one() -> Result<()> {
 
     for (wrong, words) in [
         ("timeouts.udp_s=-1", "timeouts.udp_s"),
+        ("subscribers.prefixes=['100.64.0.0/11']", "add --rejudge"),
         ("nat.port_block=32", "nat.port_block"),
         ("nat.pool=['198.18.0.0/25']", "with no address"),
     ] {

@@ -106,7 +106,10 @@ impl Index {
             bucket.passed_by = bucket.passed_by.wrapping_add_signed(passing);
             at = self.after(at);
         }
-        unreachable!("an index has more entries than its table has slots, and one for every record");
+        // An index has more entries than its table has slots, and one for every record.
+        panic!(
+            "a record is not where its key says, so this copy is damaged; start the node again, and test its memory"
+        );
     }
 
     #[inline]

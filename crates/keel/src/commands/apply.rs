@@ -62,6 +62,10 @@ impl Apply {
             if self.dry_run || changes.is_empty() && !self.rejudge {
                 return Ok(());
             }
+            ensure!(
+                self.rejudge || wanted.plan.has_subscribers_of(&running),
+                "nothing was changed: taking addresses out of `subscribers.prefixes` ends their flows; add --rejudge to do that"
+            );
             self.ask()?;
             let mut old = stored.policy;
             for step in steps.iter().filter(|_| !changes.is_empty()) {
