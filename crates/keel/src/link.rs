@@ -10,12 +10,10 @@ use keel_seal::{Endpoint, HEADER_LEN, KeyRing, OVERHEAD, Opener, Rejected, Seale
 use keel_state::{Channel, Member, ShardId, Tally};
 
 use crate::Counter;
-use crate::config::Config;
+use crate::config::{Config, MAX_WORKERS};
 
 /// Room for every window of batches that peers may have in flight, and for a few milliseconds of packets.
 pub(crate) const SOCKET_BUFFER: usize = 16 << 20;
-/// A node's sockets are numbered in one byte.
-pub(crate) const MAX_WORKERS: usize = 254;
 /// The Ethernet, IPv4 and UDP headers of a datagram.
 const HEADERS: usize = 42;
 

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use keel_packet::Protocol;
 use keel_state::{Derived, ShardId, Side};
 
-pub(crate) use self::ports::{Holding, MAX_ADDRESSES, Ports};
+pub(crate) use self::ports::{Holding, Ports};
 use self::subscribers::Subscribers;
 pub use self::usage::Usage;
 use crate::flow::Class;

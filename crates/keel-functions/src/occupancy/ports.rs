@@ -13,9 +13,6 @@ use zerocopy::FromZeros;
 use super::free_blocks::{FreeBlocks, WORD, nth_bit};
 use super::ring::{Linked, Links, Ring};
 
-/// The most addresses in a shard, since a [`Holding`] names its own in two bytes.
-pub(crate) const MAX_ADDRESSES: usize = 1 << 16;
-
 const SPACES: usize = 3;
 
 /// The ports of each protocol are a space of their own.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use keel_state::ShardId;
 
 use super::check::{self, error};
+use super::sharding::MAX_ADDRESSES;
 use super::{Addresses, SettingsError, Sharding};
-use crate::occupancy::MAX_ADDRESSES;
 use crate::{AddressRange, Bypass, Filtering, Mapping, NatSettings, Policy};
 
 #[derive(Debug)]

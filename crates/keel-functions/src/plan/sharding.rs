@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use keel_state::ShardId;
 
-use crate::occupancy::MAX_ADDRESSES;
-
+/// The most addresses in a shard, since a subscriber's entry names its own in two bytes.
+pub(super) const MAX_ADDRESSES: usize = 1 << 16;
 /// 2^32 divided by the golden ratio. Steps of that fraction of a circle spread more evenly than any others.
 const GOLDEN: u64 = 0x9e37_79b9;
 

@@ -6,8 +6,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Result, ensure};
 
-use super::{Cluster, Network, Node, Wire};
-use crate::link::MAX_WORKERS;
+use super::{Cluster, MAX_WORKERS, Network, Node, Wire};
 
 pub(super) fn node(node: &Node) -> Result<()> {
     name("node.name", &node.name)?;

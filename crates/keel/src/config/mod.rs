@@ -22,6 +22,8 @@ use self::file::File;
 pub use self::file::{Cluster, Network, Node, Router, Wire};
 pub use self::secrets::without_secrets;
 
+/// A node's sockets are numbered in one byte.
+pub(crate) const MAX_WORKERS: usize = 254;
 /// A batch that does not fit in what is left of a datagram leaves that as padding, so it is kept well below a
 /// jumbo frame.
 const LONGEST_BATCH: usize = 2048;
