@@ -56,42 +56,40 @@ pub struct Client {
 impl Client {
     /// Finds the nodes through etcd or through the node that `config` describes, whichever answers first.
     pub async fn find(config: &Config) -> Result<Self> {
-        let from_etcd =
-            async { config.etcd().await?.read().await.map_err(|error| config.etcd_failure(error)) };
-        let from_node = async { timeout(PATIENCE, status(config.address(), config.key.clone())).await? };
+        let from_etcd = async {
+            let contents = config.etcd().await?.read().await.map_err(|error| config.etcd_failure(error))?;
+            // An etcd that was wiped is no reason to give up on the nodes, which know better.
+            let charter = contents.charter.with_context(|| {
+                format!(
+                    "etcd knows no cluster {:?}; check `cluster.name`, or start a node if the cluster is new, \
+                     or run `keel restore-map` if etcd was wiped",
+                    config.cluster.name
+                )
+            })?;
+            let running: Vec<_> = contents.registrations.into_iter().filter(|node| !node.gone).collect();
+            // Half way through a rotation, the charter does not name the new key yet.
+            let keys: Vec<_> =
+                running.iter().flat_map(|node| &node.keys).chain([&charter.key_fingerprint]).collect();
+            ensure!(config.key.shared_with(&keys).is_some(), config.wrong_key());
+            Ok((config.cluster.shards.into(), running))
+        };
+        let from_node = async {
+            let view = timeout(PATIENCE, status(config.address(), config.key.clone())).await??.view;
+            Ok((view.map.len(), view.members))
+        };
         tokio::pin!(from_etcd, from_node);
         let neither = |etcd: anyhow::Error, node: Fault| {
             anyhow!("{etcd:#}; nor can the node at {} be asked: {node}", config.address())
         };
-        let from_node = tokio::select! {
-            contents = &mut from_etcd => match contents {
-                Ok(contents) => Err(contents),
-                Err(etcd) => Ok(from_node.await.map_err(|node| neither(etcd, node))?),
+        let (shards, members) = tokio::select! {
+            found = &mut from_etcd => match found {
+                Ok(found) => found,
+                Err(etcd) => from_node.await.map_err(|node| neither(etcd, node))?,
             },
-            status = &mut from_node => match status {
-                Ok(status) => Ok(status),
-                Err(node) => Err(from_etcd.await.map_err(|etcd| neither(etcd, node))?),
+            found = &mut from_node => match found {
+                Ok(found) => found,
+                Err(node) => from_etcd.await.map_err(|etcd| neither(etcd, node))?,
             },
-        };
-        let (shards, members) = match from_node {
-            Ok(status) => (status.view.map.len(), status.view.members),
-            Err(contents) => {
-                let charter = contents.charter.with_context(|| {
-                    format!(
-                        "etcd knows no cluster {:?}; check `cluster.name`, or start a node",
-                        config.cluster.name
-                    )
-                })?;
-                // Half way through a rotation, the charter does not name the new key yet.
-                let running = contents.registrations.iter().filter(|node| !node.gone);
-                let keys: Vec<_> =
-                    running.flat_map(|node| &node.keys).chain([&charter.key_fingerprint]).collect();
-                ensure!(config.key.shared_with(&keys).is_some(), config.wrong_key());
-                (
-                    config.cluster.shards.into(),
-                    contents.registrations.into_iter().filter(|node| !node.gone).collect(),
-                )
-            }
         };
         Ok(Self { key: config.key.clone(), shards, members })
     }
