@@ -148,7 +148,7 @@ impl World {
             "{} writes shard {shard} epoch {}: {:?}, owner {}, backups {backups:?}",
             writer.node, new.epoch, new.cause, new.owner.member.node
         ));
-        self.judge.note_entry(*shard, new);
+        self.timeline.note_entry(*shard, new);
         let Some(old) = old else { return Ok(()) };
         let (had, has) = (self.complete_copies(*shard, old), self.complete_copies(*shard, new));
         // The writer may not have noticed yet, and those copies are the crash's loss and not the move's.
@@ -180,7 +180,7 @@ impl World {
             Cause::Afresh | Cause::Created => {
                 let partial = old.holders().any(|holder| self.process(holder.member).is_some());
                 self.coverage.add(Situation::StartedAfreshWithPartialCopy, partial.into());
-                self.judge.note_loss(self.now, *shard);
+                self.timeline.note_loss(self.now, *shard);
                 (Some(Situation::StartedAfresh), Situation::FaultDuringNewCopy)
             }
         };

@@ -17,8 +17,10 @@ mod network;
 mod node;
 mod packet;
 mod recovery;
+mod scene;
 mod setup;
 mod spy;
+mod timeline;
 mod upkeep;
 mod world;
 

@@ -35,7 +35,7 @@ impl World {
             }
             self.run_for(100 * MILLISECOND)?;
         }
-        self.run_for(self.judge.closed_until().saturating_sub(self.now))?;
+        self.run_for(self.timeline.closed_until().saturating_sub(self.now))?;
         if self.mixed.is_some() {
             self.compare_copies()?;
             self.conclude_mixed()?;
@@ -71,8 +71,14 @@ impl World {
     fn sweep(&mut self) -> Verdict {
         for at in 0..self.hosts.conversations.len() {
             let flow = self.hosts.conversations[at];
-            let is_owed =
-                |world: &Self| world.judge.is_owed(flow.inside, flow.external, world.now + 200 * MILLISECOND);
+            let is_owed = |world: &Self| {
+                world.judge.is_owed(
+                    flow.inside,
+                    flow.external,
+                    world.now + 200 * MILLISECOND,
+                    &world.timeline,
+                )
+            };
             if matches!(flow.next, Kind::Datagram | Kind::Data)
                 && is_owed(self)
                 && !self.gets_through(at, Side::Outside)?
@@ -114,7 +120,7 @@ impl World {
 
     /// Expiry keeps changing them, so they get a few chances to be caught equal.
     fn compare_copies(&mut self) -> Verdict {
-        for shard in (0..self.setup.control.shards as u16).map(ShardId) {
+        for shard in self.setup.shards() {
             let give_up_at = self.now + 2 * SECOND;
             while !self.copies_agree(shard) {
                 if self.now >= give_up_at {

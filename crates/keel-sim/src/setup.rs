@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_functions::Plan;
+use keel_state::ShardId;
 use rand::prelude::*;
 
 use crate::mixed::Features;
@@ -117,5 +118,9 @@ impl Setup {
                 ..keel_state::Settings::new(shards)
             },
         }
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.control.shards as u16).map(ShardId)
     }
 }

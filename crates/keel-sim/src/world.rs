@@ -14,6 +14,7 @@ use crate::mixed::Mixed;
 use crate::network::Network;
 use crate::node::{Input, Node};
 use crate::setup::{Setup, Traffic};
+use crate::timeline::Timeline;
 use crate::{Coverage, Nanos, Overrides, SECOND, Situation, Verdict};
 
 /// Lines of history that a violation comes with.
@@ -41,9 +42,10 @@ pub struct World {
     pub network: Network,
     pub etcd: Etcd,
     pub faults: Faults,
+    pub timeline: Timeline,
     pub hosts: Hosts,
     pub judge: Judge,
-    /// Takes the place of `hosts`, and of the `judge` of packets.
+    /// Takes the place of `hosts` and `judge`.
     pub mixed: Option<Mixed>,
     pub coverage: Coverage,
     /// The last that any node asked for. The next is likely to ask for the same.
@@ -65,6 +67,7 @@ impl World {
             network: Network::new(&mut random),
             etcd: Etcd::new(&setup),
             faults: Faults::new(&mut random),
+            timeline: Timeline::new(&setup),
             hosts: Hosts::default(),
             judge: Judge::new(&setup),
             mixed: setup.features.map(|features| Mixed::new(&setup, features)),

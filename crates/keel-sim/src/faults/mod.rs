@@ -203,9 +203,9 @@ impl World {
         if kind == Situation::PauseWithClockStopped {
             // A little less, so that a slow clock does not go back.
             self.nodes[node].offset -= lasts - lasts / 1000;
-            self.judge.note_stopped_clock(lasts);
+            self.timeline.note_stopped_clock(lasts);
         }
-        self.judge.note_delay(lasts);
+        self.timeline.note_delay(lasts);
         self.reach(kind, node);
         self.later(lasts, Remedy::Nothing);
     }
@@ -262,7 +262,7 @@ impl World {
         if self.random.random_ratio(1, 3) {
             self.reach(Situation::ClockJump, node);
             self.nodes[node].offset += lasts;
-            self.judge.note_jump(lasts);
+            self.timeline.note_jump(lasts);
             return self.later(200 * MILLISECOND, Remedy::Nothing);
         }
         let longest = self.spread(2 * MILLISECOND, SECOND);
@@ -270,7 +270,7 @@ impl World {
         let storm = Weather { loss: chance(), duplication: chance(), delay: (chance(), longest) };
         self.reach(Situation::BadNetwork, storm);
         self.network.storms.push(storm);
-        self.judge.note_delay(longest);
+        self.timeline.note_delay(longest);
         // It may make any number of nodes look dead, so it is not one fault among two.
         self.faults.since_whole += 1;
         self.later(lasts, Remedy::Calm);

@@ -7,33 +7,23 @@
 mod promises;
 mod reference;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::net::SocketAddrV4;
 
 use keel_functions::{DropReason, Flow};
-use keel_state::{Entry, Epoch, Fate, Member, NodeId, ShardId, Side, Slot};
+use keel_state::{Epoch, Fate, Member, NodeId, ShardId, Side, Slot};
 use zerocopy::transmute;
 
 use self::reference::Due;
-use crate::node::{Node, Process};
+use crate::node::Process;
 use crate::packet::{Packet, PacketId};
+use crate::scene::Scene;
 use crate::setup::{Setup, Timeouts};
 use crate::spy::Deed;
-use crate::{Coverage, Nanos, Promise, SECOND, Situation, Verdict, broken};
+use crate::timeline::Timeline;
+use crate::{Nanos, Promise, SECOND, Situation, Verdict, broken};
 
 type VersionId = usize;
-
-/// Where and when something happened.
-pub struct Scene<'a> {
-    pub now: Nanos,
-    pub member: Member,
-    pub worker: usize,
-    /// The map as the worker has it, and as etcd does.
-    pub adopted: &'a BTreeMap<ShardId, Entry>,
-    pub stored: &'a [Option<Entry>],
-    pub nodes: &'a [Node],
-    pub coverage: &'a mut Coverage,
-}
 
 struct Version {
     flow: reference::Flow,
@@ -68,7 +58,6 @@ struct Sent {
 
 pub struct Judge {
     timeouts: Timeouts,
-    hold: Nanos,
     sent: Vec<Sent>,
     arrivals: usize,
     versions: Vec<Version>,
@@ -76,15 +65,6 @@ pub struct Judge {
     /// The newest version that a released packet wrote: by inside end, and by protocol and external end.
     released: HashMap<SocketAddrV4, VersionId>,
     ports: HashMap<(bool, SocketAddrV4), VersionId>,
-    /// By shard: each time that it lost its state, and how far clocks had jumped by then.
-    losses: Vec<Vec<(Nanos, Nanos)>>,
-    /// By shard: the owner in each epoch.
-    owners: Vec<Vec<(Epoch, Member)>>,
-    /// A clock that jumps ahead can end a flow that much early. One that stops, or a batch that is held up, can
-    /// end it that much late.
-    jumped: Nanos,
-    stopped: Nanos,
-    delayed: Nanos,
     /// New flows for which there was no room.
     pub refusals: usize,
 }
@@ -93,18 +73,12 @@ impl Judge {
     pub fn new(setup: &Setup) -> Self {
         Self {
             timeouts: setup.timeouts,
-            hold: setup.engine.hold.as_nanos() as Nanos,
             sent: Vec::new(),
             arrivals: 0,
             versions: Vec::new(),
             by_record: HashMap::new(),
             released: HashMap::new(),
             ports: HashMap::new(),
-            losses: vec![Vec::new(); setup.control.shards],
-            owners: vec![Vec::new(); setup.control.shards],
-            jumped: 0,
-            stopped: 0,
-            delayed: 0,
             refusals: 0,
         }
     }
@@ -113,64 +87,25 @@ impl Judge {
         self.sent.push(Sent { from, packet, arrival: 0, version: None });
     }
 
-    pub fn note_entry(&mut self, shard: ShardId, entry: &Entry) {
-        self.owners[shard.index()].push((entry.epoch, entry.owner.member));
-    }
-
-    pub fn note_loss(&mut self, now: Nanos, shard: ShardId) {
-        self.losses[shard.index()].push((now, self.jumped));
-    }
-
-    pub fn note_jump(&mut self, by: Nanos) {
-        self.jumped += by;
-    }
-
-    pub fn note_stopped_clock(&mut self, lasts: Nanos) {
-        self.stopped += lasts;
-    }
-
-    pub fn note_delay(&mut self, lasts: Nanos) {
-        self.delayed += lasts;
-    }
-
-    /// How far clocks have jumped.
-    pub fn jumped(&self) -> Nanos {
-        self.jumped
-    }
-
-    /// How many times a shard has lost its state.
-    pub fn era(&self, shard: ShardId) -> u32 {
-        self.losses[shard.index()].len() as u32
-    }
-
-    /// The longest that a gate may hold a packet, by true time.
-    pub fn longest_hold(&self) -> Nanos {
-        self.hold + self.hold / 1000 + self.stopped
-    }
-
-    /// When every shard that lost its state must be open again.
-    pub fn closed_until(&self) -> Nanos {
-        self.losses
-            .iter()
-            .flatten()
-            .map(|(at, _)| at + self.timeouts.rest + self.delayed + SECOND)
-            .max()
-            .unwrap_or(0)
-    }
-
     /// Whether a flow must still be there at `at`, with that mapping.
-    pub fn is_owed(&self, inside: SocketAddrV4, external: Option<SocketAddrV4>, at: Nanos) -> bool {
+    pub fn is_owed(
+        &self,
+        inside: SocketAddrV4,
+        external: Option<SocketAddrV4>,
+        at: Nanos,
+        timeline: &Timeline,
+    ) -> bool {
         self.released.get(&inside).map(|&last| &self.versions[last]).is_some_and(|last| {
             // A handshake that was held up can open a connection again after it has timed out. Its ends have moved on.
             let reopened = self
                 .versions
                 .iter()
                 .any(|old| old.flow.inside == inside && old.released && last.flow.is_behind(&old.flow));
-            let current = !reopened && last.era as usize == self.losses[last.shard.index()].len();
+            let current = !reopened && last.era == timeline.era(last.shard);
             current
                 && Some(last.flow.external) == external
                 && !last.flow.is_confused()
-                && at < self.surely_lives_until(self.released[&inside])
+                && at < self.surely_lives_until(self.released[&inside], timeline)
         })
     }
 
@@ -184,7 +119,7 @@ impl Judge {
 
     /// Notes which versions a process has in a shard: all of them, or those of the flow from `inside`.
     pub fn look_at(&mut self, process: &Process, shard: ShardId, inside: Option<SocketAddrV4>) {
-        let worker = &process.workers[shard.worker(process.workers.len())];
+        let worker = process.worker_of(shard);
         let records = worker.engine.store(shard).into_iter().flat_map(|store| store.records_from(Slot(0)));
         for (_, record) in records.filter(|(_, record)| inside.is_none_or(|inside| inside == record.inside()))
         {
@@ -213,10 +148,10 @@ impl Judge {
                         format!("node {} has a record that no owner wrote: {before:?}", scene.member.node),
                     );
                 };
-                if let Some(basis) =
-                    basis.filter(|&basis| scene.now >= self.lives_until(&self.versions[basis]))
+                if let Some(basis) = basis
+                    .filter(|&basis| scene.now >= self.lives_until(&self.versions[basis], scene.timeline))
                 {
-                    let counts = self.copies_of(basis, scene) > 1 || !self.is_deposed(shard, scene);
+                    let counts = self.copies_of(basis, scene) > 1 || !scene.is_deposed(shard);
                     self.versions[basis].timed_out |= counts;
                 }
                 match packet {
@@ -229,7 +164,7 @@ impl Judge {
 
     fn witness_expiry(&mut self, basis: VersionId, after: Option<Flow>, scene: &Scene<'_>) -> Verdict {
         let old = &self.versions[basis];
-        if scene.now < self.lives_until(old) {
+        if scene.now < self.lives_until(old, scene.timeline) {
             return broken(Promise::Survival, format!("{:?} expired early", old.flow));
         }
         if let Some(after) = after {
@@ -259,14 +194,15 @@ impl Judge {
     ) -> Verdict {
         let Sent { from, packet, arrival, .. } = self.sent[usize::from(id)];
         let entry = &scene.adopted[&shard];
-        if self.is_deposed(shard, scene) {
+        if scene.is_deposed(shard) {
             scene.coverage.reach(Situation::DeposedOwnerProcessedPacket);
         } else {
             self.check_not_behind(from, &packet, basis, entry.losses, scene)?;
         }
         let old = basis.map(|basis| &self.versions[basis]).filter(|old| !old.ended);
-        let (must_live, may_live) = old
-            .map_or((false, false), |old| (scene.now < self.lives_until(old), scene.now < self.gone_by(old)));
+        let (must_live, may_live) = old.map_or((false, false), |old| {
+            (scene.now < self.lives_until(old, scene.timeline), scene.now < self.gone_by(old, scene.timeline))
+        });
         let opened = after.is_some_and(|after| verdict.is_ok() && after.packets() == 1);
         let (as_new, as_old) =
             (reference::due_without_flow(from, &packet), old.map(|old| old.flow.due(from, &packet)));
@@ -286,7 +222,7 @@ impl Judge {
                     && old.is_some_and(|old| old.flow.translate(from, &packet).is_some())
             }
             // Its state may be out of date, and dropping is all that it is entitled to do.
-            Err(_) if self.is_deposed(shard, scene) => true,
+            Err(_) if scene.is_deposed(shard) => true,
             Err(_) => may_live && as_old != Some(Due::Pass) || !must_live && (as_new == Due::Drop || no_room),
         };
         if !right {
@@ -317,7 +253,7 @@ impl Judge {
                 format!("{packet:?} was processed after a packet that reached the owner later"),
             );
         }
-        let (era, at, jumped) = (entry.losses, scene.now, self.jumped);
+        let (era, at, jumped) = (entry.losses, scene.now, scene.timeline.jumped());
         let version = self.add(
             &after,
             Version {
@@ -339,17 +275,11 @@ impl Judge {
         Ok(())
     }
 
-    pub fn is_deposed(&self, shard: ShardId, scene: &Scene<'_>) -> bool {
-        self.owners[shard.index()]
-            .iter()
-            .any(|&(epoch, owner)| epoch > scene.adopted[&shard].epoch && owner != scene.member)
-    }
-
     /// How many nodes have applied a version, or a later one.
     fn copies_of(&mut self, id: VersionId, scene: &Scene<'_>) -> usize {
         let Version { shard, flow, .. } = self.versions[id];
         let backups = scene.adopted[&shard].backups.iter();
-        for process in backups.filter_map(|backup| scene.nodes[backup.member.node.index()].process.as_ref()) {
+        for process in backups.filter_map(|backup| scene.process_on(backup.member)) {
             self.look_at(process, shard, Some(flow.inside));
         }
         self.versions[id].applied_by.len()
@@ -386,12 +316,12 @@ impl Judge {
     }
 
     /// The earliest that a flow may expire, if this is its last packet. Clocks drift by less than a thousandth.
-    fn lives_until(&self, version: &Version) -> Nanos {
+    fn lives_until(&self, version: &Version, timeline: &Timeline) -> Nanos {
         let (least, _) = version.flow.timeout(&self.timeouts);
-        (version.at + least - least / 1000).saturating_sub(self.jumped - version.jumped)
+        (version.at + least - least / 1000).saturating_sub(timeline.jumped() - version.jumped)
     }
 
-    fn gone_by(&self, version: &Version) -> Nanos {
-        version.at + version.flow.timeout(&self.timeouts).1 + SECOND + self.delayed
+    fn gone_by(&self, version: &Version, timeline: &Timeline) -> Nanos {
+        version.at + version.flow.timeout(&self.timeouts).1 + SECOND + timeline.delayed()
     }
 }

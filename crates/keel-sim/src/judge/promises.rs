@@ -2,14 +2,15 @@
 
 use keel_state::{Side, Standing};
 
-use super::{Judge, Scene, Sent, Version, VersionId};
+use super::{Judge, Sent, Version, VersionId};
 use crate::hosts::TTL;
 use crate::packet::{Packet, id_of};
+use crate::scene::Scene;
+use crate::timeline::Timeline;
 use crate::{Nanos, Promise, Situation, Verdict, broken};
 
 impl Judge {
-    /// `heard_at` is when the newest message that the worker has had from another node was sent.
-    pub fn release(&mut self, side: Side, bytes: &[u8], heard_at: Nanos, scene: &mut Scene<'_>) -> Verdict {
+    pub fn release(&mut self, side: Side, bytes: &[u8], scene: &mut Scene<'_>) -> Verdict {
         let Sent { from, packet, version, .. } = &mut self.sent[usize::from(id_of(bytes))];
         let (from, packet) = (*from, *packet);
         let Some((version, processed_at)) = version.take() else {
@@ -19,16 +20,15 @@ impl Judge {
             );
         };
         self.check_output_commit(version, scene)?;
-        self.check_fail_closed(version, processed_at, heard_at, scene)?;
-        self.check_survival(version, from, &packet, side, bytes)?;
-        self.check_order(version)?;
+        self.check_fail_closed(version, processed_at, scene)?;
+        self.check_survival(version, from, &packet, side, bytes, scene.timeline)?;
+        self.check_order(version, scene.timeline)?;
         self.check_uniqueness(version, scene)?;
 
         self.versions[version].released = true;
         let shard = self.versions[version].shard;
         let stored = scene.stored[shard.index()].as_ref();
-        let standing =
-            |member: keel_state::Member| scene.nodes[member.node.index()].process.as_ref()?.standing(shard);
+        let standing = |member| scene.process_on(member)?.standing(shard);
         let filling = scene.adopted[&shard]
             .backups
             .iter()
@@ -55,15 +55,17 @@ impl Judge {
     }
 
     /// Promise 5: the owner has heard from another node since, the packet is not stale, and the shard is open.
-    fn check_fail_closed(&self, id: VersionId, at: Nanos, heard_at: Nanos, scene: &Scene<'_>) -> Verdict {
+    fn check_fail_closed(&self, id: VersionId, at: Nanos, scene: &Scene<'_>) -> Verdict {
         let Version { shard, era, flow, .. } = self.versions[id];
         let rest = self.timeouts.rest - self.timeouts.rest / 1000;
-        let lost = era.checked_sub(1).map(|loss| self.losses[shard.index()][loss as usize]);
-        let fault = if heard_at < at {
+        let lost = scene.timeline.loss_before(shard, era);
+        let fault = if scene.heard_at < at {
             "with no word from another node since it was processed"
-        } else if scene.now - at > self.longest_hold() {
+        } else if scene.now - at > scene.timeline.longest_hold() {
             "after holding it for too long"
-        } else if lost.is_some_and(|(lost_at, jumped)| at + (self.jumped - jumped) < lost_at + rest) {
+        } else if lost
+            .is_some_and(|(lost_at, jumped)| at + (scene.timeline.jumped() - jumped) < lost_at + rest)
+        {
             "before the ports of the shard's lost flows had rested"
         } else {
             return Ok(());
@@ -82,6 +84,7 @@ impl Judge {
         packet: &Packet,
         side: Side,
         bytes: &[u8],
+        timeline: &Timeline,
     ) -> Verdict {
         let version = &self.versions[id];
         let due = version.flow.translate(from, packet).map(|packet| packet.build(id_of(bytes), TTL - 1));
@@ -91,7 +94,7 @@ impl Judge {
                 format!("{packet:?} of {:?} came out {side:?} as {bytes:02x?}", version.flow),
             );
         }
-        match self.rival(id, self.released.get(&version.flow.inside), 0) {
+        match self.rival(id, self.released.get(&version.flow.inside), 0, timeline) {
             Some(rival) if rival.flow.external != version.flow.external => {
                 broken(Promise::Survival, format!("{:?} became {:?}", rival.flow, version.flow))
             }
@@ -100,9 +103,9 @@ impl Judge {
     }
 
     /// Promise 4: a flow's released packets all lie on one line of versions.
-    fn check_order(&mut self, id: VersionId) -> Verdict {
+    fn check_order(&mut self, id: VersionId, timeline: &Timeline) -> Verdict {
         let flow = self.versions[id].flow;
-        if let Some(rival) = self.rival(id, self.released.get(&flow.inside), 0) {
+        if let Some(rival) = self.rival(id, self.released.get(&flow.inside), 0, timeline) {
             return broken(
                 Promise::Order,
                 format!(
@@ -121,7 +124,9 @@ impl Judge {
         let flow = self.versions[id].flow;
         let port = (flow.is_tcp(), flow.external);
         let other = self.ports.get(&port).filter(|&&other| self.versions[other].flow.inside != flow.inside);
-        if let Some(rival) = self.rival(id, other, self.timeouts.rest - self.timeouts.rest / 1000) {
+        if let Some(rival) =
+            self.rival(id, other, self.timeouts.rest - self.timeouts.rest / 1000, scene.timeline)
+        {
             return broken(Promise::Uniqueness, format!("{flow:?} has the port of {:?}", rival.flow));
         }
         scene.coverage.add(Situation::PortReused, other.is_some().into());
@@ -146,7 +151,7 @@ impl Judge {
         let Some((last, version)) = last.map(|&last| (last, &self.versions[last])) else { return Ok(()) };
         if version.era != era
             || version.flow.translate(from, packet).is_none()
-            || scene.now >= self.surely_lives_until(last)
+            || scene.now >= self.surely_lives_until(last, scene.timeline)
         {
             return Ok(());
         }
@@ -167,22 +172,28 @@ impl Judge {
 
     /// `other`, if it is on a different line from `id` and the earlier of the two was live, or within `rest` of
     /// that, when the later was written.
-    fn rival(&self, id: VersionId, other: Option<&VersionId>, rest: Nanos) -> Option<&Version> {
+    fn rival(
+        &self,
+        id: VersionId,
+        other: Option<&VersionId>,
+        rest: Nanos,
+        timeline: &Timeline,
+    ) -> Option<&Version> {
         let (earlier, later) = (id.min(*other?), id.max(*other?));
         let overlap = self.versions[earlier].era == self.versions[later].era
             && !self.descends(later, earlier)
-            && self.versions[later].at < self.surely_lives_until(earlier) + rest;
+            && self.versions[later].at < self.surely_lives_until(earlier, timeline) + rest;
         overlap.then(|| &self.versions[*other.expect("it was just used")])
     }
 
     /// A later packet that was never released, a FIN, may have cut the flow's life short. That is believed only
     /// once it has really run out.
-    pub(super) fn surely_lives_until(&self, id: VersionId) -> Nanos {
+    pub(super) fn surely_lives_until(&self, id: VersionId, timeline: &Timeline) -> Nanos {
         let ended = (id..self.versions.len())
             .filter(|&later| self.versions[later].timed_out && self.descends(later, id));
         ended
             .chain([id])
-            .map(|version| self.lives_until(&self.versions[version]))
+            .map(|version| self.lives_until(&self.versions[version], timeline))
             .min()
             .expect("it is among them")
     }

@@ -10,8 +10,8 @@ use keel_state::{NodeId, Record, ShardId, ShardTime, Slot, Standing};
 use zerocopy::IntoBytes;
 
 use super::ports::{ANYONE, Ends};
-use crate::judge::Scene;
 use crate::node::Process;
+use crate::scene::Scene;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Subject {
@@ -51,7 +51,7 @@ impl Copies {
     /// Notes what a process has in a shard: all its records, or only one.
     pub fn look_at(&mut self, process: &Process, shard: ShardId, only: Option<Subject>) {
         for (subject, record) in records(process, shard, only) {
-            let era = process.workers[shard.worker(process.workers.len())].adopted[&shard].losses;
+            let era = process.worker_of(shard).adopted[&shard].losses;
             let latest = self.0.entry((era, subject)).or_default().entry(process.member.node).or_default();
             *latest = record.deadline().0.max(*latest);
         }
@@ -66,7 +66,7 @@ impl Copies {
         scene: &Scene<'_>,
     ) -> bool {
         let entry = &scene.adopted[&shard];
-        for process in entry.holders().filter_map(|it| scene.nodes[it.member.node.index()].process.as_ref()) {
+        for process in entry.holders().filter_map(|it| scene.process_on(it.member)) {
             self.look_at(process, shard, Some(subject));
         }
         let nodes = self.0.get(&(entry.losses, subject)).into_iter().flat_map(BTreeMap::values);
@@ -76,15 +76,14 @@ impl Copies {
 
 /// Whether the worker that releases a packet still has a record of that live flow.
 pub fn is_still_live(shard: ShardId, ends: Ends, scene: &Scene<'_>) -> bool {
-    let owner = scene.nodes[scene.member.node.index()].process.as_ref().expect("it is running");
+    let owner = scene.process_on(scene.member).expect("it is running");
     records(owner, shard, Some(Subject::Flow(ends))).any(|(_, record)| !record.is_resting())
 }
 
 /// Whether one of that worker's backups has every record. One that is filling has only those that a packet touched.
 pub fn has_complete_backup(shard: ShardId, scene: &Scene<'_>) -> bool {
     let entry = &scene.adopted[&shard];
-    let processes =
-        entry.backups.iter().filter_map(|it| scene.nodes[it.member.node.index()].process.as_ref());
+    let processes = entry.backups.iter().filter_map(|it| scene.process_on(it.member));
     let mut reports = processes.filter_map(|process| process.standing(shard));
     reports.any(|report| report.epoch == entry.epoch && report.standing == Standing::Complete)
 }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddrV4;
 
-use keel_state::{ShardId, Side, Slot};
+use keel_state::{Side, Slot};
 
 use super::hosts::SERVER;
 use super::letter::Letter;
@@ -20,7 +20,7 @@ impl World {
     pub fn conclude_mixed(&mut self) -> Verdict {
         self.wait_for_empty_tables()?;
         let mixed = self.mixed.as_ref().expect("the run has this traffic");
-        mixed.log.check(&self.judge, &mut self.coverage)?;
+        mixed.log.check(&self.timeline, &mut self.coverage)?;
         let is_roomy = self.setup.engine.held_bytes > 100 * MTU;
         if let Some(letter) = mixed.journeys.iter().find_map(|journey| journey.torn()).filter(|_| is_roomy) {
             return broken(Promise::Survival, format!("only some fragments of {letter:?} left"));
@@ -32,7 +32,7 @@ impl World {
     /// Flows end, then mappings and blocks do, and then the sinks confirm the last events.
     fn wait_for_empty_tables(&mut self) -> Verdict {
         let give_up_at = self.now + PATIENCE;
-        for shard in (0..self.setup.control.shards as u16).map(ShardId) {
+        for shard in self.setup.shards() {
             loop {
                 let stores = self.nodes.iter().flat_map(|node| node.process.as_ref()?.store(shard));
                 let Some((_, record)) = stores.flat_map(|store| store.records_from(Slot(0))).next() else {

@@ -12,9 +12,9 @@ use super::copies::{self, Subject};
 use super::letter::{IP_HEADER, Letter, Piece, TRANSPORT_HEADER, id_of};
 use super::ports::{ANYONE, Ends, Moment};
 use super::{ICMP_SOURCE, MTU, Mixed, is_in_pool};
-use crate::judge::{Judge, Scene};
+use crate::scene::Scene;
 use crate::spy::{Decision, Deed};
-use crate::{Nanos, Promise, Situation, Verdict, broken};
+use crate::{Promise, Situation, Verdict, broken};
 
 /// A letter's way. A hairpin adds a leg, and so does an error about that leg.
 pub struct Journey {
@@ -40,16 +40,6 @@ struct Left {
     /// Where the last piece ended, and how much payload is still missing.
     end: usize,
     missing: usize,
-}
-
-/// The rest of the world, as far as this judge needs it.
-pub struct Context<'a, 'b> {
-    pub scene: &'a mut Scene<'b>,
-    /// It hears of the faults and of the map, whichever traffic there is.
-    pub faults: &'a Judge,
-    pub plan: &'a Plan,
-    /// When the newest message that the worker has had from another node was sent.
-    pub heard_at: Nanos,
 }
 
 impl Journey {
@@ -120,9 +110,9 @@ fn is_for_want_of_room(reason: DropReason) -> bool {
 }
 
 impl Mixed {
-    pub fn witness(&mut self, deed: Deed, context: &mut Context<'_, '_>) -> Verdict {
+    pub fn witness(&mut self, deed: Deed, scene: &mut Scene<'_>) -> Verdict {
         match deed {
-            Deed::Decided(decision) => self.witness_decision(decision, context),
+            Deed::Decided(decision) => self.witness_decision(decision, scene),
             // No host forges an address of the pool, so this has come from a gate.
             Deed::Steered(Side::Outside, bytes)
                 if Piece::parse(&bytes).is_some_and(|piece| is_in_pool(&piece.header.source.into())) =>
@@ -132,17 +122,17 @@ impl Mixed {
                     return Ok(());
                 }
                 looped.push(bytes.clone());
-                self.release(Side::Outside, &bytes, true, context)
+                self.release(Side::Outside, &bytes, true, scene)
             }
             _ => Ok(()),
         }
     }
 
     /// Promise 2: what the released packets have shown to be live or invited is let through, by any owner.
-    fn witness_decision(&mut self, decision: Decision, context: &mut Context<'_, '_>) -> Verdict {
-        let (Context { scene, faults, .. }, Decision { shard, verdict, .. }) = (context, decision);
+    fn witness_decision(&mut self, decision: Decision, scene: &mut Scene<'_>) -> Verdict {
+        let Decision { shard, verdict, .. } = decision;
         let (owner, era) = (scene.member, scene.adopted[&shard].losses);
-        let now = Moment { owner, shard, era, at: scene.now, jumped: faults.jumped() };
+        let now = Moment { owner, shard, era, at: scene.now, jumped: scene.timeline.jumped() };
         let legs = &mut self.journeys[usize::from(decision.id)].legs;
         let is_looped = legs.len() > 1;
         let leg = legs.last_mut().expect("there is always one");
@@ -163,7 +153,7 @@ impl Mixed {
             Ok(()) => leg.obstacle().is_none(),
             Err(reason) if Some(reason) == leg.obstacle() => true,
             // Its state may be out of date, and dropping is all that it is entitled to do.
-            Err(_) if faults.is_deposed(shard, scene) => true,
+            Err(_) if scene.is_deposed(shard) => true,
             Err(DropReason::NoFlow | DropReason::Rule) => live.is_none() && !may_open,
             Err(reason) => live.is_none() && is_for_want_of_room(reason),
         };
@@ -194,14 +184,8 @@ impl Mixed {
     }
 
     /// A gate has let a packet go to the wire, or round again.
-    pub fn release(
-        &mut self,
-        side: Side,
-        bytes: &[u8],
-        is_looped: bool,
-        context: &mut Context<'_, '_>,
-    ) -> Verdict {
-        let (id, node) = (id_of(bytes), context.scene.member.node);
+    pub fn release(&mut self, side: Side, bytes: &[u8], is_looped: bool, scene: &mut Scene<'_>) -> Verdict {
+        let (id, node) = (id_of(bytes), scene.member.node);
         let wrong = |promise, how: &str| broken(promise, format!("node {node} released {how}: {bytes:02x?}"));
         let (Some(piece), Some(Journey { legs, .. })) =
             (Piece::parse(bytes), self.journeys.get_mut(usize::from(id)))
@@ -213,13 +197,13 @@ impl Mixed {
         };
         let leg = &mut legs[number];
         let (moment, decision) = leg.judged.expect("it was just found");
-        if context.heard_at < moment.at || moment.owner != context.scene.member {
+        if scene.heard_at < moment.at || moment.owner != scene.member {
             return wrong(
                 Promise::OutputCommit,
                 "a packet with no word from another node since it was judged",
             );
         }
-        if !is_looped && context.scene.now - moment.at > context.faults.longest_hold() {
+        if !is_looped && scene.now - moment.at > scene.timeline.longest_hold() {
             return wrong(Promise::FailClosed, "a packet after holding it for too long");
         }
 
@@ -263,7 +247,7 @@ impl Mixed {
             (Situation::HairpinOfIcmpError, is_hairpin && due.error.is_some()),
             (Situation::IcmpErrorMade, decision.verdict.is_err()),
         ] {
-            context.scene.coverage.add(situation, is_reached.into());
+            scene.coverage.add(situation, is_reached.into());
         }
         if piece.offset > 0 {
             return Ok(());
@@ -287,14 +271,14 @@ impl Mixed {
             return Ok(());
         }
         let wrote_at = came.error.is_none().then_some(decision.time);
-        self.check_output_commit(ends, &moment, wrote_at, context)?;
+        self.check_output_commit(ends, &moment, wrote_at, scene)?;
         self.ports.check(&ends, &moment)?;
         if wrote_at.is_some() {
-            self.ports.note_use(ends, moment, context.scene.coverage);
+            self.ports.note_use(ends, moment, scene.coverage);
         }
-        match block_of(ends, context.plan) {
+        match block_of(ends, scene.plan) {
             Some(block) => self.log.note_use(block.external, *ends.inside.ip(), moment),
-            None => context.scene.coverage.reach(Situation::Bypassed),
+            None => scene.coverage.reach(Situation::Bypassed),
         }
         Ok(())
     }
@@ -305,7 +289,7 @@ impl Mixed {
         ends: Ends,
         &Moment { shard, .. }: &Moment,
         wrote_at: Option<ShardTime>,
-        Context { scene, plan, .. }: &Context<'_, '_>,
+        scene: &Scene<'_>,
     ) -> Verdict {
         // An error does not keep its flow alive, so a backup may have had that and lost it without being seen to.
         if wrote_at.is_none() && !copies::is_still_live(shard, ends, scene) {
@@ -313,7 +297,8 @@ impl Mixed {
         }
         let (any, timeout) = (ShardTime(0), Duration::from_nanos(self.ports.timeouts.udp));
         let mut needed = vec![(Subject::Flow(ends), wrote_at.map_or(any, |time| time.after(timeout)))];
-        if let Some(block) = block_of(ends, plan).filter(|_| copies::has_complete_backup(shard, scene)) {
+        if let Some(block) = block_of(ends, scene.plan).filter(|_| copies::has_complete_backup(shard, scene))
+        {
             needed.push((Subject::Port(block), any));
             needed.extend(self.ports.features.shares_ports.then_some((Subject::port_of(ends), any)));
         }

@@ -10,8 +10,9 @@ use rand::prelude::*;
 use super::Mixed;
 use super::copies::Subject;
 use super::ports::Moment;
-use crate::judge::{Judge, Scene};
 use crate::node::Input;
+use crate::scene::Scene;
+use crate::timeline::Timeline;
 use crate::world::{Event, World};
 use crate::{Coverage, MILLISECOND, Nanos, Promise, SECOND, Situation, Verdict, broken};
 
@@ -42,13 +43,13 @@ impl Log {
 
     /// Once every block has been freed, each sink must name the subscriber of every packet, and no other. A shard that
     /// lost its state is excused for what came before.
-    pub fn check(&self, faults: &Judge, coverage: &mut Coverage) -> Verdict {
+    pub fn check(&self, timeline: &Timeline, coverage: &mut Coverage) -> Verdict {
         for (sink, (block, uses)) in
             self.sinks.iter().flat_map(|sink| self.uses.iter().map(move |it| (sink, it)))
         {
             let events: Vec<_> = sink.events.iter().filter(|event| event.block == *block).collect();
             let holdings = holdings(&events);
-            for (subscriber, moment) in uses.iter().filter(|(_, it)| it.era == faults.era(it.shard)) {
+            for (subscriber, moment) in uses.iter().filter(|(_, it)| it.era == timeline.era(it.shard)) {
                 let at = moment.at / MILLISECOND;
                 let is_named = |it: &Holding| it.is_released && (it.since..=it.until).contains(&at);
                 // Two can share the millisecond in which a block changes hands.

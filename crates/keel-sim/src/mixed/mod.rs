@@ -19,7 +19,6 @@ use rand::prelude::*;
 use serde_json::{Value, json};
 
 use self::copies::Copies;
-pub use self::judge::Context;
 use self::judge::Journey;
 pub use self::letter::{id_of, is_fragment};
 use self::log::Log;

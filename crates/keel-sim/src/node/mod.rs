@@ -89,12 +89,16 @@ impl Node {
 }
 
 impl Process {
+    pub fn worker_of(&self, shard: ShardId) -> &Worker {
+        &self.workers[shard.worker(self.workers.len())]
+    }
+
     pub fn standing(&self, shard: ShardId) -> Option<Report> {
-        self.workers[shard.worker(self.workers.len())].engine.standings().find(|report| report.shard == shard)
+        self.worker_of(shard).engine.standings().find(|report| report.shard == shard)
     }
 
     pub fn store(&self, shard: ShardId) -> Option<&Store<Flow, Occupancy>> {
-        self.workers[shard.worker(self.workers.len())].engine.store(shard)
+        self.worker_of(shard).engine.store(shard)
     }
 
     fn thread(&mut self, worker: Option<usize>) -> &mut Thread {
@@ -151,13 +155,8 @@ impl World {
 
     /// Ends a process, and keeps count of what it had counted.
     pub fn end(&mut self, node: usize) {
+        self.setup.shards().for_each(|shard| self.show_copy(node, shard));
         let Some(process) = self.nodes[node].process.take() else { return };
-        for shard in (0..self.setup.control.shards as u16).map(ShardId) {
-            match &mut self.mixed {
-                Some(mixed) => mixed.copies.look_at(&process, shard, None),
-                None => self.judge.look_at(&process, shard, None),
-            }
-        }
         for engine in process.workers.iter().map(|worker| &worker.engine) {
             for (event, situation) in [
                 (Counted::HandoversOverdue, Situation::HandoverOverdue),

@@ -8,8 +8,7 @@ use keel_state::{Channel, Engine, Entry, HashKey, Member, Output, Released, Shar
 use rand::prelude::*;
 
 use super::{Input, Thread};
-use crate::judge::Scene;
-use crate::mixed::Context;
+use crate::scene::Scene;
 use crate::spy::{Deed, Notebook, Spy};
 use crate::world::{Event, World};
 use crate::{MICROSECOND, MILLISECOND, Nanos, Verdict};
@@ -93,14 +92,11 @@ impl World {
         let now = self.nodes[member.node.index()].clock(self.now);
         let (mut outbox, flushing) = (Outbox::default(), matches!(input, Input::Flush));
         let acknowledged = matches!(input, Input::Datagram { channel: Channel::Log, .. });
+        if let Input::Adopt(shard, _) | Input::Abandon(shard, _) = input {
+            self.show_copy(member.node.index(), shard);
+        }
         let process =
             self.nodes[member.node.index()].process.as_mut().expect("its input has just been delivered");
-        if let Input::Adopt(shard, _) | Input::Abandon(shard, _) = input {
-            match &mut self.mixed {
-                Some(mixed) => mixed.copies.look_at(process, shard, None),
-                None => self.judge.look_at(process, shard, None),
-            }
-        }
         let worker = &mut process.workers[number];
         // Every node's calendar is right, since a log can be no better than that.
         worker.engine.function_mut().middlebox.set_calendar(self.now / MILLISECOND);
@@ -153,6 +149,15 @@ impl World {
         Ok(())
     }
 
+    /// Lets the judge see what a node has in a shard, before that can be thrown away.
+    pub(super) fn show_copy(&mut self, node: usize, shard: ShardId) {
+        let Some(process) = &self.nodes[node].process else { return };
+        match &mut self.mixed {
+            Some(mixed) => mixed.copies.look_at(process, shard, None),
+            None => self.judge.look_at(process, shard, None),
+        }
+    }
+
     fn judge_step(
         &mut self,
         member: Member,
@@ -168,25 +173,25 @@ impl World {
             now: self.now,
             member,
             worker: number,
+            heard_at: worker.heard_at,
             adopted,
             stored,
             nodes: &self.nodes,
+            plan: &self.setup.plan,
+            timeline: &self.timeline,
             coverage: &mut self.coverage,
         };
-        let (mut deeds, mut released, heard_at) =
-            (deeds.into_iter(), outbox.released.iter(), worker.heard_at);
+        let (mut deeds, mut released) = (deeds.into_iter(), outbox.released.iter());
         if let Some(mixed) = &mut self.mixed {
-            let mut context =
-                Context { scene: &mut scene, faults: &self.judge, plan: &self.setup.plan, heard_at };
-            deeds.try_for_each(|deed| mixed.witness(deed, &mut context))?;
-            released.try_for_each(|(side, bytes)| mixed.release(*side, bytes, false, &mut context))?;
+            deeds.try_for_each(|deed| mixed.witness(deed, &mut scene))?;
+            released.try_for_each(|(side, bytes)| mixed.release(*side, bytes, false, &mut scene))?;
             outbox
                 .reports
                 .iter()
                 .try_for_each(|(shard, bytes)| mixed.release_report(*shard, bytes, &mut scene))?;
         } else {
             deeds.try_for_each(|deed| self.judge.witness(deed, flushing, &mut scene))?;
-            released.try_for_each(|(side, bytes)| self.judge.release(*side, bytes, heard_at, &mut scene))?;
+            released.try_for_each(|(side, bytes)| self.judge.release(*side, bytes, &mut scene))?;
         }
         Ok(())
     }

@@ -1,0 +1,37 @@
+//! What a judge is shown of the world after each step of a worker.
+
+use std::collections::BTreeMap;
+
+use keel_functions::Plan;
+use keel_state::{Entry, Member, ShardId};
+
+use crate::node::{Node, Process};
+use crate::timeline::Timeline;
+use crate::{Coverage, Nanos};
+
+pub struct Scene<'a> {
+    pub now: Nanos,
+    pub member: Member,
+    pub worker: usize,
+    /// When the newest message that the worker has had from another node was sent.
+    pub heard_at: Nanos,
+    /// The map as the worker has it, and as etcd does.
+    pub adopted: &'a BTreeMap<ShardId, Entry>,
+    pub stored: &'a [Option<Entry>],
+    pub nodes: &'a [Node],
+    pub plan: &'a Plan,
+    pub timeline: &'a Timeline,
+    pub coverage: &'a mut Coverage,
+}
+
+impl Scene<'_> {
+    /// Whatever now runs on a member's node, which may be a later run.
+    pub fn process_on(&self, member: Member) -> Option<&Process> {
+        self.nodes[member.node.index()].process.as_ref()
+    }
+
+    /// Whether the shard has had another owner since the entry that the worker has.
+    pub fn is_deposed(&self, shard: ShardId) -> bool {
+        self.timeline.is_deposed(shard, self.member, self.adopted[&shard].epoch)
+    }
+}
