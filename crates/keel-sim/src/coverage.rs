@@ -3,10 +3,9 @@
 use keel_state::{Reason, Tally};
 use strum::{IntoStaticStr, VariantArray};
 
-/// Something that a run may or may not get to.
+/// Something that a run may or may not get to. The names are what is printed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "snake_case")]
-#[expect(missing_docs, reason = "the names are what is printed")]
 pub enum Situation {
     SimulatedSeconds,
     PacketsReleased,

@@ -1,33 +1,39 @@
 //! A whole Keel cluster in one thread, on simulated time, with every random choice drawn from one seed.
 //!
-//! The engines, the control logic, the NAT and the firewall are the real ones. The network (`network`), the
-//! clocks and threads (`node`) and etcd (`etcd`) are simulated, and `faults` abuses them while `hosts` send
-//! traffic. The `judge` sees everything, and holds each released packet against the five promises.
+//! The engines, the control logic, the NAT and the firewall are the real ones. Each seed is run with `plain` traffic,
+//! and some a second time with `mixed`. Each has its own hosts, and a judge that holds every released packet against
+//! the five promises.
 //!
-//! Some seeds are run a second time with `mixed` traffic, which has its own judge.
+//! | To learn | Read |
+//! |---|---|
+//! | what is simulated | `world`, `setup`, `network`, `node`, `etcd` |
+//! | what is done to it | `faults`, `upkeep`, `traffic` |
+//! | what the judges see | `spy`, `scene`, `timeline` |
+//! | what must hold, and what must be reached | `plain`, `mixed`, `rewrites`, `recovery`, `coverage` |
 
 mod census;
 mod coverage;
 mod etcd;
 mod faults;
-mod hosts;
-mod judge;
 mod mixed;
 mod network;
 mod node;
-mod packet;
+mod plain;
 mod recovery;
+mod rewrites;
 mod scene;
 mod setup;
 mod spy;
 mod timeline;
+mod traffic;
 mod upkeep;
 mod world;
 
 use std::fmt;
 
 pub use census::{Census, census};
-pub use coverage::{Coverage, Situation};
+pub use coverage::Coverage;
+use coverage::Situation;
 pub use setup::Overrides;
 use setup::Traffic;
 

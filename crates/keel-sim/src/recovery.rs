@@ -1,15 +1,12 @@
 //! Once the faults stop, the cluster must come back. Dropping everything for ever would keep every other promise.
 
-use keel_state::{Holder, ShardId, Side, Slot, Time};
+use keel_state::{Holder, ShardId, Slot, Time};
 
-use crate::packet::Kind;
 use crate::world::World;
 use crate::{MILLISECOND, Nanos, Promise, SECOND, Verdict, broken};
 
 /// More than the longest fault and the longest probation together.
 const PATIENCE: Nanos = 40 * SECOND;
-/// The network still loses a few packets.
-const TRIES: usize = 8;
 
 impl World {
     /// Whether every node has the newest map, and finds its shards where they belong.
@@ -40,8 +37,7 @@ impl World {
             self.compare_copies()?;
             self.conclude_mixed()?;
         } else {
-            self.sweep()?;
-            self.open_new_flows()?;
+            self.conclude_plain()?;
             self.compare_copies()?;
         }
         (0..self.nodes.len()).for_each(|node| self.end(node));
@@ -65,57 +61,6 @@ impl World {
             }));
         }
         lines.into_iter().for_each(|line| self.note(line));
-    }
-
-    /// Every flow that must still be live is reached from outside.
-    fn sweep(&mut self) -> Verdict {
-        for at in 0..self.hosts.conversations.len() {
-            let flow = self.hosts.conversations[at];
-            let is_owed = |world: &Self| {
-                world.judge.is_owed(
-                    flow.inside,
-                    flow.external,
-                    world.now + 200 * MILLISECOND,
-                    &world.timeline,
-                )
-            };
-            if matches!(flow.next, Kind::Datagram | Kind::Data)
-                && is_owed(self)
-                && !self.gets_through(at, Side::Outside)?
-                && is_owed(self)
-            {
-                return broken(
-                    Promise::Survival,
-                    format!("{} cannot be reached from outside", self.judge.describe(flow.inside)),
-                );
-            }
-        }
-        Ok(())
-    }
-
-    /// Each subscriber opens a flow, or is refused because there is no room.
-    fn open_new_flows(&mut self) -> Verdict {
-        for subscriber in 0..self.setup.subscribers.min(30) {
-            let (at, refusals) = (self.converse(subscriber, false, 53), self.judge.refusals);
-            if !self.gets_through(at, Side::Inside)? && self.judge.refusals == refusals {
-                return broken(Promise::Recovery, format!("subscriber {subscriber} cannot open a flow"));
-            }
-        }
-        Ok(())
-    }
-
-    fn gets_through(&mut self, at: usize, from: Side) -> Result<bool, crate::Violation> {
-        let refusals = self.judge.refusals;
-        for _ in 0..TRIES {
-            let Some(id) = self.speak(at, from) else { break };
-            for _ in 0..20 {
-                self.run_for(MILLISECOND)?;
-                if self.hosts.has_arrived(id) || from == Side::Inside && self.judge.refusals > refusals {
-                    return Ok(self.hosts.has_arrived(id));
-                }
-            }
-        }
-        Ok(false)
     }
 
     /// Expiry keeps changing them, so they get a few chances to be caught equal.

@@ -6,8 +6,8 @@ use std::rc::Rc;
 use keel_functions::{DropReason, Flow, Middlebox, Note, Occupancy, Parsed};
 use keel_state::{Classified, Fate, NetworkFunction, Record, ShardId, ShardTime, Side, Slot, Transaction};
 
-use crate::mixed;
-use crate::packet::{PacketId, id_of};
+use crate::traffic::PacketId;
+use crate::{mixed, plain};
 
 pub enum Deed {
     /// A worker looked at a packet.
@@ -75,8 +75,11 @@ impl NetworkFunction for Spy {
     type Drop = DropReason;
 
     fn steer(&self, side: Side, packet: &[u8]) -> Result<ShardId, DropReason> {
-        let deed =
-            if self.is_mixed { Deed::Steered(side, packet.to_vec()) } else { Deed::Met(id_of(packet)) };
+        let deed = if self.is_mixed {
+            Deed::Steered(side, packet.to_vec())
+        } else {
+            Deed::Met(plain::id_of(packet))
+        };
         self.notebook.borrow_mut().push(deed);
         self.middlebox.steer(side, packet)
     }
@@ -104,7 +107,7 @@ impl NetworkFunction for Spy {
         let after = state.find(class.index, class.key).map(|slot| state.get(slot));
         self.notebook.borrow_mut().push(Deed::Ran {
             shard: state.shard(),
-            packet: Some((id_of(packet), verdict)),
+            packet: Some((plain::id_of(packet), verdict)),
             before,
             after,
         });

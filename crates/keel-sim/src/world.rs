@@ -8,11 +8,10 @@ use rand::prelude::*;
 
 use crate::etcd::{self, Etcd};
 use crate::faults::{Faults, Remedy};
-use crate::hosts::Hosts;
-use crate::judge::Judge;
 use crate::mixed::Mixed;
 use crate::network::Network;
 use crate::node::{Input, Node};
+use crate::plain::{Hosts, Judge};
 use crate::setup::{Setup, Traffic};
 use crate::timeline::Timeline;
 use crate::{Coverage, Nanos, Overrides, SECOND, Situation, Verdict};

@@ -18,7 +18,7 @@ pub enum Remedy {
     EtcdQuick,
     /// The operator puts back the map that the nodes have.
     RestoreMap(Contents),
-    /// For a fault that ends by itself.
+    /// For a fault that ends by itself. It also takes away a trap that has not been sprung.
     Nothing,
 }
 

@@ -1,20 +1,19 @@
-//! What must be true once the faults and the traffic have stopped.
+//! What must be true of mixed traffic once it and the faults have stopped.
 
 use std::net::SocketAddrV4;
 
 use keel_state::{Side, Slot};
 
 use super::hosts::SERVER;
+use super::is_in_pool;
 use super::letter::Letter;
-use super::{MTU, is_in_pool};
-use crate::setup::FIRST_SUBSCRIBER;
+use crate::setup::{FIRST_SUBSCRIBER, MTU};
+use crate::traffic::TRIES;
 use crate::world::World;
 use crate::{MILLISECOND, Nanos, Promise, SECOND, Verdict, broken};
 
 /// Twice the longest that an event waits to be reported again.
 const PATIENCE: Nanos = 120 * SECOND;
-/// The network still loses a few packets.
-const TRIES: usize = 8;
 
 impl World {
     pub fn conclude_mixed(&mut self) -> Verdict {

@@ -9,14 +9,12 @@ use rand::prelude::*;
 use super::judge::Journey;
 use super::letter::{self, IP_HEADER, Letter};
 use super::ports::Ends;
-use super::{BYPASSED, Mixed, is_in_pool};
-use crate::packet::PacketId;
-use crate::setup::FIRST_SUBSCRIBER;
+use super::{Mixed, is_in_pool};
+use crate::setup::{BYPASSED, FIRST_SUBSCRIBER};
+use crate::traffic::{BUSY_FLOWS, PacketId};
 use crate::world::World;
 
 pub const SERVER: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(198, 19, 0, 1), 443);
-/// Most packets belong to a flow that has just been used, which so is busy when a fault comes.
-const BUSY_FLOWS: usize = 12;
 
 impl World {
     pub(super) fn mixed(&mut self) -> &mut Mixed {

@@ -11,8 +11,9 @@ use keel_state::{ShardTime, Side};
 use super::copies::{self, Subject};
 use super::letter::{IP_HEADER, Letter, Piece, TRANSPORT_HEADER, id_of};
 use super::ports::{ANYONE, Ends, Moment};
-use super::{ICMP_SOURCE, MTU, Mixed, is_in_pool};
+use super::{Mixed, is_in_pool};
 use crate::scene::Scene;
+use crate::setup::{ICMP_SOURCE, MTU};
 use crate::spy::{Decision, Deed};
 use crate::{Promise, Situation, Verdict, broken};
 

@@ -6,8 +6,7 @@ use etherparse::icmpv4::DestUnreachableHeader;
 use etherparse::{Icmpv4Type, IpFragOffset, IpHeaders, IpNumber, Ipv4Header, PacketBuilder};
 use keel_state::Side;
 
-use crate::hosts::TTL;
-use crate::packet::PacketId;
+use crate::traffic::{PacketId, TTL};
 
 pub const IP_HEADER: usize = 20;
 /// Of UDP, and of ICMP.

@@ -6,8 +6,8 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use keel_functions::Filtering;
 use keel_state::{Member, ShardId, Side};
 
-use super::{BYPASSED, Features, is_in_pool};
-use crate::setup::Timeouts;
+use super::is_in_pool;
+use crate::setup::{BYPASSED, Features, Timeouts};
 use crate::{Coverage, Nanos, Promise, Situation, Verdict, broken};
 
 pub const ANYONE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);

@@ -5,7 +5,7 @@ use std::net::SocketAddrV4;
 use keel_state::Side;
 
 use crate::Nanos;
-use crate::packet::{Kind, PAYLOAD, Packet};
+use crate::plain::packet::{Kind, PAYLOAD, Packet};
 use crate::setup::{BLOCKED_PORT, Timeouts};
 
 /// The hosts' own segments are far closer together than this, and the attacker's far further.

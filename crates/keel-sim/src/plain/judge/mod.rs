@@ -15,12 +15,13 @@ use keel_state::{Epoch, Fate, Member, NodeId, ShardId, Side, Slot};
 use zerocopy::transmute;
 
 use self::reference::Due;
+use super::packet::Packet;
 use crate::node::Process;
-use crate::packet::{Packet, PacketId};
 use crate::scene::Scene;
 use crate::setup::{Setup, Timeouts};
 use crate::spy::Deed;
 use crate::timeline::Timeline;
+use crate::traffic::PacketId;
 use crate::{Nanos, Promise, SECOND, Situation, Verdict, broken};
 
 type VersionId = usize;

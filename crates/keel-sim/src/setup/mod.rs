@@ -1,5 +1,7 @@
 //! What kind of cluster a seed gets. Everything is small, so that it fills up and is used again.
 
+mod features;
+
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +10,7 @@ use keel_functions::Plan;
 use keel_state::ShardId;
 use rand::prelude::*;
 
-use crate::mixed::Features;
+pub use self::features::{BYPASSED, Features, ICMP_SOURCE, MTU};
 use crate::{MILLISECOND, Nanos};
 
 /// The firewall's one rule drops flows to this port.

@@ -1,21 +1,16 @@
-//! Subscribers, servers, an attacker, and routers whose routes are often out of date.
+//! Subscribers, servers and an attacker.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use keel_cluster::Readiness;
-use keel_state::{Member, Side};
+use keel_state::Side;
 use rand::prelude::*;
 
-use crate::node::Input;
-use crate::packet::{self, Kind, PAYLOAD, Packet, PacketId};
+use super::packet::{self, Kind, PAYLOAD, Packet};
 use crate::setup::{BLOCKED_PORT, FIRST_SUBSCRIBER};
-use crate::world::{Event, World};
-use crate::{MICROSECOND, MILLISECOND};
+use crate::traffic::{BUSY_FLOWS, PacketId, TTL};
+use crate::world::World;
 
-pub const TTL: u8 = 64;
 const SERVER: Ipv4Addr = Ipv4Addr::new(198, 19, 0, 1);
-/// Most packets belong to one of the newest few flows, which so are busy when a fault comes.
-const BUSY_FLOWS: usize = 12;
 
 /// A flow, as its two ends know it.
 #[derive(Clone, Copy)]
@@ -32,7 +27,7 @@ pub struct Conversation {
 
 #[derive(Default)]
 pub struct Hosts {
-    pub conversations: Vec<Conversation>,
+    pub(super) conversations: Vec<Conversation>,
     /// By id: each packet with its conversation, unless it is the attacker's, and whether it has arrived.
     sent: Vec<(Packet, Option<usize>, bool)>,
 }
@@ -81,19 +76,7 @@ impl Conversation {
 }
 
 impl World {
-    pub fn send_traffic(&mut self) {
-        if self.now >= self.faults.until {
-            return;
-        }
-        match self.mixed {
-            Some(_) => self.send_letter(),
-            None => self.send_plain(),
-        }
-        let delay = self.spread(100 * MICROSECOND, 20 * MILLISECOND);
-        self.schedule(delay, Event::Traffic);
-    }
-
-    fn send_plain(&mut self) {
+    pub fn send_plain(&mut self) {
         let count = self.hosts.conversations.len();
         let oldest = if self.random.random_ratio(1, 4) { 0 } else { count.saturating_sub(BUSY_FLOWS) };
         let from = if self.random.random() { Side::Inside } else { Side::Outside };
@@ -114,7 +97,7 @@ impl World {
         }
     }
 
-    pub fn converse(&mut self, subscriber: u32, tcp: bool, port: u16) -> usize {
+    pub(super) fn converse(&mut self, subscriber: u32, tcp: bool, port: u16) -> usize {
         let at = self.hosts.conversations.len();
         self.hosts.conversations.push(Conversation {
             inside: SocketAddrV4::new(
@@ -134,7 +117,7 @@ impl World {
     }
 
     /// Sends a conversation's next packet: from the side that it has to come from, or else from `side`.
-    pub fn speak(&mut self, at: usize, side: Side) -> Option<PacketId> {
+    pub(super) fn speak(&mut self, at: usize, side: Side) -> Option<PacketId> {
         let conversation = &mut self.hosts.conversations[at];
         let from = match conversation.next {
             Kind::Syn | Kind::Ack => Side::Inside,
@@ -169,19 +152,5 @@ impl World {
         self.judge.note_sent(from, packet);
         self.forward(hop, from, packet.build(id, TTL));
         Some(id)
-    }
-
-    /// The worker that a router sends its next packet to.
-    pub fn next_hop(&mut self) -> Option<(Member, usize)> {
-        let careless = self.now < self.faults.until && self.random.random_ratio(1, 3);
-        let processes = self.nodes.iter().flat_map(|node| &node.process);
-        let process = processes
-            .filter(|process| careless || process.control.readiness() != Readiness::Withdrawn)
-            .choose(&mut self.random)?;
-        Some((process.member, self.random.random_range(0..process.workers.len())))
-    }
-
-    pub fn forward(&mut self, (member, worker): (Member, usize), from: Side, bytes: Vec<u8>) {
-        self.schedule(10 * MICROSECOND, Event::Input(member, Some(worker), Input::Packet(from, bytes)));
     }
 }

@@ -3,10 +3,10 @@
 use keel_state::{Side, Standing};
 
 use super::{Judge, Sent, Version, VersionId};
-use crate::hosts::TTL;
-use crate::packet::{Packet, id_of};
+use crate::plain::packet::{Packet, id_of};
 use crate::scene::Scene;
 use crate::timeline::Timeline;
+use crate::traffic::TTL;
 use crate::{Nanos, Promise, Situation, Verdict, broken};
 
 impl Judge {

@@ -4,8 +4,7 @@ use std::net::SocketAddrV4;
 
 use etherparse::{IpHeaders, IpNumber, Ipv4Header, NetSlice, PacketBuilder, SlicedPacket, TransportSlice};
 
-/// Travels in the IP header's identification.
-pub type PacketId = u16;
+use crate::traffic::PacketId;
 
 /// What every data segment and datagram carries.
 pub const PAYLOAD: &[u8] = b"twenty bytes of data";
@@ -32,6 +31,7 @@ pub struct Packet {
     pub acknowledgement: u32,
 }
 
+/// The id travels in the IP header's identification.
 pub fn id_of(bytes: &[u8]) -> PacketId {
     u16::from_be_bytes([bytes[4], bytes[5]])
 }

@@ -1,0 +1,74 @@
+//! Judges each change of the map as it lands, and aims faults at the work that it begins.
+
+use keel_cluster::Rewrite;
+use keel_state::{Cause, Member};
+use rand::prelude::*;
+
+use crate::world::{Event, World};
+use crate::{MILLISECOND, Promise, Situation, Verdict, broken};
+
+impl World {
+    /// Holds a change of the map against what its holders really have.
+    pub fn examine(&mut self, writer: Member, Rewrite { shard, old, new }: &Rewrite) -> Verdict {
+        let backups: Vec<_> = new
+            .backups
+            .iter()
+            .map(|backup| format!("{} since {}", backup.member.node, backup.since))
+            .collect();
+        self.note(format!(
+            "{} writes shard {shard} epoch {}: {:?}, owner {}, backups {backups:?}",
+            writer.node, new.epoch, new.cause, new.owner.member.node
+        ));
+        self.timeline.note_entry(*shard, new);
+        let Some(old) = old else { return Ok(()) };
+        let (had, has) = (self.complete_copies(*shard, old), self.complete_copies(*shard, new));
+        // The writer may not have noticed yet, and those copies are the crash's loss and not the move's.
+        let dead = new.holders().filter(|holder| self.process(holder.member).is_none()).count();
+        let (situation, ambush) = match new.cause {
+            Cause::Takeover => (Some(Situation::Takeover), Situation::FaultDuringTakeover),
+            Cause::BackupFailed => (Some(Situation::BackupReplaced), Situation::FaultDuringNewCopy),
+            Cause::Move if has + dead < had.min(self.setup.control.copies) => {
+                return broken(
+                    Promise::Survival,
+                    format!("a planned move left shard {shard} with {has} complete copies of {had}"),
+                );
+            }
+            Cause::Move => {
+                ((new.owner != old.owner).then_some(Situation::Handover), Situation::FaultDuringPlannedMove)
+            }
+            Cause::Afresh | Cause::Created if !self.setup.chaos => {
+                return broken(
+                    Promise::Survival,
+                    format!("shard {shard} lost its flows to faults that it must survive"),
+                );
+            }
+            Cause::Afresh | Cause::Created if had > 0 => {
+                return broken(
+                    Promise::FailClosed,
+                    format!("shard {shard} started afresh although a complete copy exists"),
+                );
+            }
+            Cause::Afresh | Cause::Created => {
+                let partial = old.holders().any(|holder| self.process(holder.member).is_some());
+                self.coverage.add(Situation::StartedAfreshWithPartialCopy, partial.into());
+                self.timeline.note_loss(self.now, *shard);
+                (Some(Situation::StartedAfresh), Situation::FaultDuringNewCopy)
+            }
+        };
+        let brings_newcomer =
+            new.holders().any(|holder| Some(holder.member.node.index()) == self.faults.newcomer);
+        let ambush = match ambush {
+            Situation::FaultDuringPlannedMove if self.is_draining() => Situation::FaultDuringDrain,
+            Situation::FaultDuringPlannedMove if brings_newcomer => Situation::FaultDuringRebalancing,
+            _ => ambush,
+        };
+        situation.into_iter().for_each(|situation| self.coverage.reach(situation));
+        if self.random.random_ratio(1, 8) {
+            let victim =
+                old.holders().chain(new.holders()).choose(&mut self.random).expect("an entry has holders");
+            let delay = self.spread(MILLISECOND / 16, 16 * MILLISECOND);
+            self.schedule(delay, Event::Ambush(victim.member.node.index(), ambush));
+        }
+        Ok(())
+    }
+}

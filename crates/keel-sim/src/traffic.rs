@@ -1,0 +1,46 @@
+//! What both kinds of traffic share: their pace, and routers whose routes are often out of date.
+
+use keel_cluster::Readiness;
+use keel_state::{Member, Side};
+use rand::prelude::*;
+
+use crate::node::Input;
+use crate::world::{Event, World};
+use crate::{MICROSECOND, MILLISECOND};
+
+/// Counts up from zero in each run, and travels in the packet.
+pub type PacketId = u16;
+
+pub const TTL: u8 = 64;
+/// Most packets belong to one of the newest few flows, which so are busy when a fault comes.
+pub const BUSY_FLOWS: usize = 12;
+/// For a packet that must get through. The network still loses a few once the faults have stopped.
+pub const TRIES: usize = 8;
+
+impl World {
+    pub fn send_traffic(&mut self) {
+        if self.now >= self.faults.until {
+            return;
+        }
+        match self.mixed {
+            Some(_) => self.send_letter(),
+            None => self.send_plain(),
+        }
+        let delay = self.spread(100 * MICROSECOND, 20 * MILLISECOND);
+        self.schedule(delay, Event::Traffic);
+    }
+
+    /// The worker that a router sends its next packet to.
+    pub fn next_hop(&mut self) -> Option<(Member, usize)> {
+        let careless = self.now < self.faults.until && self.random.random_ratio(1, 3);
+        let processes = self.nodes.iter().flat_map(|node| &node.process);
+        let process = processes
+            .filter(|process| careless || process.control.readiness() != Readiness::Withdrawn)
+            .choose(&mut self.random)?;
+        Some((process.member, self.random.random_range(0..process.workers.len())))
+    }
+
+    pub fn forward(&mut self, (member, worker): (Member, usize), from: Side, bytes: Vec<u8>) {
+        self.schedule(10 * MICROSECOND, Event::Input(member, Some(worker), Input::Packet(from, bytes)));
+    }
+}
