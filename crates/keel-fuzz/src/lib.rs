@@ -4,6 +4,7 @@
 //! drives the targets with libFuzzer, through `fuzz/`; `make test` replays what earlier runs found.
 
 mod corpus;
+mod mend;
 mod rigs;
 mod script;
 mod targets;

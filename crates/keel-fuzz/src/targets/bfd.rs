@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keel_packet::bfd::{Control, Permit, Session};
 
-use super::frames::repair;
+use crate::mend::repair;
 use crate::script::{padded, script, steps};
 
 const ADDRESS: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 1);
