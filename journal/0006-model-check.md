@@ -1,7 +1,7 @@
 # 0006: A model check of the real engine and steward
 
 ## Problem
-The design's rule 5 let an owner hand over only once its log had drained. With etcd down, that stalls the shard. Now the
+Rule 5 at first let an owner hand over only once its log had drained. With etcd down, that stalls the shard. Now the
 owner stops for a bounded time and serves again, the swap may land at any time, drained or not, and the heir levels its
 log with the old owner before it serves. A safety rule may change only with a model check of its replacement.
 
@@ -36,7 +36,7 @@ serves again ahead of its heir, levelling in each direction, a refilled backup, 
 | 0, 1 | 3 | 0 | 0 | 2 | 2 | 228,570 |
 | 0, 1 | 2 | 1 | 0 | 0 | 1 | 806,619 |
 | 0, 1 | 1 | 1 | 0 | 1 | 1 | 467,793 |
-| 0, 1 | 1 | 2 | 1 | 0 | 0 | 4,320,555 |
+| 0, 1 | 1 | 2 | 1 | 0 | 0 | 4,497,893 |
 | 0, 1 | 0 | 3 | 0 | 0 | 0 | 812,775 |
 | 1, 0 | 2 | 1 | 0 | 0 | 1 | 1,750,651 |
 | 1, 0 | 1 | 1 | 0 | 1 | 1 | 852,123 |
@@ -47,15 +47,15 @@ serves again ahead of its heir, levelling in each direction, a refilled backup, 
 | 1, 0, 2 | 1 | 1 | 0 | 1 | 1 | 373,522 |
 | 0, 1, 2 of four | 1 | 1 | 0 | 0 | 0 | 687,310 |
 
-These 13.7 million states take 40 s on two cores, in `make test`. The next 40 million were searched once;
-`cargo test --release -p keel-model -- --ignored --nocapture` repeats that.
+These 13.9 million states take 40 s on two cores, in `make test`. The next 40 million are searched only by
+`cargo test --release -p keel-model -- --ignored --nocapture`. All the counts are from `265d4aa`, and the times from the first run.
 
 | Holders | Packets | Rewrites | Restarts | Mishaps | Timeouts | States | One core |
 |---|---|---|---|---|---|---|---|
 | 0, 1 | 2 | 1 | 0 | 1 | 1 | 9,500,781 | 60 s |
 | 1, 0 | 2 | 1 | 0 | 1 | 1 | 22,016,761 | 161 s |
 | 1, 0 | 3 | 1 | 0 | 0 | 0 | 3,595,937 | 19 s |
-| 1, 0 | 1 | 2 | 1 | 0 | 0 | 4,907,899 | 36 s |
+| 1, 0 | 1 | 2 | 1 | 0 | 0 | 5,096,487 | 36 s |
 
 ## It can fail
 The first two are tests. The rest were tried once, in a copy of the code, within bounds no larger than the first table's.
