@@ -39,6 +39,6 @@ or 670 MB a node, against 107 MB for all the flows.
 - The limit on small batches in flight also held back the batch that begins a copy. With a dead backup the limit is
   always reached, and an empty backup acknowledges nothing before that batch, so the shard would have stalled for good.
   Found by reading, before the first run; `packets_that_waited_for_the_old_backup_are_not_released_by_the_new` covers it.
-- The design says that a packet waits for "a batch sent after it was processed". That is not enough when the backup is
+- We first required only that a packet wait for a batch sent after it was processed. That is not enough when the backup is
   replaced in between: the new one would acknowledge a batch and release packets whose changes it never saw. Those
   packets are dropped.

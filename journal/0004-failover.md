@@ -11,8 +11,8 @@ an owner that is itself deaf, and evicts its healthy backup, strands the only co
   health, and the same proposal is sent to all three etcd members every 20 ms until the map changes. A write that was
   lost with a dying leader, or applied without an answer, needs no code of its own.
 - **Entries are compared by value**, not by revision, which a restored etcd would reuse.
-- **Entries also travel in heartbeats**, to a peer whose map has fallen behind. The design does not ask for this. Without
-  it, a backup that misses one watch event just before etcd fails would stall its shard until etcd came back.
+- **Entries also travel in heartbeats**, to a peer whose map has fallen behind. Without
+  that, a backup that misses one watch event just before etcd fails would stall its shard until etcd came back.
 - **Placement is a ranking for each shard**, over all registered nodes. The backup that takes over is then already where
   the shard belongs, and no second move follows. Rendezvous hashing has that property too, but with a dozen shards for
   each node its load is uneven by a quarter; ours is exact.
@@ -31,7 +31,7 @@ an owner that is itself deaf, and evicts its healthy backup, strands the only co
 | The same, everything on 2 cores | 87 127 134 | 208 to 240 | 0 |
 
 With no fault the longest gap is 7 to 11 ms. Linux routers with BIRD and no Keel stall for 61 ms, so at these settings
-BFD is the floor. TCP adds its own retransmission timer. The lab keeps etcd's disk in memory; on this machine's disk a
+BFD is the floor. TCP adds its own retransmission timer. The lab keeps etcd's disk in memory; on that machine's disk a
 write takes 1.48 ms at the median instead of 1.07.
 
 ## Wrong guesses

@@ -27,7 +27,7 @@ The planted bugs are patches in `variants/broken/`, applied to a copy of the tre
 work, but features are unified across a workspace, and the switches would have ended up in `keel`. `make break-rules`
 plants 21: at least one for each rule, a port allocated outside the log, a batch split between a flow and its port, and a
 TCP window left out of the log. All 21 are caught: 18 by a promise, and three first by one of Keel's own
-assertions.
+assertions. Five more were added later, with the mixed traffic.
 
 ## Bugs that it found
 | Seed | Bug | Fix | Regression test |

@@ -9,7 +9,7 @@ instructions as well as time. The machine was a 32-vCPU Xeon whose cores run at 
 single timing is worth little. **Most steps below were not timed alternately one by one.** Their figures are single runs.
 The sum was timed properly, in [docs/performance.md](../docs/performance.md).
 
-`limits.md`'s cost of a send was not the first thing that mattered. Measured here:
+The cost of a send was not the first thing that mattered. Measured here:
 
 | | |
 |---|---|

@@ -55,4 +55,4 @@ a failover". It is an abstract model of one shard, with 3,000 to 46,000 states.
 So we did not build it. The most that it could gain is the difference between the first and the last line, which is none at the median.
 
 **A quicker election** is what we kept. One that is held for no reason costs nothing, since forwarding does not wait for etcd. The price is about 0.15 of a core for the whole
-cluster. That is 4% of the project's number on four nodes, and would be 0.3% on 48. etcd's disk must sync in a few milliseconds.
+cluster. That is 4% of the packets/s a core on four nodes, and would be 0.3% on 48. etcd's disk must sync in a few milliseconds.
