@@ -1,26 +1,25 @@
-//! What must be true once the faults and the traffic have stopped.
+//! What must be true of mixed traffic once it and the faults have stopped.
 
 use std::net::SocketAddrV4;
 
-use keel_state::{ShardId, Side, Slot};
+use keel_state::{Side, Slot};
 
 use super::hosts::SERVER;
+use super::is_in_pool;
 use super::letter::Letter;
-use super::{MTU, is_in_pool};
-use crate::setup::FIRST_SUBSCRIBER;
+use crate::setup::{FIRST_SUBSCRIBER, MTU};
+use crate::traffic::TRIES;
 use crate::world::World;
 use crate::{MILLISECOND, Nanos, Promise, SECOND, Verdict, broken};
 
 /// Twice the longest that an event waits to be reported again.
 const PATIENCE: Nanos = 120 * SECOND;
-/// The network still loses a few packets.
-const TRIES: usize = 8;
 
 impl World {
     pub fn conclude_mixed(&mut self) -> Verdict {
         self.wait_for_empty_tables()?;
         let mixed = self.mixed.as_ref().expect("the run has this traffic");
-        mixed.log.check(&self.judge, &mut self.coverage)?;
+        mixed.log.check(&self.timeline, &mut self.coverage)?;
         let is_roomy = self.setup.engine.held_bytes > 100 * MTU;
         if let Some(letter) = mixed.journeys.iter().find_map(|journey| journey.torn()).filter(|_| is_roomy) {
             return broken(Promise::Survival, format!("only some fragments of {letter:?} left"));
@@ -32,7 +31,7 @@ impl World {
     /// Flows end, then mappings and blocks do, and then the sinks confirm the last events.
     fn wait_for_empty_tables(&mut self) -> Verdict {
         let give_up_at = self.now + PATIENCE;
-        for shard in (0..self.setup.control.shards as u16).map(ShardId) {
+        for shard in self.setup.shards() {
             loop {
                 let stores = self.nodes.iter().flat_map(|node| node.process.as_ref()?.store(shard));
                 let Some((_, record)) = stores.flat_map(|store| store.records_from(Slot(0))).next() else {

@@ -1,13 +1,16 @@
 //! What kind of cluster a seed gets. Everything is small, so that it fills up and is used again.
 
+mod features;
+
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keel_functions::Plan;
+use keel_state::ShardId;
 use rand::prelude::*;
 
-use crate::mixed::Features;
+pub use self::features::{BYPASSED, Features, ICMP_SOURCE, MTU};
 use crate::{MILLISECOND, Nanos};
 
 /// The firewall's one rule drops flows to this port.
@@ -117,5 +120,9 @@ impl Setup {
                 ..keel_state::Settings::new(shards)
             },
         }
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.control.shards as u16).map(ShardId)
     }
 }
