@@ -1,11 +1,15 @@
 //! etcd is restored from an old snapshot, or wiped. Its map is refused, and `keel restore-map` mends it (rule 11).
 
-use anyhow::{Result, ensure};
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
 use keel_lab::Cluster;
 use keel_lab::system::wait;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 
-use crate::support::TestLab;
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+use crate::support::{QUIET, TestLab};
 
 /// It hosts no member of etcd, so its faults leave etcd alone.
 const VICTIM: usize = 3;
@@ -18,6 +22,26 @@ fn an_old_snapshot_is_refused_and_mended_with_no_flow_lost() -> Result<()> {
 #[test]
 fn a_wiped_etcd_is_refused_and_mended_with_no_flow_lost() -> Result<()> {
     take_back(Cluster::wipe_etcd)
+}
+
+/// A command asks etcd and its own node at once. Here the empty etcd is made to answer first.
+#[test]
+fn status_waits_for_a_slow_node_when_etcd_is_wiped() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let cluster = lab.cluster();
+    cluster.wipe_etcd()?;
+    lab.expect_warning("older map than n0, n1, n2")?;
+    let mut keel = cluster.keel()?;
+    let node = Pid::from_raw(cluster.node_daemon(0).pid().context("no node")?.cast_signed());
+    kill(node, Signal::SIGSTOP)?;
+    let status = thread::scope(|scope| {
+        let asking = scope.spawn(|| cluster.admin().run(keel.args(["status", "--json"])));
+        thread::sleep(QUIET);
+        kill(node, Signal::SIGCONT)?;
+        asking.join().expect("a command does not panic")
+    })?;
+    assert!(status.contains("older map than"), "{status}");
+    Ok(())
 }
 
 fn take_back(fault: fn(&Cluster) -> Result<()>) -> Result<()> {

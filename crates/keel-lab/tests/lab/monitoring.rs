@@ -176,5 +176,6 @@ fn check_unplugged(lab: &TestLab, prometheus: &Prometheus) -> Result<()> {
     prometheus.expect(&alert)?;
     assert_eq!(get(lab, UNPLUGGED, "/readyz")?, "not ready: BFD is down with every inside router\n503");
     assert_eq!(get(lab, UNPLUGGED, "/healthz")?, "alive\n200");
-    Ok(())
+    lab.keel(&["drain", "n3"])?;
+    prometheus.expect(&format!("absent({alert})"))
 }

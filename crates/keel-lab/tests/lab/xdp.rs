@@ -10,7 +10,10 @@ use keel_lab::cluster::{Setting, Wire, xdp_port};
 use keel_lab::system::{Namespace, command, wait};
 use keel_lab::{Cluster, Spec};
 use nix::sys::signal::{Signal, kill};
+use nix::sys::socket::setsockopt;
+use nix::sys::socket::sockopt::UdpGsoSegment;
 use nix::unistd::Pid;
+use serde_json::Value;
 use toml::Table;
 
 use crate::node_faults::{Step, strike_each_node_of};
@@ -164,6 +167,8 @@ fn what_a_dead_link_did_not_send_never_leaves() -> Result<()> {
 #[test]
 fn a_flood_is_shed_and_does_not_look_like_death() -> Result<()> {
     const TRAIN: usize = 64;
+    /// Enough that every node owns some, backs some up, and hands some off.
+    const FLOWS: u8 = 36;
     let lab = up(&["node.round_us=5000"])?;
     for node in 0..3 {
         let port = xdp_port(Side::Inside, node);
@@ -171,23 +176,30 @@ fn a_flood_is_shed_and_does_not_look_like_death() -> Result<()> {
     }
     let traffic = start_load(&lab)?;
     let failovers = lab.cluster().status()?.failovers;
-    let socket = lab.host(Side::Inside).enter(|| Ok(keel_io::Socket::bind(subscriber(1, 5000), 1 << 20)?))?;
-    lab.router(Side::Outside).ip(&format!("route add blackhole {}", server(200, 9).ip()))?;
+    let open = |host| UdpFlow::open(&lab, subscriber(host, 1000), server(200, host.into()));
+    let flows = (1..=FLOWS).map(open).collect::<Result<Vec<_>>>()?;
+    let blackhole =
+        |verb| lab.router(Side::Outside).ip(&format!("route {verb} blackhole {}", server(200, 0).ip()));
+    let set_trains = |size| flows.iter().try_for_each(|flow| setsockopt(&flow.client, UdpGsoSegment, &size));
+    blackhole("add")?;
+    set_trains(1)?;
     let flood = || {
         let start = Instant::now();
-        let trains = (0..).take_while(|_| start.elapsed() < Duration::from_secs(3));
-        trains.filter(|_| socket.send(server(200, 9), &[0; TRAIN], 1).is_ok()).count() * TRAIN
+        for flow in flows.iter().cycle().take_while(|_| start.elapsed() < Duration::from_secs(3)) {
+            // What the kernel refuses is not counted as offered.
+            let _ = flow.client.send_to(&[0; TRAIN], flow.remote);
+        }
     };
     for threads in [1, 2, 4, 8] {
-        let before = lab.counter("packets_out")?;
-        let offered: usize = thread::scope(|scope| {
-            let floods: Vec<_> = (0..threads).map(|_| scope.spawn(flood)).collect();
-            floods.into_iter().map(|flood| flood.join().expect("a flood does not panic")).sum()
-        });
-        let carried = lab.counter("packets_out")? - before;
+        let before = (sent_to_nodes(&lab)?, lab.counter("packets_out")?);
+        thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(flood))));
+        let (offered, carried) = (sent_to_nodes(&lab)? - before.0, lab.counter("packets_out")? - before.1);
         println!("{threads} threads offered {offered} packets, and {carried} were carried");
         assert!(carried > 0, "an overloaded cluster must still forward");
-        if offered as u64 >= 2 * carried {
+        if offered >= 2 * carried {
+            blackhole("delete")?;
+            set_trains(0)?;
+            flows.iter().try_for_each(UdpFlow::expect_alive)?;
             expect_service(&traffic)?;
             assert_eq!(lab.wait_until_settled()?.failovers, failovers, "load was taken for a failure");
             for node in 0..3 {
@@ -197,6 +209,17 @@ fn a_flood_is_shed_and_does_not_look_like_death() -> Result<()> {
         }
     }
     bail!("the cluster could not be overloaded; add more threads")
+}
+
+/// The frames that the switch has put on the nodes' inside links.
+fn sent_to_nodes(lab: &TestLab) -> Result<u64> {
+    let sent = |node| {
+        let mut ip = command("ip");
+        ip.args(["-json", "-stats", "link", "show", &xdp_port(Side::Inside, node)]);
+        let links: Value = serde_json::from_str(&lab.cluster().switch().namespace().run(&mut ip)?)?;
+        links[0]["stats64"]["tx"]["packets"].as_u64().context("no count")
+    };
+    (0..3).map(sent).sum()
 }
 
 /// A veth refuses native XDP when its peer's frames may be larger than a page.
