@@ -135,14 +135,6 @@ impl Findings {
     }
 }
 
-impl Scenario {
-    /// From when the system has to restore two copies after a fault at `at`, and in how many seconds.
-    pub fn reprotection_due(&self, at: Nanos) -> (Nanos, f64) {
-        let limits = self.timeline.phase_at(at).map_or(self.workload.limits, |phase| phase.limits);
-        (self.timeline.split_until(at).unwrap_or(at), limits.reprotect_s)
-    }
-}
-
 impl PhaseFindings {
     fn new(record: &Record, timeline: &Timeline, phase: &Phase) -> Self {
         let unsplit = |span: &Range<Nanos>| timeline.split_until(span.start).is_none();

@@ -65,6 +65,10 @@ static FILLING_SUMS: [u32; LARGEST_FRAME] = {
 /// An address and a port.
 pub type End = (u32, u16);
 
+pub(crate) fn show((address, port): End) -> std::net::SocketAddrV4 {
+    std::net::SocketAddrV4::new(address.into(), port)
+}
+
 /// The fields of a packet that the generator sets, and expects to see again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Packet {

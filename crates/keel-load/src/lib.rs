@@ -10,6 +10,7 @@
 mod findings;
 pub mod frame;
 mod histogram;
+mod holdings;
 mod lane;
 pub mod net;
 mod record;

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::frame::{End, Packet, Reading, Sighting, Tag};
+use crate::frame::{End, Packet, Reading, Sighting, Tag, show};
 use crate::histogram::Histogram;
+use crate::holdings::Holdings;
 use crate::{MILLISECOND, Nanos, Side};
 
 /// Wrong answers. Any one of them fails a run, at any load.
@@ -51,23 +52,6 @@ pub(crate) struct Slice {
     pub lag: Histogram,
 }
 
-/// A flow's time on its external address and port, in whole milliseconds that lie inside it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Holding {
-    /// The protocol, address and port.
-    pub port: u64,
-    pub from_ms: u32,
-    pub until_ms: u32,
-}
-
-impl Holding {
-    pub fn new(tcp: bool, (address, port): End, from: Nanos, until: Nanos) -> Self {
-        let port = u64::from(tcp) << 48 | u64::from(address) << 16 | u64::from(port);
-        let millis = |millis: Nanos| millis.try_into().unwrap_or(u32::MAX);
-        Self { port, from_ms: millis(from.div_ceil(MILLISECOND)), until_ms: millis(until / MILLISECOND) }
-    }
-}
-
 /// A flow, as its two ends know it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FlowKey {
@@ -102,7 +86,7 @@ pub struct Record {
     pub(crate) slices: Vec<Slice>,
     /// For each slice, the longest outage that began in it.
     pub(crate) outages: Vec<Nanos>,
-    pub(crate) holdings: Vec<Vec<Holding>>,
+    pub(crate) holdings: Holdings,
     pub(crate) survivors: Vec<Survivor>,
     pub(crate) unswept: u64,
     /// The flows that the sweep called lost, and how many of them the middlebox listed afterwards.
@@ -163,7 +147,7 @@ impl Record {
         self.slices.iter_mut().zip(other.slices).for_each(|(ours, theirs)| *ours += theirs);
         self.outages.resize(self.slices.len(), 0);
         self.outages.iter_mut().zip(other.outages).for_each(|(ours, theirs)| *ours = theirs.max(*ours));
-        self.holdings.extend(other.holdings);
+        self.holdings.merge(other.holdings);
         self.survivors.extend(other.survivors);
         self.unswept += other.unswept;
         self.lost.extend(other.lost);
@@ -202,26 +186,13 @@ impl Record {
 
     /// Finds flows that had the same port at the same time, by more than the machines' clocks may differ.
     pub(crate) fn check_ports(&mut self, clock_error: Nanos) {
-        let mut holdings = std::mem::take(&mut self.holdings).into_iter().flatten().collect::<Vec<_>>();
-        holdings.par_sort_unstable();
-        for same_port in holdings.chunk_by(|one, other| one.port == other.port) {
-            let mut held_until = 0;
-            for &Holding { port, from_ms, until_ms } in same_port {
-                if Nanos::from(held_until.min(until_ms).saturating_sub(from_ms)) * MILLISECOND > clock_error {
-                    let end = show(((port >> 16) as u32, port as u16));
-                    self.breach(
-                        |all| &mut all.duplicate_port,
-                        || format!("{end} was given out at {from_ms} ms while held until {held_until} ms"),
-                    );
-                }
-                held_until = held_until.max(until_ms);
-            }
-        }
+        std::mem::take(&mut self.holdings).find_overlaps(clock_error, |end, from_ms, held_until| {
+            self.breach(
+                |all| &mut all.duplicate_port,
+                || format!("{} was given out at {from_ms} ms while held until {held_until} ms", show(end)),
+            );
+        });
     }
-}
-
-pub(crate) fn show((address, port): End) -> std::net::SocketAddrV4 {
-    std::net::SocketAddrV4::new(address.into(), port)
 }
 
 impl std::fmt::Display for FlowKey {

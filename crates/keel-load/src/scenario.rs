@@ -34,7 +34,7 @@ pub struct Parameters {
     pub pace: f64,
     /// In place of the workload's.
     pub warmup_s: Option<f64>,
-    /// Ends the run before the last phase does.
+    /// Ends the run before the last phase does. It never makes a run longer.
     pub seconds: Option<f64>,
 }
 
@@ -128,6 +128,12 @@ impl Scenario {
     /// Whether the run ends before the last phase does.
     pub fn is_cut_short(&self) -> bool {
         self.end() - self.start() < self.workload.phases.iter().map(|phase| nanos(phase.seconds)).sum()
+    }
+
+    /// From when the system has to restore two copies after a fault at `at`, and in how many seconds.
+    pub fn reprotection_due(&self, at: Nanos) -> (Nanos, f64) {
+        let limits = self.timeline.phase_at(at).map_or(self.workload.limits, |phase| phase.limits);
+        (self.timeline.split_until(at).unwrap_or(at), limits.reprotect_s)
     }
 
     /// A rate for one node in the file, as it is for the whole run.

@@ -5,8 +5,8 @@ use std::ops::Range;
 use super::flow::{Flow, Outage, Stage, Step};
 use super::tickets::{Ticket, UNDELIVERED};
 use super::{AHEAD, Lane, Wire};
-use crate::frame::{Packet, Sighting};
-use crate::record::{Slice, show};
+use crate::frame::{Packet, Sighting, show};
+use crate::record::Slice;
 use crate::{MILLISECOND, Nanos, SECOND, Side};
 
 /// A packet that takes longer is lost, and says nothing about mappings.

@@ -8,13 +8,10 @@ use super::tickets::{Ticket, UNDELIVERED};
 use super::wheel::Due;
 use super::{Lane, Wire};
 use crate::frame::{self, Packet, Tag};
-use crate::record::Holding;
 use crate::workload::Ending;
 use crate::{Nanos, Side};
 
 const TRIES: u8 = 3;
-/// A new vector is started after this many, since growing one would mean copying it.
-const HOLDINGS_AT_ONCE: usize = 1 << 16;
 
 impl Lane {
     /// Opens a flow with a script and the age that it is to pretend to, or a flood's if there is none.
@@ -167,11 +164,7 @@ impl Lane {
             self.slice(flow.live_until).closed += 1;
         }
         self.hostility.remember(&flow);
-        if self.record.holdings.last().is_none_or(|last| last.len() == HOLDINGS_AT_ONCE) {
-            self.record.holdings.push(Vec::with_capacity(HOLDINGS_AT_ONCE));
-        }
-        let holding = Holding::new(flow.tcp, flow.external, flow.live_from, flow.live_until);
-        self.record.holdings.last_mut().expect("one was just made sure of").push(holding);
+        self.record.holdings.push(flow.tcp, flow.external, flow.live_from, flow.live_until);
     }
 
     /// The generator has no room for a packet that is due. Enough of these make the run void.

@@ -1,0 +1,103 @@
+//! Which flow held which external port, and when.
+//!
+//! A port may pass between lanes and between machines, so nothing can be judged until the run is over. This is the
+//! one part of a record that grows with the run: by 16 bytes for each flow.
+
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::frame::End;
+use crate::{MILLISECOND, Nanos};
+
+/// A new vector is started after this many, since growing one would mean copying it.
+const CHUNK: usize = 1 << 16;
+/// The ports are judged in this many batches, since sorting them all at once would take a second copy.
+const BATCHES: u64 = 61;
+
+/// A flow's time on its external address and port, in whole milliseconds that lie inside it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Holding {
+    /// The protocol, address and port.
+    port: u64,
+    from_ms: u32,
+    until_ms: u32,
+}
+
+impl Holding {
+    fn new(tcp: bool, (address, port): End, from: Nanos, until: Nanos) -> Self {
+        let port = u64::from(tcp) << 48 | u64::from(address) << 16 | u64::from(port);
+        let millis = |millis: Nanos| millis.try_into().unwrap_or(u32::MAX);
+        Self { port, from_ms: millis(from.div_ceil(MILLISECOND)), until_ms: millis(until / MILLISECOND) }
+    }
+
+    fn batch(&self) -> u64 {
+        self.port % BATCHES
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Holdings(Vec<Vec<Holding>>);
+
+impl Holdings {
+    #[inline]
+    pub fn push(&mut self, tcp: bool, external: End, from: Nanos, until: Nanos) {
+        if self.0.last().is_none_or(|last| last.len() == CHUNK) {
+            self.0.push(Vec::with_capacity(CHUNK));
+        }
+        self.0.last_mut().expect("one was just made sure of").push(Holding::new(tcp, external, from, until));
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
+    /// For each flow that shared a port for longer than `tolerance`, `found` is told the port, when the flow got it,
+    /// and until when it was held, in milliseconds.
+    pub fn find_overlaps(mut self, tolerance: Nanos, mut found: impl FnMut(End, u32, u32)) {
+        self.0.par_iter_mut().for_each(|chunk| chunk.sort_unstable_by_key(Holding::batch));
+        let mut holdings = Vec::new();
+        for batch in 0..BATCHES {
+            holdings.clear();
+            for chunk in &self.0 {
+                let start_of = |batch| chunk.partition_point(|holding| holding.batch() < batch);
+                holdings.extend_from_slice(&chunk[start_of(batch)..start_of(batch + 1)]);
+            }
+            holdings.par_sort_unstable();
+            for same_port in holdings.chunk_by(|one, other| one.port == other.port) {
+                let mut held_until = 0;
+                for &Holding { port, from_ms, until_ms } in same_port {
+                    let shared_ms = held_until.min(until_ms).saturating_sub(from_ms);
+                    if Nanos::from(shared_ms) * MILLISECOND > tolerance {
+                        found(((port >> 16) as u32, port as u16), from_ms, held_until);
+                    }
+                    held_until = held_until.max(until_ms);
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SECOND;
+
+    #[test]
+    fn an_overlap_is_found_on_every_port_whatever_its_chunk_and_batch() {
+        let ends: Vec<End> =
+            (1..=2).flat_map(|address| (1024..=u16::MAX).map(move |port| (address, port))).collect();
+        let mut all = Holdings::default();
+        for (tcp, from, until) in [(true, 3, 5), (true, 1, 4), (true, 5, 6), (false, 1, 6)] {
+            let mut lane = Holdings::default();
+            ends.iter().for_each(|&end| lane.push(tcp, end, from * SECOND, until * SECOND));
+            all.merge(lane);
+        }
+        let mut found = Vec::new();
+        all.find_overlaps(0, |end, from_ms, held_until| {
+            assert_eq!((from_ms, held_until), (3000, 4000));
+            found.push(end);
+        });
+        found.sort_unstable();
+        assert_eq!(found, ends);
+    }
+}
