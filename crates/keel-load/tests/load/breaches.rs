@@ -1,5 +1,7 @@
 //! One wrong answer among thousands is caught, and called by its right name.
 
+use std::ops::Range;
+
 use keel_load::{Breaches, Findings, FlowKey, MILLISECOND, SECOND, Side};
 
 use crate::nat::Nat;
@@ -159,6 +161,25 @@ fn but_not_a_flow_that_answers_the_third_try() {
         Rig::new(QUIET).judge(|nat, frame| nat.forward(frame).filter(|out| !out.is_in(6.05..8.05)));
     assert_passes(&findings);
     assert!(findings.flows_swept > 500);
+}
+
+/// The judge cannot tell a late probe from a lost one. Only the count of flows that are still listed can.
+#[test]
+fn flows_whose_probes_all_come_over_a_second_late() {
+    let late = |delay_s, seconds: Range<f64>| {
+        Rig::new(QUIET).judge(|nat, frame| {
+            let out = nat.forward(frame)?;
+            Some(if out.is_in(seconds.clone()) { out.delayed(delay_s) } else { out })
+        })
+    };
+    let (flows, findings) = (Rig::new(QUIET).capture().0.flows_swept, late(1.01, 6.05..99.0));
+    assert_eq!(findings.breaches, Breaches { lost_flows: flows as u64, ..NONE });
+    assert_eq!((findings.flows_swept, findings.lost_flows_still_listed), (0, flows));
+
+    for in_time in [late(0.99, 6.05..99.0), late(1.01, 6.05..8.05)] {
+        assert_passes(&in_time);
+        assert_eq!(in_time.flows_swept, flows);
+    }
 }
 
 #[test]

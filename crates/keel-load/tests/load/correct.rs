@@ -87,3 +87,13 @@ fn when_packets_are_lost_delayed_and_repeated_on_either_side_of_it() {
         assert!(findings.duplicates > 0);
     }
 }
+
+/// The schedule's wheel goes round 64 times, and the timeline's steps grow.
+#[test]
+fn for_over_an_hour() {
+    let rig = Rig::new("connections_per_s = 5\nphase = [{ seconds = 4400 }]");
+    let findings = rig.judge(Nat::forward);
+    assert_passes(&findings);
+    assert_near(findings.connections_per_s, 5.0, 0.05);
+    assert!(findings.points.len() <= 1200, "a long run has {} points", findings.points.len());
+}
