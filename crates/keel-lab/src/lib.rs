@@ -9,7 +9,7 @@
 //!
 //! There are two layers. [`Cluster`] is the nodes, etcd and the two bridges, which live in `L-switch`; it
 //! takes its routers as a parameter, so that a load generator can stand in for them. [`Lab`] adds Linux
-//! routers and hosts.
+//! routers and hosts. Both stand on [`system`]. The commands [`mod@bench`], [`demo`] and [`wire_cost`] stand on them.
 
 pub mod addresses;
 pub mod bench;
@@ -19,6 +19,7 @@ mod lab;
 mod overlay;
 pub mod system;
 pub mod traffic;
+pub mod wire_cost;
 
 pub use cluster::{Cluster, Spec};
 pub use lab::Lab;

@@ -11,7 +11,7 @@ use ipnet::Ipv4Net;
 use keel_lab::addresses::{DEFAULT_POOL, SERVERS, SUBSCRIBERS};
 use keel_lab::cluster::{Setting, Wire};
 use keel_lab::system::{Site, wait};
-use keel_lab::{Cluster, Lab, Spec, bench, demo};
+use keel_lab::{Cluster, Lab, Spec, bench, demo, wire_cost};
 
 /// A Keel cluster between real Linux hosts, in network namespaces on this machine. Needs root.
 #[derive(Parser)]
@@ -58,7 +58,7 @@ enum Action {
     /// Run a workload against a cluster, and judge every packet
     Bench(Box<bench::Options>),
     /// Compare Keel on AF_XDP with a bare forwarder and with Linux's NAT, on the same veths
-    WireCost(bench::wire_cost::Options),
+    WireCost(wire_cost::Options),
     /// One node of `bench --subject bare`
     #[command(hide = true)]
     Forward { config: PathBuf },
@@ -142,7 +142,7 @@ impl Action {
             }
             Self::Demo(options) => demo::run(&options),
             Self::Bench(options) => return bench::run(&options),
-            Self::WireCost(options) => bench::wire_cost::run(&options),
+            Self::WireCost(options) => wire_cost::run(&options),
             Self::Forward { config } => bench::yardstick::forward(&config),
         };
         done.map(|()| ExitCode::SUCCESS)

@@ -1,23 +1,28 @@
 //! `keel-lab bench`: a workload, run against a real cluster and judged.
 //!
-//! `keel-load` makes and checks the traffic. This module sets up the [`Subject`] that the traffic goes through,
+//! `keel-load` makes and checks the traffic. This module sets up the subject that the traffic goes through,
 //! injects the faults, watches the subject's own health and cost, and reports.
+//!
+//! | Modules | Do |
+//! |---|---|
+//! | `local` · `remote` | make one run, on this machine or on several |
+//! | `keel` · `peer` · `yardstick` | are the subjects |
+//! | `observed`, with `faults` and `watch` | strike the subject and follow its recovery |
+//! | `report` | gives the result as JSON, words or a page |
 
 mod cores;
 mod faults;
-mod html;
 mod keel;
+mod local;
+mod observed;
 mod options;
 mod pace;
 mod peer;
-mod plot;
 mod remote;
 mod report;
-mod run;
+mod scenario;
 mod subject;
-mod summary;
 mod watch;
-pub mod wire_cost;
 pub mod yardstick;
 
 use std::process::ExitCode;
@@ -26,7 +31,7 @@ use anyhow::{Context, Result};
 use keel_load::Workload;
 
 pub use self::options::Options;
-use self::report::Report;
+use self::report::{Report, html, summary};
 
 /// The exit status of a run with no breach that was void or missed a limit.
 const MISSED: u8 = 3;
@@ -34,7 +39,7 @@ const MISSED: u8 = 3;
 /// Runs the command.
 pub fn run(options: &Options) -> Result<ExitCode> {
     let workload = Workload::load(&options.file)?;
-    let run_at = |pace| run::run(options, workload.clone(), pace);
+    let run_at = |pace| local::run(options, workload.clone(), pace);
     let report = if !options.remote.at.is_empty() {
         let Some(report) = remote::run(options, workload)? else { return Ok(ExitCode::SUCCESS) };
         report

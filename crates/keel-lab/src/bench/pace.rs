@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use super::Report;
+use super::report::{Report, summary};
 
 /// The search ends when a pace that passed is this close to one that did not.
 const PRECISION: f64 = 1.1;
@@ -13,7 +13,7 @@ pub fn find(mut run_at: impl FnMut(f64) -> Result<Report>) -> Result<Report> {
     let (mut passed, mut failed, mut pace): (Option<Report>, Option<f64>, f64) = (None, None, 1.0);
     loop {
         let report = run_at(pace)?;
-        eprintln!("pace {pace}: {}", super::summary::verdict(&report));
+        eprintln!("pace {pace}: {}", summary::verdict(&report));
         if report.has_breach() || !report.pass && passed.is_none() && pace <= SLOWEST {
             return Ok(report);
         }

@@ -5,12 +5,11 @@ use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
 
-use anyhow::{Context, Error, Result, ensure};
-use toml::{Table, Value, toml};
+use anyhow::Result;
+use toml::{Table, toml};
 
-use super::{Spec, Wire, etcd, etcd_tls, node_name, wire};
+use super::{Setting, Spec, Wire, etcd, etcd_tls, node_name, wire};
 use crate::addresses::{Network, SUBSCRIBERS, Side};
 
 const KEY_FILE: &str = "key";
@@ -34,43 +33,6 @@ pub struct Router {
     pub tunnel: SocketAddrV4,
     /// Its address inside the tunnel.
     pub address: Ipv4Addr,
-}
-
-/// `KEY=VALUE`: a dotted path into the configuration, and a TOML value or else a bare string.
-#[derive(Clone, Debug)]
-pub struct Setting {
-    key: String,
-    value: Value,
-}
-
-impl FromStr for Setting {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let (key, value) = text.split_once('=').unwrap_or_default();
-        ensure!(
-            key.split('.').all(|part| !part.trim().is_empty()),
-            "{text:?} is not KEY=VALUE; an example is node.workers=2"
-        );
-        let value = value.trim();
-        Ok(Self { key: key.trim().into(), value: value.parse().unwrap_or_else(|_| value.into()) })
-    }
-}
-
-impl Setting {
-    /// Puts the value into `config`, making the tables on the way to it.
-    pub fn apply(&self, config: &mut Table) -> Result<()> {
-        let mut parts = self.key.split('.');
-        let last = parts.next_back().expect("split yields at least one part");
-        let mut table = config;
-        for part in parts {
-            table = table.entry(part).or_insert_with(|| Table::new().into()).as_table_mut().with_context(
-                || format!("cannot set {}: `{part}` is not a table; set it as a whole", self.key),
-            )?;
-        }
-        table.insert(last.into(), self.value.clone());
-        Ok(())
-    }
 }
 
 /// Where [`write_configs`] puts a node's configuration.
@@ -153,7 +115,7 @@ fn side_config(side: Side, node: usize, routers: &[Router]) -> Table {
 
 /// About half a dozen for each node: more would make for smaller batches. Each worker has as many as the next, and in
 /// a small cluster a multiple of the number of its peers, so that each of them takes an equal part when it fails.
-pub fn shard_count(nodes: usize, workers: usize, addresses: usize) -> usize {
+pub(crate) fn shard_count(nodes: usize, workers: usize, addresses: usize) -> usize {
     let (peers, per_worker) = (nodes - 1, SHARDS_PER_NODE.div_ceil(workers));
     let per_worker =
         if peers <= SHARDS_PER_NODE { per_worker.next_multiple_of(peers) } else { per_worker.max(2) };
@@ -171,21 +133,5 @@ mod tests {
             [12, 18, 24, 60, 102, 120, 256]
         );
         assert_eq!(shard_count(3, 1, 4), 4);
-    }
-
-    #[test]
-    fn a_setting_is_toml_or_else_a_string() {
-        let mut config = Table::new();
-        for text in ["node.workers=3", "nat.mapping=per-flow", "nat.pool=[\"198.18.0.0/25\"]"] {
-            text.parse::<Setting>().unwrap().apply(&mut config).unwrap();
-        }
-        let expected = toml! {
-            node.workers = 3
-            nat.mapping = "per-flow"
-            nat.pool = ["198.18.0.0/25"]
-        };
-        assert_eq!(config, expected);
-        assert!("node.workers.more=1".parse::<Setting>().unwrap().apply(&mut config).is_err());
-        assert!("node.workers".parse::<Setting>().is_err());
     }
 }

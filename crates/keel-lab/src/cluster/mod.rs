@@ -7,6 +7,7 @@ mod etcd_faults;
 mod etcd_tls;
 mod faults;
 mod reports;
+mod setting;
 mod switch;
 mod wire;
 
@@ -20,10 +21,11 @@ use anyhow::{Context, Result, ensure};
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use config::{Host, config_path, write_configs};
-pub use config::{Router, Setting, shard_count};
+pub use config::Router;
+pub(crate) use config::{Host, config_path, shard_count, write_configs};
 pub use etcd_tls::issue_certificates;
 pub use reports::{Flow, NodeState, NodeStatus, ShardStatus, Status};
+pub use setting::Setting;
 pub use switch::Switch;
 pub use wire::{Wire, xdp_port};
 

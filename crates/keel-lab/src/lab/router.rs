@@ -105,7 +105,7 @@ protocol bfd {{
 protocol static {{ ipv4; route 0.0.0.0/0{next_hops}; }}
 {steering}"#,
         id = side.router(),
-        steering = super::steering::prepare_router(cluster, side)?,
+        steering = super::steering::prepare_router(cluster, router, side)?,
     );
     let site = cluster.site();
     let [config_file, socket] = ["conf", "socket"].map(|kind| site.path(&format!("{}.{kind}", role(side))));

@@ -7,21 +7,20 @@ use anyhow::{Context, Result, ensure};
 use keel::config::{Config, EtcdTls};
 use keel_state::ShardId;
 
-use super::{Lab, router};
+use super::Lab;
 use crate::addresses::{AUTONOMOUS_SYSTEM, Network, SERVERS, SUBSCRIBERS, Side, control_address, host};
 use crate::cluster::{Cluster, node_name};
-use crate::system::{Daemon, command, wait};
+use crate::system::{Daemon, Namespace, command, wait};
 
 const FIRST_TABLE: usize = 1000;
 
 /// Plugs a router into the cluster network, and returns what its BIRD needs beyond ECMP.
-pub(crate) fn prepare_router(cluster: &Cluster, side: Side) -> Result<String> {
+pub(super) fn prepare_router(cluster: &Cluster, router: &Namespace, side: Side) -> Result<String> {
     if !cluster.is_direct() {
         return Ok(String::new());
     }
     let nodes: Vec<_> = (0..cluster.nodes()).map(|node| Network::Cluster.node(node)).collect();
-    let router = router::namespace(cluster.site(), side);
-    cluster.switch().plug(&router, Network::Cluster, control_address(side), &nodes)?;
+    cluster.switch().plug(router, Network::Cluster, control_address(side), &nodes)?;
     Ok(match side {
         Side::Inside => (0..cluster.nodes()).map(table_for).collect(),
         Side::Outside => (0..cluster.nodes())

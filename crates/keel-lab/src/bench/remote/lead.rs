@@ -12,10 +12,11 @@ use keel_load::{Findings, Nanos, Record, Scenario};
 use super::clock::{self, Reading};
 use super::link::{self, Cue, Hello, Link, Ready, Refusal, Swept};
 use super::nodes::Nodes;
-use super::{Machines, Remote, part};
-use crate::bench::report::Observed;
+use super::part;
+use crate::bench::observed::{Observed, observe};
+use crate::bench::options::{Options, Remote};
+use crate::bench::report::{Machines, Report};
 use crate::bench::subject::Subject;
-use crate::bench::{Options, Report, run};
 use crate::system::wait;
 
 /// For the cue to reach every part, even if it has to be sent twice.
@@ -37,7 +38,7 @@ pub fn lead(options: &Options, scenario: Scenario, config: Config) -> Result<Rep
         link.send(&Cue::Begin(reading.theirs_at(begin)))?;
     }
     generator.begin(clock::instant(begin));
-    let observed = run::observe(&scenario, &nodes, &generator, lanes)?;
+    let observed = observe(&scenario, &nodes, &generator, lanes)?;
     let mut record = generator.take_record();
     drop(cores);
 

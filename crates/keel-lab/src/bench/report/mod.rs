@@ -1,25 +1,18 @@
 //! A run's result. This is what `--json` prints.
 
+pub mod html;
+mod machines;
+mod plot;
+pub mod summary;
+
 use std::collections::BTreeMap;
 
-use keel_load::workload::Action;
-use keel_load::{Breaches, Findings, Nanos, SECOND, Scenario};
+use keel_load::{Breaches, Findings, Nanos, Scenario};
 use serde::Serialize;
 
-use super::faults::Struck;
+pub use self::machines::Machines;
+use super::observed::Observed;
 use super::options::{Options, Steering, SubjectKind};
-use super::remote::Machines;
-use super::watch::Sample;
-
-/// A failover this soon after a fault may be that fault's doing.
-const AFTERMATH: Nanos = 3 * SECOND;
-
-/// What was seen of the subject itself.
-pub struct Observed {
-    pub samples: Vec<Sample>,
-    pub faults: Vec<Struck>,
-    pub lanes: usize,
-}
 
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -172,52 +165,4 @@ fn medians_by_quarter(series: &[u64]) -> [u64; 4] {
         part.sort_unstable();
         part[part.len() / 2]
     })
-}
-
-impl Observed {
-    /// The spans in which state changed hands.
-    pub fn changes(&self) -> impl Iterator<Item = (Nanos, Nanos)> {
-        self.samples
-            .windows(2)
-            .filter(|pair| pair[0].layout != pair[1].layout)
-            .map(|pair| (pair[0].asked_at, pair[1].at))
-    }
-
-    /// When the subject reported two copies after the last time, before `next`, that it reported fewer.
-    fn protected_again(&self, fault: Nanos, next: Nanos) -> (Nanos, bool) {
-        let exposed = |sample: &Sample| sample.unprotected.is_some_and(|share| share > 0.0);
-        let during = |sample: &Sample| sample.at > fault && sample.at < next;
-        // Two copies can be lost and regained between two looks, with only the failover to show for it.
-        let hurt = |pair: &[Sample]| exposed(&pair[1]) || pair[1].failovers > pair[0].failovers;
-        let Some(before) = self.samples.windows(2).rposition(|pair| during(&pair[1]) && hurt(pair)) else {
-            return (fault, true);
-        };
-        match self.samples[before + 1..].iter().find(|sample| !exposed(sample)) {
-            Some(sample) => (sample.at, true),
-            None => (self.samples.last().map_or(fault, |sample| sample.at), false),
-        }
-    }
-
-    /// Failovers beyond what the faults account for: one node each, or any number for a split and its heal.
-    fn false_failovers(&self, nodes: usize) -> usize {
-        let allowance = |fault: &Struck| match fault.action {
-            Action::Split => nodes,
-            Action::Resume | Action::Heal => 0,
-            _ => 1,
-        };
-        let mut allowed: Vec<_> = self.faults.iter().map(|fault| (fault.at, allowance(fault))).collect();
-        let mut unexplained = 0;
-        for pair in self.samples.windows(2) {
-            for _ in pair[0].failovers..pair[1].failovers {
-                let explains = |(at, left): &&mut (Nanos, usize)| {
-                    *left > 0 && *at <= pair[1].at && pair[0].asked_at < at + AFTERMATH
-                };
-                match allowed.iter_mut().find(explains) {
-                    Some((_, left)) => *left -= 1,
-                    None => unexplained += 1,
-                }
-            }
-        }
-        unexplained
-    }
 }

@@ -7,8 +7,6 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::Args;
 
-use crate::bench::options::{Options, SubjectKind};
-
 /// Each part's routers take one address of a /24.
 const PARTS_MAX: usize = 254;
 
@@ -41,8 +39,8 @@ pub struct Remote {
 }
 
 impl Remote {
-    pub(super) fn check(&self, options: &Options) -> Result<()> {
-        let (nodes, given, parts) = (usize::from(options.nodes), self.at.len(), self.generators.len());
+    pub(crate) fn check(&self, nodes: usize) -> Result<()> {
+        let (given, parts) = (self.at.len(), self.generators.len());
         ensure!(given == nodes, "--at has {given} addresses and --nodes is {nodes}; give one for each node");
         ensure!(parts <= PARTS_MAX, "--generators has {parts} addresses; give {PARTS_MAX} at most");
         ensure!(self.part < parts, "--part is {}; with these --generators use 0 to {}", self.part, parts - 1);
@@ -51,7 +49,6 @@ impl Remote {
             distinct.len() == nodes + parts,
             "an address occurs twice in --at and --generators; give each node and each part its own"
         );
-        ensure!(options.subject == SubjectKind::Keel, "--at drives only Keel; leave out --subject");
         Ok(())
     }
 }

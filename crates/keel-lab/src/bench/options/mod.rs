@@ -1,11 +1,13 @@
 //! The command line of `keel-lab bench`.
 
+mod remote;
+
 use std::path::PathBuf;
 
 use clap::{Args, ValueEnum};
 use serde::Serialize;
 
-use super::remote::Remote;
+pub use self::remote::Remote;
 use crate::cluster::Setting;
 
 /// Exits with 0 on a pass, 1 on a breach or an error, and 3 if the run only missed a limit or was void.
@@ -37,7 +39,7 @@ pub struct Options {
     /// Seconds of warm-up, in place of the workload's
     #[arg(long, value_name = "S")]
     pub warmup: Option<f64>,
-    /// End the run this long after the warm-up
+    /// End the run this long after the warm-up, if its phases last longer
     #[arg(long, value_name = "S")]
     pub seconds: Option<f64>,
     /// Change every node's configuration, as in cluster.mtu=1500

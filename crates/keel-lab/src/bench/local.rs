@@ -1,4 +1,4 @@
-//! One run, from an empty machine to a report and back.
+//! One run on this machine, from nothing to a report and back.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -6,16 +6,18 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use keel::config::Config;
 use keel_load::net::{Generator, Network, Setup};
-use keel_load::{Findings, Parameters, Scenario, Workload};
+use keel_load::{Findings, Scenario, Workload};
 
 use super::cores::Cores;
 use super::keel::{Local, Operator, settings_for, shard_of};
+use super::observed::observe;
 use super::options::{Options, Steering, SubjectKind};
-use super::report::{Observed, Report};
+use super::report::Report;
+use super::scenario::scenario;
 use super::subject::Subject;
-use super::{faults, peer, watch, yardstick};
+use super::{peer, yardstick};
 use crate::addresses::{self, Side, node_tunnel, router_tunnel};
-use crate::cluster::{Router, shard_count};
+use crate::cluster::{Router, Switch, shard_count};
 use crate::system::{Site, wait};
 use crate::{Cluster, Spec};
 
@@ -42,12 +44,7 @@ pub fn run(options: &Options, workload: Workload, pace: f64) -> Result<Report> {
     let (subject, setup) = build(options, &scenario, &site, &cores)?;
     let namespace = site.add_namespace("generator")?;
     let tunnels: Vec<_> = setup.nodes.iter().map(|node| *node.ip()).collect();
-    crate::cluster::Switch::of(&site).plug(
-        &namespace,
-        addresses::Network::Wire,
-        *setup.tunnel.ip(),
-        &tunnels,
-    )?;
+    Switch::of(&site).plug(&namespace, addresses::Network::Wire, *setup.tunnel.ip(), &tunnels)?;
     let mut generator = namespace.enter(|| Generator::new(&scenario, &setup))?;
     subject.wait_until_ready(&generator)?;
     generator.begin(Instant::now() + SETTLE);
@@ -61,41 +58,6 @@ pub fn run(options: &Options, workload: Workload, pace: f64) -> Result<Report> {
     wait::check_interrupt()?;
     record.changes.extend(observed.changes());
     Ok(Report::new(options, &scenario, Findings::new(&scenario, record, 0), &observed))
-}
-
-/// Injects the faults and watches the subject, until the generator is done.
-pub fn observe(
-    scenario: &Scenario,
-    subject: &dyn Subject,
-    generator: &Generator,
-    lanes: usize,
-) -> Result<Observed> {
-    let (samples, faults) = std::thread::scope(|scope| {
-        let faults =
-            scope.spawn(|| faults::inject(scenario, subject, generator).inspect_err(|_| generator.stop()));
-        (watch::watch(scenario, subject, generator), faults.join().expect("injecting does not panic"))
-    });
-    Ok(Observed { faults: faults?, samples: samples?, lanes })
-}
-
-pub fn scenario(options: &Options, mut workload: Workload, pace: f64) -> Result<Scenario> {
-    let &Options { seed, scale, warmup: warmup_s, seconds, subject, .. } = options;
-    let yardstick = matches!(subject, SubjectKind::Bare | SubjectKind::Unreplicated);
-    ensure!(
-        !yardstick || workload.faults.is_empty(),
-        "a yardstick cannot survive faults; choose a workload with none"
-    );
-    if subject == SubjectKind::Bare {
-        workload.hostile.clear();
-    }
-    let mut scenario = Scenario::new(
-        workload,
-        Parameters { nodes: options.nodes.into(), seed, scale, pace, warmup_s, seconds },
-    )?;
-    if subject == SubjectKind::Bare {
-        scenario.pool = yardstick::pool_for(&scenario.subscribers);
-    }
-    Ok(scenario)
 }
 
 /// Builds the subject's network and configuration, and says how the generator is to reach it.

@@ -3,6 +3,7 @@
 use std::fmt::Write;
 
 use super::Report;
+use crate::bench::options::SubjectKind;
 
 /// One line.
 pub fn verdict(report: &Report) -> String {
@@ -32,7 +33,7 @@ pub fn title(report: &Report) -> String {
     } = report;
     let cut = if report.cut_short { " (cut short)" } else { "" };
     let what = match subject {
-        super::options::SubjectKind::Peer => {
+        SubjectKind::Peer => {
             format!(
                 "the peer, a pair with the traffic of {nodes} nodes, {workers} CPUs forwarding, on {wire}"
             )
@@ -141,7 +142,7 @@ pub fn text(report: &Report) -> String {
     rows(report).iter().for_each(|(label, figure)| _ = writeln!(text, "  {label:14} {figure}"));
     let _ = write!(text, "\n{}", verdict(report));
     if let Some(number) = report.packets_per_core_s {
-        let protected = if report.subject == super::options::SubjectKind::Keel { "protected " } else { "" };
+        let protected = if report.subject == SubjectKind::Keel { "protected " } else { "" };
         let _ = write!(text, "\n{number:.0} {protected}packets/s/core");
     }
     text

@@ -1,7 +1,7 @@
-//! Keel as the bench's subject.
+//! What the bench asks of a running cluster, wherever it is, and what its routers follow.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::SocketAddrV4;
 use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex};
 
@@ -11,64 +11,12 @@ use keel::config::Config;
 use keel_etcd::Update;
 use keel_functions::Protocol;
 use keel_load::net::{Generator, ShardOf};
-use keel_load::workload::{Direction, HostileKind};
-use keel_load::{FlowKey, Scenario, Side};
+use keel_load::{FlowKey, Side};
 use tokio::runtime::Runtime;
 
-use super::subject::{Blow, Health, Subject};
-use crate::Cluster;
-use crate::cluster::{Setting, node_name};
+use crate::bench::subject::Health;
+use crate::cluster::node_name;
 use crate::system::wait;
-
-/// Consecutive subscribers do not divide among the shards quite evenly.
-const UNEVEN: f64 = 1.02;
-/// Room for a shard that happens to have more of the busiest subscribers, in standard deviations.
-const BAD_LUCK: f64 = 4.5;
-
-/// The settings that a workload dictates, and tables of a size to suit it.
-pub fn settings_for(scenario: &Scenario, shards: usize) -> Result<Vec<Setting>> {
-    let (workload, pace) = (&scenario.workload, scenario.parameters.pace);
-    let (first, last) = (Ipv4Addr::from(scenario.pool.start), Ipv4Addr::from(scenario.pool.end - 1));
-    let flows = shards as f64 * flows_per_shard(scenario, shards);
-    [
-        format!("cluster.shards={shards}"),
-        format!("nat.pool=[\"{first}-{last}\"]"),
-        // The generator's frames have the sizes that the workload says, whatever the path.
-        "path.mtu=9000".to_owned(),
-        format!("nat.port_block={}", workload.port_block),
-        format!("nat.port_rest_s={:?}", workload.port_rest_s),
-        format!("subscribers.max={}", scenario.subscribers.len()),
-        format!("subscribers.flow_limit={}", workload.port_limit),
-        format!("flows.max={}", flows.ceil() as u64),
-        format!("timeouts.udp_s={:?}", workload.timeouts.udp_s / pace),
-        format!("timeouts.tcp_s={:?}", workload.timeouts.tcp_s / pace),
-        format!("timeouts.tcp_transitory_s={:?}", workload.timeouts.tcp_transitory_s / pace),
-    ]
-    .iter()
-    .map(|setting| setting.parse())
-    .collect()
-}
-
-/// The most that any shard is likely to need.
-fn flows_per_shard(scenario: &Scenario, shards: usize) -> f64 {
-    let all = scenario.most_flows(scenario.workload.port_rest_s + 0.1);
-    let subscribers = scenario.subscribers.len() as f64;
-    let mut tiers = scenario.workload.skew.clone();
-    // A flood may be any share of the flows, and a block of subscribers carries a phase's extra load.
-    let floods = scenario.workload.hostile.iter().filter(|hostile| hostile.kind == HostileKind::SynFlood);
-    tiers.extend(floods.map(|flood| (flood.sources, 1.0)));
-    tiers.extend(
-        scenario.workload.phases.iter().filter(|phase| phase.load > 1.0).map(|phase| (phase.block, 1.0)),
-    );
-    let variance = |&(members, share): &(f64, f64)| {
-        let members = (members * subscribers).max(1.0);
-        let each = (share * all / members).min(2.0 * f64::from(scenario.workload.port_limit));
-        (members / shards as f64).max(1.0) * each * (each + 1.0)
-    };
-    let addresses = scenario.pool.len();
-    let mean = UNEVEN * all * addresses.div_ceil(shards) as f64 / addresses as f64;
-    1.0 + mean + BAD_LUCK * tiers.iter().map(variance).sum::<f64>().sqrt()
-}
 
 /// What a router needs for a route to each shard.
 pub fn shard_of(config: &Config) -> ShardOf {
@@ -196,66 +144,4 @@ impl Operator {
 
 fn number_of(name: &str) -> Option<usize> {
     name.strip_prefix('n')?.parse().ok()
-}
-
-/// A cluster on this machine.
-pub struct Local {
-    pub cluster: Cluster,
-    pub operator: Operator,
-    pub direct: bool,
-    /// The yardstick's backups hold nothing, whatever they report.
-    pub replicates: bool,
-}
-
-impl Subject for Local {
-    fn wait_until_ready(&self, generator: &Generator) -> Result<()> {
-        self.cluster.start()?;
-        self.cluster.wait_until_settled()?;
-        if self.direct {
-            self.operator.follow_map(generator)?;
-        }
-        self.operator.wait_until_ready(generator)
-    }
-
-    fn suffer(&self, blow: Blow) -> Result<()> {
-        let (cluster, nodes) = (&self.cluster, self.cluster.nodes());
-        let cut = |target: usize, others: &[usize], direction| match direction {
-            Direction::Both => cluster.split(&[target], others),
-            Direction::Out => cluster.cut_one_way(&[target], others),
-            Direction::In => cluster.cut_one_way(others, &[target]),
-        };
-        let all: Vec<_> = (0..nodes).collect();
-        match blow {
-            Blow::Kill(node) => cluster.kill(node),
-            Blow::Restart(node) => cluster.restart(node),
-            Blow::Pause(node) => cluster.pause(node),
-            Blow::Resume(node) => cluster.resume(node),
-            Blow::Isolate(node, Direction::Both) => cluster.cut(node),
-            Blow::Isolate(node, direction) => {
-                cut(node, &[&all[..node], &all[node + 1..]].concat(), direction)
-            }
-            Blow::Cut(node, peer, direction) => cut(node, &[peer], direction),
-            Blow::Split => cluster.split(&all[..nodes / 2], &all[nodes / 2..]),
-            Blow::Heal => cluster.heal_all(),
-        }
-    }
-
-    fn leader(&self) -> Result<usize> {
-        self.cluster.wait_for_etcd_leader()
-    }
-
-    fn health(&self) -> Option<Health> {
-        self.operator.health().filter(|_| self.replicates)
-    }
-
-    fn processes(&self) -> Vec<u32> {
-        (0..self.cluster.nodes())
-            .flat_map(|node| self.cluster.daemons(node))
-            .filter_map(|daemon| daemon.pid())
-            .collect()
-    }
-
-    fn counters(&self) -> Result<Option<Vec<(FlowKey, u64)>>> {
-        Ok(self.operator.counters())
-    }
 }

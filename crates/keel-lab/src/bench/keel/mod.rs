@@ -1,0 +1,76 @@
+//! Keel as the bench's subject.
+
+mod operator;
+mod settings;
+
+use anyhow::Result;
+use keel_load::FlowKey;
+use keel_load::net::Generator;
+use keel_load::workload::Direction;
+
+pub use self::operator::{Operator, shard_of};
+pub use self::settings::settings_for;
+use super::subject::{Blow, Health, Subject};
+use crate::Cluster;
+
+/// A cluster on this machine.
+pub struct Local {
+    pub cluster: Cluster,
+    pub operator: Operator,
+    pub direct: bool,
+    /// The yardstick's backups hold nothing, whatever they report.
+    pub replicates: bool,
+}
+
+impl Subject for Local {
+    fn wait_until_ready(&self, generator: &Generator) -> Result<()> {
+        self.cluster.start()?;
+        self.cluster.wait_until_settled()?;
+        if self.direct {
+            self.operator.follow_map(generator)?;
+        }
+        self.operator.wait_until_ready(generator)
+    }
+
+    fn suffer(&self, blow: Blow) -> Result<()> {
+        let (cluster, nodes) = (&self.cluster, self.cluster.nodes());
+        let cut = |target: usize, others: &[usize], direction| match direction {
+            Direction::Both => cluster.split(&[target], others),
+            Direction::Out => cluster.cut_one_way(&[target], others),
+            Direction::In => cluster.cut_one_way(others, &[target]),
+        };
+        let all: Vec<_> = (0..nodes).collect();
+        match blow {
+            Blow::Kill(node) => cluster.kill(node),
+            Blow::Restart(node) => cluster.restart(node),
+            Blow::Pause(node) => cluster.pause(node),
+            Blow::Resume(node) => cluster.resume(node),
+            Blow::Isolate(node, Direction::Both) => cluster.cut(node),
+            Blow::Isolate(node, direction) => {
+                cut(node, &[&all[..node], &all[node + 1..]].concat(), direction)
+            }
+            Blow::Cut(node, peer, direction) => cut(node, &[peer], direction),
+            Blow::Split => cluster.split(&all[..nodes / 2], &all[nodes / 2..]),
+            Blow::Heal => cluster.heal_all(),
+        }
+    }
+
+    fn leader(&self) -> Result<usize> {
+        self.cluster.wait_for_etcd_leader()
+    }
+
+    fn health(&self) -> Option<Health> {
+        self.operator.health().filter(|_| self.replicates)
+    }
+
+    fn processes(&self) -> Vec<u32> {
+        (0..self.cluster.nodes())
+            .flat_map(|node| self.cluster.daemons(node))
+            .filter_map(|daemon| daemon.pid())
+            .collect()
+    }
+
+    fn counters(&self) -> Result<Option<Vec<(FlowKey, u64)>>> {
+        Ok(self.operator.counters())
+    }
+}

@@ -1,0 +1,27 @@
+//! The traffic that a command line asks for.
+
+use anyhow::{Result, ensure};
+use keel_load::{Parameters, Scenario, Workload};
+
+use super::options::{Options, SubjectKind};
+use super::yardstick;
+
+pub fn scenario(options: &Options, mut workload: Workload, pace: f64) -> Result<Scenario> {
+    let &Options { seed, scale, warmup: warmup_s, seconds, subject, .. } = options;
+    let yardstick = matches!(subject, SubjectKind::Bare | SubjectKind::Unreplicated);
+    ensure!(
+        !yardstick || workload.faults.is_empty(),
+        "a yardstick cannot survive faults; choose a workload with none"
+    );
+    if subject == SubjectKind::Bare {
+        workload.hostile.clear();
+    }
+    let mut scenario = Scenario::new(
+        workload,
+        Parameters { nodes: options.nodes.into(), seed, scale, pace, warmup_s, seconds },
+    )?;
+    if subject == SubjectKind::Bare {
+        scenario.pool = yardstick::pool_for(&scenario.subscribers);
+    }
+    Ok(scenario)
+}
