@@ -1,10 +1,7 @@
 //! `keel apply` and `keel flows kill`, under load and through failures.
 
-use std::fs;
-
 use anyhow::{Result, ensure};
 use keel_lab::addresses::Side;
-use keel_lab::cluster::Setting;
 use keel_lab::system::wait;
 
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
@@ -16,10 +13,7 @@ const NO_MAIL: &str = "firewall.rules=[{action='drop', destination_ports='25'}]"
 
 /// Applies a node's file with these changes.
 fn apply(lab: &TestLab, settings: &[&str], flag: &str) -> Result<String> {
-    let mut config = fs::read_to_string(lab.cluster().config_file(0))?.parse()?;
-    settings.iter().try_for_each(|setting| setting.parse::<Setting>()?.apply(&mut config))?;
-    let file = lab.cluster().site().path("wanted.toml");
-    fs::write(&file, config.to_string())?;
+    let file = lab.changed_config(0, settings, "wanted.toml")?;
     lab.keel(&["apply", &file.display().to_string(), flag])
 }
 

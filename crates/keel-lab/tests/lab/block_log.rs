@@ -6,11 +6,10 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use jiff::Timestamp;
 use keel_lab::Spec;
 use keel_lab::addresses::{SUBSCRIBERS, Side, host};
-use keel_lab::cluster::node_name;
 use keel_lab::system::wait;
 use serde_json::Value;
 
@@ -108,8 +107,7 @@ fn logging_lab(pool: &str, settings: &[&str]) -> Result<TestLab> {
 }
 
 fn owner_of_first_shard(lab: &TestLab) -> Result<usize> {
-    let owner = &lab.cluster().status()?.map[0].owner;
-    (0..lab.cluster().nodes()).find(|&node| node_name(node) == *owner).context("unknown owner")
+    lab.node_named(&lab.cluster().status()?.map[0].owner)
 }
 
 /// Sends one datagram from each of ever new subscribers.

@@ -96,7 +96,7 @@ fn a_damaged_copy_is_reported_and_can_be_replaced(lab: &TestLab, flow: &UdpFlow)
     let place = explain(lab, &format!("udp {} {}", flow.inside, flow.remote))?;
     let (shard, owner, name) =
         (&place["shard"], &place["owner"], place["backups"][0].as_str().context("no backup")?);
-    let backup = (0..3).find(|&node| node_name(node) == name).context("unknown backup")?;
+    let backup = lab.node_named(name)?;
     damage(lab.cluster().node_daemon(backup).pid().context("the backup is not running")?, flow)?;
 
     // Nobody has asked yet.

@@ -8,11 +8,10 @@ use anyhow::{Context, Result, ensure};
 use keel::config::Config;
 use keel_lab::Spec;
 use keel_lab::addresses::Network;
-use keel_lab::cluster::{Setting, issue_certificates, node_name};
+use keel_lab::cluster::{issue_certificates, node_name};
 use keel_lab::system::command;
 use keel_lab::traffic::Traffic;
 use keel_seal::{Endpoint, FORMAT, OVERHEAD, Sealer};
-use toml::Table;
 
 use crate::support::packets::{Forger, udp_packet};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
@@ -161,10 +160,7 @@ fn expect_node_refused(lab: &TestLab, setting: &str, words: &str) -> Result<()> 
 /// Runs `keel` with the first node's configuration and `settings`. It must fail, and say all of `words`.
 fn expect_refusal(lab: &TestLab, subcommand: &str, settings: &[&str], words: &[&str]) -> Result<()> {
     let cluster = lab.cluster();
-    let mut config: Table = fs::read_to_string(cluster.config_file(0))?.parse()?;
-    settings.iter().try_for_each(|setting| setting.parse::<Setting>()?.apply(&mut config))?;
-    let file = cluster.site().path("spoiled.toml");
-    fs::write(&file, config.to_string())?;
+    let file = lab.changed_config(0, settings, "spoiled.toml")?;
     let mut keel = command("timeout");
     keel.args(["--signal=KILL", "30"]).arg(spec(3, &[])?.keel).args([subcommand, "--config"]).arg(file);
     let error =

@@ -1,15 +1,12 @@
 //! A wrong key or an unreachable etcd gets one message that names the setting.
 
 use std::fs;
-use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::Result;
-use keel_lab::cluster::Setting;
 use keel_lab::system::{Namespace, command};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use toml::Table;
 
 use crate::support::{TestLab, spec};
 
@@ -35,7 +32,7 @@ fn an_unreachable_etcd_is_named() -> Result<()> {
 /// Stops the one node that hosts no etcd member, and tries its configuration with `key` spoiled.
 fn expect_named(lab: &TestLab, key: &str, value: &str) -> Result<()> {
     let cluster = lab.cluster();
-    let config = spoiled_config(lab, &format!("{key}={value}").parse()?)?;
+    let config = lab.changed_config(NODE, &[&format!("{key}={value}")], "spoiled.toml")?;
     let pid = cluster.node_daemon(NODE).pid().expect("the node is running");
     // Not the lab's kill, which would take the links too.
     kill(Pid::from_raw(pid.cast_signed()), Signal::SIGKILL)?;
@@ -49,14 +46,6 @@ fn expect_named(lab: &TestLab, key: &str, value: &str) -> Result<()> {
         assert_eq!(mentions, 1, "`keel {subcommand}` should name {key} once, but said:\n{errors}");
     }
     Ok(())
-}
-
-fn spoiled_config(lab: &TestLab, setting: &Setting) -> Result<PathBuf> {
-    let mut config: Table = fs::read_to_string(lab.cluster().config_file(NODE))?.parse()?;
-    setting.apply(&mut config)?;
-    let file = lab.cluster().site().path("spoiled.toml");
-    fs::write(&file, config.to_string())?;
-    Ok(file)
 }
 
 fn expect_failure(namespace: &Namespace, command: &mut Command) -> Result<String> {

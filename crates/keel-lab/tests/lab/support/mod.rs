@@ -11,7 +11,7 @@ pub mod tshark;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Deref;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Condvar, Mutex, Once};
 use std::time::Duration;
@@ -19,7 +19,7 @@ use std::{fs, process, thread};
 
 use anyhow::{Context, Result, ensure};
 use keel_lab::addresses::Side;
-use keel_lab::cluster::node_name;
+use keel_lab::cluster::{Setting, node_name};
 use keel_lab::system::wait;
 use keel_lab::{Lab, Spec};
 
@@ -104,7 +104,22 @@ impl TestLab {
     pub fn owner_of(&self, inside: SocketAddrV4) -> Result<usize> {
         let flows = self.cluster().flows(&["--subscriber", &inside.ip().to_string()])?;
         let flow = flows.iter().find(|flow| flow.inside == inside).context("the flow is not listed")?;
-        (0..self.cluster().nodes()).find(|&node| node_name(node) == flow.node).context("unknown owner")
+        self.node_named(&flow.node)
+    }
+
+    pub fn node_named(&self, name: &str) -> Result<usize> {
+        (0..self.cluster().nodes())
+            .find(|&node| node_name(node) == name)
+            .with_context(|| format!("there is no node {name}"))
+    }
+
+    /// Writes a node's configuration, with these changes, to another `file` of the lab.
+    pub fn changed_config(&self, node: usize, settings: &[&str], file: &str) -> Result<PathBuf> {
+        let mut config = fs::read_to_string(self.cluster().config_file(node))?.parse()?;
+        settings.iter().try_for_each(|setting| setting.parse::<Setting>()?.apply(&mut config))?;
+        let file = self.cluster().site().path(file);
+        fs::write(&file, config.to_string())?;
+        Ok(file)
     }
 
     /// Kills a node, and waits until neither the shards nor the routers rely on it.
