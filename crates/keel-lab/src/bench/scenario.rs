@@ -1,7 +1,7 @@
 //! The traffic that a command line asks for.
 
 use anyhow::{Result, ensure};
-use keel_load::{Parameters, Scenario, Workload};
+use keel_load::{Parameters, Scenario, Workload, nanos};
 
 use super::options::{Options, SubjectKind};
 use super::yardstick;
@@ -22,6 +22,12 @@ pub fn scenario(options: &Options, mut workload: Workload, pace: f64) -> Result<
     )?;
     if subject == SubjectKind::Bare {
         scenario.pool = yardstick::pool_for(&scenario.subscribers);
+    }
+    if seconds.is_some_and(|asked| nanos(asked) > scenario.end() - scenario.start()) {
+        let length_s = (scenario.end() - scenario.start()) as f64 / 1e9;
+        eprintln!(
+            "the workload ends after {length_s} s, before --seconds; lengthen a phase for a longer run"
+        );
     }
     Ok(scenario)
 }

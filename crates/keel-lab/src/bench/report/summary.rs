@@ -58,6 +58,10 @@ pub fn rows(report: &Report) -> Vec<(String, String)> {
         .map(|(kind, count)| format!("{count} {}", kind.replace('_', " ")));
     row("breaches", breaches.collect::<Vec<_>>().join(", "));
     traffic.breach_examples.iter().for_each(|example| row("", example.clone()));
+    if traffic.breaches.lost_flows > 0 {
+        let listed = traffic.lost_flows_still_listed;
+        row("", format!("{listed} of the lost flows are still listed, so their probes were dropped or late"));
+    }
     row(
         "delivered",
         format!(
