@@ -3,6 +3,7 @@
 use std::fmt::Write;
 
 use super::Report;
+use crate::bench::options::SubjectKind;
 
 /// One line.
 pub fn verdict(report: &Report) -> String {
@@ -32,7 +33,7 @@ pub fn title(report: &Report) -> String {
     } = report;
     let cut = if report.cut_short { " (cut short)" } else { "" };
     let what = match subject {
-        super::options::SubjectKind::Peer => {
+        SubjectKind::Peer => {
             format!(
                 "the peer, a pair with the traffic of {nodes} nodes, {workers} CPUs forwarding, on {wire}"
             )
@@ -57,6 +58,10 @@ pub fn rows(report: &Report) -> Vec<(String, String)> {
         .map(|(kind, count)| format!("{count} {}", kind.replace('_', " ")));
     row("breaches", breaches.collect::<Vec<_>>().join(", "));
     traffic.breach_examples.iter().for_each(|example| row("", example.clone()));
+    if traffic.breaches.lost_flows > 0 {
+        let listed = traffic.lost_flows_still_listed;
+        row("", format!("{listed} of the lost flows are still listed, so their probes were dropped or late"));
+    }
     row(
         "delivered",
         format!(
@@ -141,7 +146,7 @@ pub fn text(report: &Report) -> String {
     rows(report).iter().for_each(|(label, figure)| _ = writeln!(text, "  {label:14} {figure}"));
     let _ = write!(text, "\n{}", verdict(report));
     if let Some(number) = report.packets_per_core_s {
-        let protected = if report.subject == super::options::SubjectKind::Keel { "protected " } else { "" };
+        let protected = if report.subject == SubjectKind::Keel { "protected " } else { "" };
         let _ = write!(text, "\n{number:.0} {protected}packets/s/core");
     }
     text
