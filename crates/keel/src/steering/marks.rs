@@ -91,7 +91,8 @@ impl Marks {
 
     fn run(&mut self, line: &str) -> Result<()> {
         let input = self.nft.stdin.as_mut().expect("it is closed only on drop");
-        input.write_all(format!("{line}\n{QUESTION}\n").as_bytes()).context("`nft` has exited")?;
+        // Without the cause: a broken pipe would pass for a closed output, which is no failure.
+        ensure!(input.write_all(format!("{line}\n{QUESTION}\n").as_bytes()).is_ok(), "`nft` has exited");
         let mut complaint = None;
         for said in (&mut self.output).lines() {
             let said = said?;
@@ -114,4 +115,21 @@ impl Drop for Marks {
 
 fn list(elements: impl Iterator<Item = String>) -> String {
     format!("{{ {} }}", elements.collect::<Vec<_>>().join(", "))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `keel` exits quietly, and with success, when its own output is closed.
+    #[test]
+    fn an_nft_that_has_died_is_not_taken_for_a_closed_output() {
+        let mut nft = Command::new("true").stdin(Stdio::piped()).spawn().unwrap();
+        let input = nft.stdin.take();
+        nft.wait().unwrap();
+        nft.stdin = input;
+        let mut marks = Marks { nft, output: BufReader::new(io::pipe().unwrap().0), marks: vec![UNMARKED] };
+        let error = marks.set(vec![1000]).unwrap_err();
+        assert!(!crate::commands::is_broken_pipe(&error), "{error:#}");
+    }
 }
