@@ -1,24 +1,25 @@
 //! The Keel node and the operator's commands: the sockets, threads and clocks around the pure crates.
+//!
+//! Each module uses only those in the rows below its own.
+//!
+//! | | |
+//! |---|---|
+//! | `node` · `commands` | The node's threads · what an operator runs |
+//! | `block_log` · `steering` | Who held each block of ports · routes to the shards' owners |
+//! | `admin` · `wire` | Commands to nodes · frames to and from the routers |
+//! | `link` | Sealed datagrams between nodes |
+//! | `config` · `counters` · `process` | The configuration · what the sockets count · clocks, threads and signals |
 
 pub mod admin;
-pub mod block_log;
+mod block_log;
 pub mod commands;
 pub mod config;
 mod counters;
 mod link;
 pub mod node;
+mod process;
 pub mod steering;
 pub mod wire;
 
-use anyhow::Context;
-pub use counters::Counter;
-use keel_state::Time;
-
-/// Reads the node's clock.
-pub fn now() -> Time {
-    Time::from_nanos(keel_io::uptime().as_nanos() as u64)
-}
-
-fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> anyhow::Result<()> {
-    std::thread::Builder::new().name(name.to_owned()).spawn(run).map(drop).context("cannot start a thread")
-}
+pub use self::counters::Counter;
+pub use self::process::now;

@@ -14,8 +14,9 @@ use keel_cluster::Registration;
 use keel_functions::Sinks;
 
 use super::ipfix::Session;
-use super::{Entry, Host, Troubles, calendar_ms, gather};
+use super::{Entry, Host, Troubles, gather};
 use crate::config::Config;
+use crate::process::calendar_ms;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Well over [`PATIENCE`], and well under the time after which a shard reports an event again.

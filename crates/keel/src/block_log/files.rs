@@ -19,9 +19,10 @@ use keel_state::ShardId;
 use memchr::{memchr, memmem, memrchr};
 use serde::{Deserialize, Serialize};
 
+use super::Entry;
 use super::holding::{LAPSE_MS, timestamp};
-use super::{Entry, calendar_ms};
 use crate::config::Config;
+use crate::process::calendar_ms;
 
 const HOUR_MS: u64 = 3_600_000;
 /// Small enough to stay in the cache while it is searched.

@@ -12,7 +12,7 @@ mod ipfix;
 use std::collections::BTreeMap;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Result;
 use keel_cluster::Registration;
@@ -23,6 +23,7 @@ use tracing::{info, warn};
 pub use self::files::Files;
 pub use self::holding::Holding;
 use crate::config::Config;
+use crate::process::spawn;
 
 /// Events that may wait for one sink.
 const QUEUE: usize = 1 << 16;
@@ -31,11 +32,6 @@ const GATHER: Duration = Duration::from_millis(250);
 
 /// An event and its shard.
 pub type Entry = (ShardId, BlockEvent);
-
-/// Milliseconds since 1970.
-pub fn calendar_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
-}
 
 /// What the sinks need of the node.
 pub(crate) trait Host: Clone + Send + 'static {
@@ -90,12 +86,8 @@ impl Queues {
         for (sink, queue) in self.0 {
             let (config, me, host, troubles) = (config.clone(), me.clone(), host.clone(), troubles.clone());
             match sink {
-                Sinks::DISK => {
-                    crate::spawn("log-disk", move || disk::run(&config, &me, &queue, &host, &troubles))?
-                }
-                _ => {
-                    crate::spawn("log-ipfix", move || collector::run(&config, &me, &queue, &host, &troubles))?
-                }
+                Sinks::DISK => spawn("log-disk", move || disk::run(&config, &me, &queue, &host, &troubles))?,
+                _ => spawn("log-ipfix", move || collector::run(&config, &me, &queue, &host, &troubles))?,
             }
         }
         Ok(())

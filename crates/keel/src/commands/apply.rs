@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::admin::{Client, Filter};
 use crate::config::{Config, policy};
+use crate::process::block_on;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -35,7 +36,7 @@ impl Apply {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
         let mut wanted = self.file.as_deref().map_or_else(|| Ok(config.clone()), Config::load)?;
-        super::block_on(async {
+        block_on(async {
             let (client, etcd) = (Client::find(config).await?, config.etcd().await?);
             let known = client.plan(&wanted).await?;
             let stored = etcd.read().await.with_context(|| config.etcd_unreachable())?;

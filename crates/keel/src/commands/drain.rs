@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::admin::{Client, NodeSummary, Summary};
 use crate::config::Config;
+use crate::process::block_on;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
@@ -25,7 +26,7 @@ impl Drain {
     /// Runs `keel drain`.
     pub fn drain(&self, config: &Config) -> Result<()> {
         let name = &self.node;
-        super::block_on(async {
+        block_on(async {
             let client = Client::find(config).await?;
             let summary = client.summary().await;
             self.find(&summary)?;
@@ -49,7 +50,7 @@ impl Drain {
     /// Runs `keel undrain`.
     pub fn undrain(&self, config: &Config) -> Result<()> {
         let name = &self.node;
-        super::block_on(async {
+        block_on(async {
             let client = Client::find(config).await?;
             let is_running = self.find(&client.summary().await)?.answered();
             self.set_duty(config, Duty::Serve).await?;

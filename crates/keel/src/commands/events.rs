@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 
 use crate::admin::{Client, Incident, Outcome, Shards, Steps};
 use crate::config::Config;
+use crate::process::block_on;
 
 /// The arguments of `keel events`.
 #[derive(clap::Args)]
@@ -21,7 +22,7 @@ pub struct Events {
 impl Events {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
-        let (incidents, silent) = super::block_on(async {
+        let (incidents, silent) = block_on(async {
             let client = Client::find(config).await?;
             let summary = client.summary().await;
             let (incidents, silent) = client.incidents(&summary).await;

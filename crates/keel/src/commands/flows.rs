@@ -11,6 +11,7 @@ use keel_state::ShardId;
 
 use crate::admin::{Client, Filter, FoundFlow};
 use crate::config::Config;
+use crate::process::block_on;
 
 /// A subscriber stays on a retired address if it opens a flow while its others are being ended.
 const PASSES_OVER_RETIRED: usize = 20;
@@ -117,10 +118,10 @@ impl Flows {
     pub fn run(&self, config: &Config) -> Result<()> {
         let Self { choice, resting, limit, json, .. } = *self;
         if let Some(Action::Kill(choice)) = self.action {
-            return super::block_on(choice.kill(config));
+            return block_on(choice.kill(config));
         }
         let mut out = BufWriter::new(io::stdout().lock());
-        let missing = super::block_on(async {
+        let missing = block_on(async {
             let client = Client::find(config).await?;
             let plan = client.plan(config).await.unwrap_or_else(|_| config.plan.clone());
             write_opening(&mut out, json)?;

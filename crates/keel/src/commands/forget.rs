@@ -5,6 +5,7 @@ use keel_cluster::Registration;
 
 use crate::admin::Client;
 use crate::config::Config;
+use crate::process::block_on;
 
 /// The arguments of `keel forget`.
 #[derive(clap::Args)]
@@ -17,7 +18,7 @@ impl Forget {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
         let name = &self.node;
-        super::block_on(async {
+        block_on(async {
             let nodes = Client::find(config).await?.summary().await.nodes;
             let node = nodes.iter().find(|node| node.name == *name);
             let node =

@@ -9,6 +9,7 @@ use keel_etcd::{Contents, Etcd};
 
 use crate::admin::{Recall, Repairs, addresses_to_ask};
 use crate::config::Config;
+use crate::process::block_on;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -24,7 +25,7 @@ pub struct RestoreMap {
 impl RestoreMap {
     /// Runs the command. It never takes etcd back, so it is safe to repeat, and on a healthy cluster.
     pub fn run(&self, config: &Config) -> Result<()> {
-        super::block_on(async {
+        block_on(async {
             let etcd = config.etcd().await?;
             let read = async || etcd.read().await.with_context(|| config.etcd_unreachable());
             let recall = ask_everyone(config, &read().await?).await;

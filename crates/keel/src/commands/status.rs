@@ -7,6 +7,7 @@ use comfy_table::{CellAlignment, Table, presets};
 
 use crate::admin::{Client, Summary};
 use crate::config::Config;
+use crate::process::block_on;
 
 /// The arguments of `keel status`.
 #[derive(clap::Args)]
@@ -22,7 +23,7 @@ pub struct Status {
 impl Status {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
-        let summary = super::block_on(async { Ok(Client::find(config).await?.summary().await) })?;
+        let summary = block_on(async { Ok(Client::find(config).await?.summary().await) })?;
         let mut out = io::stdout().lock();
         if self.json {
             return Ok(writeln!(out, "{}", serde_json::to_string_pretty(&summary)?)?);

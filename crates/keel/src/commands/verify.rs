@@ -11,6 +11,7 @@ use serde::Serialize;
 
 use crate::admin::{Client, Request, Response, ShardSummary, Summary};
 use crate::config::Config;
+use crate::process::block_on;
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -53,7 +54,7 @@ struct Check {
 impl Verify {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
-        let verdict = super::block_on(self.compare(config))?;
+        let verdict = block_on(self.compare(config))?;
         // A closed output must not hide a difference from the exit status.
         let written = self.write(&verdict);
         let differences: Vec<_> = verdict.differences.iter().map(Difference::describe).collect();

@@ -13,6 +13,7 @@ use keel_state::ShardId;
 use crate::admin::Client;
 use crate::block_log::{Files, Holding};
 use crate::config::Config;
+use crate::process::block_on;
 
 /// The arguments of `keel who`.
 #[derive(clap::Args)]
@@ -85,7 +86,7 @@ impl Who {
                 config.log.directory.is_some(),
                 "there is no log of port blocks; set `log.directory` to keep one"
             );
-            return super::block_on(async {
+            return block_on(async {
                 let client = Client::find(config).await?;
                 let is_known = client.plan(config).await?.shard_of_external(*block.ip()).is_some();
                 ensure!(is_known, "{} has never been in `nat.pool`; check the address", block.ip());

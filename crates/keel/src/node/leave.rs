@@ -5,11 +5,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use keel_cluster::{Duty, Registration};
 use keel_etcd::Etcd;
-use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use super::survey::Survey;
+use crate::process::StopSignals;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// Without any change to the map. Far longer than copying one shard takes.
@@ -17,35 +17,17 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// For the routers to act on BFD, and for the packets that they have already sent.
 const LINGER: Duration = Duration::from_millis(300);
 
-/// SIGTERM and SIGINT.
-pub(super) struct Stop([Signal; 2]);
-
-impl Stop {
-    /// From here on, those signals no longer end the process.
-    pub fn catch() -> Result<Self> {
-        Ok(Self([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]))
-    }
-
-    /// Returns when the node should exit: after a signal and a drain, or after a second signal.
-    pub async fn wait(mut self, etcd: &Etcd, survey: &Survey) {
-        self.next().await;
-        info!("giving away every shard before stopping; a second signal stops the node at once");
-        let drained = tokio::select! {
-            drained = drain(etcd, survey) => drained,
-            () = self.next() => Err(anyhow::anyhow!("there was a second signal")),
-        };
-        match drained {
-            Ok(()) => info!("drained; stopping"),
-            Err(why) => warn!("stopping with shards, as if it had crashed: {why:#}"),
-        }
-    }
-
-    async fn next(&mut self) {
-        let [terminate, interrupt] = &mut self.0;
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
+/// Returns when the node should exit: after a signal and a drain, or after a second signal.
+pub(super) async fn when_told(mut signals: StopSignals, etcd: &Etcd, survey: &Survey) {
+    signals.next().await;
+    info!("giving away every shard before stopping; a second signal stops the node at once");
+    let drained = tokio::select! {
+        drained = drain(etcd, survey) => drained,
+        () = signals.next() => Err(anyhow::anyhow!("there was a second signal")),
+    };
+    match drained {
+        Ok(()) => info!("drained; stopping"),
+        Err(why) => warn!("stopping with shards, as if it had crashed: {why:#}"),
     }
 }
 

@@ -28,7 +28,6 @@ use keel_etcd::Update;
 use tokio::net::TcpListener;
 use tracing::info;
 
-use self::leave::Stop;
 use self::mailbox::mailbox;
 use self::policy::CurrentPlan;
 use self::pulse::Pulse;
@@ -38,8 +37,9 @@ use self::worker::{Progress, Siblings, Worker};
 use crate::block_log::{self, Files, Troubles};
 use crate::config::Config;
 use crate::link::Bound;
+use crate::process::{StopSignals, block_on, spawn};
 use crate::steering::Announcer;
-use crate::{admin, spawn, wire};
+use crate::{admin, wire};
 
 /// Proposals that may wait for the main thread. One that is dropped is made again.
 const PROPOSALS: usize = 64;
@@ -51,7 +51,7 @@ pub fn run(config: Config) -> Result<()> {
         .buffered_lines_limit(4096)
         .finish(std::io::stderr());
     tracing_subscriber::fmt().with_writer(log).with_ansi(false).with_target(false).init();
-    crate::commands::block_on(serve(config))
+    block_on(serve(config))
 }
 
 async fn serve(mut config: Config) -> Result<()> {
@@ -152,7 +152,7 @@ async fn serve(mut config: Config) -> Result<()> {
         }
     };
     tokio::select! {
-        () = Stop::catch()?.wait(&etcd, &survey) => return Ok(()),
+        () = leave::when_told(StopSignals::catch()?, &etcd, &survey) => return Ok(()),
         () = propose => {}
     }
     bail!(

@@ -10,6 +10,7 @@ use keel_state::{HashKey, Stores};
 use tracing::warn;
 
 use crate::config::Config;
+use crate::process::spawn;
 
 type Store = keel_state::Store<Flow, Occupancy>;
 
@@ -48,7 +49,7 @@ impl Spares {
             Self { plan: config.plan.clone(), ready: Arc::default(), news, least: (least_nodes / 2, wanted) };
         let tables = (0..wanted).take_while(|_| spares.add()).count();
         let keeper = spares.clone();
-        crate::spawn("spares", move || keeper.keep(&inbox, tables, wanted))?;
+        spawn("spares", move || keeper.keep(&inbox, tables, wanted))?;
         Ok(spares)
     }
 

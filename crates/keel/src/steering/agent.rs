@@ -11,13 +11,13 @@ use keel_cluster::{Map, Members};
 use keel_etcd::{Charter, Contents, Etcd, Tls, Update};
 use keel_functions::Plan;
 use keel_state::Entry;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tracing::{info, warn};
 
 use super::marks::{Marks, UNMARKED};
 use super::rules::Rules;
 use crate::config::EtcdTls;
+use crate::process::{StopSignals, block_on};
 
 /// The kernel's `default`, `main` and `local`.
 const RESERVED_TABLES: [u32; 3] = [253, 254, 255];
@@ -57,16 +57,14 @@ impl Steer {
         let distinct: BTreeSet<_> = self.tables.iter().map(|&(_, table)| table).collect();
         ensure!(distinct.len() == self.tables.len(), "--tables has a number twice; give each node its own");
         tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).with_target(false).init();
-        crate::commands::block_on(async {
-            let (mut terminate, mut interrupt) =
-                (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        block_on(async {
+            let mut signals = StopSignals::catch()?;
             // In this order, so that a second agent fails before it can touch the first one's rules.
             let mut marks = Marks::claim()?;
             let _rules = Rules::add(&self.subscribers, distinct.into_iter())?;
             tokio::select! {
                 failure = self.follow(tls, &mut marks) => return failure,
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
+                () = signals.next() => {}
             }
             info!("stopping; the router is back to ECMP");
             Ok(())

@@ -14,6 +14,7 @@ use serde::Serialize;
 use self::packet::Packet;
 use crate::admin::{Client, Probe, Prospect, Request, Response, Summary};
 use crate::config::Config;
+use crate::process::block_on;
 
 /// Enough to sit out a failover.
 const ATTEMPTS: usize = 20;
@@ -54,7 +55,7 @@ impl Explain {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
         self.packet.build()?;
-        let account = super::block_on(async {
+        let account = block_on(async {
             let client = Client::find_patiently(config).await?;
             let mut account = ask_owner(&client, &self.packet, self.side, false).await?;
             if let Outcome::Forwarded { side, source, destination, hairpin: true, .. } =

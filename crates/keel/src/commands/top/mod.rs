@@ -15,6 +15,7 @@ use ratatui::widgets::Widget;
 
 use crate::admin::{Client, Incident, NodeSummary, Summary};
 use crate::config::Config;
+use crate::process::block_on;
 
 /// Of a printed frame.
 const WIDTH: u16 = 120;
@@ -48,7 +49,7 @@ struct View {
 impl Top {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
-        super::block_on(async {
+        block_on(async {
             let view = View::new(config).await?;
             if self.frames.is_some() || !io::stdout().is_terminal() {
                 return self.print(config, view).await;

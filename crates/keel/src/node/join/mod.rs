@@ -2,7 +2,7 @@
 
 mod keys;
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keel_cluster::{Duty, Registration};
@@ -13,6 +13,7 @@ use tracing::{info, warn};
 
 use crate::admin::{Recall, addresses_to_ask};
 use crate::config::{Config, policy};
+use crate::process::calendar_ms;
 
 /// etcd may be starting at the same moment, on the same server.
 const ETCD_PATIENCE: Duration = Duration::from_secs(10);
@@ -102,7 +103,7 @@ async fn check_etcd_is_current(config: &Config, etcd: &Etcd) -> Result<()> {
 /// and even if the calendar is set back, hence `old`. Keys are derived from it, so if both fail it must at least
 /// not repeat.
 fn next_incarnation(old: Option<&Registration>) -> u64 {
-    let calendar = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let calendar = calendar_ms() / 1000;
     let after_old = old.map_or(0, |old| old.member.incarnation >> u32::BITS) + 1;
     calendar.max(after_old) << u32::BITS | u64::from(rand::random::<u32>())
 }

@@ -22,6 +22,7 @@ use tracing::error;
 use super::metrics;
 use super::{Survey, inspect};
 use crate::config::Config;
+use crate::process::{block_on, spawn};
 
 const CONNECTIONS: usize = 32;
 /// For a whole exchange, so that idle clients cannot keep every place.
@@ -60,8 +61,8 @@ impl Server {
 
     pub fn start(self, survey: Survey) -> Result<()> {
         let pages = Arc::new(Pages { survey, commit_latency: self.commit_latency, turn: Mutex::new(()) });
-        crate::spawn("http", move || {
-            if let Err(error) = crate::commands::block_on(serve(self.listener, pages)) {
+        spawn("http", move || {
+            if let Err(error) = block_on(serve(self.listener, pages)) {
                 error!("metrics and health checks are not served: {error:#}");
             }
         })

@@ -23,9 +23,10 @@ use super::mailbox::{Mailbox, Sender};
 use super::pulse;
 use super::spares::Spares;
 use crate::Counter;
-use crate::block_log::{self, Reports};
+use crate::block_log::Reports;
 use crate::config::Config;
 use crate::link::Link;
+use crate::process::calendar_ms;
 use crate::wire::{Egress, Ingress, Inlet, NextHop, Port};
 
 /// A worker with a CPU of its own polls for this long before it sleeps. Being woken costs both ends about as much.
@@ -236,7 +237,7 @@ impl Worker {
     /// Returns whether there was any input.
     fn round(&mut self, now: Time) -> bool {
         self.progress.note(now);
-        self.engine.function_mut().set_calendar(block_log::calendar_ms());
+        self.engine.function_mut().set_calendar(calendar_ms());
         while let Some(command) = self.mail.take() {
             self.obey(now, command);
         }

@@ -1,0 +1,44 @@
+//! The process's clocks, threads and signals.
+
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use keel_state::Time;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+/// Reads the node's clock.
+pub fn now() -> Time {
+    Time::from_nanos(keel_io::uptime().as_nanos() as u64)
+}
+
+/// Milliseconds since 1970.
+pub(crate) fn calendar_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+pub(crate) fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> Result<()> {
+    std::thread::Builder::new().name(name.to_owned()).spawn(run).map(drop).context("cannot start a thread")
+}
+
+/// Runs `work`, and the tasks that it spawns, on this thread.
+pub(crate) fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+}
+
+/// SIGTERM and SIGINT.
+pub(crate) struct StopSignals([Signal; 2]);
+
+impl StopSignals {
+    /// From here on, those signals no longer end the process.
+    pub fn catch() -> Result<Self> {
+        Ok(Self([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]))
+    }
+
+    pub async fn next(&mut self) {
+        let [terminate, interrupt] = &mut self.0;
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    }
+}
