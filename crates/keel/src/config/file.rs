@@ -32,7 +32,7 @@ pub(super) struct File {
     pub path: PathSettings,
     #[serde(default)]
     pub log: LogSettings,
-    pub bgp: Option<crate::steering::Bgp>,
+    pub bgp: Option<Bgp>,
 }
 
 /// `[node]`: this server.
@@ -166,6 +166,16 @@ pub struct Router {
     /// The destinations behind it.
     #[serde(default = "everywhere")]
     pub routes: Vec<Ipv4Net>,
+}
+
+/// `[bgp]`: how the node reaches the BIRD that announces its shards' addresses.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bgp {
+    /// Written by the node, and included in a static protocol of BIRD's.
+    pub routes_file: PathBuf,
+    /// BIRD's control socket.
+    pub bird_socket: PathBuf,
 }
 
 fn number<T: TryFrom<u16, Error: std::fmt::Debug>, const N: u16>() -> T {

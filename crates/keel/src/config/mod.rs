@@ -19,7 +19,7 @@ use keel_seal::KeyRing;
 pub(crate) use self::check::cluster_address as check_cluster_address;
 pub use self::etcd_tls::EtcdTls;
 use self::file::File;
-pub use self::file::{Cluster, Network, Node, Router, Wire};
+pub use self::file::{Bgp, Cluster, Network, Node, Router, Wire};
 pub use self::secrets::without_secrets;
 
 /// A node's sockets are numbered in one byte.
@@ -46,7 +46,7 @@ pub struct Config {
     /// Where the log of port blocks goes.
     pub log: LogSettings,
     /// Present if the node announces its shards' addresses.
-    pub bgp: Option<crate::steering::Bgp>,
+    pub bgp: Option<Bgp>,
     /// Read from `cluster.key_file`.
     pub key: KeyRing,
     /// From `cluster.etcd_tls`, once the files have been found.

@@ -10,8 +10,8 @@ use keel_functions::Plan;
 use keel_state::{Entry, Member, ShardId};
 use tracing::{info, warn};
 
-use super::Bgp;
-use crate::config::Config;
+use super::bird;
+use crate::config::{Bgp, Config};
 
 /// Between tries while BIRD is away, and between looks at a file that someone may have removed.
 const LOOK_AGAIN: Duration = Duration::from_millis(500);
@@ -50,8 +50,8 @@ fn run(bgp: &Bgp, plan: &Plan, epochs: &[AtomicU32]) {
     let (mut is_told, mut complaint) = (false, None);
     loop {
         let routes = routes(plan, epochs.iter().map(|epoch| epoch.load(Ordering::Relaxed)));
-        let outcome =
-            bgp.write(&routes).and_then(|is_new| if is_new || !is_told { bgp.reconfigure() } else { Ok(()) });
+        let outcome = bird::write(bgp, &routes)
+            .and_then(|is_new| if is_new || !is_told { bird::reconfigure(bgp) } else { Ok(()) });
         is_told = outcome.is_ok();
         let trouble = outcome.err().map(|error| format!("{error:#}"));
         if trouble != complaint {

@@ -3,55 +3,42 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use serde::Deserialize;
+
+use crate::config::Bgp;
 
 /// For each line from BIRD, which may be paused.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// `[bgp]`: how the node reaches the BIRD that announces its shards' addresses.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Bgp {
-    /// Written by the node, and included in a static protocol of BIRD's.
-    pub routes_file: PathBuf,
-    /// BIRD's control socket.
-    pub bird_socket: PathBuf,
+/// Makes the file hold `routes`, and returns whether it held anything else.
+pub(super) fn write(bgp: &Bgp, routes: &str) -> Result<bool> {
+    let file = &bgp.routes_file;
+    if fs::read_to_string(file).is_ok_and(|written| written == routes) {
+        return Ok(false);
+    }
+    // A BIRD that starts meanwhile must not find half a file.
+    let draft = file.with_added_extension("new");
+    fs::write(&draft, routes).and_then(|()| fs::rename(&draft, file)).with_context(|| {
+        format!("cannot write {}; put `bgp.routes_file` in a folder of the node's own", file.display())
+    })?;
+    Ok(true)
 }
 
-impl Bgp {
-    /// Makes the file hold `routes`, and returns whether it held anything else.
-    pub(super) fn write(&self, routes: &str) -> Result<bool> {
-        let file = &self.routes_file;
-        if fs::read_to_string(file).is_ok_and(|written| written == routes) {
-            return Ok(false);
-        }
-        // A BIRD that starts meanwhile must not find half a file.
-        let draft = file.with_added_extension("new");
-        fs::write(&draft, routes).and_then(|()| fs::rename(&draft, file)).with_context(|| {
-            format!("cannot write {}; put `bgp.routes_file` in a folder of the node's own", file.display())
-        })?;
-        Ok(true)
-    }
-
-    /// Has BIRD read its configuration again. Sessions and routes that are unchanged stay as they are.
-    pub(super) fn reconfigure(&self) -> Result<()> {
-        let socket = self.bird_socket.display();
-        let stream = UnixStream::connect(&self.bird_socket).with_context(|| {
-            format!("no BIRD listens on {socket}; start it, or correct `bgp.bird_socket`")
-        })?;
-        stream.set_read_timeout(Some(PATIENCE))?;
-        let mut replies = BufReader::new(&stream);
-        let converse = |replies: &mut BufReader<_>| {
-            read_reply(replies)?;
-            (&stream).write_all(b"configure\n")?;
-            read_reply(replies)
-        };
-        converse(&mut replies).with_context(|| format!("the BIRD on {socket} has not taken the routes"))
-    }
+/// Has BIRD read its configuration again. Sessions and routes that are unchanged stay as they are.
+pub(super) fn reconfigure(bgp: &Bgp) -> Result<()> {
+    let socket = bgp.bird_socket.display();
+    let stream = UnixStream::connect(&bgp.bird_socket)
+        .with_context(|| format!("no BIRD listens on {socket}; start it, or correct `bgp.bird_socket`"))?;
+    stream.set_read_timeout(Some(PATIENCE))?;
+    let mut replies = BufReader::new(&stream);
+    let converse = |replies: &mut BufReader<_>| {
+        read_reply(replies)?;
+        (&stream).write_all(b"configure\n")?;
+        read_reply(replies)
+    };
+    converse(&mut replies).with_context(|| format!("the BIRD on {socket} has not taken the routes"))
 }
 
 /// A reply ends with a line that has four digits and a space. Codes from 8000 up are errors.

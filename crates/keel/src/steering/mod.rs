@@ -16,4 +16,3 @@ mod rules;
 
 pub use self::agent::Steer;
 pub(crate) use self::announcer::Announcer;
-pub use self::bird::Bgp;
