@@ -128,6 +128,11 @@ impl Wire {
         if self.listen.is_some() { self.mtu - VXLAN_OVERHEAD } else { self.mtu }
     }
 
+    /// The inside's interface is number 0, and the outside's is 1 unless it is the same one.
+    pub(crate) fn interface_number(&self, side: Side) -> usize {
+        usize::from(side == Side::Outside && self.inside.interface != self.outside.interface)
+    }
+
     /// Both networks, in the order of [`Side`]'s variants.
     pub fn networks(&self) -> [(Side, &Network); 2] {
         [(Side::Inside, &self.inside), (Side::Outside, &self.outside)]

@@ -6,7 +6,8 @@ use keel_io::Sorter;
 use keel_packet::{ethernet, ipv4};
 use keel_state::{Released, Tally, Time};
 
-use super::{Exit, FRAMING, NextHop, Outlet, framing};
+use super::frames::{FRAMING, NextHop, framing};
+use super::sockets::{Exit, Outlet};
 use crate::Counter;
 use crate::config::Wire;
 

@@ -8,7 +8,7 @@ use keel_packet::ethernet::Frame;
 use keel_packet::{Mac, ethernet, ipv4, vxlan};
 use keel_state::{Side, Tally};
 
-use super::{NextHop, mac_for, xdp};
+use super::frames::{NextHop, mac_for};
 use crate::Counter;
 use crate::config::Wire;
 
@@ -51,7 +51,7 @@ impl Ingress {
             address: network.address,
             mac: mac_for(network.address),
             routers: network.routers.iter().filter_map(|router| Some(*router.tunnel?.ip())).collect(),
-            interface: xdp::interface_number(wire, side),
+            interface: wire.interface_number(side),
             router_macs: vec![None; network.routers.len()],
         });
         Self { networks, tally: Tally::default() }

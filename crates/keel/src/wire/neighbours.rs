@@ -11,7 +11,9 @@ use keel_packet::{Mac, ethernet};
 use keel_state::{Side, Time};
 use tracing::info;
 
-use super::{Exit, Ingress, LinkFrame, LinkSocket, framing, mac_for};
+use super::frames::{NextHop, framing, mac_for};
+use super::ingress::{Ingress, LinkFrame};
+use super::sockets::{Exit, LinkSocket};
 use crate::config::{Network, Router, Wire};
 
 /// How often a router is asked for its Ethernet address while its BFD is down. BFD's own frames carry it after that.
@@ -24,15 +26,6 @@ const NOT_FOUND_AFTER: Duration = Duration::from_secs(4);
 const BFD_SOURCE_PORT: u16 = 49_152;
 /// Without its check sequence.
 const SHORTEST_FRAME: usize = 60;
-
-/// What is known of a router.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct NextHop {
-    /// Its Ethernet address.
-    pub mac: Option<Mac>,
-    /// Whether the BFD session with it is up.
-    pub up: bool,
-}
 
 /// The state of BFD with one router.
 #[derive(Clone, Copy, Debug)]

@@ -10,8 +10,8 @@ use keel_io::{Inbox, Outbox, Socket};
 use keel_packet::vxlan;
 use keel_state::{Side, Tally, Time};
 
+use super::ingress::{Ingress, LinkFrame};
 use super::xdp::{self, Queues, Taps};
-use super::{Ingress, LinkFrame};
 use crate::Counter;
 use crate::config::{Router, Wire};
 
@@ -27,7 +27,7 @@ pub enum Exit {
 impl Exit {
     /// The one that leads to `router`.
     pub fn to(wire: &Wire, side: Side, router: &Router) -> Self {
-        router.tunnel.map_or(Self::Interface(xdp::interface_number(wire, side)), Self::Tunnel)
+        router.tunnel.map_or(Self::Interface(wire.interface_number(side)), Self::Tunnel)
     }
 }
 

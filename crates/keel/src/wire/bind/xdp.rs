@@ -5,14 +5,15 @@ use std::net::{TcpListener, UdpSocket};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use keel_io::Instruction;
 use keel_io::xdp::{self, Interface, MAX_MTU, Mode, Program, Receiver, Sender, Station, Tap};
-use keel_io::{Instruction, Watch};
 use keel_packet::ethernet;
 use tracing::{info, warn};
 
-use super::{LINK_FRAME_BYTES, Queues, Taps};
 use crate::config::{Config, Network, Wire};
-use crate::wire::{Inlet, LinkSocket, Outlet, Port, mac_for};
+use crate::wire::frames::mac_for;
+use crate::wire::sockets::{Inlet, LinkSocket, Outlet, Port};
+use crate::wire::xdp::{LINK_FRAME_BYTES, Queues, Taps};
 
 /// The kernel frees a dead process's queues in the background, so a quick restart finds them busy.
 const BUSY_FOR: Duration = Duration::from_secs(5);
@@ -28,7 +29,7 @@ pub fn wait_for_last_run(config: &Config) {
 }
 
 /// Worker `w` of `n` reads queues `w`, `w + n` and so on of each interface, and sends on queue `w`.
-pub(in crate::wire) fn bind(wire: &Wire, workers: usize) -> Result<(Vec<Port>, LinkSocket)> {
+pub(super) fn bind(wire: &Wire, workers: usize) -> Result<(Vec<Port>, LinkSocket)> {
     let (mut taps, mut programs) = (Vec::new(), Vec::new());
     let mut shares: Vec<(Vec<Receiver>, Vec<usize>, Vec<Sender>)> =
         (0..workers).map(|_| Default::default()).collect();
@@ -64,10 +65,10 @@ pub(in crate::wire) fn bind(wire: &Wire, workers: usize) -> Result<(Vec<Port>, L
     }
     let mut ports = Vec::new();
     for (receivers, interfaces, senders) in shares {
-        let queues = Queues { watch: Watch::new(&receivers)?, receivers, interfaces };
+        let queues = Queues::new(receivers, interfaces)?;
         ports.push(Port { inlet: Inlet::Xdp(queues), outlet: Outlet::Xdp(senders) });
     }
-    Ok((ports, LinkSocket::Xdp(Taps { watch: Watch::new(&taps)?, taps, _programs: programs })))
+    Ok((ports, LinkSocket::Xdp(Taps::new(taps, programs)?)))
 }
 
 /// The kernel would answer ARP for it too, and draw the packets to itself.

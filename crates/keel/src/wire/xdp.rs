@@ -4,31 +4,22 @@
 //! sent through it goes to the workers' [`Queues`]. All else goes to the kernel, which ignores the node's ARP and
 //! BFD, and there the pulse thread's [`Taps`] hear them.
 
-mod bind;
-
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use keel_io::xdp::{BURST, Program, Receiver, Sender, Tap};
 use keel_io::{Outbox, Watch};
 use keel_packet::{ipv4, vxlan};
-use keel_state::{Side, Tally, Time};
+use keel_state::{Tally, Time};
 
-pub(super) use self::bind::bind;
-pub use self::bind::wait_for_last_run;
-use super::{FRAMING, Ingress, LinkFrame};
+use super::frames::FRAMING;
+use super::ingress::{Ingress, LinkFrame};
 use crate::Counter;
-use crate::config::Wire;
 
 /// Of one tap in one round: a limit under a flood.
 const TAP_READS: usize = 64;
 /// Enough for ARP and for BFD.
-const LINK_FRAME_BYTES: usize = 256;
-
-/// The inside's interface is number 0, and the outside's is 1 unless it is the same one.
-pub(super) fn interface_number(wire: &Wire, side: Side) -> usize {
-    usize::from(side == Side::Outside && wire.inside.interface != wire.outside.interface)
-}
+pub(super) const LINK_FRAME_BYTES: usize = 256;
 
 /// The queues that one worker reads.
 pub struct Queues {
@@ -39,6 +30,10 @@ pub struct Queues {
 }
 
 impl Queues {
+    pub(super) fn new(receivers: Vec<Receiver>, interfaces: Vec<usize>) -> io::Result<Self> {
+        Ok(Self { watch: Watch::new(&receivers)?, receivers, interfaces })
+    }
+
     pub(super) fn receive(&mut self) -> bool {
         self.receivers.iter_mut().fold(false, |more, receiver| more | receiver.receive())
     }
@@ -83,6 +78,10 @@ pub struct Taps {
 }
 
 impl Taps {
+    pub(super) fn new(taps: Vec<Tap>, programs: Vec<Program>) -> io::Result<Self> {
+        Ok(Self { watch: Watch::new(&taps)?, taps, _programs: programs })
+    }
+
     pub(super) fn receive(&self, ingress: &mut Ingress, mut link: impl FnMut(LinkFrame)) -> usize {
         let (mut buffer, mut strays) = ([0; LINK_FRAME_BYTES], 0);
         for (interface, tap) in self.taps.iter().enumerate() {

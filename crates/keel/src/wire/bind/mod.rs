@@ -1,0 +1,18 @@
+//! Opens the wire that the configuration names.
+
+mod vxlan;
+mod xdp;
+
+use anyhow::Result;
+
+pub(crate) use self::xdp::wait_for_last_run;
+use super::sockets::{LinkSocket, Port};
+use crate::config::Config;
+
+/// Opens a port for each worker, and a socket for [`Neighbours`](super::Neighbours).
+pub fn bind(config: &Config) -> Result<(Vec<Port>, LinkSocket)> {
+    match config.wire.listen {
+        Some(listen) => vxlan::bind(config, listen),
+        None => xdp::bind(&config.wire, config.node.workers),
+    }
+}

@@ -1,0 +1,34 @@
+//! How frames between a node and its routers are addressed.
+
+use std::net::Ipv4Addr;
+
+use keel_packet::{Mac, ethernet, vxlan};
+
+use crate::config::Network;
+
+/// The VXLAN and Ethernet headers. Frames are made with both on either wire, and an interface leaves off the first.
+pub const FRAMING: usize = vxlan::HEADER_LEN + ethernet::HEADER_LEN;
+
+/// What is known of a router.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct NextHop {
+    /// Its Ethernet address.
+    pub mac: Option<Mac>,
+    /// Whether the BFD session with it is up.
+    pub up: bool,
+}
+
+/// A node's Ethernet address on the network where it has `address`. It is the same after a restart, so a router
+/// need not ask again.
+pub(super) fn mac_for(address: Ipv4Addr) -> Mac {
+    let [a, b, c, d] = address.octets();
+    [0x02, b'k', a, b, c, d]
+}
+
+/// The headers of a frame from this node to `to`.
+pub fn framing(network: &Network, to: Mac, ether_type: u16) -> [u8; FRAMING] {
+    let mut bytes = [0; FRAMING];
+    bytes[..vxlan::HEADER_LEN].copy_from_slice(&vxlan::header(network.vni.unwrap_or(0)));
+    bytes[vxlan::HEADER_LEN..].copy_from_slice(&ethernet::header(to, mac_for(network.address), ether_type));
+    bytes
+}
