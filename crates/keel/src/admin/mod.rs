@@ -3,80 +3,16 @@
 mod client;
 mod connection;
 mod incidents;
-mod lobby;
 mod messages;
 mod recall;
+mod server;
 mod summary;
-#[cfg(test)]
-mod tests;
-
-use std::sync::Arc;
-use std::time::Duration;
-
-use keel_seal::KeyRing;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
 
 pub use self::client::{Client, FoundFlow};
 pub(crate) use self::connection::Connection;
-use self::connection::Fault;
 pub use self::incidents::{Incident, Outcome, Shards, Sighting, Steps, Witness};
-use self::lobby::Lobby;
 pub use self::messages::{Filter, FlowPage, NodeStatus, NodeView, Probe, Request};
 pub(crate) use self::messages::{Prospect, Recollection, Response};
 pub(crate) use self::recall::{Recall, Repairs, addresses_to_ask};
+pub(crate) use self::server::{Responder, serve};
 pub use self::summary::{NodeSummary, ShardSummary, Summary};
-
-/// Of clients that have the key.
-const CONNECTIONS: usize = 64;
-/// For the first request, which shows that the client has the key.
-const FIRST_REQUEST: Duration = Duration::from_secs(2);
-/// For later ones. The client may be writing to a pager.
-const NEXT_REQUEST: Duration = Duration::from_secs(600);
-
-/// Something that answers requests, or says with `None` that it is too busy to.
-pub(crate) trait Responder: Clone + Send + Sync + 'static {
-    fn respond(&self, request: Request) -> impl Future<Output = Option<Response>> + Send;
-}
-
-pub(crate) async fn serve(listener: TcpListener, keys: KeyRing, responder: impl Responder) {
-    let (places, mut lobby) = (Arc::new(Semaphore::new(CONNECTIONS)), Lobby::default());
-    loop {
-        let Ok((stream, from)) = listener.accept().await else {
-            // Out of descriptors, most likely. Trying again at once would only spin.
-            sleep(Duration::from_millis(100)).await;
-            continue;
-        };
-        let (keys, responder, places) = (keys.clone(), responder.clone(), places.clone());
-        let admit = async move {
-            // Whatever goes wrong, the client is the one to report it.
-            if let Ok(Ok((connection, request))) = timeout(FIRST_REQUEST, authenticate(stream, &keys)).await {
-                tokio::spawn(async move {
-                    let _place = places.acquire().await;
-                    let _ = converse(connection, request, &responder).await;
-                });
-            }
-        };
-        lobby.enter(from.ip(), admit).await;
-    }
-}
-
-async fn authenticate(stream: TcpStream, keys: &KeyRing) -> Result<(Connection, Request), Fault> {
-    let mut connection = Connection::accept(stream, keys).await?;
-    let request = connection.receive().await?;
-    connection.trust();
-    Ok((connection, request))
-}
-
-async fn converse(
-    mut connection: Connection,
-    mut request: Request,
-    responder: &impl Responder,
-) -> Result<(), Fault> {
-    while let Some(response) = responder.respond(request).await {
-        timeout(NEXT_REQUEST, connection.send(&response)).await??;
-        request = timeout(NEXT_REQUEST, connection.receive()).await??;
-    }
-    Ok(())
-}
