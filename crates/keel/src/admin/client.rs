@@ -164,12 +164,8 @@ impl Client {
         filter: &Filter,
         visit: impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
     ) -> Vec<ShardId> {
-        self.walk(
-            shards,
-            |shard, from| Request::Flows { shard, from, filter: filter.clone(), kill: false },
-            visit,
-        )
-        .await
+        let request = |shard, from| Request::Flows { shard, from, filter: filter.clone(), kill: false };
+        self.walk(shards, request, visit).await
     }
 
     /// The same, but ends the flows.
@@ -179,12 +175,8 @@ impl Client {
         filter: &Filter,
         visit: impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
     ) -> Vec<ShardId> {
-        self.walk(
-            shards,
-            |shard, from| Request::Flows { shard, from, filter: filter.clone(), kill: true },
-            visit,
-        )
-        .await
+        let request = |shard, from| Request::Flows { shard, from, filter: filter.clone(), kill: true };
+        self.walk(shards, request, visit).await
     }
 
     async fn walk(
@@ -199,7 +191,8 @@ impl Client {
             // Every copy has a flow in the same slot, so a new owner can go on where the old one stopped.
             let (mut listed, mut next) = (None, Some(Slot(0)));
             for _ in 0..OWNERS_TRIED {
-                let Some(owner) = self.owner(&summary, shard) else { break };
+                let owner = summary.map[shard.index()].owner.as_deref();
+                let Some(owner) = owner.and_then(|name| self.answering(&summary, name)) else { break };
                 listed = self.list(owner, shard, &mut next, &request, &mut visit).await.ok();
                 if listed.is_some() {
                     break;
@@ -224,7 +217,7 @@ impl Client {
     ) -> (Vec<BlockEvent>, Vec<String>) {
         let summary = self.summary().await;
         let search = |node: &Registration| {
-            let answered = summary.nodes.iter().any(|it| it.name == node.name && it.answered());
+            let answered = summary.answered(&node.name);
             let (name, request) = (node.name.clone(), Request::BlockEvents { block, times: times.clone() });
             let asking = timeout(SEARCH_PATIENCE, ask(node.address, self.key.clone(), request));
             async move {
@@ -261,8 +254,7 @@ impl Client {
         requests: impl IntoIterator<Item = (&'a str, Request)>,
     ) -> BTreeMap<String, Response> {
         let ask_one = |(name, request): (&str, Request)| {
-            summary.nodes.iter().find(|node| node.name == name && node.answered())?;
-            let address = self.members.iter().find(|node| node.name == name)?.address;
+            let address = self.answering(summary, name)?.address;
             let (name, key) = (name.to_owned(), self.key.clone());
             let asking = timeout(PATIENCE, async move {
                 let mut connection = Connection::connect(address, &key).await?;
@@ -284,10 +276,8 @@ impl Client {
     }
 
     /// `None` if it did not answer.
-    fn owner(&self, summary: &Summary, shard: ShardId) -> Option<&Registration> {
-        let name = summary.map[shard.index()].owner.as_ref()?;
-        let answered = summary.nodes.iter().any(|node| node.name == *name && node.answered());
-        self.members.iter().find(|node| answered && node.name == *name)
+    fn answering(&self, summary: &Summary, name: &str) -> Option<&Registration> {
+        self.members.iter().find(|node| node.name == name).filter(|_| summary.answered(name))
     }
 
     async fn list(

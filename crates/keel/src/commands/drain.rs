@@ -29,7 +29,7 @@ impl Drain {
         block_on(async {
             let client = Client::find(config).await?;
             let summary = client.summary().await;
-            self.find(&summary)?;
+            summary.node(name)?;
             let others =
                 summary.nodes.iter().filter(|node| node.name != *name && node.state == "serving").count();
             let copies = config.cluster.copies;
@@ -52,7 +52,7 @@ impl Drain {
         let name = &self.node;
         block_on(async {
             let client = Client::find(config).await?;
-            let is_running = self.find(&client.summary().await)?.answered();
+            let is_running = client.summary().await.node(name)?.answered();
             self.set_duty(config, Duty::Serve).await?;
             let is_back =
                 |summary: &Summary, node: &NodeSummary| node.state == "serving" && summary.shards_moving == 0;
@@ -63,11 +63,6 @@ impl Drain {
             }
             Ok(())
         })
-    }
-
-    fn find<'a>(&self, summary: &'a Summary) -> Result<&'a NodeSummary> {
-        let node = summary.nodes.iter().find(|node| node.name == self.node);
-        node.with_context(|| format!("the cluster has no node {:?}; `keel status` lists them", self.node))
     }
 
     async fn set_duty(&self, config: &Config, duty: Duty) -> Result<()> {
@@ -96,7 +91,7 @@ impl Drain {
         loop {
             sleep(LOOK_EVERY).await;
             let summary = client.summary().await;
-            if is_done(&summary, self.find(&summary)?) {
+            if is_done(&summary, summary.node(&self.node)?) {
                 return Ok(true);
             }
             if began.elapsed().as_secs() >= self.wait {

@@ -19,11 +19,8 @@ impl Forget {
     pub fn run(&self, config: &Config) -> Result<()> {
         let name = &self.node;
         block_on(async {
-            let nodes = Client::find(config).await?.summary().await.nodes;
-            let node = nodes.iter().find(|node| node.name == *name);
-            let node =
-                node.with_context(|| format!("the cluster has no node {name:?}; `keel status` lists them"))?;
-            ensure!(!node.answered(), "{name} is running; stop it first");
+            let summary = Client::find(config).await?.summary().await;
+            ensure!(!summary.node(name)?.answered(), "{name} is running; stop it first");
 
             let etcd = config.etcd().await?;
             let registrations = etcd.read().await.with_context(|| config.etcd_unreachable())?.registrations;

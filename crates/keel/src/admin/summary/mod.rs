@@ -4,6 +4,7 @@ mod warnings;
 
 use std::collections::BTreeMap;
 
+use anyhow::{Context, Result};
 use keel_cluster::{Duty, Registration};
 use keel_state::{Entry, Holder, Member, Report, ShardId, Standing};
 use serde::Serialize;
@@ -110,6 +111,17 @@ impl Summary {
             nodes,
             map,
         }
+    }
+
+    /// The node that an operator has named.
+    pub(crate) fn node(&self, name: &str) -> Result<&NodeSummary> {
+        let node = self.nodes.iter().find(|node| node.name == name);
+        node.with_context(|| format!("the cluster has no node {name:?}; `keel status` lists them"))
+    }
+
+    /// Whether there is such a node, and it could be asked.
+    pub(crate) fn answered(&self, name: &str) -> bool {
+        self.nodes.iter().any(|node| node.name == name && node.answered())
     }
 }
 

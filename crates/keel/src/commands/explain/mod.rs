@@ -113,8 +113,7 @@ impl Account {
             (packet, prospect);
         let owner = shard.map(|_| node);
         let backups = shard.map(|shard| summary.map[shard.index()].backups.clone()).unwrap_or_default();
-        let answered = |name: &String| summary.nodes.iter().any(|node| node.name == *name && node.answered());
-        let silent_backups = backups.iter().filter(|name| !answered(name)).cloned().collect();
+        let silent_backups = backups.iter().filter(|name| !summary.answered(name)).cloned().collect();
         Some(Self {
             protocol,
             source,
