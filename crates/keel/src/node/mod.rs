@@ -11,6 +11,7 @@
 //! | `http` | metrics, health and readiness |
 //! | the main thread | etcd and the operator's commands, which may both take their time |
 
+mod http;
 mod join;
 mod leave;
 mod mailbox;
@@ -66,7 +67,7 @@ async fn serve(mut config: Config) -> Result<()> {
     let commands = commands
         .with_context(|| format!("cannot listen on {}; choose a free `node.port`", config.address()))?;
     let (ports, neighbours) = wire::bind(&config)?;
-    let http = survey::http::Server::bind(&config)?;
+    let http = http::Server::bind(&config)?;
 
     let log = Files::of(&config);
     log.iter().try_for_each(Files::prepare)?;

@@ -2,9 +2,7 @@
 
 mod checks;
 mod flows;
-pub(super) mod http;
 mod log_host;
-mod metrics;
 
 use keel_etcd::Charter;
 use keel_functions::Middlebox;

@@ -10,9 +10,9 @@ use prometheus::{
     Gauge, GaugeVec, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, Result, TextEncoder,
 };
 
-use super::{Survey, inspect};
 use crate::admin::{NodeStatus, NodeView};
 use crate::node::pulse::Pulse;
+use crate::node::survey::{Survey, inspect};
 use crate::node::worker::Worker;
 use crate::wire::Bfd;
 

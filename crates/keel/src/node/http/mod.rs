@@ -1,5 +1,7 @@
 //! `/metrics`, `/healthz` and `/readyz`, on a thread of their own: the main thread has etcd to write to in a failover.
 
+mod metrics;
+
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,8 +21,7 @@ use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{sleep, timeout};
 use tracing::error;
 
-use super::metrics;
-use super::{Survey, inspect};
+use super::survey::{Survey, inspect};
 use crate::config::Config;
 use crate::process::{block_on, spawn};
 
@@ -33,7 +34,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const BETWEEN_ANSWERS: Duration = Duration::from_millis(10);
 
 /// A socket that is not served yet.
-pub(in crate::node) struct Server {
+pub(super) struct Server {
     listener: std::net::TcpListener,
     commit_latency: Histogram,
 }
