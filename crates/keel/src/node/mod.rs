@@ -86,12 +86,13 @@ async fn serve(mut config: Config) -> Result<()> {
     let parts = lanes.into_iter().zip(ports).zip(mailboxes.into_iter().zip(siblings));
     for (number, ((lane, port), ((to_worker, mail), siblings))) in parts.enumerate() {
         let (link, progress) = (lane.into_link(&config, me.member), Arc::new(Progress::default()));
+        let pulse = to_pulse.clone();
         let ends = worker::Ends {
             link,
             siblings,
             port,
             mail,
-            pulse: to_pulse.clone(),
+            tell_pulse: Box::new(move |news| pulse.try_send(pulse::Input::Worker(news))),
             progress: progress.clone(),
             log: to_log.clone(),
             commit_latency: http.commit_latency(),

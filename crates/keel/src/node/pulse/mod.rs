@@ -14,20 +14,20 @@ use keel_cluster::{Action, Control, Failover, Layout, Placement, Proposal, Readi
 use keel_etcd::{Contents, Update};
 use keel_io::{Inbox, wait_readable};
 use keel_packet::bfd::Permit;
-use keel_state::{Channel, Report, ShardId, Tally, Time};
+use keel_state::{Channel, ShardId, Tally, Time};
 use tracing::{info, warn};
 
 use self::history::History;
 use self::other_format::OtherFormat;
 use super::mailbox::{Mailbox, Sender};
 use super::spares::Spares;
-use super::worker::{Command, Progress};
+use super::worker::{Command, News, Progress};
 use crate::Counter;
 use crate::admin::{NodeView, Sighting};
 use crate::config::Config;
 use crate::link::Link;
 use crate::steering::Announcer;
-use crate::wire::{Bfd, Ingress, LinkFrame, LinkSocket, Neighbours};
+use crate::wire::{Bfd, Ingress, LinkSocket, Neighbours};
 
 /// A worker that has begun no round for this long is stuck. An idle one begins a round every 50 ms, and a busy
 /// one was seen to wait 40 ms for a processor.
@@ -39,10 +39,8 @@ const READS_IN_ROUND: usize = 8;
 pub(super) enum Input {
     /// From this member of etcd, or in answer to a proposal.
     Etcd(Option<usize>, Update),
-    Report(Report),
+    Worker(News),
     Placement(Placement),
-    /// ARP or BFD that came to a worker's socket.
-    Frame(LinkFrame),
     Inspect(Box<dyn FnOnce(&Pulse) + Send>),
 }
 
@@ -212,12 +210,12 @@ impl Pulse {
                     );
                 }
             }
-            Input::Report(report) => {
+            Input::Worker(News::Report(report)) => {
                 self.history.report(now, report);
                 self.control.handle_report(now, report);
             }
             Input::Placement(placement) => self.control.handle_placement(now, placement),
-            Input::Frame(frame) => self.neighbours.handle(now, &frame),
+            Input::Worker(News::Frame(frame)) => self.neighbours.handle(now, &frame),
             Input::Inspect(look) => look(self),
         }
     }

@@ -19,15 +19,14 @@ use prometheus::local::LocalHistogram;
 use tracing::{error, warn};
 
 pub(super) use self::siblings::Siblings;
-use super::mailbox::{Mailbox, Sender};
-use super::pulse;
+use super::mailbox::Mailbox;
 use super::spares::Spares;
 use crate::Counter;
 use crate::block_log::Reports;
 use crate::config::Config;
 use crate::link::Link;
 use crate::process::calendar_ms;
-use crate::wire::{Egress, Ingress, Inlet, NextHop, Port};
+use crate::wire::{Egress, Ingress, Inlet, LinkFrame, NextHop, Port};
 
 /// A worker with a CPU of its own polls for this long before it sleeps. Being woken costs both ends about as much.
 const POLL: Duration = Duration::from_micros(100);
@@ -72,13 +71,23 @@ pub(super) enum Command {
     Inspect(Box<dyn FnOnce(&Worker) + Send>),
 }
 
+/// What a worker has to tell the pulse thread.
+pub(super) enum News {
+    Report(Report),
+    /// ARP or BFD that came to the worker's socket.
+    Frame(LinkFrame),
+}
+
+/// Never waits, and returns false if there is no room.
+type Tell = Box<dyn Fn(News) -> bool + Send>;
+
 /// What joins a worker to the rest of the node.
 pub(super) struct Ends {
     pub link: Link,
     pub siblings: Siblings,
     pub port: Port,
     pub mail: Mailbox<Command>,
-    pub pulse: Sender<pulse::Input>,
+    pub tell_pulse: Tell,
     pub progress: Arc<Progress>,
     pub log: Reports,
     pub commit_latency: LocalHistogram,
@@ -136,7 +145,7 @@ pub(super) struct Worker {
     behind: bool,
     caught_up_at: Time,
     mail: Mailbox<Command>,
-    pulse: Sender<pulse::Input>,
+    tell_pulse: Tell,
     /// The newest report of each shard that the pulse thread has not had yet.
     reports: BTreeMap<ShardId, Report>,
     progress: Arc<Progress>,
@@ -148,8 +157,16 @@ pub(super) struct Worker {
 
 impl Worker {
     pub fn new(config: &Config, me: Member, number: usize, ends: Ends, spares: Spares) -> Self {
-        let Ends { link, siblings, port: Port { inlet, outlet }, mail, pulse, progress, log, commit_latency } =
-            ends;
+        let Ends {
+            link,
+            siblings,
+            port: Port { inlet, outlet },
+            mail,
+            tell_pulse,
+            progress,
+            log,
+            commit_latency,
+        } = ends;
         let settings = config.engine_settings(number);
         progress.note(crate::now());
         Self {
@@ -171,7 +188,7 @@ impl Worker {
             behind: false,
             caught_up_at: crate::now(),
             mail,
-            pulse,
+            tell_pulse,
             reports: BTreeMap::new(),
             progress,
             hold: settings.hold,
@@ -318,7 +335,7 @@ impl Worker {
             return Found::Input { more };
         }
         let packets = self.inlet.packets(&mut self.inbox, &mut self.ingress, |frame| {
-            let passed_on = self.pulse.try_send(pulse::Input::Frame(frame));
+            let passed_on = (self.tell_pulse)(News::Frame(frame));
             self.tally.add(Counter::DropMisdirected, usize::from(!passed_on));
         });
         self.engine.handle_packets(now, packets, &mut self.sockets);
@@ -341,7 +358,7 @@ impl Worker {
         self.sockets.egress.flush();
         // The pulse thread may be waiting for room in our mailbox, so we must not wait for room in its.
         self.reports.extend(self.engine.poll_report().map(|report| (report.shard, report)));
-        self.reports.retain(|_, &mut report| !self.pulse.try_send(pulse::Input::Report(report)));
+        self.reports.retain(|_, &mut report| !(self.tell_pulse)(News::Report(report)));
     }
 }
 
