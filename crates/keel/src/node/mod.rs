@@ -18,6 +18,7 @@ mod mailbox;
 mod policy;
 mod pulse;
 mod spares;
+mod store;
 mod survey;
 mod worker;
 
@@ -25,7 +26,6 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result, bail};
 use keel_cluster::{Layout, Placement};
-use keel_etcd::Update;
 use tokio::net::TcpListener;
 use tracing::info;
 
@@ -112,7 +112,7 @@ async fn serve(mut config: Config) -> Result<()> {
         log_troubles: Troubles::default(),
     };
     log_queues.start(&config, &me, &survey, &survey.log_troubles)?;
-    let (proposals, mut proposed) = tokio::sync::mpsc::channel(PROPOSALS);
+    let (proposals, proposed) = tokio::sync::mpsc::channel(PROPOSALS);
     let layouts = place_elsewhere(config.cluster.shards.into(), to_pulse.clone())?;
     let heartbeats = heartbeats.into_link(&config, me.member);
     let announcer = Announcer::start(&config, me.member)?;
@@ -131,31 +131,10 @@ async fn serve(mut config: Config) -> Result<()> {
 
     http.start(survey.clone())?;
     tokio::spawn(admin::serve(commands, config.key.clone(), survey.clone()));
-    let (news, store, registration) = (to_pulse.clone(), etcd.clone(), me.clone());
-    let (plan, to_workers) = (survey.plan.clone(), survey.workers.clone());
-    etcd.follow(move |member, update| {
-        if let Update::Whole(_, stored) | Update::Changed(stored) = &update {
-            stored.policy.iter().for_each(|policy| plan.learn(policy, &to_workers));
-        }
-        if let Update::Whole(_, stored) = &update {
-            join::stay_registered(&store, stored, &registration);
-        }
-        news.send(pulse::Input::Etcd(Some(member), update));
-    });
-    let propose = async {
-        while let Some(proposal) = proposed.recv().await {
-            let (etcd, news) = (etcd.clone(), to_pulse.clone());
-            tokio::spawn(async move {
-                // With no answer there is nothing to do: the proposal is made again until the map says otherwise.
-                if let Ok(entries) = etcd.propose(&proposal).await {
-                    news.send(pulse::Input::Etcd(None, Update::Changed(entries)));
-                }
-            });
-        }
-    };
+    store::follow(&etcd, &me, &survey);
     tokio::select! {
         () = leave::when_told(StopSignals::catch()?, &etcd, &survey) => return Ok(()),
-        () = propose => {}
+        () = store::propose(&etcd, proposed, &to_pulse) => {}
     }
     bail!(
         "another process has registered as {:?}, or an operator declared this one gone; give each node its own `node.name`",

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keel_cluster::{Duty, Registration};
-use keel_etcd::{Charter, Contents, Etcd};
+use keel_etcd::{Charter, Etcd};
 use keel_state::{Member, NodeId};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
@@ -69,15 +69,6 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
             }
             return Ok((me, nodes));
         }
-    }
-}
-
-/// Puts back a registration that etcd has lost, so that a node which starts later finds this one and asks it.
-pub(super) fn stay_registered(etcd: &Etcd, stored: &Contents, me: &Registration) {
-    if stored.registrations.iter().all(|other| other.member.node != me.member.node) {
-        let (etcd, me) = (etcd.clone(), me.clone());
-        // If this fails etcd is out of reach, and will be read whole again when it is back.
-        tokio::spawn(async move { etcd.register(None, &me).await });
     }
 }
 

@@ -1,0 +1,45 @@
+//! A running node's dealings with etcd, on the main thread. The pulse thread decides, and never waits for it.
+
+use keel_cluster::{Proposal, Registration};
+use keel_etcd::{Contents, Etcd, Update};
+use tokio::sync::mpsc::Receiver;
+
+use super::mailbox::Sender;
+use super::pulse::Input;
+use super::survey::Survey;
+
+/// From now on, the workers get each new policy and the pulse thread gets every change.
+pub(super) fn follow(etcd: &Etcd, me: &Registration, survey: &Survey) {
+    let (store, me, Survey { plan, workers, pulse, .. }) = (etcd.clone(), me.clone(), survey.clone());
+    etcd.follow(move |member, update| {
+        if let Update::Whole(_, stored) | Update::Changed(stored) = &update {
+            stored.policy.iter().for_each(|policy| plan.learn(policy, &workers));
+        }
+        if let Update::Whole(_, stored) = &update {
+            stay_registered(&store, stored, &me);
+        }
+        pulse.send(Input::Etcd(Some(member), update));
+    });
+}
+
+/// Writes the pulse thread's proposals. Returns when that thread has ended, because this run was replaced.
+pub(super) async fn propose(etcd: &Etcd, mut proposed: Receiver<Proposal>, pulse: &Sender<Input>) {
+    while let Some(proposal) = proposed.recv().await {
+        let (etcd, pulse) = (etcd.clone(), pulse.clone());
+        tokio::spawn(async move {
+            // With no answer there is nothing to do: the proposal is made again until the map says otherwise.
+            if let Ok(entries) = etcd.propose(&proposal).await {
+                pulse.send(Input::Etcd(None, Update::Changed(entries)));
+            }
+        });
+    }
+}
+
+/// Puts back a registration that etcd has lost, so that a node which starts later finds this one and asks it.
+fn stay_registered(etcd: &Etcd, stored: &Contents, me: &Registration) {
+    if stored.registrations.iter().all(|other| other.member.node != me.member.node) {
+        let (etcd, me) = (etcd.clone(), me.clone());
+        // If this fails etcd is out of reach, and will be read whole again when it is back.
+        tokio::spawn(async move { etcd.register(None, &me).await });
+    }
+}
