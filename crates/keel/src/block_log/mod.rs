@@ -8,20 +8,19 @@ mod disk;
 mod files;
 mod holding;
 mod ipfix;
+mod troubles;
 
-use std::collections::BTreeMap;
 use std::sync::mpsc::{self, Receiver, SyncSender};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
 use keel_cluster::Registration;
 use keel_functions::{BlockEvent, Sinks};
 use keel_state::ShardId;
-use tracing::{info, warn};
 
 pub use self::files::Files;
 pub use self::holding::Holding;
+pub(crate) use self::troubles::Troubles;
 use crate::config::Config;
 use crate::process::spawn;
 
@@ -48,10 +47,6 @@ pub(crate) struct Reports(Vec<(Sinks, SyncSender<Entry>)>);
 
 /// The other ends of [`Reports`].
 pub(crate) struct Queues(Vec<(Sinks, Receiver<Entry>)>);
-
-/// What is wrong with each sink, if anything.
-#[derive(Clone, Default)]
-pub(crate) struct Troubles(Arc<Mutex<BTreeMap<&'static str, String>>>);
 
 pub(crate) fn queues(config: &Config) -> (Reports, Queues) {
     let sinks =
@@ -91,27 +86,6 @@ impl Queues {
             }
         }
         Ok(())
-    }
-}
-
-impl Troubles {
-    pub fn list(&self) -> Vec<String> {
-        self.0.lock().expect("nothing panics under this lock").values().cloned().collect()
-    }
-
-    /// Takes note of how a sink fared, and logs a change.
-    fn note<T>(&self, sink: &'static str, outcome: &Result<T>) {
-        let mut troubles = self.0.lock().expect("nothing panics under this lock");
-        match outcome {
-            Ok(_) if troubles.remove(sink).is_some() => info!("the port-block log reaches {sink} again"),
-            Ok(_) => {}
-            Err(error) => {
-                let trouble = format!("the port-block log does not reach {sink} ({error:#})");
-                if troubles.insert(sink, trouble.clone()).is_none() {
-                    warn!("{trouble}; new blocks will be refused once `log.backlog` is full");
-                }
-            }
-        }
     }
 }
 

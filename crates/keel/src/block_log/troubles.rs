@@ -1,0 +1,32 @@
+//! Why events do not reach a sink, for the node's log and for `keel status`.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use anyhow::Result;
+use tracing::{info, warn};
+
+/// What is wrong with each sink, if anything.
+#[derive(Clone, Default)]
+pub(crate) struct Troubles(Arc<Mutex<BTreeMap<&'static str, String>>>);
+
+impl Troubles {
+    pub fn list(&self) -> Vec<String> {
+        self.0.lock().expect("nothing panics under this lock").values().cloned().collect()
+    }
+
+    /// Takes note of how a sink fared, and logs a change.
+    pub(super) fn note<T>(&self, sink: &'static str, outcome: &Result<T>) {
+        let mut troubles = self.0.lock().expect("nothing panics under this lock");
+        match outcome {
+            Ok(_) if troubles.remove(sink).is_some() => info!("the port-block log reaches {sink} again"),
+            Ok(_) => {}
+            Err(error) => {
+                let trouble = format!("the port-block log does not reach {sink} ({error:#})");
+                if troubles.insert(sink, trouble.clone()).is_none() {
+                    warn!("{trouble}; new blocks will be refused once `log.backlog` is full");
+                }
+            }
+        }
+    }
+}
