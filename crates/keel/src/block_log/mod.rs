@@ -8,21 +8,21 @@ mod disk;
 mod files;
 mod holding;
 mod ipfix;
+mod troubles;
 
-use std::collections::BTreeMap;
 use std::sync::mpsc::{self, Receiver, SyncSender};
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Result;
 use keel_cluster::Registration;
 use keel_functions::{BlockEvent, Sinks};
 use keel_state::ShardId;
-use tracing::{info, warn};
 
 pub use self::files::Files;
 pub use self::holding::Holding;
+pub(crate) use self::troubles::Troubles;
 use crate::config::Config;
+use crate::process::spawn;
 
 /// Events that may wait for one sink.
 const QUEUE: usize = 1 << 16;
@@ -31,11 +31,6 @@ const GATHER: Duration = Duration::from_millis(250);
 
 /// An event and its shard.
 pub type Entry = (ShardId, BlockEvent);
-
-/// Milliseconds since 1970.
-pub fn calendar_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
-}
 
 /// What the sinks need of the node.
 pub(crate) trait Host: Clone + Send + 'static {
@@ -52,10 +47,6 @@ pub(crate) struct Reports(Vec<(Sinks, SyncSender<Entry>)>);
 
 /// The other ends of [`Reports`].
 pub(crate) struct Queues(Vec<(Sinks, Receiver<Entry>)>);
-
-/// What is wrong with each sink, if anything.
-#[derive(Clone, Default)]
-pub(crate) struct Troubles(Arc<Mutex<BTreeMap<&'static str, String>>>);
 
 pub(crate) fn queues(config: &Config) -> (Reports, Queues) {
     let sinks =
@@ -90,36 +81,11 @@ impl Queues {
         for (sink, queue) in self.0 {
             let (config, me, host, troubles) = (config.clone(), me.clone(), host.clone(), troubles.clone());
             match sink {
-                Sinks::DISK => {
-                    crate::spawn("log-disk", move || disk::run(&config, &me, &queue, &host, &troubles))?
-                }
-                _ => {
-                    crate::spawn("log-ipfix", move || collector::run(&config, &me, &queue, &host, &troubles))?
-                }
+                Sinks::DISK => spawn("log-disk", move || disk::run(&config, &me, &queue, &host, &troubles))?,
+                _ => spawn("log-ipfix", move || collector::run(&config, &me, &queue, &host, &troubles))?,
             }
         }
         Ok(())
-    }
-}
-
-impl Troubles {
-    pub fn list(&self) -> Vec<String> {
-        self.0.lock().expect("nothing panics under this lock").values().cloned().collect()
-    }
-
-    /// Takes note of how a sink fared, and logs a change.
-    fn note<T>(&self, sink: &'static str, outcome: &Result<T>) {
-        let mut troubles = self.0.lock().expect("nothing panics under this lock");
-        match outcome {
-            Ok(_) if troubles.remove(sink).is_some() => info!("the port-block log reaches {sink} again"),
-            Ok(_) => {}
-            Err(error) => {
-                let trouble = format!("the port-block log does not reach {sink} ({error:#})");
-                if troubles.insert(sink, trouble.clone()).is_none() {
-                    warn!("{trouble}; new blocks will be refused once `log.backlog` is full");
-                }
-            }
-        }
     }
 }
 

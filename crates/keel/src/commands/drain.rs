@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::admin::{Client, NodeSummary, Summary};
 use crate::config::Config;
+use crate::process::block_on;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
@@ -25,10 +26,10 @@ impl Drain {
     /// Runs `keel drain`.
     pub fn drain(&self, config: &Config) -> Result<()> {
         let name = &self.node;
-        super::block_on(async {
+        block_on(async {
             let client = Client::find(config).await?;
             let summary = client.summary().await;
-            self.find(&summary)?;
+            summary.node(name)?;
             let others =
                 summary.nodes.iter().filter(|node| node.name != *name && node.state == "serving").count();
             let copies = config.cluster.copies;
@@ -49,9 +50,9 @@ impl Drain {
     /// Runs `keel undrain`.
     pub fn undrain(&self, config: &Config) -> Result<()> {
         let name = &self.node;
-        super::block_on(async {
+        block_on(async {
             let client = Client::find(config).await?;
-            let is_running = self.find(&client.summary().await)?.answered();
+            let is_running = client.summary().await.node(name)?.answered();
             self.set_duty(config, Duty::Serve).await?;
             let is_back =
                 |summary: &Summary, node: &NodeSummary| node.state == "serving" && summary.shards_moving == 0;
@@ -62,11 +63,6 @@ impl Drain {
             }
             Ok(())
         })
-    }
-
-    fn find<'a>(&self, summary: &'a Summary) -> Result<&'a NodeSummary> {
-        let node = summary.nodes.iter().find(|node| node.name == self.node);
-        node.with_context(|| format!("the cluster has no node {:?}; `keel status` lists them", self.node))
     }
 
     async fn set_duty(&self, config: &Config, duty: Duty) -> Result<()> {
@@ -95,7 +91,7 @@ impl Drain {
         loop {
             sleep(LOOK_EVERY).await;
             let summary = client.summary().await;
-            if is_done(&summary, self.find(&summary)?) {
+            if is_done(&summary, summary.node(&self.node)?) {
                 return Ok(true);
             }
             if began.elapsed().as_secs() >= self.wait {

@@ -32,7 +32,7 @@ pub(super) struct File {
     pub path: PathSettings,
     #[serde(default)]
     pub log: LogSettings,
-    pub bgp: Option<crate::steering::Bgp>,
+    pub bgp: Option<Bgp>,
 }
 
 /// `[node]`: this server.
@@ -128,6 +128,11 @@ impl Wire {
         if self.listen.is_some() { self.mtu - VXLAN_OVERHEAD } else { self.mtu }
     }
 
+    /// The inside's interface is number 0, and the outside's is 1 unless it is the same one.
+    pub(crate) fn interface_number(&self, side: Side) -> usize {
+        usize::from(side == Side::Outside && self.inside.interface != self.outside.interface)
+    }
+
     /// Both networks, in the order of [`Side`]'s variants.
     pub fn networks(&self) -> [(Side, &Network); 2] {
         [(Side::Inside, &self.inside), (Side::Outside, &self.outside)]
@@ -166,6 +171,16 @@ pub struct Router {
     /// The destinations behind it.
     #[serde(default = "everywhere")]
     pub routes: Vec<Ipv4Net>,
+}
+
+/// `[bgp]`: how the node reaches the BIRD that announces its shards' addresses.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bgp {
+    /// Written by the node, and included in a static protocol of BIRD's.
+    pub routes_file: PathBuf,
+    /// BIRD's control socket.
+    pub bird_socket: PathBuf,
 }
 
 fn number<T: TryFrom<u16, Error: std::fmt::Debug>, const N: u16>() -> T {

@@ -11,12 +11,14 @@
 //! | `http` | metrics, health and readiness |
 //! | the main thread | etcd and the operator's commands, which may both take their time |
 
+mod http;
 mod join;
 mod leave;
 mod mailbox;
 mod policy;
 mod pulse;
 mod spares;
+mod store;
 mod survey;
 mod worker;
 
@@ -24,11 +26,9 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result, bail};
 use keel_cluster::{Layout, Placement};
-use keel_etcd::Update;
 use tokio::net::TcpListener;
 use tracing::info;
 
-use self::leave::Stop;
 use self::mailbox::mailbox;
 use self::policy::CurrentPlan;
 use self::pulse::Pulse;
@@ -38,8 +38,9 @@ use self::worker::{Progress, Siblings, Worker};
 use crate::block_log::{self, Files, Troubles};
 use crate::config::Config;
 use crate::link::Bound;
+use crate::process::{StopSignals, block_on, spawn};
 use crate::steering::Announcer;
-use crate::{admin, spawn, wire};
+use crate::{admin, wire};
 
 /// Proposals that may wait for the main thread. One that is dropped is made again.
 const PROPOSALS: usize = 64;
@@ -51,7 +52,7 @@ pub fn run(config: Config) -> Result<()> {
         .buffered_lines_limit(4096)
         .finish(std::io::stderr());
     tracing_subscriber::fmt().with_writer(log).with_ansi(false).with_target(false).init();
-    crate::commands::block_on(serve(config))
+    block_on(serve(config))
 }
 
 async fn serve(mut config: Config) -> Result<()> {
@@ -66,7 +67,7 @@ async fn serve(mut config: Config) -> Result<()> {
     let commands = commands
         .with_context(|| format!("cannot listen on {}; choose a free `node.port`", config.address()))?;
     let (ports, neighbours) = wire::bind(&config)?;
-    let http = survey::http::Server::bind(&config)?;
+    let http = http::Server::bind(&config)?;
 
     let log = Files::of(&config);
     log.iter().try_for_each(Files::prepare)?;
@@ -85,12 +86,13 @@ async fn serve(mut config: Config) -> Result<()> {
     let parts = lanes.into_iter().zip(ports).zip(mailboxes.into_iter().zip(siblings));
     for (number, ((lane, port), ((to_worker, mail), siblings))) in parts.enumerate() {
         let (link, progress) = (lane.into_link(&config, me.member), Arc::new(Progress::default()));
+        let pulse = to_pulse.clone();
         let ends = worker::Ends {
             link,
             siblings,
             port,
             mail,
-            pulse: to_pulse.clone(),
+            tell_pulse: Box::new(move |news| pulse.try_send(pulse::Input::Worker(news))),
             progress: progress.clone(),
             log: to_log.clone(),
             commit_latency: http.commit_latency(),
@@ -110,7 +112,7 @@ async fn serve(mut config: Config) -> Result<()> {
         log_troubles: Troubles::default(),
     };
     log_queues.start(&config, &me, &survey, &survey.log_troubles)?;
-    let (proposals, mut proposed) = tokio::sync::mpsc::channel(PROPOSALS);
+    let (proposals, proposed) = tokio::sync::mpsc::channel(PROPOSALS);
     let layouts = place_elsewhere(config.cluster.shards.into(), to_pulse.clone())?;
     let heartbeats = heartbeats.into_link(&config, me.member);
     let announcer = Announcer::start(&config, me.member)?;
@@ -129,31 +131,10 @@ async fn serve(mut config: Config) -> Result<()> {
 
     http.start(survey.clone())?;
     tokio::spawn(admin::serve(commands, config.key.clone(), survey.clone()));
-    let (news, store, registration) = (to_pulse.clone(), etcd.clone(), me.clone());
-    let (plan, to_workers) = (survey.plan.clone(), survey.workers.clone());
-    etcd.follow(move |member, update| {
-        if let Update::Whole(_, stored) | Update::Changed(stored) = &update {
-            stored.policy.iter().for_each(|policy| plan.learn(policy, &to_workers));
-        }
-        if let Update::Whole(_, stored) = &update {
-            join::stay_registered(&store, stored, &registration);
-        }
-        news.send(pulse::Input::Etcd(Some(member), update));
-    });
-    let propose = async {
-        while let Some(proposal) = proposed.recv().await {
-            let (etcd, news) = (etcd.clone(), to_pulse.clone());
-            tokio::spawn(async move {
-                // With no answer there is nothing to do: the proposal is made again until the map says otherwise.
-                if let Ok(entries) = etcd.propose(&proposal).await {
-                    news.send(pulse::Input::Etcd(None, Update::Changed(entries)));
-                }
-            });
-        }
-    };
+    store::follow(&etcd, &me, &survey);
     tokio::select! {
-        () = Stop::catch()?.wait(&etcd, &survey) => return Ok(()),
-        () = propose => {}
+        () = leave::when_told(StopSignals::catch()?, &etcd, &survey) => return Ok(()),
+        () = store::propose(&etcd, proposed, &to_pulse) => {}
     }
     bail!(
         "another process has registered as {:?}, or an operator declared this one gone; give each node its own `node.name`",

@@ -2,17 +2,18 @@
 
 mod keys;
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keel_cluster::{Duty, Registration};
-use keel_etcd::{Charter, Contents, Etcd};
+use keel_etcd::{Charter, Etcd};
 use keel_state::{Member, NodeId};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use crate::admin::{Recall, addresses_to_ask};
 use crate::config::{Config, policy};
+use crate::process::calendar_ms;
 
 /// etcd may be starting at the same moment, on the same server.
 const ETCD_PATIENCE: Duration = Duration::from_secs(10);
@@ -71,15 +72,6 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
     }
 }
 
-/// Puts back a registration that etcd has lost, so that a node which starts later finds this one and asks it.
-pub(super) fn stay_registered(etcd: &Etcd, stored: &Contents, me: &Registration) {
-    if stored.registrations.iter().all(|other| other.member.node != me.member.node) {
-        let (etcd, me) = (etcd.clone(), me.clone());
-        // If this fails etcd is out of reach, and will be read whole again when it is back.
-        tokio::spawn(async move { etcd.register(None, &me).await });
-    }
-}
-
 /// A starting node has no map to compare etcd's with, so it asks those that run. Believing an etcd that went
 /// back, it could take another's id, or help to found a second cluster on the same pool.
 async fn check_etcd_is_current(config: &Config, etcd: &Etcd) -> Result<()> {
@@ -102,7 +94,7 @@ async fn check_etcd_is_current(config: &Config, etcd: &Etcd) -> Result<()> {
 /// and even if the calendar is set back, hence `old`. Keys are derived from it, so if both fail it must at least
 /// not repeat.
 fn next_incarnation(old: Option<&Registration>) -> u64 {
-    let calendar = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let calendar = calendar_ms() / 1000;
     let after_old = old.map_or(0, |old| old.member.incarnation >> u32::BITS) + 1;
     calendar.max(after_old) << u32::BITS | u64::from(rand::random::<u32>())
 }

@@ -1,5 +1,7 @@
 //! `/metrics`, `/healthz` and `/readyz`, on a thread of their own: the main thread has etcd to write to in a failover.
 
+mod metrics;
+
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,9 +21,9 @@ use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{sleep, timeout};
 use tracing::error;
 
-use super::metrics;
-use super::{Survey, inspect};
+use super::survey::{Survey, inspect};
 use crate::config::Config;
+use crate::process::{block_on, spawn};
 
 const CONNECTIONS: usize = 32;
 /// For a whole exchange, so that idle clients cannot keep every place.
@@ -32,7 +34,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const BETWEEN_ANSWERS: Duration = Duration::from_millis(10);
 
 /// A socket that is not served yet.
-pub(in crate::node) struct Server {
+pub(super) struct Server {
     listener: std::net::TcpListener,
     commit_latency: Histogram,
 }
@@ -60,8 +62,8 @@ impl Server {
 
     pub fn start(self, survey: Survey) -> Result<()> {
         let pages = Arc::new(Pages { survey, commit_latency: self.commit_latency, turn: Mutex::new(()) });
-        crate::spawn("http", move || {
-            if let Err(error) = crate::commands::block_on(serve(self.listener, pages)) {
+        spawn("http", move || {
+            if let Err(error) = block_on(serve(self.listener, pages)) {
                 error!("metrics and health checks are not served: {error:#}");
             }
         })
