@@ -18,6 +18,12 @@ wake for their own, unless a partner is missing: 2.4 cores.
 On separate virtual machines, a node that woke from a pause suspected nine healthy peers whose turn had not yet come. Those now
 get the same slack after a stall as at other times.
 
+## A link that stays broken
+When two holders of a shard cannot hear each other, one evicts the other. A third node that heard both used to bring the evicted
+one back and hand it the shard, which was then taken over again. With the evicted node cut off from etcd as well, the simulator
+showed some 300 rewrites a second for as long as the cut lasted. Now a planned move gives a copy only to a node that hears every
+holder. So until the link is mended a shard may stay out of its place, or on two copies of three, and a drain may wait.
+
 ## How long to wait
 A peer used to be suspected when its newest echo was 60 ms old. An echo is up to two beats old when it arrives, so that spent
 20 ms on nothing. Now silence has the short timer, and the echo two beats more.

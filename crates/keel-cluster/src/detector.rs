@@ -90,6 +90,10 @@ impl Opinions for Detector {
         let peer = self.peers.get(&node)?;
         Some(Opinion { member: peer.member, health: peer.health, stranded: &peer.view.stranded })
     }
+
+    fn is_cut_from(&self, peer: NodeId, other: NodeId) -> bool {
+        self.peers.get(&peer).is_some_and(|peer| !peer.view.hears.contains(other))
+    }
 }
 
 impl Detector {

@@ -60,6 +60,11 @@ pub struct Opinion<'a> {
 pub trait Opinions {
     /// `None` for this node itself, and for one that is unknown or gone.
     fn peer(&self, node: NodeId) -> Option<Opinion<'_>>;
+
+    /// Whether `peer` says that it is out of contact with `other`.
+    fn is_cut_from(&self, _peer: NodeId, _other: NodeId) -> bool {
+        false
+    }
 }
 
 /// What to do next about one shard.
@@ -238,7 +243,7 @@ impl Steward<'_> {
         if !(stopped || self.calm && steady && all_complete(entry, complete)) {
             return None;
         }
-        let fit = |member| entry.holder(member).is_some() || self.health(member) == Health::Settled;
+        let fit = |member| entry.holder(member).is_some() || self.may_join(member, entry);
         let wanted = self.choose(shard, Vec::new(), fit);
         let mut next = Entry { epoch: entry.epoch.next(), cause: Cause::Move, ..entry.clone() };
         let heir = entry.backups.iter().position(|backup| Some(&backup.member) == wanted.first());
@@ -260,6 +265,13 @@ impl Steward<'_> {
             (entry.holders().count() > self.settings.copies).then(|| next.backups.remove(surplus))?;
         }
         Some(Step::Write(next))
+    }
+
+    /// Whether a planned move may give a node a copy. One that is cut off from a holder could be handed the shard,
+    /// lose it to that holder, and be given it again, for as long as the link is broken.
+    fn may_join(&self, member: Member, entry: &Entry) -> bool {
+        self.health(member) == Health::Settled
+            && !entry.holders().any(|holder| self.detector.is_cut_from(member.node, holder.member.node))
     }
 
     /// Rule 11: whether every holder has ended or has said that it has no complete copy. One that is merely

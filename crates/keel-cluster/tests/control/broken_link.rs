@@ -1,0 +1,39 @@
+//! One link stays broken, and the map must come to rest all the same.
+
+use keel_cluster::Duty;
+use keel_state::testing::member;
+
+use crate::cluster::{Cluster, registration};
+
+#[test]
+fn moves_and_takeovers_do_not_undo_each_other_for_ever() {
+    for (nodes, copies) in [(3, 2), (4, 2), (3, 3), (4, 3), (5, 3)] {
+        for link in (0..nodes).flat_map(|high| (0..high).map(move |low| [low, high])) {
+            let case = format!("{nodes} nodes, {copies} copies, link {link:?}");
+            let mut cluster = Cluster::new(nodes, copies, 12);
+            cluster.broken = Some(link);
+            cluster.run(2000);
+            let settled = cluster.map.clone();
+            cluster.run(2000);
+            assert!(cluster.map == settled, "the map still changes: {case}");
+
+            cluster.broken = None;
+            cluster.run(3000);
+            assert!(cluster.nodes.iter().all(|node| node.misplaced(cluster.now) == 0), "misplaced: {case}");
+        }
+    }
+}
+
+#[test]
+fn a_third_node_can_still_be_drained() {
+    for (nodes, copies) in [(4, 2), (5, 3)] {
+        let mut cluster = Cluster::new(nodes, copies, 12);
+        // The shards of node 3 stay where they are, since its writes are lost.
+        cluster.broken = Some([0, 3]);
+        cluster.run(2000);
+        cluster.register(&registration(1).with_duty(Duty::Drain));
+        cluster.run(2000);
+        let mut movable = cluster.map.iter().flatten().filter(|entry| entry.owner.member != member(3));
+        assert!(movable.all(|entry| entry.holder(member(1)).is_none()), "{nodes} nodes, {copies} copies");
+    }
+}

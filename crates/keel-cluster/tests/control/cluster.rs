@@ -1,0 +1,90 @@
+//! Real `Control`s, for which heartbeats, etcd and copies take no time.
+
+use std::time::Duration;
+
+use keel_cluster::{Action, Control, Placement, Proposal, Registration, Settings};
+use keel_state::testing::member;
+use keel_state::{Entry, Report, ShardId, Standing, Time};
+
+pub struct Cluster {
+    pub nodes: Vec<Control>,
+    pub map: Vec<Option<Entry>>,
+    pub now: Time,
+    /// These two do not hear each other. The second's writes are lost too, so it never wins a race with the first.
+    pub broken: Option<[usize; 2]>,
+}
+
+pub fn registration(node: usize) -> Registration {
+    Registration::new(member(node), &node.to_string(), "192.0.2.1:1".parse().unwrap(), 1)
+}
+
+impl Cluster {
+    pub fn new(nodes: usize, copies: usize, shards: usize) -> Self {
+        let [heartbeat, timeout, rest] = [10, 40, 0].map(Duration::from_millis);
+        let (settings, now) = (Settings { shards, copies, heartbeat, timeout, rest }, Time::default());
+        let controls = (0..nodes).map(|node| Control::new(&registration(node), settings, now));
+        let mut cluster = Self { nodes: controls.collect(), map: vec![None; shards], now, broken: None };
+        (0..nodes).for_each(|node| cluster.register(&registration(node)));
+        cluster.nodes.iter_mut().for_each(|node| node.handle_snapshot(now, now, &[]));
+        cluster.run(2000);
+        cluster
+    }
+
+    pub fn register(&mut self, registration: &Registration) {
+        self.nodes.iter_mut().for_each(|node| _ = node.handle_registration(self.now, registration));
+    }
+
+    pub fn run(&mut self, millis: u64) {
+        for _ in 0..millis {
+            self.now = self.now + Duration::from_millis(1);
+            for node in 0..self.nodes.len() {
+                self.nodes[node].tick(self.now, true);
+                while let Some(action) = self.nodes[node].poll_action() {
+                    self.carry_out(node, action);
+                }
+            }
+        }
+    }
+
+    fn carry_out(&mut self, node: usize, action: Action) {
+        match action {
+            Action::Send(to, bytes) => {
+                let to = to.node.index();
+                if self.broken != Some([node.min(to), node.max(to)]) {
+                    self.nodes[to].handle_heartbeat(self.now, member(node), &bytes);
+                }
+            }
+            Action::Adopt(shard, entry) => self.report(node, shard, &entry),
+            Action::Place(layout) => {
+                self.nodes[node].handle_placement(self.now, Placement::new(layout, self.map.len()))
+            }
+            Action::Propose(proposal) if self.broken.is_none_or(|[_, slow]| node != slow) => {
+                self.swap(proposal)
+            }
+            _ => {}
+        }
+    }
+
+    fn report(&mut self, node: usize, shard: ShardId, entry: &Entry) {
+        let complete_backups = (1 << entry.backups.len()) - 1;
+        let standing = match entry.holder(member(node)) {
+            None => Standing::Bystander,
+            Some(me) if me == entry.owner => {
+                Standing::Owner { complete_backups, drained: true, resting: false }
+            }
+            Some(_) => Standing::Complete,
+        };
+        self.nodes[node].handle_report(self.now, Report { shard, epoch: entry.epoch, standing });
+    }
+
+    fn swap(&mut self, Proposal { rewrites, .. }: Proposal) {
+        if rewrites.iter().all(|rewrite| self.map[rewrite.shard.index()] == rewrite.old) {
+            for rewrite in rewrites {
+                self.nodes
+                    .iter_mut()
+                    .for_each(|node| node.handle_entry(self.now, rewrite.shard, &rewrite.new));
+                self.map[rewrite.shard.index()] = Some(rewrite.new);
+            }
+        }
+    }
+}

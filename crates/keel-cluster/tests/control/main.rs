@@ -1,0 +1,4 @@
+//! What the nodes make of the map together.
+
+mod broken_link;
+mod cluster;
