@@ -12,7 +12,9 @@ use crate::{Failover, Layout, Proposal, Rewrite};
 const RETRY: Duration = Duration::from_millis(20);
 /// Once an election would long be over, retries slow down to this.
 const SLOW_RETRY: Duration = Duration::from_millis(500);
-/// etcd allows 128 operations in a transaction.
+/// What etcd allows in a transaction. A rewrite takes two, and a failover one.
+const OPERATIONS_AT_ONCE: usize = 128;
+/// The most rewrites in one proposal.
 pub const REWRITES_AT_ONCE: usize = 48;
 /// So that a heartbeat fits in one datagram.
 const STRANDED_IN_HEARTBEAT: usize = 32;
@@ -88,11 +90,17 @@ impl Control {
             return;
         }
         (*proposed, *last_at) = (rewrites.clone(), now);
-        for rewrites in rewrites.chunks(REWRITES_AT_ONCE) {
-            let mut failovers: Vec<_> = rewrites.iter().flat_map(|rewrite| self.evictions(rewrite)).collect();
-            failovers.sort();
-            failovers.dedup();
+        rewrites.chunks(REWRITES_AT_ONCE).for_each(|rewrites| self.propose_together(rewrites));
+    }
+
+    fn propose_together(&mut self, rewrites: &[Rewrite]) {
+        let mut failovers: Vec<_> = rewrites.iter().flat_map(|rewrite| self.evictions(rewrite)).collect();
+        failovers.sort();
+        failovers.dedup();
+        if 2 * rewrites.len() + failovers.len() <= OPERATIONS_AT_ONCE {
             self.actions.push_back(Action::Propose(Proposal { rewrites: rewrites.to_vec(), failovers }));
+        } else {
+            rewrites.chunks(rewrites.len().div_ceil(2)).for_each(|half| self.propose_together(half));
         }
     }
 

@@ -77,7 +77,9 @@ impl Cluster {
         self.nodes[node].handle_report(self.now, Report { shard, epoch: entry.epoch, standing });
     }
 
-    fn swap(&mut self, Proposal { rewrites, .. }: Proposal) {
+    fn swap(&mut self, Proposal { rewrites, failovers }: Proposal) {
+        // Each entry is written and read back, and each eviction is noted.
+        assert!(2 * rewrites.len() + failovers.len() <= 128, "etcd refuses so many operations at once");
         if rewrites.iter().all(|rewrite| self.map[rewrite.shard.index()] == rewrite.old) {
             for rewrite in rewrites {
                 self.nodes

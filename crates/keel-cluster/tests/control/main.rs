@@ -2,3 +2,4 @@
 
 mod broken_link;
 mod cluster;
+mod mass_failure;
