@@ -7,10 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_state::{Member, NodeId, Time};
-use serde::{Deserialize, Serialize};
 
 use crate::heartbeat::{Heartbeat, View};
-use crate::{Opinion, Opinions, Settings};
+use crate::{Health, Opinion, Opinions, Settings};
 
 /// How long a peer must be in contact before shards move to it. Each failure soon after a return doubles that.
 const PROBATION: Duration = Duration::from_millis(500);
@@ -20,28 +19,6 @@ const FORGIVEN_AFTER: Duration = Duration::from_secs(30);
 const LOSER_WAITS: u32 = 16;
 /// Peers that are not close and get a heartbeat at each beat, at most. In a cluster this small, all do.
 const TURNS_IN_BEAT: usize = 8;
-
-/// What one node thinks of another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Health {
-    /// In contact for long enough to be given shards.
-    Settled,
-    /// In contact, but not for long, or not ready.
-    Returning,
-    /// Out of contact, and the fault may be ours.
-    Suspected,
-    /// Out of contact with us but not with others, and it is the one that keeps the shards we share.
-    Outranks,
-    /// To be replaced.
-    Failed,
-}
-
-impl Health {
-    /// Whether heartbeats pass both ways.
-    pub fn in_contact(self) -> bool {
-        matches!(self, Self::Settled | Self::Returning)
-    }
-}
 
 /// A change in what a node thinks of one run of a peer.
 #[derive(Clone, Copy, Debug)]

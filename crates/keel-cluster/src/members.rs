@@ -113,7 +113,7 @@ impl Members {
     }
 
     /// Whether a node is to have shards only if too few others can. If every node is, none has to move.
-    pub fn is_last_resort(&self, node: NodeId) -> bool {
+    pub(crate) fn is_last_resort(&self, node: NodeId) -> bool {
         self.is_draining(node) || self.unrouted.contains(&node)
     }
 
@@ -122,7 +122,7 @@ impl Members {
     }
 
     /// Whether this run of a node is known to be over. Unlike a suspicion, that is never wrong.
-    pub fn has_ended(&self, member: Member) -> bool {
+    pub(crate) fn has_ended(&self, member: Member) -> bool {
         self.nodes.get(&member.node).is_some_and(|newest| {
             newest.member.incarnation > member.incarnation || (newest.member == member && newest.gone)
         })

@@ -6,66 +6,15 @@
 
 use std::time::Duration;
 
-use keel_state::{Cause, Entry, Epoch, Holder, MAX_BACKUPS, Member, NodeId, Report, ShardId, Standing, Time};
-use serde::{Deserialize, Serialize};
+use keel_state::{Cause, Entry, Epoch, Holder, MAX_BACKUPS, Member, Report, ShardId, Standing, Time};
 
-use crate::{Health, Map, Members, Placement, Settings};
+use crate::{Health, Map, Members, Opinions, Placement, Settings};
 
 /// Planned copies that one owner makes at a time. Each takes a third copy's worth of memory somewhere.
 const MOVES_AT_ONCE: usize = 2;
 
 /// A shard that has not drained by now is handed over all the same, at the cost of the packets that it holds.
 const DRAIN_PATIENCE: Duration = Duration::from_millis(100);
-
-/// Replace one entry, provided that it is still `old` (rule 6).
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Rewrite {
-    /// Whose entry.
-    pub shard: ShardId,
-    /// What it must still be.
-    pub old: Option<Entry>,
-    /// What it becomes.
-    pub new: Entry,
-}
-
-/// One eviction of one member. Every node that takes part names it alike, so it is counted once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Failover {
-    /// Who was evicted.
-    pub member: Member,
-    /// Tells this eviction from others of the same member.
-    pub life: u32,
-}
-
-/// Rewrites to make in one transaction. It is safe to send one many times, and at any later time.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Proposal {
-    /// The changes.
-    pub rewrites: Vec<Rewrite>,
-    /// To record along with them.
-    pub failovers: Vec<Failover>,
-}
-
-/// What a node thinks of one peer. Only `stranded` has to be true.
-pub struct Opinion<'a> {
-    /// The run of the peer that it knows.
-    pub member: Member,
-    /// How that seems to be.
-    pub health: Health,
-    /// The shards of which it has said that its copy can never be completed.
-    pub stranded: &'a [(ShardId, Epoch)],
-}
-
-/// Where opinions come from: the failure detector, or a model checker that tries them all.
-pub trait Opinions {
-    /// `None` for this node itself, and for one that is unknown or gone.
-    fn peer(&self, node: NodeId) -> Option<Opinion<'_>>;
-
-    /// Whether `peer` says that it is out of contact with `other`.
-    fn is_cut_from(&self, _peer: NodeId, _other: NodeId) -> bool {
-        false
-    }
-}
 
 /// What to do next about one shard.
 pub enum Step {
@@ -134,7 +83,7 @@ impl Steward<'_> {
     }
 
     /// Whether this node owns the shard, and it is not where it should be.
-    pub fn is_misplaced(&self, shard: ShardId, entry: &Entry) -> bool {
+    pub(crate) fn is_misplaced(&self, shard: ShardId, entry: &Entry) -> bool {
         entry.owner.member == self.me && {
             let wanted = self.choose(shard, Vec::new(), |_| true);
             wanted.first() != Some(&self.me)

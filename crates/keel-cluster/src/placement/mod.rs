@@ -71,7 +71,7 @@ impl Placement {
     }
 
     /// Every node that is not gone once, the best owner for `shard` first.
-    pub fn ranking(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+    pub(crate) fn ranking(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
         let sites = &self.layout.sites;
         let choices = self.choices.get(shard.index()).copied().unwrap_or([NOBODY; CHOICES]);
         let rest = (0..sites.len()).map(move |at| (at + shard.index()) % sites.len());
@@ -113,7 +113,7 @@ impl Placement {
 
     /// How many shards `me` would hold if the nodes that are `up` were all, and how many more at most if any one
     /// other zone then failed.
-    pub fn burden(&self, me: NodeId, copies: usize, up: impl Fn(NodeId) -> bool) -> (usize, usize) {
+    pub(crate) fn burden(&self, me: NodeId, copies: usize, up: impl Fn(NodeId) -> bool) -> (usize, usize) {
         let holders = |shard: usize, failed: Option<usize>| {
             let candidates = self
                 .ranking(ShardId(shard as u16))

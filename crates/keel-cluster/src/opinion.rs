@@ -1,0 +1,47 @@
+//! What a node thinks of its peers: all that the steward takes from the detector.
+
+use keel_state::{Epoch, Member, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+/// What one node thinks of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Health {
+    /// In contact for long enough to be given shards.
+    Settled,
+    /// In contact, but not for long, or not ready.
+    Returning,
+    /// Out of contact, and the fault may be ours.
+    Suspected,
+    /// Out of contact with us but not with others, and it is the one that keeps the shards we share.
+    Outranks,
+    /// To be replaced.
+    Failed,
+}
+
+impl Health {
+    /// Whether heartbeats pass both ways.
+    pub fn in_contact(self) -> bool {
+        matches!(self, Self::Settled | Self::Returning)
+    }
+}
+
+/// What a node thinks of one peer. Only `stranded` has to be true.
+pub struct Opinion<'a> {
+    /// The run of the peer that it knows.
+    pub member: Member,
+    /// How that seems to be.
+    pub health: Health,
+    /// The shards of which it has said that its copy can never be completed.
+    pub stranded: &'a [(ShardId, Epoch)],
+}
+
+/// Where opinions come from: the failure detector, or a model checker that tries them all.
+pub trait Opinions {
+    /// `None` for this node itself, and for one that is unknown or gone.
+    fn peer(&self, node: NodeId) -> Option<Opinion<'_>>;
+
+    /// Whether `peer` says that it is out of contact with `other`.
+    fn is_cut_from(&self, _peer: NodeId, _other: NodeId) -> bool {
+        false
+    }
+}
