@@ -6,7 +6,7 @@
 //!
 //! | To learn | Read |
 //! |---|---|
-//! | what a network function must provide | `function`, `transaction` |
+//! | what a network function must provide | `function`, `record`, `transaction` |
 //! | how a packet travels | `engine::packets`, then `owner`, then `owner::gate` |
 //! | how state travels | `log`, `message`, `owner::follower`, `backup` |
 //! | what a change of the map does | `map`, `engine::roles` |
@@ -30,8 +30,10 @@ mod message;
 mod output;
 mod owner;
 mod queue;
+mod record;
 mod replica;
 mod settings;
+mod side;
 mod store;
 mod tally;
 pub mod testing;
@@ -41,13 +43,15 @@ mod transaction;
 pub use comparison::{Findings, Pass};
 pub use engine::{Engine, Post, Progress, Report, Standing, Stores};
 pub use event::Event;
-pub use function::{Classified, Derived, Exit, Fate, Key, NetworkFunction, Record, Side};
+pub use function::{Classified, Fate, NetworkFunction};
 pub use ids::{Epoch, Member, NodeId, Seq, ShardId, Slot};
 pub use map::{Cause, Entry, Holder, MAX_BACKUPS};
 pub use message::HAND_OFF_HEAD;
 pub use output::{Channel, Output};
 pub use owner::Released;
+pub use record::{Derived, Key, Record};
 pub use settings::Settings;
+pub use side::{Exit, Side};
 pub use store::{HashKey, MAX_RECORDS, Store};
 pub use tally::{Reason, Tally};
 pub use time::{ShardTime, Time};

@@ -70,7 +70,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         self.phase != Phase::Levelling
             && self.copy_from.is_none()
             && self.replica.log.uncommitted() == 0
-            && self.writer.changes.bytes().is_empty()
+            && !self.has_unsealed_changes()
             && self.gate.is_empty()
     }
 
@@ -221,7 +221,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
 
     fn batch_is_due(&self) -> bool {
         let log = &self.replica.log;
-        if !self.writer.changes.bytes().is_empty() || self.gate.waits_beyond(log.last()) {
+        if self.has_unsealed_changes() || self.gate.waits_beyond(log.last()) {
             log.uncommitted() < SMALL_BATCHES_IN_FLIGHT
         } else {
             self.is_serving()

@@ -108,7 +108,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
 
     /// Makes the log say all that the store does.
     fn seal_leftovers(&mut self) {
-        if !self.writer.changes.bytes().is_empty() {
+        if self.has_unsealed_changes() {
             self.writer.seal(&mut self.replica);
         }
     }

@@ -1,13 +1,16 @@
 //! Engines joined in memory, for testing the protocol and the network functions that run on it.
 
+mod pair;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use strum::{IntoStaticStr, VariantArray};
 
+pub use self::pair::Pair;
 use crate::{
     Cause, Channel, Engine, Entry, Epoch, Holder, Member, NetworkFunction, NodeId, Output, Reason, Released,
-    Settings, ShardId, Side, Store, Stores, Time, Transaction,
+    Settings, ShardId, Side, Stores, Time,
 };
 
 /// Why a test's own network function drops a packet.
@@ -171,93 +174,5 @@ impl<F: NetworkFunction> Network<F> {
         input(engine, self.now, &mut port);
         engine.flush(self.now, &mut port);
         engine.poll_report().for_each(drop);
-    }
-}
-
-/// One owner and one backup of every shard, for tests that care about a network function and not the protocol.
-pub struct Pair<F: NetworkFunction> {
-    network: Network<F>,
-    shards: u16,
-    epoch: u32,
-}
-
-impl<F: NetworkFunction> Pair<F> {
-    /// A pair that is ready for packets.
-    pub fn new(
-        shards: u16,
-        function: impl FnMut() -> F,
-        store: impl FnMut() -> Store<F::Record, F::Derived> + Clone + Send + 'static,
-    ) -> Self {
-        let network = Network::new(3, Settings::new(shards.into()), function, store);
-        let mut pair = Self { network, shards, epoch: 1 };
-        pair.publish(1);
-        pair
-    }
-
-    /// Sends a packet through, and returns all that left and by which side.
-    pub fn send(&mut self, side: Side, packet: &[u8]) -> Vec<(Side, Vec<u8>)> {
-        self.network.inject(self.holder(0), side, packet);
-        self.network.settle();
-        self.network.emitted.drain(..).map(|(_, side, packet)| (side, packet)).collect()
-    }
-
-    /// Has the owner run a transaction that no packet asked for.
-    pub fn transact(
-        &mut self,
-        shard: ShardId,
-        run: impl FnOnce(&mut F, &mut Transaction<'_, F::Record, F::Derived>),
-    ) {
-        self.network.round(self.holder(0), |engine, now, _| _ = engine.transact(now, shard, run));
-        self.network.settle();
-    }
-
-    /// The reports that have been released since the last call.
-    pub fn take_reports(&mut self) -> Vec<(ShardId, Vec<u8>)> {
-        std::mem::take(&mut self.network.reports)
-    }
-
-    /// Lets time pass in one step, and records expire.
-    pub fn advance(&mut self, duration: Duration) {
-        self.network.advance(duration);
-        self.network.finish_work();
-    }
-
-    /// The backup becomes the owner, and a node with no state becomes its backup and is filled.
-    pub fn take_over(&mut self) {
-        self.epoch += 1;
-        self.publish(self.epoch - 1);
-    }
-
-    /// The time on every engine.
-    pub fn now(&self) -> Time {
-        self.network.now
-    }
-
-    /// The present owner.
-    pub fn owner(&self) -> &Engine<F> {
-        &self.network.engines[self.holder(0)]
-    }
-
-    /// The same, for rehearsals.
-    pub fn owner_mut(&mut self) -> &mut Engine<F> {
-        let owner = self.holder(0);
-        &mut self.network.engines[owner]
-    }
-
-    /// The present backup.
-    pub fn backup(&self) -> &Engine<F> {
-        &self.network.engines[self.holder(1)]
-    }
-
-    fn holder(&self, place: usize) -> usize {
-        (self.epoch as usize + place) % 3
-    }
-
-    fn publish(&mut self, owner_since: u32) {
-        let entry = entry(self.epoch, &[(self.holder(0), owner_since), (self.holder(1), self.epoch)]);
-        for shard in (0..self.shards).map(ShardId) {
-            (0..3).for_each(|n| self.network.adopt(n, shard, &entry));
-        }
-        self.network.finish_work();
     }
 }

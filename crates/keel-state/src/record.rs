@@ -1,0 +1,60 @@
+//! What a shard's state is made of: records, and what follows from them.
+
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::{ShardId, ShardTime};
+
+/// What a record is found by. A function packs its fields into these bits as it likes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Key(pub u128);
+
+/// The unit of state: plain bytes of a fixed size, in whole 32-bit words and at most one cache line.
+pub trait Record: FromBytes + IntoBytes + Immutable + Copy + Send + 'static {
+    /// How many keys a record can be found by.
+    const INDEXES: usize;
+
+    /// The record's key in one index. No two records of a shard may share it.
+    fn key(&self, index: usize) -> Key;
+
+    /// True only if the two have the same keys and look the same to [`Derived`]. It spares the store all work on
+    /// those for a change of counters.
+    fn is_alike(&self, _other: &Self) -> bool {
+        false
+    }
+
+    /// When [`expire`](crate::NetworkFunction::expire) is due for this record.
+    fn deadline(&self) -> ShardTime;
+}
+
+/// State that follows from a shard's records, such as which ports are taken.
+///
+/// It is never sent anywhere. Every copy of a shard keeps its own, and only the state layer can change it, by
+/// showing it each change of a record. So it cannot disagree with the records, on any node, at any time.
+pub trait Derived<R>: Send + 'static {
+    /// Called while there are no records, to say which shard's will come.
+    fn assign(&mut self, _shard: ShardId) {}
+
+    /// A record was created, removed, or changed into one that is not [alike](Record::is_alike).
+    /// A new backup sees existing records in any order.
+    fn observe(&mut self, old: Option<&R>, new: Option<&R>);
+
+    /// Says that `observe` is about to be shown this change, so that it can prefetch what it will touch.
+    fn prepare(&self, _old: Option<&R>, _new: Option<&R>) {}
+
+    /// While true, records expire at their deadline exactly, without the usual grace.
+    fn short_of_room(&self) -> bool {
+        false
+    }
+
+    /// How many flows to report, given that the shard holds `records`.
+    fn flows(&self, records: usize) -> usize {
+        records
+    }
+
+    /// Faults in all memory. Called away from the packet path.
+    fn touch(&mut self) {}
+}
+
+impl<R> Derived<R> for () {
+    fn observe(&mut self, _: Option<&R>, _: Option<&R>) {}
+}
