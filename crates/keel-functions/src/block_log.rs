@@ -13,6 +13,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::flow::Class;
 use crate::mapping::find;
+use crate::plan::{LogPlan, Sinks};
 use crate::{DropReason, Flow, State};
 
 /// What [`assign`] inserts: the block, and the event.
@@ -47,39 +48,6 @@ pub struct BlockEvent {
     pub subscriber: Ipv4Addr,
     /// Its address and its first port.
     pub block: SocketAddrV4,
-}
-
-/// A set of the places that events go to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Sinks(u64);
-
-impl Sinks {
-    /// The disks of two nodes.
-    pub const DISK: Self = Self(1);
-    /// An IPFIX collector.
-    pub const COLLECTOR: Self = Self(2);
-
-    /// Whether it has any of `others`.
-    pub fn has(self, others: Self) -> bool {
-        self.0 & others.0 != 0
-    }
-}
-
-#[derive(Debug)]
-pub(crate) struct LogPlan {
-    sinks: Sinks,
-    /// Events in one shard.
-    backlog: usize,
-}
-
-impl LogPlan {
-    pub fn new(has_collector: bool, backlog: usize) -> Self {
-        Self { sinks: Sinks(Sinks::DISK.0 | if has_collector { Sinks::COLLECTOR.0 } else { 0 }), backlog }
-    }
-
-    pub fn backlog(&self) -> usize {
-        self.backlog
-    }
 }
 
 impl BlockEvent {

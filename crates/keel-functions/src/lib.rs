@@ -28,7 +28,7 @@ mod reassembly;
 mod settings;
 mod tcp;
 
-pub use block_log::{BlockEvent, Happening, RENEWAL, Sinks};
+pub use block_log::{BlockEvent, Happening, RENEWAL};
 pub use drop_reason::DropReason;
 pub use firewall::{Action, Direction, Rule};
 pub use flow::Flow;
@@ -37,7 +37,7 @@ pub use middlebox::explain::{Explanation, FilteringVerdict, FirewallVerdict, Mat
 pub use middlebox::{Middlebox, Parsed};
 pub use note::Note;
 pub use occupancy::{Occupancy, Usage};
-pub use plan::{Plan, SettingsError};
+pub use plan::{Plan, SettingsError, Sinks};
 pub use policy::Policy;
 pub use ranges::{AddressRange, PortRange};
 pub use settings::{

@@ -3,15 +3,11 @@
 //! Which shard a subscriber belongs to follows from the pool that the cluster was founded with, and must never change.
 //! So that pool stays, and the policy lists what has been added to it and what is no longer used.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::net::Ipv4Addr;
-
 use ipnet::Ipv4Net;
 use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::{AddressRange, Bypass, FirewallSettings, Plan, Settings, SettingsError, Timeouts};
+use crate::{AddressRange, Bypass, FirewallSettings, Settings, Timeouts};
 
 /// One version of those settings, for the whole cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,30 +15,30 @@ use crate::{AddressRange, Bypass, FirewallSettings, Plan, Settings, SettingsErro
 pub struct Policy {
     /// Zero for what a node has from its own file.
     pub version: u64,
-    subscribers: Subscribers,
-    timeouts: Timeouts,
-    nat: Nat,
-    firewall: FirewallSettings,
+    pub(crate) subscribers: Subscribers,
+    pub(crate) timeouts: Timeouts,
+    pub(crate) nat: Nat,
+    pub(crate) firewall: FirewallSettings,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Subscribers {
+pub(crate) struct Subscribers {
     prefixes: Vec<Ipv4Net>,
     flow_limit: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Nat {
-    block_limit: Option<usize>,
-    resting_limit: Option<usize>,
-    bypass: Vec<Bypass>,
-    founding_pool: Vec<AddressRange>,
+pub(crate) struct Nat {
+    pub block_limit: Option<usize>,
+    pub resting_limit: Option<usize>,
+    pub bypass: Vec<Bypass>,
+    pub founding_pool: Vec<AddressRange>,
     /// Nothing is ever taken out of this, since flows and the log of blocks may still name it.
-    added: Vec<(AddressRange, ShardId)>,
+    pub added: Vec<(AddressRange, ShardId)>,
     /// Of either kind. No subscriber is put on these.
-    retired: Vec<AddressRange>,
+    pub retired: Vec<AddressRange>,
 }
 
 impl Policy {
@@ -75,62 +71,4 @@ impl Policy {
         (settings.nat.bypass, settings.nat.pool) = (nat.bypass, nat.founding_pool);
         Settings { timeouts, firewall, ..settings }
     }
-
-    pub(crate) fn added(&self) -> &[(AddressRange, ShardId)] {
-        &self.nat.added
-    }
-
-    pub(crate) fn retired(&self) -> &[AddressRange] {
-        &self.nat.retired
-    }
-
-    /// The policies that lead from the `running` plan to what a file's plan has. Each must have reached every node before the
-    /// next is stored: a node that does not know of an address yet would drop the packets for it.
-    pub fn steps(running: &Plan, wanted: &Plan) -> Result<Vec<Self>, SettingsError> {
-        let (old, mut steps) = (running.policy(), Vec::new());
-        let Nat { founding_pool, mut added, retired, .. } = old.nat.clone();
-        let known = founding_pool
-            .iter()
-            .chain(added.iter().map(|(range, _)| range))
-            .flat_map(AddressRange::addresses);
-        let (mut kept, mut unwanted): (Vec<_>, Vec<_>) =
-            known.partition(|&address| wanted.is_in_pool(address));
-        let offered = wanted.policy().nat.founding_pool.iter().flat_map(AddressRange::addresses);
-        let mut new: Vec<_> = offered.filter(|&address| !running.is_in_pool(address)).collect();
-        [&mut kept, &mut unwanted, &mut new].into_iter().for_each(|addresses| addresses.sort_unstable());
-        if !new.is_empty() {
-            added.extend(share_out(running, &kept, &new));
-            let retired = [retired, AddressRange::runs(&new)].concat();
-            let nat = Nat { added: added.clone(), retired, ..old.nat.clone() };
-            steps.push(Self { version: old.version + 1, nat, ..old.clone() });
-        }
-        let last = wanted.policy().clone();
-        let nat = Nat { founding_pool, added, retired: AddressRange::runs(&unwanted), ..last.nat };
-        steps.push(Self { version: old.version + 1 + steps.len() as u64, nat, ..last });
-        steps.iter().try_for_each(|step| running.with_policy(step).map(drop))?;
-        Ok(steps)
-    }
-}
-
-/// Gives each new address to the shard that has the fewest for its subscribers.
-fn share_out(plan: &Plan, kept: &[Ipv4Addr], mut new: &[Ipv4Addr]) -> Vec<(AddressRange, ShardId)> {
-    let shards = (0..plan.sharding.shards() as u16).map(ShardId);
-    let (mut has, mut gets) = (vec![0u64; shards.len()], vec![0; shards.len()]);
-    kept.iter()
-        .filter_map(|&address| plan.shard_of_external(address))
-        .for_each(|shard| has[shard.index()] += 1);
-    let plenty = |shard: ShardId, addresses: u64| {
-        Reverse(((addresses << 16) / plan.sharding.addresses_of(shard).count() as u64, shard))
-    };
-    let mut neediest: BinaryHeap<_> = shards.clone().map(|shard| plenty(shard, has[shard.index()])).collect();
-    for _ in new {
-        let Reverse((_, shard)) = neediest.pop().expect("there is a shard");
-        gets[shard.index()] += 1;
-        neediest.push(plenty(shard, has[shard.index()] + gets[shard.index()] as u64));
-    }
-    let share = |shard: ShardId| {
-        let its_own = new.split_off(..gets[shard.index()]).expect("the shares add up");
-        AddressRange::runs(its_own).into_iter().map(move |range| (range, shard))
-    };
-    shards.flat_map(share).collect()
 }

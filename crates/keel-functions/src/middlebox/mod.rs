@@ -16,12 +16,12 @@ use keel_packet::{Headers, Protocol, Refusal, Rewrite, Transport, ipv4};
 use keel_state::{Classified, Fate, Key, NetworkFunction, ShardId, Side, Slot, Tally};
 use zerocopy::FromZeros;
 
-use crate::block_log::{self, BlockEvent, Sinks};
+use crate::block_log::{self, BlockEvent};
 use crate::nat::{self, PortChooser};
 use crate::pacer::Pacer;
 use crate::reassembly::Reassembly;
 use crate::tcp::Verdict;
-use crate::{DropReason, Flow, Note, Occupancy, Plan, State, flow};
+use crate::{DropReason, Flow, Note, Occupancy, Plan, Sinks, State, flow};
 
 /// One worker's NAT and firewall, either of which the [`Plan`] may leave out.
 pub struct Middlebox {

@@ -21,7 +21,7 @@ pub struct Usage {
 impl Occupancy {
     /// Looks at each of the shard's addresses once.
     pub fn usage(&self, plan: &Plan, shard: ShardId) -> Usage {
-        let backlog = self.plan.log.as_ref().map_or(0.0, |log| self.backlog as f64 / log.backlog() as f64);
+        let backlog = self.plan.log.as_ref().map_or(0.0, |log| self.backlog as f64 / log.backlog as f64);
         let mut usage = Usage { backlog, ..Usage::default() };
         let free = self.ports.free_blocks();
         for (address, _) in plan.nat.iter().flat_map(|nat| self.places_in_use(nat, shard)) {

@@ -2,9 +2,12 @@
 
 mod addresses;
 mod check;
+mod log;
 mod nat;
+mod path;
 mod prefixes;
 mod sharding;
+mod steps;
 
 use std::collections::BTreeMap;
 use std::hint::select_unpredictable;
@@ -17,23 +20,16 @@ use keel_state::{MAX_RECORDS, ShardId, Side};
 use self::addresses::Addresses;
 pub use self::check::SettingsError;
 use self::check::error;
+pub(crate) use self::log::LogPlan;
+pub use self::log::Sinks;
 pub(crate) use self::nat::NatPlan;
+use self::path::Path;
 use self::sharding::Sharding;
-use crate::block_log::LogPlan;
 use crate::firewall::Firewall;
-use crate::{
-    AddressRange, DropReason, FirewallSettings, Flow, LogSettings, PathSettings, Policy, Settings, Timeouts,
-    flow,
-};
+use crate::{AddressRange, DropReason, FirewallSettings, Flow, Policy, Settings, Timeouts, flow};
 
 /// The resolution of a shard's time.
 const SHORTEST_TIMEOUT_S: f64 = 0.001;
-/// Every host takes this much (RFC 791), and Keel's own errors may be as long.
-const LEAST_MTU: usize = 576;
-/// The IP and TCP headers, which a segment size leaves out (RFC 6691).
-const TCP_OVERHEAD: usize = 40;
-/// For a node that has no address to call its own (RFC 7600, section 4.8).
-const DUMMY_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 8);
 
 /// What the network functions are to do. All workers share one, and a change of policy makes a new one.
 #[derive(Debug)]
@@ -51,14 +47,6 @@ pub struct Plan {
     pass_protocols: Vec<u8>,
     /// What it was made from.
     source: Box<(Settings, Policy)>,
-}
-
-#[derive(Debug)]
-pub(crate) struct Path {
-    pub mtu: usize,
-    pub mss: u16,
-    /// `None` if Keel makes no errors.
-    pub icmp_source: Option<Ipv4Addr>,
 }
 
 #[derive(Debug)]
@@ -99,8 +87,8 @@ impl Plan {
         let nat = nat.enabled.then(|| NatPlan::new(nat, &policy, &prefixes, shards)).transpose()?;
         let sharding = Sharding::new(shards, nat.as_ref().map_or(shards.into(), |nat| nat.pool.len()));
         nat.iter().try_for_each(|nat| nat.check_shares(&sharding))?;
-        let log = check_log(&log, nat.is_some(), shards)?;
-        let backlog = log.as_ref().map_or(0, LogPlan::backlog);
+        let log = LogPlan::new(&log, nat.is_some(), shards)?;
+        let backlog = log.as_ref().map_or(0, |log| log.backlog);
         Ok(Self {
             subscribers: prefixes,
             max_subscribers: check::count("subscribers.max", subscribers.max, u32::MAX as usize)?,
@@ -119,7 +107,7 @@ impl Plan {
 
     /// The capacity of each shard's store.
     pub fn records_per_shard(&self) -> usize {
-        self.max_flows.div_ceil(self.sharding.shards()) + self.log.as_ref().map_or(0, LogPlan::backlog)
+        self.max_flows.div_ceil(self.sharding.shards()) + self.log.as_ref().map_or(0, |log| log.backlog)
     }
 
     /// The longest packet that is forwarded whole.
@@ -158,7 +146,7 @@ impl Plan {
                 (
                     "log.backlog",
                     self.log.as_ref().map_or("unused, for want of a `log.directory`".to_owned(), |log| {
-                        format!("{} for each shard", log.backlog())
+                        format!("{} for each shard", log.backlog)
                     }),
                 ),
             ]);
@@ -290,29 +278,6 @@ impl Plan {
     }
 }
 
-impl Path {
-    fn new(
-        &PathSettings { mtu, clamp_mss, icmp_errors, icmp_source }: &PathSettings,
-    ) -> Result<Self, SettingsError> {
-        let mtu = mtu.unwrap_or(PathSettings::USUAL_MTU);
-        if !(LEAST_MTU..=u16::MAX.into()).contains(&mtu) {
-            return Err(error(
-                "path.mtu",
-                format!("is {mtu}"),
-                format!("choose from {LEAST_MTU} to {}", u16::MAX),
-            ));
-        }
-        if let Some(source) = icmp_source.filter(|&source| !ipv4::is_unicast(source)) {
-            return Err(error("path.icmp_source", format!("is {source}"), "use the address of one host"));
-        }
-        Ok(Self {
-            mtu,
-            mss: if clamp_mss { (mtu - TCP_OVERHEAD) as u16 } else { u16::MAX },
-            icmp_source: icmp_errors.then_some(icmp_source.unwrap_or(DUMMY_ADDRESS)),
-        })
-    }
-}
-
 impl IdleTimeouts {
     fn new(settings: &Timeouts) -> Result<Self, SettingsError> {
         let check = |setting, value| check::seconds(setting, value, SHORTEST_TIMEOUT_S);
@@ -323,25 +288,6 @@ impl IdleTimeouts {
             icmp: check("timeouts.icmp_s", settings.icmp_s)?,
         })
     }
-}
-
-fn check_log(log: &LogSettings, has_nat: bool, shards: u16) -> Result<Option<LogPlan>, SettingsError> {
-    let has_port =
-        |collector: &str| collector.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-    match (&log.directory, &log.collector) {
-        (None, None) => return Ok(None),
-        (None, _) => return Err(error("log.collector", "is set without `log.directory`", "set that too")),
-        _ if !has_nat => {
-            return Err(error("log.directory", "is set, but only a NAT has blocks of ports", "remove it"));
-        }
-        (_, Some(collector)) if !has_port(collector) => {
-            return Err(error("log.collector", format!("is {collector:?}"), "write it as \"HOST:PORT\""));
-        }
-        _ => {}
-    }
-    log.keep_days.map(|days| check::count("log.keep_days", days as usize, usize::MAX)).transpose()?;
-    let backlog = check::count("log.backlog", log.backlog, MAX_RECORDS / 2 * usize::from(shards))?;
-    Ok(Some(LogPlan::new(log.collector.is_some(), backlog.div_ceil(shards.into()))))
 }
 
 fn check_max_flows(max: usize, backlog: usize, shards: u16) -> Result<usize, SettingsError> {

@@ -49,7 +49,7 @@ impl NatPlan {
         let pool = check::addresses("nat.pool", settings.pool)?;
         let clash =
             |ours| subscribers.ranges().find(|theirs| theirs.overlaps(ours)).map(|theirs| (ours, theirs));
-        let mut added = policy.added().to_vec();
+        let mut added = policy.nat.added.clone();
         added.sort_unstable();
         let all = check::addresses(
             "nat.pool",
@@ -85,7 +85,7 @@ impl NatPlan {
             pool,
             added,
             added_to,
-            retired: match policy.retired() {
+            retired: match &policy.nat.retired[..] {
                 [] => Addresses::default(),
                 retired => check::addresses("nat.pool", retired.to_vec())?,
             },

@@ -1,0 +1,58 @@
+//! The plan for the log of port blocks: where its events go, and how many may wait.
+
+use keel_state::MAX_RECORDS;
+
+use super::check::{self, SettingsError, error};
+use crate::LogSettings;
+
+/// A set of the places that events go to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sinks(pub(crate) u64);
+
+impl Sinks {
+    /// The disks of two nodes.
+    pub const DISK: Self = Self(1);
+    /// An IPFIX collector.
+    pub const COLLECTOR: Self = Self(2);
+
+    /// Whether it has any of `others`.
+    pub fn has(self, others: Self) -> bool {
+        self.0 & others.0 != 0
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct LogPlan {
+    pub sinks: Sinks,
+    /// Events in one shard.
+    pub backlog: usize,
+}
+
+impl LogPlan {
+    /// `None` if there is to be no log.
+    pub(super) fn new(log: &LogSettings, has_nat: bool, shards: u16) -> Result<Option<Self>, SettingsError> {
+        let has_port =
+            |collector: &str| collector.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        match (&log.directory, &log.collector) {
+            (None, None) => return Ok(None),
+            (None, _) => {
+                return Err(error("log.collector", "is set without `log.directory`", "set that too"));
+            }
+            _ if !has_nat => {
+                return Err(error(
+                    "log.directory",
+                    "is set, but only a NAT has blocks of ports",
+                    "remove it",
+                ));
+            }
+            (_, Some(collector)) if !has_port(collector) => {
+                return Err(error("log.collector", format!("is {collector:?}"), "write it as \"HOST:PORT\""));
+            }
+            _ => {}
+        }
+        log.keep_days.map(|days| check::count("log.keep_days", days as usize, usize::MAX)).transpose()?;
+        let backlog = check::count("log.backlog", log.backlog, MAX_RECORDS / 2 * usize::from(shards))?;
+        let sinks = Sinks(Sinks::DISK.0 | if log.collector.is_some() { Sinks::COLLECTOR.0 } else { 0 });
+        Ok(Some(Self { sinks, backlog: backlog.div_ceil(shards.into()) }))
+    }
+}
