@@ -4,6 +4,7 @@ mod clock;
 mod outbox;
 mod sorter;
 mod steering;
+mod sys;
 mod thread;
 mod udp;
 mod wait;

@@ -1,10 +1,10 @@
 //! Has the kernel choose, by a datagram's contents, among sockets that share a port.
-#![allow(unsafe_code)]
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 
 use crate::Socket;
+use crate::sys::set;
 
 /// One instruction of a classic BPF program. Offsets count from the start of the UDP payload, or in a tap's
 /// filter from the start of the frame.
@@ -56,15 +56,5 @@ pub(crate) fn attach(socket: BorrowedFd<'_>, option: libc::c_int, program: &[Ins
     };
     let mut filter: Vec<_> = program.iter().map(encode).collect();
     let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
-    // SAFETY: `program` points at `len` instructions, which the kernel copies before the call returns.
-    let result = unsafe {
-        libc::setsockopt(
-            socket.as_raw_fd(),
-            libc::SOL_SOCKET,
-            option,
-            (&raw const program).cast(),
-            size_of_val(&program) as libc::socklen_t,
-        )
-    };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    set(&socket, libc::SOL_SOCKET, option, &program)
 }

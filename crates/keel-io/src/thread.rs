@@ -6,6 +6,8 @@ use std::io;
 use nix::sched::{CpuSet, sched_setaffinity};
 use nix::unistd::Pid;
 
+use crate::sys::checked;
+
 /// Keeps the calling thread on one CPU.
 pub fn pin(cpu: usize) -> io::Result<()> {
     let mut cpus = CpuSet::new();
@@ -17,7 +19,6 @@ pub fn pin(cpu: usize) -> io::Result<()> {
 pub fn hurry() -> io::Result<()> {
     let priority = libc::sched_param { sched_priority: 10 };
     // SAFETY: the call only reads `priority`, which outlives it.
-    let result =
-        unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, &priority) };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    checked(unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, &priority) })
+        .map(drop)
 }

@@ -12,6 +12,8 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, Type};
 
+use crate::sys::checked;
+
 /// The most that one UDP send may carry.
 pub const MAX_TRAIN_BYTES: usize = 65_507;
 /// The most datagrams in a train. Before Linux 6.9 it was half as many.
@@ -129,8 +131,7 @@ impl Socket {
                 ((&raw mut control).cast(), size_of_val(&control));
         }
         // SAFETY: every pointer in `message` is to memory that outlives the call, which only reads it.
-        let sent = unsafe { libc::sendmsg(self.socket.as_raw_fd(), &message, 0) };
-        if sent < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+        checked(unsafe { libc::sendmsg(self.socket.as_raw_fd(), &message, 0) }).map(drop)
     }
 
     /// Replaces what `inbox` holds with the trains that are waiting, and returns whether more may be.

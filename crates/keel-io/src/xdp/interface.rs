@@ -8,7 +8,7 @@ use std::os::fd::AsRawFd;
 
 use socket2::{Domain, Socket, Type};
 
-use super::checked;
+use crate::sys::checked;
 
 const ETHTOOL_GCHANNELS: u32 = 0x3c;
 

@@ -5,7 +5,8 @@ use std::io;
 use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 
-use super::{Interface, Receiver, checked};
+use super::{Interface, Receiver};
+use crate::sys::checked;
 
 // From linux/bpf.h.
 const MAP_CREATE: u32 = 0;

@@ -13,7 +13,8 @@ use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, Socket, Type};
 
 use super::ring::{Mapping, Ring};
-use super::{Interface, Mode, checked, set};
+use super::{Interface, Mode};
+use crate::sys::{checked, set};
 
 /// A frame must fit in one page, after the kernel's 256 bytes of headroom and with its link headers.
 pub const MAX_MTU: usize = 4096 - BUFFER_OVERHEAD;

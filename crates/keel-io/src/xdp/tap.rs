@@ -7,9 +7,10 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use socket2::{Domain, Socket, Type};
 
-use super::{Interface, Station, checked, set};
+use super::{Interface, Station};
 use crate::Instruction;
 use crate::steering::attach;
+use crate::sys::{checked, set};
 
 /// Hears some of the frames that an interface gives to the kernel, and sends frames of its own.
 pub struct Tap(Socket);
