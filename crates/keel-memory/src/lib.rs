@@ -34,18 +34,13 @@ impl<T: FromZeros + Copy> Flat<T> {
 
     /// The same, followed by `reserve` elements that take memory only as they are used.
     pub fn with_reserve(len: usize, reserve: usize) -> Self {
-        let mut flat = Self::sparse(len + reserve);
+        let mut flat = Self::advised(len + reserve, libc::MADV_NOHUGEPAGE);
         flat.expected = len;
         if Self::layout(flat.len).size() >= MAPPED_FROM {
             // SAFETY: advice on the first part of this array's own mapping.
             unsafe { libc::madvise(flat.start.as_ptr().cast(), len * size_of::<T>(), libc::MADV_HUGEPAGE) };
         }
         flat
-    }
-
-    /// The same on small pages, for an array of which little will be used.
-    pub fn sparse(len: usize) -> Self {
-        Self::advised(len, libc::MADV_NOHUGEPAGE)
     }
 
     fn advised(len: usize, advice: libc::c_int) -> Self {
@@ -95,10 +90,10 @@ impl<T: FromZeros + Copy> Drop for Flat<T> {
     fn drop(&mut self) {
         let layout = Self::layout(self.len);
         if layout.size() < MAPPED_FROM {
-            // SAFETY: `zeroed` took this block from the heap with the same layout.
+            // SAFETY: `advised` took this block from the heap with the same layout.
             unsafe { dealloc(self.start.as_ptr().cast(), layout) };
         } else {
-            // SAFETY: `zeroed` mapped exactly this range, and no borrow of it outlives `self`.
+            // SAFETY: `advised` mapped exactly this range, and no borrow of it outlives `self`.
             unsafe { libc::munmap(self.start.as_ptr().cast(), layout.size()) };
         }
     }
