@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use etcd_client::{Client, EventType, WatchOptions};
 
+use crate::client::{in_time, read};
 use crate::layout::Layout;
-use crate::{Contents, Error, Etcd, in_time, read};
+use crate::{Contents, Error, Etcd};
 
 /// How often a quiet watch is checked. A member that is cut off says nothing, and neither does a healthy one.
 const CHECK: Duration = Duration::from_secs(1);

@@ -1,0 +1,60 @@
+//! Why a request failed, in words for an operator.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use keel_seal::FORMAT;
+
+/// How long one request may take.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Why etcd gave no usable answer.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// No member answered in time.
+    #[error("no answer within {PATIENCE:?}")]
+    Silent,
+    /// The connection or the request failed.
+    #[error("{0}")]
+    Refused(String),
+    /// A key holds something that Keel did not write.
+    #[error("the value of {key} cannot be read ({reason})")]
+    Corrupt {
+        /// The key.
+        key: String,
+        /// What is wrong with its value.
+        reason: String,
+    },
+    /// The cluster was created by a version of Keel whose messages differ.
+    #[error(
+        "the cluster speaks format {0} and this program speaks {FORMAT}; use the same version of Keel as its nodes"
+    )]
+    Format(u8),
+    /// One of the files for TLS is of no use.
+    #[error("{} should hold {wanted} in PEM, but: {reason}", file.display())]
+    File {
+        /// The file.
+        file: PathBuf,
+        /// What it is for.
+        wanted: &'static str,
+        /// What is wrong with it.
+        reason: String,
+    },
+}
+
+impl From<etcd_client::Error> for Error {
+    fn from(error: etcd_client::Error) -> Self {
+        use std::error::Error as _;
+        let (what, cause) = match &error {
+            etcd_client::Error::GRpcStatus(status) => (status.message().to_owned(), status.source()),
+            etcd_client::Error::TransportError(error) => (error.to_string(), error.source()),
+            other => (other.to_string(), None),
+        };
+        // Only the innermost says what was wrong with a certificate.
+        let root = std::iter::successors(cause, |&cause| cause.source()).last().map(ToString::to_string);
+        Self::Refused(match root {
+            Some(root) if !what.contains(&root) => format!("{what}: {root}"),
+            _ => what,
+        })
+    }
+}
