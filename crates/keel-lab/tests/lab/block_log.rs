@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use anyhow::{Result, ensure};
 use jiff::Timestamp;
 use keel_lab::Spec;
 use keel_lab::addresses::{SUBSCRIBERS, Side, host};
-use keel_lab::system::wait;
+use keel_lab::cluster::node_name;
+use keel_lab::system::{command, run, wait};
 use serde_json::Value;
 
 use crate::support::collector::{BlockRecord, COLLECTOR, Collector};
@@ -98,6 +99,27 @@ fn a_full_backlog_refuses_only_new_blocks_until_the_collector_is_back() -> Resul
         expect_attributed(&lab, &records, &Sighting { time, external, subscriber: *inside.ip() })?;
     }
     Ok(())
+}
+
+#[test]
+fn events_are_written_once_while_no_other_disk_works() -> Result<()> {
+    let lab = TestLab::of(&Spec { pool: "198.18.0.0/32".parse()?, ..spec(3, &["log.directory=blocks"])? })?;
+    wait_for_empty_backlog(&lab)?;
+    let owner = owner_of_first_shard(&lab)?;
+    let folder = |node| lab.cluster().site().path("blocks").join(node_name(node));
+    let others = || (0..3).filter(|&node| node != owner).map(folder);
+    others().try_for_each(|path| fs::remove_dir_all(&path).and_then(|()| fs::write(path, "not a folder")))?;
+
+    UdpFlow::open(&lab, subscriber(1, 5000), server(1, 53))?;
+    lab.expect_warning("new blocks are refused")?;
+    // An event is first reported again after 8 s.
+    wait::sleep(Duration::from_secs(10))?;
+    let lines = run(command("grep").args(["-rhF", r#""100.64.0.1""#]).arg(folder(owner)))?;
+    assert_eq!(lines.lines().count(), 1, "{lines}");
+
+    others().try_for_each(fs::remove_file)?;
+    wait_for_empty_backlog(&lab)?;
+    lab.expect_no_warning()
 }
 
 fn logging_lab(pool: &str, settings: &[&str]) -> Result<TestLab> {

@@ -1,5 +1,6 @@
 //! Puts events on this node's disk and on one other's, so that the log can be read whichever node is lost.
 
+use std::collections::BTreeSet;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
@@ -32,11 +33,18 @@ pub(super) fn run(
         .build()
         .expect("it needs only descriptors");
     let (mut second, mut tidy_at) = (Second { config, me, connection: None }, Instant::now());
+    // Events are reported until both disks have them. Written here each time, they would fill this disk while no
+    // other works. There are no more of them than the shards' backlogs hold.
+    let mut only_here = BTreeSet::new();
     loop {
         for entries in gather(queue).chunks(AT_ONCE) {
-            let stored = files.append(entries).and_then(|()| runtime.block_on(second.store(entries, host)));
+            let new: Vec<_> = entries.iter().filter(|entry| !only_here.contains(*entry)).copied().collect();
+            let stored = files.append(&new).and_then(|()| {
+                runtime.block_on(second.store(entries, host)).inspect_err(|_| only_here.extend(new))
+            });
             troubles.note("two disks", &stored);
             if stored.is_ok() {
+                only_here.clear();
                 host.confirm(entries.to_vec(), Sinks::DISK);
             }
         }
