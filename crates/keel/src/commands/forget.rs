@@ -19,11 +19,12 @@ impl Forget {
     pub fn run(&self, config: &Config) -> Result<()> {
         let name = &self.node;
         block_on(async {
+            // Read first, so that the write below fails if the node starts after it was found silent.
+            let etcd = config.etcd().await?;
+            let registrations = etcd.read().await.with_context(|| config.etcd_unreachable())?.registrations;
             let summary = Client::find(config).await?.summary().await;
             ensure!(!summary.node(name)?.answered(), "{name} is running; stop it first");
 
-            let etcd = config.etcd().await?;
-            let registrations = etcd.read().await.with_context(|| config.etcd_unreachable())?.registrations;
             let old = registrations.iter().find(|node| node.name == *name);
             let gone = Registration {
                 gone: true,
