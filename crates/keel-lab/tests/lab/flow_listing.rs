@@ -85,3 +85,17 @@ fn counters_follow_the_packets_and_survive_a_takeover() -> Result<()> {
     assert_eq!(counters()?, (packets, bytes));
     Ok(())
 }
+
+#[test]
+fn a_file_with_too_few_shards_does_not_hide_flows() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    // No node is at this port, so the command has only etcd and the file to go by.
+    let file = lab.changed_config(0, &["cluster.shards=2", "node.port=7500"], "few.toml")?;
+    let file = file.display().to_string();
+    for host in 1..10 {
+        let inside = UdpFlow::open(&lab, subscriber(host, 5000), server(host, 53))?.inside;
+        let listing = lab.keel(&["flows", "--config", &file, "--subscriber", &inside.ip().to_string()])?;
+        assert!(listing.contains(&inside.to_string()), "{listing}");
+    }
+    Ok(())
+}

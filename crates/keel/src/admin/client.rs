@@ -32,6 +32,8 @@ const SEARCH_PATIENCE: Duration = Duration::from_secs(30);
 
 /// For one shard of a listing, which may be handed over while it is listed.
 const OWNERS_TRIED: usize = 4;
+/// For all the takeovers of one failure. A listing does not wait, since it is of use with some shards missing.
+const TAKEOVER_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A flow, as its owner has it.
 #[derive(Clone, Copy)]
@@ -71,7 +73,8 @@ impl Client {
             let keys: Vec<_> =
                 running.iter().flat_map(|node| &node.keys).chain([&charter.key_fingerprint]).collect();
             ensure!(config.key.shared_with(&keys).is_some(), config.wrong_key());
-            Ok((config.cluster.shards.into(), running))
+            let shards = charter.settings.get("cluster.shards").and_then(|shards| shards.parse().ok());
+            Ok((shards.context("etcd does not say how many shards the cluster has")?, running))
         };
         let from_node = async {
             let view = timeout(PATIENCE, status(config.address(), config.key.clone())).await??.view;
@@ -143,6 +146,11 @@ impl Client {
 
     /// The plan of `config` with the cluster's policy, from the first node to answer. The file's own may have been edited.
     pub async fn plan(&self, config: &Config) -> Result<Arc<Plan>> {
+        let (ours, theirs) = (usize::from(config.cluster.shards), self.shards);
+        ensure!(
+            ours == theirs,
+            "`cluster.shards` is {ours} here, but the cluster has {theirs}; use that value"
+        );
         let ask =
             |node: &Registration| timeout(PATIENCE, ask(node.address, self.key.clone(), Request::Policy));
         let mut asking: JoinSet<_> = self.members.iter().map(ask).collect();
@@ -163,7 +171,7 @@ impl Client {
         visit: impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
     ) -> Vec<ShardId> {
         let request = |shard, from| Request::Flows { shard, from, filter: filter.clone(), kill: false };
-        self.walk(shards, request, visit).await
+        self.walk(shards, Duration::ZERO, request, visit).await
     }
 
     /// The same, but ends the flows.
@@ -174,12 +182,14 @@ impl Client {
         visit: impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
     ) -> Vec<ShardId> {
         let request = |shard, from| Request::Flows { shard, from, filter: filter.clone(), kill: true };
-        self.walk(shards, request, visit).await
+        self.walk(shards, TAKEOVER_PATIENCE, request, visit).await
     }
 
+    /// `patience` is how long it may wait, in all, for shards that have no owner in reach.
     async fn walk(
         &self,
         shards: impl Fn(ShardId) -> bool,
+        mut patience: Duration,
         request: impl Fn(ShardId, Slot) -> Request,
         mut visit: impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
     ) -> Vec<ShardId> {
@@ -188,15 +198,19 @@ impl Client {
         for shard in (0..self.shards as u16).map(ShardId).filter(|&shard| shards(shard)) {
             // Every copy has a flow in the same slot, so a new owner can go on where the old one stopped.
             let (mut listed, mut next) = (None, Some(Slot(0)));
-            for _ in 0..OWNERS_TRIED {
+            for tries in 1.. {
                 let owner = summary.map[shard.index()].owner.as_deref();
-                let Some(owner) = owner.and_then(|name| self.answering(&summary, name)) else { break };
-                listed = self.list(owner, shard, &mut next, &request, &mut visit).await.ok();
-                if listed.is_some() {
+                let owner = owner.and_then(|name| self.answering(&summary, name));
+                if let Some(owner) = owner {
+                    listed = self.list(owner, shard, &mut next, &request, &mut visit).await.ok();
+                }
+                if listed.is_some() || patience.is_zero() && (owner.is_none() || tries > OWNERS_TRIED) {
                     break;
                 }
+                let began = Instant::now();
                 sleep(ROUND).await;
                 summary = self.summary().await;
+                patience = patience.saturating_sub(began.elapsed());
             }
             match listed {
                 Some(ControlFlow::Break(())) => break,

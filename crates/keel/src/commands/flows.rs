@@ -123,7 +123,9 @@ impl Flows {
         let mut out = BufWriter::new(io::stdout().lock());
         let missing = block_on(async {
             let client = Client::find(config).await?;
-            let plan = client.plan(config).await.unwrap_or_else(|_| config.plan.clone());
+            // The plan only saves asking every shard.
+            let shards = client.plan(config).await.ok().map(|plan| choice.shards(&plan));
+            let shards = |shard| shards.is_none_or(|wanted| wanted(shard));
             write_opening(&mut out, json)?;
             let (mut listed, mut written) = (0, Ok(()));
             let visit = |found: FoundFlow<'_>| {
@@ -138,7 +140,7 @@ impl Flows {
                 listed += 1;
                 ControlFlow::Continue(())
             };
-            let missing = client.flows(choice.shards(&plan), &choice.filter(resting), visit).await;
+            let missing = client.flows(shards, &choice.filter(resting), visit).await;
             Ok(written.map(|()| missing)?)
         })?;
         let numbers = missing.iter().map(ShardId::to_string).collect::<Vec<_>>().join(", ");
