@@ -24,6 +24,21 @@ fn a_wiped_etcd_is_refused_and_mended_with_no_flow_lost() -> Result<()> {
     take_back(Cluster::wipe_etcd)
 }
 
+#[test]
+fn a_snapshot_that_lacks_only_the_policy_is_noticed() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    lab.wait_until_settled()?;
+    lab.cluster().snapshot_etcd()?;
+    let file = lab.changed_config(0, &["timeouts.udp_s=400"], "new.toml")?;
+    lab.keel(&["apply", "--yes", &file.display().to_string()])?;
+    lab.expect_no_warning()?;
+    lab.cluster().restore_etcd()?;
+    lab.expect_warning("run `keel restore-map`")?;
+    lab.expect_logged(0, "older policy")?;
+    assert!(lab.keel(&["restore-map"])?.contains("Writing back the policy"));
+    lab.expect_no_warning()
+}
+
 /// A command asks etcd and its own node at once. Here the empty etcd is made to answer first.
 #[test]
 fn status_waits_for_a_slow_node_when_etcd_is_wiped() -> Result<()> {

@@ -6,7 +6,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use keel_lab::addresses::Side;
-use keel_lab::cluster::{Setting, Wire, xdp_port};
+use keel_lab::cluster::{Wire, xdp_port};
 use keel_lab::system::{Namespace, command, wait};
 use keel_lab::{Cluster, Spec};
 use nix::sys::signal::{Signal, kill};
@@ -14,7 +14,6 @@ use nix::sys::socket::setsockopt;
 use nix::sys::socket::sockopt::UdpGsoSegment;
 use nix::unistd::Pid;
 use serde_json::Value;
-use toml::Table;
 
 use crate::node_faults::{Step, strike_each_node_of};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
@@ -247,10 +246,7 @@ fn a_mistake_is_named() -> Result<()> {
     let lab = up(&[])?;
     let (cluster, node) = (lab.cluster(), lab.cluster().node_namespace(0));
     let expect_refusal = |wrapper: &[&str], setting: &str, words: &str| {
-        let mut config: Table = fs::read_to_string(cluster.config_file(0))?.parse()?;
-        setting.parse::<Setting>()?.apply(&mut config)?;
-        let file = cluster.site().path("spoiled.toml");
-        fs::write(&file, config.to_string())?;
+        let file = lab.changed_config(0, &[setting], "spoiled.toml")?;
         let mut keel = command("timeout");
         keel.arg("60").args(wrapper).arg(spec(3, &[])?.keel).args(["node", "--config"]).arg(file);
         let error = format!("{:#}", node.run(&mut keel).err().context("the node started")?);

@@ -37,7 +37,8 @@ impl RestoreMap {
                     break;
                 }
                 let (entries, registrations) = (repairs.entries.len(), repairs.registrations.len());
-                println!("Writing back {entries} entries and {registrations} registrations.");
+                let policy = if repairs.policy.is_some() { "the policy, " } else { "" };
+                println!("Writing back {policy}{entries} entries and {registrations} registrations.");
                 // A swap that another writer beats shows in the next reading.
                 write(&etcd, repairs).await.with_context(|| config.etcd_unreachable())?;
             }

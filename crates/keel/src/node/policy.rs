@@ -1,6 +1,7 @@
 //! Takes up what `keel apply` stores.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
 
 use keel_functions::Plan;
 use tracing::{error, info};
@@ -11,33 +12,65 @@ use crate::config::policy;
 
 /// The newest plan that this node has.
 #[derive(Clone)]
-pub(super) struct CurrentPlan(Arc<Mutex<Arc<Plan>>>);
+pub(super) struct CurrentPlan(Arc<Mutex<Current>>);
+
+struct Current {
+    plan: Arc<Plan>,
+    since: Instant,
+    /// Whether etcd has gone back to before it.
+    is_lost: bool,
+}
 
 impl CurrentPlan {
     pub fn new(plan: Arc<Plan>) -> Self {
-        Self(Arc::new(Mutex::new(plan)))
+        Self(Arc::new(Mutex::new(Current { plan, since: Instant::now(), is_lost: false })))
     }
 
     pub fn get(&self) -> Arc<Plan> {
-        self.0.lock().expect("nothing panics under this lock").clone()
+        self.lock().plan.clone()
+    }
+
+    pub fn is_lost_from_etcd(&self) -> bool {
+        self.lock().is_lost
     }
 
     /// An etcd that was restored may offer an old policy, which is ignored like an old map.
     pub fn learn(&self, stored: &str, workers: &[Sender<Command>]) {
-        let mut current = self.0.lock().expect("nothing panics under this lock");
-        if policy::parse(stored).is_ok_and(|policy| policy.version <= current.policy().version) {
+        let mut current = self.lock();
+        if policy::parse(stored).is_ok_and(|policy| policy.version <= current.plan.policy().version) {
             return;
         }
-        match policy::plan(&current, stored) {
+        match policy::plan(&current.plan, stored) {
             Ok(plan) => {
                 info!(version = plan.policy().version, "a new policy is in force");
                 for worker in workers {
                     let plan = plan.clone();
                     worker.send(Command::Drive(Box::new(|engine, _| engine.function_mut().set_plan(plan))));
                 }
-                *current = plan;
+                *current = Current { plan, since: Instant::now(), is_lost: false };
             }
             Err(error) => error!("{error:#}; this node keeps the one that it has"),
         }
+    }
+
+    /// Compares it with all that etcd had at `asked_at` or later.
+    pub fn check_stored(&self, asked_at: Instant, stored: Option<&str>) {
+        let Ok(stored) = stored.map(policy::parse).transpose() else { return };
+        let mut current = self.lock();
+        // A reading that began before another member told of the plan need not have it.
+        if asked_at < current.since {
+            return;
+        }
+        let is_lost = stored.map_or(0, |policy| policy.version) < current.plan.policy().version;
+        if is_lost && !current.is_lost {
+            error!(
+                "etcd holds an older policy than this node; it is ignored until you run `keel restore-map`"
+            );
+        }
+        current.is_lost = is_lost;
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Current> {
+        self.0.lock().expect("nothing panics under this lock")
     }
 }

@@ -15,7 +15,8 @@ pub(super) fn follow(etcd: &Etcd, me: &Registration, survey: &Survey) {
         if let Update::Whole(_, stored) | Update::Changed(stored) = &update {
             stored.policy.iter().for_each(|policy| plan.learn(policy, &workers));
         }
-        if let Update::Whole(_, stored) = &update {
+        if let Update::Whole(asked_at, stored) = &update {
+            plan.check_stored(*asked_at, stored.policy.as_deref());
             stay_registered(&store, stored, &me);
         }
         pulse.send(Input::Etcd(Some(member), update));

@@ -51,7 +51,7 @@ impl Answers<'_> {
         warn(
             !ahead.is_empty(),
             format!(
-                "etcd holds an older map than {ahead}: it was restored or wiped, and no shard can change hands; run `keel restore-map`, which loses no flow"
+                "etcd holds an older map than {ahead}, or an older policy: it was restored or wiped, and a failure now may stall shards; run `keel restore-map`, which loses no flow"
             ),
         );
         let newest = self.answers.iter().map(|answer| answer.policy).max();

@@ -149,7 +149,11 @@ impl Page {
             ("serving", "Whether this node offers itself to the routers.", view.serving.into()),
             ("draining", "Whether this node is to give up its shards.", (view.me.duty != Duty::Serve).into()),
             ("etcd_reachable", "Whether any member of etcd answers this node.", view.reaches_etcd.into()),
-            ("etcd_behind", "Whether etcd holds an older map than this node.", view.etcd_is_behind.into()),
+            (
+                "etcd_behind",
+                "Whether etcd holds an older map or policy than this node.",
+                view.etcd_is_behind.into(),
+            ),
         ];
         gauges.into_iter().try_for_each(|(name, help, value)| self.gauge(name, help, value as f64))
     }

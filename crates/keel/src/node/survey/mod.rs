@@ -63,8 +63,9 @@ impl Survey {
     }
 
     pub async fn status(&self) -> Option<NodeStatus> {
-        let (view, mut counters) =
+        let (mut view, mut counters) =
             self.inspect_pulse(|pulse| (pulse.view(), pulse.counters().collect::<Vec<_>>())).await?;
+        view.etcd_is_behind |= self.plan.is_lost_from_etcd();
 
         let mut status = NodeStatus {
             view,
