@@ -22,7 +22,8 @@ get the same slack after a stall as at other times.
 When two holders of a shard cannot hear each other, one evicts the other. A third node that heard both used to bring the evicted
 one back and hand it the shard, which was then taken over again. With the evicted node cut off from etcd as well, the simulator
 showed some 300 rewrites a second for as long as the cut lasted. Now a planned move gives a copy only to a node that hears every
-holder. So until the link is mended a shard may stay out of its place, or on two copies of three, and a drain may wait.
+holder. So until the link is mended a shard may stay out of its place, or on two copies of three.
+That first fix kept either end of the link from being drained, which is just what an operator would try. So a draining backup does not count, and is dropped before the handover.
 
 ## How long to wait
 A peer used to be suspected when its newest echo was 60 ms old. An echo is up to two beats old when it arrives, so that spent

@@ -74,6 +74,19 @@ impl Registration {
     }
 }
 
+/// A node gets shards only if there are too few of a better kind. If every node is alike, none has to move.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Willingness {
+    Ready,
+    /// It can still keep copies, which one that is about to stop cannot.
+    Unrouted,
+    Draining,
+}
+
+impl Willingness {
+    pub const BEST_FIRST: [Self; 3] = [Self::Ready, Self::Unrouted, Self::Draining];
+}
+
 /// The newest registration of each node.
 #[derive(Clone, Debug, Default)]
 pub struct Members {
@@ -112,9 +125,14 @@ impl Members {
         self.get(node).is_some_and(|node| node.duty != Duty::Serve)
     }
 
-    /// Whether a node is to have shards only if too few others can. If every node is, none has to move.
-    pub(crate) fn is_last_resort(&self, node: NodeId) -> bool {
-        self.is_draining(node) || self.unrouted.contains(&node)
+    pub(crate) fn willingness(&self, node: NodeId) -> Willingness {
+        if self.is_draining(node) {
+            Willingness::Draining
+        } else if self.unrouted.contains(&node) {
+            Willingness::Unrouted
+        } else {
+            Willingness::Ready
+        }
     }
 
     pub(crate) fn set_unrouted(&mut self, nodes: Vec<NodeId>) {

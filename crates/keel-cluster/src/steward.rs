@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use keel_state::{Cause, Entry, Epoch, Holder, MAX_BACKUPS, Member, Report, ShardId, Standing, Time};
 
+use crate::members::Willingness;
 use crate::{Health, Map, Members, Opinions, Placement, Settings};
 
 /// Planned copies that one owner makes at a time. Each takes a third copy's worth of memory somewhere.
@@ -116,10 +117,10 @@ impl Steward<'_> {
 
     /// Makes up `chosen` to the number of copies, from the reachable nodes that are `fit`.
     fn choose(&self, shard: ShardId, mut chosen: Vec<Member>, fit: impl Fn(Member) -> bool) -> Vec<Member> {
-        for last_resort in [false, true] {
+        for willingness in Willingness::BEST_FIRST {
             let candidates = self
                 .reachable(shard)
-                .filter(|&member| fit(member) && self.members.is_last_resort(member.node) == last_resort);
+                .filter(|&member| fit(member) && self.members.willingness(member.node) == willingness);
             self.placement.fill(&mut chosen, self.settings.copies, candidates, |member| member.node);
         }
         chosen
@@ -197,6 +198,12 @@ impl Steward<'_> {
         let mut next = Entry { epoch: entry.epoch.next(), cause: Cause::Move, ..entry.clone() };
         let heir = entry.backups.iter().position(|backup| Some(&backup.member) == wanted.first());
         let heir = heir.filter(|&at| self.health(entry.backups[at].member) == Health::Settled);
+        // A backup that is on its way out goes before the handover if it would take the shard from the heir.
+        let rival = heir.and_then(|heir| {
+            let is_cut = |it: Member| self.detector.is_cut_from(entry.backups[heir].member.node, it.node);
+            let is_rival = |it: &Holder| !wanted.contains(&it.member) && is_cut(it.member);
+            entry.backups.iter().position(is_rival)
+        });
         if stopped {
             // If there is no heir after all, the same entry with a new epoch ends the stop.
             if let Some(heir) = heir {
@@ -207,20 +214,24 @@ impl Steward<'_> {
         {
             *moves = moves.checked_sub(1)?;
             next.backups.push(Holder { member, since: next.epoch });
-        } else if heir.is_some() {
+        } else if heir.is_some() && rival.is_none() {
             return Some(Step::Stop(entry.epoch));
         } else {
-            let surplus = entry.backups.iter().position(|backup| !wanted.contains(&backup.member))?;
+            let surplus =
+                rival.or_else(|| entry.backups.iter().position(|it| !wanted.contains(&it.member)))?;
             (entry.holders().count() > self.settings.copies).then(|| next.backups.remove(surplus))?;
         }
         Some(Step::Write(next))
     }
 
     /// Whether a planned move may give a node a copy. One that is cut off from a holder could be handed the shard,
-    /// lose it to that holder, and be given it again, for as long as the link is broken.
+    /// lose it to that holder, and be given it again, for as long as the link is broken. A draining backup does not
+    /// count, or neither end of such a link could be drained.
     fn may_join(&self, member: Member, entry: &Entry) -> bool {
+        let stays =
+            |&holder: &&Holder| *holder == entry.owner || !self.members.is_draining(holder.member.node);
         self.health(member) == Health::Settled
-            && !entry.holders().any(|holder| self.detector.is_cut_from(member.node, holder.member.node))
+            && !entry.holders().filter(stays).any(|it| self.detector.is_cut_from(member.node, it.member.node))
     }
 
     /// Rule 11: whether every holder has ended or has said that it has no complete copy. One that is merely

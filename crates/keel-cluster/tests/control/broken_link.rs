@@ -37,3 +37,23 @@ fn a_third_node_can_still_be_drained() {
         assert!(movable.all(|entry| entry.holder(member(1)).is_none()), "{nodes} nodes, {copies} copies");
     }
 }
+
+#[test]
+fn either_end_can_be_drained() {
+    for (nodes, copies) in [(3, 2), (4, 2), (4, 3), (5, 3)] {
+        for drained in [0, 2] {
+            let case = format!("{nodes} nodes, {copies} copies, node {drained}");
+            let mut cluster = Cluster::new(nodes, copies, 12);
+            cluster.broken = Some([0, 2]);
+            cluster.run(2000);
+            cluster.register(&registration(drained).with_duty(Duty::Drain));
+            cluster.run(2000);
+            let settled = cluster.map.clone();
+            // As above, node 2 cannot give its own shards away.
+            let mut movable = settled.iter().flatten().filter(|entry| entry.owner.member != member(2));
+            assert!(movable.all(|entry| entry.holder(member(drained)).is_none()), "{case}");
+            cluster.run(2000);
+            assert!(cluster.map == settled, "the map still changes: {case}");
+        }
+    }
+}

@@ -3,3 +3,4 @@
 mod broken_link;
 mod cluster;
 mod mass_failure;
+mod unrouted;
