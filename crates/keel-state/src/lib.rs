@@ -41,7 +41,7 @@ mod time;
 mod transaction;
 
 pub use comparison::{Findings, Pass};
-pub use engine::{Engine, Post, Progress, Report, Standing, Stores};
+pub use engine::{Engine, Mark, Post, Progress, Report, Standing, Stores};
 pub use event::Event;
 pub use function::{Classified, Fate, NetworkFunction};
 pub use ids::{Epoch, Member, NodeId, Seq, ShardId, Slot};

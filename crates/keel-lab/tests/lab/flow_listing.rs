@@ -6,7 +6,7 @@ use anyhow::Result;
 use keel_lab::addresses::Side;
 use keel_lab::system::command;
 
-use crate::support::sockets::{TcpFlow, UdpFlow, receive};
+use crate::support::sockets::{TcpFlow, UdpFlow, expect_blocked, receive};
 use crate::support::{TestLab, server, subscriber};
 
 const UDP_HEADERS: u64 = 28;
@@ -98,4 +98,17 @@ fn a_file_with_too_few_shards_does_not_hide_flows() -> Result<()> {
         assert!(listing.contains(&inside.to_string()), "{listing}");
     }
     Ok(())
+}
+
+#[test]
+fn a_flow_is_not_reported_ended_until_its_backup_knows() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 53))?;
+    let owner = lab.owner_of(flow.inside)?;
+    // The owner still answers commands, but reaches no other node.
+    lab.cluster().split(&[owner], &[(owner + 1) % 3, (owner + 2) % 3])?;
+    let file = lab.cluster().config_file(owner).display().to_string();
+    lab.keel(&["flows", "kill", "--subscriber", "100.64.0.1", "--config", &file])?;
+    lab.kill_and_wait(owner)?;
+    expect_blocked(&flow.server, flow.external, &flow.client)
 }

@@ -2,6 +2,7 @@
 
 mod chores;
 mod inspect;
+mod marks;
 mod packets;
 mod post;
 mod rehearsal;
@@ -10,6 +11,7 @@ mod verify;
 
 use self::chores::Chores;
 pub use self::inspect::Progress;
+pub use self::marks::Mark;
 use self::packets::Waiting;
 pub use self::post::Post;
 pub use self::roles::{Report, Standing};

@@ -1,7 +1,10 @@
 //! A node's part in `keel flows`.
 
+use std::time::Duration;
+
 use keel_functions::{Flow, Middlebox};
 use keel_state::{Engine, ShardId, Slot};
+use tokio::time::sleep;
 use zerocopy::IntoBytes;
 
 use super::{CHANGES, Survey};
@@ -9,6 +12,8 @@ use crate::admin::{Filter, FlowPage};
 
 /// Records that a worker copies out in one go: about a tenth of a millisecond's work.
 const PAGE: usize = 4096;
+/// Looks at whether the backups have caught up, a millisecond apart. After that the command asks again.
+const LOOKS: usize = 500;
 
 impl Survey {
     /// With `kill`, it ends the flows and lists those that were live. The inner `None` means that this node does not own the shard.
@@ -39,6 +44,23 @@ impl Survey {
             let Some(ended) = self.drive(worker, end).await? else { return Some(None) };
             flows.extend(ended.into_iter().flatten());
         }
+        if kill && !self.wait_for_backups(worker, shard).await? {
+            return Some(None);
+        }
         Some(Some(FlowPage { now_ms: now.0, records: flows.as_bytes().to_vec(), next }))
+    }
+
+    /// Until they have it, a flow that was ended would come back with a takeover.
+    async fn wait_for_backups(&self, worker: usize, shard: ShardId) -> Option<bool> {
+        let Some(mark) = self.drive(worker, move |engine, _| engine.mark(shard)).await? else {
+            return Some(false);
+        };
+        for _ in 0..LOOKS {
+            match self.drive(worker, move |engine, _| engine.has_committed(mark)).await? {
+                Some(false) => sleep(Duration::from_millis(1)).await,
+                settled => return Some(settled.is_some()),
+            }
+        }
+        Some(false)
     }
 }
