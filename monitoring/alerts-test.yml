@@ -154,7 +154,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: keel}
             exp_annotations:
-              summary: "etcd has lost data, and no shard can change hands"
+              summary: "etcd has lost data, and a failure now may stall shards"
               runbook: docs/runbook.md#keeletcdbehind
 
   - interval: 30s

@@ -91,7 +91,7 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "etcd has lost data, and no shard can change hands"
+          summary: "etcd has lost data, and a failure now may stall shards"
           runbook: docs/runbook.md#keeletcdbehind
 
       - alert: KeelOverloaded

@@ -35,7 +35,7 @@ fn a_snapshot_that_lacks_only_the_policy_is_noticed() -> Result<()> {
     lab.cluster().restore_etcd()?;
     lab.expect_warning("run `keel restore-map`")?;
     lab.expect_logged(0, "older policy")?;
-    assert!(lab.keel(&["restore-map"])?.contains("Writing back the policy"));
+    assert!(lab.keel(&["restore-map"])?.contains("Writing back the policy, 0 entries"));
     lab.expect_no_warning()
 }
 
