@@ -10,6 +10,8 @@
 
 - Without any one of the drop-in's four capabilities, a node on AF_XDP fails to start. It keeps them while it runs, though it uses them only at the start.
 - Without `CAP_NET_ADMIN` a node cannot force the size of its socket buffers, so the package raises `net.core.rmem_max` and `wmem_max`.
-- Under `strace`, through `docs/deploy.md` on both wires, the only call outside systemd's `@system-service` was `bpf`. No node has run under systemd itself.
+- Under `strace`, through `docs/deploy.md` on both wires, the only call outside systemd's `@system-service` was `bpf`.
+- Under systemd itself, in `systemd-nspawn`, the sandbox needed no change. But with `direct` steering BIRD failed at boot, since it starts first and only Keel's
+  unit made `/run/keel`. The package now makes that folder at boot.
 
 `keel init` fills in `examples/keel.toml`, and the manual and completions come from the definitions of `--help`, so none of them can fall behind.

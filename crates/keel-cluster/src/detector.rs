@@ -11,7 +11,7 @@ use keel_state::{Member, NodeId, Time};
 use crate::heartbeat::{Heartbeat, View};
 use crate::{Health, Opinion, Opinions, Settings};
 
-/// How long a peer must be in contact before shards move to it. Each failure soon after a return doubles that.
+/// How long a peer must be in contact before shards move to it. Each failure or restart soon after a return doubles that.
 const PROBATION: Duration = Duration::from_millis(500);
 const LONGEST_PROBATION: Duration = Duration::from_secs(16);
 const FORGIVEN_AFTER: Duration = Duration::from_secs(30);

@@ -29,8 +29,11 @@ pub(super) fn write(bgp: &Bgp, routes: &str) -> Result<bool> {
 /// Has BIRD read its configuration again. Sessions and routes that are unchanged stay as they are.
 pub(super) fn reconfigure(bgp: &Bgp) -> Result<()> {
     let socket = bgp.bird_socket.display();
-    let stream = UnixStream::connect(&bgp.bird_socket)
-        .with_context(|| format!("no BIRD listens on {socket}; start it, or correct `bgp.bird_socket`"))?;
+    let stream = UnixStream::connect(&bgp.bird_socket).with_context(|| {
+        format!(
+            "no BIRD listens on {socket} for this user; start it, correct `bgp.bird_socket`, or join its group"
+        )
+    })?;
     stream.set_read_timeout(Some(PATIENCE))?;
     let mut replies = BufReader::new(&stream);
     let converse = |replies: &mut BufReader<_>| {

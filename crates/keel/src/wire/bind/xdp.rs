@@ -155,7 +155,8 @@ fn explain(name: &str, error: io::Error) -> anyhow::Error {
     let remedy = if is_busy(&error) {
         "another program has XDP on it, as `ip link` shows; stop that one"
     } else {
-        "it takes Linux 5.9 or later, and root or else CAP_NET_ADMIN, CAP_NET_RAW, CAP_BPF and CAP_IPC_LOCK"
+        "it takes Linux 5.9 or later, and root or else CAP_NET_ADMIN, CAP_NET_RAW, CAP_BPF and CAP_IPC_LOCK, \
+         which /usr/share/keel/af-xdp.conf gives the service"
     };
     anyhow!("cannot use AF_XDP on {name} ({error}); {remedy}")
 }
