@@ -36,6 +36,7 @@ pub use coverage::Coverage;
 use coverage::Situation;
 pub use setup::Overrides;
 use setup::Traffic;
+use world::World;
 
 /// One seed in this many is run with mixed traffic too.
 const MIXED_SEEDS: u64 = 3;
@@ -61,7 +62,7 @@ pub enum Promise {
     FailClosed,
     /// The log of port blocks does not name the subscriber who used a port, or names another too.
     Attribution,
-    /// The faults had stopped, and the cluster did not come back.
+    /// The faults had stopped, and the cluster did not come back; or a cut lasted, and the map did not come to rest.
     Recovery,
 }
 
@@ -91,16 +92,29 @@ fn broken(promise: Promise, what: String) -> Verdict {
 
 /// Runs one seed, and returns what it got to see.
 pub fn simulate(seed: u64, overrides: Overrides) -> Result<Coverage, Violation> {
-    let plain = run(seed, overrides, Traffic::Plain)?;
+    with_each_traffic(seed, |traffic| play(World::new(seed, overrides, traffic), World::run))
+}
+
+/// The same, but with one to three cuts that last until the map has come to rest.
+pub fn simulate_lasting_cuts(seed: u64, overrides: Overrides) -> Result<Coverage, Violation> {
+    with_each_traffic(seed, |traffic| {
+        play(World::for_lasting_cuts(seed, overrides, traffic), World::run_lasting_cuts)
+    })
+}
+
+fn with_each_traffic(
+    seed: u64,
+    run: impl Fn(Traffic) -> Result<Coverage, Violation>,
+) -> Result<Coverage, Violation> {
+    let plain = run(Traffic::Plain)?;
     if !seed.is_multiple_of(MIXED_SEEDS) {
         return Ok(plain);
     }
-    Ok(plain.merged(&run(seed, overrides, Traffic::Mixed)?.of_mixed_traffic()))
+    Ok(plain.merged(&run(Traffic::Mixed)?.of_mixed_traffic()))
 }
 
-fn run(seed: u64, overrides: Overrides, traffic: Traffic) -> Result<Coverage, Violation> {
-    let mut world = world::World::new(seed, overrides, traffic);
-    match world.run() {
+fn play(mut world: World, scenario: fn(&mut World) -> Verdict) -> Result<Coverage, Violation> {
+    match scenario(&mut world) {
         Ok(()) => Ok(world.coverage),
         Err(violation) => Err(Violation { history: world.history(), ..violation }),
     }

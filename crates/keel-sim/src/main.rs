@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::process::ExitCode;
 
 use clap::Parser;
-use keel_sim::{Coverage, Overrides, simulate};
+use keel_sim::{Coverage, Overrides, simulate, simulate_lasting_cuts};
 use rayon::prelude::*;
 
 /// Runs the real protocol, failure detector, NAT and firewall through seeded faults, and checks every promise.
@@ -18,7 +18,10 @@ struct Arguments {
     /// Run no seeds, but print as JSON what a cluster of --nodes costs in heartbeats, writes and moves
     #[arg(long, requires = "nodes", conflicts_with = "seeds")]
     census: bool,
-    /// How many nodes [default: 3 to 6, by the seed]
+    /// In place of the usual faults, make one to three cuts that last until the map has come to rest
+    #[arg(long, conflicts_with_all = ["census", "require_coverage"])]
+    lasting_cuts: bool,
+    /// How many nodes [default: by the seed, 3 to 6, or to 8 with --lasting-cuts]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(3..=1000))]
     nodes: Option<u16>,
     /// Copies of each shard [default: by the seed]
@@ -35,13 +38,15 @@ struct Arguments {
 thread_local!(static SEED: Cell<u64> = const { Cell::new(0) });
 
 fn main() -> ExitCode {
-    let Arguments { seeds, census: _, nodes, copies, require_coverage, json } = Arguments::parse();
+    let Arguments { seeds, census: _, lasting_cuts, nodes, copies, require_coverage, json } =
+        Arguments::parse();
     let Some(seeds) = seeds else { return take_census(nodes.expect("--census requires it").into()) };
     let overrides =
         Overrides { nodes: nodes.map(usize::from), copies: copies.map(usize::from), shards: None };
     let flags: String = [("nodes", overrides.nodes), ("copies", overrides.copies)]
         .iter()
         .filter_map(|(flag, value)| Some(format!(" --{flag} {}", (*value)?)))
+        .chain(lasting_cuts.then(|| " --lasting-cuts".to_owned()))
         .collect();
     let replay = move |seed: u64| format!("keel-sim --seeds {seed}..{}{flags}", seed + 1);
     let (report_panic, replay_panic) = (std::panic::take_hook(), replay.clone());
@@ -50,6 +55,7 @@ fn main() -> ExitCode {
         eprintln!("An invariant was broken. Replay it with: {}", replay_panic(SEED.get()));
     }));
 
+    let simulate = if lasting_cuts { simulate_lasting_cuts } else { simulate };
     let run = |seed| {
         SEED.set(seed);
         simulate(seed, overrides).map_err(|violation| (seed, violation))

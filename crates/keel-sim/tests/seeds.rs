@@ -33,6 +33,11 @@ fn forty_nodes_hold() {
 }
 
 #[test]
+fn the_map_comes_to_rest_while_cuts_last() {
+    expect_promises_to_hold(0, 300, &["--lasting-cuts"]);
+}
+
+#[test]
 fn what_a_node_sends_and_a_crash_writes_does_not_grow_with_the_cluster() {
     let [small, large] = [20, 60].map(|nodes| keel_sim::census(nodes).unwrap());
     assert!(large.heartbeats_per_s < 3 * small.heartbeats_per_s / 2, "{small:?} {large:?}");

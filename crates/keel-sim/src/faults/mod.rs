@@ -1,5 +1,6 @@
 //! What goes wrong, when, and for how long.
 
+mod lasting;
 mod remedy;
 
 use keel_state::{Member, ShardId};
@@ -13,6 +14,8 @@ use crate::{MILLISECOND, Nanos, SECOND, Situation};
 pub struct Faults {
     /// No fault begins after this.
     pub until: Nanos,
+    /// Whether faults are also aimed at the work that a rewrite begins.
+    ambushes: bool,
     /// Remedies that are still to come.
     pending: usize,
     /// Faults since the cluster was last whole.
@@ -30,6 +33,7 @@ impl Faults {
         let until = random.random_range(3 * SECOND..7 * SECOND);
         Self {
             until,
+            ambushes: true,
             pending: 0,
             since_whole: 0,
             crashes_since_whole: 0,
@@ -59,7 +63,7 @@ impl World {
     }
 
     pub fn ambush(&mut self, node: usize, situation: Situation) {
-        if self.now < self.faults.until && self.strike(node) {
+        if self.faults.ambushes && self.now < self.faults.until && self.strike(node) {
             self.coverage.reach(situation);
         }
     }
