@@ -195,7 +195,9 @@ impl Steward<'_> {
         let fit = |member| entry.holder(member).is_some() || self.may_join(member, entry);
         let wanted = self.choose(shard, Vec::new(), fit);
         let mut next = Entry { epoch: entry.epoch.next(), cause: Cause::Move, ..entry.clone() };
-        let heir = entry.backups.iter().position(|backup| Some(&backup.member) == wanted.first());
+        // A failover takes what backups it can get, so even one of those may be cut off from another.
+        let best = wanted.iter().find(|&&member| self.hears_holders(member, entry));
+        let heir = entry.backups.iter().position(|backup| Some(&backup.member) == best);
         let heir = heir.filter(|&at| self.health(entry.backups[at].member) == Health::Settled);
         if stopped {
             // If there is no heir after all, the same entry with a new epoch ends the stop.
@@ -219,8 +221,12 @@ impl Steward<'_> {
     /// Whether a planned move may give a node a copy. One that is cut off from a holder could be handed the shard,
     /// lose it to that holder, and be given it again, for as long as the link is broken.
     fn may_join(&self, member: Member, entry: &Entry) -> bool {
-        self.health(member) == Health::Settled
-            && !entry.holders().any(|holder| self.detector.is_cut_from(member.node, holder.member.node))
+        self.health(member) == Health::Settled && self.hears_holders(member, entry)
+    }
+
+    fn hears_holders(&self, member: Member, entry: &Entry) -> bool {
+        let mut others = entry.holders().filter(|holder| holder.member != member);
+        !others.any(|holder| self.detector.is_cut_from(member.node, holder.member.node))
     }
 
     /// Rule 11: whether every holder has ended or has said that it has no complete copy. One that is merely

@@ -10,8 +10,8 @@ pub struct Cluster {
     pub nodes: Vec<Control>,
     pub map: Vec<Option<Entry>>,
     pub now: Time,
-    /// These two do not hear each other. The second's writes are lost too, so it never wins a race with the first.
-    pub broken: Option<[usize; 2]>,
+    /// Pairs that do not hear each other. The second's writes are lost too, so it never wins a race with the first.
+    pub broken: Vec<[usize; 2]>,
 }
 
 pub fn registration(node: usize) -> Registration {
@@ -23,7 +23,8 @@ impl Cluster {
         let [heartbeat, timeout, rest] = [10, 40, 0].map(Duration::from_millis);
         let (settings, now) = (Settings { shards, copies, heartbeat, timeout, rest }, Time::default());
         let controls = (0..nodes).map(|node| Control::new(&registration(node), settings, now));
-        let mut cluster = Self { nodes: controls.collect(), map: vec![None; shards], now, broken: None };
+        let mut cluster =
+            Self { nodes: controls.collect(), map: vec![None; shards], now, broken: Vec::new() };
         (0..nodes).for_each(|node| cluster.register(&registration(node)));
         cluster.nodes.iter_mut().for_each(|node| node.handle_snapshot(now, now, &[]));
         cluster.run(2000);
@@ -50,7 +51,7 @@ impl Cluster {
         match action {
             Action::Send(to, bytes) => {
                 let to = to.node.index();
-                if self.broken != Some([node.min(to), node.max(to)]) {
+                if !self.broken.contains(&[node.min(to), node.max(to)]) {
                     self.nodes[to].handle_heartbeat(self.now, member(node), &bytes);
                 }
             }
@@ -58,7 +59,7 @@ impl Cluster {
             Action::Place(layout) => {
                 self.nodes[node].handle_placement(self.now, Placement::new(layout, self.map.len()))
             }
-            Action::Propose(proposal) if self.broken.is_none_or(|[_, slow]| node != slow) => {
+            Action::Propose(proposal) if self.broken.iter().all(|&[_, slow]| node != slow) => {
                 self.swap(proposal)
             }
             _ => {}
