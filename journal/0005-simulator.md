@@ -67,3 +67,13 @@ that got into a handshake mark its own flow as "confused", after which nothing w
 be dropped in every phase; an owner counts as deposed only if a later entry names another; a FIN shortens a flow's life
 only once it has really run out on the rightful owner; and a move is excused one copy for each dead holder that it keeps.
 A bad network, like a split, uses up the whole allowance of faults, since it can make any number of nodes look dead.
+
+## Cuts that last
+Every fault above is over in a few seconds, so the simulator missed [moves and takeovers that undid each other](0014-detection-at-scale.md)
+for as long as a link stayed broken. `keel-sim --lasting-cuts` is a second scenario, on 3 to 8 nodes with 2 or 3 copies. It makes one to
+three cuts: between two nodes, one way or both, or from etcd. Half the seeds add a drain or a crash. The same judges watch the traffic, and
+without a crash no flow may be lost. The map must stop changing within 10 s, and stay so for 3 s. Only then are the cuts mended, and the
+cluster must recover as after any run. It does not ask that every shard serves while the cuts last.
+
+The old bug fails 30 of the first 1,000 seeds. Ten of the first 20,000 found one more, with three copies and three cuts. Both are planted as
+`lasting-cuts-*.patch`, which `make break-rules` runs in this scenario.

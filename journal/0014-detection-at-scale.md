@@ -24,6 +24,10 @@ one back and hand it the shard, which was then taken over again. With the evicte
 showed some 300 rewrites a second for as long as the cut lasted. Now a planned move gives a copy only to a node that hears every
 holder. So until the link is mended a shard may stay out of its place, or on two copies of three, and a drain may wait.
 
+[Lasting cuts in the simulator](0005-simulator.md#cuts-that-last) found a second loop. With two links broken, a failover may have to name
+both ends of one as backups. The new owner handed the shard to one end, the other took it over, and the same began on the second link. Now
+a handover passes over a backup that does not hear every holder. Test: `a_shard_is_not_handed_to_a_backup_that_another_would_take_it_from`.
+
 ## How long to wait
 A peer used to be suspected when its newest echo was 60 ms old. An echo is up to two beats old when it arrives, so that spent
 20 ms on nothing. Now silence has the short timer, and the echo two beats more.
