@@ -196,14 +196,10 @@ impl Steward<'_> {
         let fit = |member| entry.holder(member).is_some() || self.may_join(member, entry);
         let wanted = self.choose(shard, Vec::new(), fit);
         let mut next = Entry { epoch: entry.epoch.next(), cause: Cause::Move, ..entry.clone() };
-        let heir = entry.backups.iter().position(|backup| Some(&backup.member) == wanted.first());
+        // A failover takes what backups it can get, so even one of those may be cut off from another.
+        let best = wanted.iter().find(|&&member| self.hears_all(member, entry.holders()));
+        let heir = entry.backups.iter().position(|backup| Some(&backup.member) == best);
         let heir = heir.filter(|&at| self.health(entry.backups[at].member) == Health::Settled);
-        // A backup that is on its way out goes before the handover if it would take the shard from the heir.
-        let rival = heir.and_then(|heir| {
-            let is_cut = |it: Member| self.detector.is_cut_from(entry.backups[heir].member.node, it.node);
-            let is_rival = |it: &Holder| !wanted.contains(&it.member) && is_cut(it.member);
-            entry.backups.iter().position(is_rival)
-        });
         if stopped {
             // If there is no heir after all, the same entry with a new epoch ends the stop.
             if let Some(heir) = heir {
@@ -214,11 +210,10 @@ impl Steward<'_> {
         {
             *moves = moves.checked_sub(1)?;
             next.backups.push(Holder { member, since: next.epoch });
-        } else if heir.is_some() && rival.is_none() {
+        } else if heir.is_some() {
             return Some(Step::Stop(entry.epoch));
         } else {
-            let surplus =
-                rival.or_else(|| entry.backups.iter().position(|it| !wanted.contains(&it.member)))?;
+            let surplus = entry.backups.iter().position(|backup| !wanted.contains(&backup.member))?;
             (entry.holders().count() > self.settings.copies).then(|| next.backups.remove(surplus))?;
         }
         Some(Step::Write(next))
@@ -228,10 +223,13 @@ impl Steward<'_> {
     /// lose it to that holder, and be given it again, for as long as the link is broken. A draining backup does not
     /// count, or neither end of such a link could be drained.
     fn may_join(&self, member: Member, entry: &Entry) -> bool {
-        let stays =
-            |&holder: &&Holder| *holder == entry.owner || !self.members.is_draining(holder.member.node);
-        self.health(member) == Health::Settled
-            && !entry.holders().filter(stays).any(|it| self.detector.is_cut_from(member.node, it.member.node))
+        let stays = |&it: &&Holder| *it == entry.owner || !self.members.is_draining(it.member.node);
+        self.health(member) == Health::Settled && self.hears_all(member, entry.holders().filter(stays))
+    }
+
+    fn hears_all<'a>(&self, member: Member, holders: impl Iterator<Item = &'a Holder>) -> bool {
+        let mut others = holders.filter(|holder| holder.member != member);
+        !others.any(|holder| self.detector.is_cut_from(member.node, holder.member.node))
     }
 
     /// Rule 11: whether every holder has ended or has said that it has no complete copy. One that is merely
