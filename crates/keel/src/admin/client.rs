@@ -1,6 +1,6 @@
 //! Asks a whole cluster, some of which may be dead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::net::SocketAddrV4;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use keel_cluster::Registration;
-use keel_functions::{BlockEvent, Flow, Plan};
+use keel_functions::{BlockEvent, Flow, Plan, Protocol};
 use keel_seal::KeyRing;
 use keel_state::{Record, ShardId, ShardTime, Slot};
 use tokio::task::JoinSet;
@@ -46,6 +46,13 @@ pub struct FoundFlow<'a> {
     pub shard: ShardId,
     /// The name of the shard's owner.
     pub node: &'a str,
+}
+
+/// How far a walk through one shard has come.
+struct Cursor {
+    next: Option<Slot>,
+    /// The flows of that page that have been shown already, since a page can come twice.
+    shown: HashSet<(Protocol, SocketAddrV4, SocketAddrV4, SocketAddrV4)>,
 }
 
 /// A way to every node of a cluster.
@@ -197,12 +204,12 @@ impl Client {
         let mut missing = Vec::new();
         for shard in (0..self.shards as u16).map(ShardId).filter(|&shard| shards(shard)) {
             // Every copy has a flow in the same slot, so a new owner can go on where the old one stopped.
-            let (mut listed, mut next) = (None, Some(Slot(0)));
+            let (mut listed, mut cursor) = (None, Cursor { next: Some(Slot(0)), shown: HashSet::new() });
             for tries in 1.. {
                 let owner = summary.map[shard.index()].owner.as_deref();
                 let owner = owner.and_then(|name| self.answering(&summary, name));
                 if let Some(owner) = owner {
-                    listed = self.list(owner, shard, &mut next, &request, &mut visit).await.ok();
+                    listed = self.list(owner, shard, &mut cursor, &request, &mut visit).await.ok();
                 }
                 if listed.is_some() || patience.is_zero() && (owner.is_none() || tries > OWNERS_TRIED) {
                     break;
@@ -296,7 +303,7 @@ impl Client {
         &self,
         owner: &Registration,
         shard: ShardId,
-        next: &mut Option<Slot>,
+        Cursor { next, shown }: &mut Cursor,
         request: impl Fn(ShardId, Slot) -> Request,
         visit: &mut impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, Fault> {
@@ -309,12 +316,21 @@ impl Client {
             };
             for record in page.records.chunks(size_of::<Flow>()) {
                 let flow = Flow::read_from_bytes(record).map_err(|_| Fault::Malformed)?;
+                let key = (flow.protocol(), flow.inside(), flow.external(), flow.remote());
+                if shown.contains(&key) {
+                    continue;
+                }
+                shown.extend(page.repeat.then_some(key));
                 let expires_in =
                     Duration::from_millis(flow.deadline().millis_since(ShardTime(page.now_ms)).max(0) as u64);
                 if visit(FoundFlow { flow, expires_in, shard, node: &owner.name }).is_break() {
                     return Ok(ControlFlow::Break(()));
                 }
             }
+            if page.repeat {
+                return Err(Fault::Malformed);
+            }
+            shown.clear();
             *next = page.next;
         }
         Ok(ControlFlow::Continue(()))

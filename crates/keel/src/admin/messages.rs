@@ -160,6 +160,8 @@ pub struct FlowPage {
     pub records: Vec<u8>,
     /// Where the next page starts, if there is one.
     pub next: Option<Slot>,
+    /// The flows were ended here, but a backup may still have them, so this page must be asked for again.
+    pub repeat: bool,
 }
 
 /// Which flows to list. A flow must match every part that is given.

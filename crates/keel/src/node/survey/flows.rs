@@ -34,6 +34,7 @@ impl Survey {
         let Some((now, mut flows, next)) = self.drive(worker, copy_out).await? else { return Some(None) };
         flows.retain(|flow| filter.admits(&plan, flow));
         let doomed = if kill { std::mem::take(&mut flows) } else { Vec::new() };
+        let mut repeat = false;
         for chosen in doomed.chunks(CHANGES).map(<[Flow]>::to_vec) {
             let end = move |engine: &mut Engine<Middlebox>, now| {
                 let end = |flow| {
@@ -41,13 +42,14 @@ impl Survey {
                 };
                 chosen.into_iter().map(end).collect::<Option<Vec<_>>>()
             };
-            let Some(ended) = self.drive(worker, end).await? else { return Some(None) };
+            let Some(ended) = self.drive(worker, end).await? else {
+                repeat = true;
+                break;
+            };
             flows.extend(ended.into_iter().flatten());
         }
-        if kill && !self.wait_for_backups(worker, shard).await? {
-            return Some(None);
-        }
-        Some(Some(FlowPage { now_ms: now.0, records: flows.as_bytes().to_vec(), next }))
+        let repeat = repeat || kill && !self.wait_for_backups(worker, shard).await?;
+        Some(Some(FlowPage { now_ms: now.0, records: flows.as_bytes().to_vec(), next, repeat }))
     }
 
     /// Until they have it, a flow that was ended would come back with a takeover.
