@@ -209,7 +209,7 @@ impl Client {
                 let owner = summary.map[shard.index()].owner.as_deref();
                 let owner = owner.and_then(|name| self.answering(&summary, name));
                 if let Some(owner) = owner {
-                    listed = self.list(owner, shard, &mut cursor, &request, &mut visit).await.ok();
+                    listed = self.list(owner, shard, &mut cursor, &request, &mut visit).await;
                 }
                 if listed.is_some() || patience.is_zero() && (owner.is_none() || tries > OWNERS_TRIED) {
                     break;
@@ -299,6 +299,7 @@ impl Client {
         self.members.iter().find(|node| node.name == name).filter(|_| summary.answered(name))
     }
 
+    /// `None` if this owner could not finish. The cursor then says where to go on.
     async fn list(
         &self,
         owner: &Registration,
@@ -306,16 +307,17 @@ impl Client {
         Cursor { next, shown }: &mut Cursor,
         request: impl Fn(ShardId, Slot) -> Request,
         visit: &mut impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
-    ) -> Result<ControlFlow<()>, Fault> {
-        let mut connection = timeout(PATIENCE, Connection::connect(owner.address, &self.key)).await??;
+    ) -> Option<ControlFlow<()>> {
+        let mut connection =
+            timeout(PATIENCE, Connection::connect(owner.address, &self.key)).await.ok()?.ok()?;
         while let Some(from) = *next {
-            let Response::Flows(Some(page)) =
-                timeout(PATIENCE, connection.ask(&request(shard, from))).await??
+            let Ok(Ok(Response::Flows(Some(page)))) =
+                timeout(PATIENCE, connection.ask(&request(shard, from))).await
             else {
-                return Err(Fault::Malformed);
+                return None;
             };
             for record in page.records.chunks(size_of::<Flow>()) {
-                let flow = Flow::read_from_bytes(record).map_err(|_| Fault::Malformed)?;
+                let flow = Flow::read_from_bytes(record).ok()?;
                 let key = (flow.protocol(), flow.inside(), flow.external(), flow.remote());
                 if shown.contains(&key) {
                     continue;
@@ -324,16 +326,16 @@ impl Client {
                 let expires_in =
                     Duration::from_millis(flow.deadline().millis_since(ShardTime(page.now_ms)).max(0) as u64);
                 if visit(FoundFlow { flow, expires_in, shard, node: &owner.name }).is_break() {
-                    return Ok(ControlFlow::Break(()));
+                    return Some(ControlFlow::Break(()));
                 }
             }
             if page.repeat {
-                return Err(Fault::Malformed);
+                return None;
             }
             shown.clear();
             *next = page.next;
         }
-        Ok(ControlFlow::Continue(()))
+        Some(ControlFlow::Continue(()))
     }
 }
 
