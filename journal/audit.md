@@ -1,106 +1,95 @@
-# An independent check of the promises and the newer features
+# An audit from outside
 
-There were two passes. The five promises held in both. The first found three faults, A to C, which have been answered. The second, at `79c54d1`, found one more, D,
-which was open when this was written.
+Keel was checked against its documents in four passes, independently of the work on it. The five promises held in all four. They found seven lesser faults, A to G,
+which have all been answered. After the last fix, the fourth pass's checks were run again, unchanged, at `c34d5ba`. Every one held: 248,013 counters, 51,599 UDP flows,
+3,039 of 3,039 TCP connections, none of 165,148 forgeries, and a worst outage of 81 ms. One earlier start of that run was cut short when its machine restarted, and was not judged.
 
-## The first pass
-The check was made from the documents alone, without reading the source. It used 15 labs of four nodes. Each carried the load of an earlier
-independent check (about 30,000 packets a second where it was measured) while nodes were killed, paused, isolated, cut off and restarted. Three labs (VXLAN, AF_XDP, `direct`
-steering) repeated that check of the five promises, with real TCP. In twelve more, numbered packets were sent from both sides and received on ordinary kernel
-sockets, and the record was judged afterwards. Each judge was also given a copy of its record with breaches planted in it, and saw all 121. The whole was run
-twice with the same outcome, on a busy machine, with a `keel` whose SHA-256 begins `0fc9984cc4ee`. Counts are from the second run. While the check was being
-written it gave false alarms of its own: it listened on the wrong links with AF_XDP, cut etcd in one direction only, asked for a pool that Keel rightly refused, and
-waited for an empty backlog while still making blocks. One planted breach was too weak. Those were mended; no limit was loosened.
+## Method
+The claims were taken from the documents, and not from the source. Each of 35 labs had four nodes, which carried load while they were killed, paused, isolated, cut off and restarted.
+Three labs (VXLAN, AF_XDP, `direct` steering) checked the five promises at 30,000 packets a second, with real TCP. In the others, numbered packets were sent from both sides and
+received on ordinary sockets. Each record was judged afterwards. The judges were also given copies with breaches planted in them, and saw all 305. In the third pass twelve labs
+were also run sabotaged, and each of the 27 checks aimed at then failed.
 
-| | Claim | Where | How it was checked | First pass |
-|---|---|---|---|---|
-| 1 | Output commit | README, guarantees | 243,814 counters against packets delivered, after faults that include a cut and then a kill | held |
-| 2 | Survival of mapping and verdict | same | 51,046 UDP flows reached at the end; 2,625 of 2,625 TCP connections; none of 162,513 forgeries passed. In the other labs 50,509 more flows, silent and hairpinned ones too | held |
-| 3 | Uniqueness, and ports rest | same | Every packet seen outside, 476,151 of them in the newer labs; 2,196 reuses of a port | held |
-| 4 | Order: a new owner is never behind | same | The counters of 1; no packet came twice. The order within an owner cannot be seen from outside | held |
-| 5 | Fail closed, and no stale output | same | Two of three nodes paused; every node cut, with 9,074 packets that include hairpins, fragments and ICMP errors | held |
-| 6 | Out for at most 300 ms; two copies within 10 s; no failover without a fault | design | The three labs: at worst 76 ms and 1.0 s. The last only in a run's first 3 s | held |
-| 7 | A cut-off owner emits nothing | guarantees | Listening on its own links: 304 packets sent after a cut reached it, and none left | held |
-| 8 | Endpoint-independent mapping; one address for each subscriber | conformance | 286,079 packets | held |
-| 9 | The three kinds of filtering | conformance | None of 50,096 forbidden packets passed; the allowed kinds did | held |
-| 10 | Hairpins come from the external end | conformance | 27,295 packets | held |
-| 11 | Fragments in any order | conformance | 75,320 datagrams of three shuffled pieces, both ways and hairpinned | held |
-| 12 | ICMP errors are translated both ways and hairpinned; "time exceeded" | conformance | 79,887 errors, with their quotes and checksums | held |
-| 13 | Every block used is logged, on two disks and at the collector; repeats are alike | logging | Churn with 16-port blocks through eight faults: 82,936 events, no overlap | held |
-| 14 | `keel who` names the holder, without any one node, and from archives | logging | 518 questions, most near a fault or with a node down; added and retired addresses too | held |
-| 15 | A full backlog refuses only new blocks, and status warns | logging | Collector down through three faults: 900 refused. Every block reached it later, through another kill | held |
-| 16 | Applied rules hold, and nodes' files are then ignored | changing | 14 applies during faults; restarts with old and edited files; none of about 78,900 forbidden packets passed | held, see C |
-| 17 | A flow keeps its verdict through an apply | changing | New rules: 960 flows. A new bypass: 96. Narrower `subscribers.prefixes`: 96 | **FAILED** for prefixes, see B |
-| 18 | `--rejudge` ends just the forbidden flows | changing | With a kill during it; about 15,700 probes | held |
-| 19 | Addresses are added, retired, emptied and put back | changing | With kills, pauses and cuts; about 57,900 new flows | held |
-| 20 | Applied quotas and timeouts hold | changing, guarantees | 48 subscribers and 240 flows, through a kill; neither early nor 1.6 s late | held |
-| 21 | A wrong file or a dry run changes nothing; a node with another pool does not join | changing, example | 12 checks | held |
-| 22 | A node without etcd keeps its policy, and status warns | changing | Once. `keel apply` failed and named it, and it caught up afterwards | held |
-| 23 | `keel flows kill` ends flows, and UDP opens again | changing | 12 times with a fault before, during or just after, and by address; about 89,900 probes | held |
-| 24 | `keel verify` gives no false alarm | checking | 418 runs, most amid faults | held |
-| 25 | It finds a difference | checking | One flow damaged in a backup's memory | held |
-| 26 | Drain and undrain mend a damaged backup | checking | The same damage | **FAILED**, see A |
-| 27 | Key rotation loses no flow; step 4 too soon is refused; the old key stops working; no key is logged | SECURITY | One rotation with three kills, a pause and a cut | held |
-| 28 | Shards leave a node that loses a router; nothing moves if all do | wires | 7 losses, two with a kill; twice for all | held |
-| 29 | With three copies no flow is lost when two nodes fail | guarantees | Five pairs of faults | held |
-| 30 | SIGTERM and drain lose no flow | operating | 6 stops under load, two with a kill; 5 drains with no probing meanwhile | held |
-| 31 | `keel explain` names the rule; `keel events` the failed node; `/healthz`, `/readyz` and `/metrics` answer | checking, monitoring | 2, 7 and 2 spot checks | held |
-| 32 | Zones, `forget`, `restore-map`, a shard that loses every copy | operating, guarantees | | not checked |
-| 33 | TLS, sealed messages, floods of commands, mixed versions | SECURITY | | not checked |
-| 34 | MTU and MSS, `pass_protocols`, `block_limit`, `resting_limit`, `keep_days`, hourly `held` events, a failed disk; TCP and ping with shared mappings | conformance, logging | | not checked |
-| 35 | BIRD or `keel steer` failing; metrics' values, alerts, `keel top` | steering, monitoring | | not checked |
+## Claims
+Outcomes and counts are from the fourth pass, at `a231b97`, on a busy machine. A count marked † is from an earlier pass of the same check.
 
-### A. Draining a damaged backup makes it panic
-In a lab of four nodes, open a UDP flow to 198.19.77.78. In the memory of its backup (`/proc/PID/mem`), change one byte wherever that address is found. `keel verify`
-names the shard, and advises `keel drain` and `keel undrain`. During the drain the backup dies in `store/index.rs:109`, with "an index has more entries than its table has slots,
-and one for every record". Both commands exit with 0, and the second says that the node is not running. That happened three times of three, and in none of four drains
-without damage. After a restart the copies agreed, and the flows that were probed had survived.
+| Claim | Where | How it was checked | Outcome |
+|---|---|---|---|
+| Output commit | README, guarantees | 255,898 counters against packets delivered, after faults that include a cut and then a kill | held |
+| Survival of mapping and verdict | same | 53,819 UDP flows reached at the end; 3,342 of 3,342 TCP connections; none of 172,619 forgeries passed. In the other labs 66,834 flows, silent and hairpinned ones too | held |
+| Uniqueness, and ports rest | same | Every packet seen outside, 581,360 of them in the other labs; 1,503 reuses of a port | held |
+| Order: a new owner is never behind | same | The same counters. None of 1,295,825 packets came twice | held |
+| Fail closed, and no stale output | same | Two of three nodes paused; every node cut, with 6,320 packets | held |
+| Out for at most 300 ms; two copies within 10 s; no failover without a fault | scale | The three labs: at worst 133 ms and 1.1 s. The last only in a run's first 3 s | held |
+| A cut-off owner emits nothing | guarantees | Listening on its own links: 196 packets reached it after a cut, and none left | held |
+| Three copies survive two failures | guarantees | Five pairs of faults | held |
+| Losing a zone loses no flow | operating, guarantees | A zone of two nodes was killed, paused, cut off and isolated | held |
+| `forget`; a shard with no copy stays closed | same | Both holders were killed. None of about 18,000 packets passed, and the other flows survived | held |
+| Without etcd, forwarding goes on, and a failed node's shards stall and then resume | README | Frozen for 4 s; then four faults while it was frozen. None of about 7,000 packets of stalled shards passed. All resumed within 0.5 s, with no flow lost | held |
+| SIGTERM and drain lose no flow | operating | 6† stops under load, two with a kill; 5† drains | held |
+| Endpoint-independent mapping; one address for each subscriber | conformance | 251,845 packets, and 329,515 with the default mapping | held |
+| The three kinds of filtering | conformance | None of 82,138 forbidden packets passed; the allowed kinds did | held |
+| Hairpins, fragments in any order, and ICMP errors | conformance | 23,942 packets, 93,419 datagrams, and 97,058 errors with their quotes | held |
+| TCP and ping with shared mappings | conformance | 648 connections and about 6,200 pings, through five faults | held |
+| Too big is answered or split; MSS is clamped | conformance | Both ways at an MTU of 1400, and 8 TCP connections, through four kills | held |
+| `pass_protocols`, `block_limit`, `resting_limit` | conformance | About 9,500 packets of GRE and ESP; 32 subscribers that asked for more; exactly 240 ports rested in five rounds | held |
+| Every block used is logged, on two disks and at the collector | logging | Churn through faults: 104,474 events, with no overlap, and repeats alike | held |
+| `keel who` names the holder, without any one node, and from archives | logging | 677 questions, most near a fault or with a node down | held |
+| A full backlog refuses only new blocks | logging | The collector was down through three faults: 900† were refused, and it got every block later | held |
+| Events reach two disks within 10 s; those of a node with a full disk wait | logging | One disk was full for 21 s, through four faults, and status warned. The other nodes' 19,802 events took at most 9.2 s. Its own 7,063 waited, and none was lost. After a drain and a kill, 9,591 took at most 8.4 s | held |
+| `keep_days` | logging | With 1, hours that were 2 to 25 hours old were kept, and those of 27 or more deleted. Without it, none was | held |
+| Applied rules hold, and nodes' files are then ignored | changing | Applies during faults, and restarts with other files: none of about 72,800 forbidden packets passed | held |
+| A flow keeps its verdict through an apply; `--rejudge` ends just the forbidden | changing | New rules, a new bypass and narrower prefixes, with kills and a pause; about 24,700 probes | held, see B |
+| Addresses are added, retired, emptied and put back | changing | About 46,100 new flows, through faults | held |
+| Applied quotas and timeouts hold | changing, guarantees | 171 checks, through a kill | held |
+| A wrong file or a dry run changes nothing; a node without etcd keeps its policy | changing | 15 checks | held |
+| `keel flows kill` ends flows | changing | With a fault before, during or just after; about 68,700 probes | held, see G |
+| Commands do not give up as a node fails | C and F below | 36 of 36 applies and kills of flows; 192 of 192 kills aimed at a takeover, with no flow left | held |
+| `keel verify` finds a difference, and gives no false alarm | checking | 521 runs, most amid faults; one flow damaged in a backup's memory | held |
+| A damaged backup costs a failover and no flow | checking | The same damage, then a drain, a restart and a kill of the owner | held, see A |
+| Status warns of a wiped or restored etcd, and `restore-map` loses no flow or policy | etcd-recovery | Keys deleted, and disks wiped: 202 of 202 warnings. Snapshots with an older map, and with only an older policy; `--off` | held, see D and E |
+| Key rotation loses no flow, and the old key stops working | SECURITY | One rotation, with three kills, a pause and a cut | held |
+| etcd with TLS | SECURITY | Five faults and an apply. No key could be read in 34 MB of traffic. Four wrong certificates were refused, and changed files were read again | held |
+| Sealed messages cannot be read, changed or replayed | SECURITY | About 14,900 replays and as many forgeries, through four faults. Messages with one bit changed released nothing, and a replayed command did nothing | held |
+| Floods of commands | SECURITY | 37,288 connections from 100 addresses, through three faults. A stranger was closed after 2.0 s, and 128 of 300 were kept | held |
+| Shards leave a node that loses a router; nothing moves if all do | wires | 7† losses, two with a kill; twice for all | held |
+| Traffic goes on when BIRD or `keel steer` fails | steering | Each was killed and frozen, while nodes failed | held |
+| Metrics, `keel top`, `explain`, `events`, `/healthz` and `/readyz` | monitoring, checking | 45 metrics against what was sent or caused, most on a quiet cluster; 29 spot checks | held |
 
-**Done:** the claim was corrected, and the behaviour was not. The documents now say that the node may stop with an error, which costs a failover and no flow. The error now says that the copy is damaged.
+## What was found
+**A. Draining a damaged backup made it panic**, though `keel verify` advised a drain. The claim was corrected, and not the behaviour: the node may stop with an error that names the damage,
+which costs a failover and no flow. The check now asks for that.
 
-### B. Narrower prefixes cut live flows in one direction
-Open flows from 100.72.0.0/16, and apply `subscribers.prefixes = ["100.64.0.0/13"]` without `--rejudge`. `changing.md` says that a flow keeps its verdict. Of 96 flows, none passed
-from inside, and all 96 passed from outside. That happened three times of three. `SECURITY.md` does say that such sources are dropped.
+**B. Narrower `subscribers.prefixes` cut live flows in one direction**, though a flow should keep its verdict. `keel apply` now refuses that without `--rejudge`, and with it ends those flows.
 
-**Done:** `keel apply` refuses this without `--rejudge`, and with it ends those flows.
+**C. `keel apply` gave up while etcd elected a leader**, in 5 of 12 tries. Commands now try again through an election, and giving up fails the check.
 
-### C. `keel apply` can give up while etcd elects a leader
-No promise is broken. Start `keel apply` and at once kill or isolate node 0. In 5 of 12 such tries, over all runs, it failed after 2 s with "cannot use etcd … check that most of its members are
-running: etcdserver: leader changed", though two of the three were. A second try always worked.
+**D. After etcd was wiped, `keel status` sometimes said to start a node**, which is the wrong advice, in 60 of 280 tries. It believed an empty etcd if that answered before the node.
+Commands now wait for the node.
 
-**Done:** commands try etcd again through an election.
+**E. Nothing warned of a snapshot that lacked only a policy**, so the operator learnt of it when an apply or a restart was refused. The nodes now log it, and status warns.
 
-### Two statements that were wrong, and have been changed
-The README listed metrics, TLS to etcd and changing the pool as not supported. The runbook said that the shards of a node with no router "will not move by themselves", and they do.
+**F. `keel flows kill` gave up during a failover**, in 8 of 192 tries aimed at one. It now waits for the takeover.
 
-## The second pass
-The same 15 labs and six new ones were run once, with a `keel` whose SHA-256 begins `741731966c16`. One check failed: see D. The source was read only to explain that, and to review three tests.
-The judges saw all 173 planted breaches.
+**G. `keel flows kill` could count too few.** With etcd frozen for 6 s and a backup paused, it ended all five of a subscriber's flows and said "0 flows were ended". An owner that gave up waiting
+for its backups dropped the list of what it had ended. It now sends the list, marked as one to ask for again, and the same check is told of five.
 
-| Claim | How it was checked | Outcome |
-|---|---|---|
-| 1 to 31 above | As before, except 26. 251,388 counters; 51,963 UDP flows and 3,229 of 3,229 TCP connections; none of 165,857 forgeries passed. Out for at most 169 ms, two copies within 1.1 s | held |
-| A: a damaged backup costs a failover and no flow | This replaces 26. The node stopped with its error, there was one failover, and no shard was lost. After a restart the copies agreed. The damaged flow passed both ways after the drain, the undrain and a kill of its owner | held |
-| B: narrower prefixes | The old check, unchanged. Also three refusals that changed nothing, and three with `--rejudge`, with kills and a pause: none of about 14,100 packets of ended flows passed | held |
-| C: commands do not give up | Giving up now counts as a failure. 36 of 36 applies and kills of flows worked, six as etcd's leader failed | held |
-| Losing a zone loses no flow | A zone of two nodes was killed, paused, cut off and isolated. Copies were in different zones each time | held |
-| `forget`; a shard with no copy stays closed; two nodes forward | Both holders of 4 shards were killed. None of about 19,500 packets passed, through both `forget`s and the rest. Then the subscribers were served again. The other 1,002 flows survived | held |
-| `restore-map` loses no flow and keeps an applied policy | With etcd's keys deleted, and in a later lab with its disks wiped; then more faults | held |
-| `keel status` warns of a wiped etcd | The same | **FAILED**, see D |
-| Too big is answered or split; MSS is clamped | Both ways at an MTU of 1400, and 8 TCP connections, through four kills | held |
-| Forwarding goes on without etcd | Frozen for over 4 s: 5,113 of 5,113 packets, and 200 new flows. A node killed meanwhile lost no flow | held |
-| The demo | `keel-lab demo`, once: no flow lost | held |
+The README and the runbook each had a statement that was out of date, and were corrected.
 
-### D. After etcd is wiped, `keel status` sometimes says to start a node
-`etcd-recovery.md` says that status warns, and that no node should be started until the map is restored. Status instead sometimes fails with "etcd knows no cluster "keel"; check `cluster.name`, or
-start a node". It did so in 24 of 140 tries with etcd's disks wiped, and in 36 of 140 with its keys deleted. It asks etcd and a node at once, and believes an empty etcd if that answers first.
-No flow was lost. A node that was started then refused to run, and gave the right advice.
+## Checks that were changed
+Two checks asked for more than the documents promise, and were changed after they failed. One wanted an hour deleted when 26 hours old; it goes at 27. The other wanted the backlog empty
+19 s after the load stopped, which takes about 20 s after a kill and a restart, with sound disks too. It now has 34 s, and each event is held to the promised 10 s.
 
-### Changes to the project's own tests
-These were read, and not run.
-- `monitoring`, the unplugged node: it now also requires that the shards leave. It no longer sees the alert end after it has been raised, so in that it is less strict.
-- `security`, a port of its own for the refused node: as strict, since the same words of refusal are required.
-- `xdp`, the flood: it has the limits of the VXLAN test, which is unchanged, and also requires that BFD stays up. It floods one flow rather than 36 at every node, and does not check that the flooded flow survives.
+A reviewer found both changes right, and asked for two more checks, which were added before the fourth pass. An hour that is 25 hours old must be kept. The other nodes' events are timed while
+a disk is full, and it stays full 11 s longer, so that mending it cannot meet the limit for them. An event counts as the full node's if that node owned its shard while it waited.
 
-### Still not checked
-Rows 33 and 35. Row 34, but for MTU and MSS. etcd restored from a snapshot, and `restore-map --off`. That a failed node's shards stall without etcd. The README's figures, its `make` commands and the package.
+The audit's own false alarms, from while it was being written, were mended with no limit loosened.
+
+## The project's own tests
+Three had been changed by the second pass. `security` was as strict as before. `monitoring` no longer saw an alert end, and `xdp` flooded one flow rather than 36, and did not see it survive.
+Both have since been made at least as strict as they were, which a review confirmed. No test was weakened from `9f5b28a` to `a231b97`. These tests were read, and not run.
+
+## Not checked
+Mixed versions. The order within an owner, which cannot be seen from outside. Hourly `held` events, and `keep_days` as the hours pass. A disk that hangs rather than fills. The alerts.
+A flood of commands from over 128 addresses, which `SECURITY.md` excepts. The README's figures, its `make` commands and the package. More than four nodes, and real network cards.
+The last changes, for links that stay broken, drains among nodes with no routers, and `keel flows kill` on an owner that is cut off only from its backups, were read but not aimed at.
