@@ -14,7 +14,7 @@ use crate::process::spawn;
 
 type Store = keel_state::Store<Flow, Occupancy>;
 
-/// The most that a large cluster is expected to have been created with.
+/// For guessing a cluster's size from its shards while it is being founded. The guess may be up to twice too large.
 const SHARDS_PER_WORKER: usize = 8;
 /// A record, and generously for its indexes, its alarm and its ports.
 const BYTES_PER_RECORD: usize = 128;
@@ -32,8 +32,30 @@ pub(super) struct Spares {
     plan: Arc<Plan>,
     ready: Arc<Mutex<Vec<Store>>>,
     news: mpsc::Sender<News>,
-    /// The first nodes of a large cluster expect the rest: while there are fewer than this, they keep so many tables.
-    least: (usize, usize),
+    founding: Founding,
+}
+
+/// The first nodes of a large cluster expect the rest, and do not prepare to hold every shard between them.
+#[derive(Clone, Copy)]
+struct Founding {
+    until_nodes: usize,
+    most_tables: usize,
+}
+
+impl Founding {
+    fn guess(shards: usize, copies: usize, workers: usize) -> Self {
+        let nodes = shards / (SHARDS_PER_WORKER * workers);
+        Self { until_nodes: nodes / 2, most_tables: share_after_failure(shards, copies, nodes) }
+    }
+
+    fn limit(self, tables: usize, nodes: usize) -> usize {
+        if nodes < self.until_nodes { tables.min(self.most_tables) } else { tables }
+    }
+}
+
+/// How many copies each of `nodes` holds once another has failed.
+fn share_after_failure(shards: usize, copies: usize, nodes: usize) -> usize {
+    (copies * shards).div_ceil(nodes.max(3) - 1).min(shards)
 }
 
 impl Spares {
@@ -42,11 +64,10 @@ impl Spares {
     pub fn start(config: &Config, nodes: usize) -> Result<Self> {
         let (news, inbox) = mpsc::channel();
         let keel_cluster::Settings { shards, copies, .. } = config.control_settings();
-        let least_nodes = shards / (SHARDS_PER_WORKER * config.node.workers);
-        // What a node holds once another has failed, until placement says exactly.
-        let wanted = (copies * shards).div_ceil(nodes.max(least_nodes).max(3) - 1).min(shards);
-        let spares =
-            Self { plan: config.plan.clone(), ready: Arc::default(), news, least: (least_nodes / 2, wanted) };
+        let founding = Founding::guess(shards, copies, config.node.workers);
+        // Until placement says exactly.
+        let wanted = founding.limit(share_after_failure(shards, copies, nodes), nodes);
+        let spares = Self { plan: config.plan.clone(), ready: Arc::default(), news, founding };
         let tables = (0..wanted).take_while(|_| spares.add()).count();
         let keeper = spares.clone();
         spawn("spares", move || keeper.keep(&inbox, tables, wanted))?;
@@ -55,8 +76,7 @@ impl Spares {
 
     /// Says how many tables to keep, those in use included.
     pub fn want(&self, tables: usize, nodes: usize) {
-        let (least_nodes, most_tables) = self.least;
-        self.tell(News::Wanted(if nodes < least_nodes { tables.min(most_tables) } else { tables }));
+        self.tell(News::Wanted(self.founding.limit(tables, nodes)));
     }
 
     /// How many more tables could be put to use: those that are ready, and those that there is memory for.
@@ -137,5 +157,25 @@ impl Stores<Flow, Occupancy> for Spares {
 
     fn retire(&mut self, store: Store) {
         self.tell(News::Retired(Box::new(store)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As `keel init` makes it: 48 nodes, with 12 shards each.
+    fn tables_with(nodes: usize) -> usize {
+        Founding::guess(576, 2, 1).limit(share_after_failure(576, 2, nodes), nodes)
+    }
+
+    #[test]
+    fn a_node_that_joins_a_whole_cluster_prepares_its_whole_share() {
+        assert_eq!(tables_with(48), 25);
+    }
+
+    #[test]
+    fn the_first_nodes_do_not_prepare_for_every_shard() {
+        assert!(tables_with(2) <= tables_with(48));
     }
 }
