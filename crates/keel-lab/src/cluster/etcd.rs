@@ -17,7 +17,7 @@ pub(super) const CLIENT_PORT: u16 = 2379;
 pub(super) const PEER_PORT: u16 = 2380;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
-const TUNING: [&str; 7] = [
+const TUNING: [&str; 8] = [
     // etcd's leader can die with a node. With these, the election is over about when the failure is noticed.
     "--heartbeat-interval=5",
     "--election-timeout=25",
@@ -26,6 +26,8 @@ const TUNING: [&str; 7] = [
     "--initial-election-tick-advance=false",
     "--auto-compaction-mode=revision",
     "--auto-compaction-retention=1000",
+    // Every write stays in memory until a snapshot, and the default is one in 100,000.
+    "--snapshot-count=1000",
     "--logger=zap",
 ];
 
