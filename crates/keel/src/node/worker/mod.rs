@@ -1,6 +1,5 @@
 //! A worker thread: an engine, its two sockets, and the loop that joins them.
 
-mod overload;
 mod siblings;
 
 use std::collections::BTreeMap;
@@ -19,7 +18,6 @@ use keel_state::{
 use prometheus::local::LocalHistogram;
 use tracing::{error, warn};
 
-use self::overload::Overload;
 pub(super) use self::siblings::Siblings;
 use super::mailbox::Mailbox;
 use super::spares::Spares;
@@ -35,6 +33,9 @@ const POLL: Duration = Duration::from_micros(100);
 /// By default such a worker also begins rounds no more often than this. Each round sends a train to each peer, and a busy peer
 /// that had to read ten short trains in place of one would fall further behind.
 const SHORTEST_ROUND: Duration = Duration::from_micros(50);
+/// A worker whose peers' socket has not been empty for this long is overloaded, and not merely late. It is longer
+/// than the stalls of a virtual machine, after which a worker catches up without dropping anything.
+const OVERLOADED_AFTER: Duration = Duration::from_millis(100);
 /// Reads of one socket in a round. With only one, a worker that gets many short trains would spend its time on what
 /// each round costs, and get less done the more it was offered.
 const READS_IN_ROUND: usize = 4;
@@ -140,7 +141,9 @@ pub(super) struct Worker {
     from_siblings: Vec<u8>,
     cpu: Option<usize>,
     shortest_round: Option<Duration>,
-    overload: Overload,
+    /// Whether the peers' socket had more than the last read took, and when it last did not.
+    behind: bool,
+    caught_up_at: Time,
     mail: Mailbox<Command>,
     tell_pulse: Tell,
     /// The newest report of each shard that the pulse thread has not had yet.
@@ -182,7 +185,8 @@ impl Worker {
             from_siblings: Vec::new(),
             cpu: config.node.cpus.get(number).copied(),
             shortest_round: config.node.round_us.map(Duration::from_micros),
-            overload: Overload::default(),
+            behind: false,
+            caught_up_at: crate::now(),
             mail,
             tell_pulse,
             reports: BTreeMap::new(),
@@ -255,10 +259,10 @@ impl Worker {
             self.obey(now, command);
         }
         self.engine.tick(now);
-        let overloaded = self.overload.must_shed(now);
+        let overloaded = now.since(self.caught_up_at) > OVERLOADED_AFTER && self.behind;
         let mut busy = read_on(|| self.read_peers(overloaded)) | self.read_siblings();
         // Packets that other nodes have already spent time on come before new ones.
-        if !self.overload.is_behind() {
+        if !self.behind {
             busy |= read_on(|| self.read_wire());
         }
         if crate::now() > self.fresh_until {
@@ -287,7 +291,9 @@ impl Worker {
     fn read_peers(&mut self, overloaded: bool) -> Found {
         let more = self.sockets.link.socket().receive(&mut self.inbox);
         let now = crate::now();
-        self.overload.note_read(now, more);
+        if !std::mem::replace(&mut self.behind, more) {
+            self.caught_up_at = now;
+        }
         if self.inbox.is_empty() {
             return Found::Nothing;
         }
