@@ -35,6 +35,11 @@ One socket for the log and hand-off gave up what two had bought: under overload,
 acknowledgements. So a worker that is behind for 20 ms drops handed-off packets unread, and still applies the log. That
 later became 100 ms: one stall of 50 ms had shed 10,032 packets that would have been in time, and failed a run.
 
+The finished NAT [carries less in deep overload](../docs/performance.md#what-the-later-features-cost) than `434a8c2` did, and holds more packets in its gates. We guessed that the 100 ms
+was why, and tried 20 ms for a second after any shedding: `a393d47`, "Experiment: shed sooner when an overload is recent". Alternately at pace 1.8, it carried
+6.9, 6.4, 7.2, 6.3, 4.5 and 7.1 M packets/s, against 7.1, 6.9, 4.7, 5.3, 6.5 and 5.8. That is within the noise, so it was removed. The second guess was etcd's quicker timers and
+higher priority, but without them the gap was still 3 to 10% in four pairs. The two profiles have the same shape, with `process` at 18% in place of 16.
+
 ## The return of a node
 A returning node cost seconds of outage in the baseline, at any load. It could take shards into memory that it had not yet
 touched, where every page fault holds up their owners. It now touches its tables before it joins, and a table that is given

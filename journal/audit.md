@@ -1,8 +1,8 @@
 # An audit from outside
 
 Keel was checked against its documents in four passes, independently of the work on it. The five promises held in all four. They found seven lesser faults, A to G,
-which have all been answered. After the last fix, the fourth pass's checks were run again, unchanged, at `c34d5ba`. Every one held: 248,013 counters, 51,599 UDP flows,
-3,039 of 3,039 TCP connections, none of 165,148 forgeries, and a worst outage of 81 ms. One earlier start of that run was cut short when its machine restarted, and was not judged.
+which have all been answered. The fourth pass's checks were then run again, unchanged: at `c34d5ba`, and after the last fix, at `57c1752`. Every one held both times. The last
+run had 251,158 counters, 52,581 UDP flows, 3,236 of 3,236 TCP connections, none of 167,572 forgeries let in, and a worst outage of 95 ms. One earlier run was cut short when its machine restarted, and was not judged.
 
 ## Method
 The claims were taken from the documents, and not from the source. Each of 35 labs had four nodes, which carried load while they were killed, paused, isolated, cut off and restarted.
