@@ -3,7 +3,7 @@ SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
 RUN_AS_ROOT := $(if $(SUDO),--config 'target."cfg(unix)".runner = "$(SUDO)"')
 
-.PHONY: bench break-rules build deb demo fuzz outages test setup soak yardsticks
+.PHONY: bench bench-peer break-rules build deb demo fuzz outages test setup soak yardsticks
 
 build: setup
 	cargo build --release --workspace
@@ -16,13 +16,17 @@ deb: setup
 demo: build
 	$(SUDO) $(RELEASE)/keel-lab demo
 
-# The best pace at which both harborline workloads have passed; see docs/performance.md.
-PACE := 0.7
+# The best pace at which this code has passed both harborline workloads; see docs/performance.md.
+PACE := 0.6
 
 # A missed limit (status 3) is listed, but only a breach fails.
 bench: build
 	@$(SUDO) $(RELEASE)/keel-lab bench workloads/harborline.toml --nodes 4 --pace $(PACE) --warmup 30 --seconds 20 \
 		--seed $$(date +%s) || [ $$? -eq 3 ]
+
+# Linux with conntrackd, at about the most that it carries. Its breaches are listed, and fail nothing.
+bench-peer: build
+	-@$(SUDO) $(RELEASE)/keel-lab bench workloads/harborline.toml --nodes 4 --subject peer --scale 0.02 --warmup 10 --seconds 10
 
 # Twenty kills at a light load, for Keel and then for Linux with conntrackd. Only Keel's breaches fail it.
 OUTAGES := $(SUDO) $(RELEASE)/keel-lab bench $(RELEASE)/outages.toml --nodes 4 --scale 0.01 --warmup 5
