@@ -5,21 +5,26 @@ use keel_state::testing::member;
 
 use crate::cluster::{Cluster, registration};
 
+/// The map must stop changing while the links are broken, and reach its places once they are mended.
+fn assert_comes_to_rest(nodes: usize, copies: usize, links: &[[usize; 2]]) {
+    let case = format!("{nodes} nodes, {copies} copies, links {links:?}");
+    let mut cluster = Cluster::new(nodes, copies, 12);
+    cluster.broken = links.to_vec();
+    cluster.run(2000);
+    let settled = cluster.map.clone();
+    cluster.run(2000);
+    assert!(cluster.map == settled, "the map still changes: {case}");
+
+    cluster.broken.clear();
+    cluster.run(3000);
+    assert!(cluster.nodes.iter().all(|node| node.misplaced(cluster.now) == 0), "misplaced: {case}");
+}
+
 #[test]
 fn moves_and_takeovers_do_not_undo_each_other_for_ever() {
     for (nodes, copies) in [(3, 2), (4, 2), (3, 3), (4, 3), (5, 3)] {
         for link in (0..nodes).flat_map(|high| (0..high).map(move |low| [low, high])) {
-            let case = format!("{nodes} nodes, {copies} copies, link {link:?}");
-            let mut cluster = Cluster::new(nodes, copies, 12);
-            cluster.broken = vec![link];
-            cluster.run(2000);
-            let settled = cluster.map.clone();
-            cluster.run(2000);
-            assert!(cluster.map == settled, "the map still changes: {case}");
-
-            cluster.broken.clear();
-            cluster.run(3000);
-            assert!(cluster.nodes.iter().all(|node| node.misplaced(cluster.now) == 0), "misplaced: {case}");
+            assert_comes_to_rest(nodes, copies, &[link]);
         }
     }
 }
@@ -28,16 +33,7 @@ fn moves_and_takeovers_do_not_undo_each_other_for_ever() {
 #[test]
 fn a_shard_is_not_handed_to_a_backup_that_another_would_take_it_from() {
     for links in [[[0, 1], [2, 3]], [[0, 2], [1, 3]], [[0, 3], [1, 2]]] {
-        let mut cluster = Cluster::new(4, 3, 12);
-        cluster.broken = links.to_vec();
-        cluster.run(2000);
-        let settled = cluster.map.clone();
-        cluster.run(2000);
-        assert!(cluster.map == settled, "the map still changes: links {links:?}");
-
-        cluster.broken.clear();
-        cluster.run(3000);
-        assert!(cluster.nodes.iter().all(|node| node.misplaced(cluster.now) == 0), "misplaced: {links:?}");
+        assert_comes_to_rest(4, 3, &links);
     }
 }
 
