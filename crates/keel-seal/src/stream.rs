@@ -177,13 +177,27 @@ mod tests {
     #[test]
     fn opens_each_datagram_once_in_any_order_and_across_a_change_of_key() {
         let (mut sealer, mut opener) = (Sealer::new(&key("a"), A, B), Opener::new(&key("a"), A, B));
-        sealer.counter = (1 << GENERATION_SHIFT) - 2;
-        let datagrams: Vec<_> = (0..200).map(|_| sealed(&mut sealer)).collect();
-        for at in [2, 0, 3, 1, 199] {
-            assert_eq!(opener.open(&mut datagrams[at].clone()), Ok(&b"subscriber"[..]));
-            assert_eq!(opener.open(&mut datagrams[at].clone()), Err(Rejected::Replayed));
+        for power in 8..64 {
+            sealer.counter = (1 << power) - 2;
+            let datagrams: Vec<_> = (0..200).map(|_| sealed(&mut sealer)).collect();
+            for at in [2, 0, 3, 1, 199] {
+                assert_eq!(opener.open(&mut datagrams[at].clone()), Ok(&b"subscriber"[..]));
+                assert_eq!(opener.open(&mut datagrams[at].clone()), Err(Rejected::Replayed));
+            }
+            assert_eq!(opener.open(&mut datagrams[3].clone()), Err(Rejected::Replayed));
         }
-        assert_eq!(opener.open(&mut datagrams[3].clone()), Err(Rejected::Replayed));
+    }
+
+    /// Equal ciphertexts would mean that a key and a nonce had been used twice.
+    #[test]
+    fn every_bit_of_the_counter_changes_the_ciphertext() {
+        let mut sealer = Sealer::new(&key("a"), A, B);
+        let mut ciphertexts = std::collections::HashSet::new();
+        for counter in (0..64).map(|power| 1 << power).chain([0]) {
+            sealer.counter = counter;
+            let datagram = sealed(&mut sealer);
+            assert!(ciphertexts.insert(datagram[HEADER_LEN..datagram.len() - TAG_LEN].to_vec()), "{counter}");
+        }
     }
 
     #[test]

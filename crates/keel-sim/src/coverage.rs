@@ -76,6 +76,16 @@ pub enum Situation {
     PortReused,
     FlowExpired,
     ForgedSegmentDroppedAfterTakeover,
+    // Runs that start old.
+    ShardTimeWrapped,
+    NodeClockCrossedBoundary,
+    CalendarCrossedBoundary,
+    EpochCrossedBoundary,
+    BatchCrossedBoundary,
+    IncarnationCrossedBoundary,
+    RevisionCrossedBoundary,
+    CountersCrossedBoundaryBeforeTakeover,
+    SequenceNumberWrapped,
     // Mixed traffic, which must come last.
     PortShared,
     PortSharedAfterTakeover,

@@ -6,7 +6,7 @@
 //!
 //! | To learn | Read |
 //! |---|---|
-//! | what is simulated | `world`, `setup`, `network`, `node`, `etcd` |
+//! | what is simulated | `world`, `setup`, `old`, `network`, `node`, `etcd` |
 //! | what is done to it | `faults`, `upkeep`, `traffic` |
 //! | what the judges see | `spy`, `scene`, `timeline` |
 //! | what must hold, and what must be reached | `plain`, `mixed`, `rewrites`, `recovery`, `coverage` |
@@ -18,6 +18,7 @@ mod faults;
 mod mixed;
 mod network;
 mod node;
+mod old;
 mod plain;
 mod recovery;
 mod rewrites;

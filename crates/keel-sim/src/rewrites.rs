@@ -19,8 +19,14 @@ impl World {
             "{} writes shard {shard} epoch {}: {:?}, owner {}, backups {backups:?}",
             writer.node, new.epoch, new.cause, new.owner.member.node
         ));
+        let is_first = self.timeline.is_unwritten(*shard);
         self.timeline.note_entry(*shard, new);
         let Some(old) = old else { return Ok(()) };
+        if is_first {
+            // An old run finds the map of a cluster whose processes have all ended.
+            self.timeline.note_loss(self.now, *shard);
+            return Ok(());
+        }
         let (had, has) = (self.complete_copies(*shard, old), self.complete_copies(*shard, new));
         // The writer may not have noticed yet, and those copies are the crash's loss and not the move's.
         let dead = new.holders().filter(|holder| self.process(holder.member).is_none()).count();

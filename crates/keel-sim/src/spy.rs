@@ -5,7 +5,9 @@ use std::rc::Rc;
 
 use keel_functions::{DropReason, Flow, Middlebox, Note, Occupancy, Parsed};
 use keel_state::{Classified, Fate, NetworkFunction, Record, ShardId, ShardTime, Side, Slot, Transaction};
+use zerocopy::transmute;
 
+use crate::setup::{Setup, Traffic};
 use crate::traffic::PacketId;
 use crate::{mixed, plain};
 
@@ -37,13 +39,39 @@ pub type Notebook = Rc<RefCell<Vec<Deed>>>;
 
 pub struct Spy {
     pub middlebox: Middlebox,
-    pub notebook: Notebook,
-    pub is_mixed: bool,
+    notebook: Notebook,
+    traffic: Traffic,
+    /// In an old run: the packets and bytes that each new flow of plain traffic is credited with.
+    head_start: Option<[u64; 2]>,
 }
 
 type State<'a> = Transaction<'a, Flow, Occupancy>;
 
 impl Spy {
+    pub fn new(setup: &Setup, seed: [u8; 32], notebook: &Notebook) -> Self {
+        Self {
+            middlebox: Middlebox::new(setup.plan.clone(), seed),
+            notebook: notebook.clone(),
+            traffic: setup.traffic,
+            head_start: setup.old.map(|old| old.head_start()),
+        }
+    }
+
+    /// Stands in for the billions of packets that no run has time for, in the transaction that opens the flow.
+    fn give_head_start(&self, state: &mut State<'_>, slot: Slot) {
+        let flow = state.get(slot);
+        let (Some([packets, bytes]), 1) = (self.head_start, flow.packets()) else { return };
+        let mut words: [u64; 8] = transmute!(flow);
+        (words[0], words[1]) = (words[0] + packets, words[1] + bytes);
+        let old: Flow = transmute!(words);
+        assert_eq!(
+            (old.packets(), old.bytes()),
+            (1 + packets, flow.bytes() + bytes),
+            "a flow's counters come first"
+        );
+        state.update(slot, &old);
+    }
+
     /// It reads no record, since reading one sends it to a new backup.
     fn process_mixed(
         &mut self,
@@ -75,7 +103,7 @@ impl NetworkFunction for Spy {
     type Drop = DropReason;
 
     fn steer(&self, side: Side, packet: &[u8]) -> Result<ShardId, DropReason> {
-        let deed = if self.is_mixed {
+        let deed = if self.traffic == Traffic::Mixed {
             Deed::Steered(side, packet.to_vec())
         } else {
             Deed::Met(plain::id_of(packet))
@@ -99,12 +127,14 @@ impl NetworkFunction for Spy {
         found: Option<Slot>,
         packet: &mut [u8],
     ) -> Result<Fate, DropReason> {
-        if self.is_mixed {
+        if self.traffic == Traffic::Mixed {
             return self.process_mixed(state, &class.parsed, found, packet);
         }
         let before = found.map(|slot| state.get(slot));
         let verdict = self.middlebox.process(state, &class.parsed, found, packet);
-        let after = state.find(class.index, class.key).map(|slot| state.get(slot));
+        let slot = state.find(class.index, class.key);
+        slot.into_iter().for_each(|slot| self.give_head_start(state, slot));
+        let after = slot.map(|slot| state.get(slot));
         self.notebook.borrow_mut().push(Deed::Ran {
             shard: state.shard(),
             packet: Some((plain::id_of(packet), verdict)),
@@ -115,7 +145,7 @@ impl NetworkFunction for Spy {
     }
 
     fn expire(&mut self, state: &mut State<'_>, slot: Slot) {
-        if self.is_mixed {
+        if self.traffic == Traffic::Mixed {
             return self.middlebox.expire(state, slot);
         }
         let before = state.get(slot);

@@ -3,7 +3,7 @@
 use keel_state::{Entry, Epoch, Member, ShardId};
 
 use crate::setup::Setup;
-use crate::{Nanos, SECOND};
+use crate::{MILLISECOND, Nanos, SECOND};
 
 pub struct Timeline {
     hold: Nanos,
@@ -17,6 +17,8 @@ pub struct Timeline {
     jumped: Nanos,
     stopped: Nanos,
     delayed: Nanos,
+    /// What the calendar would have read when the run began.
+    calendar_ms: u64,
 }
 
 impl Timeline {
@@ -29,6 +31,7 @@ impl Timeline {
             jumped: 0,
             stopped: 0,
             delayed: 0,
+            calendar_ms: 0,
         }
     }
 
@@ -42,6 +45,26 @@ impl Timeline {
 
     pub fn note_jump(&mut self, by: Nanos) {
         self.jumped += by;
+    }
+
+    /// Every clock has jumped, and the calendar with them.
+    pub fn note_leap(&mut self, by: Nanos) {
+        self.note_jump(by);
+        self.calendar_ms += by / MILLISECOND;
+    }
+
+    pub fn set_calendar(&mut self, at_start_ms: u64) {
+        self.calendar_ms = at_start_ms;
+    }
+
+    /// Milliseconds since 1970, for a time since the last leap.
+    pub fn calendar_ms(&self, at: Nanos) -> u64 {
+        self.calendar_ms + at / MILLISECOND
+    }
+
+    /// Whether no node of this run has written the shard's entry.
+    pub fn is_unwritten(&self, shard: ShardId) -> bool {
+        self.owners[shard.index()].is_empty()
     }
 
     pub fn note_stopped_clock(&mut self, lasts: Nanos) {

@@ -30,6 +30,16 @@ impl World {
         self.schedule(delay, Event::Traffic);
     }
 
+    /// In an old run, a few segments short of where the numbers wrap or change sign.
+    pub fn first_sequence_number(&mut self) -> u32 {
+        match self.setup.old {
+            Some(_) => {
+                (self.random.random_range(0..2_u32) << 31).wrapping_sub(self.random.random_range(0..80))
+            }
+            None => self.random.random(),
+        }
+    }
+
     /// The worker that a router sends its next packet to.
     pub fn next_hop(&mut self) -> Option<(Member, usize)> {
         let careless = self.now < self.faults.until && self.random.random_ratio(1, 3);

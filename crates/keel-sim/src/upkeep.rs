@@ -1,6 +1,6 @@
 //! What an operator does on purpose, while the faults go on: drains nodes, and then stops them or takes them back.
 
-use keel_cluster::Duty;
+use keel_cluster::{Duty, Registration};
 use rand::prelude::*;
 
 use crate::world::{Event, World};
@@ -22,7 +22,8 @@ impl World {
             Duty::Serve if is_over => {}
             Duty::Serve => {
                 self.note(format!("{node} is to drain"));
-                self.register(registration.with_duty(Duty::Drain));
+                let revision = registration.revision.max(self.setup.old.map_or(0, |old| old.revision - 2));
+                self.register(Registration { revision, ..registration }.with_duty(Duty::Drain));
                 let delay = self.spread(10 * MILLISECOND, SECOND);
                 self.schedule(delay, Event::Upkeep(node));
             }

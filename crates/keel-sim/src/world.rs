@@ -11,6 +11,7 @@ use crate::faults::{Faults, Remedy};
 use crate::mixed::Mixed;
 use crate::network::Network;
 use crate::node::{Input, Node};
+use crate::old::LEAP_AT;
 use crate::plain::{Hosts, Judge};
 use crate::setup::{Setup, Traffic};
 use crate::timeline::Timeline;
@@ -18,6 +19,8 @@ use crate::{Coverage, Nanos, Overrides, SECOND, Situation, Verdict};
 
 /// Lines of history that a violation comes with.
 const HISTORY: usize = 40;
+/// One run in this many starts old.
+const OLD_RUNS: u32 = 3;
 
 pub enum Event {
     /// For one thread of one run of a node: a worker by its number, or else the control thread.
@@ -82,6 +85,9 @@ impl World {
     }
 
     pub fn run(&mut self) -> Verdict {
+        if self.random.random_ratio(1, OLD_RUNS) {
+            self.backdate();
+        }
         let nodes = self.nodes.len();
         self.faults.newcomer =
             (nodes > self.setup.control.copies + 1 && self.random.random_ratio(1, 4)).then_some(nodes - 1);
@@ -95,9 +101,17 @@ impl World {
                 self.schedule(delay, Event::Upkeep(node));
             }
         }
-        self.schedule(SECOND / 2, Event::Traffic);
         self.schedule(SECOND, Event::Fault);
-        self.run_for(self.faults.until)?;
+        if let Some(old) = self.setup.old {
+            // Until the backups have heard of the leap, their clocks and the owner's disagree.
+            self.schedule(LEAP_AT + SECOND / 10, Event::Traffic);
+            self.grow_old(old)?;
+            self.run_for(self.faults.until - self.now)?;
+            self.count_crossings(old);
+        } else {
+            self.schedule(SECOND / 2, Event::Traffic);
+            self.run_for(self.faults.until)?;
+        }
         self.recover()?;
         self.coverage.add(Situation::SimulatedSeconds, self.now / SECOND);
         Ok(())
@@ -141,11 +155,12 @@ impl World {
     }
 
     pub fn history(&mut self) -> Vec<String> {
-        let Setup { nodes, chaos, control, features, .. } = &self.setup;
+        let Setup { nodes, chaos, control, features, old, .. } = &self.setup;
         let mode = if *chaos { "overlapping faults" } else { "no more faults at once than it must survive" };
         let heading = format!("{nodes} nodes, {} shards, {} copies, {mode}", control.shards, control.copies);
         let heading =
             heading + &features.map(|it| format!(", mixed traffic with {it:?}")).unwrap_or_default();
+        let heading = heading + &old.map(|it| format!(", old and short of {it:?}")).unwrap_or_default();
         self.note("the violation".to_owned());
         std::iter::once(heading)
             .chain(self.history.split_off(self.history.len().saturating_sub(HISTORY)))

@@ -52,7 +52,7 @@ impl Epoch {
     }
 }
 
-/// A batch's place in a shard's log. The first batch is 1, so 0 means "none yet".
+/// A batch's place in a shard's log. No batch is 0, which means "none yet".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Seq(pub u64);
 

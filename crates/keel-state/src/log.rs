@@ -22,7 +22,7 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    /// The log of a backup that joins with batch `first`.
+    /// The log of a new shard, or of a backup, that begins with batch `first`.
     pub fn starting_at(first: Seq) -> Self {
         Self { committed: Seq(first.0 - 1), ..Self::default() }
     }

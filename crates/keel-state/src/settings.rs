@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::Seq;
+
 /// How one worker's engine is sized and paced. No setting can make it release a packet early.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -25,6 +27,8 @@ pub struct Settings {
     pub copy_rate: u32,
     /// Slots a second that the worker has compared with their backups unasked. Zero is for none.
     pub verify_rate: u32,
+    /// The number of a new shard's first batch, from 1 to 2^62. Backups take it from that batch, so nodes may differ.
+    pub first_batch: Seq,
 }
 
 impl Settings {
@@ -41,6 +45,7 @@ impl Settings {
             retransmit: Duration::from_millis(5),
             copy_rate: 130_000,
             verify_rate: 0,
+            first_batch: Seq(1),
         }
     }
 }

@@ -43,26 +43,29 @@ impl Subject {
     }
 }
 
-/// By era and record: the latest deadline that each node has had. No run is long enough for that to wrap.
+/// By era and record: the latest deadline that each node has had.
 #[derive(Default)]
-pub struct Copies(HashMap<(u32, Subject), BTreeMap<NodeId, u32>>);
+pub struct Copies(HashMap<(u32, Subject), BTreeMap<NodeId, ShardTime>>);
 
 impl Copies {
     /// Notes what a process has in a shard: all its records, or only one.
     pub fn look_at(&mut self, process: &Process, shard: ShardId, only: Option<Subject>) {
         for (subject, record) in records(process, shard, only) {
             let era = process.worker_of(shard).adopted[&shard].losses;
-            let latest = self.0.entry((era, subject)).or_default().entry(process.member.node).or_default();
-            *latest = record.deadline().0.max(*latest);
+            let nodes = self.0.entry((era, subject)).or_default();
+            let latest = nodes.entry(process.member.node).or_insert(record.deadline());
+            if record.deadline().millis_since(*latest) > 0 {
+                *latest = record.deadline();
+            }
         }
     }
 
-    /// Whether two nodes have had the record, with that deadline or a later one.
+    /// Whether two nodes have had the record, with that deadline or a later one if one is given.
     pub fn are_two(
         &mut self,
         shard: ShardId,
         subject: Subject,
-        deadline: ShardTime,
+        deadline: Option<ShardTime>,
         scene: &Scene<'_>,
     ) -> bool {
         let entry = &scene.adopted[&shard];
@@ -70,7 +73,7 @@ impl Copies {
             self.look_at(process, shard, Some(subject));
         }
         let nodes = self.0.get(&(entry.losses, subject)).into_iter().flat_map(BTreeMap::values);
-        nodes.filter(|&&latest| latest >= deadline.0).count() > 1
+        nodes.filter(|latest| deadline.is_none_or(|deadline| latest.millis_since(deadline) >= 0)).count() > 1
     }
 }
 

@@ -296,12 +296,12 @@ impl Mixed {
         if wrote_at.is_none() && !copies::is_still_live(shard, ends, scene) {
             return Ok(());
         }
-        let (any, timeout) = (ShardTime(0), Duration::from_nanos(self.ports.timeouts.udp));
-        let mut needed = vec![(Subject::Flow(ends), wrote_at.map_or(any, |time| time.after(timeout)))];
+        let timeout = Duration::from_nanos(self.ports.timeouts.udp);
+        let mut needed = vec![(Subject::Flow(ends), wrote_at.map(|time| time.after(timeout)))];
         if let Some(block) = block_of(ends, scene.plan).filter(|_| copies::has_complete_backup(shard, scene))
         {
-            needed.push((Subject::Port(block), any));
-            needed.extend(self.ports.features.shares_ports.then_some((Subject::port_of(ends), any)));
+            needed.push((Subject::Port(block), None));
+            needed.extend(self.ports.features.shares_ports.then_some((Subject::port_of(ends), None)));
         }
         match needed
             .into_iter()

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use keel_functions::{BlockEvent, Happening, Sinks};
-use keel_state::{Member, ShardId, ShardTime};
+use keel_state::{Member, ShardId};
 use rand::prelude::*;
 
 use super::Mixed;
@@ -50,7 +50,7 @@ impl Log {
             let events: Vec<_> = sink.events.iter().filter(|event| event.block == *block).collect();
             let holdings = holdings(&events);
             for (subscriber, moment) in uses.iter().filter(|(_, it)| it.era == timeline.era(it.shard)) {
-                let at = moment.at / MILLISECOND;
+                let at = timeline.calendar_ms(moment.at);
                 let is_named = |it: &Holding| it.is_released && (it.since..=it.until).contains(&at);
                 // Two can share the millisecond in which a block changes hands.
                 let is_rival = |it: &Holding| it.subscriber != *subscriber && it.since < at && at < it.until;
@@ -97,7 +97,7 @@ impl Mixed {
     /// Promise 1 for a report: nothing is logged that a failure could undo.
     pub fn release_report(&mut self, shard: ShardId, report: &[u8], scene: &mut Scene<'_>) -> Verdict {
         let (event, _) = BlockEvent::from_report(report).expect("only events are reported");
-        if !self.copies.are_two(shard, Subject::Event(event), ShardTime(0), scene) {
+        if !self.copies.are_two(shard, Subject::Event(event), None, scene) {
             let what = format!("node {} reported {event:?}, which no other node has", scene.member.node);
             return broken(Promise::OutputCommit, what);
         }

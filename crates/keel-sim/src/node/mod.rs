@@ -52,7 +52,7 @@ pub struct Node {
     /// The clock reads `offset` plus true time, fast or slow by `drift` parts in a million.
     pub offset: Nanos,
     drift: i64,
-    starts: u64,
+    pub starts: u64,
     pub process: Option<Process>,
 }
 
@@ -83,7 +83,7 @@ impl Node {
         }
     }
 
-    fn clock(&self, now: Nanos) -> Time {
+    pub fn clock(&self, now: Nanos) -> Time {
         Time::from_nanos((self.offset + now).strict_add_signed(now as i64 * self.drift / 1_000_000))
     }
 }

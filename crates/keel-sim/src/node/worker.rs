@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use keel_functions::{Flow, Middlebox, Occupancy, Plan};
+use keel_functions::{Flow, Occupancy, Plan};
 use keel_state::{Channel, Engine, Entry, HashKey, Member, Output, Released, ShardId, Side, Store, Stores};
 use rand::prelude::*;
 
@@ -11,7 +11,7 @@ use super::{Input, Thread};
 use crate::scene::Scene;
 use crate::spy::{Deed, Notebook, Spy};
 use crate::world::{Event, World};
-use crate::{MICROSECOND, MILLISECOND, Nanos, Verdict};
+use crate::{MICROSECOND, Nanos, Verdict};
 
 pub struct Worker {
     pub engine: Engine<Spy>,
@@ -77,11 +77,7 @@ impl World {
         notebook: &Notebook,
     ) -> Worker {
         let (plan, key) = (self.setup.plan.clone(), HashKey(self.random.random()));
-        let spy = Spy {
-            middlebox: Middlebox::new(plan.clone(), self.random.random()),
-            notebook: notebook.clone(),
-            is_mixed: self.mixed.is_some(),
-        };
+        let spy = Spy::new(&self.setup, self.random.random(), notebook);
         let stores = Recycler { plan, key, spare: None };
         let engine =
             Engine::new(member, keel_state::Settings { worker, workers, ..self.setup.engine }, spy, stores);
@@ -99,7 +95,7 @@ impl World {
             self.nodes[member.node.index()].process.as_mut().expect("its input has just been delivered");
         let worker = &mut process.workers[number];
         // Every node's calendar is right, since a log can be no better than that.
-        worker.engine.function_mut().middlebox.set_calendar(self.now / MILLISECOND);
+        worker.engine.function_mut().middlebox.set_calendar(self.timeline.calendar_ms(self.now));
         match input {
             Input::Emit(side, bytes) => {
                 self.hosts.receive(side, &bytes);

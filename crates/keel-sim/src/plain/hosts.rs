@@ -99,6 +99,7 @@ impl World {
 
     pub(super) fn converse(&mut self, subscriber: u32, tcp: bool, port: u16) -> usize {
         let at = self.hosts.conversations.len();
+        let first_numbers = [self.first_sequence_number(), self.first_sequence_number()];
         self.hosts.conversations.push(Conversation {
             inside: SocketAddrV4::new(
                 Ipv4Addr::from_bits(FIRST_SUBSCRIBER.to_bits() + subscriber),
@@ -111,7 +112,7 @@ impl World {
             ),
             external: None,
             next: if tcp { Kind::Syn } else { Kind::Datagram },
-            numbers: self.random.random::<[u32; 2]>().map(|first| [first, first.wrapping_add(1), first]),
+            numbers: first_numbers.map(|first| [first, first.wrapping_add(1), first]),
         });
         at
     }

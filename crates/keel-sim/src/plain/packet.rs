@@ -41,6 +41,16 @@ impl Packet {
         self.kind != Kind::Datagram
     }
 
+    /// From the IP header on.
+    pub fn len(&self) -> u64 {
+        let payload = PAYLOAD.len() as u64;
+        match self.kind {
+            Kind::Datagram => 28 + payload,
+            Kind::Data | Kind::Fin => 40 + payload,
+            Kind::Syn | Kind::SynAck | Kind::Ack | Kind::Rst => 40,
+        }
+    }
+
     /// With correct checksums.
     pub fn build(&self, id: PacketId, ttl: u8) -> Vec<u8> {
         let header =

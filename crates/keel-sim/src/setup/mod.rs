@@ -11,6 +11,7 @@ use keel_state::ShardId;
 use rand::prelude::*;
 
 pub use self::features::{BYPASSED, Features, ICMP_SOURCE, MTU};
+use crate::old::Boundaries;
 use crate::{MILLISECOND, Nanos};
 
 /// The firewall's one rule drops flows to this port.
@@ -46,6 +47,7 @@ pub struct Timeouts {
 }
 
 pub struct Setup {
+    pub traffic: Traffic,
     pub nodes: usize,
     /// Nodes take turns among this many.
     pub zones: Option<usize>,
@@ -55,6 +57,8 @@ pub struct Setup {
     pub timeouts: Timeouts,
     /// Only with mixed traffic.
     pub features: Option<Features>,
+    /// Only in a run that starts old.
+    pub old: Option<Boundaries>,
     pub plan: Arc<Plan>,
     pub control: keel_cluster::Settings,
     pub engine: keel_state::Settings,
@@ -100,12 +104,14 @@ impl Setup {
             Duration::from_nanos(timeouts.rest),
         );
         Self {
+            traffic,
             nodes,
             zones: (nodes >= 6 && pick(&[0, 1]) == 1).then_some(3),
             subscribers,
             chaos: pick(&[0, 1]) == 1,
             timeouts,
             features,
+            old: None,
             plan: Arc::new(Plan::new(settings, shards as u16).expect("the settings are valid")),
             control: keel_cluster::Settings { shards, copies, heartbeat, timeout, rest },
             engine: keel_state::Settings {

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Engine, Role};
 use crate::backup::Backup;
+use crate::log::Log;
 use crate::message::Term;
 use crate::owner::Owner;
 use crate::replica::Replica;
@@ -150,7 +151,8 @@ impl<F: NetworkFunction> Engine<F> {
             Some(replica) => replica,
             // The shard is new, or starts afresh: empty is all there is.
             None if me.since == entry.epoch => {
-                Replica { complete: true, ..self.empty_replica(now, shard, me) }
+                let log = Log::starting_at(self.settings.first_batch);
+                Replica { complete: true, log, ..self.empty_replica(now, shard, me) }
             }
             // No rule writes such an entry. Closed is safe, and empty is not (rule 11).
             None => return Role::Bystander,

@@ -68,6 +68,8 @@ pub struct Judge {
     ports: HashMap<(bool, SocketAddrV4), VersionId>,
     /// New flows for which there was no room.
     pub refusals: usize,
+    /// What each flow's packets and bytes count from.
+    pub head_start: [u64; 2],
 }
 
 impl Judge {
@@ -81,6 +83,7 @@ impl Judge {
             released: HashMap::new(),
             ports: HashMap::new(),
             refusals: 0,
+            head_start: [0; 2],
         }
     }
 
@@ -204,7 +207,7 @@ impl Judge {
         let (must_live, may_live) = old.map_or((false, false), |old| {
             (scene.now < self.lives_until(old, scene.timeline), scene.now < self.gone_by(old, scene.timeline))
         });
-        let opened = after.is_some_and(|after| verdict.is_ok() && after.packets() == 1);
+        let opened = after.is_some_and(|after| verdict.is_ok() && after.packets() == self.head_start[0] + 1);
         let (as_new, as_old) =
             (reference::due_without_flow(from, &packet), old.map(|old| old.flow.due(from, &packet)));
         let no_room = matches!(
@@ -244,9 +247,15 @@ impl Judge {
         let flow = old
             .filter(|_| !opened)
             .map_or(reference::Flow::open(&packet, after.external()), |old| old.flow.after(from, &packet));
-        if after.packets() != flow.packets {
-            return broken(Promise::Order, format!("{flow:?} counts {} packets", after.packets()));
+        let (counts, [packets, bytes]) = ([after.packets(), after.bytes()], self.head_start);
+        if counts != [packets + flow.packets, bytes + flow.bytes] {
+            return broken(Promise::Order, format!("{flow:?} counts {counts:?}, from {:?}", self.head_start));
         }
+        let has_carried = |start: u64, count: u64| start > 0 && count.ilog2() > start.ilog2();
+        let has_carried =
+            inherited && has_carried(packets, counts[0] - 1) && has_carried(bytes, counts[1] - packet.len());
+        scene.coverage.add(Situation::CountersCrossedBoundaryBeforeTakeover, has_carried.into());
+        scene.coverage.add(Situation::SequenceNumberWrapped, flow.has_wrapped().into());
         let (writer, applied_by) = ((scene.member, scene.worker, entry.epoch), vec![scene.member.node]);
         if old.is_some_and(|old| old.writer == writer && old.arrival > arrival) {
             return broken(

@@ -36,6 +36,7 @@ pub struct Flow {
     pub external: SocketAddrV4,
     pub remote: SocketAddrV4,
     pub packets: u64,
+    pub bytes: u64,
     phase: Phase,
     /// By side.
     first_sequence: [u32; 2],
@@ -57,6 +58,7 @@ impl Flow {
             external,
             remote: packet.destination,
             packets: 1,
+            bytes: packet.len(),
             phase,
             first_sequence: [packet.sequence, 0],
             used: [1, 1],
@@ -69,6 +71,11 @@ impl Flow {
 
     pub fn is_confused(&self) -> bool {
         self.phase == Phase::Confused
+    }
+
+    /// Whether the sequence numbers of an open connection have passed zero.
+    pub fn has_wrapped(&self) -> bool {
+        self.phase == Phase::Established && self.first_sequence[0].checked_add(self.used[0]).is_none()
     }
 
     /// Whether `other` has seen data that this has not.
@@ -109,6 +116,7 @@ impl Flow {
 
     pub fn after(mut self, from: Side, packet: &Packet) -> Self {
         self.packets += 1;
+        self.bytes += packet.len();
         if matches!(packet.kind, Kind::Data | Kind::Fin) {
             let end = self.offset(from, packet.sequence).wrapping_add(PAYLOAD.len() as u32);
             self.used[from as usize] = end.max(self.used[from as usize]);
