@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use ipnet::Ipv4Net;
 use keel_lab::addresses::{DEFAULT_POOL, SERVERS, SUBSCRIBERS};
-use keel_lab::cluster::{Setting, Wire};
+use keel_lab::cluster::{Loss, Setting, Wire};
 use keel_lab::system::{Site, wait};
 use keel_lab::{Cluster, Lab, Spec, bench, demo, wire_cost};
 
@@ -37,7 +37,21 @@ enum Action {
     Isolate(Target),
     /// Part a node from the other nodes and etcd; the routers still reach it
     Cut(Target),
-    /// End an isolation or a cut
+    /// Lose some of the UDP datagrams that other nodes send to a node: by sender, port, size or chance
+    Lose {
+        #[command(flatten)]
+        lab: Name,
+        #[command(flatten)]
+        loss: Loss,
+    },
+    /// Give a node's port on the switch too small an MTU: longer packets to and from other nodes vanish
+    Mtu {
+        #[command(flatten)]
+        target: Target,
+        /// The longest IP packet that still passes
+        bytes: u32,
+    },
+    /// End an isolation, a cut, a loss or a wrong MTU
     Heal(Target),
     /// Start a node again, with no flows and working links
     Restart(Target),
@@ -131,6 +145,8 @@ impl Action {
             Self::Resume(target) => target.suffer(Cluster::resume),
             Self::Isolate(target) => target.suffer(Cluster::isolate),
             Self::Cut(target) => target.suffer(Cluster::cut),
+            Self::Lose { lab, loss } => lab.open()?.lose(loss),
+            Self::Mtu { target, bytes } => target.lab.open()?.shrink_mtu(target.node, bytes),
             Self::Heal(target) => target.suffer(Cluster::heal),
             Self::Restart(target) => target.suffer(Cluster::restart),
             Self::Stop(target) => target.suffer(Cluster::stop),

@@ -60,12 +60,12 @@ impl Cluster {
         self.change_links(&[left, right].concat(), |links| links.blocked.extend(paths))
     }
 
-    /// Ends the node's isolation, and every cut that involves it.
+    /// Ends the node's isolation, and every cut and partial fault that involves it.
     pub fn heal(&self, node: usize) -> Result<()> {
         self.change_links(&[node], |links| links.heal(node))
     }
 
-    /// Ends every isolation and every cut.
+    /// Ends every isolation, cut and partial fault.
     pub fn heal_all(&self) -> Result<()> {
         self.switch().change(|links| (0..self.nodes()).for_each(|node| links.heal(node)))
     }
@@ -110,7 +110,7 @@ impl Cluster {
         Daemon::signal_all(&self.daemons(node), signal)
     }
 
-    fn check_exists(&self, node: usize) -> Result<()> {
+    pub(super) fn check_exists(&self, node: usize) -> Result<()> {
         let (name, nodes) = (self.site.name(), self.nodes());
         ensure!(node < nodes, "lab {name} has no node {node}; its nodes are 0 to {}", nodes - 1);
         Ok(())

@@ -8,7 +8,7 @@ use std::net::Ipv4Addr;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use super::xdp_port;
+use super::{node_name, xdp_port};
 use crate::addresses::{Network, Side, mac};
 use crate::system::{Namespace, Site};
 
@@ -17,14 +17,19 @@ const FILTER: &str = "
 table bridge faults {
     set dead_ports { type ifname; }
     set dead_paths { type ifname . ifname; }
+    chain partial {
+    }
     chain forward {
         type filter hook forward priority 0;
         iifname @dead_ports drop
         oifname @dead_ports drop
         iifname . oifname @dead_paths drop
+        jump partial
     }
 }
 ";
+/// Linux's default for the packets in one train (`GSO_MAX_SEGS`).
+const LONGEST_TRAIN: u32 = 65_535;
 
 /// A lab's switch.
 #[derive(Debug)]
@@ -42,6 +47,20 @@ pub(crate) struct Links {
     pub cut: BTreeSet<usize>,
     /// From one node to another, on the cluster network.
     pub blocked: BTreeSet<(usize, usize)>,
+    pub rules: Vec<Rule>,
+}
+
+/// Drops some of the packets from one node to another, on the cluster network.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Rule {
+    pub from: usize,
+    pub to: usize,
+    /// Which packets, in the language of nftables.
+    pub condition: String,
+    /// Whether the packets of one train may fare differently from the train taken as a whole.
+    pub per_packet: bool,
+    /// Healing any of these nodes removes the rule.
+    pub ended_by: Vec<usize>,
 }
 
 impl<'a> Switch<'a> {
@@ -101,9 +120,20 @@ impl<'a> Switch<'a> {
         let file = File::open(&path)?;
         file.lock()?;
         let mut links: Links = serde_json::from_reader(&file)?;
+        let before = links.senders_of_single_packets();
         edit(&mut links);
+        let after = links.senders_of_single_packets();
+        after.difference(&before).try_for_each(|&node| self.limit_trains(node, 1))?;
         self.namespace().script("nft", &["-f", "-"], &links.transaction())?;
+        before.difference(&after).try_for_each(|&node| self.limit_trains(node, LONGEST_TRAIN))?;
         Ok(fs::write(path, serde_json::to_string(&links)?)?)
+    }
+
+    /// A train (a GSO batch) crosses a veth and a bridge as one large packet, where a real link would carry its
+    /// datagrams one by one. The node's kernel cuts up any train that is longer than its interface allows.
+    fn limit_trains(&self, node: usize, packets: u32) -> Result<()> {
+        let script = format!("link set dev {} gso_max_segs {packets}", Network::Cluster.name());
+        self.site.namespace(&node_name(node)).ip(&script).map(drop)
     }
 
     /// Where its bridges and ports are.
@@ -118,11 +148,16 @@ impl Links {
         [&self.powered_off, &self.isolated, &self.cut].iter().all(|nodes| !nodes.contains(&node))
     }
 
-    /// Ends every cut that involves this node.
+    /// Ends every cut and partial fault that involves this node.
     pub fn heal(&mut self, node: usize) {
         self.isolated.remove(&node);
         self.cut.remove(&node);
         self.blocked.retain(|&(from, to)| from != node && to != node);
+        self.rules.retain(|rule| !rule.ended_by.contains(&node));
+    }
+
+    fn senders_of_single_packets(&self) -> BTreeSet<usize> {
+        self.rules.iter().filter(|rule| rule.per_packet).map(|rule| rule.from).collect()
     }
 
     fn transaction(&self) -> String {
@@ -138,7 +173,12 @@ impl Links {
         let paths = self.blocked.iter().map(|&(from, to)| {
             format!("{} . {}", quoted(Network::Cluster, from), quoted(Network::Cluster, to))
         });
-        replace_set("dead_ports", ports) + &replace_set("dead_paths", paths)
+        let rules = self.rules.iter().map(|Rule { from, to, condition, .. }| {
+            let [from, to] = [*from, *to].map(|node| quoted(Network::Cluster, node));
+            format!("add rule bridge faults partial iifname {from} oifname {to} {condition} drop\n")
+        });
+        let sets = replace_set("dead_ports", ports) + &replace_set("dead_paths", paths);
+        sets + "flush chain bridge faults partial\n" + &rules.collect::<String>()
     }
 }
 

@@ -25,6 +25,7 @@ mod mappings;
 mod monitoring;
 mod node_faults;
 mod overload;
+mod partial_faults;
 mod partitions;
 mod paths;
 mod pauses;
