@@ -86,7 +86,7 @@ pub enum Situation {
     RevisionCrossedBoundary,
     CountersCrossedBoundaryBeforeTakeover,
     SequenceNumberWrapped,
-    // Mixed traffic, which must come last.
+    // Mixed traffic, which must come after plain traffic.
     PortShared,
     PortSharedAfterTakeover,
     InvitedAfterTakeover,
@@ -106,6 +106,18 @@ pub enum Situation {
     EventReportedByHeir,
     BlockChangedHands,
     PacketsAttributed,
+    // Bulk traffic, which must come last.
+    HighSlotUsedAfterTakeover,
+    SlotPastAMillionUsedAfterTakeover,
+    ReleasedWhileCopyingLargeTable,
+    LargeTableFull,
+    MassExpiry,
+    MassExpiryAfterTakeover,
+    ManySubscribers,
+    ManyAddresses,
+    ManyBlocksOnAnAddress,
+    LargeLogAttributed,
+    FlowOlderThanTheWrapTakenOver,
 }
 
 impl Reason for Situation {
@@ -127,10 +139,10 @@ impl Coverage {
         self.0.count(situation);
     }
 
-    /// Without the situations that plain traffic has to reach by itself.
-    pub(crate) fn of_mixed_traffic(&self) -> Self {
+    /// Without the situations before `first`, which another kind of traffic has to reach by itself.
+    pub(crate) fn starting_with(&self, first: Situation) -> Self {
         let mut kept = Self::default();
-        for &situation in &Situation::VARIANTS[Situation::PortShared.index()..] {
+        for &situation in &Situation::VARIANTS[first.index()..] {
             kept.add(situation, self.0.get(situation));
         }
         kept

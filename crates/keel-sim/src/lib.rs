@@ -1,7 +1,7 @@
 //! A whole Keel cluster in one thread, on simulated time, with every random choice drawn from one seed.
 //!
 //! The engines, the control logic, the NAT and the firewall are the real ones. Each seed is run with `plain` traffic,
-//! and some a second time with `mixed`. Each has its own hosts, and a judge that holds every released packet against
+//! and some again with `mixed` or `bulk`. Each has its own hosts, and a judge that holds every released packet against
 //! the five promises.
 //!
 //! | To learn | Read |
@@ -9,8 +9,9 @@
 //! | what is simulated | `world`, `setup`, `old`, `network`, `node`, `etcd` |
 //! | what is done to it | `faults`, `upkeep`, `traffic` |
 //! | what the judges see | `spy`, `scene`, `timeline` |
-//! | what must hold, and what must be reached | `plain`, `mixed`, `rewrites`, `recovery`, `coverage` |
+//! | what must hold, and what must be reached | `plain`, `mixed`, `bulk`, `rewrites`, `recovery`, `coverage` |
 
+mod bulk;
 mod census;
 mod coverage;
 mod etcd;
@@ -36,7 +37,7 @@ pub use census::{Census, census};
 pub use coverage::Coverage;
 use coverage::Situation;
 pub use setup::Overrides;
-use setup::Traffic;
+use setup::{Size, Traffic};
 use world::World;
 
 /// One seed in this many is run with mixed traffic too.
@@ -93,7 +94,20 @@ fn broken(promise: Promise, what: String) -> Verdict {
 
 /// Runs one seed, and returns what it got to see.
 pub fn simulate(seed: u64, overrides: Overrides) -> Result<Coverage, Violation> {
-    with_each_traffic(seed, |traffic| play(World::new(seed, overrides, traffic), World::run))
+    let coverage = with_each_traffic(seed, |traffic| play(World::new(seed, overrides, traffic), World::run))?;
+    let Some(size) = bulk_size(seed) else { return Ok(coverage) };
+    let bulk = play(World::new(seed, overrides, Traffic::Bulk(size)), World::run_bulk)?;
+    Ok(coverage.merged(&bulk.starting_with(Situation::HighSlotUsedAfterTakeover)))
+}
+
+/// Which seeds are run with bulk traffic too. The larger it is, the fewer can be afforded.
+fn bulk_size(seed: u64) -> Option<Size> {
+    match (seed % 1500, seed % 100, seed % 25) {
+        (700, ..) => Some(Size::Huge),
+        (_, 50, _) => Some(Size::Large(seed as usize / 100)),
+        (.., 7) => Some(Size::LongLived),
+        _ => None,
+    }
 }
 
 /// The same, but with one to three cuts that last until the map has come to rest.
@@ -111,7 +125,7 @@ fn with_each_traffic(
     if !seed.is_multiple_of(MIXED_SEEDS) {
         return Ok(plain);
     }
-    Ok(plain.merged(&run(Traffic::Mixed)?.of_mixed_traffic()))
+    Ok(plain.merged(&run(Traffic::Mixed)?.starting_with(Situation::PortShared)))
 }
 
 fn play(mut world: World, scenario: fn(&mut World) -> Verdict) -> Result<Coverage, Violation> {

@@ -60,12 +60,8 @@ fn main() -> ExitCode {
         SEED.set(seed);
         simulate(seed, overrides).map_err(|violation| (seed, violation))
     };
-    match seeds
-        .clone()
-        .into_par_iter()
-        .map(run)
-        .try_reduce(Coverage::default, |all, one| Ok(all.merged(&one)))
-    {
+    // Each thread takes the next seed as it comes free, since a few seeds take a hundred times as long as the rest.
+    match seeds.clone().par_bridge().map(run).try_reduce(Coverage::default, |all, one| Ok(all.merged(&one))) {
         Ok(coverage) => {
             let unreached = coverage.unreached();
             if json {

@@ -18,6 +18,7 @@ pub struct Weather {
 
 pub struct Network {
     latency: Nanos,
+    jitter: Nanos,
     /// What it is like with no fault. It is never bad enough to make a healthy node look dead.
     usual: Weather,
     pub storms: Vec<Weather>,
@@ -33,11 +34,18 @@ impl Network {
         let usual = Weather { loss: chance, duplication: chance, delay: (chance, 3 * MILLISECOND) };
         Self {
             latency: random.random_range(20..1000) * MICROSECOND,
+            jitter: 20 * MICROSECOND,
             usual,
             storms: Vec::new(),
             cuts: Vec::new(),
             heartbeats: [0; 2],
         }
+    }
+
+    /// With no fault it will seldom lose or reorder, which would hold a busy log to a fraction of its rate.
+    pub fn make_steady(&mut self) {
+        let chance = self.usual.loss / 20.0;
+        (self.jitter, self.usual.loss, self.usual.delay.0) = (1, chance, chance);
     }
 }
 
@@ -69,7 +77,7 @@ impl World {
             } else {
                 0
             };
-            let delay = self.network.latency + self.random.random_range(0..20 * MICROSECOND) + held_up;
+            let delay = self.network.latency + self.random.random_range(0..self.network.jitter) + held_up;
             self.schedule(delay, Event::Input(to, thread, input));
         }
     }

@@ -18,7 +18,7 @@ impl World {
         })
     }
 
-    pub fn recover(&mut self) -> Verdict {
+    pub fn wait_until_whole(&mut self) -> Verdict {
         let give_up_at = self.now + PATIENCE;
         while !(self.is_whole() && self.is_placed() && !self.is_draining()) {
             if self.now >= give_up_at {
@@ -32,6 +32,11 @@ impl World {
             }
             self.run_for(100 * MILLISECOND)?;
         }
+        Ok(())
+    }
+
+    pub fn recover(&mut self) -> Verdict {
+        self.wait_until_whole()?;
         self.run_for(self.timeline.closed_until().saturating_sub(self.now))?;
         if self.mixed.is_some() {
             self.compare_copies()?;
@@ -64,7 +69,7 @@ impl World {
     }
 
     /// Expiry keeps changing them, so they get a few chances to be caught equal.
-    fn compare_copies(&mut self) -> Verdict {
+    pub fn compare_copies(&mut self) -> Verdict {
         for shard in self.setup.shards() {
             let give_up_at = self.now + 2 * SECOND;
             while !self.copies_agree(shard) {
@@ -78,11 +83,12 @@ impl World {
     }
 
     fn copies_agree(&self, shard: ShardId) -> bool {
-        let records =
-            |member| Some(self.process(member)?.store(shard)?.records_from(Slot(0)).collect::<Vec<_>>());
+        let records = |member| Some(self.process(member)?.store(shard)?.records_from(Slot(0)));
         self.etcd.contents.entries[shard.index()].as_ref().is_some_and(|entry| {
             entry.backups.iter().all(|backup| {
-                records(backup.member).is_some_and(|copy| Some(copy) == records(entry.owner.member))
+                records(backup.member)
+                    .zip(records(entry.owner.member))
+                    .is_some_and(|(copy, own)| copy.eq(own))
             })
         })
     }

@@ -9,7 +9,7 @@ use zerocopy::transmute;
 
 use crate::setup::{Setup, Traffic};
 use crate::traffic::PacketId;
-use crate::{mixed, plain};
+use crate::{bulk, mixed, plain};
 
 pub enum Deed {
     /// A worker looked at a packet.
@@ -25,6 +25,21 @@ pub enum Deed {
     Steered(Side, Vec<u8>),
     /// and an owner judged one that was whole, or that it had put together.
     Decided(Decision),
+    /// With bulk traffic there are these two: an owner judged a packet,
+    Processed(Outcome),
+    /// and ended a flow that was like this.
+    Expired(ShardId, Flow),
+}
+
+pub struct Outcome {
+    pub flow: usize,
+    pub id: PacketId,
+    pub shard: ShardId,
+    /// The record that it left, and where.
+    pub verdict: Result<(Slot, Flow), DropReason>,
+    /// What the table then had room for, and how many events waited in it.
+    pub vacancies: usize,
+    pub backlog: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -72,6 +87,24 @@ impl Spy {
         state.update(slot, &old);
     }
 
+    fn process_bulk(
+        &mut self,
+        state: &mut State<'_>,
+        class: &Classified<Parsed>,
+        found: Option<Slot>,
+        packet: &mut [u8],
+    ) -> Result<Fate, DropReason> {
+        let fate = self.middlebox.process(state, &class.parsed, found, packet);
+        let slot = found.or_else(|| state.find(class.index, class.key));
+        let verdict =
+            fate.map(|_| slot.expect("a new record can be found")).map(|slot| (slot, state.get(slot)));
+        let (flow, id) = (bulk::flow_of(packet), plain::id_of(packet));
+        let (vacancies, backlog) = (state.vacancies(), state.derived().backlog());
+        let outcome = Outcome { flow, id, shard: state.shard(), verdict, vacancies, backlog };
+        self.notebook.borrow_mut().push(Deed::Processed(outcome));
+        fate
+    }
+
     /// It reads no record, since reading one sends it to a new backup.
     fn process_mixed(
         &mut self,
@@ -103,12 +136,11 @@ impl NetworkFunction for Spy {
     type Drop = DropReason;
 
     fn steer(&self, side: Side, packet: &[u8]) -> Result<ShardId, DropReason> {
-        let deed = if self.traffic == Traffic::Mixed {
-            Deed::Steered(side, packet.to_vec())
-        } else {
-            Deed::Met(plain::id_of(packet))
-        };
-        self.notebook.borrow_mut().push(deed);
+        self.notebook.borrow_mut().extend(match self.traffic {
+            Traffic::Plain => Some(Deed::Met(plain::id_of(packet))),
+            Traffic::Mixed => Some(Deed::Steered(side, packet.to_vec())),
+            Traffic::Bulk(_) => None,
+        });
         self.middlebox.steer(side, packet)
     }
 
@@ -127,8 +159,10 @@ impl NetworkFunction for Spy {
         found: Option<Slot>,
         packet: &mut [u8],
     ) -> Result<Fate, DropReason> {
-        if self.traffic == Traffic::Mixed {
-            return self.process_mixed(state, &class.parsed, found, packet);
+        match self.traffic {
+            Traffic::Mixed => return self.process_mixed(state, &class.parsed, found, packet),
+            Traffic::Bulk(_) => return self.process_bulk(state, class, found, packet),
+            Traffic::Plain => {}
         }
         let before = found.map(|slot| state.get(slot));
         let verdict = self.middlebox.process(state, &class.parsed, found, packet);
@@ -150,6 +184,13 @@ impl NetworkFunction for Spy {
         }
         let before = state.get(slot);
         self.middlebox.expire(state, slot);
+        if let Traffic::Bulk(_) = self.traffic {
+            let has_ended = before.is_flow() && !before.is_resting();
+            return self
+                .notebook
+                .borrow_mut()
+                .extend(has_ended.then_some(Deed::Expired(state.shard(), before)));
+        }
         let after = state.find(0, before.key(0)).map(|slot| state.get(slot));
         self.notebook.borrow_mut().push(Deed::Ran {
             shard: state.shard(),

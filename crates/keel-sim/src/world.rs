@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use keel_state::Member;
 use rand::prelude::*;
 
+use crate::bulk::Bulk;
 use crate::etcd::{self, Etcd};
 use crate::faults::{Faults, Remedy};
 use crate::mixed::Mixed;
@@ -49,6 +50,8 @@ pub struct World {
     pub judge: Judge,
     /// Takes the place of `hosts` and `judge`.
     pub mixed: Option<Mixed>,
+    /// The same.
+    pub bulk: Option<Bulk>,
     pub coverage: Coverage,
     /// The last that any node asked for. The next is likely to ask for the same.
     pub placement: keel_cluster::Placement,
@@ -72,7 +75,11 @@ impl World {
             timeline: Timeline::new(&setup),
             hosts: Hosts::default(),
             judge: Judge::new(&setup),
-            mixed: setup.features.map(|features| Mixed::new(&setup, features)),
+            mixed: setup
+                .features
+                .filter(|_| traffic == Traffic::Mixed)
+                .map(|features| Mixed::new(&setup, features)),
+            bulk: setup.bulk.map(|dimensions| Bulk::new(&setup, dimensions)),
             coverage: Coverage::default(),
             placement: Default::default(),
             agenda: BinaryHeap::new(),
@@ -155,11 +162,11 @@ impl World {
     }
 
     pub fn history(&mut self) -> Vec<String> {
-        let Setup { nodes, chaos, control, features, old, .. } = &self.setup;
+        let Setup { nodes, chaos, control, bulk, features, old, .. } = &self.setup;
         let mode = if *chaos { "overlapping faults" } else { "no more faults at once than it must survive" };
         let heading = format!("{nodes} nodes, {} shards, {} copies, {mode}", control.shards, control.copies);
-        let heading =
-            heading + &features.map(|it| format!(", mixed traffic with {it:?}")).unwrap_or_default();
+        let heading = heading + &bulk.map(|it| format!(", bulk traffic of {it:?}")).unwrap_or_default();
+        let heading = heading + &features.map(|it| format!(", with {it:?}")).unwrap_or_default();
         let heading = heading + &old.map(|it| format!(", old and short of {it:?}")).unwrap_or_default();
         self.note("the violation".to_owned());
         std::iter::once(heading)

@@ -29,7 +29,7 @@ impl World {
     }
 
     /// Flows end, then mappings and blocks do, and then the sinks confirm the last events.
-    fn wait_for_empty_tables(&mut self) -> Verdict {
+    pub fn wait_for_empty_tables(&mut self) -> Verdict {
         let give_up_at = self.now + PATIENCE;
         for shard in self.setup.shards() {
             loop {

@@ -11,7 +11,7 @@ use keel_state::{ShardTime, Side};
 use super::copies::{self, Subject};
 use super::letter::{IP_HEADER, Letter, Piece, TRANSPORT_HEADER, id_of};
 use super::ports::{ANYONE, Ends, Moment};
-use super::{Mixed, is_in_pool};
+use super::{Mixed, Use, is_in_pool};
 use crate::scene::Scene;
 use crate::setup::{ICMP_SOURCE, MTU};
 use crate::spy::{Decision, Deed};
@@ -278,7 +278,13 @@ impl Mixed {
             self.ports.note_use(ends, moment, scene.coverage);
         }
         match block_of(ends, scene.plan) {
-            Some(block) => self.log.note_use(block.external, *ends.inside.ip(), moment),
+            Some(block) => {
+                let (subscriber, at_ms) = (*ends.inside.ip(), scene.timeline.calendar_ms(moment.at));
+                self.log.note_use(
+                    block.external,
+                    Use { subscriber, at_ms, shard: moment.shard, era: moment.era },
+                );
+            }
             None => scene.coverage.reach(Situation::Bypassed),
         }
         Ok(())

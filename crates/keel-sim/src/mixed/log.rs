@@ -9,7 +9,6 @@ use rand::prelude::*;
 
 use super::Mixed;
 use super::copies::Subject;
-use super::ports::Moment;
 use crate::node::Input;
 use crate::scene::Scene;
 use crate::timeline::Timeline;
@@ -19,26 +18,37 @@ use crate::{Coverage, MILLISECOND, Nanos, Promise, SECOND, Situation, Verdict, b
 struct Sink {
     name: Sinks,
     down_until: Nanos,
-    events: BTreeSet<BlockEvent>,
+    /// By block.
+    events: BTreeMap<SocketAddrV4, BTreeSet<BlockEvent>>,
+}
+
+/// A packet that was released from a block.
+pub struct Use {
+    pub subscriber: Ipv4Addr,
+    /// When it was judged, by the calendar.
+    pub at_ms: u64,
+    pub shard: ShardId,
+    /// How many times the shard had lost its state.
+    pub era: u32,
 }
 
 pub struct Log {
     sinks: Vec<Sink>,
     /// Who last reported each event.
     reporters: BTreeMap<BlockEvent, Member>,
-    /// By block: the subscriber of each packet that was released.
-    uses: BTreeMap<SocketAddrV4, Vec<(Ipv4Addr, Moment)>>,
+    /// By block.
+    uses: BTreeMap<SocketAddrV4, Vec<Use>>,
 }
 
 impl Log {
     pub fn new(has_collector: bool) -> Self {
         let names = std::iter::once(Sinks::DISK).chain(has_collector.then_some(Sinks::COLLECTOR));
-        let sinks = names.map(|name| Sink { name, down_until: 0, events: BTreeSet::new() }).collect();
+        let sinks = names.map(|name| Sink { name, down_until: 0, events: BTreeMap::new() }).collect();
         Self { sinks, reporters: BTreeMap::new(), uses: BTreeMap::new() }
     }
 
-    pub fn note_use(&mut self, block: SocketAddrV4, subscriber: Ipv4Addr, moment: Moment) {
-        self.uses.entry(block).or_default().push((subscriber, moment));
+    pub fn note_use(&mut self, block: SocketAddrV4, packet: Use) {
+        self.uses.entry(block).or_default().push(packet);
     }
 
     /// Once every block has been freed, each sink must name the subscriber of every packet, and no other. A shard that
@@ -47,10 +57,11 @@ impl Log {
         for (sink, (block, uses)) in
             self.sinks.iter().flat_map(|sink| self.uses.iter().map(move |it| (sink, it)))
         {
-            let events: Vec<_> = sink.events.iter().filter(|event| event.block == *block).collect();
+            let events: Vec<_> = sink.events.get(block).into_iter().flatten().collect();
             let holdings = holdings(&events);
-            for (subscriber, moment) in uses.iter().filter(|(_, it)| it.era == timeline.era(it.shard)) {
-                let at = timeline.calendar_ms(moment.at);
+            for &Use { ref subscriber, at_ms: at, .. } in
+                uses.iter().filter(|it| it.era == timeline.era(it.shard))
+            {
                 let is_named = |it: &Holding| it.is_released && (it.since..=it.until).contains(&at);
                 // Two can share the millisecond in which a block changes hands.
                 let is_rival = |it: &Holding| it.subscriber != *subscriber && it.since < at && at < it.until;
@@ -111,14 +122,19 @@ impl Mixed {
 }
 
 impl World {
+    fn log(&mut self) -> &mut Log {
+        let of_bulk = self.bulk.as_mut().and_then(|bulk| bulk.log.as_mut());
+        of_bulk.or(self.mixed.as_mut().map(|mixed| &mut mixed.log)).expect("the run has a log")
+    }
+
     /// Gives a report to the sinks that lack it. They confirm it to the worker that it came from, as the real ones do.
     pub fn sink(&mut self, from: Member, worker: usize, shard: ShardId, report: &[u8]) {
         let (event, pending) = BlockEvent::from_report(report).expect("only events are reported");
         let (now, is_faulty) = (self.now, self.now < self.faults.until);
-        for at in 0..self.mixed().log.sinks.len() {
+        for at in 0..self.log().sinks.len() {
             let (luck, outage) =
                 (self.random.random_range(0..40), self.spread(50 * MILLISECOND, 10 * SECOND));
-            let sink = &mut self.mixed().log.sinks[at];
+            let sink = &mut self.log().sinks[at];
             let name = sink.name;
             match luck {
                 _ if !pending.has(name) => {}
@@ -126,7 +142,7 @@ impl World {
                 0 if is_faulty => sink.down_until = now + outage,
                 1..=2 if is_faulty => self.coverage.reach(Situation::ReportLost),
                 _ => {
-                    sink.events.insert(event);
+                    sink.events.entry(event.block).or_default().insert(event);
                     let delay = self.spread(MILLISECOND, 300 * MILLISECOND);
                     self.schedule(
                         delay,

@@ -17,7 +17,7 @@ use std::net::Ipv4Addr;
 use self::copies::Copies;
 use self::judge::Journey;
 pub use self::letter::{id_of, is_fragment};
-use self::log::Log;
+pub use self::log::{Log, Use};
 use self::ports::Ports;
 use crate::setup::{FIRST_EXTERNAL, Features, Setup};
 

@@ -9,6 +9,7 @@ use rand::prelude::*;
 
 use super::{Input, Thread};
 use crate::scene::Scene;
+use crate::setup::Traffic;
 use crate::spy::{Deed, Notebook, Spy};
 use crate::world::{Event, World};
 use crate::{MICROSECOND, Nanos, Verdict};
@@ -150,6 +151,7 @@ impl World {
         let Some(process) = &self.nodes[node].process else { return };
         match &mut self.mixed {
             Some(mixed) => mixed.copies.look_at(process, shard, None),
+            None if self.bulk.is_some() => {}
             None => self.judge.look_at(process, shard, None),
         }
     }
@@ -185,6 +187,9 @@ impl World {
                 .reports
                 .iter()
                 .try_for_each(|(shard, bytes)| mixed.release_report(*shard, bytes, &mut scene))?;
+        } else if let Some(bulk) = &mut self.bulk {
+            deeds.try_for_each(|deed| bulk.witness(deed, &mut scene))?;
+            released.try_for_each(|(side, bytes)| bulk.release(*side, bytes, &mut scene))?;
         } else {
             deeds.try_for_each(|deed| self.judge.witness(deed, flushing, &mut scene))?;
             released.try_for_each(|(side, bytes)| self.judge.release(*side, bytes, &mut scene))?;
@@ -209,8 +214,8 @@ impl World {
         for (shard, report) in outbox.reports {
             self.sink(from, worker, shard, &report);
         }
-        // The hosts of mixed traffic go by what its judge has seen.
-        let is_plain = self.mixed.is_none();
+        // The hosts of other traffic go by what its judge has seen.
+        let is_plain = self.setup.traffic == Traffic::Plain;
         for (side, bytes) in outbox.released.into_iter().filter(|_| is_plain) {
             self.schedule(MICROSECOND, Event::Input(from, Some(worker), Input::Emit(side, bytes)));
         }

@@ -1,4 +1,4 @@
-//! The settings that only a run with mixed traffic has.
+//! The settings that a run with plain traffic lacks.
 
 use std::net::Ipv4Addr;
 

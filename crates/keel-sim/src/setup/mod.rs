@@ -1,5 +1,6 @@
-//! What kind of cluster a seed gets. Everything is small, so that it fills up and is used again.
+//! What kind of cluster a seed gets. Except with bulk traffic everything is small, so that it fills up and is used again.
 
+mod bulk;
 mod features;
 
 use std::net::Ipv4Addr;
@@ -10,6 +11,7 @@ use keel_functions::Plan;
 use keel_state::ShardId;
 use rand::prelude::*;
 
+pub use self::bulk::{Dimensions, Size};
 pub use self::features::{BYPASSED, Features, ICMP_SOURCE, MTU};
 use crate::old::Boundaries;
 use crate::{MILLISECOND, Nanos};
@@ -36,6 +38,7 @@ pub enum Traffic {
     /// Each flow has one record, and each packet leaves as one packet or not at all.
     Plain,
     Mixed,
+    Bulk(Size),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -55,7 +58,9 @@ pub struct Setup {
     /// Faults come at any time, so flows may be lost. Otherwise no more come at once than the copies allow for.
     pub chaos: bool,
     pub timeouts: Timeouts,
-    /// Only with mixed traffic.
+    /// Only with bulk traffic.
+    pub bulk: Option<Dimensions>,
+    /// With mixed traffic, and sometimes with bulk.
     pub features: Option<Features>,
     /// Only in a run that starts old.
     pub old: Option<Boundaries>,
@@ -67,19 +72,26 @@ pub struct Setup {
 impl Setup {
     pub fn draw(random: &mut impl Rng, overrides: Overrides, traffic: Traffic) -> Self {
         let is_mixed = traffic == Traffic::Mixed;
-        let features = is_mixed.then(|| Features::draw(random));
+        let bulk =
+            if let Traffic::Bulk(size) = traffic { Some(Dimensions::draw(random, size)) } else { None };
+        let features =
+            (is_mixed || bulk.is_some_and(|bulk| bulk.has_features)).then(|| Features::draw(random));
+        let bulk_timeouts = bulk.map(|bulk| bulk.timeouts(random));
         let nodes = overrides.nodes.unwrap_or(random.random_range(3..=6));
         let copies = overrides.copies.unwrap_or(if nodes > 3 && random.random_ratio(1, 3) { 3 } else { 2 });
-        let shards = overrides.shards.unwrap_or(random.random_range(nodes / 2 + 1..=nodes + 2));
+        let shards = bulk
+            .map(|_| bulk::SHARDS)
+            .or(overrides.shards)
+            .unwrap_or(random.random_range(nodes / 2 + 1..=nodes + 2));
         let subscribers = 3 * shards as u32;
         let mut pick = |choices: &[u64]| *choices.choose(random).expect("there are choices");
-        let timeouts = Timeouts {
+        let timeouts = bulk_timeouts.unwrap_or(Timeouts {
             // Mixed traffic ends by waiting for every flow to.
             udp: pick(&[500, 2000, if is_mixed { 4000 } else { 60_000 }]) * MILLISECOND,
             tcp: pick(&[3000, 120_000]) * MILLISECOND,
             transitory: pick(&[300, 1000]) * MILLISECOND,
             rest: pick(&[0, 300, 1000]) * MILLISECOND,
-        };
+        });
         let seconds = |time: Nanos| time as f64 / 1e9;
         let last_external =
             Ipv4Addr::from_bits(FIRST_EXTERNAL.to_bits() + (shards as u64 + pick(&[0, 0, 3])) as u32 - 1);
@@ -97,6 +109,7 @@ impl Setup {
             "firewall": { "rules": [{ "action": "drop", "destination_ports": BLOCKED_PORT.to_string() }] },
         });
         features.inspect(|features| features.add_to(&mut settings, shards));
+        bulk.inspect(|bulk| bulk.add_to(&mut settings));
         let settings = serde_json::from_value(settings).expect("the settings are well formed");
         let (heartbeat, timeout, rest) = (
             Duration::from_millis(10),
@@ -108,13 +121,14 @@ impl Setup {
             nodes,
             zones: (nodes >= 6 && pick(&[0, 1]) == 1).then_some(3),
             subscribers,
-            chaos: pick(&[0, 1]) == 1,
+            chaos: pick(&[0, 1]) == 1 && bulk.is_none(),
             timeouts,
+            bulk,
             features,
             old: None,
             plan: Arc::new(Plan::new(settings, shards as u16).expect("the settings are valid")),
             control: keel_cluster::Settings { shards, copies, heartbeat, timeout, rest },
-            engine: keel_state::Settings {
+            engine: bulk.map(|bulk| bulk.engine_settings()).unwrap_or(keel_state::Settings {
                 // With shared ports and a log, one transaction can put five records.
                 message_bytes: pick(&[if is_mixed { 450 } else { 200 }, 1400]) as usize,
                 held_bytes: pick(&[600, 1 << 20, 1 << 20]) as usize,
@@ -124,7 +138,7 @@ impl Setup {
                 // Not in every run, since digests keep a log moving that might otherwise be seen to stick.
                 verify_rate: if (nodes + shards).is_multiple_of(2) { 10_000 } else { 0 },
                 ..keel_state::Settings::new(shards)
-            },
+            }),
         }
     }
 

@@ -134,7 +134,6 @@ impl Judge {
     /// `replayed` packets are those that a worker takes up again after making them wait.
     pub fn witness(&mut self, deed: Deed, replayed: bool, scene: &mut Scene<'_>) -> Verdict {
         match deed {
-            Deed::Steered(..) | Deed::Decided(_) => unreachable!("mixed traffic has its own judge"),
             Deed::Met(id) => {
                 self.arrivals += 1;
                 if !replayed {
@@ -163,6 +162,7 @@ impl Judge {
                     None => self.witness_expiry(basis.expect("only a record expires"), after, scene),
                 }
             }
+            _ => unreachable!("other traffic has its own judge"),
         }
     }
 

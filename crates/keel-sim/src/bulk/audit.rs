@@ -1,0 +1,97 @@
+//! What the tables must hold once a round's faults are over, and at the end of the run.
+
+use keel_functions::Flow;
+use keel_state::{ShardId, Side, Slot};
+
+use super::hosts::Hosts;
+use crate::world::World;
+use crate::{MILLISECOND, Nanos, Promise, SECOND, Verdict, broken};
+
+/// For all that is due to expire. It takes a fraction of this.
+const PATIENCE: Nanos = 10 * SECOND;
+
+impl World {
+    /// The owners have every flow that must be live and none that must have expired, and the backups have the same.
+    pub(super) fn audit(&mut self) -> Verdict {
+        let give_up_at = self.now + PATIENCE;
+        while let Some(flow) = self.overdue_flow() {
+            if self.now >= give_up_at {
+                return broken(Promise::Recovery, format!("{} never expires", self.bulk().describe(flow)));
+            }
+            self.run_for(100 * MILLISECOND)?;
+        }
+        self.check_live_flows()?;
+        // The log's sinks take this long to confirm an event, which changes the tables.
+        self.run_for(300 * MILLISECOND)?;
+        self.compare_copies()?;
+        self.setup.shards().try_for_each(|shard| self.check_counts(shard))
+    }
+
+    /// Flows expire, and then their ports have rested. The log must then account for every block that was used.
+    pub(super) fn empty_tables(&mut self, leap: Nanos) -> Verdict {
+        for _ in 0..3 {
+            self.bulk().begin_round();
+            self.leap_with_backups(leap)?;
+            self.audit()?;
+        }
+        self.wait_for_empty_tables()?;
+        let bulk = self.bulk.as_ref().expect("the run has this traffic");
+        bulk.log.iter().try_for_each(|log| log.check(&self.timeline, &mut self.coverage))?;
+        bulk.extents()
+            .into_iter()
+            .for_each(|(situation, is_reached)| self.coverage.add(situation, is_reached.into()));
+        Ok(())
+    }
+
+    /// The owners' records of flows that have not ended, each with its number.
+    fn live_records(&self) -> impl Iterator<Item = (usize, &Flow)> {
+        let stores = self.setup.shards().filter_map(|shard| self.owner_of(shard)?.store(shard));
+        let records = stores.flat_map(|store| store.records_from(Slot(0))).map(|(_, record)| record);
+        records.filter(|record| is_live(record)).map(|record| (Hosts::flow_to(*record.remote().ip()), record))
+    }
+
+    fn overdue_flow(&self) -> Option<usize> {
+        let bulk = self.bulk.as_ref().expect("the run has this traffic");
+        self.live_records().map(|(flow, _)| flow).find(|&flow| !bulk.is_recent(bulk.flows[flow].accepted_in))
+    }
+
+    fn check_live_flows(&self) -> Verdict {
+        let bulk = self.bulk.as_ref().expect("the run has this traffic");
+        let mut is_owed: Vec<_> = bulk.flows.iter().map(|known| bulk.is_recent(known.released_in)).collect();
+        for (flow, record) in self.live_records() {
+            let (known, inside) = (&bulk.flows[flow], bulk.hosts.inside(flow));
+            let is_right = (record.inside(), Some(record.external())) == (inside, known.external)
+                && record.packets() >= known.packets
+                && record.bytes() == record.packets() * Hosts::packet(flow, Side::Inside, inside).len();
+            if bulk.is_recent(known.released_in) && !(is_right && std::mem::take(&mut is_owed[flow])) {
+                return broken(
+                    Promise::Survival,
+                    format!("{} has the record {record:?}", bulk.describe(flow)),
+                );
+            }
+        }
+        match is_owed.iter().position(|&is_owed| is_owed) {
+            Some(flow) => broken(Promise::Survival, format!("{} has no record", bulk.describe(flow))),
+            None => Ok(()),
+        }
+    }
+
+    /// What each copy has derived from its records agrees with them.
+    fn check_counts(&self, shard: ShardId) -> Verdict {
+        let holders = self.etcd.contents.entries[shard.index()].iter().flat_map(|entry| entry.holders());
+        for store in holders.filter_map(|holder| self.process(holder.member)?.store(shard)) {
+            let live = store.records_from(Slot(0)).filter(|(_, record)| is_live(record)).count();
+            if store.flows() != live {
+                return broken(
+                    Promise::Survival,
+                    format!("a copy of shard {shard} counts {} flows, and has {live}", store.flows()),
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_live(record: &Flow) -> bool {
+    record.is_flow() && !record.is_resting()
+}

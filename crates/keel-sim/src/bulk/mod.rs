@@ -1,0 +1,135 @@
+//! A third kind of traffic, for what shows only in a large table or in a flow that has lived long.
+//!
+//! A run is a few *rounds*. Before each, the clocks leap ahead by more than half the flows' timeout. So a flow that
+//! spoke in this round or the last must be live, and any other must expire: the judge needs no other clock, and only a
+//! few bytes for each flow. In each round the flows speak while faults strike, and then the tables are audited.
+
+mod audit;
+mod hosts;
+mod judge;
+
+use keel_state::{ShardId, Side};
+use rand::prelude::*;
+
+use self::hosts::Hosts;
+pub use self::hosts::flow_of;
+pub use self::judge::Bulk;
+use crate::node::Process;
+use crate::setup::Dimensions;
+use crate::traffic::TRIES;
+use crate::world::{Event, World};
+use crate::{MILLISECOND, Nanos, Promise, SECOND, Verdict, broken};
+
+/// The shard that has nearly all the flows. It is not the first, so that its addresses do not count from zero.
+const LARGE_SHARD: ShardId = ShardId(1);
+/// Packets in a millisecond, which is half what the log's window allows on the slowest network.
+const PACE: usize = 100;
+/// Packets that a router sends to one worker at a time.
+const BURST: usize = 80;
+
+impl World {
+    pub fn run_bulk(&mut self) -> Verdict {
+        let Dimensions { flows, rounds, .. } = self.setup.bulk.expect("the run has this traffic");
+        let leap = self.setup.timeouts.udp / 10 * 6;
+        self.faults.until = 0;
+        self.network.make_steady();
+        if self.random.random() {
+            self.backdate();
+        }
+        (0..self.nodes.len()).for_each(|node| self.start(node));
+        self.wait_until_whole()?;
+        // The shards' time wraps somewhere among the deadlines.
+        let wrap = (MILLISECOND << 32) - self.random.random_range(0..5 * leap);
+        self.leap_with_backups(wrap)?;
+        for round in 1..=rounds {
+            self.bulk().begin_round();
+            self.leap_with_backups(leap)?;
+            self.play_round(flows, round)?;
+            self.audit()?;
+        }
+        self.empty_tables(leap)?;
+        (0..self.nodes.len()).for_each(|node| self.end(node));
+        Ok(())
+    }
+
+    fn bulk(&mut self) -> &mut Bulk {
+        self.bulk.as_mut().expect("the run has this traffic")
+    }
+
+    /// Unless etcd has been restored from before there was one.
+    fn owner_of(&self, shard: ShardId) -> Option<&Process> {
+        self.process(self.etcd.contents.entries[shard.index()].as_ref()?.owner.member)
+    }
+
+    /// Leaps, and waits for the batch that sets each backup's clock. A takeover before it would undo the leap.
+    fn leap_with_backups(&mut self, by: Nanos) -> Verdict {
+        let progress =
+            |world: &Self, shard: ShardId| world.owner_of(shard)?.worker_of(shard).engine.progress(shard);
+        let before: Vec<_> = self.setup.shards().map(|shard| (shard, progress(self, shard))).collect();
+        self.leap(by);
+        for _ in 0..2000 {
+            self.run_for(MILLISECOND)?;
+            if before.iter().all(|&(shard, before)| {
+                progress(self, shard).map(|now| now.forgotten) > before.map(|before| before.last)
+            }) {
+                return Ok(());
+            }
+        }
+        broken(Promise::Recovery, "a shard's log does not move after a leap of the clocks".to_owned())
+    }
+
+    /// All flows speak in the first round, and some in each of the others. Those that the faults silenced try again.
+    fn play_round(&mut self, flows: usize, round: u32) -> Verdict {
+        let is_first = round == 1;
+        let speaks = |&flow: &usize| is_first || Hosts::never_idles(flow) || self.random.random_ratio(1, 3);
+        let mut flows: Vec<_> = (0..flows).filter(speaks).collect();
+        flows.shuffle(&mut self.random);
+
+        let lasts = SECOND.max((flows.len() / PACE) as Nanos * MILLISECOND);
+        self.faults.until = self.now + lasts;
+        // The first fault finds the table nearly full, or else, from the third round on, flows expiring.
+        let percent = self.random.random_range(if is_first { 60..100 } else { 0..3 });
+        let calm = flows.len() * percent / 100;
+        self.converse_in_bulk(&flows[..calm], flows.len() as f64 / lasts as f64)?;
+        if round == 2 || self.random.random() {
+            self.stop_on_purpose(
+                self.owner_of(LARGE_SHARD).expect("there has been no fault").member.node.index(),
+            );
+        }
+        self.schedule(0, Event::Fault);
+        self.converse_in_bulk(&flows[calm..], flows.len() as f64 / lasts as f64)?;
+        self.faults.until = self.now;
+        self.wait_until_whole()?;
+
+        for _ in 0..TRIES {
+            flows.retain(|&flow| !self.bulk().is_answered(flow));
+            self.converse_in_bulk(&flows, PACE as f64 / MILLISECOND as f64)?;
+            self.run_for(if flows.is_empty() { 0 } else { 30 * MILLISECOND })?;
+        }
+        match flows.into_iter().find(|&flow| !self.bulk().is_answered(flow)) {
+            Some(flow) => {
+                broken(Promise::Recovery, format!("{} gets nothing through", self.bulk().describe(flow)))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Sends a packet of each flow, at so many a nanosecond.
+    fn converse_in_bulk(&mut self, flows: &[usize], rate: f64) -> Verdict {
+        for burst in flows.chunks(BURST.min((rate * 10.0 * MILLISECOND as f64).ceil() as usize)) {
+            // Most go straight to the owner, as with direct steering, since hand-offs take long to simulate.
+            let direct =
+                self.owner_of(LARGE_SHARD).map(|it| (it.member, LARGE_SHARD.worker(it.workers.len())));
+            let hop = direct.filter(|_| self.random.random_ratio(3, 4)).or_else(|| self.next_hop());
+            for &flow in burst {
+                let side = if self.random.random() { Side::Inside } else { Side::Outside };
+                let (from, bytes) = self.bulk().next_packet(flow, side);
+                if let Some(hop) = hop {
+                    self.forward(hop, from, bytes);
+                }
+            }
+            self.run_for((burst.len() as f64 / rate) as Nanos)?;
+        }
+        Ok(())
+    }
+}
