@@ -5,6 +5,7 @@
 //! cannot tell who is right, it believes the inside. `journal/0003-tcp-tracking.md` has the reasons.
 
 mod peer;
+mod reset;
 
 use keel_packet::tcp::{Kind, Segment};
 use keel_state::Side;
@@ -37,7 +38,7 @@ pub(crate) enum Phase {
     Closing,
     /// Both have.
     Closed,
-    /// An end may ignore an RST (RFC 5961, section 3), so this phase is left again if both carry on.
+    /// An end may ignore an RST (RFC 5961, section 3), so this phase is left again if both ends prove to be alive.
     Reset,
 }
 
@@ -77,6 +78,12 @@ impl Connection {
         self.both(SYN_ACKED) & !self.either(RESET | FIN_SENT)
     }
 
+    /// Whether both ends have sent a FIN, or one an RST.
+    #[inline]
+    pub fn has_ended(&self) -> bool {
+        self.either(RESET) | self.both(FIN_SENT)
+    }
+
     /// Judges a segment that came from `side`, and learns from it if it fits.
     #[inline]
     pub fn track(&mut self, side: Side, segment: &Segment) -> Verdict {
@@ -101,6 +108,7 @@ impl Connection {
 
     #[inline(always)]
     fn track_data(&mut self, side: Side, segment: &Segment, acknowledgement: u32) -> Verdict {
+        let follows_rst = self.either(reset::PENDING);
         let (sender, receiver) = self.sender_and_receiver(side);
         if !sender.has(SYN_SENT) {
             // An end that remembers an older connection answers a SYN with a bare acknowledgement. The opener
@@ -121,14 +129,17 @@ impl Connection {
             }
             receiver.move_to(acknowledgement);
         }
+        if follows_rst {
+            reset::note_segment(sender, receiver, segment);
+        }
         sender.sent(segment);
         sender.advertised(receiver, acknowledgement, segment.window);
         Verdict::Fits
     }
 
     fn track_syn(&mut self, side: Side, syn: &Segment) -> Verdict {
-        if matches!(self.phase(), Phase::Closed | Phase::Reset) {
-            return Verdict::NewConnection;
+        if self.has_ended() {
+            return self.track_syn_after_end(side, syn);
         }
         let is_open = self.both(SYN_ACKED);
         let is_abandoned = self.inside.has(STARTING_OVER) || !self.both(SYN_SENT);
@@ -152,7 +163,34 @@ impl Connection {
         Verdict::Fits
     }
 
+    /// A late copy of the old SYN must not open the connection again, since late copies of the rest of the handshake
+    /// would then establish it. But a new SYN may happen to have an old number, so it passes and its answer decides.
+    fn track_syn_after_end(&mut self, side: Side, syn: &Segment) -> Verdict {
+        let was_answered = self.both(SYN_SENT);
+        let (sender, receiver) = self.sender_and_receiver(side);
+        if !was_answered || !sender.repeats(receiver, syn) {
+            return Verdict::NewConnection;
+        }
+        if side == Side::Outside {
+            return Verdict::StraySyn;
+        }
+        sender.offered(syn);
+        sender.set(STARTING_OVER);
+        Verdict::Fits
+    }
+
+    /// Whether a segment from `side` may answer a SYN that [`Self::track_syn_after_end`] let pass.
+    fn answers_syn_after_end(&mut self, side: Side, acknowledgement: u32) -> bool {
+        let has_ended = self.has_ended() && self.both(SYN_SENT);
+        let (sender, receiver) = self.sender_and_receiver(side);
+        has_ended
+            && (side == Side::Inside || receiver.has(STARTING_OVER))
+            && receiver.sent_lately(sender, acknowledgement)
+    }
+
     fn track_syn_ack(&mut self, side: Side, syn: &Segment, acknowledgement: u32) -> Verdict {
+        let follows_rst = self.either(reset::PENDING);
+        let reopens = self.answers_syn_after_end(side, acknowledgement);
         let (sender, receiver) = self.sender_and_receiver(side);
         if sender.repeats(receiver, syn)
             && receiver.has(SYN_SENT)
@@ -161,10 +199,17 @@ impl Connection {
             if !sender.has(SYN_ACKED) {
                 sender.offered(syn);
             }
+            if follows_rst {
+                reset::note_segment(sender, receiver, syn);
+            }
             sender.sent(syn);
             receiver.set(SYN_ACKED);
+        } else if reopens {
+            (*sender, *receiver) = (Peer::default(), receiver.started_over_at(acknowledgement));
+            sender.start(receiver, syn);
         } else if !sender.has(SYN_ACKED) && receiver.follows_syn(acknowledgement) {
             // A server that keeps no state for a SYN may answer its repeat with other numbers.
+            reset::note_advance(sender, receiver);
             sender.start(receiver, syn);
         } else if side == Side::Inside {
             sender.set(STARTING_OVER);
@@ -176,15 +221,16 @@ impl Connection {
 
     fn track_rst(&mut self, side: Side, rst: &Segment) -> Verdict {
         let is_open = self.both(SYN_ACKED);
+        let refuses_new_syn = rst.acknowledgement.is_some_and(|it| self.answers_syn_after_end(side, it));
         let (sender, receiver) = self.sender_and_receiver(side);
         let refuses_syn = !is_open && rst.acknowledgement.is_some_and(|number| receiver.follows_syn(number));
         // An opener that resets an older connection uses that one's numbers, which are not known here.
         let gives_up = !receiver.has(SYN_SENT);
-        if !(refuses_syn || gives_up || sender.has(SYN_SENT) && sender.may_send(receiver, rst)) {
+        let is_in_window = sender.has(SYN_SENT) && sender.may_send(receiver, rst);
+        if !(refuses_syn || refuses_new_syn || gives_up || is_in_window) {
             return Verdict::OutOfWindow;
         }
-        sender.set(RESET);
-        receiver.set(RESET);
+        reset::note_rst(sender, receiver, is_in_window.then_some(rst.sequence));
         Verdict::Fits
     }
 
@@ -197,12 +243,12 @@ impl Connection {
     }
 
     #[inline]
-    fn either(&self, flag: u8) -> bool {
+    fn either(&self, flag: u16) -> bool {
         self.inside.has(flag) | self.outside.has(flag)
     }
 
     #[inline]
-    fn both(&self, flag: u8) -> bool {
+    fn both(&self, flag: u16) -> bool {
         self.inside.has(flag) & self.outside.has(flag)
     }
 }

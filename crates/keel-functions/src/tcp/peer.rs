@@ -4,21 +4,31 @@ use keel_packet::tcp::{Kind, Segment};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 /// It has sent a SYN, so its numbers mean something.
-pub const SYN_SENT: u8 = 1 << 0;
+pub const SYN_SENT: u16 = 1 << 0;
 /// The other end has acknowledged that SYN.
-pub const SYN_ACKED: u8 = 1 << 1;
+pub const SYN_ACKED: u16 = 1 << 1;
 /// It has sent SYNs with different sequence numbers, and the other end may have taken any of them.
-pub const SYN_AMBIGUOUS: u8 = 1 << 2;
+pub const SYN_AMBIGUOUS: u16 = 1 << 2;
 /// One of its SYNs offered window scaling.
-pub const SCALES: u8 = 1 << 3;
+pub const SCALES: u16 = 1 << 3;
 /// It has sent more than its SYN, whether or not the tracker saw that.
-pub const PAST_SYN: u8 = 1 << 4;
+pub const PAST_SYN: u16 = 1 << 4;
 /// It has sent a FIN.
-pub const FIN_SENT: u8 = 1 << 5;
-/// There has been an RST, from either end, and this end has not carried on since.
-pub const RESET: u8 = 1 << 6;
+pub const FIN_SENT: u16 = 1 << 5;
+/// It may have dropped the connection. This and the four flags from [`RST_EXACT`] on are explained in `reset`.
+pub const RESET: u16 = 1 << 6;
 /// Its last segment was a SYN of some other connection, so it seems to have forgotten this one.
-pub const STARTING_OVER: u8 = 1 << 7;
+pub const STARTING_OVER: u16 = 1 << 7;
+/// Its RST came right after the last number that it was seen to send.
+pub const RST_EXACT: u16 = 1 << 8;
+/// Its RST came after numbers that have not been seen yet, and its `end` is the RST's number.
+pub const RST_AHEAD: u16 = 1 << 9;
+/// A segment of its has passed since the last RST.
+pub const HEARD_SINCE_RST: u16 = 1 << 10;
+/// One of those had new numbers.
+pub const ADVANCED_SINCE_RST: u16 = 1 << 11;
+/// The bits from here up are the largest shift that it offered.
+const SCALE_SHIFT: u16 = 12;
 
 /// Neither a segment, nor a window without scaling, is larger.
 const UNSCALED: u32 = u16::MAX as u32;
@@ -33,20 +43,29 @@ pub struct Peer {
     limit: u32,
     /// The largest window that it has advertised after its SYN, as sent.
     largest_window: u16,
-    /// The largest shift that it offered.
-    scale: u8,
-    flags: u8,
+    flags: u16,
 }
 
 impl Peer {
     #[inline]
-    pub fn has(&self, flag: u8) -> bool {
+    pub fn has(&self, flag: u16) -> bool {
         self.flags & flag != 0
     }
 
     #[inline]
-    pub fn set(&mut self, flag: u8) {
+    pub fn set(&mut self, flag: u16) {
         self.flags |= flag;
+    }
+
+    #[inline]
+    pub fn clear(&mut self, flag: u16) {
+        self.flags &= !flag;
+    }
+
+    /// How far `number` is beyond all that this end has sent.
+    #[inline]
+    pub fn ahead(&self, number: u32) -> i32 {
+        number.wrapping_sub(self.end) as i32
     }
 
     /// Takes this end's numbers from its SYN, whose window is never scaled (RFC 7323, section 2.2).
@@ -54,8 +73,7 @@ impl Peer {
         self.move_to(syn.end());
         if !receiver.has(SYN_ACKED) {
             // An earlier SYN acknowledged nothing, so anyone may have sent it.
-            self.flags &= !SCALES;
-            self.scale = 0;
+            self.clear(SCALES | u16::MAX << SCALE_SHIFT);
         }
         self.set(if self.has(SYN_SENT) { SYN_AMBIGUOUS } else { SYN_SENT });
         self.offered(syn);
@@ -69,8 +87,9 @@ impl Peer {
     /// Notes a SYN's offer to scale. The other end may take any of this end's SYNs, so the largest offer stands.
     pub fn offered(&mut self, syn: &Segment) {
         if let Kind::Syn { window_scale: Some(scale) } = syn.kind {
-            self.scale = self.scale.max(scale);
-            self.set(SCALES);
+            let largest = self.scale().max(scale.into());
+            self.clear(u16::MAX << SCALE_SHIFT);
+            self.set(SCALES | largest << SCALE_SHIFT);
         }
     }
 
@@ -78,6 +97,22 @@ impl Peer {
     pub fn move_to(&mut self, end: u32) {
         self.limit = end.wrapping_add(self.limit.wrapping_sub(self.end));
         self.end = end;
+        self.clear(RST_AHEAD);
+    }
+
+    /// Takes it that this end has sent all before `end`. If it has not, it must still be able to repeat what it has
+    /// sent, so the receiver's window is taken to be larger by as much.
+    pub fn skip_to(&mut self, receiver: &mut Self, end: u32) {
+        let skipped = end.wrapping_sub(self.end).div_ceil(receiver.scaled(self, 1));
+        receiver.largest_window = receiver.largest_window.saturating_add(skipped.min(UNSCALED) as u16);
+        self.end = end;
+        self.set(PAST_SYN);
+    }
+
+    /// This end as if it had sent nothing but a SYN that ends at `end`, with the options of its earlier ones.
+    pub fn started_over_at(&self, end: u32) -> Self {
+        let offer = self.flags & (SCALES | u16::MAX << SCALE_SHIFT);
+        Self { end, limit: end, largest_window: 0, flags: SYN_SENT | offer }
     }
 
     /// Notes a segment of this connection, other than an RST, that this end sent.
@@ -88,7 +123,7 @@ impl Peer {
             self.set(PAST_SYN);
         }
         self.end = end;
-        self.flags &= !(RESET | STARTING_OVER);
+        self.clear(STARTING_OVER);
         if segment.kind == Kind::Fin {
             self.set(FIN_SENT);
         }
@@ -111,8 +146,7 @@ impl Peer {
         let highest = if segment.payload_len == 0 { later(self.limit, self.end) } else { self.limit };
         // Repeated SYNs with data can carry `end` so far that `oldest` passes the limit. Counted from `end`, the
         // range is then empty. Counted round from `oldest`, it would hold nearly every number.
-        let ahead = |number: u32| number.wrapping_sub(self.end) as i32;
-        (ahead(self.oldest(receiver))..=ahead(highest)).contains(&ahead(segment.sequence))
+        (self.ahead(self.oldest(receiver))..=self.ahead(highest)).contains(&self.ahead(segment.sequence))
     }
 
     /// Whether this end has sent all before `number`, and so lately that some may be unacknowledged.
@@ -148,7 +182,12 @@ impl Peer {
     /// This end's `window` in bytes. Scaling needs an offer from both ends (RFC 7323, section 2.2).
     #[inline]
     fn scaled(&self, other: &Self, window: u16) -> u32 {
-        u32::from(window) << if self.has(SCALES) && other.has(SCALES) { self.scale } else { 0 }
+        u32::from(window) << if self.has(SCALES) && other.has(SCALES) { self.scale() } else { 0 }
+    }
+
+    #[inline]
+    fn scale(&self) -> u16 {
+        self.flags >> SCALE_SHIFT
     }
 }
 

@@ -72,3 +72,129 @@ fn if_both_ends_have_forgotten_the_second_syn_opens() {
     assert_eq!(tcp.client(Tcp::syn(300_000_000)), PASS);
     assert_opens_again(&mut tcp);
 }
+
+/// Sends each segment from the server (`true`) or the client. All must pass, whatever they mean to the tracker.
+fn state_after(tcp: &mut Connection, segments: &[(bool, Tcp)]) -> &'static str {
+    for (from_server, segment) in segments {
+        let verdict = if *from_server { tcp.server(segment.clone()) } else { tcp.client(segment.clone()) };
+        assert_eq!(verdict, PASS, "{segment:?}");
+        tcp.rig.pair.take_over();
+    }
+    tcp.state()
+}
+
+#[test]
+fn segments_that_an_rst_has_overtaken_do_not_undo_it_in_any_order() {
+    for server_resets in [true, false] {
+        let (own, other) = if server_resets { (5_000_001, 1_000_001) } else { (1_000_001, 5_000_001) };
+        let late = [
+            (server_resets, Tcp::at(own).ack(other).data(10)),
+            (server_resets, Tcp::at(own + 10).ack(other).data(10)),
+            (server_resets, Tcp::at(own + 10).ack(other)),
+            (!server_resets, Tcp::at(other).ack(own)),
+            (!server_resets, Tcp::at(other).ack(own).data(7)),
+        ];
+        // Every order, with the RST before each.
+        for order in 0..120 * late.len() {
+            let (mut rest, mut choice, mut segments) = (late.to_vec(), order / late.len(), Vec::new());
+            while !rest.is_empty() {
+                let left = rest.len();
+                segments.push(rest.remove(choice % left));
+                choice /= left;
+            }
+            segments.insert(order % late.len(), (server_resets, Tcp::rst(own + 20)));
+            let mut tcp = Connection::established("flows.max = 8\nsubscribers.max = 1");
+            assert_eq!(state_after(&mut tcp, &segments), "reset", "{server_resets}, order {order}");
+        }
+    }
+}
+
+#[test]
+fn a_whole_window_that_an_rst_has_overtaken_does_not_undo_it() {
+    let mut tcp = Connection::new("");
+    let mut segments = vec![
+        (false, Tcp::syn(0).scale(7)),
+        (true, Tcp::syn(0).ack(1).scale(7)),
+        (false, Tcp::at(1).ack(1)),
+        (true, Tcp::rst(1_000_001)),
+    ];
+    for sent in (1..1_000_001).step_by(50_000) {
+        segments.extend([(true, Tcp::at(sent).ack(1).data(50_000)), (false, Tcp::at(1).ack(sent + 50_000))]);
+    }
+    assert_eq!(state_after(&mut tcp, &segments), "reset");
+    tcp.rig.wait(241.0);
+    assert_eq!(tcp.state(), "resting");
+}
+
+#[test]
+fn a_late_copy_of_the_handshake_revives_nothing() {
+    let handshake = [
+        (false, Tcp::syn(1_000_000)),
+        (true, Tcp::syn(5_000_000).ack(1_000_001)),
+        (false, Tcp::at(1_000_001).ack(5_000_001)),
+    ];
+    let fins = [(true, Tcp::fin(5_000_001).ack(1_000_001)), (false, Tcp::fin(1_000_001).ack(5_000_001))];
+    for (ending, state) in [
+        (&[(true, Tcp::rst(5_000_001))][..], "reset"),
+        (&[(false, Tcp::rst(1_000_001))], "reset"),
+        (&fins, "closed"),
+    ] {
+        // The end may overtake the handshake's third segment too.
+        for seen in [2, 3] {
+            let segments = [&handshake[..seen], ending, &handshake[2..], &handshake].concat();
+            assert_eq!(state_after(&mut Connection::new(""), &segments), state, "{ending:?} after {seen}");
+        }
+    }
+}
+
+#[test]
+fn a_new_connection_may_begin_with_a_number_of_the_old() {
+    let mut tcp = Connection::established("");
+    let refused = [
+        (false, Tcp::at(1_000_001).ack(5_000_001).data(500)),
+        (false, Tcp::rst(1_000_501)),
+        (false, Tcp::syn(1_000_200)),
+        (true, Tcp::rst(0).ack(1_000_201)),
+    ];
+    assert_eq!(state_after(&mut tcp, &refused), "reset");
+    let accepted = [
+        (false, Tcp::syn(1_000_200)),
+        (true, Tcp::syn(700_000_000).ack(1_000_201)),
+        (false, Tcp::at(1_000_201).ack(700_000_001)),
+        (true, Tcp::at(700_000_001).ack(1_000_201).data(9000)),
+    ];
+    assert_eq!(state_after(&mut tcp, &accepted), "established");
+    assert_eq!(tcp.server(Tcp::at(5_000_001).ack(1_000_201)), OUT_OF_WINDOW);
+}
+
+#[test]
+fn a_connection_that_carries_on_outlives_a_forged_rst_with_any_number() {
+    let download =
+        [(true, Tcp::at(5_000_001).ack(1_000_001).data(10)), (false, Tcp::at(1_000_001).ack(5_000_011))];
+    let upload =
+        [(false, Tcp::at(1_000_001).ack(5_000_001).data(10)), (true, Tcp::at(5_000_001).ack(1_000_011))];
+    for forged in [4_999_000, 5_000_001, 5_000_005, 5_010_001] {
+        // An end challenges an RST that is ahead of what it has received.
+        let challenge = (forged > 5_000_001).then(|| (false, Tcp::at(1_000_001).ack(5_000_001)));
+        for traffic in [&download, &upload] {
+            let segments = [&[(true, Tcp::rst(forged))], challenge.as_slice(), traffic].concat();
+            assert_eq!(state_after(&mut Connection::established(""), &segments), "established", "{forged}");
+        }
+    }
+}
+
+#[test]
+fn a_forged_rst_far_ahead_does_not_shut_out_a_retransmission() {
+    let mut tcp = Connection::new("");
+    let mut segments =
+        vec![(false, Tcp::syn(0).scale(7)), (true, Tcp::syn(0).ack(1).scale(7)), (false, Tcp::at(1).ack(1))];
+    segments.extend((1..1_000_001).step_by(50_000).map(|sent| (true, Tcp::at(sent).ack(1).data(50_000))));
+    // The server never hears this acknowledgement.
+    segments.extend([
+        (false, Tcp::at(1).ack(1_000_001)),
+        (true, Tcp::rst(2_280_001)),
+        (false, Tcp::at(1).ack(1_000_001)),
+        (true, Tcp::at(1).ack(1).data(1000)),
+    ]);
+    assert_eq!(state_after(&mut tcp, &segments), "established");
+}
