@@ -50,11 +50,17 @@ pub enum DropReason {
     Rule,
     /// It does not fit its TCP connection.
     OutOfWindow,
-    /// Its subscriber has as many flows, or blocks of ports, as it may.
+    /// Its subscriber has as many live flows, or blocks of ports, as it may.
     Quota,
-    /// Its subscriber's external address has no port for it.
+    /// Its subscriber has as many closed TCP connections as it may, until they expire.
+    ClosedQuota,
+    /// Its subscriber opens flows faster than it may.
+    RateLimit,
+    /// Flows that were opened from outside have as much of its shard as they may.
+    InboundShare,
+    /// Its subscriber's external address has no port for it, or keeps its last ones for subscribers that have fewer.
     PoolFull,
-    /// Its shard has no room for another flow.
+    /// Its shard has no room for another flow, or keeps the last of it for subscribers that have fewer.
     TableFull,
     /// Its shard has no room for another subscriber.
     SubscribersFull,

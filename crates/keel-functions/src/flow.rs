@@ -192,6 +192,22 @@ impl Flow {
         self.flags & RESTING != 0
     }
 
+    /// Whether it is a TCP connection that has been closed or reset, and waits for its timeout.
+    #[inline]
+    pub(crate) fn is_closed(&self) -> bool {
+        self.tcp.has_ended()
+    }
+
+    /// A record that lets this resting one's port go on resting, and that no packet or endpoint can find.
+    pub(crate) fn set_aside(&self) -> Self {
+        let (external, protocol) = (self.external(), self.protocol);
+        // With these ends its keys are as unique as its port, and differ from those of a mapping, which has no remote end.
+        let ends = [SocketAddrV4::new(*self.inside().ip(), external.port()), external, external];
+        let mut record = Self::aside(Class::Mapping, protocol, ends);
+        record.rest_until(self.deadline);
+        record
+    }
+
     /// `resting`; or for TCP `opening`, `established`, `closing`, `closed` or `reset`; or for the other
     /// protocols `unanswered` or `answered`.
     pub fn state_name(&self) -> &'static str {
@@ -260,7 +276,9 @@ impl Record for Flow {
             u128::from_le_bytes(*rest) & !(u128::from(ANSWERED) << 120)
         };
         const { assert!(offset_of!(Flow, external_address) == 48 && offset_of!(Flow, flags) == 63) };
-        (self.inside_address == other.inside_address) & (rest(self) == rest(other))
+        (self.inside_address == other.inside_address)
+            & (rest(self) == rest(other))
+            & self.tcp.has_endings_of(&other.tcp)
     }
 
     #[inline]

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | what happens to a packet | `middlebox`, then `firewall`, `nat` and `tcp` |
 //! | what happens to fragments, ICMP errors and hairpins | `middlebox::unusual`, `reassembly`, `pacer` |
+//! | what keeps one subscriber, or the outside, from taking all the room | `middlebox::admission`, `reserve`, `rate_limiter` |
 //! | what is remembered | `flow`, `occupancy`, `mapping`, `block_log` |
 //! | what an operator can set, and which shard a packet belongs to | `settings`, `plan`, `policy` |
 
@@ -24,7 +25,9 @@ mod pacer;
 mod plan;
 mod policy;
 mod ranges;
+mod rate_limiter;
 mod reassembly;
+mod reserve;
 mod settings;
 mod tcp;
 

@@ -19,14 +19,9 @@ pub(crate) const RECORDS: usize = 2;
 const KEEP: Duration = Duration::from_secs(86_400);
 const ANYONE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
 
-/// The port of an inside endpoint. One that is resting may go back to the endpoint that had it.
-pub(crate) fn external_of(
-    state: &mut State<'_>,
-    protocol: Protocol,
-    inside: SocketAddrV4,
-) -> Option<SocketAddrV4> {
-    let sought = Flow::aside(Class::Mapping, protocol as u8, [inside, ANYONE, ANYONE]);
-    Some(find(state, Side::Inside, &sought)?.1.external())
+/// The mapping of an inside endpoint, which may be resting.
+pub(crate) fn of(state: &mut State<'_>, protocol: Protocol, inside: SocketAddrV4) -> Option<(Slot, Flow)> {
+    find(state, Side::Inside, &Flow::aside(Class::Mapping, protocol as u8, [inside, ANYONE, ANYONE]))
 }
 
 /// The inside endpoint whose mapping lets a packet from outside open a flow.

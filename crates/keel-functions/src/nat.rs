@@ -31,14 +31,24 @@ impl PortChooser {
         protocol: Protocol,
     ) -> Result<(SocketAddrV4, bool), DropReason> {
         // A subscriber keeps to one address, and is refused if that is full (RFC 7857, section 4).
-        let ((address, external), own_block) = match occupancy.holding(subscriber) {
-            Some(holding) => match holding.block_with_room(protocol) {
-                None if holding.blocks() >= nat.block_limit => return Err(DropReason::Quota),
-                block => ((holding.address(), occupancy.address_at(nat, holding.address())), block),
-            },
-            None => (first_address(nat, shard, occupancy, subscriber).ok_or(DropReason::PoolFull)?, None),
+        let ((address, external), holding) = match occupancy.holding_to_keep(nat, subscriber) {
+            Some(holding) => {
+                ((holding.address(), occupancy.address_at(nat, holding.address())), Some(holding))
+            }
+            None => {
+                let first = first_address(nat, shard, occupancy, subscriber).ok_or(DropReason::PoolFull)?;
+                (first, occupancy.former_holding(subscriber, first.0))
+            }
         };
-        let ports = occupancy.ports();
+        let (ports, own_block) = (occupancy.ports(), holding.and_then(|it| it.block_with_room(protocol)));
+        if let (None, Some(holding)) = (own_block, holding) {
+            if holding.blocks() >= nat.block_limit {
+                return Err(DropReason::Quota);
+            }
+            if !nat.block_reserve.admits(holding.blocks(), ports.free_blocks().count(address)) {
+                return Err(DropReason::PoolFull);
+            }
+        }
         let block = own_block.or_else(|| ports.free_blocks().draw(address, &mut self.random));
         let port = ports.draw_port(address, block.ok_or(DropReason::PoolFull)?, protocol, &mut self.random);
         Ok((SocketAddrV4::new(external, port), own_block.is_none()))

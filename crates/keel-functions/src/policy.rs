@@ -7,7 +7,7 @@ use ipnet::Ipv4Net;
 use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::{AddressRange, Bypass, FirewallSettings, Settings, Timeouts};
+use crate::{AddressRange, Bypass, FirewallSettings, FlowSettings, Settings, SubscriberSettings, Timeouts};
 
 /// One version of those settings, for the whole cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,6 +16,8 @@ pub struct Policy {
     /// Zero for what a node has from its own file.
     pub version: u64,
     pub(crate) subscribers: Subscribers,
+    #[serde(default)]
+    pub(crate) flows: Flows,
     pub(crate) timeouts: Timeouts,
     pub(crate) nat: Nat,
     pub(crate) firewall: FirewallSettings,
@@ -26,6 +28,21 @@ pub struct Policy {
 pub(crate) struct Subscribers {
     prefixes: Vec<Ipv4Net>,
     flow_limit: u32,
+    closed_limit: Option<u32>,
+    #[serde(default = "SubscriberSettings::default_new_flows_per_s")]
+    new_flows_per_s: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Flows {
+    inbound_share: f64,
+}
+
+impl Default for Flows {
+    fn default() -> Self {
+        Self { inbound_share: FlowSettings::default().inbound_share }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,13 +59,16 @@ pub(crate) struct Nat {
 }
 
 impl Policy {
-    pub(crate) fn of(Settings { subscribers, timeouts, nat, firewall, .. }: &Settings) -> Self {
+    pub(crate) fn of(Settings { subscribers, flows, timeouts, nat, firewall, .. }: &Settings) -> Self {
         Self {
             version: 0,
             subscribers: Subscribers {
                 prefixes: subscribers.prefixes.clone(),
                 flow_limit: subscribers.flow_limit,
+                closed_limit: subscribers.closed_limit,
+                new_flows_per_s: subscribers.new_flows_per_s,
             },
+            flows: Flows { inbound_share: flows.inbound_share },
             timeouts: timeouts.clone(),
             nat: Nat {
                 block_limit: nat.block_limit,
@@ -64,9 +84,12 @@ impl Policy {
 
     /// `settings`, with this in place of its own policy.
     pub(crate) fn put_over(&self, mut settings: Settings) -> Settings {
-        let Self { version: _, subscribers, timeouts, nat, firewall } = self.clone();
-        (settings.subscribers.prefixes, settings.subscribers.flow_limit) =
-            (subscribers.prefixes, subscribers.flow_limit);
+        let Self { version: _, subscribers, flows, timeouts, nat, firewall } = self.clone();
+        let (Subscribers { prefixes, flow_limit, closed_limit, new_flows_per_s }, max) =
+            (subscribers, settings.subscribers.max);
+        settings.subscribers =
+            SubscriberSettings { prefixes, max, flow_limit, closed_limit, new_flows_per_s };
+        settings.flows.inbound_share = flows.inbound_share;
         (settings.nat.block_limit, settings.nat.resting_limit) = (nat.block_limit, nat.resting_limit);
         (settings.nat.bypass, settings.nat.pool) = (nat.bypass, nat.founding_pool);
         Settings { timeouts, firewall, ..settings }

@@ -45,9 +45,14 @@ pub struct SubscriberSettings {
     /// Subscribers with flows at one time, in the whole cluster.
     #[serde(default = "SubscriberSettings::default_max")]
     pub max: usize,
-    /// Live flows for each subscriber.
+    /// Live flows that each subscriber may have opened. Closed TCP connections do not count.
     #[serde(default = "SubscriberSettings::default_flow_limit")]
     pub flow_limit: u32,
+    /// Closed TCP connections that have yet to expire, for each subscriber. By default, four times `flow_limit`.
+    pub closed_limit: Option<u32>,
+    /// Flows that each subscriber may open in a second (RFC 6888, REQ-4 and REQ-5).
+    #[serde(default = "SubscriberSettings::default_new_flows_per_s")]
+    pub new_flows_per_s: u32,
 }
 
 impl SubscriberSettings {
@@ -58,6 +63,10 @@ impl SubscriberSettings {
     fn default_flow_limit() -> u32 {
         4096
     }
+
+    pub(crate) fn default_new_flows_per_s() -> u32 {
+        5000
+    }
 }
 
 /// The size of the flow table.
@@ -66,11 +75,13 @@ impl SubscriberSettings {
 pub struct FlowSettings {
     /// Live and resting flows in the whole cluster, split evenly over the shards.
     pub max: usize,
+    /// The share of the room that subscribers leave in a shard which flows opened from outside may take.
+    pub inbound_share: f64,
 }
 
 impl Default for FlowSettings {
     fn default() -> Self {
-        Self { max: 4_000_000 }
+        Self { max: 4_000_000, inbound_share: 0.25 }
     }
 }
 

@@ -65,16 +65,36 @@ pub struct FirewallVerdict {
 pub struct Room {
     /// Whose it is.
     pub subscriber: Ipv4Addr,
-    /// Its live flows.
+    /// The live flows that it opened.
     pub flows: u32,
     /// The most that it may have.
     pub flow_limit: u32,
+    /// The TCP connections that it opened and that have closed, but not expired.
+    pub closed: u32,
+    /// How many of those stop it from opening another.
+    pub closed_limit: u32,
+    /// Its `subscribers.new_flows_per_s`.
+    pub new_flows_per_s: u32,
+    /// How many flows its rate lets it open now. `None` if it has too few to be metered.
+    pub rate_allowance: Option<u32>,
+    /// The flows that were opened to it from outside, live and closed.
+    pub inbound: u32,
+    /// Those in the whole shard.
+    pub shard_inbound: usize,
+    /// The most that `flows.inbound_share` allows there now.
+    pub shard_inbound_limit: usize,
     /// The blocks of ports that it holds.
     pub blocks: usize,
     /// Free blocks on its address, or in the whole shard if it has none yet. `None` without NAT.
     pub free_blocks: Option<usize>,
+    /// The most blocks that it may hold, if its address is down to its reserve.
+    pub reserve_block_limit: Option<usize>,
+    /// Its records in the shard's table, other than those of flows from outside.
+    pub records: u32,
     /// Records that the shard's table can still take.
     pub free_records: usize,
+    /// The most records that it may have, if the table is down to its reserve.
+    pub reserve_record_limit: Option<usize>,
 }
 
 /// How a packet ends.
@@ -166,11 +186,14 @@ impl Middlebox {
         let room =
             live.map(|flow| flow.inside()).or(invited_by).or(local).map(|end| self.room(state, *end.ip()));
         let is_mapped = nat.is_some_and(|nat| nat.shares_ports)
-            && mapping::external_of(state, headers.protocol(), headers.source).is_some();
-        let port_is_drawn = side == Side::Inside && nat.is_some() && known.is_none() && !is_mapped;
+            && mapping::of(state, headers.protocol(), headers.source)
+                .is_some_and(|(_, mapping)| self.may_have_port_again(state, &mapping));
+        let inherits = known.is_some_and(|known| self.may_inherit(state, side, &headers, &known));
+        let port_is_drawn = side == Side::Inside && nat.is_some() && !inherits && !is_mapped;
 
         // A stand-in, so that this one's counters, allowances and random numbers stay as they are.
         let mut stand_in = Self::new(self.plan.clone(), seed);
+        stand_in.rate_limiter = self.rate_limiter.clone();
         let (mut rewritten, found) = (packet.to_vec(), state.find(class.index, class.key));
         let fate = stand_in.process(state, &class.parsed, found, &mut rewritten);
 
@@ -178,7 +201,12 @@ impl Middlebox {
             use DropReason::*;
             matches!(
                 fate,
-                Err(NoFlow | NotUnicast | SpoofedSource | BetweenSubscribers | MalformedTcpChecksum)
+                Err(NoFlow
+                    | NotInPool
+                    | NotUnicast
+                    | SpoofedSource
+                    | BetweenSubscribers
+                    | MalformedTcpChecksum)
             )
         };
         let firewall = self.plan.firewall.as_ref().filter(|_| live.is_none() && !is_stopped_sooner);
@@ -201,13 +229,32 @@ impl Middlebox {
             Some(holding) => free.count(holding.address()),
             None => occupancy.places_in_use(nat, state.shard()).map(|(place, _)| free.count(place)).sum(),
         };
+        let ((own, records), limits) = (occupancy.own_flows_and_records(subscriber), &self.plan.limits);
+        let records = records.unwrap_or(0);
         Room {
             subscriber,
-            flows: occupancy.live_flows_of(subscriber),
-            flow_limit: self.plan.flow_limit,
+            flows: own.live,
+            flow_limit: limits.live_flows,
+            closed: own.closed,
+            closed_limit: limits.closed_flows,
+            new_flows_per_s: limits.new_flows_per_s,
+            rate_allowance: self
+                .metered(state, subscriber, records)
+                .map(|it| self.rate_limiter.allowance(it)),
+            inbound: occupancy.inbound().of(subscriber).total(),
+            shard_inbound: occupancy.inbound().flows(),
+            shard_inbound_limit: self.inbound_limit(state),
             blocks: holding.map_or(0, |holding| holding.blocks()),
             free_blocks: self.plan.nat.as_ref().map(free_blocks),
+            reserve_block_limit: self
+                .plan
+                .nat
+                .as_ref()
+                .zip(holding)
+                .and_then(|(nat, holding)| nat.block_reserve.limit(free.count(holding.address()))),
+            records,
             free_records: state.vacancies(),
+            reserve_record_limit: limits.table_reserve.limit(state.vacancies()),
         }
     }
 }

@@ -7,7 +7,7 @@ use keel_packet::tcp::{Kind, Segment};
 use keel_packet::{Headers, Protocol, Transport};
 use keel_state::{Side, Slot};
 
-use super::Middlebox;
+use super::{Middlebox, is_live};
 use crate::flow::{self, Class, Port};
 use crate::{DropReason, Flow, Note, State, block_log, mapping};
 
@@ -20,7 +20,10 @@ impl Middlebox {
                 | Transport::Udp
                 | Transport::EchoRequest
         );
-        if !is_first || side == Side::Outside && !is_invited && self.plan.translates(side, headers) {
+        if side == Side::Outside && (!is_first || !is_invited && self.plan.translates(side, headers)) {
+            return Err(self.plan.reason_for_no_flow(*headers.destination.ip()));
+        }
+        if !is_first {
             return Err(DropReason::NoFlow);
         }
         self.plan.firewall.as_ref().map_or(Ok(()), |firewall| firewall.admit(side, headers, is_invited))
@@ -38,33 +41,80 @@ impl Middlebox {
             (Side::Outside, Some(nat)) => mapping::inviter(state, nat.filtering, headers),
             _ => None,
         };
+        // Its prefix may have been taken away, and then it could not answer.
+        let inviter = inviter.filter(|inviter| self.plan.is_subscriber(*inviter.ip()));
         self.admit(side, headers, inviter.is_some())?;
         Ok(inviter.unwrap_or(flow::local_and_remote(side, headers).0))
     }
 
-    /// The flow that a packet opens. It inherits the port of an `ended` flow with the same two ends, which
-    /// no other flow could be confused by.
+    /// The flow that a packet opens, and its slot if it takes that of an `ended` flow with the same two ends.
     #[inline(never)]
     pub(super) fn open(
         &mut self,
         state: &mut State<'_>,
         side: Side,
         headers: &Headers,
-        ended: Option<Flow>,
+        ended: Option<(Slot, Flow)>,
         packet: &[u8],
-    ) -> Result<Flow, DropReason> {
-        let inside = self.inside_end(state, side, headers)?;
-        let opened = match ended {
-            Some(ended) if !ended.is_resting() => Ok(ended.reopened_by(side, headers)),
-            _ => state.derived().check_room_for(&self.plan, *inside.ip(), side).and_then(|()| match ended {
-                Some(ended) => Ok(ended.reopened_by(side, headers)),
-                None => self.create(state, side, headers, inside),
-            }),
+    ) -> Result<(Flow, Option<Slot>), DropReason> {
+        let inside = match ended {
+            // A SYN that replaces a connection has been admitted already.
+            Some((_, ended)) if is_live(state, &ended) => ended.inside(),
+            _ => self.inside_end(state, side, headers)?,
         };
+        let opened = self.open_if_there_is_room(state, side, headers, inside, ended);
         if opened.is_err() && side == Side::Inside {
             self.complain(state, side, packet, Complaint::HostUnreachable);
         }
         opened
+    }
+
+    #[inline]
+    fn open_if_there_is_room(
+        &mut self,
+        state: &mut State<'_>,
+        side: Side,
+        headers: &Headers,
+        inside: SocketAddrV4,
+        ended: Option<(Slot, Flow)>,
+    ) -> Result<(Flow, Option<Slot>), DropReason> {
+        let metered =
+            self.check_room(state, side, headers, *inside.ip(), ended.as_ref().map(|(_, it)| it))?;
+        let opened = match ended {
+            None => (self.create(state, side, headers, inside)?, None),
+            // No other flow could be confused by the port's going back to the same two ends.
+            Some((slot, ended)) if self.may_inherit(state, side, headers, &ended) => {
+                (ended.reopened_by(side, headers), Some(slot))
+            }
+            Some((slot, ended)) => {
+                let flow = self.create(state, side, headers, inside)?;
+                if ended.holds_port() {
+                    state.update(slot, &ended.set_aside())
+                } else {
+                    state.remove(slot)
+                }
+                (flow, None)
+            }
+        };
+        metered.inspect(|&metered| self.rate_limiter.spend(metered));
+        Ok(opened)
+    }
+
+    /// Whether a new flow may have the external end of an `ended` one. Not if that bypassed translation by a rule that is gone.
+    pub(super) fn may_inherit(&self, state: &State<'_>, side: Side, headers: &Headers, ended: &Flow) -> bool {
+        match ended.is_translated() {
+            true => self.may_have_port_again(state, ended),
+            false => !self.plan.translates(side, headers),
+        }
+    }
+
+    /// Whether a record's port may be used again, which it may not if it rests on an address that its subscriber leaves.
+    pub(super) fn may_have_port_again(&self, state: &State<'_>, record: &Flow) -> bool {
+        let (occupancy, nat) = (state.derived(), self.plan.nat.as_ref().expect("only a NAT has ports"));
+        !record.is_resting()
+            || occupancy
+                .holding_to_keep(nat, *record.inside().ip())
+                .is_some_and(|holding| holding.is_on(occupancy.place_of(*record.external().ip())))
     }
 
     #[inline]
@@ -91,10 +141,15 @@ impl Middlebox {
             return Ok(Flow::opened_by(side, headers, inside, Port::Own(external)));
         }
         let (filtering, records) = (nat.filtering, 1 + mapping::RECORDS);
-        let external = match mapping::external_of(state, protocol, inside) {
-            Some(_) if state.vacancies() < records => return Err(DropReason::TableFull),
-            Some(external) => external,
-            None => self.take_port(state, inside, protocol, records)?,
+        let external = match mapping::of(state, protocol, inside) {
+            Some((_, mapping)) if self.may_have_port_again(state, &mapping) => {
+                (state.vacancies() >= records).then(|| mapping.external()).ok_or(DropReason::TableFull)?
+            }
+            left => {
+                let external = self.take_port(state, inside, protocol, records)?;
+                left.inspect(|(slot, mapping)| state.update(*slot, &mapping.set_aside()));
+                external
+            }
         };
         let flow = Flow::opened_by(side, headers, inside, Port::Shared(external));
         mapping::join(state, filtering, &flow);
@@ -129,7 +184,7 @@ impl Middlebox {
         let Some((slot, flow)) = mapping::find(state, Side::Inside, flow).filter(|_| flow.is_flow()) else {
             return false;
         };
-        if !flow.is_resting() || self.plan.is_retired(*flow.external().ip()) {
+        if !flow.is_resting() {
             self.time_out(state, slot);
         }
         !flow.is_resting()
@@ -157,10 +212,7 @@ impl Middlebox {
     #[inline]
     fn retire(&mut self, state: &mut State<'_>, slot: Slot, mut record: Flow) {
         let nat = self.plan.nat.as_ref().expect("only a NAT has ports");
-        // Nobody else will get a retired address's port, and resting would keep the subscriber on that address.
-        let rests = !nat.port_rest.is_zero()
-            && state.derived().resting() < nat.resting_limit
-            && !nat.is_retired(*record.external().ip());
+        let rests = !nat.port_rest.is_zero() && state.derived().resting() < nat.resting_limit;
         if rests && !record.is_resting() {
             record.rest_until(state.now().after(nat.port_rest));
             return state.update(slot, &record);

@@ -3,6 +3,7 @@
 //! Every check comes before the first write, so a dropped packet changes nothing and keeps nothing alive
 //! (RFC 7857, section 7). This file has the way that nearly all packets take.
 
+mod admission;
 pub(crate) mod explain;
 mod lifetime;
 mod unusual;
@@ -19,6 +20,7 @@ use zerocopy::FromZeros;
 use crate::block_log::{self, BlockEvent};
 use crate::nat::{self, PortChooser};
 use crate::pacer::Pacer;
+use crate::rate_limiter::RateLimiter;
 use crate::reassembly::Reassembly;
 use crate::tcp::Verdict;
 use crate::{DropReason, Flow, Note, Occupancy, Plan, Sinks, State, flow};
@@ -30,6 +32,7 @@ pub struct Middlebox {
     /// For each side, so that a flood from outside cannot crowd out the subscribers' fragments.
     reassembly: [Reassembly; 2],
     pacer: Pacer,
+    rate_limiter: RateLimiter,
     /// Milliseconds since 1970.
     calendar_ms: u64,
     notes: Tally<Note>,
@@ -52,6 +55,7 @@ impl Middlebox {
             chooser: PortChooser::new(seed),
             reassembly: Default::default(),
             pacer: Pacer::new(plan.sharding.shards()),
+            rate_limiter: RateLimiter::default(),
             calendar_ms: 0,
             notes: Tally::default(),
             plan,
@@ -90,14 +94,13 @@ impl Middlebox {
         state: &mut State<'_>,
         side: Side,
         headers: &Headers,
-        found: Option<Slot>,
+        mut found: Option<Slot>,
         packet: &mut [u8],
     ) -> Result<(), DropReason> {
         let mut flow = found.map_or_else(Flow::new_zeroed, |slot| state.get(slot));
-        if found.is_some() && is_live(state, &flow) {
-            self.follow(&mut flow, side, headers)?;
-        } else {
-            flow = self.open(state, side, headers, found.map(|_| flow), packet)?;
+        let goes_on = found.is_some() && is_live(state, &flow) && self.follow(&mut flow, side, headers)?;
+        if !goes_on {
+            (flow, found) = self.open(state, side, headers, found.map(|slot| (slot, flow)), packet)?;
         }
         flow.count(side, packet.len());
         flow.deadline = state.now().after(self.plan.idle_timeout(&flow));
@@ -118,19 +121,16 @@ impl Middlebox {
         Ok(())
     }
 
-    /// Judges a packet of a live flow, and updates the flow for it.
+    /// Judges a packet of a live flow, and updates the flow for it. Returns false if it opens a new connection instead.
     #[inline]
-    fn follow(&self, flow: &mut Flow, side: Side, headers: &Headers) -> Result<(), DropReason> {
-        let Transport::Tcp(segment) = &headers.transport else { return Ok(()) };
+    fn follow(&self, flow: &mut Flow, side: Side, headers: &Headers) -> Result<bool, DropReason> {
+        let Transport::Tcp(segment) = &headers.transport else { return Ok(true) };
         match flow.tcp.track(side, segment) {
-            Verdict::Fits => Ok(()),
-            Verdict::NewConnection if self.admit(side, headers, flow.shares_port()).is_ok() => {
-                *flow = flow.reopened_by(side, headers);
-                Ok(())
-            }
-            Verdict::StraySyn if self.admit(side, headers, flow.shares_port()).is_ok() => Ok(()),
+            Verdict::Fits => Ok(true),
+            Verdict::NewConnection if self.admit(side, headers, flow.shares_port()).is_ok() => Ok(false),
+            Verdict::StraySyn if self.admit(side, headers, flow.shares_port()).is_ok() => Ok(true),
             _ if self.plan.firewall.is_some() => Err(DropReason::OutOfWindow),
-            _ => Ok(()),
+            _ => Ok(true),
         }
     }
 }

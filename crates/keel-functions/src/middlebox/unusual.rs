@@ -52,7 +52,7 @@ impl Middlebox {
                 if let Some((complaint, reason)) = self.obstacle(packet) {
                     // Only a packet that would have passed is answered, so that a scan learns nothing.
                     match found.map(|slot| state.get(slot)).filter(|flow| is_live(state, flow)) {
-                        Some(mut flow) => self.follow(&mut flow, side, &headers)?,
+                        Some(mut flow) => _ = self.follow(&mut flow, side, &headers)?,
                         None => _ = self.inside_end(state, side, &headers)?,
                     }
                     self.complain(state, side, packet, complaint);

@@ -4,7 +4,9 @@
 //! the record that was added or removed, so a new backup may see any of the records, in any order. Copies
 //! then agree on what is taken and by whom, and may differ only in which free port they would choose next.
 
+mod former_holdings;
 mod free_blocks;
+mod inbound;
 mod ports;
 mod ring;
 mod subscribers;
@@ -18,12 +20,15 @@ use std::sync::Arc;
 use keel_packet::Protocol;
 use keel_state::{Derived, ShardId, Side};
 
+use self::former_holdings::FormerHoldings;
+use self::inbound::Inbound;
 pub(crate) use self::ports::{Holding, Ports};
-use self::subscribers::Subscribers;
+pub(crate) use self::subscribers::FlowCounts;
+use self::subscribers::{Subscriber, Subscribers};
 pub use self::usage::Usage;
 use crate::flow::Class;
 use crate::plan::NatPlan;
-use crate::{DropReason, Flow, Plan};
+use crate::{Flow, Plan};
 
 /// One copy of a shard's subscribers, blocks and ports.
 pub struct Occupancy {
@@ -38,7 +43,10 @@ pub struct Occupancy {
     subscribers: Subscribers,
     /// Of no addresses, without NAT.
     ports: Ports,
-    live_flows: usize,
+    former_holdings: FormerHoldings,
+    inbound: Inbound,
+    /// All that are not resting.
+    flows: usize,
     resting: usize,
     /// Events of the log that are not confirmed yet.
     backlog: usize,
@@ -61,7 +69,9 @@ impl Occupancy {
                 ),
                 None => Ports::new(0, 0, u16::MAX, 1),
             },
-            live_flows: 0,
+            former_holdings: FormerHoldings::default(),
+            inbound: Inbound::default(),
+            flows: 0,
             resting: 0,
             backlog: 0,
             plan,
@@ -84,21 +94,22 @@ impl Occupancy {
         }
     }
 
-    /// Whether a subscriber may have one more live flow, opened from `side`. Those whom a NAT lets in get only half of
-    /// its quota.
+    /// The flows that a subscriber opened itself, and how many of its records are not those of flows from outside.
+    /// That is `None` if it has no entry.
     #[inline]
-    pub(crate) fn check_room_for(
-        &self,
-        plan: &Plan,
-        subscriber: Ipv4Addr,
-        side: Side,
-    ) -> Result<(), DropReason> {
-        let limit = plan.flow_limit.div_ceil(if side == Side::Outside && plan.nat.is_some() { 2 } else { 1 });
-        match self.subscribers.get(subscriber) {
-            Some(known) if known.live_flows >= limit => Err(DropReason::Quota),
-            None if self.subscribers.is_full() => Err(DropReason::SubscribersFull),
-            _ => Ok(()),
-        }
+    pub(crate) fn own_flows_and_records(&self, subscriber: Ipv4Addr) -> (FlowCounts, Option<u32>) {
+        self.subscribers.get(subscriber).map_or_else(Default::default, |known| {
+            (known.flows, Some(known.records() - self.inbound.of(subscriber).total()))
+        })
+    }
+
+    /// How many more subscribers can have an entry.
+    pub(crate) fn vacant_subscribers(&self) -> usize {
+        self.subscribers.vacancies()
+    }
+
+    pub(crate) fn inbound(&self) -> &Inbound {
+        &self.inbound
     }
 
     /// A subscriber's part of the pool, if it has any.
@@ -106,15 +117,23 @@ impl Occupancy {
         self.subscribers.get(subscriber).map(|known| &known.holding).filter(|holding| holding.blocks() > 0)
     }
 
+    /// The same, unless the subscriber is free to leave a retired address, since all its ports there are resting.
+    #[inline]
+    pub(crate) fn holding_to_keep(&self, nat: &NatPlan, subscriber: Ipv4Addr) -> Option<&Holding> {
+        let known = self.subscribers.get(subscriber).filter(|known| known.holding.blocks() > 0)?;
+        let stays = known.ports_in_use > 0 || !nat.is_retired(self.address_at(nat, known.holding.address()));
+        stays.then_some(&known.holding)
+    }
+
+    /// What still rests of a subscriber's on an address that it has left.
+    pub(crate) fn former_holding(&self, subscriber: Ipv4Addr, address: usize) -> Option<&Holding> {
+        self.former_holdings.get(subscriber, address)
+    }
+
     /// Whether the block of one of the shard's ports is nobody's.
     #[inline]
     pub(crate) fn is_block_free(&self, external: SocketAddrV4) -> bool {
         self.ports.is_block_free(self.place_of(*external.ip()), external.port())
-    }
-
-    /// What counts against a subscriber's quota.
-    pub(crate) fn live_flows_of(&self, subscriber: Ipv4Addr) -> u32 {
-        self.subscribers.get(subscriber).map_or(0, |known| known.live_flows)
     }
 
     /// How many ports rest.
@@ -202,13 +221,17 @@ impl Occupancy {
             self.backlog += usize::from(record.class() == Class::Event);
             return;
         }
-        let is_live = record.is_flow() && !record.is_resting();
-        self.live_flows += usize::from(is_live);
         let address = record.holds_port().then(|| self.give_place(*record.external().ip()));
+        self.count_in_shard(record, 1);
         let subscriber = self.subscribers.add_record(*record.inside().ip());
-        subscriber.live_flows += u32::from(is_live);
+        count_for(subscriber, record, 1);
         if let Some(address) = address {
-            self.ports.take(&mut subscriber.holding, address, record.protocol(), record.external().port());
+            if !record.is_resting() {
+                self.former_holdings.move_to(subscriber, address);
+            }
+            self.former_holdings.change(subscriber, address, |holding| {
+                self.ports.take(holding, address, record.protocol(), record.external().port());
+            });
         }
     }
 
@@ -217,23 +240,60 @@ impl Occupancy {
             self.backlog -= usize::from(record.class() == Class::Event);
             return;
         }
-        let is_live = record.is_flow() && !record.is_resting();
-        self.live_flows -= usize::from(is_live);
+        let address = record.holds_port().then(|| self.place_of(*record.external().ip()));
+        self.count_in_shard(record, -1);
         self.subscribers.remove_record(*record.inside().ip(), |subscriber| {
-            subscriber.live_flows -= u32::from(is_live);
-            if record.holds_port() {
-                self.ports.give_back(&mut subscriber.holding, record.protocol(), record.external().port());
+            count_for(subscriber, record, -1);
+            if let Some(address) = address {
+                self.former_holdings.change(subscriber, address, |holding| {
+                    self.ports.give_back(holding, record.protocol(), record.external().port());
+                });
             }
         });
     }
 
-    /// A flow has begun to rest, or has been opened again. Its port stays where it is.
-    fn set_live(&mut self, subscriber: Ipv4Addr, is_live: bool) {
-        let step = if is_live { 1 } else { -1 };
-        self.live_flows = self.live_flows.strict_add_signed(step as isize);
-        let subscriber = self.subscribers.get_mut(subscriber);
-        subscriber.live_flows = subscriber.live_flows.strict_add_signed(step);
+    /// A record has closed, has begun to rest, or has been opened again. Its port stays where it is.
+    fn recount(&mut self, old: &Flow, new: &Flow) {
+        let woken = (new.holds_port() && old.is_resting()).then(|| self.place_of(*new.external().ip()));
+        self.count_in_shard(old, -1);
+        self.count_in_shard(new, 1);
+        let subscriber = self.subscribers.get_mut(*new.inside().ip());
+        count_for(subscriber, old, -1);
+        count_for(subscriber, new, 1);
+        woken.inspect(|&address| self.former_holdings.move_to(subscriber, address));
     }
+
+    #[inline]
+    fn count_in_shard(&mut self, record: &Flow, step: i32) {
+        if !record.is_flow() || record.is_resting() {
+            return;
+        }
+        self.flows = self.flows.strict_add_signed(step as isize);
+        if record.opener() == Side::Outside {
+            let nat = self.plan.nat.as_ref().filter(|_| record.is_translated());
+            self.inbound.count(record, nat.map(|nat| nat.block_of(record.external())), step);
+        }
+    }
+}
+
+/// Counts a record in, with a `step` of 1, or out, with -1.
+#[inline]
+fn count_for(subscriber: &mut Subscriber, record: &Flow, step: i32) {
+    if record.is_resting() {
+        return;
+    }
+    if record.holds_port() {
+        subscriber.ports_in_use = subscriber.ports_in_use.strict_add_signed(step);
+    }
+    if record.is_flow() && record.opener() == Side::Inside {
+        subscriber.flows.count(record, step);
+    }
+}
+
+#[inline]
+fn counts_the_same(old: &Flow, new: &Flow) -> bool {
+    let standing = |record: &Flow| (record.is_resting(), record.is_closed(), record.opener());
+    standing(old) == standing(new)
 }
 
 impl Derived<Flow> for Occupancy {
@@ -249,8 +309,8 @@ impl Derived<Flow> for Occupancy {
         self.resting = self.resting + rests(new) - rests(old);
         match (old, new) {
             (Some(old), Some(new)) if old.has_mapping_of(new) => {
-                if old.is_resting() != new.is_resting() && new.is_flow() {
-                    self.set_live(*new.inside().ip(), !new.is_resting());
+                if !counts_the_same(old, new) {
+                    self.recount(old, new);
                 }
             }
             _ => self.change(old, new),
@@ -260,9 +320,7 @@ impl Derived<Flow> for Occupancy {
     #[inline]
     fn prepare(&self, old: Option<&Flow>, new: Option<&Flow>) {
         match (old, new) {
-            (Some(old), Some(new)) if old.is_resting() != new.is_resting() => {
-                self.prepare_for(*new.inside().ip())
-            }
+            (Some(old), Some(new)) if !counts_the_same(old, new) => self.prepare_for(*new.inside().ip()),
             (Some(flow), None) | (None, Some(flow)) => {
                 self.prepare_for(*flow.inside().ip());
                 if let Some(number) =
@@ -284,7 +342,7 @@ impl Derived<Flow> for Occupancy {
     }
 
     fn flows(&self, _records: usize) -> usize {
-        self.live_flows
+        self.flows
     }
 
     fn touch(&mut self) {

@@ -43,6 +43,11 @@ impl Holding {
         self.blocks.into()
     }
 
+    /// Whether it has any block, and has them on this address.
+    pub fn is_on(&self, address: usize) -> bool {
+        self.blocks > 0 && self.address() == address
+    }
+
     pub fn block_with_room(&self, protocol: Protocol) -> Option<u16> {
         self.with_room[space_of(protocol)].first()
     }

@@ -7,6 +7,28 @@ use keel_memory::{Flat, prefetch};
 use zerocopy::FromZeros;
 
 use super::ports::Holding;
+use crate::Flow;
+
+/// Some flows that are not resting.
+#[derive(Clone, Copy, Default, FromZeros)]
+pub(crate) struct FlowCounts {
+    pub live: u32,
+    /// TCP connections that wait for their timeout.
+    pub closed: u32,
+}
+
+impl FlowCounts {
+    pub fn total(self) -> u32 {
+        self.live + self.closed
+    }
+
+    /// Counts a flow in, with a `step` of 1, or out, with -1.
+    #[inline]
+    pub fn count(&mut self, flow: &Flow, step: i32) {
+        let count = if flow.is_closed() { &mut self.closed } else { &mut self.live };
+        *count = count.strict_add_signed(step);
+    }
+}
 
 /// What one subscriber has.
 #[derive(Clone, Copy, FromZeros)]
@@ -16,8 +38,21 @@ pub(crate) struct Subscriber {
     home: u32,
     /// Live and resting. Zero marks a vacant entry.
     records: u32,
-    pub live_flows: u32,
+    /// Those that it opened itself.
+    pub flows: FlowCounts,
+    /// Its ports that are not resting. They are all in the `holding`.
+    pub ports_in_use: u32,
     pub holding: Holding,
+}
+
+impl Subscriber {
+    pub fn address(&self) -> Ipv4Addr {
+        Ipv4Addr::from_bits(self.address)
+    }
+
+    pub fn records(&self) -> u32 {
+        self.records
+    }
 }
 
 /// A hash table with linear probing. It has no tombstones, so it never has to rehash.
@@ -44,8 +79,8 @@ impl Subscribers {
         self.entries.touch();
     }
 
-    pub fn is_full(&self) -> bool {
-        self.len >= self.capacity
+    pub fn vacancies(&self) -> usize {
+        self.capacity - self.len
     }
 
     pub fn is_nearly_full(&self) -> bool {
@@ -55,7 +90,7 @@ impl Subscribers {
     #[inline]
     pub fn prefetch(&self, address: Ipv4Addr) {
         // A search often runs on into the next cache line.
-        self.entries[self.home(address)..].iter().step_by(3).take(2).for_each(prefetch);
+        self.entries[self.home(address)..].iter().step_by(2).take(2).for_each(prefetch);
     }
 
     pub fn get(&self, address: Ipv4Addr) -> Option<&Subscriber> {
@@ -67,7 +102,7 @@ impl Subscribers {
         let home = self.home(address);
         let at = self.find(address, home);
         if self.entries[at].records == 0 {
-            assert!(!self.is_full(), "an owner admitted more than {} subscribers", self.capacity);
+            assert!(self.vacancies() > 0, "an owner admitted more than {} subscribers", self.capacity);
             self.entries[at] =
                 Subscriber { address: address.to_bits(), home: home as u32, ..FromZeros::new_zeroed() };
             self.len += 1;

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod check;
+mod limits;
 mod log;
 mod nat;
 mod path;
@@ -20,6 +21,7 @@ use keel_state::{MAX_RECORDS, ShardId, Side};
 use self::addresses::Addresses;
 pub use self::check::SettingsError;
 use self::check::error;
+use self::limits::Limits;
 pub(crate) use self::log::LogPlan;
 pub use self::log::Sinks;
 pub(crate) use self::nat::NatPlan;
@@ -38,7 +40,7 @@ pub struct Plan {
     max_subscribers: usize,
     max_flows: usize,
     timeouts: IdleTimeouts,
-    pub(crate) flow_limit: u32,
+    pub(crate) limits: Limits,
     pub(crate) sharding: Sharding,
     pub(crate) nat: Option<NatPlan>,
     pub(crate) firewall: Option<Firewall>,
@@ -80,11 +82,13 @@ impl Plan {
             return Err(error("nat.enabled", "and `firewall.enabled` are both false", "enable at least one"));
         }
         check::count("cluster.shards", shards.into(), usize::MAX)?;
-        check::count("subscribers.flow_limit", subscribers.flow_limit as usize, usize::MAX)?;
         let prefixes =
             subscribers.prefixes.iter().map(|&prefix| check::prefix("subscribers.prefixes", prefix));
         let prefixes = check::addresses("subscribers.prefixes", prefixes.collect::<Result<_, _>>()?)?;
-        let nat = nat.enabled.then(|| NatPlan::new(nat, &policy, &prefixes, shards)).transpose()?;
+        let nat = nat
+            .enabled
+            .then(|| NatPlan::new(nat, &policy, &prefixes, subscribers.max, shards))
+            .transpose()?;
         let sharding = Sharding::new(shards, nat.as_ref().map_or(shards.into(), |nat| nat.pool.len()));
         nat.iter().try_for_each(|nat| nat.check_shares(&sharding))?;
         let log = LogPlan::new(&log, nat.is_some(), shards)?;
@@ -94,7 +98,7 @@ impl Plan {
             max_subscribers: check::count("subscribers.max", subscribers.max, u32::MAX as usize)?,
             max_flows: check_max_flows(flows.max, backlog, shards)?,
             timeouts: IdleTimeouts::new(&timeouts)?,
-            flow_limit: subscribers.flow_limit,
+            limits: Limits::new(&subscribers, &flows, shards)?,
             sharding,
             nat,
             pass_protocols: firewall.pass_protocols.clone(),
@@ -191,14 +195,24 @@ impl Plan {
         ))
     }
 
-    /// For an address that was added later, or that bypasses translation.
+    /// For an address that was added later, or a subscriber's own. A flow that bypassed translation outlives the rule
+    /// that let it, so only the subscriber's shard can tell whether there is one.
     #[inline(never)]
     fn steer_beyond_pool(&self, local: Ipv4Addr) -> Result<ShardId, DropReason> {
         if let Some(shard) = self.nat.as_ref().and_then(|nat| nat.shard_of_added(local)) {
             return Ok(shard);
         }
-        let may_be = self.nat.as_ref().is_some_and(NatPlan::has_bypass) && self.subscribers.contains(local);
-        may_be.then(|| self.shard_of_subscriber(local)).ok_or(DropReason::NotInPool)
+        self.is_subscriber(local).then(|| self.shard_of_subscriber(local)).ok_or(DropReason::NotInPool)
+    }
+
+    pub(crate) fn is_subscriber(&self, address: Ipv4Addr) -> bool {
+        self.subscribers.contains(address)
+    }
+
+    /// Why a packet from outside to `local` is dropped, if it has no flow and may open none.
+    pub(crate) fn reason_for_no_flow(&self, local: Ipv4Addr) -> DropReason {
+        let is_astray = self.nat.as_ref().is_some_and(|nat| !nat.has_bypass() && !nat.has(local));
+        if is_astray { DropReason::NotInPool } else { DropReason::NoFlow }
     }
 
     /// Whether an address is that of one host on the outside.
@@ -229,13 +243,14 @@ impl Plan {
         other.subscribers.ranges().all(|theirs| self.subscribers.ranges().any(|ours| is_within(ours, theirs)))
     }
 
-    /// Whether a flow could not open now, because of the rules or because its inside end is no subscriber's.
+    /// Whether a flow could not open now, because of the rules or because an end is now on the other side.
     pub fn forbids(&self, flow: &Flow) -> bool {
         let ends = match flow.opener() {
             Side::Inside => [flow.inside(), flow.remote()],
             Side::Outside => [flow.remote(), flow.external()],
         };
-        !self.subscribers.contains(*flow.inside().ip())
+        !self.is_subscriber(*flow.inside().ip())
+            || self.nat.is_some() && self.is_subscriber(*flow.remote().ip())
             || self.firewall.as_ref().is_some_and(|firewall| {
                 firewall.judge(flow.opener(), flow.protocol(), ends, flow.shares_port()).is_err()
             })

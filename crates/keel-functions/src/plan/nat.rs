@@ -8,6 +8,7 @@ use keel_state::ShardId;
 use super::check::{self, error};
 use super::sharding::MAX_ADDRESSES;
 use super::{Addresses, SettingsError, Sharding};
+use crate::reserve::Reserve;
 use crate::{AddressRange, Bypass, Filtering, Mapping, NatSettings, Policy};
 
 #[derive(Debug)]
@@ -22,6 +23,8 @@ pub(crate) struct NatPlan {
     pub port_block: usize,
     pub port_rest: Duration,
     pub block_limit: usize,
+    /// Of the blocks of one address.
+    pub block_reserve: Reserve,
     /// In one shard.
     pub resting_limit: usize,
     /// Whether the mapping is endpoint-independent.
@@ -35,6 +38,7 @@ impl NatPlan {
         settings: NatSettings,
         policy: &Policy,
         subscribers: &Addresses,
+        max_subscribers: usize,
         shards: u16,
     ) -> Result<Self, SettingsError> {
         let (shares_ports, filtering) =
@@ -70,6 +74,9 @@ impl NatPlan {
             return Err(error("nat.pool", problem, remedy));
         }
         let first_port = check::count("nat.first_port", settings.first_port.into(), usize::MAX)?;
+        let port_block =
+            check::count("nat.port_block", settings.port_block as usize, (1 << 16) - first_port)?;
+        let blocks = ((1 << 16) - first_port) / port_block;
         let mut added_to = vec![Vec::new(); shards.into()];
         for (range, shard) in &added {
             let problem = || {
@@ -90,7 +97,8 @@ impl NatPlan {
                 retired => check::addresses("nat.pool", retired.to_vec())?,
             },
             first_port: settings.first_port,
-            port_block: check::count("nat.port_block", settings.port_block as usize, (1 << 16) - first_port)?,
+            port_block,
+            block_reserve: Reserve::new(blocks, blocks as f64 * len as f64 / max_subscribers as f64),
             port_rest: check::seconds("nat.port_rest_s", settings.port_rest_s, 0.0)?,
             block_limit: check::count(
                 "nat.block_limit",

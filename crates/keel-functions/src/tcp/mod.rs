@@ -84,6 +84,14 @@ impl Connection {
         self.either(RESET) | self.both(FIN_SENT)
     }
 
+    /// Whether the same ends have sent FINs and RSTs. It is cheaper than asking twice whether it has ended.
+    #[inline(always)]
+    pub fn has_endings_of(&self, other: &Self) -> bool {
+        (self.inside.flags_unlike(&other.inside) | self.outside.flags_unlike(&other.outside))
+            & (RESET | FIN_SENT)
+            == 0
+    }
+
     /// Judges a segment that came from `side`, and learns from it if it fits.
     #[inline]
     pub fn track(&mut self, side: Side, segment: &Segment) -> Verdict {

@@ -62,6 +62,11 @@ impl Peer {
         self.flags &= !flag;
     }
 
+    #[inline]
+    pub fn flags_unlike(&self, other: &Self) -> u16 {
+        self.flags ^ other.flags
+    }
+
     /// How far `number` is beyond all that this end has sent.
     #[inline]
     pub fn ahead(&self, number: u32) -> i32 {

@@ -49,10 +49,14 @@ fn a_block_is_free_only_when_its_last_record_is_gone() {
 
 #[test]
 fn a_subscriber_whose_address_is_full_is_refused_and_a_new_one_goes_elsewhere() {
-    let mut rig =
-        Rig::new("nat = { pool = ['198.18.0.0/31'], port_block = 1 }\nsubscribers.flow_limit = 70000");
+    let mut rig = Rig::new(
+        "nat = { pool = ['198.18.0.0/31'], port_block = 1 }
+         subscribers = { flow_limit = 70000, new_flows_per_s = 70000 }",
+    );
     let home = *rig.open(subscriber(0, 0)).unwrap().ip();
-    assert!((1..64_512).all(|port| *rig.open(subscriber(0, port)).unwrap().ip() == home));
-    assert_eq!(rig.open(subscriber(0, 64_512)), Err(PoolFull));
+    // The last eighth is the reserve.
+    let ports = 64_512 / 8 * 7;
+    assert!((1..ports).all(|port| *rig.open(subscriber(0, port)).unwrap().ip() == home));
+    assert_eq!(rig.open(subscriber(0, ports)), Err(PoolFull));
     assert!((1..20).all(|n| *rig.open(subscriber(n, 0)).unwrap().ip() != home));
 }

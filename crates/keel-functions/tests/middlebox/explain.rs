@@ -15,7 +15,7 @@ const RULES: &str = "firewall.rules = [
     { action = 'drop', protocol = 'udp', destination_ports = '444' },
 ]";
 
-fn explain(rig: &mut Rig, side: Side, packet: &[u8]) -> Explanation {
+pub fn explain(rig: &mut Rig, side: Side, packet: &[u8]) -> Explanation {
     let now = rig.pair.now();
     let engine = rig.pair.owner_mut();
     match engine.function().steer(side, packet) {
@@ -57,6 +57,8 @@ fn it_agrees_with_what_happens_to_random_packets() {
     for settings in [
         "subscribers.flow_limit = 4",
         "flows.max = 30",
+        "subscribers.new_flows_per_s = 1",
+        "nat = { mapping = 'endpoint-independent', filtering = 'endpoint-independent' }\nflows.inbound_share = 0.0001",
         "nat = { first_port = 65280, port_block = 64 }",
         "nat = { mapping = 'endpoint-independent', filtering = 'address-dependent' }",
         "nat = { mapping = 'endpoint-independent', filtering = 'endpoint-independent' }",
@@ -97,6 +99,8 @@ fn it_agrees_with_what_happens_to_random_packets() {
     for reason in [
         "rule",
         "quota",
+        "rate_limit",
+        "inbound_share",
         "table_full",
         "pool_full",
         "backlog_full",

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use keel_functions::DropReason::{PoolFull, Quota, SubscribersFull, TableFull};
+use keel_functions::DropReason::{ClosedQuota, PoolFull, Quota, RateLimit, SubscribersFull, TableFull};
 
-use crate::rig::Rig;
-use crate::wire::{SERVER, ping, subscriber, udp};
+use crate::rig::{Connection, PASS, Rig};
+use crate::wire::{CLIENT, SERVER, Tcp, ping, subscriber, udp, with_port};
 
 #[test]
 fn a_quota_counts_one_subscribers_live_flows() {
@@ -81,5 +81,79 @@ fn no_more_ports_rest_than_the_operator_allows() {
         rig.wait(301.0);
         assert_eq!(rig.records().len(), 3);
         rig.wait(121.0);
+    }
+}
+
+#[test]
+fn closed_connections_have_a_limit_of_their_own_and_none_expires_early() {
+    for (changes, limit) in [("", 4 * 3), ("subscribers.closed_limit = 5", 5), ("nat.enabled = false", 4 * 3)]
+    {
+        let mut rig = Rig::new(&format!("subscribers.flow_limit = 3\n{changes}"));
+        (0..limit).for_each(|port| assert_eq!(rig.open_and_close(subscriber(1, port)), PASS));
+        rig.take_over();
+        rig.wait(239.0);
+        assert_eq!(rig.open_and_close(subscriber(1, limit)), Err(ClosedQuota), "{changes}");
+        assert_eq!(rig.live_flows(), usize::from(limit));
+        assert_eq!(
+            [1, 2, 3, 4].map(|port| rig.open(subscriber(1, port)).err()),
+            [None, None, None, Some(Quota)]
+        );
+        rig.end_flows(|flow| flow.state_name() == "unanswered");
+        rig.wait(2.0);
+        assert_eq!(rig.open_and_close(subscriber(1, limit)), PASS);
+    }
+}
+
+#[test]
+fn by_default_a_subscriber_can_close_four_times_as_many_connections_as_it_can_hold() {
+    let mut rig = Rig::new("");
+    for port in 0..16_384 {
+        assert_eq!(rig.open_and_close(subscriber(1, port)), PASS, "connection {port}");
+        rig.wait(0.001);
+    }
+    assert_eq!(rig.open_and_close(subscriber(1, 16_384)), Err(ClosedQuota));
+}
+
+#[test]
+fn a_connection_counts_as_live_until_both_ends_have_closed_it_and_again_if_it_reopens() {
+    let mut tcp = Connection::established("subscribers.flow_limit = 1");
+    let other = with_port(CLIENT, 1);
+    assert_eq!(tcp.client(Tcp::fin(1_000_001).ack(5_000_001)), PASS);
+    assert_eq!(tcp.rig.open(other), Err(Quota));
+    assert_eq!(tcp.server(Tcp::fin(5_000_001).ack(1_000_002)), PASS);
+    assert_eq!(tcp.client(Tcp::syn(300_000_000)), PASS);
+    assert_eq!(tcp.rig.open(other), Err(Quota));
+    assert_eq!(tcp.server(Tcp::rst(0).ack(300_000_001)), PASS);
+    tcp.rig.take_over();
+    assert!(tcp.rig.open(other).is_ok());
+    assert_eq!(tcp.client(Tcp::syn(600_000_000)), Err(Quota), "old ports are no way round the limit");
+}
+
+#[test]
+fn a_subscriber_opens_no_more_flows_a_second_than_it_may() {
+    let mut rig = Rig::new("subscribers.new_flows_per_s = 100");
+    let mut ports = 0..;
+    let mut flood = |rig: &mut Rig| {
+        let verdicts: Vec<_> = ports.by_ref().take(300).map(|port| rig.open(subscriber(1, port))).collect();
+        assert_eq!(verdicts.last(), Some(&Err(RateLimit)));
+        verdicts.iter().flatten().count()
+    };
+    assert_eq!(flood(&mut rig), 200, "it is metered once it has a second's worth");
+    assert!(rig.open(subscriber(1, 0)).and(rig.open(subscriber(2, 0))).is_ok());
+    for (seconds, earned) in [(0.25, 25), (0.0, 0), (1.0, 100), (60.0, 100)] {
+        rig.wait(seconds);
+        assert_eq!(flood(&mut rig), earned, "after {seconds} s");
+    }
+    rig.take_over();
+    assert_eq!(flood(&mut rig), 100, "a new owner knows that it is to be metered");
+}
+
+/// The busiest subscribers of `workloads/hot-pool.toml` open 650 a second at its peak.
+#[test]
+fn the_default_rate_suits_the_busiest_subscribers_at_three_times_their_pace() {
+    let mut rig = Rig::new("timeouts.tcp_transitory_s = 3");
+    for port in 0..20_000 {
+        assert_eq!(rig.open_and_close(subscriber(1, port)), PASS, "connection {port}");
+        rig.wait(1.0 / (3.0 * 650.0));
     }
 }

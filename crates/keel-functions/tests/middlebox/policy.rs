@@ -1,36 +1,17 @@
 //! Changes of policy in a running cluster.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use keel_functions::DropReason::{NoFlow, Quota, Rule};
+use keel_functions::DropReason::{NoFlow, NotASubscriber, NotInPool, Quota, Rule};
 use keel_functions::{Plan, Policy};
-use keel_state::{ShardId, Slot};
 
 use crate::rig::{Rig, settings};
-use crate::wire::{CLIENT, SERVER, subscriber, udp, with_port};
+use crate::wire::{CLIENT, SERVER, Tcp, ping, pong, subscriber, udp, with_port};
 
 const SHARDS: u16 = 2;
 
 fn steps(running: &Plan, changes: &str) -> Result<Vec<Policy>, String> {
     Policy::steps(running, &Plan::new(settings(changes), SHARDS).unwrap()).map_err(|error| error.to_string())
-}
-
-/// Only the owner hears of it.
-fn apply(rig: &mut Rig, changes: &str) -> Arc<Plan> {
-    let running = rig.pair.owner().function().plan().clone();
-    let plan = Arc::new(running.with_policy(steps(&running, changes).unwrap().last().unwrap()).unwrap());
-    rig.pair.transact(ShardId(0), |function, _| function.set_plan(plan.clone()));
-    plan
-}
-
-fn end_flows(rig: &mut Rig, is_chosen: impl Fn(&keel_functions::Flow) -> bool) {
-    for shard in (0..SHARDS).map(ShardId) {
-        let records = rig.pair.owner().store(shard).unwrap().records_from(Slot(0));
-        for flow in records.map(|(_, flow)| *flow).filter(&is_chosen).collect::<Vec<_>>() {
-            rig.pair.transact(shard, |function, state| assert!(function.end(state, &flow)));
-        }
-    }
 }
 
 #[test]
@@ -41,7 +22,7 @@ fn flows_keep_their_verdict_until_they_are_judged_again() {
     let for_mail = rig.outbound(&udp(CLIENT, mail)).unwrap();
     let changes =
         "firewall.rules = [{ action = 'drop', destination_ports = '25' }]\nsubscribers.flow_limit = 2";
-    let plan = apply(&mut rig, &format!("{pool}{changes}"));
+    let plan = rig.apply(&format!("{pool}{changes}"));
     assert_eq!(rig.inbound(&udp(mail, for_mail)), Ok(CLIENT));
     assert_eq!(
         [mail, SERVER].map(|to| rig.outbound(&udp(with_port(CLIENT, 1), to))),
@@ -50,7 +31,7 @@ fn flows_keep_their_verdict_until_they_are_judged_again() {
     let narrower =
         Plan::new(settings(&format!("{pool}subscribers.prefixes = ['100.65.0.0/16']")), SHARDS).unwrap();
     assert!(rig.records().iter().all(|flow| narrower.forbids(flow)));
-    end_flows(&mut rig, |flow| plan.forbids(flow));
+    rig.end_flows(|flow| plan.forbids(flow));
     assert_eq!(
         [rig.inbound(&udp(mail, for_mail)), rig.inbound(&udp(SERVER, external))],
         [Err(NoFlow), Ok(CLIENT)]
@@ -67,20 +48,19 @@ fn the_whole_pool_is_replaced_and_a_backup_needs_no_word_of_it() {
         ends.iter().map(|end| end.ip().octets()[2]).collect::<BTreeSet<_>>()
     };
     let old = open(&mut rig, 0..20, 1);
-    let plan = apply(&mut rig, "nat.pool = ['198.18.1.0/30', '198.18.2.7']");
+    let plan = rig.apply("nat.pool = ['198.18.1.0/30', '198.18.2.7']");
     let new = open(&mut rig, 20..60, 1);
     assert_eq!((networks(&open(&mut rig, 0..20, 2)), networks(&new)), ([0].into(), [1, 2].into()));
 
-    rig.pair.take_over();
-    rig.pair.transact(ShardId(0), |function, _| function.set_plan(plan.clone()));
+    rig.take_over();
     for (host, external) in (0..).zip(old.iter().chain(&new)) {
         assert_eq!(rig.inbound(&udp(SERVER, *external)), Ok(subscriber(host, 1)));
     }
-    end_flows(&mut rig, |flow| plan.is_retired(*flow.external().ip()));
+    rig.end_flows(|flow| plan.is_retired(*flow.external().ip()));
     assert_eq!(networks(&open(&mut rig, 0..20, 1)), [1, 2].into());
-    assert_eq!(rig.records().len(), 60);
+    assert_eq!((rig.live_flows(), rig.records().len()), (60, 100), "the old ports rest");
 
-    apply(&mut rig, "nat.pool = ['198.18.0.0/30']");
+    rig.apply("nat.pool = ['198.18.0.0/30']");
     assert_eq!(networks(&open(&mut rig, 60..80, 1)), [0].into());
 }
 
@@ -96,4 +76,73 @@ fn a_pool_that_does_not_suit_the_shards_is_refused() {
         assert!(error.contains(words), "{error}");
     }
     assert_eq!(steps(&running, "nat.pool = ['198.18.0.0/29']").unwrap().len(), 2);
+}
+
+const BYPASS: &str = "nat.bypass = [{ destination = '192.0.2.0/24' }]";
+
+#[test]
+fn a_bypassed_flow_outlives_the_last_bypass_in_both_directions() {
+    let mut rig = Rig::new(BYPASS);
+    for opening in [udp(CLIENT, SERVER), ping(CLIENT, SERVER), Tcp::syn(0).between(CLIENT, SERVER)] {
+        assert_eq!(rig.outbound(&opening), Ok(CLIENT));
+    }
+    rig.apply("");
+    rig.take_over();
+    for answer in [udp(SERVER, CLIENT), pong(SERVER, CLIENT), Tcp::syn(0).ack(1).between(SERVER, CLIENT)] {
+        assert_eq!(rig.inbound(&answer), Ok(CLIENT));
+    }
+    assert_eq!(rig.open(CLIENT), Ok(CLIENT));
+    assert_eq!(rig.inbound(&udp(SERVER, with_port(CLIENT, 1))), Err(NotInPool), "and lets in no other");
+}
+
+#[test]
+fn a_new_connection_does_not_inherit_a_bypass_that_is_gone() {
+    for mapping in ["", "nat.mapping = 'endpoint-independent'\n"] {
+        let mut rig = Rig::new(&format!("{mapping}{BYPASS}"));
+        rig.open_and_close(CLIENT).unwrap();
+        rig.apply(mapping);
+        let external = rig.outbound(&Tcp::syn(900).between(CLIENT, SERVER)).unwrap();
+        assert_ne!(external.ip(), CLIENT.ip());
+        rig.take_over();
+        assert_eq!(rig.inbound(&Tcp::syn(0).ack(901).between(SERVER, external)), Ok(CLIENT));
+        assert_eq!(rig.live_flows(), 1);
+    }
+}
+
+#[test]
+fn a_translated_flow_outlives_a_new_bypass_in_both_directions() {
+    let mut rig = Rig::new("");
+    let external = rig.open(CLIENT).unwrap();
+    rig.apply(BYPASS);
+    assert_eq!((rig.open(CLIENT), rig.inbound(&udp(SERVER, external))), (Ok(external), Ok(CLIENT)));
+}
+
+#[test]
+fn nothing_opens_to_a_subscriber_whose_prefix_is_gone() {
+    let open = "nat = { mapping = 'endpoint-independent', filtering = 'endpoint-independent' }\n";
+    let mut rig = Rig::new(open);
+    let external = rig.open(CLIENT).unwrap();
+    rig.apply(&format!("{open}subscribers.prefixes = ['100.65.0.0/16']"));
+    assert_eq!(rig.open(CLIENT), Err(NotASubscriber));
+    assert_eq!(rig.inbound(&udp(with_port(SERVER, 9), external)), Err(NoFlow));
+}
+
+#[test]
+fn a_flow_is_forbidden_once_its_remote_end_is_a_subscriber() {
+    let mut rig = Rig::new("");
+    rig.open(CLIENT).unwrap();
+    let plan = rig.apply("subscribers.prefixes = ['100.64.0.0/10', '192.0.2.0/24']");
+    assert!(plan.forbids(&rig.records()[0]));
+}
+
+#[test]
+fn the_limits_change_in_a_running_cluster() {
+    let mut rig = Rig::new("");
+    rig.open(CLIENT).unwrap();
+    rig.apply(
+        "subscribers = { flow_limit = 5, closed_limit = 7, new_flows_per_s = 9 }\nflows.inbound_share = 0",
+    );
+    let room =
+        crate::explain::explain(&mut rig, keel_state::Side::Inside, &udp(CLIENT, SERVER)).room.unwrap();
+    assert_eq!((room.closed_limit, room.new_flows_per_s, room.shard_inbound_limit), (7, 9, 0));
 }

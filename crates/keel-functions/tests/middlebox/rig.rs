@@ -4,7 +4,7 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_functions::{DropReason, Flow, Middlebox, Occupancy, Plan, Settings};
+use keel_functions::{DropReason, Flow, Middlebox, Occupancy, Plan, Policy, Settings};
 use keel_state::testing::Pair;
 use keel_state::{Engine, HashKey, ShardId, Side, Slot, Store};
 use strum::VariantArray;
@@ -80,6 +80,41 @@ impl Rig {
     /// Sends a UDP packet to the server, and returns its external end.
     pub fn open(&mut self, from: SocketAddrV4) -> Result<SocketAddrV4, DropReason> {
         self.outbound(&wire::udp(from, SERVER))
+    }
+
+    /// Sends a SYN to the server, which refuses it.
+    pub fn open_and_close(&mut self, from: SocketAddrV4) -> Result<(), DropReason> {
+        let external = self.outbound(&Tcp::syn(0).between(from, SERVER))?;
+        self.inbound(&Tcp::rst(0).ack(1).between(SERVER, external)).map(drop)
+    }
+
+    /// Gives the owner the policy of these settings, as `keel apply` would. The backup does not hear of it.
+    pub fn apply(&mut self, changes: &str) -> Arc<Plan> {
+        let running = self.pair.owner().function().plan().clone();
+        let steps = Policy::steps(&running, &Plan::new(settings(changes), self.shards).unwrap()).unwrap();
+        let plan = Arc::new(running.with_policy(steps.last().unwrap()).unwrap());
+        self.pair.transact(ShardId(0), |function, _| function.set_plan(plan.clone()));
+        plan
+    }
+
+    /// Fails over to a backup that has the owner's policy.
+    pub fn take_over(&mut self) {
+        let plan = self.pair.owner().function().plan().clone();
+        self.pair.take_over();
+        self.pair.transact(ShardId(0), |function, _| function.set_plan(plan.clone()));
+    }
+
+    /// Ends the chosen flows, as `keel flows kill` would.
+    pub fn end_flows(&mut self, is_chosen: impl Fn(&Flow) -> bool) {
+        for shard in (0..self.shards).map(ShardId) {
+            let records =
+                self.pair.owner().store(shard).unwrap().records_from(Slot(0)).map(|(_, flow)| *flow);
+            for flow in
+                records.filter(|it| it.is_flow() && !it.is_resting() && is_chosen(it)).collect::<Vec<_>>()
+            {
+                self.pair.transact(shard, |function, state| assert!(function.end(state, &flow)));
+            }
+        }
     }
 
     pub fn wait(&mut self, seconds: f64) {

@@ -106,8 +106,11 @@ impl Leg {
 }
 
 fn is_for_want_of_room(reason: DropReason) -> bool {
-    use DropReason::{BacklogFull, PoolFull, Quota, SubscribersFull, TableFull};
-    matches!(reason, BacklogFull | PoolFull | Quota | SubscribersFull | TableFull)
+    use DropReason::*;
+    matches!(
+        reason,
+        BacklogFull | ClosedQuota | InboundShare | PoolFull | Quota | SubscribersFull | TableFull
+    )
 }
 
 impl Mixed {

@@ -17,7 +17,7 @@ const BAD_LUCK: f64 = 4.5;
 pub fn settings_for(scenario: &Scenario, shards: usize) -> Result<Vec<Setting>> {
     let (workload, pace) = (&scenario.workload, scenario.parameters.pace);
     let (first, last) = (Ipv4Addr::from(scenario.pool.start), Ipv4Addr::from(scenario.pool.end - 1));
-    let flows = shards as f64 * flows_per_shard(scenario, shards);
+    let flows = shards as f64 * with_reserve(flows_per_shard(scenario, shards));
     [
         format!("cluster.shards={shards}"),
         format!("nat.pool=[\"{first}-{last}\"]"),
@@ -35,6 +35,11 @@ pub fn settings_for(scenario: &Scenario, shards: usize) -> Result<Vec<Setting>> 
     .iter()
     .map(|setting| setting.parse())
     .collect()
+}
+
+/// Keel keeps the last eighth of a shard's table, up to 8,192 records, from its busiest subscribers (docs/limits.md).
+fn with_reserve(flows: f64) -> f64 {
+    flows + (flows / 7.0).min(8192.0)
 }
 
 /// The most that any shard is likely to need.

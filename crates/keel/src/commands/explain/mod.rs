@@ -161,13 +161,8 @@ impl Account {
                 .map_or("no rule matches, and the default".to_owned(), |at| format!("firewall.rules[{at}]"));
             line("firewall", format!("{rule} {} it", if firewall.accepts { "accepts" } else { "drops" }))?;
         }
-        if let Some(Room { subscriber, flows, flow_limit, blocks, free_blocks, free_records }) = room {
-            line("quota", format!("{subscriber} has {flows} of {flow_limit} flows"))?;
-            if let Some(free) = free_blocks {
-                let place = if *blocks == 0 { "in its shard" } else { "on its address" };
-                line("pool", format!("it holds {blocks} blocks of ports, and {free} are free {place}"))?;
-            }
-            line("table", format!("the shard has room for {free_records} more records"))?;
+        for (topic, text) in room.iter().flat_map(room_lines) {
+            line(topic, text)?;
         }
         line("verdict", verdict(outcome))?;
         for backup in &self.silent_backups {
@@ -182,6 +177,39 @@ impl Account {
         writeln!(out)?;
         second_half.write(out)
     }
+}
+
+/// Each limit that a new flow would meet, after its topic.
+fn room_lines(room: &Room) -> Vec<(&'static str, String)> {
+    let Room { subscriber, flows, flow_limit, closed, closed_limit, new_flows_per_s, .. } = room;
+    let Room { blocks, records, free_records, inbound, shard_inbound, shard_inbound_limit, .. } = room;
+    let allowance = room.rate_allowance.map(|left| format!(", and {left} just now")).unwrap_or_default();
+    let mut lines = vec![
+        ("quota", format!("{subscriber} has {flows} of {flow_limit} flows")),
+        ("closed", format!("it has {closed} of {closed_limit} closed connections")),
+        ("rate", format!("it may open {new_flows_per_s} flows a second{allowance}")),
+        (
+            "inbound",
+            format!(
+                "the outside has opened {inbound} flows to it, and {shard_inbound} of {shard_inbound_limit} in its shard"
+            ),
+        ),
+    ];
+    if let Some(free) = room.free_blocks {
+        let place = if *blocks == 0 { "in its shard" } else { "on its address" };
+        lines.push(("pool", format!("it holds {blocks} blocks of ports, and {free} are free {place}")));
+    }
+    if let Some(limit) = room.reserve_block_limit {
+        lines.push(("reserve", format!("those are kept for subscribers with fewer than {limit} blocks")));
+    }
+    lines.push(("table", format!("the shard has room for {free_records} more records")));
+    if let Some(limit) = room.reserve_record_limit {
+        lines.push((
+            "reserve",
+            format!("those are kept for subscribers with fewer than {limit}, and it has {records}"),
+        ));
+    }
+    lines
 }
 
 fn verdict(outcome: &Outcome) -> String {

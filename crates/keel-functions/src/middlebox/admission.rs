@@ -1,0 +1,130 @@
+//! Whether there is room for a flow that the rules allow, such that nobody can take all the room from the others.
+//!
+//! A subscriber's own flows and those that the outside opens to it are counted apart, so nothing that comes from
+//! outside uses up the subscriber's quota or its rate. `docs/limits.md` has the whole picture.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use keel_packet::{Headers, Protocol};
+use keel_state::Side;
+
+use super::Middlebox;
+use crate::occupancy::FlowCounts;
+use crate::rate_limiter::Metered;
+use crate::reserve::Reserve;
+use crate::{DropReason, Flow, Occupancy, State};
+
+/// A flow from outside keeps its subscriber's entry and its block of ports in use for as long as the outsider likes.
+/// It may do so with no more than this share of either, or `flows.inbound_share` if that is larger.
+const MOST_KEPT_IN_USE: f64 = 0.75;
+
+impl Middlebox {
+    /// Whether `subscriber` may have the flow that a packet from `side` opens, in place of an `ended` one with the same
+    /// ends if there is one. Returns what to charge to its rate once the flow has opened.
+    #[inline]
+    pub(super) fn check_room(
+        &self,
+        state: &State<'_>,
+        side: Side,
+        headers: &Headers,
+        subscriber: Ipv4Addr,
+        ended: Option<&Flow>,
+    ) -> Result<Option<Metered>, DropReason> {
+        let occupancy = state.derived();
+        let (own, records) = occupancy.own_flows_and_records(subscriber);
+        if records.is_none() && occupancy.vacant_subscribers() == 0 {
+            return Err(DropReason::SubscribersFull);
+        }
+        // Its successor takes its place in the counts.
+        let replaced = ended.filter(|ended| !ended.is_resting() && ended.opener() == side);
+        let limits = &self.plan.limits;
+        if side == Side::Outside {
+            // Behind a NAT the subscriber did not ask to be a server, so the outside gets less than it does itself.
+            let limit = limits.live_flows.div_ceil(if self.plan.nat.is_some() { 2 } else { 1 });
+            let counts = occupancy.inbound().of(subscriber);
+            self.check_quota(counts, limit.saturating_sub(own.live), headers, replaced)?;
+            if ended.is_none() && state.vacancies() == 0 {
+                return Err(DropReason::TableFull);
+            }
+            let has_room =
+                replaced.is_some() || self.inbound_has_room(state, headers.destination, subscriber);
+            return if has_room { Ok(None) } else { Err(DropReason::InboundShare) };
+        }
+        self.check_quota(own, limits.live_flows, headers, replaced)?;
+        let records = records.unwrap_or(0);
+        if ended.is_none() && !limits.table_reserve.admits(records as usize, state.vacancies()) {
+            return Err(DropReason::TableFull);
+        }
+        match self.metered(state, subscriber, records) {
+            Some(metered) if self.rate_limiter.allowance(metered) == 0 => Err(DropReason::RateLimit),
+            metered => Ok(metered),
+        }
+    }
+
+    #[inline]
+    fn check_quota(
+        &self,
+        mut counts: FlowCounts,
+        live_limit: u32,
+        headers: &Headers,
+        replaced: Option<&Flow>,
+    ) -> Result<(), DropReason> {
+        replaced.inspect(|replaced| counts.count(replaced, -1));
+        if counts.live >= live_limit {
+            return Err(DropReason::Quota);
+        }
+        // Nothing can stop a connection from closing, so this limit too acts on those that open.
+        let may_add_to_closed = headers.protocol() == Protocol::Tcp && replaced.is_none();
+        if may_add_to_closed && counts.closed >= self.plan.limits.closed_flows {
+            return Err(DropReason::ClosedQuota);
+        }
+        Ok(())
+    }
+
+    /// `None` if a subscriber with so few `records` of its own is not metered.
+    #[inline]
+    pub(super) fn metered(&self, state: &State<'_>, subscriber: Ipv4Addr, records: u32) -> Option<Metered> {
+        let per_s = self.plan.limits.new_flows_per_s;
+        (records >= per_s).then(|| Metered { shard: state.shard(), subscriber, per_s, now: state.now() })
+    }
+
+    /// The most flows from outside that the shard may have now.
+    pub(super) fn inbound_limit(&self, state: &State<'_>) -> usize {
+        self.inbound_share_of(state.derived().inbound().flows(), state.vacancies())
+    }
+
+    /// The share is of the room that subscribers leave, so a shard that they have nearly filled still has most of the rest.
+    fn inbound_share_of(&self, used_by_inbound: usize, free: usize) -> usize {
+        (self.plan.limits.inbound_share * (used_by_inbound + free) as f64).ceil() as usize
+    }
+
+    #[inline(never)]
+    fn inbound_has_room(&self, state: &State<'_>, external: SocketAddrV4, subscriber: Ipv4Addr) -> bool {
+        let (occupancy, limit) = (state.derived(), self.inbound_limit(state));
+        let held = occupancy.inbound().of(subscriber).total() as usize;
+        // A flood at some subscribers must leave the others reachable.
+        Reserve::new(limit, 0.0).admits(held, limit.saturating_sub(occupancy.inbound().flows()))
+            && (held > 0 || self.inbound_may_keep_subscriber(occupancy, subscriber))
+            && self.inbound_may_keep_block(occupancy, external)
+    }
+
+    fn inbound_may_keep_subscriber(&self, occupancy: &Occupancy, subscriber: Ipv4Addr) -> bool {
+        let kept = occupancy.inbound().subscribers();
+        match occupancy.own_flows_and_records(subscriber) {
+            (_, Some(_)) => self.inbound_may_keep(kept, self.plan.subscribers_per_shard()),
+            // Where nothing is translated, a scan of the subscribers' prefixes would make an entry for each address.
+            (_, None) => kept < self.inbound_share_of(kept, occupancy.vacant_subscribers()),
+        }
+    }
+
+    fn inbound_may_keep_block(&self, occupancy: &Occupancy, external: SocketAddrV4) -> bool {
+        let Some(nat) = self.plan.nat.as_ref().filter(|nat| nat.has(*external.ip())) else { return true };
+        let (inbound, blocks) = (occupancy.inbound(), occupancy.ports().free_blocks().per_address());
+        inbound.is_in_block(nat.block_of(external))
+            || self.inbound_may_keep(inbound.blocks_on(*external.ip()), blocks)
+    }
+
+    fn inbound_may_keep(&self, kept: usize, all: usize) -> bool {
+        (kept as f64) < MOST_KEPT_IN_USE.max(self.plan.limits.inbound_share) * all as f64
+    }
+}

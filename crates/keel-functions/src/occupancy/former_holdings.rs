@@ -1,0 +1,49 @@
+//! The blocks that subscribers still have on addresses which they have left.
+//!
+//! All of a subscriber's ports that are in use lie on one address, whose blocks are the [`Subscriber::holding`]. When it
+//! leaves a retired address, its ports there go on resting, and their blocks are kept here until they have.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+
+use zerocopy::FromZeros;
+
+use super::Holding;
+use super::subscribers::Subscriber;
+
+/// By subscriber and by the place of the address. None is empty.
+#[derive(Default)]
+pub(super) struct FormerHoldings(BTreeMap<(Ipv4Addr, usize), Holding>);
+
+impl FormerHoldings {
+    pub fn get(&self, subscriber: Ipv4Addr, address: usize) -> Option<&Holding> {
+        self.0.get(&(subscriber, address))
+    }
+
+    /// Makes `address` the subscriber's present one.
+    #[inline]
+    pub fn move_to(&mut self, subscriber: &mut Subscriber, address: usize) {
+        if subscriber.holding.is_on(address) {
+            return;
+        }
+        let resumed = self.0.remove(&(subscriber.address(), address)).unwrap_or_else(Holding::new_zeroed);
+        let left = std::mem::replace(&mut subscriber.holding, resumed);
+        if left.blocks() > 0 {
+            self.0.insert((subscriber.address(), left.address()), left);
+        }
+    }
+
+    /// Lets `change` take or give back a port in the subscriber's holding on `address`, whether present or former.
+    #[inline]
+    pub fn change(&mut self, subscriber: &mut Subscriber, address: usize, change: impl FnOnce(&mut Holding)) {
+        if subscriber.holding.blocks() == 0 {
+            self.move_to(subscriber, address);
+        } else if !subscriber.holding.is_on(address) {
+            let key = (subscriber.address(), address);
+            let mut former = self.0.remove(&key).unwrap_or_else(Holding::new_zeroed);
+            change(&mut former);
+            return self.0.extend((former.blocks() > 0).then_some((key, former)));
+        }
+        change(&mut subscriber.holding);
+    }
+}

@@ -1,0 +1,76 @@
+//! What the flows that were opened from outside keep in use: records, subscribers' entries and blocks of ports.
+//!
+//! Most shards have few such flows or none, so these are maps, and not columns of the tables that every flow touches.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use super::FlowCounts;
+use crate::Flow;
+
+#[derive(Default)]
+pub(crate) struct Inbound {
+    flows: usize,
+    by_subscriber: BTreeMap<Ipv4Addr, FlowCounts>,
+    /// The flows in each block, by its address and first port.
+    by_block: BTreeMap<SocketAddrV4, u32>,
+    /// How many of those blocks each address has.
+    blocks_by_address: BTreeMap<Ipv4Addr, u32>,
+}
+
+impl Inbound {
+    /// Live and closed.
+    pub fn flows(&self) -> usize {
+        self.flows
+    }
+
+    pub fn of(&self, subscriber: Ipv4Addr) -> FlowCounts {
+        self.by_subscriber.get(&subscriber).copied().unwrap_or_default()
+    }
+
+    /// How many subscribers have any.
+    pub fn subscribers(&self) -> usize {
+        self.by_subscriber.len()
+    }
+
+    pub fn is_in_block(&self, block: SocketAddrV4) -> bool {
+        self.by_block.contains_key(&block)
+    }
+
+    /// How many of an address's blocks have any.
+    pub fn blocks_on(&self, address: Ipv4Addr) -> usize {
+        self.blocks_by_address.get(&address).map_or(0, |&blocks| blocks as usize)
+    }
+
+    /// Counts a flow in, with a `step` of 1, or out, with -1. It has a `block` if it is translated.
+    #[inline(never)]
+    pub(super) fn count(&mut self, flow: &Flow, block: Option<SocketAddrV4>, step: i32) {
+        self.flows = self.flows.strict_add_signed(step as isize);
+        let counts = self.by_subscriber.entry(*flow.inside().ip()).or_default();
+        counts.count(flow, step);
+        if counts.total() == 0 {
+            self.by_subscriber.remove(flow.inside().ip());
+        }
+        if let Some(block) = block
+            && add(&mut self.by_block, block, step)
+        {
+            add(&mut self.blocks_by_address, *block.ip(), step);
+        }
+    }
+}
+
+/// Changes a count, keeps none that is zero, and returns whether the key came or went.
+fn add<K: Ord>(counts: &mut BTreeMap<K, u32>, key: K, step: i32) -> bool {
+    match counts.entry(key) {
+        Entry::Vacant(entry) => _ = entry.insert(0u32.strict_add_signed(step)),
+        Entry::Occupied(mut entry) => match entry.get().strict_add_signed(step) {
+            0 => _ = entry.remove(),
+            count => {
+                entry.insert(count);
+                return false;
+            }
+        },
+    }
+    true
+}

@@ -1,0 +1,77 @@
+//! The ports of a retired address rest like any others, and do not keep their subscriber there.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddrV4;
+
+use keel_functions::DropReason::{NoFlow, PoolFull};
+use rand::prelude::*;
+
+use crate::rig::Rig;
+use crate::wire::{SERVER, subscriber, udp};
+
+const MAPPINGS: [&str; 2] = ["nat.mapping = 'per-flow'", "nat.mapping = 'endpoint-independent'"];
+const TWO_PORTS: &str = "nat.first_port = 65534\nnat.port_block = 1";
+const NEW_POOL: &str = "nat.pool = ['198.18.0.9']";
+
+#[test]
+fn nobody_gets_a_port_before_it_has_rested_even_if_the_address_is_put_back() {
+    for mapping in MAPPINGS {
+        let base = format!("{mapping}\n{TWO_PORTS}\n");
+        let mut rig = Rig::new(&base);
+        let [freed, _] = [1, 2].map(|n| rig.open(subscriber(n, 1)).unwrap());
+        rig.apply(&format!("{base}{NEW_POOL}"));
+        rig.end_flows(|flow| flow.external() == freed);
+        assert_eq!(rig.open(subscriber(2, 2)), Err(PoolFull), "it stays, for the sake of its first flow");
+        assert_ne!(rig.open(subscriber(1, 1)).unwrap().ip(), freed.ip(), "it has none left there");
+        rig.take_over();
+        rig.apply(&base);
+        rig.wait(119.0);
+        assert_eq!(
+            (rig.open(subscriber(3, 1)), rig.inbound(&udp(SERVER, freed))),
+            (Err(PoolFull), Err(NoFlow))
+        );
+        rig.wait(2.0);
+        assert_eq!(rig.open(subscriber(3, 1)), Ok(freed));
+    }
+}
+
+#[test]
+fn ports_rest_and_subscribers_keep_to_one_address_however_the_pool_changes() {
+    let pools = ["'198.18.0.1'", "'198.18.0.2'", "'198.18.0.3'", "'198.18.0.1-198.18.0.3'"];
+    for seed in 0..40 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let base = format!(
+            "{}\nnat.first_port = 65512\nnat.port_block = 3\nnat.port_rest_s = 20\ntimeouts.udp_s = 9\nflows.max = 200\n",
+            MAPPINGS[seed as usize % 2]
+        );
+        let mut rig = Rig::new(&base);
+        // Who had each port last, and the last second in which it was seen in use.
+        let (mut users, mut now) = (BTreeMap::<SocketAddrV4, (SocketAddrV4, u32)>::new(), 0);
+        for _ in 0..500 {
+            match random.random_range(0..20) {
+                0 => _ = rig.apply(&format!("{base}nat.pool = [{}]", pools.choose(random).unwrap())),
+                1 => rig.take_over(),
+                2 => {
+                    let plan = rig.pair.owner().function().plan().clone();
+                    rig.end_flows(|flow| plan.is_retired(*flow.external().ip()));
+                }
+                3..9 => {
+                    rig.wait(1.0);
+                    now += 1;
+                }
+                _ => _ = rig.open(subscriber(random.random_range(0..5), random.random_range(0..4))),
+            }
+            let mut addresses = BTreeSet::new();
+            for flow in rig.records().iter().filter(|it| it.is_flow() && !it.is_resting()) {
+                addresses.insert((*flow.inside().ip(), *flow.external().ip()));
+                if let Some((last, seen)) = users.insert(flow.external(), (flow.inside(), now)) {
+                    assert!(last == flow.inside() || now - seen >= 20, "seed {seed}: no rest for {flow:?}");
+                }
+            }
+            let subscribers: BTreeSet<_> = addresses.iter().map(|(subscriber, _)| subscriber).collect();
+            assert_eq!(subscribers.len(), addresses.len(), "seed {seed}: {addresses:?}");
+        }
+        (0..2).for_each(|_| rig.wait(21.0));
+        assert_eq!(rig.records(), [], "seed {seed}");
+    }
+}
