@@ -9,6 +9,7 @@ use std::time::Duration;
 use keel_state::{Member, NodeId, Time};
 
 use crate::heartbeat::{Heartbeat, View};
+use crate::paths::{Grade, Routes};
 use crate::{Health, Opinion, Opinions, Settings};
 
 /// How long a peer must be in contact before shards move to it. Each failure or restart soon after a return doubles that.
@@ -39,6 +40,11 @@ pub(crate) struct Peer {
     /// From its newest heartbeat.
     pub view: View,
     pub stamp: Option<u64>,
+    /// Whether heartbeats passed both ways when it was last judged.
+    pub answers: bool,
+    /// The grade of the workers' paths from it, and whether this node does without it for want of a path.
+    pub inbound: Grade,
+    pub rejected: bool,
     /// Our newest heartbeat that it has echoed.
     echoed: Option<Time>,
     /// When its newest heartbeat came.
@@ -101,6 +107,9 @@ impl Detector {
                 health,
                 view,
                 stamp: None,
+                answers: false,
+                inbound: Grade::Untested,
+                rejected: false,
                 echoed: None,
                 heard_at: now,
                 close_since: None,
@@ -115,7 +124,20 @@ impl Detector {
         self.peers.remove(&node);
     }
 
-    pub fn peers(&self) -> impl Iterator<Item = &Peer> {
+    pub fn set_inbound(&mut self, node: NodeId, grade: Grade) {
+        self.peers.entry(node).and_modify(|peer| peer.inbound = grade);
+    }
+
+    pub fn routes(&self) -> Routes<'_> {
+        Routes { me: self.me, detector: self }
+    }
+
+    /// Whether a peer's heartbeats pass, and its paths have yet to be tested.
+    pub fn is_being_tested(&self, peer: &Peer) -> bool {
+        peer.answers && self.routes().is_untested(peer)
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = &Peer> + Clone {
         self.peers.values()
     }
 
@@ -200,18 +222,6 @@ impl Detector {
             .min()
     }
 
-    /// For each peer that is out of contact, one that is in contact with both of us.
-    pub fn detours(&self) -> Vec<(NodeId, Member)> {
-        let detour = |lost: &Peer| {
-            let relays = || self.in_contact().filter(|relay| relay.view.hears.contains(lost.member.node));
-            // The next on the ring, so that different broken links load different relays.
-            let relay =
-                relays().find(|relay| relay.member.node > lost.member.node).or_else(|| relays().next())?;
-            Some((lost.member.node, relay.member))
-        };
-        self.peers().filter(|peer| !peer.health.in_contact()).filter_map(detour).collect()
-    }
-
     /// How much longer a peer that is not close may be silent: two of its turns.
     pub fn slack(&self) -> Duration {
         2 * (self.period() as u32 - 1) * self.heartbeat
@@ -243,17 +253,23 @@ impl Detector {
 
     /// Returns the peers with which contact was made or lost, each with the health that it had.
     fn follow_contact(&mut self, now: Time) -> BTreeMap<NodeId, Health> {
-        let state = |peer| (self.answers_until(peer) > Some(now), now < self.excused_until(peer));
+        let routes = self.routes();
+        let state = |peer| {
+            let (answers, rejected) = (self.answers_until(peer) > Some(now), routes.rejects(peer));
+            let is_connected = !(routes.is_untested(peer) || rejected || peer.view.rejects.contains(self.me));
+            (answers, rejected, answers && is_connected, now < self.excused_until(peer))
+        };
         let states: Vec<_> = self.peers().map(state).collect();
         let (mut before, mut regained) = (BTreeMap::new(), false);
-        for ((&node, peer), (answers, excused)) in self.peers.iter_mut().zip(states) {
-            if answers && !peer.health.in_contact() {
+        for ((&node, peer), (answers, rejected, in_contact, excused)) in self.peers.iter_mut().zip(states) {
+            (peer.answers, peer.rejected) = (answers || excused && peer.answers, rejected);
+            if in_contact && !peer.health.in_contact() {
                 before.insert(node, peer.health);
                 (peer.health, peer.changed_at, regained) = (Health::Returning, now, true);
-            } else if !answers && !excused && peer.health.in_contact() {
+            } else if !in_contact && !excused && peer.health.in_contact() {
                 before.insert(node, peer.health);
                 (peer.health, peer.changed_at) = (Health::Suspected, now);
-            } else if answers && now.since(peer.changed_at) > FORGIVEN_AFTER {
+            } else if in_contact && now.since(peer.changed_at) > FORGIVEN_AFTER {
                 peer.probation = PROBATION;
             }
         }
@@ -288,7 +304,8 @@ impl Detector {
         let jury = || self.in_contact().filter(|witness| anyone || watches(witness));
         let witnesses = || jury().filter(|witness| witness.echoed >= Some(since));
         let agreeing = witnesses().filter(|witness| !witness.view.hears.contains(peer.member.node)).count();
-        if now.since(self.woke_at) < self.timeout || witnesses().next().is_none() {
+        let is_too_soon = now.since(self.woke_at) < self.timeout || self.is_being_tested(peer);
+        if is_too_soon || witnesses().next().is_none() {
             Health::Suspected
         } else if 2 * agreeing > jury().count() {
             Health::Failed

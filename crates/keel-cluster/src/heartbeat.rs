@@ -3,6 +3,8 @@
 use keel_state::{Entry, Epoch, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::paths::{Grade, SenderReport};
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     /// The sender's clock.
@@ -14,6 +16,8 @@ pub(crate) struct Heartbeat {
     /// The sender wants to hear from the receiver at every beat.
     pub close: bool,
     pub view: View,
+    /// What the sender's workers have sent to the receiver's.
+    pub sent: Vec<SenderReport>,
     /// Part of the map, for a receiver that has fallen behind and may not be able to reach etcd.
     pub entries: Vec<(ShardId, Entry)>,
 }
@@ -23,6 +27,10 @@ pub(crate) struct Heartbeat {
 pub(crate) struct View {
     /// The nodes with which the sender is in contact.
     pub hears: NodeSet,
+    /// How well the workers' datagrams reach it from each node.
+    pub inbound: Grades,
+    /// The nodes that it does without, because no path or detour joins its workers to theirs.
+    pub rejects: NodeSet,
     /// The nodes with which it shares a shard. They watch it closely, and are asked if it is suspected.
     pub partners: Vec<NodeId>,
     /// The height of its map.
@@ -37,6 +45,30 @@ pub(crate) struct View {
     pub life: u32,
     /// Shards whose owner has ended, and of which the sender has no complete copy (rule 11).
     pub stranded: Vec<(ShardId, Epoch)>,
+}
+
+/// A grade for each node. Nearly all are sound, and those take one bit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Grades {
+    sound: NodeSet,
+    bad: Vec<(NodeId, Grade)>,
+}
+
+impl Grades {
+    pub fn new(grades: impl Iterator<Item = (NodeId, Grade)> + Clone) -> Self {
+        let sound = grades.clone().filter(|&(_, grade)| grade == Grade::Sound).map(|(node, _)| node);
+        let bad = grades.filter(|(_, grade)| !matches!(grade, Grade::Sound | Grade::Untested));
+        Self { sound: sound.collect(), bad: bad.collect() }
+    }
+
+    pub fn grade(&self, node: NodeId) -> Grade {
+        match self.sound.contains(node) {
+            true => Grade::Sound,
+            false => {
+                self.bad.iter().find(|(bad, _)| *bad == node).map_or(Grade::Untested, |&(_, grade)| grade)
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! Who is alive, where shards should be, and which changes of the map get them there.
+//! Who is alive, which paths work, where shards should be, and which changes of the map get them there.
 //!
 //! [`Control`] is one node's part in this. Like the state layer it has no sockets, clocks or threads. Nothing
 //! here is trusted for safety except `steward`, which keeps rules 5, 7 and 11. A wrong suspicion costs time.
@@ -9,16 +9,19 @@ mod heartbeat;
 mod map;
 mod members;
 mod opinion;
+mod paths;
 mod placement;
 mod proposal;
 mod settings;
 mod steward;
+pub mod testing;
 
 pub use control::{Action, Control, REWRITES_AT_ONCE, Readiness};
 pub use detector::Verdict;
 pub use map::Map;
-pub use members::{Duty, Members, Registration};
+pub use members::{Duty, MAX_WORKERS, Members, Registration};
 pub use opinion::{Health, Opinion, Opinions};
+pub use paths::{BadPath, PathCounts, PathFault, PathReport, Received, Sent, worker_pairs};
 pub use placement::{Layout, Placement};
 pub use proposal::{Failover, Proposal, Rewrite};
 pub use settings::Settings;

@@ -6,6 +6,9 @@ use std::net::SocketAddrV4;
 use keel_state::{Member, NodeId};
 use serde::{Deserialize, Serialize};
 
+/// A node's sockets are numbered in one byte.
+pub const MAX_WORKERS: usize = 254;
+
 /// What a node says about itself when it starts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Registration {
@@ -59,6 +62,11 @@ impl Registration {
             revision: 0,
             keys: Vec::new(),
         }
+    }
+
+    /// How many workers to send to, whatever number was read from etcd.
+    pub fn usable_workers(&self) -> usize {
+        self.workers.clamp(1, MAX_WORKERS)
     }
 
     /// The same run with another duty.

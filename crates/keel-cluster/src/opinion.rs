@@ -19,7 +19,7 @@ pub enum Health {
 }
 
 impl Health {
-    /// Whether heartbeats pass both ways.
+    /// Whether heartbeats pass both ways, and so do the workers' datagrams, directly or by a detour.
     pub fn in_contact(self) -> bool {
         matches!(self, Self::Settled | Self::Returning)
     }

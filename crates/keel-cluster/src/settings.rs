@@ -16,3 +16,10 @@ pub struct Settings {
     /// How long a shard that lost its state stays closed (rule 11).
     pub rest: Duration,
 }
+
+impl Settings {
+    /// How often each worker probes its paths to other nodes, and reports on them.
+    pub fn probe_interval(&self) -> Duration {
+        2 * self.heartbeat
+    }
+}

@@ -1,5 +1,6 @@
 //! The system calls that the packet path needs, behind safe types.
 
+mod arrival;
 mod clock;
 mod outbox;
 mod sorter;
@@ -10,6 +11,7 @@ mod udp;
 mod wait;
 pub mod xdp;
 
+pub use arrival::ArrivalClock;
 pub use clock::uptime;
 pub use outbox::Outbox;
 pub use sorter::Sorter;

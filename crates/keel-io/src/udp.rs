@@ -8,6 +8,7 @@ use std::io;
 use std::mem::zeroed;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::time::Duration;
 
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, Type};
@@ -30,6 +31,9 @@ struct Control<T> {
     header: libc::cmsghdr,
     value: T,
 }
+
+/// Room for the control messages of a train that is received: its timestamp, and the length of its datagrams.
+type Controls = (Control<libc::timespec>, Control<libc::c_int>);
 
 /// A non-blocking UDP socket.
 pub struct Socket {
@@ -67,6 +71,12 @@ impl Socket {
     pub fn with_offload(self, offload: bool) -> io::Result<Self> {
         setsockopt(&self.socket, sockopt::UdpGroSegment, &offload)?;
         Ok(Self { offload, ..self })
+    }
+
+    /// Has the kernel note when each train arrives, for an [`ArrivalClock`](crate::ArrivalClock).
+    pub fn with_timestamps(self) -> io::Result<Self> {
+        setsockopt(&self.socket, sockopt::ReceiveTimestampns, &true)?;
+        Ok(self)
     }
 
     /// Another handle on the same socket.
@@ -141,7 +151,7 @@ impl Socket {
             [libc::mmsghdr; SLOTS],
             [libc::iovec; SLOTS],
             [libc::sockaddr_in; SLOTS],
-            [Control<libc::c_int>; SLOTS],
+            [Controls; SLOTS],
         ) = unsafe { zeroed() };
         let parts = buffers.iter_mut().zip(&mut sources).zip(&mut controls);
         let slots = inbox.bytes.chunks_exact_mut(SLOT_BYTES);
@@ -158,17 +168,40 @@ impl Socket {
 
         inbox.arrivals.clear();
         for at in 0..count.max(0) as usize {
-            let (len, source, control) = (messages[at].msg_len as usize, sources[at], controls[at]);
+            let (len, source, header) = (messages[at].msg_len as usize, sources[at], &messages[at].msg_hdr);
             let from = SocketAddrV4::new(
                 Ipv4Addr::from(u32::from_be(source.sin_addr.s_addr)),
                 u16::from_be(source.sin_port),
             );
-            let segment =
-                if control.header.cmsg_type == libc::UDP_GRO { control.value as usize } else { len };
-            inbox.arrivals.push(Arrival { from, len, segment: segment.max(1) });
+            // SAFETY: the kernel has just filled in `controls`, and these are the types of those two messages.
+            let (segment, stamp): (Option<libc::c_int>, Option<libc::timespec>) = unsafe {
+                let stamp = find_control(header, libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS);
+                (find_control(header, libc::SOL_UDP, libc::UDP_GRO), stamp)
+            };
+            let segment = segment.map_or(len, |segment| segment as usize).max(1);
+            let stamp = stamp.map(|stamp| Duration::new(stamp.tv_sec as u64, stamp.tv_nsec as u32));
+            inbox.arrivals.push(Arrival { from, len, segment, stamp: stamp.unwrap_or_default() });
         }
         inbox.arrivals.len() == SLOTS
     }
+}
+
+/// The value of a control message, if `header` has one of that level and kind.
+///
+/// # Safety
+/// `header` must be as a receiving call left it, its control space must still exist, and that message must carry a `T`.
+unsafe fn find_control<T>(header: &libc::msghdr, level: libc::c_int, kind: libc::c_int) -> Option<T> {
+    // SAFETY: the macros stay within the control space, and return null at its end.
+    unsafe {
+        let mut next = libc::CMSG_FIRSTHDR(header);
+        while let Some(control) = next.as_ref() {
+            if (control.cmsg_level, control.cmsg_type) == (level, kind) {
+                return Some(libc::CMSG_DATA(next).cast::<T>().read_unaligned());
+            }
+            next = libc::CMSG_NXTHDR(header, next);
+        }
+    }
+    None
 }
 
 impl AsFd for Socket {
@@ -181,6 +214,8 @@ struct Arrival {
     from: SocketAddrV4,
     len: usize,
     segment: usize,
+    /// Since 1970, or zero if the socket has no timestamps.
+    stamp: Duration,
 }
 
 /// Room for what one call of [`Socket::receive`] returns.
@@ -209,6 +244,10 @@ impl Inbox {
         self.arrivals.is_empty()
     }
 
+    pub(crate) fn oldest_timestamp(&self) -> Option<Duration> {
+        self.arrivals.first().map(|arrival| arrival.stamp)
+    }
+
     /// What was last received, oldest first.
     pub fn trains(&mut self) -> impl Iterator<Item = Train<'_>> {
         let slots = self.bytes.chunks_exact_mut(SLOT_BYTES);
@@ -221,8 +260,6 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::{Instruction, steer, wait_readable};
 

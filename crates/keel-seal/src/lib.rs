@@ -11,4 +11,4 @@ mod stream;
 
 pub use key::{ClusterKey, KeyError};
 pub use ring::KeyRing;
-pub use stream::{Endpoint, FORMAT, HEADER_LEN, OVERHEAD, Opener, Rejected, Sealer, sender};
+pub use stream::{Endpoint, FORMAT, HEADER_LEN, OVERHEAD, Opener, Rejected, Sealer, sender, sequence};

@@ -10,7 +10,7 @@ use crate::ClusterKey;
 use crate::replay::Window;
 
 /// The version of everything that nodes send each other, records included. Nodes that differ cannot talk.
-pub const FORMAT: u8 = 4;
+pub const FORMAT: u8 = 5;
 /// The bytes before the payload.
 pub const HEADER_LEN: usize = size_of::<Header>();
 /// The bytes before and after the payload.
@@ -57,6 +57,11 @@ pub enum Rejected {
 /// The node and lane that a datagram claims to be from.
 pub fn sender(datagram: &[u8]) -> Result<(u16, u8), Rejected> {
     header(datagram).map(|header| (header.node.get(), header.lane))
+}
+
+/// How many datagrams a datagram claims were sealed before it in its stream.
+pub fn sequence(datagram: &[u8]) -> Result<u64, Rejected> {
+    header(datagram).map(|header| header.counter.get())
 }
 
 fn header(datagram: &[u8]) -> Result<Header, Rejected> {
@@ -112,6 +117,11 @@ impl Sealer {
     /// The sending half of a stream.
     pub fn new(cluster: &ClusterKey, from: Endpoint, to: Endpoint) -> Self {
         Self { keys: Keys { cluster: cluster.clone(), from, to, current: None }, counter: 0 }
+    }
+
+    /// How many datagrams it has sealed.
+    pub fn sealed(&self) -> u64 {
+        self.counter
     }
 
     /// Seals in place a datagram whose payload lies [`HEADER_LEN`] bytes in, with [`OVERHEAD`] bytes around it.

@@ -1,8 +1,8 @@
 //! A whole Keel cluster in one thread, on simulated time, with every random choice drawn from one seed.
 //!
-//! The engines, the control logic, the NAT and the firewall are the real ones. Each seed is run with `plain` traffic,
-//! and some again with `mixed` or `bulk`. Each has its own hosts, and a judge that holds every released packet against
-//! the five promises.
+//! The workers' rounds, the engines, the control logic, the NAT and the firewall are the real ones. Each seed is run
+//! with `plain` traffic, and some again with `mixed` or `bulk`. Each has its own hosts, and a judge that holds every
+//! released packet against the five promises.
 //!
 //! | To learn | Read |
 //! |---|---|
@@ -115,6 +115,11 @@ pub fn simulate_lasting_cuts(seed: u64, overrides: Overrides) -> Result<Coverage
     with_each_traffic(seed, |traffic| {
         play(World::for_lasting_cuts(seed, overrides, traffic), World::run_lasting_cuts)
     })
+}
+
+/// The same, but with one partial fault of the network that lasts, and that must be worked round and reported.
+pub fn simulate_bad_path(seed: u64, overrides: Overrides) -> Result<Coverage, Violation> {
+    play(World::for_bad_path(seed, overrides), World::run_bad_path)
 }
 
 fn with_each_traffic(

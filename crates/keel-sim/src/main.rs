@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::process::ExitCode;
 
 use clap::Parser;
-use keel_sim::{Coverage, Overrides, simulate, simulate_lasting_cuts};
+use keel_sim::{Coverage, Overrides, simulate, simulate_bad_path, simulate_lasting_cuts};
 use rayon::prelude::*;
 
 /// Runs the real protocol, failure detector, NAT and firewall through seeded faults, and checks every promise.
@@ -21,6 +21,9 @@ struct Arguments {
     /// In place of the usual faults, make one to three cuts that last until the map has come to rest
     #[arg(long, conflicts_with_all = ["census", "require_coverage"])]
     lasting_cuts: bool,
+    /// In place of the usual faults, make one path between nodes lose datagrams by port, by size or by chance
+    #[arg(long, conflicts_with_all = ["census", "require_coverage", "lasting_cuts"])]
+    bad_path: bool,
     /// How many nodes [default: by the seed, 3 to 6, or to 8 with --lasting-cuts]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(3..=1000))]
     nodes: Option<u16>,
@@ -38,7 +41,7 @@ struct Arguments {
 thread_local!(static SEED: Cell<u64> = const { Cell::new(0) });
 
 fn main() -> ExitCode {
-    let Arguments { seeds, census: _, lasting_cuts, nodes, copies, require_coverage, json } =
+    let Arguments { seeds, census: _, lasting_cuts, bad_path, nodes, copies, require_coverage, json } =
         Arguments::parse();
     let Some(seeds) = seeds else { return take_census(nodes.expect("--census requires it").into()) };
     let overrides =
@@ -47,6 +50,7 @@ fn main() -> ExitCode {
         .iter()
         .filter_map(|(flag, value)| Some(format!(" --{flag} {}", (*value)?)))
         .chain(lasting_cuts.then(|| " --lasting-cuts".to_owned()))
+        .chain(bad_path.then(|| " --bad-path".to_owned()))
         .collect();
     let replay = move |seed: u64| format!("keel-sim --seeds {seed}..{}{flags}", seed + 1);
     let (report_panic, replay_panic) = (std::panic::take_hook(), replay.clone());
@@ -55,7 +59,11 @@ fn main() -> ExitCode {
         eprintln!("An invariant was broken. Replay it with: {}", replay_panic(SEED.get()));
     }));
 
-    let simulate = if lasting_cuts { simulate_lasting_cuts } else { simulate };
+    let simulate = match (lasting_cuts, bad_path) {
+        (true, _) => simulate_lasting_cuts,
+        (_, true) => simulate_bad_path,
+        _ => simulate,
+    };
     let run = |seed| {
         SEED.set(seed);
         simulate(seed, overrides).map_err(|violation| (seed, violation))

@@ -1,9 +1,9 @@
 //! The network between the nodes.
 
-use keel_state::{Channel, Member};
+use keel_state::{Channel, Member, NodeId};
 use rand::prelude::*;
 
-use crate::node::Input;
+use crate::node::{Datagram, Input, NO_WORKER};
 use crate::world::{Event, World};
 use crate::{MICROSECOND, MILLISECOND, Nanos};
 
@@ -16,6 +16,39 @@ pub struct Weather {
     pub delay: (f64, Nanos),
 }
 
+/// A path that loses some of what is sent on it, and carries the rest.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PathFault {
+    /// `None` is every node.
+    pub from: Option<usize>,
+    pub to: Option<usize>,
+    pub port: Port,
+    /// It loses only datagrams of more bytes than this, and this share of them.
+    pub above: usize,
+    pub loss: f64,
+}
+
+/// Of the receiving node.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Port {
+    Heartbeats,
+    Workers,
+    Worker(usize),
+}
+
+impl PathFault {
+    /// `None` as the thread is the control thread.
+    pub fn covers(&self, from: NodeId, to: NodeId, thread: Option<usize>) -> bool {
+        let is_on_port = match self.port {
+            Port::Heartbeats => thread.is_none(),
+            Port::Workers => thread.is_some(),
+            Port::Worker(worker) => thread == Some(worker),
+        };
+        let is_end = |end: Option<usize>, node: NodeId| end.is_none_or(|end| end == node.index());
+        from != to && is_on_port && is_end(self.from, from) && is_end(self.to, to)
+    }
+}
+
 pub struct Network {
     latency: Nanos,
     jitter: Nanos,
@@ -24,6 +57,9 @@ pub struct Network {
     pub storms: Vec<Weather>,
     /// From one node to another. A pair is listed once for each fault that cuts it.
     pub cuts: Vec<(usize, usize)>,
+    pub path_faults: Vec<PathFault>,
+    /// Those whose log or handed-off packets such a fault has lost.
+    pub senders_on_bad_paths: Vec<Member>,
     /// How many have been sent, and their bytes.
     pub heartbeats: [u64; 2],
 }
@@ -38,6 +74,8 @@ impl Network {
             usual,
             storms: Vec::new(),
             cuts: Vec::new(),
+            path_faults: Vec::new(),
+            senders_on_bad_paths: Vec::new(),
             heartbeats: [0; 2],
         }
     }
@@ -46,6 +84,11 @@ impl Network {
     pub fn make_steady(&mut self) {
         let chance = self.usual.loss / 20.0;
         (self.jitter, self.usual.loss, self.usual.delay.0) = (1, chance, chance);
+    }
+
+    /// From now on it loses nothing without a fault.
+    pub fn calm_down(&mut self) {
+        self.usual.loss = 0.0;
     }
 }
 
@@ -64,14 +107,20 @@ impl World {
         });
         if self.network.cuts.contains(&(from.node.index(), to.node.index()))
             || self.random.random_bool(weather.loss)
+            || self.is_lost_on_bad_path(from, to, thread, &input)
         {
             return;
         }
         // The protocol must not mind a repeat. A handed-off packet would be processed twice, as after any
         // duplicating link, but the real network between nodes rejects replays.
-        let repeatable = !matches!(input, Input::Datagram { channel: Channel::HandOff, .. });
-        let repeat = (repeatable && self.random.random_bool(weather.duplication)).then(|| input.clone());
-        for input in std::iter::once(input).chain(repeat) {
+        let repeat = self.random.random_bool(weather.duplication).then(|| match &input {
+            Input::Datagram(datagram) if datagram.channel != Some(Channel::Log) => None,
+            Input::Datagram(datagram) => {
+                Some(Input::Datagram(Datagram { from_worker: NO_WORKER, ..datagram.clone() }))
+            }
+            other => Some(other.clone()),
+        });
+        for input in std::iter::once(input).chain(repeat.flatten()) {
             let held_up = if self.random.random_bool(weather.delay.0) {
                 self.spread(MILLISECOND, weather.delay.1)
             } else {
@@ -80,5 +129,25 @@ impl World {
             let delay = self.network.latency + self.random.random_range(0..self.network.jitter) + held_up;
             self.schedule(delay, Event::Input(to, thread, input));
         }
+    }
+
+    fn is_lost_on_bad_path(
+        &mut self,
+        from: Member,
+        to: Member,
+        thread: Option<usize>,
+        input: &Input,
+    ) -> bool {
+        let datagram = if let Input::Datagram(datagram) = input { Some(datagram) } else { None };
+        let is_hit = |fault: &&PathFault| {
+            fault.covers(from.node, to.node, thread)
+                && datagram.is_none_or(|datagram| datagram.size > fault.above)
+        };
+        let is_lost =
+            self.network.path_faults.iter().filter(is_hit).any(|it| self.random.random_bool(it.loss));
+        if is_lost && datagram.is_some_and(|datagram| datagram.channel.is_some()) {
+            self.network.senders_on_bad_paths.push(from);
+        }
+        is_lost
     }
 }

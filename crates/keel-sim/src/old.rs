@@ -97,7 +97,7 @@ impl World {
         for (shard, entry) in self.setup.shards().zip(self.etcd.contents.entries.iter().flatten()) {
             let Some(owner) = self.process(entry.owner.member) else { continue };
             let (engine, now) =
-                (&owner.worker_of(shard).engine, self.nodes[owner.member.node.index()].clock(self.now));
+                (&owner.worker_of(shard).core.engine, self.nodes[owner.member.node.index()].clock(self.now));
             // One that has lost its state again is young.
             let has_wrapped = (old.shard_age, entry.losses) == (SHARD_TIME_WRAPS, 1)
                 && engine.owned_time(now, shard).is_some_and(|time| time.0 < 2000);

@@ -38,6 +38,11 @@ fn the_map_comes_to_rest_while_cuts_last() {
 }
 
 #[test]
+fn a_bad_path_is_worked_round_and_named() {
+    expect_promises_to_hold(0, 150, &["--bad-path"]);
+}
+
+#[test]
 fn what_a_node_sends_and_a_crash_writes_does_not_grow_with_the_cluster() {
     let [small, large] = [20, 60].map(|nodes| keel_sim::census(nodes).unwrap());
     assert!(large.heartbeats_per_s < 3 * small.heartbeats_per_s / 2, "{small:?} {large:?}");

@@ -18,8 +18,10 @@ pub enum Event {
     DropNoOwner,
     /// The packet went from node to node without finding its owner.
     DropTooManyHops,
-    /// The packet was handed to a worker that is overloaded, or has just been stalled.
+    /// The packet was handed to a worker that is overloaded, or waited too long in that worker's queue (rule 10).
     DropShed,
+    /// The packet waited too long in the wire's queue before it was read (rule 10).
+    DropQueuedInStall,
     /// The shard lost its state, and its ports are resting (rule 11).
     DropShardResting,
     /// The shard holds as many packets as it may.
@@ -50,6 +52,8 @@ pub enum Event {
     VerifyPasses,
     /// A backup found some slots to differ from its owner's. They are counted again in every pass.
     VerifyDifferences,
+    /// A message of the log was passed on for two nodes whose direct path is bad.
+    MessagesRelayed,
     /// A message belongs to another epoch, or its sender has no such role in this one (rule 2).
     MessagesFenced,
     /// A message could not be decoded, or makes no sense.

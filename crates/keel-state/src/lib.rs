@@ -8,7 +8,7 @@
 //! |---|---|
 //! | what a network function must provide | `function`, `record`, `transaction` |
 //! | how a packet travels | `engine::packets`, then `owner`, then `owner::gate` |
-//! | how state travels | `log`, `message`, `owner::follower`, `backup` |
+//! | how state travels | `log`, `message`, `owner::follower`, `backup`; round a bad path, `detour` |
 //! | what a change of the map does | `map`, `engine::roles` |
 //! | how copies are checked against each other | `comparison`, `engine::verify` |
 
@@ -19,6 +19,7 @@ mod backup;
 mod changes;
 mod comparison;
 mod delta;
+mod detour;
 mod engine;
 mod event;
 mod function;
@@ -41,6 +42,7 @@ mod time;
 mod transaction;
 
 pub use comparison::{Findings, Pass};
+pub use detour::ENVELOPE_HEAD;
 pub use engine::{Engine, Mark, Post, Progress, Report, Standing, Stores};
 pub use event::Event;
 pub use function::{Classified, Fate, NetworkFunction};

@@ -11,6 +11,7 @@ const PADDING: u8 = 0;
 const BATCH: u8 = 1;
 const ACK: u8 = 2;
 const PROBE: u8 = 3;
+pub(crate) const ENVELOPE: u8 = 4;
 /// The low bits of a hand-off's first byte hold its side and its hop count.
 const HAND_OFF: u8 = 0x80;
 

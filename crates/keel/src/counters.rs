@@ -24,9 +24,7 @@ pub enum Counter {
     DropStaleAtWire,
     /// The packet could not be sent, usually because the socket's buffer was full.
     DropSendFailed,
-    /// A datagram had queued up while the node was stalled (rule 10).
-    DropQueuedInStall,
-    /// The queue to another worker of this node was full.
+    /// The queue to another worker of this node was full, or the node stalled before the packet was put in it.
     DropWorkerBehind,
     /// A frame came to the wrong thread, which could not pass it on.
     DropMisdirected,
@@ -36,7 +34,9 @@ pub enum Counter {
     HandOffBytes,
     /// Bytes of heartbeats sent, with all their headers.
     HeartbeatBytes,
-    /// A message was for a node that has since restarted or gone, or its datagram could not be sent.
+    /// Bytes of the workers' probes sent, with all their headers.
+    ProbeBytes,
+    /// A message was for a node that has since restarted or gone, or its datagram could not be sent, or not in time.
     MessagesUnsent,
     /// A datagram was in another version of the format.
     MessagesWrongFormat,

@@ -7,10 +7,11 @@ use anyhow::{Context, Result};
 use keel_cluster::Registration;
 use keel_io::{MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket};
 use keel_seal::{Endpoint, HEADER_LEN, KeyRing, OVERHEAD, Opener, Rejected, Sealer};
-use keel_state::{Channel, Member, ShardId, Tally};
+use keel_state::{Channel, Member, ShardId, Tally, Time};
+use keel_worker::Datagram;
 
 use crate::Counter;
-use crate::config::{Config, MAX_WORKERS};
+use crate::config::Config;
 
 /// Room for every window of batches that peers may have in flight, and for a few milliseconds of packets.
 pub(crate) const SOCKET_BUFFER: usize = 16 << 20;
@@ -36,7 +37,7 @@ impl Bound {
         let socket = Socket::bind(address, SOCKET_BUFFER).with_context(|| {
             format!("cannot listen on {address}; `node.address` must be this machine's, and `node.port` and the ports above it free")
         })?;
-        Ok(Self { socket: socket.with_offload(config.node.segmentation_offload)?, lane })
+        Ok(Self { socket: socket.with_offload(config.node.segmentation_offload)?.with_timestamps()?, lane })
     }
 
     pub fn into_link(self, config: &Config, me: Member) -> Link {
@@ -45,6 +46,7 @@ impl Bound {
                 socket: self.socket,
                 heartbeats: self.lane == lane_of(None),
                 stride: config.datagram_bytes(),
+                deadline: None,
                 tally: Tally::default(),
             },
             key: config.key.clone(),
@@ -70,6 +72,7 @@ struct Sender {
     heartbeats: bool,
     /// The length of every datagram of a train but the last.
     stride: usize,
+    deadline: Option<Time>,
     tally: Tally<Counter>,
 }
 
@@ -87,9 +90,10 @@ struct Stream {
     train: Vec<u8>,
     /// Where the last starts.
     open: usize,
-    /// How many of the train's bytes are handed-off packets, and whether it has anything else.
+    /// How many of the train's bytes are handed-off packets.
     handed_off: usize,
-    has_log: bool,
+    /// What the rest of its bytes count as.
+    purpose: Counter,
 }
 
 fn endpoint(member: Member, lane: u8) -> Endpoint {
@@ -99,7 +103,7 @@ fn endpoint(member: Member, lane: u8) -> Endpoint {
 impl Link {
     /// Call this once for each registration. A second stream to the same run would repeat its nonces.
     pub fn meet(&mut self, registration: &Registration) {
-        let Registration { member, address, workers, gone, .. } = *registration;
+        let Registration { member, address, gone, .. } = *registration;
         let stream = |key, worker| {
             let lane = lane_of((!self.sender.heartbeats).then_some(worker));
             Stream {
@@ -109,10 +113,10 @@ impl Link {
                 train: Vec::new(),
                 open: 0,
                 handed_off: 0,
-                has_log: false,
+                purpose: Counter::HandOffBytes,
             }
         };
-        let streams = if self.sender.heartbeats { 1 } else { workers.clamp(1, MAX_WORKERS) };
+        let streams = if self.sender.heartbeats { 1 } else { registration.usable_workers() };
         let key = self.key.shared_with(&registration.keys).filter(|_| !gone);
         let peer = key.map(|key| Peer { member, streams: (0..streams).map(|at| stream(key, at)).collect() });
         self.flush();
@@ -134,10 +138,36 @@ impl Link {
         self.sender.make_room(stream, head.len() + body.len());
         match channel {
             Channel::HandOff => stream.handed_off += head.len() + body.len(),
-            Channel::Log => stream.has_log = true,
+            Channel::Log => stream.purpose = self.sender.log_counter(),
         }
         stream.train.extend_from_slice(head);
         stream.train.extend_from_slice(body);
+    }
+
+    /// Sends `payload` to one worker of `to` at once, in a datagram of its own that is padded if it is to be `full_size`.
+    pub fn send_probe(&mut self, to: Member, worker: usize, payload: &[u8], full_size: bool) {
+        let peer =
+            self.peers.get_mut(to.node.index()).and_then(Option::as_mut).filter(|peer| peer.member == to);
+        let Some(stream) = peer.and_then(|peer| peer.streams.get_mut(worker)) else { return };
+        self.sender.send(stream);
+        self.sender.make_room(stream, payload.len());
+        stream.train.extend_from_slice(payload);
+        if full_size {
+            stream.train.resize(self.sender.stride - (OVERHEAD - HEADER_LEN), 0);
+        }
+        stream.purpose = Counter::ProbeBytes;
+        self.sender.send(stream);
+    }
+
+    /// How many datagrams have gone to one worker of `to`, counting those that the kernel refused.
+    pub fn datagrams_sent(&self, to: Member, worker: usize) -> u64 {
+        let peer = self.peers.get(to.node.index()).and_then(Option::as_ref).filter(|peer| peer.member == to);
+        peer.and_then(|peer| peer.streams.get(worker)).map_or(0, |stream| stream.sealer.sealed())
+    }
+
+    /// Messages are dropped rather than sent after this time.
+    pub fn set_deadline(&mut self, deadline: Time) {
+        self.sender.deadline = Some(deadline);
     }
 
     /// Sends all that is queued.
@@ -150,13 +180,13 @@ impl Link {
     }
 
     /// Returns who sent a datagram and what it says, if it is genuine and new.
-    pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Option<(Member, &'a [u8])> {
+    pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Option<Datagram<'a>> {
         let opened = keel_seal::sender(datagram).and_then(|(node, lane)| {
             let peer =
                 self.peers.get_mut(usize::from(node)).and_then(Option::as_mut).ok_or(Rejected::Stranger)?;
-            let stream =
-                peer.streams.get_mut(usize::from(lane.saturating_sub(1))).ok_or(Rejected::Stranger)?;
-            Ok((peer.member, stream.opener.open(datagram)?))
+            let (worker, sequence) = (usize::from(lane.saturating_sub(1)), keel_seal::sequence(datagram)?);
+            let stream = peer.streams.get_mut(worker).ok_or(Rejected::Stranger)?;
+            Ok(Datagram { from: peer.member, worker, sequence, payload: stream.opener.open(datagram)? })
         });
         opened.inspect_err(|&rejected| self.sender.tally.count(rejected.into())).ok()
     }
@@ -197,27 +227,26 @@ impl Sender {
         stream.train.resize(stream.open + HEADER_LEN, 0);
     }
 
+    fn log_counter(&self) -> Counter {
+        if self.heartbeats { Counter::HeartbeatBytes } else { Counter::LogBytes }
+    }
+
     fn send(&mut self, stream: &mut Stream) {
         if stream.train.is_empty() {
             return;
         }
         stream.train.resize(stream.train.len() + OVERHEAD - HEADER_LEN, 0);
         let stride = if stream.open == 0 { stream.train.len() } else { self.stride };
-        stream.train.chunks_mut(stride).for_each(|datagram| stream.sealer.seal(datagram));
         let datagrams = stream.train.len().div_ceil(stride);
-        match self.socket.send(stream.address, &stream.train, stride) {
-            Ok(()) => {
-                let bytes = stream.train.len() + datagrams * HEADERS;
-                let handed_off = if stream.has_log { stream.handed_off } else { bytes };
-                self.tally.add(Counter::HandOffBytes, handed_off);
-                self.tally.add(
-                    if self.heartbeats { Counter::HeartbeatBytes } else { Counter::LogBytes },
-                    bytes - handed_off,
-                );
-            }
-            Err(_) => self.tally.add(Counter::MessagesUnsent, datagrams),
+        stream.train.chunks_mut(stride).for_each(|datagram| stream.sealer.seal(datagram));
+        let is_in_time = self.deadline.is_none_or(|deadline| crate::now() <= deadline);
+        if is_in_time && self.socket.send(stream.address, &stream.train, stride).is_ok() {
+            self.tally.add(Counter::HandOffBytes, stream.handed_off);
+            self.tally.add(stream.purpose, stream.train.len() + datagrams * HEADERS - stream.handed_off);
+        } else {
+            self.tally.add(Counter::MessagesUnsent, datagrams);
         }
         stream.train.clear();
-        (stream.open, stream.handed_off, stream.has_log) = (0, 0, false);
+        (stream.open, stream.handed_off, stream.purpose) = (0, 0, Counter::HandOffBytes);
     }
 }

@@ -3,7 +3,7 @@
 use keel_state::Time;
 
 use super::{Action, Control, Readiness};
-use crate::heartbeat::{Heartbeat, View};
+use crate::heartbeat::{Grades, Heartbeat, View};
 
 /// So that a heartbeat fits in one datagram.
 const ENTRIES_IN_HEARTBEAT: usize = 8;
@@ -19,6 +19,13 @@ impl Control {
         }
         let view = View {
             hears: self.detector.in_contact().map(|peer| peer.member.node).collect(),
+            inbound: Grades::new(self.detector.peers().map(|peer| (peer.member.node, peer.inbound))),
+            rejects: self
+                .detector
+                .peers()
+                .filter(|peer| peer.rejected)
+                .map(|peer| peer.member.node)
+                .collect(),
             partners: self.detector.partners().to_vec(),
             height: self.map.height(),
             store_is_behind: self.store_is_behind(),
@@ -40,6 +47,7 @@ impl Control {
             let behind = close && peer.health.in_contact() && peer.view.height < self.map.height();
             *lagging = if behind { *lagging + usize::from(regular) } else { 0 };
             (heartbeat.echo, heartbeat.close) = (peer.stamp, peer.close_since.is_some());
+            heartbeat.sent = self.paths.sender_reports(node);
             // Its own watch is usually quicker, so it is given two heartbeats' start.
             heartbeat.entries =
                 lagging.checked_sub(2).map_or(Vec::new(), |page| self.map.page(page, ENTRIES_IN_HEARTBEAT));

@@ -12,7 +12,10 @@ use tracing::{error, info, warn};
 pub use self::planning::REWRITES_AT_ONCE;
 use crate::detector::{Detector, Peer, Verdict};
 use crate::heartbeat::Heartbeat;
-use crate::{Health, Layout, Map, Members, Placement, Proposal, Registration, Rewrite, Settings};
+use crate::paths::Paths;
+use crate::{
+    BadPath, Health, Layout, Map, Members, PathReport, Placement, Proposal, Registration, Rewrite, Settings,
+};
 
 /// Nodes are often started together. Planning waits this long after the last, so as to plan once.
 const CALM_AFTER: Duration = Duration::from_millis(400);
@@ -45,7 +48,7 @@ pub enum Action {
 pub enum Readiness {
     /// The node is in contact and knows the map.
     Ready,
-    /// It may be out of date. It need not leave the routes, but must not enter them.
+    /// It may be out of date, or has paths to test. It need not leave the routes, but must not enter them.
     Unsure,
     /// It can neither serve nor hand off.
     Withdrawn,
@@ -63,6 +66,9 @@ pub struct Control {
     placement_is_stale: bool,
     placing: bool,
     detector: Detector,
+    paths: Paths,
+    /// Whether a path's grade has changed since the last heartbeats.
+    regraded: bool,
     map: Map,
     /// Whether etcd's map has been read whole, and then whether it was behind ours.
     store_is_behind: Option<bool>,
@@ -100,6 +106,8 @@ impl Control {
             placing: false,
             placement_is_stale: true,
             detector: Detector::new(me.member.node, &settings, now),
+            paths: Paths::new(me.usable_workers(), &settings),
+            regraded: false,
             map: Map::new(settings.shards),
             store_is_behind: None,
             reports: vec![None; settings.shards],
@@ -142,6 +150,9 @@ impl Control {
         } else if member.node != self.me.node {
             self.detector.watch(now, member);
         }
+        if member.node != self.me.node {
+            self.paths.meet(registration);
+        }
         (self.members_changed_at, self.placement_is_stale) = (now, true);
         true
     }
@@ -177,6 +188,7 @@ impl Control {
             if heartbeat.urgent && !self.answers_due.contains(&from.node) {
                 self.answers_due.push(from.node);
             }
+            self.paths.handle_sender_reports(from, &heartbeat.sent);
             heartbeat.entries.iter().for_each(|(shard, entry)| self.adopt(now, *shard, entry));
         }
         true
@@ -191,6 +203,23 @@ impl Control {
     pub fn handle_report(&mut self, now: Time, report: Report) {
         self.reports[report.shard.index()] = Some(report);
         self.plan_at = now;
+    }
+
+    /// Takes in what a worker has counted on its paths.
+    pub fn handle_path_report(&mut self, now: Time, report: &PathReport) {
+        for node in self.paths.handle_report(now, report) {
+            let grade = self.paths.grade(node);
+            if self.detector.peer(node).is_none_or(|peer| peer.inbound == grade) {
+                continue;
+            }
+            self.detector.set_inbound(node, grade);
+            let peer = self.members.name(node);
+            match self.paths.bad(node, None).next() {
+                Some(BadPath { fault, .. }) => warn!(peer, "its workers' datagrams to this node {fault}"),
+                None => info!(peer, "its workers' datagrams reach this node"),
+            }
+            (self.judge_at, self.regraded) = (now, true);
+        }
     }
 
     /// Says whether the node has lost its routers. Its shards then move as in a drain, and come back with them.
@@ -222,12 +251,13 @@ impl Control {
         if !changes.is_empty() || now >= self.plan_at {
             self.plan(now);
         }
-        let detours = self.detector.detours();
+        let detours = self.detector.routes().detours();
         if detours != self.detours {
             self.detours.clone_from(&detours);
             self.actions.push_back(Action::Detour(detours));
         }
-        self.beat(now, contact_changed);
+        let regraded = std::mem::take(&mut self.regraded);
+        self.beat(now, contact_changed || regraded);
         self.judge_at = self.detector.deadline().unwrap_or(self.beat_at);
     }
 
@@ -253,7 +283,8 @@ impl Control {
     pub fn readiness(&self) -> Readiness {
         if !self.working || self.detector.is_alone() || !self.map.is_complete() || self.is_drained() {
             Readiness::Withdrawn
-        } else if self.is_current() {
+        } else if self.is_current() && !self.detector.peers().any(|peer| self.detector.is_being_tested(peer))
+        {
             Readiness::Ready
         } else {
             Readiness::Unsure
@@ -286,6 +317,13 @@ impl Control {
     /// What this node thinks of a peer.
     pub fn health(&self, node: NodeId) -> Option<Health> {
         self.detector.peer(node).map(|peer| peer.health)
+    }
+
+    /// The paths to this node that do not work well, from peers whose heartbeats still come.
+    pub fn bad_paths(&self) -> Vec<BadPath> {
+        let senders = self.detector.peers().filter(|peer| peer.answers).map(|peer| peer.member.node);
+        let relay = |from| self.detector.routes().relay(from, self.me.node).map(|relay| relay.node);
+        senders.flat_map(|from| self.paths.bad(from, relay(from))).collect()
     }
 
     /// The nodes that have registered.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keel_cluster::testing::prove_paths;
 use keel_cluster::{Action, Control, Placement, Proposal, Registration, Settings};
 use keel_state::testing::member;
 use keel_state::{Entry, Report, ShardId, Standing, Time};
@@ -32,7 +33,10 @@ impl Cluster {
     }
 
     pub fn register(&mut self, registration: &Registration) {
-        self.nodes.iter_mut().for_each(|node| _ = node.handle_registration(self.now, registration));
+        for node in &mut self.nodes {
+            node.handle_registration(self.now, registration);
+            prove_paths(node, self.now);
+        }
     }
 
     pub fn run(&mut self, millis: u64) {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
+use keel_cluster::testing::prove_paths;
 use keel_cluster::{Action, Control, Registration, Rewrite, Settings};
 use keel_state::testing::{Network, member};
 use keel_state::{Entry, ShardId, Side};
@@ -47,6 +48,7 @@ impl Cluster {
     pub fn register(&mut self, registration: &Registration) {
         for control in &mut self.controls {
             control.handle_registration(self.network.now, registration);
+            prove_paths(control, self.network.now);
         }
     }
 

@@ -21,6 +21,9 @@ pub const MAX_MTU: usize = 4096 - BUFFER_OVERHEAD;
 /// The most frames that the kernel sends for one call in copy mode.
 pub const BURST: usize = 32;
 
+/// How many reads take all that a full ring holds.
+pub const READS_IN_RING: usize = RECEIVED as usize / READ;
+
 const BUFFER_OVERHEAD: usize = 296;
 const ETHERNET_HEADER: usize = 14;
 /// Without its check sequence. Not every driver pads what it sends in place.

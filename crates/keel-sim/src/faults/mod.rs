@@ -1,5 +1,6 @@
 //! What goes wrong, when, and for how long.
 
+mod bad_path;
 mod lasting;
 mod remedy;
 
@@ -8,6 +9,7 @@ use rand::prelude::*;
 
 pub use self::remedy::Remedy;
 use crate::network::Weather;
+use crate::node::Flood;
 use crate::world::{Event, World};
 use crate::{MILLISECOND, Nanos, SECOND, Situation};
 
@@ -128,7 +130,7 @@ impl World {
         }
         self.faults.since_whole += 1;
         let lasts = self.spread(10 * MILLISECOND, 2 * SECOND);
-        match self.random.random_range(0..24) {
+        match self.random.random_range(0..29) {
             0..=1 if self.can_lose_a_zone() => self.lose_zone(node),
             0..=6 => self.crash(node),
             7..=8 => self.pause(node, Situation::Pause),
@@ -140,7 +142,13 @@ impl World {
             }
             13..=18 => self.cut(node, lasts),
             19..=20 => self.disturb(node, lasts),
-            _ => self.trouble_etcd(lasts),
+            21..=23 => self.trouble_etcd(lasts),
+            24..=27 => {
+                let fault = self.draw_path_fault(node);
+                self.network.path_faults.push(fault);
+                self.later(lasts, Remedy::MendPath(fault));
+            }
+            _ => self.flood(node, lasts),
         }
         true
     }
@@ -212,6 +220,23 @@ impl World {
         self.timeline.note_delay(lasts);
         self.reach(kind, node);
         self.later(lasts, Remedy::Nothing);
+    }
+
+    /// Keeps the peers' socket of a node's first worker full, from its next round on.
+    fn flood(&mut self, node: usize, lasts: Nanos) {
+        let (flood, situation) = match self.random.random() {
+            true => (Flood::Junk, Situation::JunkFlood),
+            false => (Flood::Overload, Situation::Overload),
+        };
+        self.reach(situation, node);
+        self.set_flood(node, Some(flood));
+        self.later(lasts, Remedy::EndFlood(node));
+    }
+
+    fn set_flood(&mut self, node: usize, flood: Option<Flood>) {
+        if let Some(process) = &mut self.nodes[node].process {
+            process.workers[0].sockets.flood = flood;
+        }
     }
 
     fn cut(&mut self, node: usize, lasts: Nanos) {

@@ -1,6 +1,7 @@
 //! How each fault ends.
 
 use crate::etcd::Contents;
+use crate::network::PathFault;
 use crate::world::{Event, World};
 use crate::{MILLISECOND, Nanos, Situation};
 
@@ -13,6 +14,8 @@ pub enum Remedy {
     Mend(Vec<(usize, usize)>, Vec<usize>),
     /// Cuts a node off this many more times, with pauses between.
     Flap(usize, u32),
+    MendPath(PathFault),
+    EndFlood(usize),
     Calm,
     EtcdUp,
     EtcdQuick,
@@ -56,6 +59,11 @@ impl World {
                     self.later(down + up, Remedy::Flap(node, times - 1));
                 }
             }
+            Remedy::MendPath(fault) => {
+                self.note("a path is mended".to_owned());
+                remove_one(&mut self.network.path_faults, &fault);
+            }
+            Remedy::EndFlood(node) => self.set_flood(node, None),
             Remedy::Calm => _ = self.network.storms.remove(0),
             Remedy::EtcdUp => self.etcd.down -= 1,
             Remedy::EtcdQuick => self.etcd.slow -= 1,

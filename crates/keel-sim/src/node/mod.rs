@@ -1,20 +1,22 @@
 //! A server: its clock, and the threads of the process that runs on it.
 //!
-//! `pulse` and `worker` do what `keel`'s threads of those names do with their sockets and mailboxes, except that any
-//! thread can be held up between any two steps.
+//! A `worker` runs the real node's rounds on the queues of `sockets`, and `pulse` does what the real thread of that name
+//! does with its mailbox. Any thread can be held up between any two steps, and a round is two steps.
 
 mod pulse;
+mod queues;
+mod sockets;
 mod worker;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use keel_cluster::{Control, Placement, Registration};
+use keel_cluster::{Control, PathReport, Placement, Registration};
 use keel_functions::{BlockEvent, DropReason, Flow, Occupancy, Sinks};
-use keel_state::{
-    Channel, Entry, Epoch, Event as Counted, Member, NodeId, Report, ShardId, Side, Standing, Store, Time,
-};
+use keel_state::{Entry, Event as Counted, Member, NodeId, Report, ShardId, Side, Standing, Store, Time};
+use keel_worker::Command;
 use rand::prelude::*;
 
+pub use self::sockets::{Datagram, Flood, NO_WORKER};
 use self::worker::Worker;
 use crate::etcd::News;
 use crate::spy::Notebook;
@@ -28,21 +30,15 @@ pub enum Input {
     Heartbeat(Member, Vec<u8>),
     Etcd(News),
     Report(Report),
+    Paths(PathReport),
     Placement(Placement),
     Packet(Side, Vec<u8>),
-    Datagram {
-        from: Member,
-        channel: Channel,
-        bytes: Vec<u8>,
-        sent_at: Nanos,
-    },
-    Adopt(ShardId, Entry),
-    Stop(ShardId, Epoch),
-    Abandon(ShardId, Epoch),
-    Detour(Vec<(NodeId, Member)>),
+    Datagram(Datagram),
+    Command(Command),
     /// An event of the port-block log has reached these sinks.
     Confirm(ShardId, BlockEvent, Sinks),
-    /// The end of a worker's round.
+    /// The two halves of a worker's round.
+    Receive,
     Flush,
     /// A released packet reaches the wire.
     Emit(Side, Vec<u8>),
@@ -94,11 +90,11 @@ impl Process {
     }
 
     pub fn standing(&self, shard: ShardId) -> Option<Report> {
-        self.worker_of(shard).engine.standings().find(|report| report.shard == shard)
+        self.worker_of(shard).core.engine.standings().find(|report| report.shard == shard)
     }
 
     pub fn store(&self, shard: ShardId) -> Option<&Store<Flow, Occupancy>> {
-        self.worker_of(shard).engine.store(shard)
+        self.worker_of(shard).core.engine.store(shard)
     }
 
     fn thread(&mut self, worker: Option<usize>) -> &mut Thread {
@@ -144,24 +140,32 @@ impl World {
             zone: self.setup.zones.map(|zones| (node % zones).to_string()),
             ..Registration::new(member, &node.to_string(), address, workers)
         };
-        let workers =
+        let threads =
             (0..workers).map(|worker| self.new_worker(member, worker, workers, &notebook)).collect();
         let control = Control::new(&me, self.setup.control, self.nodes[node].clock(self.now));
-        self.nodes[node].process =
-            Some(Process { member, control, thread: Thread::default(), workers, notebook, asked_etcd_at: 0 });
+        self.nodes[node].process = Some(Process {
+            member,
+            control,
+            thread: Thread::default(),
+            workers: threads,
+            notebook,
+            asked_etcd_at: 0,
+        });
         self.register(me);
         self.wake_at(member, None, Time::default());
+        (0..workers).for_each(|worker| self.wake_at(member, Some(worker), Time::default()));
     }
 
     /// Ends a process, and keeps count of what it had counted.
     pub fn end(&mut self, node: usize) {
         self.setup.shards().for_each(|shard| self.show_copy(node, shard));
         let Some(process) = self.nodes[node].process.take() else { return };
-        for engine in process.workers.iter().map(|worker| &worker.engine) {
+        for engine in process.workers.iter().map(|worker| &worker.core.engine) {
             for (event, situation) in [
                 (Counted::HandoversOverdue, Situation::HandoverOverdue),
                 (Counted::BatchesCaughtUp, Situation::NewOwnerCaughtUp),
                 (Counted::MessagesFenced, Situation::MessageFenced),
+                (Counted::MessagesRelayed, Situation::LogRelayed),
                 (Counted::BatchesResent, Situation::BatchResent),
                 (Counted::BatchesOutOfOrder, Situation::BatchOutOfOrder),
                 (Counted::DropStale, Situation::StalePacketDropped),
@@ -198,6 +202,19 @@ impl World {
         if self.process(member).is_none() {
             return Ok(());
         }
+        // The kernel fills a worker's sockets whether or not the worker runs.
+        let clock = self.nodes[member.node.index()].clock(now);
+        let input = match (worker, input) {
+            (Some(worker), Input::Packet(side, bytes)) => {
+                self.running(member).workers[worker].sockets.queue_packet(clock, side, bytes);
+                return self.wake(member, worker);
+            }
+            (Some(worker), Input::Datagram(datagram)) => {
+                self.running(member).workers[worker].sockets.queue_datagram(clock, datagram);
+                return self.wake(member, worker);
+            }
+            (_, input) => input,
+        };
         let thread = self.running(member).thread(worker);
         if thread.paused.contains(&now) {
             let left = thread.paused.end - now;

@@ -2,6 +2,7 @@
 
 use keel_cluster::{Action, Placement};
 use keel_state::{Member, ShardId};
+use keel_worker::Command;
 
 use super::{Input, Worker};
 use crate::etcd::{News, Request};
@@ -17,20 +18,21 @@ impl World {
         let (true_now, now) = (self.now, self.nodes[member.node.index()].clock(self.now));
         let process = self.running(member);
         let (control, from_peer) = (&mut process.control, matches!(input, Input::Heartbeat(..)));
+        let mut met = Vec::new();
         match input {
             Input::Heartbeat(from, bytes) => assert!(control.handle_heartbeat(now, from, &bytes)),
             Input::Placement(placement) => control.handle_placement(now, placement),
             Input::Report(report) => control.handle_report(now, report),
-            Input::Etcd(News::Registered(node)) => _ = control.handle_registration(now, &node),
+            Input::Paths(report) => control.handle_path_report(now, &report),
+            Input::Etcd(News::Registered(node)) => {
+                met.extend(control.handle_registration(now, &node).then_some(node))
+            }
             Input::Etcd(News::Entries(entries)) => {
                 entries.iter().for_each(|(shard, entry)| control.handle_entry(now, *shard, entry))
             }
             Input::Etcd(News::Whole(asked_at, contents)) => {
-                contents
-                    .registrations
-                    .iter()
-                    .flatten()
-                    .for_each(|node| _ = control.handle_registration(now, node));
+                let nodes = contents.registrations.into_iter().flatten();
+                met.extend(nodes.filter(|node| control.handle_registration(now, node)));
                 let entries =
                     (0..).zip(contents.entries).filter_map(|(shard, entry)| Some((ShardId(shard), entry?)));
                 control.handle_snapshot(now, asked_at, &entries.collect::<Vec<_>>());
@@ -41,6 +43,7 @@ impl World {
             (worker.thread.paused.start + STUCK..worker.thread.paused.end).contains(&true_now)
         };
         process.control.tick(now, !process.workers.iter().any(stuck));
+        met.into_iter().for_each(|node| self.command(member, Command::Meet(node), None));
         while let Some(action) = self.running(member).control.poll_action() {
             self.coverage.add(
                 Situation::EntryLearntFromPeer,
@@ -57,8 +60,7 @@ impl World {
     }
 
     fn carry_out(&mut self, member: Member, action: Action) {
-        let workers = self.running(member).workers.len();
-        let (input, only) = match action {
+        let (command, only) = match action {
             Action::Send(to, bytes) => {
                 return self.transmit(member, to, None, Input::Heartbeat(member, bytes));
             }
@@ -71,16 +73,22 @@ impl World {
                 return self.schedule(delay, Event::Input(member, None, Input::Placement(answer)));
             }
             Action::Propose(proposal) => return self.ask_etcd(Request::Propose(member, proposal)),
-            Action::Adopt(shard, entry) => (Input::Adopt(shard, entry), None),
-            Action::Stop(shard, epoch) => (Input::Stop(shard, epoch), Some(shard.worker(workers))),
-            Action::Abandon(shard, epoch) => (Input::Abandon(shard, epoch), Some(shard.worker(workers))),
+            Action::Adopt(shard, entry) => (Command::Adopt(shard, entry), None),
+            Action::Stop(shard, epoch) => (Command::Stop(shard, epoch), Some(shard)),
+            Action::Abandon(shard, epoch) => (Command::Abandon(shard, epoch), Some(shard)),
             Action::Detour(detours) => {
                 self.coverage.add(Situation::DetourUsed, detours.len() as u64);
-                (Input::Detour(detours), None)
+                (Command::Detour(detours), None)
             }
         };
-        for worker in (0..workers).filter(|&worker| only.is_none_or(|only| only == worker)) {
-            self.post(member, Some(worker), input.clone());
+        self.command(member, command, only);
+    }
+
+    /// To every worker, or `only` to that of one shard.
+    fn command(&mut self, member: Member, command: Command, only: Option<ShardId>) {
+        let workers = self.running(member).workers.len();
+        for worker in (0..workers).filter(|&worker| only.is_none_or(|only| only.worker(workers) == worker)) {
+            self.post(member, Some(worker), Input::Command(command.clone()));
         }
     }
 }

@@ -1,26 +1,28 @@
-//! A thread that runs an `Engine`, and shows the judge all that it does.
+//! A thread that runs the real node's rounds, and shows the judge all that they do.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keel_functions::{Flow, Occupancy, Plan};
-use keel_state::{Channel, Engine, Entry, HashKey, Member, Output, Released, ShardId, Side, Store, Stores};
+use keel_state::{Engine, Entry, HashKey, Member, ShardId, Store, Stores};
+use keel_worker::Command;
 use rand::prelude::*;
 
-use super::{Input, Thread};
+use super::sockets::{Datagram, Inbox, Sockets, Step};
+use super::{Input, Thread, queues};
 use crate::scene::Scene;
 use crate::setup::Traffic;
 use crate::spy::{Deed, Notebook, Spy};
 use crate::world::{Event, World};
-use crate::{MICROSECOND, Nanos, Verdict};
+use crate::{MICROSECOND, MILLISECOND, Situation, Verdict};
 
 pub struct Worker {
-    pub engine: Engine<Spy>,
+    pub core: keel_worker::Worker<Spy>,
+    pub sockets: Sockets,
     pub thread: Thread,
     pub adopted: BTreeMap<ShardId, Entry>,
-    flush_due: bool,
-    /// When the newest message that it has had from another node was sent.
-    heard_at: Nanos,
+    /// Whether a half of a round is on the agenda, so that input need not wake it.
+    is_awake: bool,
 }
 
 /// Uses tables again, as the real node does.
@@ -42,33 +44,6 @@ impl Stores<Flow, Occupancy> for Recycler {
     }
 }
 
-#[derive(Default)]
-struct Outbox {
-    /// Messages to one worker share a datagram, as on the real network.
-    datagrams: Vec<(Member, ShardId, Channel, Vec<u8>)>,
-    released: Vec<(Side, Vec<u8>)>,
-    reports: Vec<(ShardId, Vec<u8>)>,
-}
-
-impl Output for Outbox {
-    fn send(&mut self, to: Member, shard: ShardId, channel: Channel, head: &[u8], body: &[u8]) {
-        match self.datagrams.last_mut() {
-            Some(last) if (last.0, last.1, last.2) == (to, shard, channel) && last.3.len() < 256 => {
-                last.3.extend([head, body].concat())
-            }
-            _ => self.datagrams.push((to, shard, channel, [head, body].concat())),
-        }
-    }
-
-    fn transmit(&mut self, packet: Released<'_>) {
-        self.released.push((packet.side(), packet.bytes().to_vec()));
-    }
-
-    fn report(&mut self, shard: ShardId, report: &[u8]) {
-        self.reports.push((shard, report.to_vec()));
-    }
-}
-
 impl World {
     pub(super) fn new_worker(
         &mut self,
@@ -80,69 +55,101 @@ impl World {
         let (plan, key) = (self.setup.plan.clone(), HashKey(self.random.random()));
         let spy = Spy::new(&self.setup, self.random.random(), notebook);
         let stores = Recycler { plan, key, spare: None };
-        let engine =
-            Engine::new(member, keel_state::Settings { worker, workers, ..self.setup.engine }, spy, stores);
-        Worker { engine, thread: Thread::default(), adopted: BTreeMap::new(), flush_due: false, heard_at: 0 }
+        let settings = keel_state::Settings { worker, workers, ..self.setup.engine };
+        let engine = Engine::new(member, settings, spy, stores);
+        let read_size = if self.bulk.is_some() { 1024 } else { 1 << self.random.random_range(0..=5) };
+        Worker {
+            core: keel_worker::Worker::new(engine, self.setup.control.probe_interval()),
+            sockets: Sockets::new(member, &settings, read_size),
+            thread: Thread::default(),
+            adopted: BTreeMap::new(),
+            is_awake: false,
+        }
+    }
+
+    /// Has a worker begin a round, unless it is in one. If it is paused, that will be when it resumes.
+    pub fn wake(&mut self, member: Member, number: usize) -> Verdict {
+        match std::mem::replace(&mut self.running(member).workers[number].is_awake, true) {
+            true => Ok(()),
+            false => self.deliver(member, Some(number), Input::Receive),
+        }
     }
 
     pub(super) fn work(&mut self, member: Member, number: usize, input: Input) -> Verdict {
         let now = self.nodes[member.node.index()].clock(self.now);
-        let (mut outbox, flushing) = (Outbox::default(), matches!(input, Input::Flush));
-        let acknowledged = matches!(input, Input::Datagram { channel: Channel::Log, .. });
-        if let Input::Adopt(shard, _) | Input::Abandon(shard, _) = input {
+        if let Input::Command(Command::Adopt(shard, _) | Command::Abandon(shard, _)) = input {
             self.show_copy(member.node.index(), shard);
         }
-        let process =
-            self.nodes[member.node.index()].process.as_mut().expect("its input has just been delivered");
-        let worker = &mut process.workers[number];
         // Every node's calendar is right, since a log can be no better than that.
-        worker.engine.function_mut().middlebox.set_calendar(self.timeline.calendar_ms(self.now));
+        let calendar = self.timeline.calendar_ms(self.now);
+        let Worker { core, sockets, adopted, .. } = &mut self.running(member).workers[number];
+        core.engine.function_mut().middlebox.set_calendar(calendar);
+        sockets.now = now;
         match input {
+            Input::Receive => return self.receive(member, number),
+            Input::Flush => return self.flush(member, number),
             Input::Emit(side, bytes) => {
                 self.hosts.receive(side, &bytes);
                 return Ok(());
             }
-            Input::Packet(side, bytes) => {
-                worker.engine.handle_packets(now, [(side, &bytes[..])], &mut outbox)
-            }
-            Input::Datagram { from, channel, bytes, sent_at } => {
-                if channel == Channel::Log && from.node != member.node {
-                    worker.heard_at = worker.heard_at.max(sent_at);
+            Input::Command(command) => {
+                match &command {
+                    Command::Meet(node) => sockets.meet(node),
+                    Command::Adopt(shard, entry) => _ = adopted.insert(*shard, entry.clone()),
+                    _ => {}
                 }
-                worker.engine.handle_datagram(now, from, &bytes, &mut outbox);
+                core.obey(now, command);
             }
-            Input::Adopt(shard, entry) => {
-                worker.engine.adopt(now, shard, &entry);
-                worker.adopted.insert(shard, entry);
-            }
-            Input::Stop(shard, epoch) => worker.engine.stop(now, shard, epoch),
-            Input::Abandon(shard, epoch) => worker.engine.abandon(shard, epoch),
-            Input::Detour(detours) => worker.engine.set_detours(detours),
             Input::Confirm(shard, event, sinks) => {
-                worker.engine.transact(now, shard, |spy, state| spy.middlebox.confirm(state, &event, sinks));
+                core.engine.transact(now, shard, |spy, state| spy.middlebox.confirm(state, &event, sinks));
             }
-            Input::Flush => worker.engine.flush(now, &mut outbox),
             _ => {}
         }
-        let round_begins = !flushing && !worker.flush_due;
-        worker.flush_due = !flushing;
-        if round_begins {
-            worker.engine.tick(now);
-        }
-        let (reports, deadline): (Vec<_>, _) =
-            (worker.engine.poll_report().collect(), worker.engine.deadline());
-        let deeds = process.notebook.take();
-        self.judge_step(member, number, deeds, &outbox, flushing)?;
+        self.wake(member, number)
+    }
 
-        self.spring_trap(member, acknowledged, !outbox.released.is_empty());
-        self.dispatch(member, number, outbox);
-        reports.into_iter().for_each(|report| self.post(member, None, Input::Report(report)));
-        if round_begins {
-            let delay = self.spread(MICROSECOND, 200 * MICROSECOND);
-            self.schedule(delay, Event::Input(member, Some(number), Input::Flush));
-        } else if flushing {
-            self.wake_at(member, Some(number), deadline);
+    fn receive(&mut self, member: Member, number: usize) -> Verdict {
+        let Worker { core, sockets, .. } = &mut self.running(member).workers[number];
+        core.receive(sockets, &mut Inbox::default());
+        let is_flooded = sockets.flood.is_some();
+        self.end_step(member, number, false)?;
+        let takes = match is_flooded {
+            true => self.spread(MILLISECOND, 4 * MILLISECOND),
+            false => self.spread(MICROSECOND, 200 * MICROSECOND),
+        };
+        self.schedule(takes, Event::Input(member, Some(number), Input::Flush));
+        Ok(())
+    }
+
+    fn flush(&mut self, member: Member, number: usize) -> Verdict {
+        let Worker { core, sockets, is_awake, .. } = &mut self.running(member).workers[number];
+        let paths = core.flush(sockets).map(Input::Paths);
+        let news: Vec<_> = core.engine.poll_report().map(Input::Report).chain(paths).collect();
+        *is_awake = sockets.has_input();
+        let (is_awake, deadline) = (*is_awake, core.deadline());
+        self.end_step(member, number, true)?;
+        news.into_iter().for_each(|news| self.post(member, None, news));
+        match is_awake {
+            true => self.schedule(MICROSECOND, Event::Input(member, Some(number), Input::Receive)),
+            false => self.wake_at(member, Some(number), deadline),
         }
+        Ok(())
+    }
+
+    /// Judges one half of a round, and carries what it sent.
+    fn end_step(&mut self, member: Member, number: usize, flushing: bool) -> Verdict {
+        let hold = self.setup.engine.hold;
+        let process = self.running(member);
+        let (sockets, deeds) = (&mut process.workers[number].sockets, process.notebook.take());
+        let step = std::mem::take(&mut sockets.step);
+        if !flushing {
+            queues::check_reads(member, sockets, &step, &deeds)?;
+        }
+        queues::check_sends(member, sockets, &step, hold)?;
+        self.coverage.add(Situation::StaleInputDropped, step.stale_packets as u64);
+        self.judge_step(member, number, deeds, &step, flushing)?;
+        self.spring_trap(member, step.read_the_log, !step.released.is_empty());
+        self.dispatch(member, number, step);
         Ok(())
     }
 
@@ -161,7 +168,7 @@ impl World {
         member: Member,
         number: usize,
         deeds: Vec<Deed>,
-        outbox: &Outbox,
+        step: &Step,
         flushing: bool,
     ) -> Verdict {
         let process = self.nodes[member.node.index()].process.as_ref().expect("it is still there");
@@ -171,7 +178,7 @@ impl World {
             now: self.now,
             member,
             worker: number,
-            heard_at: worker.heard_at,
+            heard_at: worker.sockets.heard_at,
             adopted,
             stored,
             nodes: &self.nodes,
@@ -179,12 +186,11 @@ impl World {
             timeline: &self.timeline,
             coverage: &mut self.coverage,
         };
-        let (mut deeds, mut released) = (deeds.into_iter(), outbox.released.iter());
+        let (mut deeds, mut released) = (deeds.into_iter(), step.released.iter());
         if let Some(mixed) = &mut self.mixed {
             deeds.try_for_each(|deed| mixed.witness(deed, &mut scene))?;
             released.try_for_each(|(side, bytes)| mixed.release(*side, bytes, false, &mut scene))?;
-            outbox
-                .reports
+            step.reports
                 .iter()
                 .try_for_each(|(shard, bytes)| mixed.release_report(*shard, bytes, &mut scene))?;
         } else if let Some(bulk) = &mut self.bulk {
@@ -197,26 +203,17 @@ impl World {
         Ok(())
     }
 
-    fn dispatch(&mut self, from: Member, worker: usize, outbox: Outbox) {
-        for (to, shard, channel, bytes) in outbox.datagrams {
-            let knows = self.running(from).control.members().iter().any(|node| node.member == to);
-            let receiver =
-                self.nodes[to.node.index()].process.as_ref().filter(|process| knows && process.member == to);
-            if let Some((to, workers)) = receiver.map(|process| (process.member, process.workers.len())) {
-                self.transmit(
-                    from,
-                    to,
-                    Some(shard.worker(workers)),
-                    Input::Datagram { from, channel, bytes, sent_at: self.now },
-                );
-            }
+    fn dispatch(&mut self, from: Member, worker: usize, step: Step) {
+        for datagram in step.sent {
+            let (to, thread) = (datagram.to, Some(datagram.to_worker));
+            self.transmit(from, to, thread, Input::Datagram(Datagram { sent_at: self.now, ..datagram }));
         }
-        for (shard, report) in outbox.reports {
+        for (shard, report) in step.reports {
             self.sink(from, worker, shard, &report);
         }
         // The hosts of other traffic go by what its judge has seen.
         let is_plain = self.setup.traffic == Traffic::Plain;
-        for (side, bytes) in outbox.released.into_iter().filter(|_| is_plain) {
+        for (side, bytes) in step.emitted.into_iter().filter(|_| is_plain) {
             self.schedule(MICROSECOND, Event::Input(from, Some(worker), Input::Emit(side, bytes)));
         }
     }

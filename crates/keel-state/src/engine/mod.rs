@@ -17,6 +17,7 @@ pub use self::post::Post;
 pub use self::roles::{Report, Standing};
 use self::verify::Verifier;
 use crate::backup::Backup;
+use crate::detour::Detours;
 use crate::output::Context;
 use crate::owner::Owner;
 use crate::queue::PacketQueue;
@@ -70,8 +71,7 @@ pub struct Engine<F: NetworkFunction> {
     shards: Vec<Shard<F::Record, F::Derived>>,
     /// The shards that have a role, waiting packets or news to report here. The rest cost nothing in a round.
     active: Vec<ShardId>,
-    /// For each node that cannot be reached directly, a member that can reach it.
-    detours: Vec<(NodeId, Member)>,
+    detours: Detours,
     chores: Chores,
     verifier: Verifier,
     reports: Vec<Report>,
@@ -102,7 +102,7 @@ impl<F: NetworkFunction> Engine<F> {
             stores: Box::new(stores),
             shards: (0..settings.shards).map(shard).collect(),
             active: Vec::new(),
-            detours: Vec::new(),
+            detours: Detours::none(me),
             chores: Chores::default(),
             verifier: Verifier::default(),
             reports: Vec::new(),
@@ -167,9 +167,19 @@ impl<F: NetworkFunction> Engine<F> {
         &mut self.function
     }
 
-    /// Says through which member to hand packets to each node that this one cannot reach.
+    /// Says by way of which member to send to each node whose direct path is bad.
     pub fn set_detours(&mut self, detours: Vec<(NodeId, Member)>) {
-        self.detours = detours;
+        self.detours.relays = detours;
+    }
+
+    /// The run of the node that this engine belongs to.
+    pub fn me(&self) -> Member {
+        self.me
+    }
+
+    /// The bounds that it works within.
+    pub fn settings(&self) -> &Settings {
+        &self.settings
     }
 
     /// This worker's copy of a shard, if it has one.
@@ -209,6 +219,7 @@ impl<F: NetworkFunction> Engine<F> {
     }
 
     fn flush_role(&mut self, now: Time, shard: ShardId, output: &mut impl Output) {
+        let output = &mut self.detours.around(output);
         match &mut self.shards[shard.index()].role {
             Role::Bystander => {}
             Role::Owner(owner) => {

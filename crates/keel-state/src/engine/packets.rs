@@ -65,6 +65,11 @@ impl<F: NetworkFunction> Engine<F> {
         self.handle_arrivals(now, &arrivals, output);
     }
 
+    /// Counts packets from the wire that the caller has dropped, because they waited too long to be read (rule 10).
+    pub fn count_stale_input(&mut self, packets: usize) {
+        self.events.add(Event::DropQueuedInStall, packets);
+    }
+
     /// Drops waiting packets that have gone stale, and routes the rest again if their wait is over. Returns
     /// whether it did the latter.
     pub(super) fn retry_waiting(&mut self, now: Time, shard: ShardId, output: &mut impl Output) -> bool {
@@ -160,9 +165,9 @@ impl<F: NetworkFunction> Engine<F> {
             }
             (_, None) => self.events.count(Event::DropNoOwner),
             (_, Some(owner)) => {
-                let detour = self.detours.iter().find(|(unreachable, _)| *unreachable == owner.node);
                 // By way of the worker here that runs the shard, whose trains to the owner are the full ones.
-                let to = if shard.runs_here { detour.map_or(owner, |&(_, relay)| relay) } else { self.me };
+                let to =
+                    if shard.runs_here { self.detours.relay_for(owner).unwrap_or(owner) } else { self.me };
                 let sent = arrival.hand_off(packet, to, Term { shard: id, epoch: shard.epoch }, output);
                 self.events.count(if sent { Event::PacketsHandedOff } else { Event::DropTooManyHops });
             }

@@ -2,6 +2,7 @@
 
 use super::{Engine, Role};
 use crate::changes::Change;
+use crate::detour::Envelope;
 use crate::message::{Arrival, Malformed, Message, Term};
 use crate::output::Context;
 use crate::{Event, Member, NetworkFunction, Output, ShardId, Time};
@@ -81,7 +82,20 @@ impl<F: NetworkFunction> Engine<F> {
             while let Some(packet) = Arrival::read(&mut datagram)? {
                 post.packets.push(packet);
             }
-            match Message::read(&mut datagram)? {
+            let (from, message) = match Envelope::read(&mut datagram)? {
+                None => (from, Message::read(&mut datagram)?),
+                Some(mut envelope) if envelope.to == self.me => {
+                    (envelope.from, Some(Message::read(&mut envelope.message)?.ok_or(Malformed)?))
+                }
+                // Only on its first hop, so that none can go round in a circle.
+                Some(envelope) if envelope.from == from => {
+                    envelope.send(envelope.to, output);
+                    self.events.count(Event::MessagesRelayed);
+                    continue;
+                }
+                Some(_) => return Err(Malformed),
+            };
+            match message {
                 None => return Ok(()),
                 Some((term, _)) if term.shard.index() >= self.shards.len() => return Err(Malformed),
                 Some((term, ack @ Message::Ack(_))) => self.handle_message(now, from, term, ack, output),
@@ -104,6 +118,7 @@ impl<F: NetworkFunction> Engine<F> {
         if term.epoch != shard.epoch {
             return self.events.count(Event::MessagesFenced);
         }
+        let output = &mut self.detours.around(output);
         let mut context = Context { now, settings: &self.settings, tally: &mut self.events, output };
         let handled = match &mut shard.role {
             Role::Bystander => Err(Event::MessagesFenced),

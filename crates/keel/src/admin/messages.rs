@@ -127,6 +127,8 @@ pub struct NodeView {
     pub etcd_is_behind: bool,
     /// The routers with which its BFD is down.
     pub routers_down: Vec<SocketAddrV4>,
+    /// The paths from other nodes' workers to its own that do not work well.
+    pub bad_paths: Vec<keel_cluster::BadPath>,
 }
 
 /// A packet that is only asked about.

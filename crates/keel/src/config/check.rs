@@ -6,14 +6,14 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Result, ensure};
 
-use super::{Cluster, MAX_WORKERS, Network, Node, Wire};
+use super::{Cluster, Network, Node, Wire};
 
 pub(super) fn node(node: &Node) -> Result<()> {
     name("node.name", &node.name)?;
     node.zone.iter().try_for_each(|zone| name("node.zone", zone))?;
     unicast("node.address", node.address)?;
     within("node.round_us", node.round_us.unwrap_or(0), 0..=5000)?;
-    within("node.workers", node.workers, 1..=MAX_WORKERS)?;
+    within("node.workers", node.workers, 1..=keel_cluster::MAX_WORKERS)?;
     within("node.port", node.port, 1..=u16::MAX - node.workers as u16)?;
     ensure!(
         node.cpus.is_empty() || node.cpus.len() == node.workers,

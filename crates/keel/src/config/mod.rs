@@ -22,8 +22,6 @@ use self::file::File;
 pub use self::file::{Bgp, Cluster, Network, Node, Router, Wire};
 pub use self::secrets::without_secrets;
 
-/// A node's sockets are numbered in one byte.
-pub(crate) const MAX_WORKERS: usize = 254;
 /// A batch that does not fit in what is left of a datagram leaves that as padding, so it is kept well below a
 /// jumbo frame.
 const LONGEST_BATCH: usize = 2048;
@@ -31,6 +29,8 @@ const LONGEST_BATCH: usize = 2048;
 const UDP_OVERHEAD: usize = 28;
 /// What a packet grows by on its way from one node to another.
 const HAND_OFF_OVERHEAD: usize = UDP_OVERHEAD + keel_seal::OVERHEAD + keel_state::HAND_OFF_HEAD;
+/// What a batch grows by in a datagram, if it has to take a detour.
+const LOG_OVERHEAD: usize = keel_seal::OVERHEAD + keel_state::ENVELOPE_HEAD;
 
 /// Everything that a node or a command needs to be told.
 #[derive(Clone)]
@@ -181,7 +181,7 @@ impl Config {
         keel_state::Settings {
             worker,
             workers: self.node.workers,
-            message_bytes: (self.datagram_bytes() - keel_seal::OVERHEAD).min(LONGEST_BATCH),
+            message_bytes: (self.datagram_bytes() - LOG_OVERHEAD).min(LONGEST_BATCH),
             hold: Duration::from_millis(self.cluster.hold_ms),
             verify_rate: self.cluster.verify_slots_per_s,
             ..keel_state::Settings::new(self.cluster.shards.into())

@@ -6,7 +6,7 @@ use std::net::SocketAddrV4;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use keel_io::xdp::Sender;
-use keel_io::{Inbox, Outbox, Socket};
+use keel_io::{ArrivalClock, Inbox, Outbox, Socket};
 use keel_packet::vxlan;
 use keel_state::{Side, Tally, Time};
 
@@ -53,6 +53,17 @@ impl Inlet {
         match self {
             Self::Vxlan(socket) => socket.receive(inbox),
             Self::Xdp(queues) => queues.receive(),
+        }
+    }
+
+    /// The same, and first a time before which none of it had arrived.
+    pub fn receive_timed(&mut self, inbox: &mut Inbox, clock: &mut ArrivalClock) -> (Time, bool) {
+        match self {
+            Self::Vxlan(socket) => {
+                let (arrived, more) = clock.receive(socket, inbox);
+                (Time::default() + arrived, more)
+            }
+            Self::Xdp(queues) => queues.receive_timed(),
         }
     }
 

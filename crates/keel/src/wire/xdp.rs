@@ -4,10 +4,11 @@
 //! sent through it goes to the workers' [`Queues`]. All else goes to the kernel, which ignores the node's ARP and
 //! BFD, and there the pulse thread's [`Taps`] hear them.
 
+use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 
-use keel_io::xdp::{BURST, Program, Receiver, Sender, Tap};
+use keel_io::xdp::{BURST, Program, READS_IN_RING, Receiver, Sender, Tap};
 use keel_io::{Outbox, Watch};
 use keel_packet::{ipv4, vxlan};
 use keel_state::{Tally, Time};
@@ -27,15 +28,28 @@ pub struct Queues {
     /// The number of each one's interface.
     interfaces: Vec<usize>,
     watch: Watch,
+    /// When the last few reads began, back to the one that emptied the rings.
+    reads: VecDeque<Time>,
 }
 
 impl Queues {
     pub(super) fn new(receivers: Vec<Receiver>, interfaces: Vec<usize>) -> io::Result<Self> {
-        Ok(Self { watch: Watch::new(&receivers)?, receivers, interfaces })
+        Ok(Self { watch: Watch::new(&receivers)?, receivers, interfaces, reads: VecDeque::new() })
     }
 
     pub(super) fn receive(&mut self) -> bool {
         self.receivers.iter_mut().fold(false, |more, receiver| more | receiver.receive())
+    }
+
+    /// Frames have no timestamps. But none can have arrived before its ring was last empty, nor before the read that
+    /// made room for it.
+    pub(super) fn receive_timed(&mut self) -> (Time, bool) {
+        let (now, arrived) = (crate::now(), self.reads.front().copied().unwrap_or_default());
+        let more = self.receive();
+        let kept = if more { READS_IN_RING - 1 } else { 0 };
+        self.reads.drain(..self.reads.len().saturating_sub(kept));
+        self.reads.push_back(now);
+        (arrived, more)
     }
 
     pub(super) fn frames(&self) -> impl Iterator<Item = (usize, &[u8])> {

@@ -124,7 +124,8 @@ impl Judge {
     /// Notes which versions a process has in a shard: all of them, or those of the flow from `inside`.
     pub fn look_at(&mut self, process: &Process, shard: ShardId, inside: Option<SocketAddrV4>) {
         let worker = process.worker_of(shard);
-        let records = worker.engine.store(shard).into_iter().flat_map(|store| store.records_from(Slot(0)));
+        let records =
+            worker.core.engine.store(shard).into_iter().flat_map(|store| store.records_from(Slot(0)));
         for (_, record) in records.filter(|(_, record)| inside.is_none_or(|inside| inside == record.inside()))
         {
             self.note_applied(process.member.node, worker.adopted[&shard].epoch, record);

@@ -1,5 +1,6 @@
 //! The state of the cluster, put together from the nodes that answered. This is what `keel status --json` prints.
 
+mod paths;
 mod warnings;
 
 use std::collections::BTreeMap;

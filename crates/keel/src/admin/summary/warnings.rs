@@ -93,6 +93,7 @@ impl Answers<'_> {
                 );
             }
         }
+        self.path_warnings().into_iter().for_each(|warning| warn(true, warning));
         let unrouted = nodes(&|answer| answer.view.serving && !answer.view.routers_down.is_empty());
         warn(!unrouted.is_empty(), format!("BFD is down between a router and {unrouted}"));
         let closed = shards(&|shard, entry| {
@@ -146,6 +147,7 @@ mod tests {
                 reaches_etcd: true,
                 etcd_is_behind: false,
                 routers_down: Vec::new(),
+                bad_paths: Vec::new(),
             };
             let answer = NodeStatus {
                 view,

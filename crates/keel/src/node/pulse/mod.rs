@@ -15,6 +15,8 @@ use keel_etcd::{Contents, Update};
 use keel_io::{Inbox, wait_readable};
 use keel_packet::bfd::Permit;
 use keel_state::{Channel, ShardId, Tally, Time};
+use keel_worker::Command::{Abandon, Adopt, Detour, Meet, Stop};
+use keel_worker::Datagram;
 use tracing::{info, warn};
 
 use self::history::History;
@@ -29,7 +31,7 @@ use crate::link::Link;
 use crate::steering::Announcer;
 use crate::wire::{Bfd, Ingress, LinkSocket, Neighbours};
 
-/// A worker that has begun no round for this long is stuck. An idle one begins a round every 50 ms, and a busy
+/// A worker that has begun no round for this long is stuck. An idle one begins a round at least every 50 ms, and a busy
 /// one was seen to wait 40 ms for a processor.
 const STUCK: Duration = Duration::from_millis(250);
 
@@ -164,6 +166,7 @@ impl Pulse {
             reaches_etcd: !self.etcd.is_empty(),
             etcd_is_behind: control.store_is_behind(),
             routers_down: self.neighbours.down(),
+            bad_paths: control.bad_paths(),
         }
     }
 
@@ -214,6 +217,7 @@ impl Pulse {
                 self.history.report(now, report);
                 self.control.handle_report(now, report);
             }
+            Input::Worker(News::Paths(report)) => self.control.handle_path_report(now, &report),
             Input::Placement(placement) => self.control.handle_placement(now, placement),
             Input::Worker(News::Frame(frame)) => self.neighbours.handle(now, &frame),
             Input::Inspect(look) => look(self),
@@ -231,7 +235,7 @@ impl Pulse {
                         node.name
                     );
                 }
-                self.tell_workers(|| Command::Meet(node.clone()));
+                self.tell_workers(|| Command::Control(Meet(node.clone())));
             }
         }
     }
@@ -242,8 +246,8 @@ impl Pulse {
         let datagrams = self.inbox.trains().flat_map(|train| train.datagrams.map(move |it| (train.from, it)));
         for (source, datagram) in datagrams {
             self.other_format.notice(now, source, datagram);
-            if let Some((from, heartbeat)) = self.heartbeats.open(datagram)
-                && !self.control.handle_heartbeat(now, from, heartbeat)
+            if let Some(Datagram { from, payload, .. }) = self.heartbeats.open(datagram)
+                && !self.control.handle_heartbeat(now, from, payload)
             {
                 self.tally.count(Counter::MessagesMalformed);
             }
@@ -269,12 +273,16 @@ impl Pulse {
                 }
                 Action::Adopt(shard, entry) => {
                     self.history.adopt(now, shard, &entry);
-                    self.tell_workers(|| Command::Adopt(shard, entry.clone()));
+                    self.tell_workers(|| Command::Control(Adopt(shard, entry.clone())));
                     self.announcer.iter().for_each(|announcer| announcer.adopt(shard, &entry));
                 }
-                Action::Stop(shard, epoch) => self.worker_of(shard).send(Command::Stop(shard, epoch)),
-                Action::Abandon(shard, epoch) => self.worker_of(shard).send(Command::Abandon(shard, epoch)),
-                Action::Detour(detours) => self.tell_workers(|| Command::Detour(detours.clone())),
+                Action::Stop(shard, epoch) => {
+                    self.worker_of(shard).send(Command::Control(Stop(shard, epoch)))
+                }
+                Action::Abandon(shard, epoch) => {
+                    self.worker_of(shard).send(Command::Control(Abandon(shard, epoch)))
+                }
+                Action::Detour(detours) => self.tell_workers(|| Command::Control(Detour(detours.clone()))),
                 Action::Place(layout) => self.layouts.send(layout).expect("that thread never ends"),
                 Action::Provide(tables) => self.spares.want(tables, self.control.members().iter().count()),
                 Action::Propose(proposal) => drop(self.proposals.try_send(proposal)),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering, fence};
 
 use keel_io::Bell;
-use keel_state::{ShardId, Tally};
+use keel_state::{ShardId, Tally, Time};
 use rtrb::{Consumer, Producer, RingBuffer};
 
 use crate::Counter;
@@ -15,6 +15,10 @@ use crate::Counter;
 /// For all the queues that lead to one worker: tens of milliseconds of small packets.
 const BYTES: usize = 8 << 20;
 const LEAST_QUEUE_BYTES: usize = 256 << 10;
+
+/// Goes before each flush's messages in a queue: the time, and their length.
+type Head = [u64; 2];
+const HEAD_BYTES: usize = size_of::<Head>();
 
 /// How to wake a worker, and whether it needs it. Waking costs more than a hundred packets do.
 struct Sleeper {
@@ -25,7 +29,7 @@ struct Sleeper {
 struct Way {
     queue: Producer<u8>,
     sleeper: Arc<Sleeper>,
-    /// Whole messages that go into the queue together, and how many they are.
+    /// Room for a [`Head`], whole messages that go into the queue together, and how many they are.
     unsent: (Vec<u8>, usize),
 }
 
@@ -35,6 +39,7 @@ pub(in crate::node) struct Siblings {
     /// By worker. There is no way to oneself.
     ways: Vec<Option<Way>>,
     arrivals: Vec<Consumer<u8>>,
+    deadline: Time,
     pub tally: Tally<Counter>,
 }
 
@@ -42,14 +47,20 @@ impl Siblings {
     /// Joins workers, each of which wakes when its bell rings.
     pub fn join(bells: Vec<Arc<Bell>>) -> Vec<Self> {
         let sleeper = |bell| Arc::new(Sleeper { asleep: AtomicBool::new(false), bell });
-        let alone = |me| Self { me, ways: Vec::new(), arrivals: Vec::new(), tally: Tally::default() };
+        let alone = |me| Self {
+            me,
+            ways: Vec::new(),
+            arrivals: Vec::new(),
+            deadline: Time::default(),
+            tally: Tally::default(),
+        };
         let mut all: Vec<_> = bells.into_iter().map(sleeper).map(alone).collect();
         let (workers, bytes) = (all.len(), (BYTES / all.len()).max(LEAST_QUEUE_BYTES));
         for (from, to) in (0..workers).flat_map(|from| (0..workers).map(move |to| (from, to))) {
             let way = (from != to).then(|| {
                 let (queue, arrivals) = RingBuffer::new(bytes);
                 all[to].arrivals.push(arrivals);
-                Way { queue, sleeper: all[to].me.clone(), unsent: Default::default() }
+                Way { queue, sleeper: all[to].me.clone(), unsent: (vec![0; HEAD_BYTES], 0) }
             });
             all[from].ways.push(way);
         }
@@ -67,14 +78,22 @@ impl Siblings {
         }
     }
 
+    /// Messages are dropped rather than queued after this time.
+    pub fn set_deadline(&mut self, deadline: Time) {
+        self.deadline = deadline;
+    }
+
     pub fn flush(&mut self) {
         for Way { queue, sleeper, unsent: (bytes, messages) } in
             self.ways.iter_mut().flatten().filter(|way| way.unsent.1 > 0)
         {
-            if queue.push_entire_slice(bytes).is_err() {
+            let now = crate::now();
+            let head: Head = [now.as_nanos(), (bytes.len() - HEAD_BYTES) as u64];
+            bytes[..HEAD_BYTES].copy_from_slice(head.map(u64::to_ne_bytes).as_flattened());
+            if now > self.deadline || queue.push_entire_slice(bytes).is_err() {
                 self.tally.add(Counter::DropWorkerBehind, *messages);
             }
-            bytes.clear();
+            bytes.truncate(HEAD_BYTES);
             *messages = 0;
             // Pairs with the fence in `sleep`: either it sees these bytes, or this sees that it sleeps.
             fence(Ordering::SeqCst);
@@ -84,17 +103,27 @@ impl Siblings {
         }
     }
 
-    /// Replaces what `into` holds with all the messages that have come.
-    pub fn receive(&mut self, into: &mut Vec<u8>) {
+    /// Replaces what `into` holds with all the messages that have come, and returns when the oldest was queued.
+    pub fn receive(&mut self, into: &mut Vec<u8>) -> Option<Time> {
         into.clear();
+        let mut oldest: Option<u64> = None;
         for queue in &mut self.arrivals {
-            if let Ok(chunk) = queue.read_chunk(queue.slots()) {
+            // No more than is there now, or a busy sender could keep this worker here.
+            let mut left = queue.slots();
+            let mut head = [[0; 8]; 2];
+            while left > 0 && queue.pop_entire_slice(head.as_flattened_mut()).is_ok() {
+                let [queued_at, len]: Head = head.map(u64::from_ne_bytes);
+                let chunk =
+                    queue.read_chunk(len as usize).expect("messages are queued together with their head");
                 let (first, second) = chunk.as_slices();
                 into.extend_from_slice(first);
                 into.extend_from_slice(second);
                 chunk.commit_all();
+                left -= HEAD_BYTES + len as usize;
+                oldest = Some(oldest.map_or(queued_at, |oldest| oldest.min(queued_at)));
             }
         }
+        oldest.map(Time::from_nanos)
     }
 
     /// Runs `wait`, which must end when this worker's bell rings, unless messages have come already.

@@ -21,8 +21,12 @@ pub(super) fn bind(config: &Config, listen: SocketAddrV4) -> Result<(Vec<Port>, 
                 format!("cannot listen on {listen}; `wire.listen` must be a free port of this machine")
             })
     };
-    let port =
-        |socket: Socket| Ok(Port { outlet: Outlet::Vxlan(socket.try_clone()?), inlet: Inlet::Vxlan(socket) });
+    let port = |socket: Socket| {
+        Ok(Port {
+            outlet: Outlet::Vxlan(socket.try_clone()?),
+            inlet: Inlet::Vxlan(socket.with_timestamps()?),
+        })
+    };
     let (for_workers, for_neighbours) =
         ((0..workers).map(|_| port(bind()?)).collect::<Result<_>>()?, bind()?);
     if for_neighbours.buffer_bytes()? < SOCKET_BUFFER {

@@ -1,0 +1,58 @@
+//! What workers count on their paths, and pass to the control thread.
+
+use std::collections::BTreeSet;
+
+use keel_state::{Member, ShardId, Time};
+use serde::{Deserialize, Serialize};
+
+/// The pairs of workers, one on each of two nodes, that run a shard in common and so send to each other.
+pub fn worker_pairs(shards: usize, workers: usize, peer_workers: usize) -> BTreeSet<(usize, usize)> {
+    let shards = (0..shards.min(workers * peer_workers)).map(|shard| ShardId(shard as u16));
+    shards.map(|shard| (shard.worker(workers), shard.worker(peer_workers))).collect()
+}
+
+/// What has been sent on a path since it began.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Sent {
+    /// Datagrams of every kind.
+    pub datagrams: u64,
+    /// Full-size probes.
+    pub probes: u64,
+}
+
+/// What has come out of a path since it began.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Received {
+    /// Datagrams of every kind.
+    pub datagrams: u64,
+    /// How many there would be with no loss: one more than the highest sequence number among them.
+    pub expected: u64,
+    /// The number of the newest full-size probe. They count from 1.
+    pub probe: u64,
+}
+
+/// The two paths between a worker and one worker of a peer.
+#[derive(Clone, Copy, Debug)]
+pub struct PathCounts {
+    /// The peer.
+    pub peer: Member,
+    /// Its worker.
+    pub peer_worker: usize,
+    /// The path to it.
+    pub sent: Sent,
+    /// The path from it.
+    pub received: Received,
+}
+
+/// One worker's counts.
+#[derive(Clone, Debug)]
+pub struct PathReport {
+    /// The worker.
+    pub worker: usize,
+    /// It has read every datagram that reached its socket before this time.
+    pub read_up_to: Time,
+    /// How often its socket has dropped something. Such loss is the worker's own, and no path's.
+    pub socket_drops: u64,
+    /// All its paths.
+    pub paths: Vec<PathCounts>,
+}

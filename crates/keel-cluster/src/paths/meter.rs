@@ -1,0 +1,231 @@
+//! Grades one path, at its receiving end, from what came out of it and what the sender says went in.
+
+use std::fmt;
+use std::time::Duration;
+
+use keel_state::Time;
+use serde::{Deserialize, Serialize};
+
+use super::{Received, Sent};
+
+/// A path that loses more than this share of its datagrams is avoided, if there is a better one.
+const LOSSY: Threshold = Threshold { share: 0.01, alarm_at: 4.0 };
+/// One that loses more than this counts as down.
+const DOWN: Threshold = Threshold { share: 0.04, alarm_at: 8.0 };
+/// The most that one report counts for, in datagrams. A single burst of loss, however long, raises no alarm.
+const WEIGHT_OF_REPORT: f64 = 2.0;
+/// A path recovers only once its loss is below this part of the threshold, so that one near it does not flap.
+const HYSTERESIS: f64 = 0.6;
+/// How many reports in a row must find that more was sent and none of it came.
+const MISSES: u32 = 4;
+/// How long a bad path must work before it is used again. Each relapse soon afterwards doubles that.
+const HOLD_DOWN: Duration = Duration::from_secs(4);
+const LONGEST_HOLD_DOWN: Duration = Duration::from_secs(16);
+const FORGIVEN_AFTER: Duration = Duration::from_secs(60);
+
+/// How good a path is, from worst to best.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Grade {
+    /// It has failed its first probes, and has never carried a full-size datagram.
+    Blocked,
+    /// No probe has come or been missed yet.
+    #[default]
+    Untested,
+    Down,
+    Lossy,
+    Sound,
+}
+
+/// What is wrong with a path.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PathFault {
+    /// Nothing gets through.
+    Silent,
+    /// Small datagrams get through, and full-size ones do not.
+    LargeDatagrams,
+    /// It loses this share of its datagrams.
+    Loss(f64),
+    /// It failed not long ago, and has yet to work for long enough.
+    Recovering,
+}
+
+/// Completes a sentence that begins "The datagrams from A to B".
+impl fmt::Display for PathFault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Silent => write!(f, "are all lost"),
+            Self::LargeDatagrams => write!(f, "are lost if they are large"),
+            Self::Loss(share) => write!(f, "are lost at a rate of {:.1}%", 100.0 * share),
+            Self::Recovering => write!(f, "were being lost until a moment ago"),
+        }
+    }
+}
+
+struct Threshold {
+    share: f64,
+    /// The loss beyond that share, in datagrams, that is too much to be chance.
+    alarm_at: f64,
+}
+
+impl Threshold {
+    /// One step of a CUSUM test: `excess` adds up the loss beyond the allowed share. Returns whether it is too much.
+    fn is_exceeded(&self, excess: &mut f64, loss: Loss) -> bool {
+        let step = (loss.lost - self.share * loss.sent).clamp(-WEIGHT_OF_REPORT, WEIGHT_OF_REPORT);
+        *excess = (*excess + step).clamp(0.0, self.alarm_at);
+        *excess == self.alarm_at
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Loss {
+    sent: f64,
+    /// Negative when datagrams that had been overtaken turn up.
+    lost: f64,
+}
+
+impl Loss {
+    fn between(earlier: Received, later: Received) -> Self {
+        let sent = later.expected.saturating_sub(earlier.expected) as f64;
+        Self { sent, lost: sent - later.datagrams.saturating_sub(earlier.datagrams) as f64 }
+    }
+
+    fn share(self) -> f64 {
+        self.lost / self.sent.max(1.0)
+    }
+}
+
+/// Notices that the sender's count goes on rising while the receiver's stands still.
+#[derive(Default)]
+struct Misses {
+    sent: u64,
+    seen: u64,
+    in_a_row: u32,
+    last_at: Time,
+}
+
+impl Misses {
+    /// A stalled sender sends nothing more, and a slow receiver has not read far enough, so neither causes a miss.
+    fn update(&mut self, now: Time, read_up_to: Time, sent: u64, seen: u64) {
+        if std::mem::replace(&mut self.seen, seen) < seen || sent <= seen {
+            self.in_a_row = 0;
+        } else if sent > self.sent && read_up_to >= self.last_at {
+            (self.sent, self.in_a_row, self.last_at) = (sent, self.in_a_row.saturating_add(1), now);
+        }
+    }
+
+    fn are_too_many(&self) -> bool {
+        self.in_a_row >= MISSES
+    }
+}
+
+pub(super) struct Meter {
+    /// From the sender's newest heartbeat that spoke of this path.
+    pub sent: Sent,
+    received: Received,
+    datagrams: Misses,
+    probes: Misses,
+    /// For [`LOSSY`] and for [`DOWN`].
+    excess: [f64; 2],
+    /// `Down`, `Lossy` or `Sound`.
+    grade: Grade,
+    /// When the stretch began by which it will next be judged, and the counts then.
+    trial: (Time, Received),
+    hold_down: Duration,
+    improved_at: Option<Time>,
+}
+
+impl Meter {
+    pub fn new() -> Self {
+        Self {
+            sent: Sent::default(),
+            received: Received::default(),
+            datagrams: Misses::default(),
+            probes: Misses::default(),
+            excess: [0.0; 2],
+            grade: Grade::Sound,
+            trial: Default::default(),
+            hold_down: HOLD_DOWN,
+            improved_at: None,
+        }
+    }
+
+    pub fn grade(&self) -> Grade {
+        match self.grade {
+            grade if self.received.probe > 0 => grade,
+            Grade::Down => Grade::Blocked,
+            _ => Grade::Untested,
+        }
+    }
+
+    pub fn fault(&self) -> Option<PathFault> {
+        let share = Loss::between(self.trial.1, self.received).share();
+        Some(match self.grade() {
+            Grade::Sound | Grade::Untested => return None,
+            _ if self.datagrams.are_too_many() => PathFault::Silent,
+            _ if self.probes.are_too_many() => PathFault::LargeDatagrams,
+            _ if share >= HYSTERESIS * LOSSY.share => PathFault::Loss(share),
+            _ => PathFault::Recovering,
+        })
+    }
+
+    /// Takes in new counts without holding what is missing from them against the path.
+    pub fn excuse(&mut self, now: Time, received: Received) {
+        (self.datagrams.in_a_row, self.probes.in_a_row) = (0, 0);
+        (self.received, self.trial) = (received, (now, received));
+    }
+
+    /// Takes in new counts.
+    pub fn update(&mut self, now: Time, read_up_to: Time, received: Received) {
+        let was_working = self.received.probe > 0 && !self.is_failing();
+        let loss = Loss::between(std::mem::replace(&mut self.received, received), received);
+        self.datagrams.update(now, read_up_to, self.sent.datagrams, received.expected);
+        self.probes.update(now, read_up_to, self.sent.probes, received.probe);
+        if self.is_failing() {
+            self.degrade(now, Grade::Down);
+        }
+        if self.is_failing() || !was_working {
+            // What was lost before it worked says nothing about how it works.
+            (self.trial, self.excess) = ((now, received), [0.0; 2]);
+            return;
+        }
+        for (at, (threshold, grade)) in [(LOSSY, Grade::Lossy), (DOWN, Grade::Down)].into_iter().enumerate() {
+            if threshold.is_exceeded(&mut self.excess[at], loss) {
+                self.degrade(now, grade);
+            }
+        }
+        if self.grade == Grade::Sound && self.excess[0] == 0.0 {
+            self.trial = (now, received);
+        } else if self.grade < Grade::Sound && now.since(self.trial.0) >= self.hold_down {
+            self.end_trial(now);
+        }
+    }
+
+    fn is_failing(&self) -> bool {
+        self.datagrams.are_too_many() || self.probes.are_too_many()
+    }
+
+    fn degrade(&mut self, now: Time, grade: Grade) {
+        if grade >= self.grade {
+            return;
+        }
+        (self.grade, self.trial.0) = (grade, now);
+        if let Some(improved_at) = self.improved_at.take() {
+            let relapsed = now.since(improved_at) < FORGIVEN_AFTER;
+            self.hold_down = if relapsed { (2 * self.hold_down).min(LONGEST_HOLD_DOWN) } else { HOLD_DOWN };
+        }
+    }
+
+    fn end_trial(&mut self, now: Time) {
+        let loss = Loss::between(self.trial.1, self.received);
+        let earned = match loss.share() / HYSTERESIS {
+            _ if loss.sent == 0.0 => Grade::Down,
+            share if share < LOSSY.share => Grade::Sound,
+            share if share < DOWN.share => Grade::Lossy,
+            _ => Grade::Down,
+        };
+        if earned > self.grade {
+            (self.grade, self.excess, self.improved_at) = (earned, [0.0; 2], Some(now));
+        }
+        self.trial = (now, self.received);
+    }
+}

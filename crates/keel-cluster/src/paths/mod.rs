@@ -1,0 +1,163 @@
+//! The health of the paths that the log and handed-off packets take.
+//!
+//! A *path* leads from one worker's socket to that of a worker on another node. Heartbeats say nothing about it: they
+//! are small and have a port of their own, so they pass a wrong MTU, a firewall rule or a bad member of a link bundle.
+//!
+//! Each path is judged at its receiving end. Gaps in the datagrams' sequence numbers give its loss. The sender's
+//! heartbeats say how much it has sent, so that a dead path can be told from an idle or stalled sender. Workers also
+//! send probes, small and full-size, so that a path is tested before it is needed and while it is avoided.
+//!
+//! | | |
+//! |---|---|
+//! | `counts` | what the workers count |
+//! | `meter` | from counts to a grade for one path |
+//! | `routes` | from every node's grades to detours, and to peers that cannot be worked with |
+
+mod counts;
+mod meter;
+mod routes;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_state::{Member, NodeId, Time};
+use serde::{Deserialize, Serialize};
+
+pub use self::counts::{PathCounts, PathReport, Received, Sent, worker_pairs};
+pub(crate) use self::meter::Grade;
+use self::meter::Meter;
+pub use self::meter::PathFault;
+pub(crate) use self::routes::Routes;
+use crate::{Registration, Settings};
+
+/// So that a heartbeat fits in one datagram. Further paths take turns.
+const PATHS_IN_HEARTBEAT: usize = 32;
+
+/// A path to this node that does not work well.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BadPath {
+    /// The sending node.
+    pub from: NodeId,
+    /// Its worker.
+    pub from_worker: usize,
+    /// This node's worker.
+    pub to_worker: usize,
+    /// What fails.
+    pub fault: PathFault,
+    /// The node by way of which the traffic goes instead, if any can take it.
+    pub relay: Option<NodeId>,
+}
+
+/// What a heartbeat says that its sender has sent on one path.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SenderReport {
+    from_worker: usize,
+    to_worker: usize,
+    sent: Sent,
+}
+
+/// The two paths between a worker here and one of a peer's.
+struct Pair {
+    outbound: Sent,
+    inbound: Meter,
+}
+
+struct Peer {
+    member: Member,
+    /// By this node's worker, and then the peer's.
+    pairs: BTreeMap<(usize, usize), Pair>,
+    heartbeats: usize,
+}
+
+/// Every path to and from this node.
+pub(crate) struct Paths {
+    shards: usize,
+    peers: BTreeMap<NodeId, Peer>,
+    /// By worker: its socket's count of drops, and up to when the gaps that those left may still be turning up.
+    overflows: Vec<(u64, Time)>,
+    overflow_grace: Duration,
+}
+
+impl Paths {
+    pub fn new(workers: usize, settings: &Settings) -> Self {
+        Self {
+            shards: settings.shards,
+            peers: BTreeMap::new(),
+            overflows: vec![Default::default(); workers],
+            overflow_grace: 2 * settings.probe_interval(),
+        }
+    }
+
+    /// Starts afresh with a new run of a peer, or forgets one that is gone.
+    pub fn meet(&mut self, node: &Registration) {
+        self.peers.remove(&node.member.node);
+        if !node.gone {
+            let pairs = worker_pairs(self.shards, self.overflows.len(), node.usable_workers()).into_iter();
+            let pairs = pairs.map(|pair| (pair, Pair { outbound: Sent::default(), inbound: Meter::new() }));
+            let peer = Peer { member: node.member, pairs: pairs.collect(), heartbeats: 0 };
+            self.peers.insert(node.member.node, peer);
+        }
+    }
+
+    /// Takes in a worker's counts, and returns the peers whose [grade](Self::grade) may have changed.
+    pub fn handle_report(&mut self, now: Time, report: &PathReport) -> Vec<NodeId> {
+        let (drops, excused_until) = &mut self.overflows[report.worker];
+        if std::mem::replace(drops, report.socket_drops) != report.socket_drops {
+            *excused_until = now + self.overflow_grace;
+        }
+        let (overflowed, mut changed) = (report.read_up_to < *excused_until, Vec::new());
+        for counts in &report.paths {
+            let Some(pair) = self.pair(counts.peer, (report.worker, counts.peer_worker)) else { continue };
+            let before = pair.inbound.grade();
+            pair.outbound = counts.sent;
+            match overflowed {
+                true => pair.inbound.excuse(now, counts.received),
+                false => pair.inbound.update(now, report.read_up_to, counts.received),
+            }
+            changed.extend((pair.inbound.grade() != before).then_some(counts.peer.node));
+        }
+        changed
+    }
+
+    /// What the next heartbeat to a peer is to say.
+    pub fn sender_reports(&mut self, to: NodeId) -> Vec<SenderReport> {
+        let Some(peer) = self.peers.get_mut(&to) else { return Vec::new() };
+        peer.heartbeats += 1;
+        let page = peer.heartbeats % peer.pairs.len().div_ceil(PATHS_IN_HEARTBEAT);
+        let pairs = peer.pairs.iter().skip(page * PATHS_IN_HEARTBEAT).take(PATHS_IN_HEARTBEAT);
+        pairs
+            .map(|(&(from_worker, to_worker), pair)| SenderReport {
+                from_worker,
+                to_worker,
+                sent: pair.outbound,
+            })
+            .collect()
+    }
+
+    /// Takes in what a peer's heartbeat said.
+    pub fn handle_sender_reports(&mut self, from: Member, reports: &[SenderReport]) {
+        for report in reports {
+            if let Some(pair) = self.pair(from, (report.to_worker, report.from_worker)) {
+                pair.inbound.sent = report.sent;
+            }
+        }
+    }
+
+    /// That of the worst path from a peer. Detours are by node, since one that is not needed costs little.
+    pub fn grade(&self, from: NodeId) -> Grade {
+        let pairs = self.peers.get(&from).into_iter().flat_map(|peer| peer.pairs.values());
+        pairs.map(|pair| pair.inbound.grade()).min().unwrap_or_default()
+    }
+
+    /// The bad paths from a peer, whose traffic goes by way of `relay`.
+    pub fn bad(&self, from: NodeId, relay: Option<NodeId>) -> impl Iterator<Item = BadPath> {
+        let pairs = self.peers.get(&from).into_iter().flat_map(|peer| &peer.pairs);
+        pairs.filter_map(move |(&(to_worker, from_worker), pair)| {
+            Some(BadPath { from, from_worker, to_worker, fault: pair.inbound.fault()?, relay })
+        })
+    }
+
+    fn pair(&mut self, peer: Member, workers: (usize, usize)) -> Option<&mut Pair> {
+        self.peers.get_mut(&peer.node).filter(|known| known.member == peer)?.pairs.get_mut(&workers)
+    }
+}

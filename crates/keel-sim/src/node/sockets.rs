@@ -1,0 +1,311 @@
+//! A worker's sockets and clock, as queues that the real round reads and writes.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use keel_cluster::Registration;
+use keel_state::{Channel, Member, NodeId, Output, Released, ShardId, Side, Time};
+use keel_worker::{Io, Read};
+
+use crate::Nanos;
+
+/// The size of a full-size probe.
+const MTU: usize = 1500;
+/// How many reads it takes to empty a full socket. A long pause makes a small one overflow.
+const READS_IN_SOCKET: usize = 128;
+/// Stands for the sending worker of a datagram that is not to be counted on any path.
+pub const NO_WORKER: usize = usize::MAX;
+
+/// Between two workers, of one node or of two.
+#[derive(Clone)]
+pub struct Datagram {
+    pub from: Member,
+    pub from_worker: usize,
+    pub to: Member,
+    pub to_worker: usize,
+    pub sequence: u64,
+    /// `None` for a probe.
+    pub channel: Option<Channel>,
+    pub messages: usize,
+    pub bytes: Vec<u8>,
+    /// What it takes on the network, which for a full-size probe is more than its bytes.
+    pub size: usize,
+    /// When its first message was written, by the sender's clock, and when it was sent, by true time.
+    pub written_at: Time,
+    pub sent_at: Nanos,
+}
+
+/// What keeps the peers' socket full for a while.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flood {
+    /// A stranger's datagrams.
+    Junk,
+    /// Genuine ones, more than the worker can read.
+    Overload,
+}
+
+/// What the last reads took.
+#[derive(Default)]
+pub struct Inbox {
+    datagrams: Vec<Datagram>,
+    packets: Vec<(Side, Vec<u8>)>,
+}
+
+/// What a worker did in one step, for the judge and the network.
+#[derive(Default)]
+pub struct Step {
+    /// The packets that it read and that were not stale, from the wire or handed off.
+    pub fresh_packets: usize,
+    pub stale_packets: usize,
+    pub read_the_log: bool,
+    pub released: Vec<(Side, Vec<u8>)>,
+    pub reports: Vec<(ShardId, Vec<u8>)>,
+    /// What it flushed.
+    pub sent: Vec<Datagram>,
+    pub emitted: Vec<(Side, Vec<u8>)>,
+}
+
+/// A socket's input, each with the time that it came.
+struct Queue<T> {
+    input: VecDeque<(Time, T)>,
+    capacity: usize,
+}
+
+impl<T> Queue<T> {
+    fn new(read_size: usize) -> Self {
+        Self { input: VecDeque::new(), capacity: READS_IN_SOCKET * read_size }
+    }
+
+    fn offer(&mut self, now: Time, input: T) -> bool {
+        let has_room = self.input.len() < self.capacity;
+        self.input.extend(has_room.then_some((now, input)));
+        has_room
+    }
+
+    fn take(&mut self, most: usize) -> Vec<(Time, T)> {
+        self.input.drain(..most.min(self.input.len())).collect()
+    }
+}
+
+pub struct Sockets {
+    me: Member,
+    worker: usize,
+    hold: std::time::Duration,
+    /// The most that one read takes.
+    read_size: usize,
+    /// The node's clock. It stands still during a step.
+    pub now: Time,
+    pub flood: Option<Flood>,
+    pub step: Step,
+    /// When the newest message of the log that it has read from another node was sent.
+    pub heard_at: Nanos,
+    /// When the wire was last read, and the siblings' queue.
+    pub wire_read_at: Time,
+    pub siblings_read_at: Time,
+    /// Each node that it has met, this one too, with how many datagrams have gone to each of its workers.
+    nodes: BTreeMap<NodeId, (Member, Vec<u64>)>,
+    peers: Queue<Datagram>,
+    siblings: Queue<Datagram>,
+    wire: Queue<(Side, Vec<u8>)>,
+    drops: u64,
+    deadline: Option<Time>,
+    unsent: Vec<Datagram>,
+    unemitted: Vec<(Side, Vec<u8>)>,
+}
+
+impl Sockets {
+    pub fn new(me: Member, settings: &keel_state::Settings, read_size: usize) -> Self {
+        Self {
+            me,
+            worker: settings.worker,
+            hold: settings.hold,
+            read_size,
+            now: Time::default(),
+            flood: None,
+            step: Step::default(),
+            heard_at: 0,
+            wire_read_at: Time::default(),
+            siblings_read_at: Time::default(),
+            nodes: BTreeMap::from([(me.node, (me, vec![0; settings.workers]))]),
+            peers: Queue::new(read_size),
+            siblings: Queue::new(read_size),
+            wire: Queue::new(read_size),
+            drops: 0,
+            deadline: None,
+            unsent: Vec::new(),
+            unemitted: Vec::new(),
+        }
+    }
+
+    pub fn meet(&mut self, node: &Registration) {
+        self.nodes.remove(&node.member.node);
+        self.nodes.extend((!node.gone).then(|| (node.member.node, (node.member, vec![0; node.workers]))));
+    }
+
+    pub fn queue_datagram(&mut self, now: Time, datagram: Datagram) {
+        match datagram.from == self.me {
+            true => _ = self.siblings.offer(now, datagram),
+            false => self.drops += u64::from(!self.peers.offer(now, datagram)),
+        }
+    }
+
+    pub fn queue_packet(&mut self, now: Time, side: Side, bytes: Vec<u8>) {
+        self.wire.offer(now, (side, bytes));
+    }
+
+    pub fn has_input(&self) -> bool {
+        !(self.peers.input.is_empty() && self.siblings.input.is_empty() && self.wire.input.is_empty())
+            || self.flood.is_some()
+    }
+
+    /// Notes the age of some input, and returns when the oldest of it came.
+    fn note_ages<T>(&mut self, input: &[(Time, T)], packets: impl Fn(&T) -> usize) -> Time {
+        for (arrived, item) in input {
+            let Step { fresh_packets, stale_packets, .. } = &mut self.step;
+            *if self.now.since(*arrived) > self.hold { stale_packets } else { fresh_packets } +=
+                packets(item);
+        }
+        input.first().map_or(self.now, |&(arrived, _)| arrived)
+    }
+
+    fn keep_datagrams(&mut self, input: Vec<(Time, Datagram)>, inbox: &mut Inbox) -> Time {
+        let handed_off = |it: &Datagram| if it.channel == Some(Channel::HandOff) { it.messages } else { 0 };
+        let arrived = self.note_ages(&input, handed_off);
+        inbox.datagrams = input.into_iter().map(|(_, datagram)| datagram).collect();
+        arrived
+    }
+
+    fn new_datagram(&self, to: Member, to_worker: usize, channel: Option<Channel>) -> Datagram {
+        let (from, from_worker, written_at) = (self.me, self.worker, self.now);
+        let (sequence, messages, bytes, size, sent_at) = Default::default();
+        Datagram {
+            from,
+            from_worker,
+            to,
+            to_worker,
+            sequence,
+            channel,
+            messages,
+            bytes,
+            size,
+            written_at,
+            sent_at,
+        }
+    }
+
+    /// Gives a datagram its sequence number and sends it, unless it is too late.
+    fn send_now(&mut self, datagram: Datagram) {
+        let Some((_, sent)) = self.nodes.get_mut(&datagram.to.node).filter(|(it, _)| *it == datagram.to)
+        else {
+            return;
+        };
+        let sequence = sent[datagram.to_worker];
+        sent[datagram.to_worker] += 1;
+        if self.deadline.is_none_or(|deadline| self.now <= deadline) {
+            self.step.sent.push(Datagram { sequence, ..datagram });
+        }
+    }
+
+    fn counts(&self, to: Member) -> Option<&[u64]> {
+        self.nodes.get(&to.node).filter(|(member, _)| *member == to).map(|(_, sent)| &sent[..])
+    }
+}
+
+impl Io for Sockets {
+    type Inbox = Inbox;
+
+    fn now(&self) -> Time {
+        self.now
+    }
+
+    fn read_peers<'a>(&mut self, inbox: &'a mut Inbox) -> Read<keel_worker::Datagram<'a>> {
+        let input = self.peers.take(self.read_size);
+        let more = input.len() == self.read_size || self.flood.is_some();
+        let arrived = self.keep_datagrams(input, inbox);
+        for datagram in inbox.datagrams.iter().filter(|datagram| datagram.channel == Some(Channel::Log)) {
+            (self.heard_at, self.step.read_the_log) = (self.heard_at.max(datagram.sent_at), true);
+        }
+        let opened = inbox.datagrams.iter().map(|it| (it.from, it.from_worker, it.sequence, &it.bytes[..]));
+        let filler = (self.flood == Some(Flood::Overload)).then_some((self.me, NO_WORKER, 0, &[][..]));
+        let items = opened.chain(filler);
+        let items = items.map(|(from, worker, sequence, payload)| keel_worker::Datagram {
+            from,
+            worker,
+            sequence,
+            payload,
+        });
+        let rejected = if self.flood == Some(Flood::Junk) { 64 * self.read_size } else { 0 };
+        Read { items: items.collect(), rejected, arrived, more }
+    }
+
+    fn read_siblings<'a>(&mut self, inbox: &'a mut Inbox) -> Read<&'a [u8]> {
+        self.siblings_read_at = self.now;
+        let input = self.siblings.take(usize::MAX);
+        let arrived = self.keep_datagrams(input, inbox);
+        Read {
+            items: inbox.datagrams.iter().map(|it| &it.bytes[..]).collect(),
+            rejected: 0,
+            arrived,
+            more: false,
+        }
+    }
+
+    fn read_wire<'a>(&mut self, inbox: &'a mut Inbox) -> Read<(Side, &'a [u8])> {
+        self.wire_read_at = self.now;
+        let input = self.wire.take(self.read_size);
+        let (arrived, more) = (self.note_ages(&input, |_| 1), input.len() == self.read_size);
+        inbox.packets = input.into_iter().map(|(_, packet)| packet).collect();
+        let items = inbox.packets.iter().map(|(side, bytes)| (*side, &bytes[..])).collect();
+        Read { items, rejected: 0, arrived, more }
+    }
+
+    fn set_send_deadline(&mut self, deadline: Time) {
+        self.deadline = Some(deadline);
+    }
+
+    fn flush_messages(&mut self) {
+        std::mem::take(&mut self.unsent).into_iter().for_each(|datagram| self.send_now(datagram));
+    }
+
+    fn flush_wire(&mut self) {
+        self.step.emitted.append(&mut self.unemitted);
+    }
+
+    fn send_probe(&mut self, to: Member, worker: usize, payload: &[u8], full_size: bool) {
+        let size = if full_size { MTU } else { payload.len() };
+        self.send_now(Datagram { bytes: payload.to_vec(), size, ..self.new_datagram(to, worker, None) });
+    }
+
+    fn datagrams_sent(&self, to: Member, worker: usize) -> u64 {
+        self.counts(to).map_or(0, |sent| sent[worker])
+    }
+
+    fn socket_drops(&self) -> u64 {
+        self.drops
+    }
+}
+
+impl Output for Sockets {
+    fn send(&mut self, to: Member, shard: ShardId, channel: Channel, head: &[u8], body: &[u8]) {
+        let Some(to_worker) = self.counts(to).map(|workers| shard.worker(workers.len())) else { return };
+        // Messages to one worker share a datagram, as on the real network.
+        let has_room = |it: &Datagram| {
+            (it.to, it.to_worker, it.channel) == (to, to_worker, Some(channel)) && it.bytes.len() < 256
+        };
+        let new = || self.new_datagram(to, to_worker, Some(channel));
+        if !self.unsent.last().is_some_and(has_room) {
+            self.unsent.push(new());
+        }
+        let datagram = self.unsent.last_mut().expect("there is one now");
+        datagram.bytes.extend(head.iter().chain(body));
+        (datagram.messages, datagram.size) = (datagram.messages + 1, datagram.bytes.len());
+    }
+
+    fn transmit(&mut self, packet: Released<'_>) {
+        self.step.released.push((packet.side(), packet.bytes().to_vec()));
+        self.unemitted.push((packet.side(), packet.bytes().to_vec()));
+    }
+
+    fn report(&mut self, shard: ShardId, report: &[u8]) {
+        self.step.reports.push((shard, report.to_vec()));
+    }
+}

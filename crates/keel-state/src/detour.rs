@@ -1,0 +1,134 @@
+//! Sending by way of a third node, the *relay*, when the direct path to a node is bad.
+//!
+//! A handed-off packet simply goes to the relay, which hands it off again. A message of the log goes in an envelope
+//! that names both ends, and the relay passes that on unread. To the protocol a relay is part of the network, which
+//! may lose, delay or reorder anything, so no safety rule depends on it.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use zerocopy::little_endian::{U16, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::message::{ENVELOPE, Malformed, take};
+use crate::{Channel, Member, NodeId, Output, Released, ShardId};
+
+/// What a message of the log grows by on a detour.
+pub const ENVELOPE_HEAD: usize = size_of::<Head>();
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Head {
+    kind: u8,
+    shard: U16,
+    from: End,
+    to: End,
+    len: U16,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct End {
+    node: U16,
+    incarnation: U64,
+}
+
+impl From<Member> for End {
+    fn from(member: Member) -> Self {
+        Self { node: member.node.0.into(), incarnation: member.incarnation.into() }
+    }
+}
+
+impl From<End> for Member {
+    fn from(end: End) -> Self {
+        Self { node: NodeId(end.node.get()), incarnation: end.incarnation.get() }
+    }
+}
+
+/// One message of the log, on its way to a relay or from one.
+pub(crate) struct Envelope<'a> {
+    shard: ShardId,
+    pub from: Member,
+    pub to: Member,
+    pub message: &'a [u8],
+}
+
+impl<'a> Envelope<'a> {
+    /// Takes one off the front of a datagram, if one is there.
+    pub fn read(datagram: &mut &'a [u8]) -> Result<Option<Self>, Malformed> {
+        if datagram.first() != Some(&ENVELOPE) {
+            return Ok(None);
+        }
+        let Head { shard, from, to, len, .. } = take(datagram)?;
+        let message = datagram.split_off(..len.get().into()).ok_or(Malformed)?;
+        Ok(Some(Self { shard: ShardId(shard.get()), from: from.into(), to: to.into(), message }))
+    }
+
+    pub fn send(&self, next_hop: Member, output: &mut impl Output) {
+        let head = Head {
+            kind: ENVELOPE,
+            shard: self.shard.0.into(),
+            from: self.from.into(),
+            to: self.to.into(),
+            len: (self.message.len() as u16).into(),
+        };
+        output.send(next_hop, self.shard, Channel::Log, head.as_bytes(), self.message);
+    }
+}
+
+/// The relay for each node that needs one.
+pub(crate) struct Detours {
+    me: Member,
+    pub relays: Vec<(NodeId, Member)>,
+}
+
+impl Detours {
+    pub fn none(me: Member) -> Self {
+        Self { me, relays: Vec::new() }
+    }
+
+    #[inline]
+    pub fn relay_for(&self, to: Member) -> Option<Member> {
+        self.relays.iter().find(|(node, _)| *node == to.node).map(|&(_, relay)| relay)
+    }
+
+    /// The output for an owner or a backup, neither of which knows of detours.
+    pub fn around<'a, O: Output>(&'a self, output: &'a mut O) -> Detouring<'a, O> {
+        Detouring { detours: self, output }
+    }
+}
+
+pub(crate) struct Detouring<'a, O> {
+    detours: &'a Detours,
+    output: &'a mut O,
+}
+
+impl<O: Output> Output for Detouring<'_, O> {
+    #[inline]
+    fn send(&mut self, to: Member, shard: ShardId, channel: Channel, head: &[u8], body: &[u8]) {
+        match self.detours.relay_for(to) {
+            None => self.output.send(to, shard, channel, head, body),
+            Some(relay) => {
+                let message = &[head, body].concat();
+                Envelope { shard, from: self.detours.me, to, message }.send(relay, self.output);
+            }
+        }
+    }
+
+    #[inline]
+    fn transmit(&mut self, packet: Released<'_>) {
+        self.output.transmit(packet);
+    }
+
+    fn report(&mut self, shard: ShardId, report: &[u8]) {
+        self.output.report(shard, report);
+    }
+
+    fn committed_after(&mut self, wait: Duration) {
+        self.output.committed_after(wait);
+    }
+
+    fn differs(&mut self, shard: ShardId, slots: RangeInclusive<u32>) {
+        self.output.differs(shard, slots);
+    }
+}

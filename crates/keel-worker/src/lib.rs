@@ -1,0 +1,17 @@
+//! A worker's *round*: what it reads, in what order, what it drops, and when it sends.
+//!
+//! A [`Worker`] wraps the state layer's engine, and reaches sockets and the clock only through [`Io`]. The node
+//! implements that with system calls and the simulator with queues, so both run this very code.
+//!
+//! | To learn | Read |
+//! |---|---|
+//! | what the sockets must provide | `io` |
+//! | the order of a round, and what is dropped | `round` |
+//! | how paths to other nodes are probed and counted | `probes` |
+
+mod io;
+mod probes;
+mod round;
+
+pub use io::{Datagram, Io, Read};
+pub use round::{Command, Worker};

@@ -1,0 +1,84 @@
+//! Probes the paths to other nodes' workers, and counts what comes over them. `keel-cluster` judges the counts.
+
+use std::time::Duration;
+
+use keel_cluster::{PathCounts, PathReport, Received, Registration, Sent, worker_pairs};
+use keel_state::{NodeId, Settings, Time};
+
+use crate::{Datagram, Io};
+
+/// Paths that are probed at a time. In a large cluster they take turns, so that the cost does not grow with it.
+const PATHS_IN_TURN: usize = 8;
+/// The first byte of a probe. To an engine it is padding, so no datagram of messages begins with it.
+const PROBE: u8 = 0;
+
+pub(crate) struct Probes {
+    interval: Duration,
+    pub due_at: Time,
+    /// In the order of [`key`].
+    paths: Vec<PathCounts>,
+    turn: usize,
+}
+
+fn key(path: &PathCounts) -> (NodeId, usize) {
+    (path.peer.node, path.peer_worker)
+}
+
+impl Probes {
+    pub fn new(interval: Duration) -> Self {
+        Self { interval, due_at: Time::default(), paths: Vec::new(), turn: 0 }
+    }
+
+    /// Starts afresh with a new run of a peer, or forgets one that is gone.
+    pub fn meet(&mut self, node: &Registration, settings: &Settings) {
+        self.paths.retain(|path| path.peer.node != node.member.node);
+        let pairs = worker_pairs(settings.shards, settings.workers, node.usable_workers()).into_iter();
+        let ours = pairs.filter(|&(worker, _)| worker == settings.worker && !node.gone);
+        self.paths.extend(ours.map(|(_, peer_worker)| PathCounts {
+            peer: node.member,
+            peer_worker,
+            sent: Sent::default(),
+            received: Received::default(),
+        }));
+        self.paths.sort_by_key(key);
+    }
+
+    /// Counts datagrams that have come.
+    pub fn count(&mut self, datagrams: &[Datagram<'_>]) {
+        for run in datagrams.chunk_by(|one, next| (one.from, one.worker) == (next.from, next.worker)) {
+            let found = self.paths.binary_search_by_key(&(run[0].from.node, run[0].worker), key).ok();
+            let path = found.map(|at| &mut self.paths[at]).filter(|path| path.peer == run[0].from);
+            let Some(PathCounts { received, .. }) = path else { continue };
+            for datagram in run {
+                received.datagrams += 1;
+                received.expected = received.expected.max(datagram.sequence.saturating_add(1));
+                if let Some(number) = datagram.payload.strip_prefix(&[PROBE]).and_then(<[u8]>::first_chunk) {
+                    received.probe = received.probe.max(u64::from_le_bytes(*number));
+                }
+            }
+        }
+    }
+
+    /// If it is time to, sends the next probes and returns the counts.
+    pub fn run(&mut self, worker: usize, read_up_to: Time, io: &mut impl Io) -> Option<PathReport> {
+        let now = io.now();
+        if now < self.due_at {
+            return None;
+        }
+        // On a multiple of the interval, so that an idle worker's wake-ups do not drift later and later.
+        let interval = self.interval.as_nanos() as u64;
+        self.due_at = Time::from_nanos((now.as_nanos() + 1).next_multiple_of(interval));
+        for _ in 0..self.paths.len().min(PATHS_IN_TURN) {
+            self.turn = (self.turn + 1) % self.paths.len();
+            let PathCounts { peer, peer_worker, sent, .. } = &mut self.paths[self.turn];
+            sent.probes += 1;
+            // The small one tells a path that fails for large datagrams from one that fails for all.
+            io.send_probe(*peer, *peer_worker, &[PROBE], false);
+            io.send_probe(*peer, *peer_worker, &[&[PROBE][..], &sent.probes.to_le_bytes()].concat(), true);
+        }
+        for path in &mut self.paths {
+            path.sent.datagrams = io.datagrams_sent(path.peer, path.peer_worker);
+        }
+        Some(PathReport { worker, read_up_to, socket_drops: io.socket_drops(), paths: self.paths.clone() })
+    }
+}

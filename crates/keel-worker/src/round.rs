@@ -1,0 +1,183 @@
+//! The order of a round, and what it drops.
+
+use std::time::Duration;
+
+use keel_cluster::{PathReport, Registration};
+use keel_state::{Engine, Entry, Epoch, Member, NetworkFunction, NodeId, ShardId, Time};
+
+use crate::Io;
+use crate::probes::Probes;
+
+/// A worker that has been behind with its peers for this long is overloaded, and not merely late. It is longer
+/// than the stalls of a virtual machine, after which a worker catches up without dropping anything.
+const OVERLOADED_AFTER: Duration = Duration::from_millis(100);
+/// While it is behind with its peers, a worker still gives the wire a turn this often.
+const WIRE_WAITS_AT_MOST: Duration = Duration::from_millis(20);
+/// Reads of one socket in a round. With only one, a worker that gets many short trains would spend its time on what
+/// each round costs, and get less done the more it was offered.
+const READS_IN_ROUND: usize = 4;
+
+/// What the node's control thread tells a worker.
+#[derive(Clone, Debug)]
+pub enum Command {
+    /// A run of a node has begun, or is gone.
+    Meet(Registration),
+    /// See [`Engine::adopt`].
+    Adopt(ShardId, Entry),
+    /// See [`Engine::stop`].
+    Stop(ShardId, Epoch),
+    /// See [`Engine::abandon`].
+    Abandon(ShardId, Epoch),
+    /// See [`Engine::set_detours`].
+    Detour(Vec<(NodeId, Member)>),
+}
+
+/// An engine, and the policy by which it is fed.
+///
+/// A round is any [commands](Self::obey), then [`receive`](Self::receive), then [`flush`](Self::flush). The next is
+/// due when there is input, or at the [`deadline`](Self::deadline).
+pub struct Worker<F: NetworkFunction> {
+    /// Others may look at it or run transactions on it between two rounds.
+    pub engine: Engine<F>,
+    probes: Probes,
+    /// Since when each read of the peers' socket has been full of genuine datagrams.
+    behind_since: Option<Time>,
+    peers_read_up_to: Time,
+    wire_read_at: Time,
+    began_at: Time,
+}
+
+/// What one read of a socket brought.
+enum Found {
+    Nothing,
+    Input { more: bool },
+}
+
+impl<F: NetworkFunction> Worker<F> {
+    /// `probe_interval` is [the cluster's](keel_cluster::Settings::probe_interval).
+    pub fn new(engine: Engine<F>, probe_interval: Duration) -> Self {
+        Self {
+            engine,
+            probes: Probes::new(probe_interval),
+            behind_since: None,
+            peers_read_up_to: Time::default(),
+            wire_read_at: Time::default(),
+            began_at: Time::default(),
+        }
+    }
+
+    /// Carries out a command.
+    pub fn obey(&mut self, now: Time, command: Command) {
+        match command {
+            Command::Meet(node) if node.member.node == self.engine.me().node => {}
+            Command::Meet(node) => self.probes.meet(&node, self.engine.settings()),
+            Command::Adopt(shard, entry) => self.engine.adopt(now, shard, &entry),
+            Command::Stop(shard, epoch) => self.engine.stop(now, shard, epoch),
+            Command::Abandon(shard, epoch) => self.engine.abandon(shard, epoch),
+            Command::Detour(detours) => self.engine.set_detours(detours),
+        }
+    }
+
+    /// The first half of a round: gives each queue its turn, and returns whether there was any input.
+    pub fn receive<I: Io>(&mut self, io: &mut I, inbox: &mut I::Inbox) -> bool {
+        let now = io.now();
+        self.began_at = now;
+        // Rule 10. If the node stalls in this round, the packets that it was about to hand off must not reach their
+        // owner as if they were new. Anything else that is dropped with them will be sent again.
+        io.set_send_deadline(now + self.hold());
+        self.engine.tick(now);
+        let overloaded = self.behind_since.is_some_and(|since| now.since(since) > OVERLOADED_AFTER);
+        let mut busy = read_on(|| self.read_peers(overloaded, io, inbox)) | self.read_siblings(io, inbox);
+        // Packets that other nodes have already spent time on come before new ones, but may not starve them.
+        if self.behind_since.is_none() || now.since(self.wire_read_at) >= WIRE_WAITS_AT_MOST {
+            self.wire_read_at = now;
+            busy |= read_on(|| self.read_wire(io, inbox));
+        }
+        busy
+    }
+
+    /// The second half: sends all that is due. Now and then it returns counts for the control thread.
+    pub fn flush(&mut self, io: &mut impl Io) -> Option<PathReport> {
+        self.engine.flush(io.now(), io);
+        io.flush_messages();
+        io.flush_wire();
+        self.probes.run(self.engine.settings().worker, self.peers_read_up_to, io)
+    }
+
+    /// When the next round is due even if nothing arrives.
+    pub fn deadline(&self) -> Time {
+        // A queue with no timestamps knows only that its input came after it was last empty. That must be recent,
+        // or new input would be taken for stale.
+        self.engine.deadline().min(self.probes.due_at).min(self.began_at + self.hold() / 2)
+    }
+
+    fn hold(&self) -> Duration {
+        self.engine.settings().hold
+    }
+
+    /// Rule 10: a packet that was sent long ago must not come out as if it were new, whatever kept it waiting.
+    fn is_stale(&self, now: Time, arrived: Time) -> bool {
+        now.since(arrived) > self.hold()
+    }
+
+    fn read_peers<I: Io>(&mut self, overloaded: bool, io: &mut I, inbox: &mut I::Inbox) -> Found {
+        let read = io.read_peers(inbox);
+        let now = io.now();
+        // Anyone can keep the socket full of junk. That is no reason to put off the wire, or to shed.
+        let more = read.more && read.items.len() > read.rejected;
+        self.behind_since = more.then(|| self.behind_since.unwrap_or(now));
+        self.peers_read_up_to = if read.more { read.arrived } else { self.began_at.max(read.arrived) };
+        if read.is_empty() {
+            return Found::Nothing;
+        }
+        self.probes.count(&read.items);
+        let mut post = self.engine.sort(now, read.items.iter().map(|it| (it.from, it.payload)), io);
+        // These packets have waited longest, and need a send of their own in any case.
+        self.engine.release(now, io);
+        io.flush_wire();
+        if overloaded || self.is_stale(now, read.arrived) {
+            self.engine.shed(&mut post);
+        }
+        self.engine.handle_post(now, post, io);
+        Found::Input { more }
+    }
+
+    fn read_siblings<I: Io>(&mut self, io: &mut I, inbox: &mut I::Inbox) -> bool {
+        let read = io.read_siblings(inbox);
+        if read.is_empty() {
+            return false;
+        }
+        let (now, me) = (io.now(), self.engine.me());
+        let mut post = self.engine.sort(now, read.items.into_iter().map(|messages| (me, messages)), io);
+        if self.is_stale(now, read.arrived) {
+            self.engine.shed(&mut post);
+        }
+        self.engine.handle_post(now, post, io);
+        true
+    }
+
+    fn read_wire<I: Io>(&mut self, io: &mut I, inbox: &mut I::Inbox) -> Found {
+        let read = io.read_wire(inbox);
+        if read.is_empty() {
+            return Found::Nothing;
+        }
+        let now = io.now();
+        match self.is_stale(now, read.arrived) {
+            true => self.engine.count_stale_input(read.items.len()),
+            false => self.engine.handle_packets(now, read.items, io),
+        }
+        Found::Input { more: read.more }
+    }
+}
+
+/// Reads until the socket is empty or has had its share of the round, and returns whether there was any input.
+fn read_on(mut read: impl FnMut() -> Found) -> bool {
+    for reads in 0..READS_IN_ROUND {
+        match read() {
+            Found::Nothing => return reads > 0,
+            Found::Input { more: false } => break,
+            Found::Input { more: true } => {}
+        }
+    }
+    true
+}

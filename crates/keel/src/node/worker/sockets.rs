@@ -1,0 +1,141 @@
+//! A worker's sockets and queues, as its round uses them.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use keel_io::ArrivalClock;
+use keel_state::{Channel, Member, Output, Released, ShardId, Side, Tally, Time};
+use keel_worker::{Datagram, Io, Read};
+use prometheus::local::LocalHistogram;
+use tracing::error;
+
+use super::{News, Siblings, Tell};
+use crate::Counter;
+use crate::block_log::Reports;
+use crate::link::Link;
+use crate::wire::{Egress, Ingress, Inlet};
+
+pub(super) struct Sockets {
+    pub me: Member,
+    pub link: Link,
+    pub siblings: Siblings,
+    pub ingress: Ingress,
+    pub egress: Egress,
+    pub tell_pulse: Tell,
+    pub log: Reports,
+    pub commit_latency: LocalHistogram,
+    pub tally: Tally<Counter>,
+}
+
+/// What input is read into. An AF_XDP inlet has buffers of its own, so the inlet is here too.
+pub(super) struct Inbox {
+    pub inlet: Inlet,
+    trains: keel_io::Inbox,
+    from_siblings: Vec<u8>,
+    peers_clock: ArrivalClock,
+    wire_clock: ArrivalClock,
+}
+
+impl Inbox {
+    pub fn new(inlet: Inlet) -> Self {
+        let (trains, from_siblings, peers_clock, wire_clock) = Default::default();
+        Self { inlet, trains, from_siblings, peers_clock, wire_clock }
+    }
+}
+
+impl Io for Sockets {
+    type Inbox = Inbox;
+
+    #[inline]
+    fn now(&self) -> Time {
+        crate::now()
+    }
+
+    fn read_peers<'a>(&mut self, inbox: &'a mut Inbox) -> Read<Datagram<'a>> {
+        let (arrived, more) = inbox.peers_clock.receive(self.link.socket(), &mut inbox.trains);
+        let mut read = Read { items: Vec::new(), rejected: 0, arrived: Time::default() + arrived, more };
+        for datagram in inbox.trains.trains().flat_map(|train| train.datagrams) {
+            match self.link.open(datagram) {
+                Some(datagram) => read.items.push(datagram),
+                None => read.rejected += 1,
+            }
+        }
+        read
+    }
+
+    fn read_siblings<'a>(&mut self, inbox: &'a mut Inbox) -> Read<&'a [u8]> {
+        let oldest = self.siblings.receive(&mut inbox.from_siblings);
+        let items = oldest.map(|_| &inbox.from_siblings[..]).into_iter().collect();
+        Read { items, rejected: 0, arrived: oldest.unwrap_or_default(), more: false }
+    }
+
+    fn read_wire<'a>(&mut self, inbox: &'a mut Inbox) -> Read<(Side, &'a [u8])> {
+        let Inbox { inlet, trains, wire_clock, .. } = inbox;
+        let (arrived, more) = inlet.receive_timed(trains, wire_clock);
+        let frames = inlet.count(trains);
+        if frames == 0 {
+            return Read { items: Vec::new(), rejected: 0, arrived, more };
+        }
+        let items = inlet.packets(trains, &mut self.ingress, |frame| {
+            let passed_on = (self.tell_pulse)(News::Frame(frame));
+            self.tally.add(Counter::DropMisdirected, usize::from(!passed_on));
+        });
+        Read { rejected: frames - items.len(), items, arrived, more }
+    }
+
+    fn set_send_deadline(&mut self, deadline: Time) {
+        self.link.set_deadline(deadline);
+        self.siblings.set_deadline(deadline);
+    }
+
+    fn flush_messages(&mut self) {
+        self.siblings.flush();
+        self.link.flush();
+    }
+
+    fn flush_wire(&mut self) {
+        self.egress.flush();
+    }
+
+    fn send_probe(&mut self, to: Member, worker: usize, payload: &[u8], full_size: bool) {
+        self.link.send_probe(to, worker, payload, full_size);
+    }
+
+    fn datagrams_sent(&self, to: Member, worker: usize) -> u64 {
+        self.link.datagrams_sent(to, worker)
+    }
+
+    fn socket_drops(&self) -> u64 {
+        self.link.socket().dropped()
+    }
+}
+
+impl Output for Sockets {
+    #[inline]
+    fn send(&mut self, to: Member, shard: ShardId, channel: Channel, head: &[u8], body: &[u8]) {
+        match to == self.me {
+            true => self.siblings.send(shard, head, body),
+            false => self.link.send(to, shard, channel, head, body),
+        }
+    }
+
+    #[inline]
+    fn transmit(&mut self, packet: Released<'_>) {
+        self.egress.transmit(&packet);
+    }
+
+    fn report(&mut self, shard: ShardId, report: &[u8]) {
+        self.log.report(shard, report);
+    }
+
+    fn committed_after(&mut self, wait: Duration) {
+        self.commit_latency.observe(wait.as_secs_f64());
+    }
+
+    fn differs(&mut self, shard: ShardId, slots: RangeInclusive<u32>) {
+        let (first, last) = slots.into_inner();
+        error!(
+            "this copy of shard {shard} differs from its owner's in slots {first}-{last}; run `keel verify`"
+        );
+    }
+}
