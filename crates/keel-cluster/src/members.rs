@@ -1,7 +1,7 @@
 //! The nodes that have registered with the cluster.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use keel_state::{Member, NodeId};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,9 @@ pub struct Registration {
     /// The fingerprints of the cluster keys that this run holds.
     #[serde(default)]
     pub keys: Vec<String>,
+    /// The addresses of the node, of its routers and of etcd, to which no node may forward.
+    #[serde(default)]
+    pub infrastructure: Vec<Ipv4Addr>,
 }
 
 /// Whether a node is to have shards. One that is not gives them up, unless too few others are left.
@@ -61,6 +64,7 @@ impl Registration {
             duty: Duty::Serve,
             revision: 0,
             keys: Vec::new(),
+            infrastructure: Vec::new(),
         }
     }
 

@@ -44,6 +44,8 @@ pub enum DropReason {
     SpoofedSource,
     /// It came from inside, for a subscriber's inside address.
     BetweenSubscribers,
+    /// It is to or from the address of a node, of one of their routers, or of etcd.
+    Infrastructure,
     /// It belongs to no flow, and cannot open one.
     NoFlow,
     /// The firewall's rules do not let it open a flow.

@@ -2,6 +2,7 @@
 
 mod arrival;
 mod clock;
+mod host;
 mod outbox;
 mod sorter;
 mod steering;
@@ -13,6 +14,7 @@ pub mod xdp;
 
 pub use arrival::ArrivalClock;
 pub use clock::uptime;
+pub use host::host_addresses;
 pub use outbox::Outbox;
 pub use sorter::Sorter;
 pub use steering::{Instruction, steer};

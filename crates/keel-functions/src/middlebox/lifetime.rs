@@ -26,6 +26,7 @@ impl Middlebox {
         if !is_first {
             return Err(DropReason::NoFlow);
         }
+        self.infrastructure.check(*headers.source.ip(), *headers.destination.ip())?;
         self.plan.firewall.as_ref().map_or(Ok(()), |firewall| firewall.admit(side, headers, is_invited))
     }
 

@@ -23,11 +23,12 @@ use crate::pacer::Pacer;
 use crate::rate_limiter::RateLimiter;
 use crate::reassembly::Reassembly;
 use crate::tcp::Verdict;
-use crate::{DropReason, Flow, Note, Occupancy, Plan, Sinks, State, flow};
+use crate::{DropReason, Flow, Infrastructure, Note, Occupancy, Plan, Sinks, State, flow};
 
 /// One worker's NAT and firewall, either of which the [`Plan`] may leave out.
 pub struct Middlebox {
     plan: Arc<Plan>,
+    infrastructure: Infrastructure,
     chooser: PortChooser,
     /// For each side, so that a flood from outside cannot crowd out the subscribers' fragments.
     reassembly: [Reassembly; 2],
@@ -52,6 +53,7 @@ impl Middlebox {
     /// Whoever knows `seed` can predict the ports that flows get.
     pub fn new(plan: Arc<Plan>, seed: [u8; 32]) -> Self {
         Self {
+            infrastructure: Infrastructure::default(),
             chooser: PortChooser::new(seed),
             reassembly: Default::default(),
             pacer: Pacer::new(plan.sharding.shards()),
@@ -70,6 +72,11 @@ impl Middlebox {
     /// Goes by a plan that was made [from the last](Plan::with_policy). Flows that are open stay as they are.
     pub fn set_plan(&mut self, plan: Arc<Plan>) {
         self.plan = plan;
+    }
+
+    /// From now on no flow opens to or from these addresses. Flows that are open stay as they are.
+    pub fn set_infrastructure(&mut self, infrastructure: Infrastructure) {
+        self.infrastructure = infrastructure;
     }
 
     /// Sets the time that the log of port blocks records, in milliseconds since 1970.

@@ -100,6 +100,8 @@ impl Middlebox {
         if !self.plan.passes_untracked(parsed.side, packet) {
             return Err(DropReason::UnsupportedProtocol);
         }
+        let (source, destination) = ipv4::addresses(packet)?;
+        self.infrastructure.check(source, destination)?;
         self.check_remote(parsed, remote_of(parsed.side, packet)?)?;
         if let Some((complaint, reason)) = self.obstacle(packet) {
             self.complain(state, parsed.side, packet, complaint);

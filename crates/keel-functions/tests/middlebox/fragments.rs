@@ -16,7 +16,7 @@ fn piece(packet: &[u8], identification: u16, from: usize, to: usize) -> Vec<u8> 
     })
 }
 
-fn pieces(packet: &[u8], step: usize) -> Vec<Vec<u8>> {
+pub fn pieces(packet: &[u8], step: usize) -> Vec<Vec<u8>> {
     let len = packet.len() - 20;
     (0..len).step_by(step).map(|from| piece(packet, 7, from, len.min(from + step))).collect()
 }

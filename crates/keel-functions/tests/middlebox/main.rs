@@ -9,6 +9,7 @@ mod fragments;
 mod hostile;
 mod icmp_errors;
 mod inbound;
+mod infrastructure;
 mod limits;
 mod mappings;
 mod overdue;

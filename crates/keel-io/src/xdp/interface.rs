@@ -59,8 +59,6 @@ impl Interface {
 
     /// The name of the interface on which the kernel has `address`, if there is one.
     pub fn with_address(address: Ipv4Addr) -> io::Result<Option<String>> {
-        let found = nix::ifaddrs::getifaddrs()?
-            .find(|entry| entry.address.and_then(|any| Some(any.as_sockaddr_in()?.ip())) == Some(address));
-        Ok(found.map(|entry| entry.interface_name))
+        Ok(crate::host_addresses()?.into_iter().find(|&(_, has)| has == address).map(|(name, _)| name))
     }
 }

@@ -3,6 +3,7 @@
 mod check;
 mod etcd_tls;
 mod file;
+mod infrastructure;
 pub(crate) mod policy;
 mod secrets;
 

@@ -1,19 +1,45 @@
 //! A running node's dealings with etcd, on the main thread. The pulse thread decides, and never waits for it.
 
-use keel_cluster::{Proposal, Registration};
+use std::sync::{Arc, Mutex};
+
+use keel_cluster::{Members, Proposal, Registration};
 use keel_etcd::{Contents, Etcd, Update};
 use tokio::sync::mpsc::Receiver;
 
+use super::infrastructure::Guard;
 use super::mailbox::Sender;
 use super::pulse::Input;
 use super::survey::Survey;
 
+/// The nodes that have registered, and what must be told of them.
+struct Known {
+    members: Members,
+    infrastructure: Guard,
+}
+
+impl Known {
+    fn new(me: &Registration, survey: &Survey) -> Self {
+        let mut known = Self { members: Members::default(), infrastructure: Guard::start(survey) };
+        known.learn(std::slice::from_ref(me));
+        known
+    }
+
+    fn learn(&mut self, registrations: &[Registration]) {
+        if registrations.iter().filter(|node| self.members.learn(node)).count() > 0 {
+            self.infrastructure.update(&self.members);
+        }
+    }
+}
+
 /// From now on, the workers get each new policy and the pulse thread gets every change.
 pub(super) fn follow(etcd: &Etcd, me: &Registration, survey: &Survey) {
     let (store, me, Survey { plan, workers, pulse, .. }) = (etcd.clone(), me.clone(), survey.clone());
+    let known = Arc::new(Mutex::new(Known::new(&me, survey)));
     etcd.follow(move |member, update| {
         if let Update::Whole(_, stored) | Update::Changed(stored) = &update {
             stored.policy.iter().for_each(|policy| plan.learn(policy, &workers));
+            // Before the pulse thread hears of the map, so that no worker serves a shard without this.
+            known.lock().expect("nothing panics under this lock").learn(&stored.registrations);
         }
         if let Update::Whole(asked_at, stored) = &update {
             plan.check_stored(*asked_at, stored.policy.as_deref());

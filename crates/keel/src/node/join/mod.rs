@@ -55,6 +55,7 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
         let stays_drained = old.is_some_and(|old| old.duty == Duty::Drain && !old.gone);
         let me = Registration {
             keys: config.key.fingerprints(),
+            infrastructure: config.infrastructure().into_iter().collect(),
             zone: config.node.zone.clone(),
             duty: if stays_drained { Duty::Drain } else { Duty::Serve },
             ..Registration::new(member, &config.node.name, config.address(), config.node.workers)

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use zerocopy::IntoBytes;
 
 use super::{CHANGES, Survey};
-use crate::admin::{Filter, FlowPage};
+use crate::admin::FlowPage;
 
 /// Records that a worker copies out in one go: about a tenth of a millisecond's work.
 const PAGE: usize = 4096;
@@ -17,11 +17,11 @@ const LOOKS: usize = 500;
 
 impl Survey {
     /// With `kill`, it ends the flows and lists those that were live. The inner `None` means that this node does not own the shard.
-    pub(super) async fn flows(
+    pub async fn flows(
         &self,
         shard: ShardId,
         from: Slot,
-        filter: &Filter,
+        is_chosen: impl Fn(&Flow) -> bool,
         kill: bool,
     ) -> Option<Option<FlowPage>> {
         let copy_out = move |engine: &mut Engine<Middlebox>, now| {
@@ -30,9 +30,9 @@ impl Survey {
             let flows: Vec<Flow> = records.by_ref().take(PAGE).map(|(_, flow)| *flow).collect();
             Some((now, flows, records.next().map(|(slot, _)| slot)))
         };
-        let (worker, plan) = (shard.worker(self.workers.len()), self.plan.get());
+        let worker = shard.worker(self.workers.len());
         let Some((now, mut flows, next)) = self.drive(worker, copy_out).await? else { return Some(None) };
-        flows.retain(|flow| filter.admits(&plan, flow));
+        flows.retain(is_chosen);
         let doomed = if kill { std::mem::take(&mut flows) } else { Vec::new() };
         let mut repeat = false;
         for chosen in doomed.chunks(CHANGES).map(<[Flow]>::to_vec) {

@@ -38,7 +38,8 @@ impl Responder for Survey {
         Some(match request {
             Request::Status => Response::Status(Box::new(self.status().await?)),
             Request::Flows { shard, from, filter, kill } => {
-                Response::Flows(self.flows(shard, from, &filter, kill).await?)
+                let plan = self.plan.get();
+                Response::Flows(self.flows(shard, from, |flow| filter.admits(&plan, flow), kill).await?)
             }
             Request::Policy => Response::Policy(policy::text(self.plan.get().policy())),
             Request::History => Response::History(self.inspect_pulse(Pulse::history).await?),
