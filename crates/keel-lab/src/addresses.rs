@@ -17,7 +17,8 @@ pub const NODES_MAX: usize = 100;
 
 /// Between a router and its host. Both sides use the same one, since it is never routed.
 pub(crate) const HOST_LINK: Ipv4Net = network(169, 254, 0, 30);
-const OVERLAYS: Ipv4Net = network(203, 0, 113, 24);
+/// Both sides' addresses inside the tunnels.
+pub(crate) const OVERLAYS: Ipv4Net = network(203, 0, 113, 24);
 const FIRST_NODE_HOST: usize = 10;
 pub(crate) const VXLAN_PORT: u16 = 4789;
 /// The first for private use (RFC 6996). Nodes and routers share it.

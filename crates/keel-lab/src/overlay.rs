@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 
 use anyhow::Result;
 
-use crate::addresses::{Side, mac};
+use crate::addresses::{Network, Side, mac};
 use crate::system::Namespace;
 
 pub(crate) struct Overlay<'a> {
@@ -33,5 +33,16 @@ impl Overlay<'_> {
         ))?;
         let flood = |other| format!("fdb append 00:00:00:00:00:00 dev {name} dst {other}\n");
         namespace.script("bridge", &["-batch", "-"], &others.iter().map(flood).collect::<String>()).map(drop)
+    }
+
+    /// Says where each of Keel's nodes is, and stops the kernel from learning that from frames, which can be forged.
+    pub fn pin_nodes(&self, namespace: &Namespace, nodes: usize) -> Result<()> {
+        let name = self.name;
+        namespace.ip(&format!("link set dev {name} type vxlan nolearning"))?;
+        let entry = |node| {
+            let mac = keel::wire::mac_for(self.side.node(node)).map(|byte| format!("{byte:02x}")).join(":");
+            format!("fdb add {mac} dev {name} dst {}\n", Network::Wire.node(node))
+        };
+        namespace.script("bridge", &["-batch", "-"], &(0..nodes).map(entry).collect::<String>()).map(drop)
     }
 }

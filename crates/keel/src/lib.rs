@@ -7,7 +7,7 @@
 //! | `node` · `commands` | The node's threads · what an operator runs |
 //! | `block_log` · `steering` | Who held each block of ports · routes to the shards' owners |
 //! | `admin` · `wire` | Commands to nodes · frames to and from the routers |
-//! | `link` | Sealed datagrams between nodes |
+//! | `link` · `router_filter` | Sealed datagrams between nodes · nftables rules for the routers |
 //! | `config` · `counters` · `process` | The configuration · what the sockets count · clocks, threads and signals |
 
 pub mod admin;
@@ -18,6 +18,7 @@ mod counters;
 mod link;
 pub mod node;
 mod process;
+pub mod router_filter;
 pub mod steering;
 pub mod wire;
 

@@ -3,8 +3,10 @@
 use std::fs;
 
 use anyhow::{Result, ensure};
+use keel::config::Config;
+use keel::router_filter::RouterFilter;
 
-use crate::addresses::{HOST_LINK, Network, Side, host, router_tunnel};
+use crate::addresses::{HOST_LINK, Network, OVERLAYS, Side, host, router_tunnel};
 use crate::cluster::{Cluster, Router, Wire};
 use crate::overlay::Overlay;
 use crate::system::{Namespace, Site, command};
@@ -28,6 +30,7 @@ pub(crate) fn build(cluster: &Cluster, side: Side) -> Result<()> {
         ("ipv4/conf/all/send_redirects", 0),
         ("ipv4/conf/default/send_redirects", 0),
     ])?;
+    load_filter(cluster, &router)?;
     add_tunnel(cluster, &router, side)?;
     add_host(&router, &site.add_namespace(side.name())?, side)?;
     start_bird(cluster, &router, side)
@@ -51,6 +54,16 @@ fn role(side: Side) -> &'static str {
     }
 }
 
+/// The rules that `keel init` writes, widened to the whole of the lab's own networks.
+fn load_filter(cluster: &Cluster, router: &Namespace) -> Result<()> {
+    let mut filter = RouterFilter::default();
+    for node in 0..cluster.nodes() {
+        filter.add_node(&Config::load(&cluster.config_file(node))?);
+    }
+    filter.protect([Network::Cluster.prefix(), Network::Wire.prefix(), OVERLAYS]);
+    router.script("nft", &["-f", "-"], &filter.text()).map(drop)
+}
+
 fn add_tunnel(cluster: &Cluster, router: &Namespace, side: Side) -> Result<()> {
     let Router { tunnel, address, .. } = identity(side);
     let nodes: Vec<_> = (0..cluster.nodes()).map(|node| Network::Wire.node(node)).collect();
@@ -61,7 +74,9 @@ fn add_tunnel(cluster: &Cluster, router: &Namespace, side: Side) -> Result<()> {
     if cluster.wire() == Wire::Xdp {
         return cluster.plug_router(router, side, address);
     }
-    Overlay { name: "overlay", side, mtu: 1500, address, tunnel }.add(router, &nodes)?;
+    let overlay = Overlay { name: "overlay", side, mtu: 1500, address, tunnel };
+    overlay.add(router, &nodes)?;
+    overlay.pin_nodes(router, cluster.nodes())?;
     // A veth never finishes what offload leaves undone, so a node's socket would otherwise get frames of
     // up to 64 KB with incomplete checksums, which no real wire carries.
     router.run(command("ethtool").args(["--offload", "overlay", "tx", "off"])).map(drop)

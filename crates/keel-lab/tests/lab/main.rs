@@ -36,6 +36,7 @@ mod scans;
 mod security;
 mod start_up_errors;
 mod three_copies;
+mod tunnel_attacks;
 mod unsolicited;
 mod untrusted_senders;
 mod upkeep;

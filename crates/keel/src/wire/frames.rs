@@ -20,7 +20,7 @@ pub struct NextHop {
 
 /// A node's Ethernet address on the network where it has `address`. It is the same after a restart, so a router
 /// need not ask again.
-pub(super) fn mac_for(address: Ipv4Addr) -> Mac {
+pub fn mac_for(address: Ipv4Addr) -> Mac {
     let [a, b, c, d] = address.octets();
     [0x02, b'k', a, b, c, d]
 }

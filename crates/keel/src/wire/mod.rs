@@ -14,7 +14,7 @@ mod xdp;
 pub use self::bind::bind;
 pub(crate) use self::bind::wait_for_last_run;
 pub use self::egress::Egress;
-pub use self::frames::{FRAMING, NextHop, framing};
+pub use self::frames::{FRAMING, NextHop, framing, mac_for};
 pub use self::ingress::{Ingress, LinkFrame};
 pub use self::neighbours::{Bfd, Neighbours};
 pub use self::sockets::{Exit, Inlet, LinkSocket, Outlet, Port};

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use keel_lab::system::{Site, command, run};
 
 use self::host::Host;
+use crate::support::intruder::{Edge, expect_routers_closed};
 use crate::support::{Turn, spec, unique_name};
 
 const GUIDE: &str = include_str!("../../../../../docs/deploy.md");
@@ -61,6 +62,14 @@ fn follow(wire: &str, capabilities: u64) -> Result<()> {
         }
     }
 
+    let edge = |router, host, [a, b]: [u8; 2]| Edge {
+        router: site.namespace(router),
+        router_address: [a, b, 0, 1].into(),
+        host: site.namespace(host),
+        host_address: [a, b, 0, 2].into(),
+    };
+    expect_routers_closed(&[edge("inside", "subscriber", [100, 64]), edge("outside", "server", [198, 19])])?;
+
     let logs = NODES.map(|node| hosts[node].log("keel")).concat();
     ensure!(logs.contains(" Killed "), "no node was killed");
     ensure!(logs.contains("drained; stopping"), "no node drained before it stopped");
@@ -100,7 +109,9 @@ fn cable(site: &Site) -> Result<BTreeMap<&'static str, Host>> {
             // A veth would pass on frames of 64 KB with incomplete checksums, which no real cable does.
             host.run(command("ethtool").args(["--offload", &format!("eth{at}"), "tx", "off"]))?;
         }
-        let (address, _) = cables[0].1.split_once('/').context("no prefix")?;
+        // `scp` finds a host by this address. The nodes reach the routers only on the wire network.
+        let is_router = ["inside", "outside"].contains(&name);
+        let (address, _) = cables[usize::from(is_router)].1.split_once('/').context("no prefix")?;
         hosts.insert(name, Host::boot(site, name, address)?);
     }
     site.namespace("subscriber").ip("route add default via 100.64.0.1")?;

@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod collector;
+pub mod intruder;
 pub mod nftables;
 pub mod packets;
 pub mod prometheus;

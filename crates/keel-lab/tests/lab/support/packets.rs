@@ -17,8 +17,12 @@ const TTL: u8 = 64;
 const VXLAN_HAS_VNI: u32 = 1 << 27;
 
 pub fn udp_packet(from: SocketAddrV4, to: SocketAddrV4, payload: &[u8]) -> Result<Vec<u8>> {
+    udp_packet_with_ttl(from, to, TTL, payload)
+}
+
+pub fn udp_packet_with_ttl(from: SocketAddrV4, to: SocketAddrV4, ttl: u8, payload: &[u8]) -> Result<Vec<u8>> {
     let mut packet = Vec::new();
-    let builder = PacketBuilder::ipv4(from.ip().octets(), to.ip().octets(), TTL);
+    let builder = PacketBuilder::ipv4(from.ip().octets(), to.ip().octets(), ttl);
     builder.udp(from.port(), to.port()).write(&mut packet, payload)?;
     Ok(packet)
 }

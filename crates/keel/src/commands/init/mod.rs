@@ -1,4 +1,4 @@
-//! `keel init`: a new cluster's key and configurations.
+//! `keel init`: a new cluster's key and configurations, and its routers' packet filter.
 
 mod template;
 #[cfg(test)]
@@ -17,8 +17,10 @@ use keel_functions::{AddressRange, FlowSettings};
 
 use self::template::Template;
 use crate::config::Config;
+use crate::router_filter::RouterFilter;
 
 const KEY_FILE: &str = "key";
+const FILTER_FILE: &str = "routers.nft";
 /// Under the service's `StateDirectory`.
 const LOG_DIRECTORY: &str = "/var/lib/keel/blocks";
 const ETCD_MEMBERS: usize = 3;
@@ -37,7 +39,7 @@ const LEAST_WORKERS: usize = 4;
       --inside 203.0.113.10 --inside-routers 203.0.113.1@198.51.100.1 \\
       --outside 203.0.113.138 --outside-routers 203.0.113.129@198.51.100.2 --vxlan 198.51.100.10")]
 pub struct Init {
-    /// Where to write `key`, and NAME.toml for each node. Nothing there is overwritten.
+    /// Where to write `key`, `routers.nft`, and NAME.toml for each node. Nothing there is overwritten.
     folder: PathBuf,
     /// The nodes, with their addresses on the network between them.
     #[arg(long, required = true, value_delimiter = ',', value_name = "NAME=ADDRESS", value_parser = node)]
@@ -66,6 +68,10 @@ pub struct Init {
     /// The subscribers' addresses.
     #[arg(long, value_delimiter = ',', value_name = "PREFIX", default_value = "100.64.0.0/10")]
     subscribers: Vec<Ipv4Net>,
+    /// The networks that the nodes and etcd are on, to which the routers must forward nothing [default: only the
+    /// addresses that the other flags give]
+    #[arg(long, value_delimiter = ',', value_name = "PREFIX")]
+    protect: Vec<Ipv4Net>,
     /// etcd's members [default: port 2379 of the first three nodes]
     #[arg(long, value_delimiter = ',', value_name = "URL")]
     etcd: Vec<String>,
@@ -95,12 +101,16 @@ impl Init {
         self.check()?;
         let key: String = rand::random::<[u8; 32]>().iter().map(|byte| format!("{byte:02x}")).collect();
         let mut files = vec![(self.folder.join(KEY_FILE), format!("{key}\n"), 0o600)];
+        let mut filter = RouterFilter::default();
+        filter.protect(self.protect.iter().map(Ipv4Net::trunc));
         for (number, (name, _)) in self.nodes.iter().enumerate() {
             let text = self.configuration(number);
-            Config::parse(&text, |_| Ok(key.parse()?))
+            let config = Config::parse(&text, |_| Ok(key.parse()?))
                 .with_context(|| format!("these flags make an invalid configuration for {name}"))?;
             files.push((self.folder.join(format!("{name}.toml")), text, 0o644));
+            filter.add_node(&config);
         }
+        files.push((self.folder.join(FILTER_FILE), filter.text(), 0o644));
         for (path, ..) in &files {
             ensure!(
                 path.symlink_metadata().is_err(),
@@ -123,7 +133,8 @@ impl Init {
         Ok(writeln!(
             io::stdout(),
             "{} has the key and configurations of {} nodes, with {} shards.\nOn each node, install its own file as \
-             /etc/keel/keel.toml, and the key as /etc/keel/key for the user keel alone.",
+             /etc/keel/keel.toml, and the key as /etc/keel/key for the user keel alone.\nOn each router, load \
+             {FILTER_FILE} with `nft -f`, or write the same rules: without them, subscribers can send into the tunnels.",
             self.folder.display(),
             self.nodes.len(),
             self.shards()

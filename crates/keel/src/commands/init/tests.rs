@@ -40,6 +40,19 @@ fn every_node_gets_its_own_addresses_and_none_of_the_examples() {
 }
 
 #[test]
+fn the_routers_filter_names_every_address() {
+    let init = init("filter", &format!("{COMMON} {VXLAN} --etcd http://10.4.0.1:2379"));
+    init.run().unwrap();
+    let text = fs::read_to_string(init.folder.join(FILTER_FILE)).unwrap();
+    fs::remove_dir_all(&init.folder).unwrap();
+    let set = |name: &str| text.split(&format!("set {name}")).nth(1).unwrap().split('}').next().unwrap();
+    for address in ["10.0.0.3", "10.1.0.12", "10.2.0.12", "10.3.0.12", "10.1.0.2", "10.3.0.3", "10.4.0.1"] {
+        assert!(set("infrastructure").contains(&format!(" {address}/32,")), "{address}");
+    }
+    assert_eq!(["vxlan_peers", "bfd_peers"].map(|name| set(name).matches(',').count()), [3, 6]);
+}
+
+#[test]
 fn the_key_is_private_and_never_replaced() {
     let init = init("key", &format!("{COMMON} {VXLAN}"));
     let key = init.folder.join(KEY_FILE);

@@ -1,0 +1,98 @@
+//! Neither side can speak in a node's name, or reach a node, a tunnel or etcd.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use anyhow::{Result, ensure};
+use keel::wire::mac_for;
+use keel_lab::Spec;
+use keel_lab::addresses::{Network, Side, host, node_tunnel, router_tunnel};
+use keel_lab::system::{command, wait};
+use keel_packet::{ethernet, vxlan};
+
+use crate::support::intruder::{Edge, expect_routers_closed};
+use crate::support::packets::Sniffer;
+use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+use crate::support::sockets::{UdpFlow, expect_blocked, udp};
+use crate::support::{TestLab, server, spec, subscriber};
+
+/// With `direct` steering the routers are on etcd's network too, so there is most to reach.
+#[test]
+fn routers_let_nobody_into_the_tunnels_and_learn_nothing_from_them() -> Result<()> {
+    let lab = TestLab::of(&Spec { direct: true, ..spec(3, &[])? })?;
+    let traffic = start_load(&lab)?;
+    expect_routers_closed(&Side::ALL.map(|side| Edge {
+        router: lab.router(side),
+        router_address: Ipv4Addr::new(169, 254, 0, 1),
+        host: lab.host(side),
+        host_address: host(side.hosts(), 99),
+    }))?;
+
+    // The filters are gone now. Frames in the nodes' names still must not draw their traffic.
+    let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 5000))?;
+    for side in Side::ALL {
+        let loot = SocketAddrV4::new(host(side.hosts(), 99), router_tunnel(side).port());
+        let (thief, sniffer) = (udp(&lab, side, loot)?, Sniffer::new(&lab.host(side))?);
+        for _ in 0..20 {
+            for node in 0..3 {
+                let header = ethernet::header(ethernet::BROADCAST, mac_for(side.node(node)), ethernet::IPV4);
+                thief.send_to(
+                    &[&vxlan::header(side.vni())[..], &header, &[0; 46]].concat(),
+                    router_tunnel(side),
+                )?;
+            }
+            flow.expect_alive()?;
+            assert!(
+                sniffer.take().iter().all(|packet| packet.to != loot),
+                "the thief was sent a node's frames"
+            );
+        }
+    }
+    expect_service(&traffic)?;
+    expect_promises_kept(&lab, traffic)
+}
+
+#[test]
+fn nodes_forward_nothing_to_the_addresses_in_any_nodes_file() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let (cluster, traffic) = (lab.cluster(), start_load(&lab)?);
+    // The inside router leaves it to the nodes.
+    lab.router(Side::Inside).run(command("nft").arg("delete table ip keel_filter"))?;
+    let sender = udp(&lab, Side::Inside, subscriber(99, 5000))?;
+    let (etcd, bfd) = (Network::Cluster.node(1), Side::Outside.node(2));
+    let targets = [
+        node_tunnel(2),
+        router_tunnel(Side::Outside),
+        SocketAddrV4::new(etcd, 2379),
+        SocketAddrV4::new(bfd, 3784),
+    ];
+    for target in targets {
+        let account = lab.keel(&["explain", "udp", "100.64.0.99:5000", &target.to_string()])?;
+        assert!(account.contains("drop_infrastructure"), "{account}");
+    }
+    lab.expect_counted("drop_infrastructure", || Ok(sender.send_to(b"?", targets[2]).map(drop)?))?;
+
+    // One node returns with a member of etcd that no other file names, and to which flows are already open.
+    let member = |port| server(77, port);
+    let open = |host| UdpFlow::open(&lab, subscriber(host, 5000), member(2000 + u16::from(host)));
+    let flows = (100..112).map(open).collect::<Result<Vec<_>>>()?;
+    let urls: Vec<_> = (0..3).map(|node| Network::Cluster.node(node)).chain([*member(0).ip()]).collect();
+    let urls: Vec<_> = urls.iter().map(|address| format!("http://{address}:2379")).collect();
+    cluster.stop(2)?;
+    fs::rename(
+        lab.changed_config(2, &[&format!("cluster.etcd={urls:?}")], "new.toml")?,
+        cluster.config_file(2),
+    )?;
+    cluster.start_stopped(2)?;
+    lab.wait_until_settled()?;
+    wait::until("the flows to be ended", || {
+        let left = cluster.flows(&["--remote", &member(0).ip().to_string()])?;
+        ensure!(left.is_empty(), "there are {left:?}");
+        Ok(())
+    })?;
+    flows.iter().try_for_each(|flow| flow.client.send_to(b"again", flow.remote).map(drop))?;
+    expect_blocked(&flows[0].client, flows[0].remote, &flows[0].server)?;
+    assert!(cluster.flows(&["--remote", &member(0).ip().to_string()])?.is_empty(), "a flow opened again");
+    expect_service(&traffic)?;
+    expect_promises_kept(&lab, traffic)
+}
