@@ -17,14 +17,38 @@ We chose 4. The backlog is then replicated, bounded and inherited with no new pr
 sinks can drop whatever they like.
 
 ## Two disks
-With one, `keel who` would be blind to a dead node's shards just when someone asks. Each node also sends its events to the next in another zone.
+With one, `keel who` would be blind to a dead node's shards just when someone asks. Each node also sends its events to the next in another zone, and to the next two while its own disk fails.
 
 ## Finding a record
 A day of Harborline is about 2,000 million events. A block may have been assigned weeks ago, so a search would have to go back without limit.
 Sorting old files would cure that, at the price of a second process that rewrites them. Instead each block has a record, whose deadline logs it
-again every hour. Files are by shard and hour, so a search reads at most four of 50 MB: 0.27 s from a cold disk.
+again every hour. Files are by shard and hour, so a search read at most four of 50 MB: 0.27 s from a cold disk.
+
+## The hourly event needs no room
+An independent check found `keel who` naming nobody for a port in use. The hourly `held` event was a record like any other, so it needed a vacancy and a place in
+a doubled backlog. A dead collector fills that with releases, which cannot be refused, and subscribers can fill the table. In 250 minutes the disk got none of four.
+
+We considered a reserve of records that only `held` may use. But every new flow would have to respect it, and any size is too small for some outage. Instead the event
+waits inside the block's own record. When the disks have been down, it is dated when it was due, and the next follows at once, so the hours are filled in.
+
+## Telling "nobody" from a gap
+The same finding showed that an empty search proves nothing, and we then saw that a lost release is worse: the previous holder was named. Options, by reasoning:
+
+1. **Count the nodes that answer.** That was the rule: all but one. It misses deleted and damaged files, a replaced disk, a removed node and a shard that lost its state.
+2. **Each node writes that it is alive.** But a shard's events move between nodes, and what matters is the events that never reached a disk.
+3. **A digest of each hour.** No node has a whole hour after a failover, so all the events would have to be brought together to check it.
+4. **The shard numbers its events, and writes checkpoints.** Each node returns the runs of numbers that it read, which are few, and the command joins them.
+
+We chose 4. It is evidence about the events themselves, whatever happened to the disks. The counter is one more record, so it survives a failover, and a checkpoint passes the gate,
+so a deposed owner cannot write one. Checkpoints are not confirmed, since the next does as well. Three things had to be added to make it sound:
+- **A checksum on each line.** Otherwise a damaged address would leave the number intact, and the event would count as read.
+- **`punctual_from`.** Two hours of silence prove nothing if `held` events were overdue. The shard knows when they were, and says so.
+- **The shard's addresses and block size in each checkpoint.** Otherwise a cluster that was created again with another pool would find the wrong shard's log whole.
+
+The price is that a search checks every line of four or five files, and lines are a third longer. docs/logging.md has the times.
 
 ## Wrong guesses
+- We thought that twice the backlog left enough room for `held` events while a collector was down.
 - We guessed 800 events a second for a node. It is about 470.
 - At first the block's record was to double as its event. But a block can be released before its assignment is confirmed, and the one line
   that was left would have been filed under the wrong hour.

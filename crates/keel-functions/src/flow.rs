@@ -30,6 +30,7 @@ pub(crate) enum Class {
     /// and these in `block_log`.
     Block,
     Event,
+    EventCount,
 }
 
 /// Where a flow's external address and port come from.
@@ -117,7 +118,8 @@ impl Flow {
             1 => Class::Mapping,
             2 => Class::Permit,
             3 => Class::Block,
-            _ => Class::Event,
+            4 => Class::Event,
+            _ => Class::EventCount,
         }
     }
 
@@ -125,6 +127,11 @@ impl Flow {
     #[inline]
     pub fn is_flow(&self) -> bool {
         self.class() == Class::Flow
+    }
+
+    /// Whether the record is the one that counts the events of the port-block log. It alone never expires.
+    pub fn is_event_count(&self) -> bool {
+        self.class() == Class::EventCount
     }
 
     /// Whether this is the record that makes its external port taken.

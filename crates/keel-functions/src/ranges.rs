@@ -33,6 +33,11 @@ impl AddressRange {
         self.last
     }
 
+    /// Whether an address is one of these.
+    pub fn contains(&self, address: Ipv4Addr) -> bool {
+        (self.first..=self.last).contains(&address)
+    }
+
     /// The fewest ranges that cover these addresses, which are in order.
     pub(crate) fn runs(addresses: &[Ipv4Addr]) -> Vec<Self> {
         let runs = addresses.chunk_by(|one, next| next.to_bits() - one.to_bits() == 1);

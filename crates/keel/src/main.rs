@@ -77,13 +77,20 @@ fn main() -> ExitCode {
         Place::Init(command) => return report(command.run()),
         Place::Manual(command) => return report(command.run(Arguments::command())),
     };
-    let result = Config::load(&config).and_then(|config| match command {
+    match Config::load(&config) {
+        Ok(config) => run(command, config),
+        Err(error) => report(Err(error)),
+    }
+}
+
+fn run(command: Command, config: Config) -> ExitCode {
+    report(match command {
         Command::Node => keel::node::run(config),
         Command::Status(command) => command.run(&config),
         Command::Top(command) => command.run(&config),
         Command::Events(command) => command.run(&config),
         Command::Flows(command) => command.run(&config),
-        Command::Who(command) => command.run(&config),
+        Command::Who(command) => return command.run(&config).unwrap_or_else(|error| report(Err(error))),
         Command::Apply(command) => command.run(&config),
         Command::Verify(command) => command.run(&config),
         Command::Explain(command) => command.run(&config),
@@ -92,8 +99,7 @@ fn main() -> ExitCode {
         Command::Forget(command) => command.run(&config),
         Command::RestoreMap(command) => command.run(&config),
         Command::CheckConfig => commands::check_config(&config),
-    });
-    report(result)
+    })
 }
 
 fn report(result: anyhow::Result<()>) -> ExitCode {

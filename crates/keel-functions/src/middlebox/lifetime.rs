@@ -170,7 +170,7 @@ impl Middlebox {
         let (external, is_new_block) =
             self.chooser.choose(nat, state.shard(), state.derived(), *inside.ip(), protocol)?;
         let log = self.plan.log.as_ref().filter(|_| is_new_block);
-        if state.vacancies() < records + log.map_or(0, |_| block_log::RECORDS) {
+        if state.vacancies() < records + log.map_or(0, |_| block_log::room_to_assign(state)) {
             return Err(DropReason::TableFull);
         }
         if let Some(log) = log {
@@ -203,7 +203,8 @@ impl Middlebox {
             }
             (Class::Mapping, ..) if record.is_resting() => self.retire(state, slot, record),
             (Class::Mapping | Class::Permit, ..) => mapping::keep(state, slot, record),
-            (Class::Block, _, Some(log)) => block_log::renew(state, log, self.calendar_ms, slot),
+            (Class::Block, ..) => block_log::renew(state, self.calendar_ms, slot),
+            (Class::EventCount, ..) => block_log::count::keep(state, slot),
             (Class::Event, _, Some(log)) => block_log::repeat(state, log, self.calendar_ms, slot),
             _ => state.remove(slot),
         }

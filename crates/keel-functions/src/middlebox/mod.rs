@@ -10,6 +10,7 @@ mod unusual;
 
 use std::hint::select_unpredictable;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keel_packet::icmp_error::IcmpError;
 use keel_packet::tcp::{Kind, Segment};
@@ -86,7 +87,12 @@ impl Middlebox {
 
     /// Says that an event which was reported has reached `sinks` for good.
     pub fn confirm(&mut self, state: &mut State<'_>, event: &BlockEvent, sinks: Sinks) {
-        block_log::confirm(state, event, sinks);
+        block_log::confirm(state, self.calendar_ms, event, sinks);
+    }
+
+    /// Reports a [`Checkpoint`](crate::Checkpoint) of the shard's log, unless the last is less than `interval` old.
+    pub fn checkpoint(&mut self, state: &mut State<'_>, interval: Duration) {
+        block_log::count::checkpoint(state, self.calendar_ms, interval);
     }
 
     /// What it has counted, besides drops.

@@ -29,6 +29,11 @@ pub(crate) struct LogPlan {
 }
 
 impl LogPlan {
+    /// What the log adds to each shard's table: the backlog, and the record that counts the events.
+    pub(super) fn records(&self) -> usize {
+        self.backlog + 1
+    }
+
     /// `None` if there is to be no log.
     pub(super) fn new(log: &LogSettings, has_nat: bool, shards: u16) -> Result<Option<Self>, SettingsError> {
         let has_port =

@@ -92,11 +92,11 @@ impl Plan {
         let sharding = Sharding::new(shards, nat.as_ref().map_or(shards.into(), |nat| nat.pool.len()));
         nat.iter().try_for_each(|nat| nat.check_shares(&sharding))?;
         let log = LogPlan::new(&log, nat.is_some(), shards)?;
-        let backlog = log.as_ref().map_or(0, |log| log.backlog);
+        let log_records = log.as_ref().map_or(0, LogPlan::records);
         Ok(Self {
             subscribers: prefixes,
             max_subscribers: check::count("subscribers.max", subscribers.max, u32::MAX as usize)?,
-            max_flows: check_max_flows(flows.max, backlog, shards)?,
+            max_flows: check_max_flows(flows.max, log_records, shards)?,
             timeouts: IdleTimeouts::new(&timeouts)?,
             limits: Limits::new(&subscribers, &flows, shards)?,
             sharding,
@@ -111,7 +111,7 @@ impl Plan {
 
     /// The capacity of each shard's store.
     pub fn records_per_shard(&self) -> usize {
-        self.max_flows.div_ceil(self.sharding.shards()) + self.log.as_ref().map_or(0, |log| log.backlog)
+        self.max_flows.div_ceil(self.sharding.shards()) + self.log.as_ref().map_or(0, LogPlan::records)
     }
 
     /// The longest packet that is forwarded whole.
@@ -122,6 +122,11 @@ impl Plan {
     /// The first and the last port of the block that `port` is in, if it is in any.
     pub fn block_around(&self, port: u16) -> Option<[u16; 2]> {
         self.nat.as_ref()?.block_around(port)
+    }
+
+    /// The same for the lowest block.
+    pub fn first_block(&self) -> Option<[u16; 2]> {
+        self.block_around(self.nat.as_ref()?.first_port)
     }
 
     /// How long a freed port rests. Zero without NAT.
@@ -305,8 +310,8 @@ impl IdleTimeouts {
     }
 }
 
-fn check_max_flows(max: usize, backlog: usize, shards: u16) -> Result<usize, SettingsError> {
-    let most = (MAX_RECORDS - backlog) * usize::from(shards);
+fn check_max_flows(max: usize, log_records: usize, shards: u16) -> Result<usize, SettingsError> {
+    let most = (MAX_RECORDS - log_records) * usize::from(shards);
     if max > most {
         let problem =
             format!("is {max}, but a shard can hold {MAX_RECORDS} and `cluster.shards` is {shards}");

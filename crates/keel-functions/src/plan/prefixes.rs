@@ -4,6 +4,7 @@ use ipnet::{Ipv4Net, Ipv4Subnets};
 use keel_state::ShardId;
 
 use super::Plan;
+use crate::AddressRange;
 
 impl Plan {
     /// The fewest prefixes that cover a shard's external addresses and no others. None without NAT.
@@ -13,5 +14,11 @@ impl Plan {
         let (first, last) = (nat.pool.get(numbers.start), nat.pool.get(numbers.end - 1));
         let parts = nat.pool.ranges().map(|range| (range.first().max(first), range.last().min(last)));
         parts.filter(|(from, to)| from <= to).flat_map(|(from, to)| Ipv4Subnets::new(from, to, 0)).collect()
+    }
+
+    /// All the addresses that a shard has ever had, those that were added or retired included.
+    pub fn addresses_of(&self, shard: ShardId) -> Vec<AddressRange> {
+        let added = self.nat.iter().flat_map(|nat| AddressRange::runs(nat.added_to(shard)));
+        self.prefixes_of(shard).into_iter().map(AddressRange::from).chain(added).collect()
     }
 }

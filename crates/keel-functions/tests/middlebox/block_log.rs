@@ -1,13 +1,17 @@
 //! The events of the port-block log, as the node gets them.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
-use keel_functions::DropReason::BacklogFull;
+use keel_functions::DropReason::{BacklogFull, TableFull};
 use keel_functions::Happening::{Assigned, Held, Released};
-use keel_functions::{BlockEvent, Sinks};
+use keel_functions::{BlockEvent, Checkpoint, LogEntry, Sinks};
 
 use crate::rig::{CALENDAR_MS, Rig};
 use crate::wire::{CLIENT, subscriber, with_port};
+
+const MINUTE_MS: u64 = 60_000;
 
 fn rig(changes: &str) -> Rig {
     Rig::new(&format!("log.directory = 'unused'\n{changes}"))
@@ -85,4 +89,112 @@ fn a_late_confirmation_is_not_taken_for_that_of_the_next_subscribers_event() {
     rig.pair.transact(Default::default(), |function, state| function.confirm(state, &first, Sinks::DISK));
     rig.wait(9.0);
     assert_eq!(reported(&mut rig), lost);
+}
+
+/// A shard whose calendar runs, with a disk that can be down. The collector, if there is one, never confirms.
+struct Hours {
+    rig: Rig,
+    minute: u64,
+    disk: Vec<LogEntry>,
+}
+
+impl Hours {
+    fn new(changes: &str) -> Self {
+        Self { rig: rig(changes), minute: 0, disk: Vec::new() }
+    }
+
+    /// Each minute has `traffic`, and a checkpoint.
+    fn pass(&mut self, minutes: u64, has_disk: bool, mut traffic: impl FnMut(&mut Rig)) {
+        for _ in 0..minutes {
+            traffic(&mut self.rig);
+            self.rig
+                .pair
+                .transact(Default::default(), |function, state| function.checkpoint(state, Duration::ZERO));
+            for (shard, report) in self.rig.pair.take_reports().into_iter().filter(|_| has_disk) {
+                let (entry, sinks) = LogEntry::from_report(&report).unwrap();
+                self.disk.extend(sinks.has(Sinks::DISK).then_some(entry));
+                if let Some(event) = entry.event() {
+                    self.rig
+                        .pair
+                        .transact(shard, |function, state| function.confirm(state, &event, Sinks::DISK));
+                }
+            }
+            self.minute += 1;
+            let now_ms = CALENDAR_MS + self.minute * MINUTE_MS;
+            self.rig.pair.transact(Default::default(), |function, _| function.set_calendar(now_ms));
+            self.rig.wait(60.0);
+        }
+    }
+
+    /// The minutes that the disk's `held` events of [`CLIENT`] are dated.
+    fn held(&self) -> Vec<u64> {
+        let events = self.disk.iter().filter_map(|entry| entry.event());
+        let held = events.filter(|event| event.happening == Held && event.subscriber == *CLIENT.ip());
+        let minutes: BTreeSet<_> = held.map(|event| (event.time_ms - CALENDAR_MS) / MINUTE_MS).collect();
+        minutes.into_iter().collect()
+    }
+
+    /// The last checkpoint, once it is certain that the disk has every event that it counts.
+    fn expect_whole(&self) -> Checkpoint {
+        let (mut numbers, mut last) = (BTreeSet::new(), None);
+        for entry in &self.disk {
+            match entry {
+                LogEntry::Event(_, serial) => drop(numbers.insert(serial.number)),
+                LogEntry::Checkpoint(checkpoint) => last = Some(*checkpoint),
+            }
+        }
+        let last = last.unwrap();
+        assert_eq!(numbers, (1..=last.last.number).collect());
+        last
+    }
+}
+
+fn keep_open(rig: &mut Rig) {
+    rig.open(CLIENT).unwrap();
+}
+
+#[test]
+fn a_held_block_comes_up_every_hour_with_the_collector_down_and_the_backlog_and_the_table_full() {
+    let mut hours = Hours::new("log.collector = 'down:4739'\nlog.backlog = 4\nflows.max = 20");
+    hours.pass(200, true, |rig| {
+        keep_open(rig);
+        (1..9).for_each(|n| _ = rig.open(subscriber(100 + n, 1)));
+        (1..40).for_each(|port| _ = rig.open(with_port(CLIENT, port)));
+    });
+    assert_eq!(hours.rig.open(with_port(CLIENT, 99)), Err(TableFull));
+    assert_eq!(hours.held(), [60, 120, 180]);
+    assert_eq!(hours.expect_whole().punctual_from_ms, CALENDAR_MS);
+}
+
+#[test]
+fn the_hours_that_the_disks_missed_are_logged_afterwards_by_any_owner_and_not_vouched_for() {
+    let mut hours = Hours::new("log.backlog = 1");
+    hours.pass(10, true, keep_open);
+    hours.pass(240, false, keep_open);
+    hours.rig.pair.take_over();
+    hours.pass(20, true, keep_open);
+    assert_eq!(hours.held(), [60, 120, 180, 240]);
+    assert!(hours.expect_whole().punctual_from_ms > CALENDAR_MS + 250 * MINUTE_MS);
+}
+
+#[test]
+fn a_release_does_not_wait_for_room_and_takes_no_waiting_event_with_it() {
+    let mut hours = Hours::new("log.backlog = 1\nflows.max = 2");
+    hours.pass(10, true, keep_open);
+    hours.pass(55, false, keep_open);
+    hours.pass(10, false, |_| ());
+    hours.pass(5, true, |_| ());
+    let happenings: BTreeSet<_> = hours.disk.iter().filter_map(|it| Some(it.event()?.happening)).collect();
+    assert_eq!(happenings, [Assigned, Held, Released].into());
+    hours.expect_whole();
+    assert_eq!(hours.rig.records(), []);
+}
+
+#[test]
+fn a_checkpoint_does_not_vouch_for_a_time_in_which_the_shard_stood_still() {
+    let mut hours = Hours::new("");
+    hours.pass(2, true, keep_open);
+    hours.minute += 50;
+    hours.pass(2, true, keep_open);
+    assert!(hours.expect_whole().punctual_from_ms > CALENDAR_MS + 53 * MINUTE_MS);
 }

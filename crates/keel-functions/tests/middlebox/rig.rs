@@ -121,14 +121,14 @@ impl Rig {
         self.pair.advance(Duration::from_secs_f64(seconds));
     }
 
-    /// Every record, which must be the same on the backup.
+    /// Every record that can expire. All must be the same on the backup.
     pub fn records(&self) -> Vec<Flow> {
         let of = |engine| -> Vec<Flow> {
             self.stores(engine).flat_map(|store| store.records_from(Slot(0))).map(|(_, flow)| *flow).collect()
         };
         let records = of(self.pair.owner());
         assert_eq!(records, of(self.pair.backup()));
-        records
+        records.into_iter().filter(|record| !record.is_event_count()).collect()
     }
 
     /// The number of flows that is reported, which must be the same on the backup.

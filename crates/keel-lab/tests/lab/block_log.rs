@@ -122,6 +122,53 @@ fn events_are_written_once_while_no_other_disk_works() -> Result<()> {
     lab.expect_no_warning()
 }
 
+#[test]
+fn nobody_is_an_answer_only_while_the_log_is_whole() -> Result<()> {
+    let lab = TestLab::of(&Spec { pool: "198.18.0.0/32".parse()?, ..spec(3, &["log.directory=blocks"])? })?;
+    let owner = owner_of_first_shard(&lab)?;
+    let folder = |node| lab.cluster().site().path("blocks").join(node_name(node));
+    wait_for_empty_backlog(&lab)?;
+
+    // With its own disk broken, the owner finds two others.
+    fs::rename(folder(owner), lab.cluster().site().path("broken"))?;
+    fs::write(folder(owner), "not a folder")?;
+    let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 53))?;
+    lab.expect_warning("does not reach this node's disk")?;
+    wait_for_empty_backlog(&lab)?;
+    let taken: Vec<_> =
+        lab.cluster().flows(&["--resting"])?.iter().map(|it| it.external.port() / 64).collect();
+    let free = (16..1024).find(|block| !taken.contains(block)).expect("few blocks are taken");
+    let (unused, now) = (SocketAddrV4::new(*flow.external.ip(), free * 64), Timestamp::now());
+    let expect = |external, at, expected: (i32, &str)| {
+        wait::until(&format!("`keel who` to say {expected:?}"), || {
+            let (status, answer) = who(&lab, external, at)?;
+            ensure!(status == Some(expected.0) && answer["answer"] == expected.1, "{status:?}: {answer}");
+            Ok(())
+        })
+    };
+    expect(flow.external, now, (0, "held"))?;
+    expect(unused, now, (3, "nobody"))?;
+    for far in [now - Duration::from_secs(3600), now + Duration::from_secs(3600)] {
+        expect(unused, far, (4, "gap"))?;
+        expect(flow.external, far, (4, "gap"))?;
+    }
+
+    // Every node answers, but the two that had the subscriber's event have lost it.
+    let mut delete = command("find");
+    delete.arg(lab.cluster().site().path("blocks")).args(["-name", "*.jsonl"]);
+    run(delete.args(["-exec", "sed", "-i", r#"/"100.64.0.1"/d"#, "{}", "+"]))?;
+    expect(flow.external, now, (4, "gap"))
+}
+
+/// The exit status, and the answer.
+fn who(lab: &TestLab, external: SocketAddrV4, at: Timestamp) -> Result<(Option<i32>, Value)> {
+    let mut keel = lab.cluster().keel()?;
+    keel.args(["who", &external.to_string(), "--at", &at.to_string(), "--tolerance", "0", "--json"]);
+    let output = lab.cluster().admin().enter(|| Ok(keel.output()?))?;
+    ensure!(output.stderr.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok((output.status.code(), serde_json::from_slice(&output.stdout)?))
+}
+
 fn logging_lab(pool: &str, settings: &[&str]) -> Result<TestLab> {
     let collector = format!("log.collector={COLLECTOR}");
     let settings = [&["log.directory=blocks", &collector], settings].concat();
@@ -181,10 +228,10 @@ fn expect_attributed(lab: &TestLab, records: &[BlockRecord], sighting: &Sighting
     let &Sighting { time, external, subscriber } = sighting;
     let records: Vec<_> = records.iter().filter(|record| record.covers(external)).collect();
     ensure!(holders(&records, time) == [subscriber], "IPFIX is wrong about {sighting:?}: {records:#?}");
-    let (external, time) = (external.to_string(), time.to_string());
-    let answer = lab.keel(&["who", &external, "--at", &time, "--tolerance", "0", "--json"])?;
-    let named = &serde_json::from_str::<Value>(&answer)?["holders"];
-    let is_right = named[0]["subscriber"] == subscriber.to_string() && named[1].is_null();
+    let (status, answer) = who(lab, external, time)?;
+    let named = &answer["holders"];
+    let is_right =
+        status == Some(0) && named[0]["subscriber"] == subscriber.to_string() && named[1].is_null();
     ensure!(is_right, "`keel who` is wrong about {sighting:?}: {answer}");
     Ok(())
 }

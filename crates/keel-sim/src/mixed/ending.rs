@@ -34,7 +34,9 @@ impl World {
         for shard in self.setup.shards() {
             loop {
                 let stores = self.nodes.iter().flat_map(|node| node.process.as_ref()?.store(shard));
-                let Some((_, record)) = stores.flat_map(|store| store.records_from(Slot(0))).next() else {
+                let records = stores.flat_map(|store| store.records_from(Slot(0)));
+                let Some((_, record)) = records.into_iter().find(|(_, record)| !record.is_event_count())
+                else {
                     break;
                 };
                 if self.now >= give_up_at {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use keel_cluster::Registration;
-use keel_functions::{BlockEvent, Flow, Plan, Protocol};
+use keel_functions::{Flow, Plan, Protocol};
 use keel_seal::KeyRing;
 use keel_state::{Record, ShardId, ShardTime, Slot};
 use tokio::task::JoinSet;
@@ -17,6 +17,7 @@ use zerocopy::FromBytes;
 
 use super::connection::{Connection, Fault};
 use super::{Filter, Incident, NodeStatus, Request, Response, Summary};
+use crate::block_log::Excerpt;
 use crate::config::{Config, policy};
 
 /// For a node that others can still hear.
@@ -231,10 +232,10 @@ impl Client {
     /// What the nodes' files say of a block, and the nodes that could not be searched, each with the reason.
     pub async fn block_events(
         &self,
+        summary: &Summary,
         block: SocketAddrV4,
         times: &RangeInclusive<u64>,
-    ) -> (Vec<BlockEvent>, Vec<String>) {
-        let summary = self.summary().await;
+    ) -> (Excerpt, Vec<String>) {
         let search = |node: &Registration| {
             let answered = summary.answered(&node.name);
             let (name, request) = (node.name.clone(), Request::BlockEvents { block, times: times.clone() });
@@ -247,11 +248,11 @@ impl Client {
                 found.map_err(|reason| format!("{name} ({reason})"))
             }
         };
-        let (mut events, mut silent) = (Vec::new(), Vec::new());
+        let (mut excerpt, mut silent) = (Excerpt::default(), Vec::new());
         for found in self.members.iter().map(search).collect::<JoinSet<_>>().join_all().await {
-            found.map_or_else(|node| silent.push(node), |found| events.extend(found));
+            found.map_or_else(|node| silent.push(node), |found| excerpt.merge(found));
         }
-        (events, silent)
+        (excerpt, silent)
     }
 
     /// The failures that the nodes remember, oldest first, and the nodes that could not be asked.

@@ -7,9 +7,11 @@ use std::ops::RangeInclusive;
 use ipnet::Ipv4Net;
 use keel_cluster::{Health, Registration};
 use keel_etcd::Charter;
-use keel_functions::{BlockEvent, Explanation, Flow, Plan, Protocol};
+use keel_functions::{Explanation, Flow, LogEntry, Plan, Protocol};
 use keel_state::{Entry, Findings, NodeId, Pass, Report, ShardId, Side, Slot};
 use serde::{Deserialize, Serialize};
+
+use crate::block_log::Excerpt;
 
 /// A command's question.
 #[derive(Serialize, Deserialize)]
@@ -37,8 +39,8 @@ pub enum Request {
     Explain(Probe),
     /// All that the node has read from etcd.
     Recall,
-    /// Another node wants a second copy of these events of the port-block log.
-    Store(Vec<(ShardId, BlockEvent)>),
+    /// Another node wants a second copy of these entries of the port-block log.
+    Store(Vec<(ShardId, LogEntry)>),
     /// What the node's files say of one block.
     BlockEvents {
         /// Its address and first port.
@@ -48,6 +50,8 @@ pub enum Request {
     },
     /// The failures that the node has seen.
     History,
+    /// Put a checkpoint in this shard's port-block log soon, if the node owns it.
+    Checkpoint(ShardId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,8 +66,9 @@ pub(crate) enum Response {
     Explain(Box<Prospect>),
     Recall(Box<Recollection>),
     Stored(Result<(), String>),
-    BlockEvents(Result<Vec<BlockEvent>, String>),
+    BlockEvents(Result<Excerpt, String>),
     History(Vec<super::Sighting>),
+    Checkpoint,
 }
 
 /// What one node remembers of all that it has read from etcd.

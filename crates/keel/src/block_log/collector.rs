@@ -14,6 +14,7 @@ use keel_cluster::Registration;
 use keel_functions::Sinks;
 
 use super::ipfix::Session;
+use super::troubles::BACKLOG_GROWS;
 use super::{Entry, Host, Troubles, gather};
 use crate::config::Config;
 use crate::process::calendar_ms;
@@ -32,10 +33,10 @@ pub(super) fn run(
     let collector = config.log.collector.as_deref().expect("there is no such sink without a collector");
     loop {
         let ended = connect(collector).and_then(|stream| {
-            troubles.note("the collector", &Ok(()));
+            troubles.note("the collector", BACKLOG_GROWS, &Ok(()));
             export(stream, Session::new(config.plan.clone(), me.member.node.0.into()), queue, host)
         });
-        troubles.note("the collector", &ended.with_context(|| collector.to_owned()));
+        troubles.note("the collector", BACKLOG_GROWS, &ended.with_context(|| collector.to_owned()));
         // They will come again.
         gather(queue);
     }
@@ -62,7 +63,9 @@ fn export(
     let mut unsettled = VecDeque::new();
     loop {
         let entries = gather(queue);
-        stream.write_all(&session.records(calendar_ms(), entries.iter().map(|(_, event)| event)))?;
+        stream.write_all(
+            &session.records(calendar_ms(), entries.iter().filter_map(|(_, entry)| entry.event())),
+        )?;
         let now = Instant::now();
         unsettled.push_back((now + SETTLE, entries));
         check_open(&mut stream)?;

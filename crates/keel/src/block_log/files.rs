@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Write};
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::SocketAddrV4;
 use std::ops::RangeInclusive;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
@@ -14,30 +14,23 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
-use keel_functions::{BlockEvent, Happening, Plan};
+use keel_functions::{BlockEvent, Plan, RENEWAL};
 use keel_state::ShardId;
-use memchr::{memchr, memmem, memrchr};
-use serde::{Deserialize, Serialize};
 
-use super::Entry;
-use super::holding::{LAPSE_MS, timestamp};
+use super::line::{self, Line, Reader};
+use super::{Entry, Excerpt, LAPSE_MS, timestamp};
 use crate::config::Config;
 use crate::process::calendar_ms;
 
 const HOUR_MS: u64 = 3_600_000;
+/// A search begins this long before the time that it is about: far enough back to find a checkpoint from before the
+/// last event of every block that was held.
+const LOOK_BACK_MS: u64 = LAPSE_MS + 600_000;
+/// It goes on to the first checkpoint that is an hour later, since a block's next event proves who had it whatever else
+/// is missing. If the disks were down that checkpoint comes late, and this is the limit.
+const LOOK_AHEAD_MS: u64 = 24 * HOUR_MS;
 /// Small enough to stay in the cache while it is searched.
 const READ_BYTES: usize = 256 << 10;
-
-#[derive(Serialize, Deserialize)]
-struct Line {
-    time: Timestamp,
-    event: Happening,
-    subscriber: Ipv4Addr,
-    address: Ipv4Addr,
-    first_port: u16,
-    last_port: u16,
-    since: Timestamp,
-}
 
 /// The files of one node.
 #[derive(Clone)]
@@ -57,6 +50,11 @@ impl Files {
         Self { root, plan }
     }
 
+    /// The same, with the addresses that the pool has gained since.
+    pub fn with_plan(&self, plan: Arc<Plan>) -> Self {
+        Self::at(self.root.clone(), plan)
+    }
+
     /// Makes the folder, so that a node which cannot says so as it starts.
     pub fn prepare(&self) -> Result<()> {
         make_folder(&self.root)
@@ -66,13 +64,10 @@ impl Files {
     /// Returns once the events are on the disk.
     pub fn append(&self, entries: &[Entry]) -> Result<()> {
         let mut by_file = BTreeMap::<_, Vec<u8>>::new();
-        for &(shard, BlockEvent { time_ms, happening, since_ms, subscriber, block }) in entries {
-            let [first_port, last_port] = self.plan.block_around(block.port()).context("no such block")?;
-            let (time, since, address) = (timestamp(time_ms), timestamp(since_ms), *block.ip());
-            let lines = by_file.entry((time_ms / HOUR_MS, shard)).or_default();
-            let line = Line { time, event: happening, subscriber, address, first_port, last_port, since };
-            serde_json::to_writer(&mut *lines, &line)?;
-            lines.push(b'\n');
+        for &(shard, entry) in entries {
+            let mut line = Vec::new();
+            let time_ms = line::write(&mut line, &self.plan, shard, entry)?;
+            by_file.entry((time_ms / HOUR_MS, shard)).or_default().extend(line);
         }
         by_file.into_iter().try_for_each(|((hour, shard), lines)| {
             let path = self.path(hour, shard);
@@ -80,32 +75,42 @@ impl Files {
         })
     }
 
-    /// The events of a block during `times`, and the last before them. There may be others too.
+    /// All that bears on who had a block during `times`. A file that cannot be read is noted, and left out.
     pub fn search(
         &self,
         shard: ShardId,
         block: SocketAddrV4,
-        times: RangeInclusive<u64>,
-    ) -> Result<Vec<BlockEvent>> {
-        let needle = format!(r#""address":"{}","first_port":{},"#, block.ip(), block.port());
-        let mut events = Vec::new();
-        for hour in (times.start().saturating_sub(LAPSE_MS) / HOUR_MS..=times.end() / HOUR_MS).rev() {
+        times: &RangeInclusive<u64>,
+    ) -> Result<Excerpt> {
+        fs::read_dir(&self.root).with_context(|| format!("cannot read {}", self.root.display()))?;
+        let ports = self.plan.block_around(block.port()).context("no such block")?;
+        let (reader, mut excerpt) = (Reader::new(shard, *block.ip(), ports), Excerpt::default());
+        let (first_ms, last_ms) = (times.start().saturating_sub(LOOK_BACK_MS), times.end() + LOOK_AHEAD_MS);
+        for hour in first_ms / HOUR_MS..=last_ms / HOUR_MS {
             let path = self.path(hour, shard);
-            match File::open(&path).and_then(|file| scan(file, &needle, |line| events.extend(parse(line)))) {
+            match File::open(&path).and_then(|file| scan(file, &reader, &mut excerpt)) {
+                Ok(0) => {}
+                Ok(damaged) => excerpt.damage.push(format!("{} has {damaged} damaged lines", path.display())),
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
-                scanned => scanned.with_context(|| format!("cannot read {}", path.display()))?,
+                Err(error) => excerpt.damage.push(format!("cannot read {} ({error})", path.display())),
             }
-            if events.iter().any(|event: &BlockEvent| event.time_ms < *times.start()) {
+            // The files of an earlier version have no checkpoints to stop at.
+            let is_unnumbered_and_later =
+                |(event, serial): &(BlockEvent, Option<_>)| serial.is_none() && event.time_ms > *times.end();
+            if excerpt.checkpoints.iter().any(|it| it.time_ms > times.end() + RENEWAL.as_millis() as u64)
+                || excerpt.events.iter().any(is_unnumbered_and_later)
+            {
                 break;
             }
         }
-        Ok(events)
+        Ok(excerpt)
     }
 
     /// Keeps what a search of the last `days` could need.
     pub fn delete_older_than(&self, days: u32) -> Result<()> {
-        let oldest =
-            folder_name(calendar_ms().saturating_sub(u64::from(days) * 24 * HOUR_MS + LAPSE_MS) / HOUR_MS);
+        let oldest = folder_name(
+            calendar_ms().saturating_sub(u64::from(days) * 24 * HOUR_MS + LOOK_BACK_MS) / HOUR_MS,
+        );
         let failure = || format!("cannot delete old files in {}", self.root.display());
         for folder in fs::read_dir(&self.root).with_context(failure)?.flatten() {
             let name = folder.file_name().to_string_lossy().into_owned();
@@ -116,7 +121,7 @@ impl Files {
         Ok(())
     }
 
-    fn path(&self, hour: u64, shard: ShardId) -> PathBuf {
+    pub(super) fn path(&self, hour: u64, shard: ShardId) -> PathBuf {
         self.root.join(folder_name(hour)).join(format!("shard-{shard}.jsonl"))
     }
 }
@@ -151,81 +156,21 @@ fn append(path: &Path, lines: &[u8]) -> io::Result<()> {
     file.sync_data()
 }
 
-/// Shows `visit` each line that has `needle` in it.
-fn scan(file: File, needle: &str, mut visit: impl FnMut(&[u8])) -> io::Result<()> {
-    let (mut reader, finder, mut straddler) =
-        (BufReader::with_capacity(READ_BYTES, file), memmem::Finder::new(needle), Vec::new());
-    let mut search = |lines: &[u8]| {
-        for at in finder.find_iter(lines) {
-            let start = memrchr(b'\n', &lines[..at]).map_or(0, |before| before + 1);
-            visit(&lines[start..memchr(b'\n', &lines[at..]).map_or(lines.len(), |after| at + after)]);
+/// Adds a file to `excerpt`, and returns how many of its lines are damaged.
+fn scan(file: File, reader: &Reader, excerpt: &mut Excerpt) -> io::Result<usize> {
+    let (mut file, mut line, mut damaged) = (BufReader::with_capacity(READ_BYTES, file), Vec::new(), 0);
+    while file.read_until(b'\n', &mut line)? > 0 {
+        match reader.read(line.trim_ascii_end()) {
+            Line::Event(event, serial) => {
+                excerpt.events.push((event, serial));
+                serial.into_iter().for_each(|serial| excerpt.note(serial));
+            }
+            Line::OtherEvent(serial) => serial.into_iter().for_each(|serial| excerpt.note(serial)),
+            Line::Checkpoint(checkpoint) => excerpt.checkpoints.push(checkpoint),
+            Line::OtherCheckpoint => {}
+            Line::Damaged => damaged += 1,
         }
-    };
-    loop {
-        let bytes = reader.fill_buf()?;
-        let whole_lines = memrchr(b'\n', bytes).map_or(0, |last| last + 1);
-        search(&bytes[..whole_lines]);
-        reader.consume(whole_lines);
-        straddler.clear();
-        if reader.read_until(b'\n', &mut straddler)? == 0 {
-            return Ok(());
-        }
-        search(&straddler);
+        line.clear();
     }
-}
-
-fn parse(line: &[u8]) -> Option<BlockEvent> {
-    let Line { time, event, subscriber, address, first_port, since, .. } =
-        serde_json::from_slice(line).ok()?;
-    let [time_ms, since_ms] = [time, since].map(|time| time.as_millisecond() as u64);
-    Some(BlockEvent {
-        time_ms,
-        happening: event,
-        since_ms,
-        subscriber,
-        block: SocketAddrV4::new(address, first_port),
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_search_finds_every_event_whatever_a_crash_left_and_old_hours_are_deleted() {
-        let settings =
-            toml::from_str("subscribers.prefixes = ['100.64.0.0/10']\nnat.pool = ['198.18.0.1']").unwrap();
-        let root = std::env::temp_dir().join(format!("keel-files-{}", std::process::id()));
-        let files = Files::at(root.clone(), Arc::new(Plan::new(settings, 1).unwrap()));
-        let (block, now) = ("198.18.0.1:1088".parse().unwrap(), calendar_ms() / HOUR_MS * HOUR_MS);
-        let event = |time_ms| BlockEvent {
-            time_ms,
-            happening: Happening::Held,
-            since_ms: 1,
-            subscriber: [100, 64, 0, 7].into(),
-            block,
-        };
-        let entries: Vec<_> = (0..5000).map(|at| (ShardId(0), event(now + at))).collect();
-        let long_ago = now - 50 * HOUR_MS;
-
-        files.append(&entries[..1]).unwrap();
-        File::options()
-            .append(true)
-            .open(files.path(now / HOUR_MS, ShardId(0)))
-            .unwrap()
-            .write_all(b"{\"ti")
-            .unwrap();
-        files.append(&entries[1..]).unwrap();
-        files.append(&[(ShardId(0), event(now - HOUR_MS)), (ShardId(0), event(long_ago))]).unwrap();
-        assert_eq!(files.search(ShardId(0), block, now..=now + 5000).unwrap().len(), 5001);
-        assert_eq!(files.search(ShardId(0), "198.18.0.1:1024".parse().unwrap(), now..=now).unwrap(), []);
-
-        assert_eq!(files.search(ShardId(0), block, long_ago..=long_ago).unwrap().len(), 1);
-        files.delete_older_than(1).unwrap();
-        assert_eq!(
-            [long_ago, now].map(|at| files.search(ShardId(0), block, at..=at).unwrap().len()),
-            [0, 5001]
-        );
-        fs::remove_dir_all(root).unwrap();
-    }
+    Ok(damaged)
 }

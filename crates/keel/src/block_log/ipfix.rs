@@ -35,8 +35,8 @@ impl Session {
     }
 
     /// As many messages as it takes, which may be none.
-    pub fn records<'a>(&mut self, now_ms: u64, events: impl Iterator<Item = &'a BlockEvent>) -> Vec<u8> {
-        let records: Vec<u8> = events.filter_map(|event| self.record(event)).flatten().collect();
+    pub fn records(&mut self, now_ms: u64, events: impl Iterator<Item = BlockEvent>) -> Vec<u8> {
+        let records: Vec<u8> = events.filter_map(|event| self.record(&event)).flatten().collect();
         let mut messages = Vec::new();
         for records in records.chunks(RECORDS_IN_MESSAGE * RECORD_LEN) {
             messages.extend(self.message(now_ms, TEMPLATE, records));

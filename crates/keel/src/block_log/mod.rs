@@ -3,23 +3,30 @@
 //! Nothing here has to be reliable. An event stays in its shard, and is reported again, until it is confirmed, so a
 //! sink only has to keep from confirming too soon.
 
+mod answer;
 mod collector;
 mod disk;
+mod excerpt;
 mod files;
-mod holding;
 mod ipfix;
+mod line;
+#[cfg(test)]
+mod tests;
 mod troubles;
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::Duration;
 
 use anyhow::Result;
+use jiff::Timestamp;
 use keel_cluster::Registration;
-use keel_functions::{BlockEvent, Sinks};
+use keel_functions::{LAPSE, LogEntry, Plan, Sinks};
 use keel_state::ShardId;
 
+pub use self::answer::{Answer, Holding};
+pub use self::excerpt::Excerpt;
 pub use self::files::Files;
-pub use self::holding::Holding;
 pub(crate) use self::troubles::Troubles;
 use crate::config::Config;
 use crate::process::spawn;
@@ -28,14 +35,23 @@ use crate::process::spawn;
 const QUEUE: usize = 1 << 16;
 /// A sink lets them gather for this long. Waking it for each would cost a worker more than the event did.
 const GATHER: Duration = Duration::from_millis(250);
+/// Between two checkpoints of a shard. A copy of the files proves nothing about the time after its last.
+pub(crate) const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
+const LAPSE_MS: u64 = LAPSE.as_millis() as u64;
 
-/// An event and its shard.
-pub type Entry = (ShardId, BlockEvent);
+/// An event or a checkpoint, and its shard.
+pub type Entry = (ShardId, LogEntry);
 
 /// What the sinks need of the node.
 pub(crate) trait Host: Clone + Send + 'static {
     /// Tells the events' shards that `sinks` has them for good.
     fn confirm(&self, entries: Vec<Entry>, sinks: Sinks);
+
+    /// Has each shard that the node owns report a checkpoint, if one is due.
+    fn checkpoint(&self);
+
+    /// The newest plan.
+    fn plan(&self) -> Arc<Plan>;
 
     /// The other nodes that are in contact.
     async fn peers(&self) -> Vec<Registration>;
@@ -62,9 +78,9 @@ pub(crate) fn queues(config: &Config) -> (Reports, Queues) {
 impl Reports {
     /// Never waits.
     pub fn report(&self, shard: ShardId, report: &[u8]) {
-        let Some((event, pending)) = BlockEvent::from_report(report) else { return };
+        let Some((entry, pending)) = LogEntry::from_report(report) else { return };
         for (_, queue) in self.0.iter().filter(|(sink, _)| pending.has(*sink)) {
-            let _ = queue.try_send((shard, event));
+            let _ = queue.try_send((shard, entry));
         }
     }
 }
@@ -93,4 +109,8 @@ impl Queues {
 fn gather(queue: &Receiver<Entry>) -> Vec<Entry> {
     std::thread::sleep(GATHER);
     queue.try_iter().take(QUEUE).collect()
+}
+
+fn timestamp(ms: u64) -> Timestamp {
+    Timestamp::from_millisecond(ms as i64).unwrap_or(Timestamp::MAX)
 }

@@ -6,6 +6,8 @@ use std::sync::{Arc, Mutex};
 use anyhow::Result;
 use tracing::{info, warn};
 
+pub(super) const BACKLOG_GROWS: &str = "new blocks are refused once `log.backlog` is full";
+
 /// What is wrong with each sink, if anything.
 #[derive(Clone, Default)]
 pub(crate) struct Troubles(Arc<Mutex<BTreeMap<&'static str, String>>>);
@@ -16,15 +18,15 @@ impl Troubles {
     }
 
     /// Takes note of how a sink fared, and logs a change.
-    pub(super) fn note<T>(&self, sink: &'static str, outcome: &Result<T>) {
+    pub(super) fn note<T>(&self, sink: &'static str, consequence: &str, outcome: &Result<T>) {
         let mut troubles = self.0.lock().expect("nothing panics under this lock");
         match outcome {
             Ok(_) if troubles.remove(sink).is_some() => info!("the port-block log reaches {sink} again"),
             Ok(_) => {}
             Err(error) => {
-                let trouble = format!("the port-block log does not reach {sink} ({error:#})");
+                let trouble = format!("the port-block log does not reach {sink} ({error:#}); {consequence}");
                 if troubles.insert(sink, trouble.clone()).is_none() {
-                    warn!("{trouble}; new blocks will be refused once `log.backlog` is full");
+                    warn!("{trouble}");
                 }
             }
         }

@@ -4,19 +4,33 @@ use std::io::{self, Write};
 use std::net::SocketAddrV4;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
-use keel_functions::BlockEvent;
 use keel_state::ShardId;
+use tokio::time::{Instant, sleep};
 
-use crate::admin::Client;
-use crate::block_log::{Files, Holding};
+use crate::admin::{Client, Request};
+use crate::block_log::{Answer, CHECKPOINT_EVERY, Excerpt, Files, Holding};
 use crate::config::Config;
-use crate::process::block_on;
+use crate::process::{block_on, calendar_ms};
+
+/// The exit status when the log proves that nobody had the port. 1 is for an error, and 2 for a wrong argument.
+const NOBODY: u8 = 3;
+/// And when it does not prove who had it.
+const GAP: u8 = 4;
+/// How long to wait for the log to reach a time that is only just past, or nearly here.
+const PATIENCE: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(400);
 
 /// The arguments of `keel who`.
 #[derive(clap::Args)]
+#[command(
+    after_help = "Exit status: 0 if the log proves who had the port, 3 if it proves that nobody had it, \
+                        4 if it has a gap at that time, and 1 on an error."
+)]
 pub struct Who {
     /// As it was seen outside. For a ping, the port is its identifier.
     #[arg(value_name = "ADDRESS:PORT")]
@@ -35,9 +49,27 @@ pub struct Who {
     json: bool,
 }
 
+/// What a search came to.
+struct Finding {
+    answer: Answer,
+    /// Each with the reason.
+    nodes_not_searched: Vec<String>,
+    damage: Vec<String>,
+}
+
+impl Finding {
+    fn new(excerpt: Excerpt, nodes_not_searched: Vec<String>, times: &RangeInclusive<u64>) -> Self {
+        Self {
+            answer: Answer::new(&excerpt, times, calendar_ms()),
+            nodes_not_searched,
+            damage: excerpt.damage,
+        }
+    }
+}
+
 impl Who {
     /// Runs the command.
-    pub fn run(&self, config: &Config) -> Result<()> {
+    pub fn run(&self, config: &Config) -> Result<ExitCode> {
         let (external, at) = (self.external, self.at.unwrap_or_else(Timestamp::now));
         let address = *external.ip();
         let [first_port, last_port] = config
@@ -45,74 +77,110 @@ impl Who {
             .block_around(external.port())
             .context("that port is never given to anyone; check it")?;
         let (at_ms, tolerance_ms) = (at.as_millisecond().max(0) as u64, 1000 * u64::from(self.tolerance));
-        let times = at_ms.saturating_sub(tolerance_ms)..=at_ms + tolerance_ms;
-        let (events, silent) = self.search(config, SocketAddrV4::new(address, first_port), &times)?;
-        let holders = Holding::during(times, &events);
+        // Nothing can have been seen later than now.
+        let times = at_ms.saturating_sub(tolerance_ms)..=at_ms + self.at.map_or(0, |_| tolerance_ms);
+        let block = SocketAddrV4::new(address, first_port);
+        let Finding { answer: Answer { holders, possible_holders, gap }, nodes_not_searched, damage } =
+            match self.archive.is_empty() {
+                true => block_on(search_cluster(config, block, &times))?,
+                false => Finding::new(self.search_archives(config, block, &times)?, Vec::new(), &times),
+            };
+        let (word, status) = match gap {
+            Some(_) => ("gap", GAP),
+            None if holders.is_empty() => ("nobody", NOBODY),
+            None => ("held", 0),
+        };
 
-        let mut out = io::stdout().lock();
+        let mut text = Vec::new();
         if self.json {
+            let gap =
+                gap.map(|gap| serde_json::json!({ "kind": <&str>::from(gap), "reason": gap.to_string() }));
             let answer = serde_json::json!({
                 "address": address, "first_port": first_port, "last_port": last_port, "at": at,
-                "holders": holders, "nodes_not_searched": silent,
+                "answer": word, "holders": holders, "possible_holders": possible_holders, "gap": gap,
+                "nodes_not_searched": nodes_not_searched, "damaged_files": damage,
             });
-            writeln!(out, "{answer:#}")?;
+            text.push(format!("{answer:#}"));
+        } else {
+            let ports = format!("{address}:{first_port}-{last_port}");
+            for Holding { subscriber, since, until } in &holders {
+                let until = until.map_or(String::new(), |until| format!(" until {until}"));
+                text.push(format!("{subscriber} had {ports} from {since}{until}"));
+            }
+            if let Some(gap) = gap {
+                let others = if holders.is_empty() { "who" } else { "who else" };
+                text.push(format!(
+                    "The log has a gap at {at}, and does not show {others} had {external}: {gap}."
+                ));
+                text.extend(possible_holders.iter().map(|Holding { subscriber, since, .. }| {
+                    format!(
+                        "Not proven: {subscriber} got {ports} at {since}, and may or may not have kept it."
+                    )
+                }));
+                text.extend(nodes_not_searched.iter().map(|node| format!("Not searched: {node}.")));
+                text.extend(damage.iter().map(|file| format!("Damage: {file}.")));
+            } else if holders.is_empty() {
+                text.push(format!("Nobody had {external} at {at}. The log is whole for that time."));
+            }
         }
-        for Holding { subscriber, since, until } in holders.iter().filter(|_| !self.json) {
-            let until = until.map_or(String::new(), |until| format!(" until {until}"));
-            writeln!(out, "{subscriber} had {address}:{first_port}-{last_port} from {since}{until}")?;
+        // The status is part of the answer, so it stands even if the reader has gone.
+        match writeln!(io::stdout(), "{}", text.join("\n")) {
+            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+            _ => Ok(status.into()),
         }
-        // Each event is on two disks.
-        ensure!(
-            silent.len() < 2,
-            "the answer may be incomplete, since these could not be searched: {}; try again, or use --archive",
-            silent.join("; ")
-        );
-        ensure!(
-            !holders.is_empty(),
-            "the log names nobody for {external} at {at}; check the time zone, or raise --tolerance. An event may take ten seconds to reach it"
-        );
-        Ok(())
     }
 
-    /// Also returns the nodes that could not be searched.
-    fn search(
+    fn search_archives(
         &self,
         config: &Config,
         block: SocketAddrV4,
         times: &RangeInclusive<u64>,
-    ) -> Result<(Vec<BlockEvent>, Vec<String>)> {
-        if self.archive.is_empty() {
-            ensure!(
-                config.log.directory.is_some(),
-                "there is no log of port blocks; set `log.directory` to keep one"
-            );
-            return block_on(async {
-                let client = Client::find(config).await?;
-                let is_known = client.plan(config).await?.shard_of_external(*block.ip()).is_some();
-                ensure!(is_known, "{} has never been in `nat.pool`; check the address", block.ip());
-                Ok(client.block_events(block, times).await)
-            });
-        }
-        let mut events = Vec::new();
+    ) -> Result<Excerpt> {
         // If the pool has changed, the file no longer says which shard had the address.
         let likeliest = config.plan.shard_of_external(*block.ip());
-        for shard in likeliest
-            .into_iter()
-            .chain((0..config.cluster.shards).map(ShardId).filter(|&shard| Some(shard) != likeliest))
-        {
+        let others = (0..config.cluster.shards).map(ShardId).filter(|&shard| Some(shard) != likeliest);
+        let mut found = Excerpt::default();
+        for shard in likeliest.into_iter().chain(others) {
+            let mut excerpt = Excerpt::default();
             for folder in &self.archive {
                 ensure!(folder.is_dir(), "--archive {} is not a folder", folder.display());
-                events.extend(Files::at(folder.clone(), config.plan.clone()).search(
-                    shard,
-                    block,
-                    times.clone(),
-                )?);
+                excerpt.merge(Files::at(folder.clone(), config.plan.clone()).search(shard, block, times)?);
             }
-            if !events.is_empty() {
-                break;
+            // Each shard numbers its own events, so those of two must not be mixed.
+            if !excerpt.is_empty() {
+                return Ok(excerpt);
             }
+            found.damage.extend(excerpt.damage);
         }
-        Ok((events, Vec::new()))
+        Ok(found)
+    }
+}
+
+async fn search_cluster(
+    config: &Config,
+    block: SocketAddrV4,
+    times: &RangeInclusive<u64>,
+) -> Result<Finding> {
+    ensure!(
+        config.log.directory.is_some(),
+        "there is no log of port blocks; set `log.directory` to keep one"
+    );
+    let client = Client::find(config).await?;
+    let shard = client.plan(config).await?.shard_of_external(*block.ip());
+    let shard =
+        shard.with_context(|| format!("{} has never been in `nat.pool`; check the address", block.ip()))?;
+    let (summary, give_up_at) = (client.summary().await, Instant::now() + PATIENCE);
+    let now_ms = calendar_ms();
+    let recent = now_ms - 2 * CHECKPOINT_EVERY.as_millis() as u64..now_ms + PATIENCE.as_millis() as u64;
+    loop {
+        let (excerpt, silent) = client.block_events(&summary, block, times).await;
+        let finding = Finding::new(excerpt, silent, times);
+        if finding.answer.gap.is_none() || !recent.contains(times.end()) || Instant::now() > give_up_at {
+            return Ok(finding);
+        }
+        let owner = summary.map[shard.index()].owner.as_deref();
+        client.ask_each(&summary, owner.map(|owner| (owner, Request::Checkpoint(shard)))).await;
+        sleep(LOOK_EVERY).await;
     }
 }
 

@@ -84,13 +84,7 @@ impl Answers<'_> {
                 warn(true, format!("on {}, {warning}", answer.view.me.name));
             }
             for trouble in &answer.log_troubles {
-                warn(
-                    true,
-                    format!(
-                        "on {}, {trouble}; new blocks are refused once `log.backlog` is full",
-                        answer.view.me.name
-                    ),
-                );
+                warn(true, format!("on {}, {trouble}", answer.view.me.name));
             }
         }
         self.path_warnings().into_iter().for_each(|warning| warn(true, warning));

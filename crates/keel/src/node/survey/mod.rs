@@ -4,6 +4,8 @@ mod checks;
 mod flows;
 mod log_host;
 
+use std::time::Duration;
+
 use keel_etcd::Charter;
 use keel_functions::Middlebox;
 use keel_state::{Engine, Report, ShardId, Standing, Time};
@@ -52,7 +54,13 @@ impl Responder for Survey {
             }
             Request::BlockEvents { block, times } => {
                 let shard = self.plan.get().shard_of_external(*block.ip()).unwrap_or_default();
-                Response::BlockEvents(self.with_log(move |log| log.search(shard, block, times)).await?)
+                Response::BlockEvents(self.with_log(move |log| log.search(shard, block, &times)).await?)
+            }
+            Request::Checkpoint(shard) => {
+                if self.log.is_some() {
+                    self.checkpoint_shards(Some(shard), Duration::ZERO);
+                }
+                Response::Checkpoint
             }
         })
     }
@@ -106,7 +114,8 @@ impl Survey {
         &self,
         work: impl FnOnce(&Files) -> anyhow::Result<T> + Send + 'static,
     ) -> Option<Result<T, String>> {
-        let Some(log) = self.log.clone() else { return Some(Err("it keeps no log".to_owned())) };
+        let Some(log) = &self.log else { return Some(Err("it keeps no log".to_owned())) };
+        let log = log.with_plan(self.plan.get());
         tokio::task::spawn_blocking(move || work(&log).map_err(|error| format!("{error:#}"))).await.ok()
     }
 

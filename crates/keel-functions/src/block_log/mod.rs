@@ -1,0 +1,158 @@
+//! The record of who held each block of ports, up to the point where the node takes over.
+//!
+//! An *event* is a record in the shard's table, written in the transaction that takes or frees the block. So every
+//! complete copy has it before any packet uses the block. It is reported through the gate, so that nothing is reported
+//! which a failure could undo, and again and again, by whoever owns the shard, until every sink has confirmed it.
+//!
+//! Only an assignment needs room, and it can be refused. A release takes the room of its block's record, and the hourly
+//! `held` event waits inside that record, so neither depends on the table or the backlog.
+
+pub(crate) mod count;
+mod event;
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use keel_state::{Exit, Side, Slot};
+use zerocopy::IntoBytes;
+
+pub use self::event::{BlockEvent, Checkpoint, Happening, LogEntry, Serial};
+use self::event::{NOBODY, Stamp};
+use crate::flow::Class;
+use crate::mapping::find;
+use crate::plan::{LogPlan, Sinks};
+use crate::{DropReason, Flow, State};
+
+/// What [`assign`] inserts: the block, and the event.
+const RECORDS: usize = 2;
+/// A block that is still held is logged again this often, so that nobody need search further back (RFC 7422, section 3).
+pub const RENEWAL: Duration = Duration::from_secs(3600);
+/// How far back a search must go to find every block that is held, if the [`Checkpoint`]s say that all were punctual.
+pub const LAPSE: Duration = RENEWAL.saturating_mul(2);
+/// The hours that were missed while the disks were down are logged afterwards, up to this far back. Without a limit, a
+/// calendar that jumps from 1970 would flood the log.
+const CATCH_UP: Duration = Duration::from_hours(7 * 24);
+/// An event is reported again when it has become twice as old, but within these bounds.
+const REPEAT: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(60)];
+
+/// The vacancies that [`assign`] needs.
+pub(crate) fn room_to_assign(state: &mut State<'_>) -> usize {
+    RECORDS + usize::from(!count::exists(state))
+}
+
+/// Logs that a free block goes to a subscriber, unless the backlog is full.
+pub(crate) fn assign(
+    state: &mut State<'_>,
+    log: &LogPlan,
+    now_ms: u64,
+    subscriber: Ipv4Addr,
+    block: SocketAddrV4,
+) -> Result<(), DropReason> {
+    if state.derived().backlog() >= log.backlog {
+        return Err(DropReason::BacklogFull);
+    }
+    let event =
+        BlockEvent { time_ms: now_ms, happening: Happening::Assigned, since_ms: now_ms, subscriber, block };
+    let (mut record, stamp) = (event.to_block(), count::next(state, now_ms));
+    stamp.put_on(&mut record);
+    record.deadline = state.now().after(RENEWAL);
+    state.insert(&record).expect("the caller has checked for room");
+    publish(state, None, event, stamp, log.sinks);
+    Ok(())
+}
+
+/// Logs that a block is free. The block's record becomes the event. A `held` event that still waits in it takes the room
+/// of the block's last port, whose record the caller has just removed.
+pub(crate) fn release(state: &mut State<'_>, log: &LogPlan, now_ms: u64, block: SocketAddrV4) {
+    let sought = Flow::aside(Class::Block, 0, [NOBODY, block, NOBODY]);
+    let (slot, record) = find(state, Side::Outside, &sought).expect("every block that is held has a record");
+    if let Some((held, sinks)) = BlockEvent::from_report(record.as_bytes()) {
+        publish(state, None, held, Stamp::of(&record), sinks);
+    }
+    let stamp = count::next(state, now_ms);
+    publish(state, Some(slot), BlockEvent::about(&record, Happening::Released, now_ms), stamp, log.sinks);
+}
+
+/// Reports that a block is still held, or does so again. IPFIX has no such event.
+pub(crate) fn renew(state: &mut State<'_>, now_ms: u64, slot: Slot) {
+    let mut record = state.get(slot);
+    let last_ms = Stamp::of(&record).time_ms;
+    if age(&record, now_ms) > RENEWAL + count::LEEWAY {
+        count::note_lateness(state, now_ms);
+    }
+    if record.tally == 0 {
+        let earliest_ms = now_ms.saturating_sub(CATCH_UP.as_millis() as u64);
+        let due_ms = (last_ms + RENEWAL.as_millis() as u64).clamp(earliest_ms, now_ms);
+        count::next(state, due_ms).put_on(&mut record);
+        record.tally = Sinks::DISK.0;
+    }
+    record.deadline = state.now().after(age(&record, now_ms).clamp(REPEAT[0], REPEAT[1]));
+    state.update(slot, &record);
+    state.emit(Exit::Report, record.as_bytes());
+}
+
+/// Reports an event again.
+pub(crate) fn repeat(state: &mut State<'_>, log: &LogPlan, now_ms: u64, slot: Slot) {
+    let mut record = state.get(slot);
+    record.deadline = state.now().after(age(&record, now_ms).clamp(REPEAT[0], REPEAT[1]));
+    // The operator may have taken the collector out of the configuration.
+    if keep_for(state, slot, record, log.sinks.0) {
+        state.emit(Exit::Report, record.as_bytes());
+    }
+}
+
+pub(crate) fn confirm(state: &mut State<'_>, now_ms: u64, event: &BlockEvent, sinks: Sinks) {
+    if let Some((slot, record)) = find_waiting(state, event, &event.to_record()) {
+        keep_for(state, slot, record, !sinks.0);
+    } else if event.happening == Happening::Held
+        && sinks.has(Sinks::DISK)
+        && let Some((slot, mut block)) = find_waiting(state, event, &event.to_block())
+    {
+        (block.tally, block.deadline) = (0, state.now().after(RENEWAL.saturating_sub(age(&block, now_ms))));
+        state.update(slot, &block);
+    }
+}
+
+/// The key leaves out the subscriber, and a calendar that is set back can give the block's next event the same one.
+fn find_waiting(state: &mut State<'_>, event: &BlockEvent, sought: &Flow) -> Option<(Slot, Flow)> {
+    find(state, Side::Outside, sought).filter(|(_, record)| {
+        BlockEvent::from_report(record.as_bytes()).is_some_and(|(waiting, _)| waiting == *event)
+    })
+}
+
+/// Of an event, or of a block's last event.
+fn age(record: &Flow, now_ms: u64) -> Duration {
+    Duration::from_millis(now_ms.saturating_sub(Stamp::of(record).time_ms))
+}
+
+/// Leaves an event waiting for no other sinks than these, and returns whether any of them still lacks it.
+fn keep_for(state: &mut State<'_>, slot: Slot, mut event: Flow, sinks: u64) -> bool {
+    event.tally &= sinks;
+    if event.tally == 0 {
+        state.remove(slot)
+    } else {
+        state.update(slot, &event)
+    }
+    event.tally != 0
+}
+
+fn publish(
+    state: &mut State<'_>,
+    in_place_of: Option<Slot>,
+    mut event: BlockEvent,
+    stamp: Stamp,
+    sinks: Sinks,
+) {
+    // Keys must be unique, even if the calendar stands still or is set back.
+    let has_twin = |state: &State<'_>, record: Flow| {
+        (0..2).any(|index| state.find(index, keel_state::Record::key(&record, index)).is_some())
+    };
+    while has_twin(state, event.to_record()) {
+        event.time_ms += 1;
+    }
+    let mut record = event.to_record();
+    Stamp { time_ms: event.time_ms, ..stamp }.put_on(&mut record);
+    (record.tally, record.deadline) = (sinks.0, state.now().after(REPEAT[0]));
+    state.put(in_place_of, &record).expect("the caller has made sure of room");
+    state.emit(Exit::Report, record.as_bytes());
+}

@@ -1,0 +1,173 @@
+//! The lines of the log's files: JSON, with a checksum at the end of each.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use anyhow::{Context, Result};
+use jiff::Timestamp;
+use keel_functions::{AddressRange, BlockEvent, Checkpoint, Happening, LogEntry, Plan, Serial};
+use keel_state::ShardId;
+use memchr::memmem::Finder;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use super::timestamp;
+
+/// Of `,"xxh3":"01234567"}`.
+const TRAILER_LEN: usize = 19;
+
+#[derive(Serialize, Deserialize)]
+struct EventLine {
+    time: Timestamp,
+    event: Happening,
+    subscriber: Ipv4Addr,
+    address: Ipv4Addr,
+    first_port: u16,
+    last_port: u16,
+    since: Timestamp,
+    /// These two come last, where a search finds them without parsing the rest. Earlier versions wrote neither.
+    log: Option<u64>,
+    number: Option<u64>,
+}
+
+/// It says which blocks the shard had, since the configuration of whoever reads it may differ by then.
+#[derive(Serialize, Deserialize)]
+struct CheckpointLine {
+    checkpoint: Timestamp,
+    log: u64,
+    events: u64,
+    punctual_from: Timestamp,
+    addresses: Vec<AddressRange>,
+    first_port: u16,
+    port_block: u32,
+}
+
+/// Adds an entry's line to `out`, and returns its time.
+pub(super) fn write(out: &mut Vec<u8>, plan: &Plan, shard: ShardId, entry: LogEntry) -> Result<u64> {
+    let time_ms = match entry {
+        LogEntry::Event(BlockEvent { time_ms, .. }, _) | LogEntry::Checkpoint(Checkpoint { time_ms, .. }) => {
+            time_ms
+        }
+    };
+    let mut line = match entry {
+        LogEntry::Event(BlockEvent { happening, since_ms, subscriber, block, .. }, serial) => {
+            let [first_port, last_port] = plan.block_around(block.port()).context("no such block")?;
+            serde_json::to_vec(&EventLine {
+                time: timestamp(time_ms),
+                event: happening,
+                subscriber,
+                address: *block.ip(),
+                first_port,
+                last_port,
+                since: timestamp(since_ms),
+                log: Some(serial.log_ms),
+                number: Some(serial.number),
+            })?
+        }
+        LogEntry::Checkpoint(Checkpoint { last, punctual_from_ms, .. }) => {
+            let [first_port, last_port] = plan.first_block().context("there are no blocks")?;
+            serde_json::to_vec(&CheckpointLine {
+                checkpoint: timestamp(time_ms),
+                log: last.log_ms,
+                events: last.number,
+                punctual_from: timestamp(punctual_from_ms),
+                addresses: plan.addresses_of(shard),
+                first_port,
+                port_block: u32::from(last_port - first_port) + 1,
+            })?
+        }
+    };
+    line.pop();
+    out.extend(&line);
+    out.extend(trailer(shard, &line));
+    out.push(b'\n');
+    Ok(time_ms)
+}
+
+/// With the shard as the seed, a file under another shard's name counts as damaged.
+fn trailer(shard: ShardId, before: &[u8]) -> [u8; TRAILER_LEN] {
+    let sum = XxHash3_64::oneshot_with_seed(shard.0.into(), before) as u32;
+    let mut trailer = *br#","xxh3":"01234567"}"#;
+    hex::encode_to_slice(sum.to_be_bytes(), &mut trailer[9..17]).expect("there are two digits for each byte");
+    trailer
+}
+
+/// What a line means to a search for one block.
+pub(super) enum Line {
+    Event(BlockEvent, Option<Serial>),
+    OtherEvent(Option<Serial>),
+    Checkpoint(Checkpoint),
+    /// Of a time when the shard had no such block.
+    OtherCheckpoint,
+    Damaged,
+}
+
+/// Reads one shard's lines, in search of one block.
+pub(super) struct Reader {
+    shard: ShardId,
+    address: Ipv4Addr,
+    ports: [u16; 2],
+    needle: Finder<'static>,
+}
+
+impl Reader {
+    pub fn new(shard: ShardId, address: Ipv4Addr, ports @ [first, last]: [u16; 2]) -> Self {
+        let needle = format!(r#""address":"{address}","first_port":{first},"last_port":{last},"#);
+        Self { shard, address, ports, needle: Finder::new(&needle).into_owned() }
+    }
+
+    /// `line` is without its line feed.
+    pub fn read(&self, line: &[u8]) -> Line {
+        self.parse(line).unwrap_or(Line::Damaged)
+    }
+
+    fn parse(&self, line: &[u8]) -> Option<Line> {
+        let (before, end) = line.split_last_chunk()?;
+        // A line of an earlier version ends with its `since`.
+        let is_unnumbered = line.ends_with(b"Z\"}");
+        if !is_unnumbered && *end != trailer(self.shard, before) {
+            return None;
+        }
+        if line.starts_with(br#"{"checkpoint""#) {
+            return Some(self.checkpoint(serde_json::from_slice(line).ok()?));
+        }
+        let serial = if is_unnumbered { None } else { Some(serial(before)?) };
+        if self.needle.find(line).is_none() {
+            return Some(Line::OtherEvent(serial));
+        }
+        let EventLine { time, event, subscriber, address, first_port, since, .. } =
+            serde_json::from_slice(line).ok()?;
+        let block = SocketAddrV4::new(address, first_port);
+        let event =
+            BlockEvent { time_ms: ms(time), happening: event, since_ms: ms(since), subscriber, block };
+        Some(Line::Event(event, serial))
+    }
+
+    fn checkpoint(&self, line: CheckpointLine) -> Line {
+        let [first, last] = self.ports;
+        let has_block = line.addresses.iter().any(|range| range.contains(self.address))
+            && line.port_block == u32::from(last - first) + 1
+            && first
+                .checked_sub(line.first_port)
+                .is_some_and(|above| u32::from(above) % line.port_block == 0);
+        if !has_block {
+            return Line::OtherCheckpoint;
+        }
+        Line::Checkpoint(Checkpoint {
+            time_ms: ms(line.checkpoint),
+            last: Serial { log_ms: line.log, number: line.events },
+            punctual_from_ms: ms(line.punctual_from),
+        })
+    }
+}
+
+/// From text that ends with `"log":1,"number":2`.
+fn serial(text: &[u8]) -> Option<Serial> {
+    let mut values = text
+        .rsplit(|&byte| byte == b',')
+        .map(|field| str::from_utf8(field.rsplit(|&byte| byte == b':').next()?).ok()?.parse().ok());
+    Some(Serial { number: values.next()??, log_ms: values.next()?? })
+}
+
+fn ms(time: Timestamp) -> u64 {
+    time.as_millisecond() as u64
+}

@@ -1,0 +1,276 @@
+//! From entries to files, and from whatever is left of the files to an answer.
+
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use keel_functions::Happening::{Assigned, Held, Released};
+use keel_functions::{BlockEvent, Checkpoint, Happening, LogEntry, Plan, Serial};
+use keel_state::ShardId;
+
+use super::answer::Gap;
+use super::{Answer, Excerpt, Files, timestamp};
+use crate::process::calendar_ms;
+
+const MINUTE_MS: u64 = 60_000;
+const SHARD: ShardId = ShardId(0);
+/// The first ports of three blocks.
+const BUSY: u16 = 1024;
+const CHANGING: u16 = 1088;
+const UNUSED: u16 = 1152;
+
+fn plan(nat: &str) -> Arc<Plan> {
+    let settings =
+        toml::from_str(&format!("subscribers.prefixes = ['100.64.0.0/10']\n[nat]\n{nat}")).unwrap();
+    Arc::new(Plan::new(settings, 1).unwrap())
+}
+
+/// Six hours of one shard, which ended two days ago. Times are in minutes since its start.
+struct Story {
+    root: PathBuf,
+    start_ms: u64,
+    entries: Vec<LogEntry>,
+}
+
+impl Story {
+    /// Subscriber 1 has one block from minute 5 on. Subscriber 2 has another from 200 to 210, and 3 has that from 220 to 230.
+    fn new(name: &str) -> Self {
+        let root = std::env::temp_dir().join(format!("keel-log-{}-{name}", std::process::id()));
+        let start_ms = (calendar_ms() / (60 * MINUTE_MS) - 54) * 60 * MINUTE_MS;
+        let mut story = Self { root, start_ms, entries: Vec::new() };
+        let mut last = Serial { log_ms: start_ms, number: 0 };
+        for minute in 0..360 {
+            let time_ms = story.ms(minute);
+            story.entries.push(LogEntry::Checkpoint(Checkpoint {
+                time_ms,
+                last,
+                punctual_from_ms: start_ms,
+            }));
+            let (happening, since, host, port) = match minute {
+                5 => (Assigned, 5, 1, BUSY),
+                _ if minute % 60 == 5 => (Held, 5, 1, BUSY),
+                200 | 220 => (Assigned, minute, 2 + u8::from(minute > 210), CHANGING),
+                210 | 230 => (Released, minute - 10, 2 + u8::from(minute > 210), CHANGING),
+                _ => continue,
+            };
+            last.number += 1;
+            let (subscriber, block) =
+                ([100, 64, 0, host].into(), format!("198.18.0.1:{port}").parse().unwrap());
+            let event = BlockEvent { time_ms, happening, since_ms: story.ms(since), subscriber, block };
+            story.entries.push(LogEntry::Event(event, last));
+        }
+        story
+    }
+
+    fn ms(&self, minute: u64) -> u64 {
+        self.start_ms + minute * MINUTE_MS
+    }
+
+    fn files(&self, node: &str) -> Files {
+        Files::at(self.root.join(node), plan("pool = ['198.18.0.1']"))
+    }
+
+    /// Gives a node the entries of those minutes that it `has`.
+    fn store(&self, node: &str, has: impl Fn(u64, Option<Happening>) -> bool) {
+        let wanted = |entry: &&LogEntry| match entry {
+            LogEntry::Event(it, _) => has((it.time_ms - self.start_ms) / MINUTE_MS, Some(it.happening)),
+            LogEntry::Checkpoint(it) => has((it.time_ms - self.start_ms) / MINUTE_MS, None),
+        };
+        let entries: Vec<_> = self.entries.iter().filter(wanted).map(|&entry| (SHARD, entry)).collect();
+        self.files(node).append(&entries).unwrap();
+    }
+
+    fn edit(&self, node: &str, minute: u64, change: impl Fn(String) -> String) {
+        let path = self.files(node).path(self.ms(minute) / (60 * MINUTE_MS), SHARD);
+        fs::write(&path, change(fs::read_to_string(&path).unwrap())).unwrap();
+    }
+
+    /// The hosts of the holders and of the possible holders, and the gap.
+    fn ask(
+        &self,
+        nodes: &[&str],
+        port: u16,
+        minutes: RangeInclusive<u64>,
+    ) -> (Vec<u8>, Vec<u8>, Option<Gap>) {
+        let (times, mut excerpt) = (self.ms(*minutes.start())..=self.ms(*minutes.end()), Excerpt::default());
+        for node in nodes {
+            let block = format!("198.18.0.1:{port}").parse().unwrap();
+            excerpt.merge(self.files(node).search(SHARD, block, &times).unwrap());
+        }
+        let Answer { holders, possible_holders, gap } = Answer::new(&excerpt, &times, calendar_ms());
+        let hosts = |of: Vec<super::Holding>| of.iter().map(|it| it.subscriber.octets()[3]).collect();
+        (hosts(holders), hosts(possible_holders), gap)
+    }
+
+    fn gap(&self, nodes: &[&str], port: u16, minute: u64) -> Option<Gap> {
+        let (holders, _, gap) = self.ask(nodes, port, minute..=minute);
+        assert_eq!(holders, [0; 0]);
+        gap
+    }
+}
+
+impl Drop for Story {
+    fn drop(&mut self) {
+        fs::remove_dir_all(&self.root).unwrap();
+    }
+}
+
+#[test]
+fn a_whole_log_names_the_holders_or_nobody() {
+    let story = Story::new("whole");
+    story.store("a", |minute, _| minute < 215);
+    story.store("b", |minute, _| minute > 205);
+    for (port, minutes, holders) in [
+        (BUSY, 4..=4, vec![]),
+        (BUSY, 350..=350, vec![1]),
+        (CHANGING, 199..=199, vec![]),
+        (CHANGING, 200..=200, vec![2]),
+        (CHANGING, 210..=210, vec![]),
+        (CHANGING, 205..=225, vec![2, 3]),
+        (UNUSED, 0..=0, vec![]),
+        (UNUSED, 300..=300, vec![]),
+    ] {
+        assert_eq!(
+            story.ask(&["a", "b"], port, minutes.clone()),
+            (holders, vec![], None),
+            "{port} {minutes:?}"
+        );
+    }
+}
+
+#[test]
+fn a_time_outside_the_log_is_a_gap() {
+    let mut story = Story::new("outside");
+    story.store("a", |_, _| true);
+    let ends = Some(Gap::Ends(timestamp(story.ms(359))));
+    assert_eq!(story.ask(&["a"], BUSY, 359..=359), (vec![], vec![1], ends));
+    assert_eq!(
+        [1000, 5000].map(|minute| story.gap(&["a"], BUSY, minute)),
+        [Gap::NoLog, Gap::Future].map(Some)
+    );
+    let begins = Some(Gap::Begins(timestamp(story.start_ms)));
+    story.start_ms -= MINUTE_MS;
+    assert_eq!(story.gap(&["a"], UNUSED, 0), begins);
+}
+
+#[test]
+fn events_that_are_on_no_searched_disk_are_a_gap_and_blame_nobody() {
+    let story = Story::new("missing");
+    story.store("a", |minute, event| event.is_none() || !(210..=230).contains(&minute));
+    // Subscriber 3 had it, and all that this disk knows is that 2 once got it.
+    assert_eq!(story.ask(&["a"], CHANGING, 225..=225), (vec![], vec![2], Some(Gap::Missing(2))));
+    assert_eq!(story.gap(&["a"], UNUSED, 300), Some(Gap::Missing(3)));
+    assert_eq!(story.ask(&["a"], BUSY, 225..=225), (vec![1], vec![], None), "a later event proves it");
+    assert_eq!(story.gap(&["a"], UNUSED, 355), None);
+}
+
+#[test]
+fn a_damaged_line_is_a_gap_unless_another_disk_has_it() {
+    let story = Story::new("damaged");
+    ["a", "b"].iter().for_each(|node| story.store(node, |_, _| true));
+    story.edit("a", 220, |text| text.replace("100.64.0.3", "100.64.0.9"));
+    assert_eq!(story.gap(&["a"], CHANGING, 225), Some(Gap::Missing(1)));
+    assert_eq!(story.ask(&["a", "b"], CHANGING, 225..=225), (vec![3], vec![], None));
+}
+
+#[test]
+fn a_line_that_a_crash_cut_short_does_not_spoil_the_next() {
+    let story = Story::new("cut");
+    story.store("a", |minute, _| minute < 220);
+    story.edit("a", 220, |text| text + "{\"ti");
+    story.store("a", |minute, event| minute > 220 || minute == 220 && event.is_some());
+    assert_eq!(story.gap(&["a"], UNUSED, 225), None);
+}
+
+#[test]
+fn deleted_hours_are_a_gap() {
+    let story = Story::new("deleted");
+    story.store("a", |_, _| true);
+    story.store("b", |minute, _| minute >= 240);
+    assert_eq!(story.gap(&["b"], UNUSED, 300), Some(Gap::NoHistory));
+    story.files("a").delete_older_than(2).unwrap();
+    assert_eq!([100, 358].map(|minute| story.gap(&["a"], UNUSED, minute).is_some()), [true, true]);
+    story.store("a", |_, _| true);
+    story.files("a").delete_older_than(3).unwrap();
+    assert_eq!([100, 358].map(|minute| story.gap(&["a"], UNUSED, minute)), [None, None]);
+}
+
+#[test]
+fn a_shard_that_lost_its_state_leaves_a_gap_until_its_next_log_begins() {
+    let mut story = Story::new("lost");
+    story.store("a", |minute, _| minute <= 100);
+    let log_ms = story.ms(110);
+    let checkpoint = |minute| {
+        let (time_ms, last) = (story.ms(minute), Serial { log_ms, number: 0 });
+        LogEntry::Checkpoint(Checkpoint { time_ms, last, punctual_from_ms: log_ms })
+    };
+    story.entries = (110..130).map(checkpoint).collect();
+    story.store("a", |_, _| true);
+    assert_eq!(story.ask(&["a"], BUSY, 99..=99), (vec![1], vec![], None));
+    assert_eq!(story.ask(&["a"], BUSY, 105..=105), (vec![], vec![1], Some(Gap::Begins(timestamp(log_ms)))));
+    assert_eq!(story.ask(&["a"], BUSY, 115..=115), (vec![], vec![], None));
+}
+
+#[test]
+fn silence_proves_nothing_while_hourly_events_are_overdue() {
+    let mut story = Story::new("overdue");
+    let punctual_from_ms = story.ms(320);
+    for entry in &mut story.entries {
+        if let LogEntry::Checkpoint(checkpoint) = entry {
+            checkpoint.punctual_from_ms = punctual_from_ms;
+        }
+    }
+    story.store("a", |_, _| true);
+    assert_eq!(story.gap(&["a"], UNUSED, 300), Some(Gap::Overdue(timestamp(punctual_from_ms))));
+    assert_eq!(story.gap(&["a"], UNUSED, 330), None);
+}
+
+#[test]
+fn a_log_of_other_addresses_or_other_blocks_proves_nothing() {
+    let story = Story::new("other");
+    story.store("a", |_, _| true);
+    let times = story.ms(100)..=story.ms(100);
+    for (nat, block) in [
+        ("pool = ['198.18.0.2']", "198.18.0.2:1024"),
+        ("pool = ['198.18.0.1']\nport_block = 32", "198.18.0.1:1056"),
+    ] {
+        let excerpt =
+            Files::at(story.root.join("a"), plan(nat)).search(SHARD, block.parse().unwrap(), &times);
+        assert_eq!(Answer::new(&excerpt.unwrap(), &times, calendar_ms()).gap, Some(Gap::NoLog));
+    }
+}
+
+#[test]
+fn the_files_of_an_earlier_version_name_holders_but_never_nobody() {
+    let story = Story::new("earlier");
+    story.store("a", |_, event| event.is_some());
+    let unnumbered = |line: &str| format!("{}}}\n", line.split_once(r#","log""#).unwrap().0);
+    story.edit("a", 200, |text| text.lines().map(unnumbered).collect());
+    assert_eq!(story.ask(&["a"], CHANGING, 205..=205), (vec![2], vec![], None));
+    assert_eq!(story.gap(&["a"], CHANGING, 215), Some(Gap::NoLog));
+}
+
+#[test]
+#[ignore = "it makes the files that scripts/time-who searches"]
+fn write_a_day() {
+    const EVENTS_PER_S: u64 = 78;
+    let files = Files::at(std::env::var_os("KEEL_DAY").unwrap().into(), plan("pool = ['198.18.0.0/24']"));
+    let log_ms = "2026-01-01T00:00Z".parse::<jiff::Timestamp>().unwrap().as_millisecond() as u64;
+    let entries = |number: u64| {
+        let (time_ms, last) = (log_ms + number * 1000 / EVENTS_PER_S, Serial { log_ms, number });
+        let address = [198, 18, 0, rand::random_range(0..217)].into();
+        let block = std::net::SocketAddrV4::new(address, 64 * rand::random_range(16..1024));
+        let subscriber = [100, 64, rand::random(), rand::random()].into();
+        let event = BlockEvent { time_ms, happening: Assigned, since_ms: time_ms, subscriber, block };
+        let checkpoint = LogEntry::Checkpoint(Checkpoint { time_ms, last, punctual_from_ms: log_ms });
+        let checkpoint = number.is_multiple_of(10 * EVENTS_PER_S).then_some(checkpoint);
+        [LogEntry::Event(event, last)].into_iter().chain(checkpoint).map(|entry| (SHARD, entry))
+    };
+    let hourly = 3600 * EVENTS_PER_S;
+    for hour in 0..24 {
+        files
+            .append(&(hour * hourly + 1..=(hour + 1) * hourly).flat_map(entries).collect::<Vec<_>>())
+            .unwrap();
+    }
+}
