@@ -202,7 +202,7 @@ impl Flow {
     /// Whether it is a TCP connection that has been closed or reset, and waits for its timeout.
     #[inline]
     pub(crate) fn is_closed(&self) -> bool {
-        self.tcp.has_ended()
+        self.is_flow() && self.tcp.has_ended()
     }
 
     /// A record that lets this resting one's port go on resting, and that no packet or endpoint can find.
