@@ -35,7 +35,7 @@ outages: build
 	@$(OUTAGES) --workers 2 || [ $$? -eq 3 ]
 	-@$(OUTAGES) --subject peer
 
-# Plants each bug of variants/broken/ in the real code, and checks that the simulator catches it.
+# Plants each bug of variants/broken/ in the real code, and checks that the simulator, or the test that it names, catches it.
 break-rules: setup
 	scripts/break-rules
 
