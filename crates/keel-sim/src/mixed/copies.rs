@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::net::Ipv4Addr;
 
 use keel_functions::{BlockEvent, Flow};
+use keel_packet::Protocol;
 use keel_state::{NodeId, Record, ShardId, ShardTime, Slot, Standing};
 use zerocopy::IntoBytes;
 
@@ -23,7 +24,9 @@ pub enum Subject {
 
 impl Subject {
     fn of(record: &Flow) -> Self {
-        let ends = Ends { inside: record.inside(), external: record.external(), remote: record.remote() };
+        let is_tcp = record.protocol() == Protocol::Tcp;
+        let ends =
+            Ends { is_tcp, inside: record.inside(), external: record.external(), remote: record.remote() };
         match BlockEvent::from_report(record.as_bytes()) {
             Some((event, _)) => Self::Event(event),
             None if record.is_flow() => Self::Flow(ends),

@@ -7,6 +7,8 @@ use keel_state::{Side, Slot};
 use super::hosts::SERVER;
 use super::is_in_pool;
 use super::letter::Letter;
+use super::ports::Ends;
+use super::segment::Kind;
 use crate::setup::{FIRST_SUBSCRIBER, MTU};
 use crate::traffic::TRIES;
 use crate::world::World;
@@ -49,19 +51,25 @@ impl World {
     }
 
     fn knock_at_closed_ports(&mut self) -> Verdict {
-        let ports = &mut self.mixed().ports;
-        ports.forget_invitations();
-        let flows = ports.known.iter().rev().filter(|flow| !is_in_pool(flow.remote.ip()));
-        for flow in flows.take(20).copied().collect::<Vec<_>>() {
-            self.mail(Side::Outside, Letter::new(flow.remote, flow.external), None);
+        let mut flows = Vec::<Ends>::new();
+        for ports in &mut self.mixed().ports {
+            ports.forget_invitations();
+            flows.extend(ports.known.iter().rev().filter(|flow| !is_in_pool(flow.remote.ip())).take(20));
+        }
+        for flow in flows {
+            let segment = flow.is_tcp.then(|| self.segment(Kind::Syn));
+            self.mail(Side::Outside, Letter::new(flow.remote, flow.external, segment), None);
         }
         self.run_for(20 * MILLISECOND)
     }
 
     fn open_a_flow(&mut self) -> Verdict {
         for _ in 0..TRIES {
-            let id =
-                self.mail(Side::Inside, Letter::new(SocketAddrV4::new(FIRST_SUBSCRIBER, 2000), SERVER), None);
+            let id = self.mail(
+                Side::Inside,
+                Letter::new(SocketAddrV4::new(FIRST_SUBSCRIBER, 2000), SERVER, None),
+                None,
+            );
             self.run_for(20 * MILLISECOND)?;
             if self.mixed().journeys[usize::from(id)].has_passed() {
                 return Ok(());

@@ -9,6 +9,7 @@ use rand::prelude::*;
 use super::judge::Journey;
 use super::letter::{self, IP_HEADER, Letter};
 use super::ports::Ends;
+use super::segment::{Handshake, Kind, Segment};
 use super::{Mixed, is_in_pool};
 use crate::setup::{BYPASSED, FIRST_SUBSCRIBER};
 use crate::traffic::{BUSY_FLOWS, PacketId};
@@ -22,10 +23,14 @@ impl World {
     }
 
     pub fn send_letter(&mut self) {
-        let known = &self.mixed.as_ref().expect("the run has this traffic").ports.known;
+        let mixed = self.mixed.as_ref().expect("the run has this traffic");
+        let is_tcp = self.random.random_bool(mixed.ports[0].features.tcp_share);
+        let ports = &mixed.ports[usize::from(is_tcp)];
+        let known = &ports.known;
         let oldest = if self.random.random_ratio(1, 4) { 0 } else { known.len().saturating_sub(BUSY_FLOWS) };
         let flow = known[oldest..].choose(&mut self.random).copied();
-        let (side, source, destination) = match (self.random.random_range(0..12), flow) {
+        let (choice, handshake) = (self.random.random_range(0..12), flow.map(|flow| ports.handshake(&flow)));
+        let (side, source, destination) = match (choice, flow) {
             (0, _) | (_, None) => (Side::Inside, self.some_endpoint(), self.some_server()),
             (1, Some(Ends { inside, .. })) => (Side::Inside, inside, self.some_server()),
             (2, Some(Ends { external, .. })) if is_in_pool(external.ip()) => {
@@ -38,11 +43,16 @@ impl World {
             }
             (_, Some(Ends { inside, remote, .. })) => (Side::Inside, inside, remote),
         };
-        let mut letter = Letter::new(source, destination);
+        let handshake = handshake.filter(|_| choice >= 6).unwrap_or_default();
+        let segment = is_tcp.then(|| self.some_segment(side, handshake));
+        let mut letter = Letter::new(source, destination, segment);
         let mut piece_size = None;
         match self.random.random_range(0..16) {
-            0..=1 => letter = Letter::new(destination, source).refused(DestUnreachableHeader::Port, None),
+            0..=1 => {
+                letter = Letter::new(destination, source, segment).refused(DestUnreachableHeader::Port, None)
+            }
             2 => letter.ttl = self.random.random_range(1..=2),
+            _ if segment.is_some_and(|segment| segment.is_syn()) => {}
             3 => (letter.len, letter.dont_fragment) = (self.some_len(), self.random.random()),
             4..=6 => (letter.len, piece_size) = (self.some_len(), Some(8 * self.random.random_range(20..90))),
             _ => {}
@@ -66,6 +76,24 @@ impl World {
             }
         }
         id
+    }
+
+    pub(super) fn segment(&mut self, kind: Kind) -> Segment {
+        let fresh = self.first_sequence_number();
+        Segment { kind, first_number: *self.mixed().first_number.get_or_insert(fresh) }
+    }
+
+    /// Usually the one that is due, and otherwise one that is out of turn or forged.
+    fn some_segment(&mut self, from: Side, handshake: Handshake) -> Segment {
+        let data = Kind::Data(self.random.random_range(0..20_000));
+        let kind = match self.random.random_range(0..16) {
+            0 => Kind::Syn,
+            1 => Kind::SynAck,
+            2 => data,
+            3..=4 => Kind::Forged(1 << self.random.random_range(20..=31)),
+            _ => handshake.next_step(from).unwrap_or(data),
+        };
+        self.segment(kind)
     }
 
     fn some_len(&mut self) -> usize {

@@ -11,6 +11,7 @@ use keel_state::{ShardTime, Side};
 use super::copies::{self, Subject};
 use super::letter::{IP_HEADER, Letter, Piece, TRANSPORT_HEADER, id_of};
 use super::ports::{ANYONE, Ends, Moment};
+use super::segment::Kind;
 use super::{Mixed, Use, is_in_pool};
 use crate::scene::Scene;
 use crate::setup::{ICMP_SOURCE, MTU};
@@ -149,16 +150,26 @@ impl Mixed {
         }
         let (local, remote) = leg.letter.local_and_remote(leg.from);
         let is_datagram = leg.letter.error.is_none();
-        let is_knock = is_datagram && leg.from == Side::Outside;
-        let live = self.ports.live_flow(leg.from, local, remote, &now);
-        let inviter = self.ports.inviter(local, remote, &now).filter(|_| is_knock);
-        let may_open = inviter.is_some() || is_datagram && leg.from == Side::Inside;
+        let (is_tcp, is_opener) = (leg.letter.is_tcp(), leg.letter.is_opener());
+        let (ports, is_knock) =
+            (&mut self.ports[usize::from(is_tcp)], is_opener && leg.from == Side::Outside);
+        let (live, handshake) = ports.live_flow(leg.from, local, remote, &now).unzip();
+        let inviter = ports.inviter(local, remote, &now).filter(|_| is_knock);
+        let may_open =
+            inviter.is_some() && ports.features.shares_ports || is_opener && leg.from == Side::Inside;
+        let kind = leg.letter.segment.filter(|_| is_datagram).map(|segment| segment.kind);
+        let is_forged = matches!(kind, Some(Kind::Forged(_)));
         let is_right = match verdict {
-            Ok(()) => leg.obstacle().is_none(),
+            // Not even an ICMP error may answer it.
+            Ok(()) | Err(DropReason::TtlExpired | DropReason::TooBig) if is_forged => false,
+            Ok(()) => leg.obstacle().is_none() && (is_opener || ports.may_let_in(None, remote, &now)),
             Err(reason) if Some(reason) == leg.obstacle() => true,
             // Its state may be out of date, and dropping is all that it is entitled to do.
             Err(_) if scene.is_deposed(shard) => true,
             Err(DropReason::NoFlow | DropReason::Rule) => live.is_none() && !may_open,
+            Err(DropReason::OutOfWindow) => {
+                kind.is_some_and(|kind| !handshake.unwrap_or_default().admits(leg.from, kind, may_open))
+            }
             Err(reason) => live.is_none() && is_for_want_of_room(reason),
         };
         if !is_right {
@@ -168,17 +179,33 @@ impl Mixed {
                 format!("{what}, given the flow {live:?} and the inviter {inviter:?}"),
             );
         }
-        if verdict.is_ok() && is_datagram && leg.from == Side::Inside {
-            self.ports.note_invitation(local, remote, &now);
+        if verdict.is_ok() && is_opener && leg.from == Side::Inside {
+            ports.note_invitation(local, remote, &now);
         }
         let is_inherited = |last: Option<Moment>| last.is_some_and(|last| last.owner != owner);
         let is_kept_out = is_knock && verdict == Err(DropReason::NoFlow);
         for (situation, is_reached) in [
             (Situation::InvitedAfterTakeover, verdict.is_ok() && live.is_none() && is_inherited(inviter)),
-            (Situation::KeptOutAfterTakeover, is_kept_out && is_inherited(self.ports.live_port(local, &now))),
+            (Situation::KeptOutAfterTakeover, is_kept_out && is_inherited(ports.live_port(local, &now))),
             (
                 Situation::IcmpErrorForwardedAfterTakeover,
                 verdict.is_ok() && !is_datagram && is_inherited(live),
+            ),
+            (
+                Situation::TcpInvitedAfterTakeover,
+                is_tcp && verdict.is_ok() && live.is_none() && is_inherited(inviter),
+            ),
+            (
+                Situation::IcmpErrorAboutTcpForwardedAfterTakeover,
+                is_tcp && verdict.is_ok() && !is_datagram && is_inherited(live),
+            ),
+            (
+                Situation::TcpDataPassedAfterTakeover,
+                matches!(kind, Some(Kind::Data(_))) && verdict.is_ok() && is_inherited(live),
+            ),
+            (
+                Situation::ForgedFragmentsDroppedAfterTakeover,
+                is_forged && leg.largest_piece < leg.letter.len.min(MTU) && is_inherited(live),
             ),
             (Situation::BacklogFull, verdict == Err(DropReason::BacklogFull)),
         ] {
@@ -250,6 +277,11 @@ impl Mixed {
             (Situation::HairpinInFragments, is_hairpin && was_split),
             (Situation::HairpinOfIcmpError, is_hairpin && due.error.is_some()),
             (Situation::IcmpErrorMade, decision.verdict.is_err()),
+            (Situation::IcmpErrorMadeAboutTcp, decision.verdict.is_err() && due.is_tcp()),
+            (
+                Situation::TcpHairpinInFragments,
+                is_hairpin && was_split && due.is_tcp() && due.error.is_none(),
+            ),
         ] {
             scene.coverage.add(situation, is_reached.into());
         }
@@ -263,12 +295,13 @@ impl Mixed {
         }
 
         let (local, remote) = came.local_and_remote(from);
+        let is_tcp = came.is_tcp();
         let ends = match from {
-            Side::Inside => Ends { inside: local, external: due.source, remote },
-            Side::Outside => Ends { inside: due.destination, external: local, remote },
+            Side::Inside => Ends { is_tcp, inside: local, external: due.source, remote },
+            Side::Outside => Ends { is_tcp, inside: due.destination, external: local, remote },
         };
         let receiver = decision.verdict.is_ok().then_some(ends.inside);
-        if from == Side::Outside && !self.ports.may_let_in(receiver, remote, &moment) {
+        if from == Side::Outside && !self.ports[usize::from(is_tcp)].may_let_in(receiver, remote, &moment) {
             return wrong(Promise::FailClosed, &format!("a packet for {came:?}, which nobody had invited"));
         }
         if decision.verdict.is_err() {
@@ -276,9 +309,10 @@ impl Mixed {
         }
         let wrote_at = came.error.is_none().then_some(decision.time);
         self.check_output_commit(ends, &moment, wrote_at, scene)?;
-        self.ports.check(&ends, &moment)?;
+        let ports = &mut self.ports[usize::from(is_tcp)];
+        ports.check(&ends, &moment)?;
         if wrote_at.is_some() {
-            self.ports.note_use(ends, moment, scene.coverage);
+            ports.note_use(ends, from, came.segment, moment, scene.coverage);
         }
         match block_of(ends, scene.plan) {
             Some(block) => {
@@ -305,12 +339,13 @@ impl Mixed {
         if wrote_at.is_none() && !copies::is_still_live(shard, ends, scene) {
             return Ok(());
         }
-        let timeout = Duration::from_nanos(self.ports.timeouts.udp);
+        let ports = &self.ports[usize::from(ends.is_tcp)];
+        let timeout = Duration::from_nanos(ports.idle);
         let mut needed = vec![(Subject::Flow(ends), wrote_at.map(|time| time.after(timeout)))];
         if let Some(block) = block_of(ends, scene.plan).filter(|_| copies::has_complete_backup(shard, scene))
         {
             needed.push((Subject::Port(block), None));
-            needed.extend(self.ports.features.shares_ports.then_some((Subject::port_of(ends), None)));
+            needed.extend(ports.features.shares_ports.then_some((Subject::port_of(ends), None)));
         }
         match needed
             .into_iter()
@@ -332,5 +367,5 @@ impl Mixed {
 fn block_of(Ends { inside, external, .. }: Ends, plan: &Plan) -> Option<Ends> {
     let [first, _] = plan.block_around(external.port()).filter(|_| external != inside)?;
     let [inside, external] = [inside, external].map(|end| SocketAddrV4::new(*end.ip(), first));
-    Some(Ends { inside, external, remote: ANYONE })
+    Some(Ends { is_tcp: false, inside, external, remote: ANYONE })
 }

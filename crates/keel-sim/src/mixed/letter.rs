@@ -1,20 +1,24 @@
-//! Datagrams and the ICMP errors about them, built and read by a library that Keel does not use.
+//! Datagrams, segments and the ICMP errors about them, built and read by a library that Keel does not use.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
+use etherparse::TcpOptionElement::{Noop, Timestamp};
 use etherparse::icmpv4::DestUnreachableHeader;
-use etherparse::{Icmpv4Type, IpFragOffset, IpHeaders, IpNumber, Ipv4Header, PacketBuilder};
+use etherparse::{Icmpv4Type, IpFragOffset, IpHeaders, IpNumber, Ipv4Header, PacketBuilder, TcpHeader};
 use keel_state::Side;
 
+use super::segment::Segment;
 use crate::traffic::{PacketId, TTL};
 
 pub const IP_HEADER: usize = 20;
+/// With a timestamp.
+const TCP_HEADER: usize = 32;
 /// Of UDP, and of ICMP.
 pub const TRANSPORT_HEADER: usize = 8;
 /// What fits in an error of 576 bytes.
 const LONGEST_QUOTE: usize = 548;
 
-/// A datagram, or an error about one that went the opposite way. A NAT changes the ends of both alike.
+/// A datagram or a segment, or an error about one that went the opposite way. A NAT changes the ends of both alike.
 #[derive(Clone, Debug)]
 pub struct Letter {
     pub source: SocketAddrV4,
@@ -23,6 +27,8 @@ pub struct Letter {
     /// The datagram's, in whole 32-bit words.
     pub len: usize,
     pub dont_fragment: bool,
+    /// Unless it is UDP.
+    pub segment: Option<Segment>,
     pub error: Option<Error>,
 }
 
@@ -35,7 +41,7 @@ pub struct Error {
 }
 
 /// Each word of a payload is its own number and then the id, so every fragment and every quote ends with that. The
-/// header's identification would not do: Keel changes it.
+/// header's identification would not do: Keel changes it. A segment with no payload ends with a timestamp that is the id.
 pub fn id_of(bytes: &[u8]) -> PacketId {
     u16::from_be_bytes(*bytes.last_chunk().expect("no packet is empty"))
 }
@@ -45,8 +51,19 @@ pub fn is_fragment(bytes: &[u8]) -> bool {
 }
 
 impl Letter {
-    pub fn new(source: SocketAddrV4, destination: SocketAddrV4) -> Self {
-        Self { source, destination, ttl: TTL, len: 48, dont_fragment: false, error: None }
+    pub fn new(source: SocketAddrV4, destination: SocketAddrV4, segment: Option<Segment>) -> Self {
+        let len =
+            segment.map_or(48, |segment| IP_HEADER + TCP_HEADER + if segment.is_syn() { 0 } else { 20 });
+        Self { source, destination, ttl: TTL, len, dont_fragment: false, segment, error: None }
+    }
+
+    pub fn is_tcp(&self) -> bool {
+        self.segment.is_some()
+    }
+
+    /// Whether it can be a flow's first packet.
+    pub fn is_opener(&self) -> bool {
+        self.error.is_none() && self.segment.is_none_or(|segment| segment.acknowledgement().is_none())
     }
 
     /// The error that answers this datagram.
@@ -75,14 +92,23 @@ impl Letter {
             ..header.expect("it is empty")
         };
         let (ip, mut bytes) = (PacketBuilder::ip(IpHeaders::Ipv4(header, Default::default())), Vec::new());
+        let payload = |header: usize| -> Vec<_> {
+            let words = 0..((self.len - IP_HEADER - header) / 4) as u16;
+            words.flat_map(|word| [word, id]).flat_map(u16::to_be_bytes).collect()
+        };
         let written = if let Some(Error { kind, quoted_ttl, .. }) = &self.error {
             let (source, destination) = (self.destination, self.source);
             let quote = Self { source, destination, ttl: *quoted_ttl, error: None, ..*self }.build(id);
             ip.icmpv4(kind.clone()).write(&mut bytes, &quote[..quote.len().min(LONGEST_QUOTE)])
+        } else if let Some(segment) = self.segment {
+            let mut header =
+                TcpHeader::new(self.source.port(), self.destination.port(), segment.sequence(), u16::MAX);
+            (header.syn, header.ack) = (segment.is_syn(), segment.acknowledgement().is_some());
+            header.acknowledgment_number = segment.acknowledgement().unwrap_or(0);
+            header.set_options(&[Noop, Noop, Timestamp(0, id.into())]).expect("they fit");
+            ip.tcp_header(header).write(&mut bytes, &payload(TCP_HEADER))
         } else {
-            let words = 0..((self.len - IP_HEADER - TRANSPORT_HEADER) / 4) as u16;
-            let payload: Vec<_> = words.flat_map(|word| [word, id]).flat_map(u16::to_be_bytes).collect();
-            ip.udp(self.source.port(), self.destination.port()).write(&mut bytes, &payload)
+            ip.udp(self.source.port(), self.destination.port()).write(&mut bytes, &payload(TRANSPORT_HEADER))
         };
         written.expect("a vector takes anything");
         bytes

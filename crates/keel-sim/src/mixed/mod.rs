@@ -1,5 +1,5 @@
 //! A second kind of traffic, for all that does not simply leave as it came: fragments, ICMP errors, hairpins, shared
-//! ports, bypass, and the log of port blocks. It is UDP only, and has a judge of its own.
+//! ports, bypass, and the log of port blocks. It is UDP and TCP, and has a judge of its own.
 //!
 //! That judge knows less than the other. It sees the verdicts but not the writes, and holds an owner only to what the
 //! packets that were released have shown.
@@ -11,6 +11,7 @@ mod judge;
 mod letter;
 mod log;
 mod ports;
+mod segment;
 
 use std::net::Ipv4Addr;
 
@@ -19,23 +20,28 @@ use self::judge::Journey;
 pub use self::letter::{id_of, is_fragment};
 pub use self::log::{Log, Use};
 use self::ports::Ports;
-use crate::setup::{FIRST_EXTERNAL, Features, Setup};
+use crate::setup::{FIRST_EXTERNAL, Features, Setup, Timeouts};
 
 /// All that is known of this traffic.
 pub struct Mixed {
     /// By id.
     journeys: Vec<Journey>,
     pub copies: Copies,
-    ports: Ports,
+    /// For UDP, and for TCP.
+    ports: [Ports; 2],
+    /// Of every TCP connection.
+    first_number: Option<u32>,
     log: Log,
 }
 
 impl Mixed {
     pub fn new(setup: &Setup, features: Features) -> Self {
+        let Timeouts { udp, transitory, rest, .. } = setup.timeouts;
         Self {
             journeys: Vec::new(),
             copies: Copies::default(),
-            ports: Ports::new(features, setup.timeouts),
+            ports: [udp, transitory].map(|idle| Ports::new(features, idle, rest)),
+            first_number: None,
             log: Log::new(features.has_collector),
         }
     }

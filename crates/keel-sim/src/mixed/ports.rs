@@ -7,13 +7,15 @@ use keel_functions::Filtering;
 use keel_state::{Member, ShardId, Side};
 
 use super::is_in_pool;
-use crate::setup::{BYPASSED, Features, Timeouts};
+use super::segment::{Handshake, Segment};
+use crate::setup::{BYPASSED, Features};
 use crate::{Coverage, Nanos, Promise, Situation, Verdict, broken};
 
 pub const ANYONE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Ends {
+    pub is_tcp: bool,
     pub inside: SocketAddrV4,
     pub external: SocketAddrV4,
     pub remote: SocketAddrV4,
@@ -43,22 +45,27 @@ impl Moment {
 /// Whose a port is: an inside endpoint's, with its remote end unless flows share ports.
 type Holder = (SocketAddrV4, SocketAddrV4);
 
+/// Of one protocol.
 pub struct Ports {
     pub features: Features,
-    pub timeouts: Timeouts,
+    /// The least that a flow may be idle for.
+    pub idle: Nanos,
+    rest: Nanos,
     /// The flow of each datagram that was released, for the hosts to use again.
     pub known: Vec<Ends>,
     /// The last such datagram: of each holder, and on each external port from each remote end.
     by_holder: HashMap<Holder, (Ends, Moment)>,
     by_port: BTreeMap<SocketAddrV4, BTreeMap<SocketAddrV4, (Ends, Moment)>>,
+    /// By external and remote end, as of that datagram.
+    handshakes: HashMap<(SocketAddrV4, SocketAddrV4), Handshake>,
     /// By shard, era and [`scope`](Self::scope): the endpoints that have had a datagram to there accepted.
     invited: HashMap<(ShardId, u32, SocketAddrV4), HashSet<SocketAddrV4>>,
 }
 
 impl Ports {
-    pub fn new(features: Features, timeouts: Timeouts) -> Self {
-        let (known, by_holder, by_port, invited) = Default::default();
-        Self { features, timeouts, known, by_holder, by_port, invited }
+    pub fn new(features: Features, idle: Nanos, rest: Nanos) -> Self {
+        let (known, by_holder, by_port, handshakes, invited) = Default::default();
+        Self { features, idle, rest, known, by_holder, by_port, handshakes, invited }
     }
 
     /// An owner has accepted a datagram from inside, which may never be released.
@@ -77,61 +84,84 @@ impl Ports {
         endpoints.is_some_and(|endpoints| inside.is_none_or(|inside| endpoints.contains(&inside)))
     }
 
-    /// The last packet of the flow that one from `side` belongs to, if that flow must be live.
+    /// The last packet of the flow that one from `side` belongs to, and how far its handshake has come, if it must be live.
     pub fn live_flow(
         &self,
         side: Side,
         local: SocketAddrV4,
         remote: SocketAddrV4,
         now: &Moment,
-    ) -> Option<Moment> {
+    ) -> Option<(Moment, Handshake)> {
         let external = match side {
             Side::Inside => self.by_holder.get(&self.holder(local, remote))?.0.external,
             Side::Outside => local,
         };
         let (ends, last) = self.by_port.get(&external)?.get(&remote)?;
         let is_same = side == Side::Outside || ends.inside == local;
-        (is_same && last.is_within(self.timeouts.udp, now)).then_some(*last)
+        (is_same && last.is_within(self.idle, now)).then(|| (*last, self.handshake(ends)))
+    }
+
+    pub fn handshake(&self, ends: &Ends) -> Handshake {
+        self.handshakes.get(&(ends.external, ends.remote)).copied().unwrap_or_default()
     }
 
     /// The last packet of a flow that must be live, and for whose sake the filtering must let `remote` in.
     pub fn inviter(&self, external: SocketAddrV4, remote: SocketAddrV4, now: &Moment) -> Option<Moment> {
         let mut flows = self.by_port.get(&external).filter(|_| is_in_pool(external.ip()))?.values();
         let invites = |(ends, last): &&(Ends, Moment)| {
-            self.scope(ends.remote) == self.scope(remote) && last.is_within(self.timeouts.udp, now)
+            self.scope(ends.remote) == self.scope(remote) && last.is_within(self.idle, now)
         };
         flows.find(invites).map(|(_, last)| *last)
     }
 
     /// Promises 2 and 3: a holder keeps its port while it must be live, and nobody else has that until it has rested.
     pub fn check(&self, ends: &Ends, now: &Moment) -> Verdict {
-        let (holder, Timeouts { udp, rest, .. }) = (self.holder(ends.inside, ends.remote), self.timeouts);
+        let holder = self.holder(ends.inside, ends.remote);
         if (*ends.remote.ip() == BYPASSED) != (ends.external == ends.inside) {
             return broken(Promise::Survival, format!("{ends:?} is wrong about the bypass"));
         }
         if let Some((old, last)) = self.by_holder.get(&holder)
             && old.external != ends.external
-            && last.is_within(udp, now)
+            && last.is_within(self.idle, now)
         {
             return broken(Promise::Survival, format!("{old:?} became {ends:?}"));
         }
         let mut others = self.by_port.get(&ends.external).into_iter().flat_map(BTreeMap::values);
-        match others
-            .find(|(it, last)| self.holder(it.inside, it.remote) != holder && last.is_within(udp + rest, now))
-        {
+        match others.find(|(it, last)| {
+            self.holder(it.inside, it.remote) != holder && last.is_within(self.idle + self.rest, now)
+        }) {
             Some((other, _)) => broken(Promise::Uniqueness, format!("{ends:?} has the port of {other:?}")),
             None => Ok(()),
         }
     }
 
     /// A datagram was released, and has kept its flow alive.
-    pub fn note_use(&mut self, ends: Ends, now: Moment, coverage: &mut Coverage) {
+    pub fn note_use(
+        &mut self,
+        ends: Ends,
+        from: Side,
+        segment: Option<Segment>,
+        now: Moment,
+        coverage: &mut Coverage,
+    ) {
+        let last = self.by_port.get(&ends.external).and_then(|flows| flows.get(&ends.remote));
+        if last.is_none_or(|(_, last)| last.at <= now.at) {
+            let before = self.live_flow(Side::Outside, ends.external, ends.remote, &now);
+            let handshake =
+                before.map_or(Handshake::default(), |(_, handshake)| handshake).after(from, segment);
+            self.handshakes.insert((ends.external, ends.remote), handshake);
+        }
         self.known.push(ends);
         let holder = self.holder(ends.inside, ends.remote);
         let by_holder = self.by_holder.entry(holder).or_insert((ends, now));
-        if by_holder.0.remote != ends.remote && by_holder.1.is_within(self.timeouts.udp, &now) {
+        if by_holder.0.remote != ends.remote && by_holder.1.is_within(self.idle, &now) {
             coverage.reach(Situation::PortShared);
-            coverage.add(Situation::PortSharedAfterTakeover, (by_holder.1.owner != now.owner).into());
+            let situation = if ends.is_tcp {
+                Situation::TcpPortSharedAfterTakeover
+            } else {
+                Situation::PortSharedAfterTakeover
+            };
+            coverage.add(situation, (by_holder.1.owner != now.owner).into());
         }
         let by_port =
             self.by_port.entry(ends.external).or_default().entry(ends.remote).or_insert((ends, now));
@@ -144,7 +174,7 @@ impl Ports {
     /// The last packet on an external port, if it must still be somebody's.
     pub fn live_port(&self, external: SocketAddrV4, now: &Moment) -> Option<Moment> {
         let flows = self.by_port.get(&external)?.values().map(|(_, last)| *last);
-        flows.filter(|last| last.is_within(self.timeouts.udp, now)).max_by_key(|last| last.at)
+        flows.filter(|last| last.is_within(self.idle, now)).max_by_key(|last| last.at)
     }
 
     fn holder(&self, inside: SocketAddrV4, remote: SocketAddrV4) -> Holder {

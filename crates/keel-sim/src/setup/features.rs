@@ -16,6 +16,8 @@ pub struct Features {
     pub shares_ports: bool,
     pub filtering: Filtering,
     pub has_collector: bool,
+    /// How much of mixed traffic is TCP.
+    pub tcp_share: f64,
     /// For each shard.
     backlog: usize,
 }
@@ -29,7 +31,8 @@ impl Features {
             (true, Filtering::EndpointIndependent),
         ][random.random_range(0..4)];
         let backlog = [4, 100, 100][random.random_range(0..3)];
-        Self { shares_ports, filtering, has_collector: random.random(), backlog }
+        let tcp_share = [0.0, 0.5, 0.9][random.random_range(0..3)];
+        Self { shares_ports, filtering, has_collector: random.random(), tcp_share, backlog }
     }
 
     pub fn add_to(&self, settings: &mut Value, shards: usize) {

@@ -88,8 +88,8 @@ impl Setup {
         let timeouts = bulk_timeouts.unwrap_or(Timeouts {
             // Mixed traffic ends by waiting for every flow to.
             udp: pick(&[500, 2000, if is_mixed { 4000 } else { 60_000 }]) * MILLISECOND,
-            tcp: pick(&[3000, 120_000]) * MILLISECOND,
-            transitory: pick(&[300, 1000]) * MILLISECOND,
+            tcp: pick(&[3000, if is_mixed { 4000 } else { 120_000 }]) * MILLISECOND,
+            transitory: pick(&[300, if is_mixed { 2000 } else { 1000 }]) * MILLISECOND,
             rest: pick(&[0, 300, 1000]) * MILLISECOND,
         });
         let seconds = |time: Nanos| time as f64 / 1e9;
