@@ -32,6 +32,13 @@ fn forty_nodes_hold() {
     expect_promises_to_hold(0, 12, &["--nodes", "40"]);
 }
 
+/// More than one byte can number.
+#[test]
+fn three_hundred_shards_hold() {
+    let overrides = Overrides { nodes: Some(5), shards: Some(300), ..Overrides::default() };
+    simulate(0, overrides).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
 #[test]
 fn the_map_comes_to_rest_while_cuts_last() {
     expect_promises_to_hold(0, 300, &["--lasting-cuts"]);

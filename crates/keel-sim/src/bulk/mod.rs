@@ -41,10 +41,12 @@ impl World {
         // The shards' time wraps somewhere among the deadlines.
         let wrap = (MILLISECOND << 32) - self.random.random_range(0..5 * leap);
         self.leap_with_backups(wrap)?;
+        // Most long runs have weeks with no fault, so that owners and backups grow old too.
+        let calm = 3..3 + self.random.random_range(0..=rounds.saturating_sub(3));
         for round in 1..=rounds {
             self.bulk().begin_round();
             self.leap_with_backups(leap)?;
-            self.play_round(flows, round)?;
+            self.play_round(flows, round, calm.contains(&round))?;
             self.audit()?;
         }
         self.empty_tables(leap)?;
@@ -80,29 +82,15 @@ impl World {
     }
 
     /// All flows speak in the first round, and some in each of the others. Those that the faults silenced try again.
-    fn play_round(&mut self, flows: usize, round: u32) -> Verdict {
-        let is_first = round == 1;
-        let speaks = |&flow: &usize| is_first || Hosts::never_idles(flow) || self.random.random_ratio(1, 3);
+    fn play_round(&mut self, flows: usize, round: u32, is_calm: bool) -> Verdict {
+        let speaks = |&flow: &usize| round == 1 || Hosts::never_idles(flow) || self.random.random_ratio(1, 3);
         let mut flows: Vec<_> = (0..flows).filter(speaks).collect();
         flows.shuffle(&mut self.random);
 
-        let lasts = SECOND.max((flows.len() / PACE) as Nanos * MILLISECOND);
-        self.faults.until = self.now + lasts;
-        // The first fault finds the table nearly full, or else, from the third round on, flows expiring.
-        let percent = self.random.random_range(if is_first { 60..100 } else { 0..3 });
-        let calm = flows.len() * percent / 100;
-        self.converse_in_bulk(&flows[..calm], flows.len() as f64 / lasts as f64)?;
-        if round == 2 || self.random.random() {
-            self.stop_on_purpose(
-                self.owner_of(LARGE_SHARD).expect("there has been no fault").member.node.index(),
-            );
+        if !is_calm {
+            self.converse_through_faults(&flows, round)?;
         }
-        self.schedule(0, Event::Fault);
-        self.converse_in_bulk(&flows[calm..], flows.len() as f64 / lasts as f64)?;
-        self.faults.until = self.now;
-        self.wait_until_whole()?;
-
-        for _ in 0..TRIES {
+        for _ in 0..=TRIES {
             flows.retain(|&flow| !self.bulk().is_answered(flow));
             self.converse_in_bulk(&flows, PACE as f64 / MILLISECOND as f64)?;
             self.run_for(if flows.is_empty() { 0 } else { 30 * MILLISECOND })?;
@@ -113,6 +101,24 @@ impl World {
             }
             None => Ok(()),
         }
+    }
+
+    fn converse_through_faults(&mut self, flows: &[usize], round: u32) -> Verdict {
+        let lasts = SECOND.max((flows.len() / PACE) as Nanos * MILLISECOND);
+        self.faults.until = self.now + lasts;
+        // The first fault finds the table nearly full, or else, from the third round on, flows expiring.
+        let percent = self.random.random_range(if round == 1 { 60..100 } else { 0..3 });
+        let before = flows.len() * percent / 100;
+        self.converse_in_bulk(&flows[..before], flows.len() as f64 / lasts as f64)?;
+        if round == 2 || self.random.random() {
+            self.stop_on_purpose(
+                self.owner_of(LARGE_SHARD).expect("there has been no fault").member.node.index(),
+            );
+        }
+        self.schedule(0, Event::Fault);
+        self.converse_in_bulk(&flows[before..], flows.len() as f64 / lasts as f64)?;
+        self.faults.until = self.now;
+        self.wait_until_whole()
     }
 
     /// Sends a packet of each flow, at so many a nanosecond.

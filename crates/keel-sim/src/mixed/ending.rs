@@ -27,7 +27,7 @@ impl World {
             return broken(Promise::Survival, format!("only some fragments of {letter:?} left"));
         }
         self.knock_at_closed_ports()?;
-        self.open_a_flow()
+        self.open_flows(is_roomy)
     }
 
     /// Flows end, then mappings and blocks do, and then the sinks confirm the last events.
@@ -63,18 +63,26 @@ impl World {
         self.run_for(20 * MILLISECOND)
     }
 
-    fn open_a_flow(&mut self) -> Verdict {
-        for _ in 0..TRIES {
-            let id = self.mail(
-                Side::Inside,
-                Letter::new(SocketAddrV4::new(FIRST_SUBSCRIBER, 2000), SERVER, None),
-                None,
-            );
+    /// Nothing else asks that fragments be put together, or errors be made: either may be dropped while faults last.
+    fn open_flows(&mut self, is_roomy: bool) -> Verdict {
+        let plain = Letter::new(SocketAddrV4::new(FIRST_SUBSCRIBER, 2000), SERVER, None);
+        self.expect_answer("cannot open a flow in an empty table", &plain, None)?;
+        self.expect_answer("is not told that a TTL ran out", &Letter { ttl: 1, ..plain.clone() }, None)?;
+        match is_roomy {
+            true => self.expect_answer("cannot send fragments", &Letter { len: 1000, ..plain }, Some(400)),
+            false => Ok(()),
+        }
+    }
+
+    fn expect_answer(&mut self, otherwise: &str, letter: &Letter, piece_size: Option<usize>) -> Verdict {
+        // Any one of several fragments may be lost.
+        for _ in 0..if piece_size.is_some() { 2 * TRIES } else { TRIES } {
+            let id = self.mail(Side::Inside, letter.clone(), piece_size);
             self.run_for(20 * MILLISECOND)?;
-            if self.mixed().journeys[usize::from(id)].has_passed() {
+            if self.mixed().journeys[usize::from(id)].is_answered() {
                 return Ok(());
             }
         }
-        broken(Promise::Recovery, "a subscriber cannot open a flow in an empty table".to_owned())
+        broken(Promise::Recovery, format!("a subscriber {otherwise}"))
     }
 }

@@ -49,10 +49,10 @@ impl Journey {
         Self { legs: vec![Leg::new(from, letter, largest_piece)], looped: Vec::new() }
     }
 
-    /// Whether the first owner accepted it, and released all of it.
-    pub fn has_passed(&self) -> bool {
-        let Leg { judged, left, .. } = &self.legs[0];
-        judged.is_some_and(|(_, it)| it.verdict.is_ok())
+    /// Whether the first owner released all of it, or else the error that any router would have sent.
+    pub fn is_answered(&self) -> bool {
+        let leg @ Leg { judged, left, .. } = &self.legs[0];
+        judged.is_some_and(|(_, it)| it.verdict.err() == leg.obstacle())
             && left.as_ref().is_some_and(|left| left.missing == 0)
     }
 

@@ -41,7 +41,7 @@ pub struct Dimensions {
 impl Dimensions {
     pub fn draw(random: &mut impl Rng, size: Size) -> Self {
         let (flows, rounds, turn): (usize, _, _) = match size {
-            Size::LongLived => (random.random_range(100..600), 11, random.random_range(0..60)),
+            Size::LongLived => (random.random_range(100..600), 12, random.random_range(0..60)),
             Size::Large(turn) if turn % 7 == 6 => (300_000, 3, turn),
             Size::Large(turn) => (random.random_range(90_000..170_000), 3, turn),
             Size::Huge => (1_100_000, 2, 17),
