@@ -17,6 +17,8 @@ use crate::{Nanos, Promise, Situation, Verdict, broken};
 
 /// More records than 16 bits can number.
 const LARGE: usize = 1 << 16;
+/// The most slots that a shard keeps from its busiest subscribers.
+const RESERVE: usize = 8192;
 /// Rounds of a long-lived run that are longer than it takes a shard's time to wrap.
 const ROUNDS_IN_A_WRAP: u32 = 9;
 
@@ -136,7 +138,8 @@ impl Bulk {
                 Some(record.external()) == known.external && record.packets() > known.packets
             }
             Ok((_, record)) => self.is_recent(known.accepted_in) || record.packets() == 1,
-            Err(DropReason::TableFull) => !is_live && vacancies < 8,
+            // The last of the table is kept for subscribers that have few flows.
+            Err(DropReason::TableFull) => !is_live && vacancies <= (capacity / 8).clamp(8, RESERVE),
             Err(DropReason::BacklogFull) => !is_live && backlog >= self.backlog,
             Err(_) => false,
         };
@@ -147,7 +150,7 @@ impl Bulk {
         }
         let Ok((slot, record)) = verdict else {
             self.flows[flow].refused_in = self.round;
-            scene.coverage.add(Situation::LargeTableFull, (capacity > LARGE).into());
+            scene.coverage.add(Situation::LargeTableFull, (capacity > LARGE && vacancies < 8).into());
             return Ok(());
         };
         self.flows[flow].accepted_in = self.round;
