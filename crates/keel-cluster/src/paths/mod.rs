@@ -16,6 +16,8 @@
 mod counts;
 mod meter;
 mod routes;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -37,6 +37,8 @@ pub struct NodeStatus {
     pub state: NodeState,
     /// Flows in the shards that it owns.
     pub flows_owned: u64,
+    /// Live flows in the shards that it backs up.
+    pub flows_backed_up: u64,
     /// Events since it started, by name.
     pub counters: BTreeMap<String, u64>,
 }

@@ -6,6 +6,7 @@
 mod support;
 
 mod apply;
+mod bad_paths;
 mod bench;
 mod block_log;
 mod checking;
@@ -34,6 +35,7 @@ mod remote;
 mod rules;
 mod scans;
 mod security;
+mod stale_input;
 mod start_up_errors;
 mod three_copies;
 mod tunnel_attacks;

@@ -1,0 +1,136 @@
+//! One path, a report at a time.
+
+use keel_state::testing::member;
+
+use super::*;
+
+const REPORT: Duration = Duration::from_millis(20);
+const PEER: NodeId = NodeId(1);
+
+struct Path {
+    paths: Paths,
+    now: Time,
+    sent: Sent,
+    received: Received,
+    socket_drops: u64,
+    /// How far the receiving worker is behind with its socket.
+    lag: Duration,
+    /// How often the grade has changed.
+    changes: usize,
+}
+
+impl Path {
+    /// One that has carried its first probes.
+    fn new() -> Self {
+        let settings =
+            Settings { shards: 1, copies: 2, heartbeat: REPORT / 2, timeout: 2 * REPORT, rest: REPORT };
+        let mut paths = Paths::new(1, &settings);
+        paths.meet(&Registration::new(member(1), "peer", "192.0.2.1:1".parse().unwrap(), 1));
+        let (sent, received, socket_drops, lag, changes) = Default::default();
+        let mut path = Self { paths, now: Time::default(), sent, received, socket_drops, lag, changes };
+        assert_eq!(path.run(5, 2, |_, _| false), Grade::Sound);
+        path.changes = 0;
+        path
+    }
+
+    /// Before each report this many `datagrams` are sent, the last a full-size probe. `is_lost` is given each one's
+    /// sequence number, and whether it is that probe.
+    fn run(&mut self, reports: usize, datagrams: u64, is_lost: impl Fn(u64, bool) -> bool) -> Grade {
+        for _ in 0..reports {
+            for is_probe in (1..=datagrams).map(|number| number == datagrams) {
+                (self.sent.datagrams, self.sent.probes) =
+                    (self.sent.datagrams + 1, self.sent.probes + u64::from(is_probe));
+                if !is_lost(self.sent.datagrams, is_probe) {
+                    (self.received.datagrams, self.received.expected) =
+                        (self.received.datagrams + 1, self.sent.datagrams);
+                    self.received.probe = if is_probe { self.sent.probes } else { self.received.probe };
+                }
+            }
+            self.now = self.now + REPORT;
+            let said = SenderReport { from_worker: 0, to_worker: 0, sent: self.sent };
+            self.paths.handle_sender_reports(member(1), &[said]);
+            let counts = PathCounts {
+                peer: member(1),
+                peer_worker: 0,
+                sent: Sent::default(),
+                received: self.received,
+            };
+            let read_up_to = Time::default() + self.now.since(Time::default() + self.lag);
+            let report =
+                PathReport { worker: 0, read_up_to, socket_drops: self.socket_drops, paths: vec![counts] };
+            self.changes += self.paths.handle_report(self.now, &report).len();
+        }
+        self.paths.grade(PEER)
+    }
+
+    fn fault(&self) -> Option<PathFault> {
+        self.paths.bad(PEER, None).next().map(|path| path.fault)
+    }
+}
+
+#[test]
+fn a_dead_path_and_a_small_mtu_are_told_apart() {
+    let (mut dead, mut narrow) = (Path::new(), Path::new());
+    assert_eq!((dead.run(5, 2, |_, _| true), dead.fault()), (Grade::Down, Some(PathFault::Silent)));
+    // Among so many small datagrams, the large ones are no share worth speaking of.
+    assert_eq!(narrow.run(5, 1000, |_, is_probe| is_probe), Grade::Down);
+    assert_eq!(narrow.fault(), Some(PathFault::LargeDatagrams));
+}
+
+#[test]
+fn loss_is_graded_by_its_share() {
+    let grade = |one_in| Path::new().run(500, 100, |sequence, _| sequence % one_in == 1);
+    assert_eq!([1000, 50, 10].map(grade), [Grade::Sound, Grade::Lossy, Grade::Down]);
+}
+
+#[test]
+fn one_burst_of_loss_is_no_fault() {
+    let mut path = Path::new();
+    path.run(1, 1000, |sequence, _| sequence < 900);
+    path.run(100, 2, |_, _| false);
+    assert_eq!(path.changes, 0);
+}
+
+#[test]
+fn a_stalled_sender_is_no_fault_even_if_its_last_datagrams_were_lost() {
+    let mut path = Path::new();
+    path.run(1, 100, |_, _| true);
+    assert_eq!(path.run(100, 0, |_, _| false), Grade::Sound);
+}
+
+#[test]
+fn what_a_slow_receiver_has_yet_to_read_is_not_lost() {
+    let mut path = Path { lag: Duration::from_secs(1), ..Path::new() };
+    assert_eq!(path.run(40, 100, |_, _| true), Grade::Sound);
+}
+
+#[test]
+fn what_the_receivers_own_socket_drops_is_not_the_paths_loss() {
+    let mut path = Path::new();
+    for _ in 0..100 {
+        path.socket_drops += 1;
+        path.run(1, 100, |sequence, _| sequence % 2 == 0);
+    }
+    assert_eq!(path.changes, 0);
+}
+
+#[test]
+fn a_path_stays_bad_while_its_probes_show_the_fault_and_recovers_afterwards() {
+    let mut path = Path::new();
+    assert_eq!(path.run(20, 100, |sequence, _| sequence % 20 == 1), Grade::Down);
+    let changes = path.changes;
+    assert_eq!((path.run(5000, 2, |sequence, _| sequence % 20 == 1), path.changes), (Grade::Down, changes));
+    assert_eq!(path.run(50, 2, |_, _| false), Grade::Down, "one good second is not enough");
+    assert_eq!((path.run(400, 2, |_, _| false), path.fault()), (Grade::Sound, None));
+}
+
+#[test]
+fn a_path_that_relapses_is_held_down_for_longer() {
+    let mut path = Path::new();
+    let mut reports_until_sound = || {
+        path.run(10, 2, |_, _| true);
+        (1..).find(|_| path.run(1, 2, |_, _| false) == Grade::Sound).unwrap()
+    };
+    let waits = [(); 3].map(|()| reports_until_sound());
+    assert!(waits[1] > waits[0] * 3 / 2 && waits[2] > waits[1] * 3 / 2, "{waits:?}");
+}

@@ -1,0 +1,124 @@
+//! The workers' datagrams are lost while heartbeats pass: for one port, one direction, large sizes, or by chance.
+
+use anyhow::{Context, Result, ensure};
+use keel_lab::addresses::Side;
+use keel_lab::cluster::{Loss, Port};
+use keel_lab::system::wait;
+
+use crate::support::nftables::Table;
+use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+use crate::support::sockets::UdpFlow;
+use crate::support::{QUIET, TestLab, server, subscriber};
+
+/// Enough that every path between four nodes carries some.
+const FLOWS: u8 = 100;
+
+#[test]
+fn a_bad_path_between_two_nodes_is_gone_round_with_no_failover() -> Result<()> {
+    let lab = TestLab::up(4, &["node.workers=2"])?;
+    let (flows, traffic) = (open_flows(&lab)?, start_load(&lab)?);
+    let failovers = lab.cluster().status()?.failovers;
+    let between = |from, to| Loss { from: Some(from), port: Some(Port::Workers), ..Loss::to(to) };
+    for (loss, warning) in [
+        (
+            Loss { port: Some(Port::Worker(1)), ..between(0, 3) },
+            "n0 to n3 (UDP port 7402 to 7402) are all lost",
+        ),
+        (
+            Loss { above: Some(1000), ..between(1, 2) },
+            "n1 to n2 (UDP port 7401 to 7401, 7402 to 7402) are lost if",
+        ),
+        (
+            Loss { percent: 20.0, ..between(3, 1) },
+            "n3 to n1 (UDP port 7401 to 7401, 7402 to 7402) are lost at a",
+        ),
+    ] {
+        lab.cluster().lose(loss)?;
+        lab.expect_warning(warning)?;
+        expect_nothing_lost(&flows).with_context(|| format!("with {loss:?}"))?;
+        expect_service(&traffic)?;
+    }
+    let status = lab.wait_until_settled()?;
+    assert_eq!(status.failovers, failovers, "a detour needs none");
+    assert!(status.counter("messages_relayed") > 0, "the log took no detour");
+
+    lab.cluster().heal_all()?;
+    lab.expect_no_warning()?;
+    expect_nothing_lost(&flows)?;
+    expect_promises_kept(&lab, traffic)
+}
+
+#[test]
+fn a_node_that_no_detour_reaches_is_left_out_until_its_paths_work() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let (flows, traffic) = (open_flows(&lab)?, start_load(&lab)?);
+    let workers = Loss { port: Some(Port::Workers), ..Loss::to(3) };
+    for loss in [Loss { above: Some(1000), ..workers }, Loss { percent: 30.0, ..workers }] {
+        lab.cluster().lose(loss)?;
+        expect_left_out(&lab, 3, &flows).with_context(|| format!("with {loss:?}"))?;
+        lab.cluster().heal(3)?;
+        lab.expect_no_warning()?;
+        lab.wait_until_settled()?;
+    }
+
+    // It comes back behind a firewall of its own, which the lab's restart does not take away.
+    lab.kill_and_wait(3)?;
+    let failovers = lab.cluster().status()?.failovers;
+    let namespace = lab.cluster().node_namespace(3);
+    let _firewall = Table::new(
+        &namespace,
+        "chain input {\n type filter hook input priority 0;\n udp dport 7401-7499 drop\n}",
+    )?;
+    lab.cluster().restart(3)?;
+    expect_left_out(&lab, 3, &flows)?;
+    assert_eq!(lab.cluster().status()?.failovers, failovers, "it was given a copy, and lost it");
+    expect_service(&traffic)?;
+    expect_promises_kept(&lab, traffic)
+}
+
+#[test]
+fn a_closed_port_for_heartbeats_is_named() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let flows = open_flows(&lab)?;
+    lab.cluster().lose(Loss { from: Some(0), port: Some(Port::Heartbeats), ..Loss::to(2) })?;
+    lab.expect_warning("heartbeats do not pass between n0 and n2")?;
+    expect_nothing_lost(&flows)
+}
+
+fn open_flows(lab: &TestLab) -> Result<Vec<UdpFlow>> {
+    (1..=FLOWS).map(|host| UdpFlow::open(lab, subscriber(host, 1000), server(host, 1000))).collect()
+}
+
+/// The node must come to hold nothing and draw no traffic, and stay so.
+fn expect_left_out(lab: &TestLab, node: usize, flows: &[UdpFlow]) -> Result<()> {
+    lab.expect_warning(&format!("to n{node} (UDP port"))?;
+    lab.expect_warning("no detour exists")?;
+    lab.cluster().wait_until_protected_without(node)?;
+    expect_nothing_lost(flows)?;
+    wait::sleep(3 * QUIET)?;
+    let status = lab.cluster().status()?;
+    assert_eq!((status.nodes[node].flows_owned, status.nodes[node].flows_backed_up), (0, 0));
+    for side in Side::ALL {
+        let routes = lab.router(side).ip("route show default")?;
+        assert!(!routes.contains(&format!("via {} ", side.node(node))), "{routes}");
+    }
+    Ok(())
+}
+
+/// Waits for a time when a large datagram of every flow gets through at the first try, each way.
+fn expect_nothing_lost(flows: &[UdpFlow]) -> Result<()> {
+    wait::until("every flow to work at once", || {
+        let payload = [rand::random::<[u8; 12]>(); 100].concat();
+        for flow in flows {
+            flow.client.send_to(&payload, flow.remote)?;
+            flow.server.send_to(&payload, flow.external)?;
+        }
+        for socket in flows.iter().flat_map(|flow| [&flow.client, &flow.server]) {
+            let mut bytes = [0; 1500];
+            let mut arrivals =
+                std::iter::from_fn(|| socket.recv(&mut bytes).ok().map(|len| bytes[..len] == payload));
+            ensure!(arrivals.any(|is_ours| is_ours), "nothing came to {}", socket.local_addr()?);
+        }
+        Ok(())
+    })
+}
