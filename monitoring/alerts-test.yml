@@ -241,6 +241,20 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'keel_bad_paths{job="keel",instance="n0",from="n1"}', values: 0x10 2x30}
+      - {series: 'keel_bad_paths{job="keel",instance="n0",from="n2"}', values: 0x10 0x30}
+    alert_rule_test:
+      - {alertname: KeelBadPath, eval_time: 5m}
+      - alertname: KeelBadPath
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: keel, instance: n0, from: n1}
+            exp_annotations:
+              summary: "Datagrams from n1 to n0 are being lost"
+              runbook: docs/runbook.md#keelbadpath
+
+  - interval: 30s
+    input_series:
       - {series: 'keel_pool_fullest_ratio{job="keel",instance="n0"}', values: 0.8x10 0.95x30}
     alert_rule_test:
       - {alertname: KeelPoolNearlyFull, eval_time: 5m}

@@ -143,6 +143,14 @@ groups:
           summary: "BFD is down between {{ $labels.instance }} and a router"
           runbook: docs/runbook.md#keelbfddown
 
+      - alert: KeelBadPath
+        expr: keel_bad_paths > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Datagrams from {{ $labels.from }} to {{ $labels.instance }} are being lost"
+          runbook: docs/runbook.md#keelbadpath
+
       - alert: KeelPoolNearlyFull
         expr: max by (job) (keel_pool_fullest_ratio) > 0.9
         for: 5m

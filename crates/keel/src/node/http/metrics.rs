@@ -55,6 +55,7 @@ pub(super) async fn scrape(survey: &Survey, commit_latency: &Histogram) -> Optio
         page.cluster(&status.view)?;
         page.room(&status, &fills)?;
         page.routers(&sessions)?;
+        page.bad_paths(&status.view)?;
         TextEncoder::new().encode_to_string(&page.0.gather())
     };
     write().inspect_err(|error| tracing::error!("cannot write the metrics: {error}")).ok()
@@ -204,6 +205,16 @@ impl Page {
             ),
         ];
         gauges.into_iter().try_for_each(|(name, help, value)| self.gauge(name, help, value))
+    }
+
+    fn bad_paths(&self, view: &NodeView) -> Result<()> {
+        let help = "Paths from another node's workers to this one's that lose datagrams.";
+        let bad = GaugeVec::new(Opts::new("bad_paths", help), &["from"])?;
+        for node in view.members.iter().filter(|node| node.member.node != view.me.member.node) {
+            let paths = view.bad_paths.iter().filter(|path| path.from == node.member.node);
+            bad.with_label_values(&[&node.name]).set(paths.count() as f64);
+        }
+        self.add(bad)
     }
 
     fn routers(&self, sessions: &[Bfd]) -> Result<()> {
