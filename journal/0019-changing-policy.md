@@ -19,6 +19,17 @@ that the node which a packet comes to knows where to hand it.
 
 Each table keeps address space for three times as many addresses again. It is not touched, so it costs no memory until it is used.
 
+## A policy that cannot be read
+An independent check put rubbish in the policy's key. The running nodes only logged it, `keel apply` could not replace it, and no node could start. We weighed three ways for a node to start meanwhile:
+
+1. **Use its own file.** But the files are stale from the first `keel apply` on: the node would forward what is forbidden, and drop the packets of added addresses.
+2. **Keep the last good policy on its disk.** A node has no other state there, and one that was down for a change would have an old copy.
+3. **Ask the running nodes**, as it does already to learn whether etcd has gone back. If none runs, wait for `keel apply`.
+
+We chose 3. The node takes another's policy only from one that has seen the same bad value, which shows that it was following etcd. We found three relations on the way. The value was read as text, so one
+that is not UTF-8 could never be compared and swapped. A well-formed policy with another founding pool was taken by running nodes, which moves every subscriber's shard. And any other unreadable key,
+even a note of an old failover, made every reading of etcd fail, which was reported as etcd being out of reach.
+
 ## What is not as one would like
 A subscriber has one address at a time. So it stays on a retired one for as long as it has any flow there, and a busy subscriber never leaves by itself.
 `keel flows kill --external` moves it.

@@ -159,6 +159,19 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'keel_etcd_unusable_values{job="keel",instance="n0"}', values: 0x10 1x30}
+    alert_rule_test:
+      - {alertname: KeelEtcdDamaged, eval_time: 5m}
+      - alertname: KeelEtcdDamaged
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel}
+            exp_annotations:
+              summary: "etcd holds a value that the nodes cannot use"
+              runbook: docs/runbook.md#keeletcddamaged
+
+  - interval: 30s
+    input_series:
       - {series: 'keel_drops_total{job="keel",instance="n0",reason="shed"}', values: 0+1x10 500+500x30}
       - {series: 'keel_packets_in_total{job="keel",instance="n0"}', values: 0+10000x41}
     alert_rule_test:

@@ -94,6 +94,14 @@ groups:
           summary: "etcd has lost data, and a failure now may stall shards"
           runbook: docs/runbook.md#keeletcdbehind
 
+      - alert: KeelEtcdDamaged
+        expr: max by (job) (keel_etcd_unusable_values) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd holds a value that the nodes cannot use"
+          runbook: docs/runbook.md#keeletcddamaged
+
       - alert: KeelOverloaded
         expr: sum by (job, instance)
           (rate(keel_drops_total{reason=~"shed|worker_behind|gate_full|log_full|stale.*|send_failed|queued_in_stall"}[1m]))

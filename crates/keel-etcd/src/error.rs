@@ -17,14 +17,6 @@ pub enum Error {
     /// The connection or the request failed.
     #[error("{0}")]
     Refused(String),
-    /// A key holds something that Keel did not write.
-    #[error("the value of {key} cannot be read ({reason})")]
-    Corrupt {
-        /// The key.
-        key: String,
-        /// What is wrong with its value.
-        reason: String,
-    },
     /// The cluster was created by a version of Keel whose messages differ.
     #[error(
         "the cluster speaks format {0} and this program speaks {FORMAT}; use the same version of Keel as its nodes"

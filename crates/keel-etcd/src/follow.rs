@@ -18,7 +18,7 @@ const RECONNECT: Duration = Duration::from_millis(200);
 pub enum Update {
     /// The member has been reached, and this is everything, by a linearizable read that began at that time.
     Whole(Instant, Contents),
-    /// These keys have changed.
+    /// These keys have changed. Only a `Whole` tells which are unreadable.
     Changed(Contents),
     /// The member is out of reach until the next `Whole`.
     Lost(Error),
@@ -47,6 +47,7 @@ async fn follow(mut client: Client, layout: &Layout, deliver: impl Fn(Update)) -
     let start_over = |why: &str| Err(Error::Refused(why.to_owned()));
     let asked_at = Instant::now();
     let (contents, revision) = in_time(read(&client, layout)).await?;
+    let unreadable: Vec<_> = contents.unreadable.iter().map(|it| it.key.clone()).collect();
     deliver(Update::Whole(asked_at, contents));
 
     let options = WatchOptions::new().with_prefix().with_start_revision(revision + 1);
@@ -56,7 +57,14 @@ async fn follow(mut client: Client, layout: &Layout, deliver: impl Fn(Update)) -
             if news.events().iter().any(|event| event.event_type() == EventType::Delete) {
                 return start_over("keys were deleted");
             }
-            deliver(Update::Changed(layout.decode(news.events().iter().filter_map(|event| event.kv()))?));
+            let pairs = || news.events().iter().filter_map(|event| event.kv());
+            let changed = layout.decode(pairs())?;
+            if !changed.unreadable.is_empty()
+                || pairs().any(|pair| unreadable.iter().any(|key| key == pair.key()))
+            {
+                return start_over("a key became unreadable, or was rewritten after that");
+            }
+            deliver(Update::Changed(changed));
         }
         start_over("the watch ended")
     };

@@ -10,13 +10,15 @@
 //! ```
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::sync::Arc;
 
 use etcd_client::KeyValue;
 use keel_cluster::{Failover, Registration};
 use keel_state::{Entry, NodeId, ShardId};
-use serde::de::DeserializeOwned;
+use serde::de::Error as _;
 use serde::{Deserialize, Serialize};
+use serde_json::from_slice;
 
 use crate::Error;
 
@@ -37,13 +39,31 @@ pub struct Contents {
     /// Absent until the first node has started.
     pub charter: Option<Charter>,
     /// Absent until it is first changed. It means nothing to this crate.
-    pub policy: Option<String>,
+    pub policy: Option<Vec<u8>>,
     /// The nodes.
     pub registrations: Vec<Registration>,
     /// The map.
     pub entries: Vec<(ShardId, Entry)>,
     /// The evictions.
     pub failovers: Vec<Failover>,
+    /// The keys that are left out of all the above, so that one bad value does not hide the rest.
+    pub unreadable: Vec<Unreadable>,
+}
+
+/// A key that holds something that Keel did not write.
+#[derive(Clone, Debug)]
+pub struct Unreadable {
+    pub(crate) key: Vec<u8>,
+    pub(crate) value: Vec<u8>,
+    reason: String,
+    /// It is the charter or a registration, without which a new node cannot tell whether it fits or who it is.
+    pub keeps_nodes_out: bool,
+}
+
+impl fmt::Display for Unreadable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the value of {} in etcd cannot be read ({})", self.key.escape_ascii(), self.reason)
+    }
 }
 
 #[derive(Clone)]
@@ -87,19 +107,38 @@ impl Layout {
         for pair in pairs {
             let key = String::from_utf8_lossy(pair.key());
             let name = key.strip_prefix(self.prefix()).unwrap_or_default();
-            match name.split_once('/').unwrap_or((name, "")) {
-                ("charter", _) => contents.charter = Some(decode_charter(&key, pair.value())?),
-                ("policy", _) => contents.policy = Some(String::from_utf8_lossy(pair.value()).into_owned()),
-                ("nodes", _) => contents.registrations.push(decode(&key, pair.value())?),
-                ("shards", id) => {
-                    contents.entries.push((decode(&key, id.as_bytes())?, decode(&key, pair.value())?))
-                }
-                ("failovers", _) => contents.failovers.push(decode(&key, pair.value())?),
-                // Left for later versions.
-                _ => {}
+            let (kind, id) = name.split_once('/').unwrap_or((name, ""));
+            if kind == "charter" {
+                check_format(pair.value())?;
+            }
+            if let Err(error) = contents.add(kind, id, pair.value()) {
+                contents.unreadable.push(Unreadable {
+                    key: pair.key().into(),
+                    value: pair.value().into(),
+                    reason: error.to_string(),
+                    keeps_nodes_out: name == "charter" || kind == "nodes" && id.parse::<u16>().is_ok(),
+                });
             }
         }
         Ok(contents)
+    }
+}
+
+impl Contents {
+    fn add(&mut self, kind: &str, id: &str, value: &[u8]) -> serde_json::Result<()> {
+        match (kind, id) {
+            ("charter", "") => self.charter = Some(from_slice(value)?),
+            ("policy", "") => self.policy = Some(value.into()),
+            ("nodes", _) => self.registrations.push(from_slice(value)?),
+            ("shards", _) => match from_slice::<Entry>(value)? {
+                entry if entry.is_well_formed() => self.entries.push((from_slice(id.as_bytes())?, entry)),
+                _ => return Err(serde_json::Error::custom("no shard can have such holders")),
+            },
+            ("failovers", _) => self.failovers.push(from_slice(value)?),
+            // Left for later versions.
+            _ => {}
+        }
+        Ok(())
     }
 }
 
@@ -108,19 +147,14 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("these types have nothing that JSON cannot hold")
 }
 
-/// The charter's key sorts first, so another format is named before its values can fail to make sense.
-fn decode_charter(key: &str, bytes: &[u8]) -> Result<Charter, Error> {
+/// The values of a cluster of another format are not damaged, and must not be offered for repair.
+fn check_format(charter: &[u8]) -> Result<(), Error> {
     #[derive(Deserialize)]
     struct AnyCharter {
         format: u8,
     }
-    match decode(key, bytes)? {
-        AnyCharter { format: keel_seal::FORMAT } => decode(key, bytes),
-        AnyCharter { format } => Err(Error::Format(format)),
+    match from_slice(charter) {
+        Ok(AnyCharter { format }) if format != keel_seal::FORMAT => Err(Error::Format(format)),
+        _ => Ok(()),
     }
-}
-
-fn decode<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T, Error> {
-    serde_json::from_slice(bytes)
-        .map_err(|error| Error::Corrupt { key: key.to_owned(), reason: error.to_string() })
 }

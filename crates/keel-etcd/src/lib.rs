@@ -14,5 +14,5 @@ mod writes;
 pub use client::Etcd;
 pub use error::Error;
 pub use follow::Update;
-pub use layout::{Charter, Contents};
+pub use layout::{Charter, Contents, Unreadable};
 pub use tls::Tls;

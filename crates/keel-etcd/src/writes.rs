@@ -7,7 +7,7 @@ use keel_cluster::{Duty, Proposal, Registration};
 use serde::Serialize;
 
 use crate::layout::encode;
-use crate::{Charter, Contents, Error, Etcd};
+use crate::{Charter, Contents, Error, Etcd, Unreadable};
 
 /// A key, what it must hold now, and what it will hold.
 struct Swap {
@@ -50,9 +50,21 @@ impl Etcd {
     }
 
     /// Replaces the policy if it is still `old`, and returns whether it is now `new`.
-    pub async fn set_policy(&self, old: Option<&str>, new: &str) -> Result<bool, Error> {
+    pub async fn set_policy(&self, old: Option<&[u8]>, new: &str) -> Result<bool, Error> {
         let swap = Swap { key: self.layout.policy(), old: old.map(Vec::from), new: new.into() };
-        Ok(self.swap(&[swap], Vec::new()).await?.policy.as_deref() == Some(new))
+        Ok(self.swap(&[swap], Vec::new()).await?.policy.as_deref() == Some(new.as_bytes()))
+    }
+
+    /// Deletes a key if it still holds what could not be read.
+    pub async fn delete(&self, Unreadable { key, value, .. }: &Unreadable) -> Result<(), Error> {
+        let transaction = Txn::new()
+            .when([Compare::value(key.clone(), CompareOp::Equal, value.clone())])
+            .and_then([TxnOp::delete(key.clone(), None)]);
+        self.race(|mut client, _| {
+            let transaction = transaction.clone();
+            async move { Ok(client.txn(transaction).await.map(drop)?) }
+        })
+        .await
     }
 
     /// Changes the duty of the node that `is_meant`, and returns false if there is none.

@@ -82,6 +82,17 @@ impl Policy {
         }
     }
 
+    /// The same for a cluster that was founded with `pool`.
+    pub fn founded_with(mut self, pool: Vec<AddressRange>) -> Self {
+        self.nat.founding_pool = pool;
+        self
+    }
+
+    /// Whether each address that `earlier` had added is still its shard's.
+    pub fn keeps_addresses_of(&self, earlier: &Self) -> bool {
+        self.nat.added.starts_with(&earlier.nat.added)
+    }
+
     /// `settings`, with this in place of its own policy.
     pub(crate) fn put_over(&self, mut settings: Settings) -> Settings {
         let Self { version: _, subscribers, flows, timeouts, nat, firewall } = self.clone();

@@ -28,6 +28,8 @@ struct Arguments {
 enum Place {
     #[command(flatten)]
     Cluster(Command),
+    /// Check a configuration, and that this machine has what it needs, without starting anything.
+    CheckConfig(commands::CheckConfig),
     /// On a Linux router, send each subscriber's packets to its shard's owner. It needs no configuration or key.
     Steer(keel::steering::Steer),
     /// Make a new cluster's key, and a configuration for each of its nodes.
@@ -63,16 +65,15 @@ enum Command {
     Undrain(commands::Drain),
     /// Remove a stopped node for good. Shards that waited for it start afresh.
     Forget(commands::Forget),
-    /// After etcd was restored or wiped, write back the map that the running nodes remember. No flow is lost.
+    /// After etcd was restored, wiped or damaged, write back the map that the running nodes remember. No flow is lost.
     RestoreMap(commands::RestoreMap),
-    /// Check a configuration and its key without starting anything.
-    CheckConfig,
 }
 
 fn main() -> ExitCode {
     let Arguments { config, place } = Arguments::parse();
     let command = match place {
         Place::Cluster(command) => command,
+        Place::CheckConfig(command) => return report(command.run(&config)),
         Place::Steer(agent) => return report(agent.run()),
         Place::Init(command) => return report(command.run()),
         Place::Manual(command) => return report(command.run(Arguments::command())),
@@ -98,7 +99,6 @@ fn run(command: Command, config: Config) -> ExitCode {
         Command::Undrain(command) => command.undrain(&config),
         Command::Forget(command) => command.run(&config),
         Command::RestoreMap(command) => command.run(&config),
-        Command::CheckConfig => commands::check_config(&config),
     })
 }
 

@@ -24,7 +24,7 @@ use crate::plan::{LogPlan, Sinks};
 use crate::{DropReason, Flow, State};
 
 /// What [`assign`] inserts: the block, and the event.
-const RECORDS: usize = 2;
+pub(crate) const RECORDS: usize = 2;
 /// A block that is still held is logged again this often, so that nobody need search further back (RFC 7422, section 3).
 pub const RENEWAL: Duration = Duration::from_secs(3600);
 /// How far back a search must go to find every block that is held, if the [`Checkpoint`]s say that all were punctual.

@@ -1,5 +1,6 @@
 //! What makes settings unusable, in words that an operator can act on.
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use ipnet::Ipv4Net;
@@ -55,6 +56,31 @@ pub(super) fn addresses(setting: &str, ranges: Vec<AddressRange>) -> Result<Addr
     }
     Addresses::new(ranges)
         .map_err(|[a, b]| error(setting, format!("has {a} and {b}, which overlap"), "list each address once"))
+}
+
+/// Networks whose addresses no router forwards as a source (RFC 6890).
+const UNROUTABLE: [(Ipv4Addr, u8, &str); 5] = [
+    (Ipv4Addr::new(0, 0, 0, 0), 8, "this network"),
+    (Ipv4Addr::new(127, 0, 0, 0), 8, "loopback"),
+    (Ipv4Addr::new(169, 254, 0, 0), 16, "link-local"),
+    (Ipv4Addr::new(224, 0, 0, 0), 4, "multicast"),
+    (Ipv4Addr::BROADCAST, 32, "broadcast"),
+];
+
+/// Refuses a range that `is_spoilt` by one of those networks.
+pub(super) fn routable(
+    setting: &str,
+    addresses: &Addresses,
+    is_spoilt: impl Fn(&AddressRange, &AddressRange) -> bool,
+) -> Result<(), SettingsError> {
+    for (first, len, purpose) in UNROUTABLE {
+        let network = AddressRange::from(Ipv4Net::new_assert(first, len));
+        if let Some(range) = addresses.ranges().find(|range| is_spoilt(range, &network)) {
+            let problem = format!("has {range}, but no router forwards from {network} ({purpose})");
+            return Err(error(setting, problem, "use ordinary unicast addresses"));
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn rule(index: usize, rule: &Rule) -> Result<(), SettingsError> {

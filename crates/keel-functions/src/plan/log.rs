@@ -1,5 +1,7 @@
 //! The plan for the log of port blocks: where its events go, and how many may wait.
 
+use std::num::NonZeroU16;
+
 use keel_state::MAX_RECORDS;
 
 use super::check::{self, SettingsError, error};
@@ -36,8 +38,11 @@ impl LogPlan {
 
     /// `None` if there is to be no log.
     pub(super) fn new(log: &LogSettings, has_nat: bool, shards: u16) -> Result<Option<Self>, SettingsError> {
-        let has_port =
-            |collector: &str| collector.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        let has_port = |collector: &str| {
+            collector.rsplit_once(':').is_some_and(|(host, port)| {
+                !host.is_empty() && !host.contains(['/', ' ']) && port.parse::<NonZeroU16>().is_ok()
+            })
+        };
         match (&log.directory, &log.collector) {
             (None, None) => return Ok(None),
             (None, _) => {

@@ -28,7 +28,9 @@ pub(crate) use self::nat::NatPlan;
 use self::path::Path;
 use self::sharding::Sharding;
 use crate::firewall::Firewall;
-use crate::{AddressRange, DropReason, FirewallSettings, Flow, Policy, Settings, Timeouts, flow};
+use crate::{
+    AddressRange, DropReason, FirewallSettings, Flow, Policy, Settings, Timeouts, block_log, flow, mapping,
+};
 
 /// The resolution of a shard's time.
 const SHORTEST_TIMEOUT_S: f64 = 0.001;
@@ -85,6 +87,10 @@ impl Plan {
         let prefixes =
             subscribers.prefixes.iter().map(|&prefix| check::prefix("subscribers.prefixes", prefix));
         let prefixes = check::addresses("subscribers.prefixes", prefixes.collect::<Result<_, _>>()?)?;
+        // A firewall may well take 0.0.0.0/0 for its subscribers.
+        check::routable("subscribers.prefixes", &prefixes, |range, network| {
+            network.contains(range.first()) && network.contains(range.last())
+        })?;
         let nat = nat
             .enabled
             .then(|| NatPlan::new(nat, &policy, &prefixes, subscribers.max, shards))
@@ -233,6 +239,17 @@ impl Plan {
     #[inline]
     pub(crate) fn is_in_pool(&self, address: Ipv4Addr) -> bool {
         self.nat.as_ref().is_some_and(|nat| nat.has(address))
+    }
+
+    /// Whether subscribers may be put on an address.
+    pub fn gives_out(&self, address: Ipv4Addr) -> bool {
+        self.is_in_pool(address) && !self.is_retired(address)
+    }
+
+    /// The most records that a shard's first flow takes.
+    pub fn records_for_first_flow(&self) -> usize {
+        let for_port = self.nat.as_ref().filter(|nat| nat.shares_ports).map_or(0, |_| mapping::RECORDS);
+        1 + for_port + self.log.as_ref().map_or(0, |_| block_log::RECORDS + 1)
     }
 
     /// Whether an address was in the pool, and no longer is.

@@ -59,6 +59,7 @@ impl NatPlan {
             "nat.pool",
             pool.ranges().copied().chain(added.iter().map(|(range, _)| *range)).collect(),
         )?;
+        check::routable("nat.pool", &all, AddressRange::overlaps)?;
         if let Some((ours, theirs)) = all.ranges().find_map(clash) {
             let problem = format!("has {ours}, which overlaps {theirs} in `subscribers.prefixes`");
             return Err(error("nat.pool", problem, "take the shared addresses out of one of them"));

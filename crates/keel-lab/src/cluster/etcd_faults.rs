@@ -1,6 +1,8 @@
 //! What can befall etcd while the nodes run on, and what its operator then does.
 
+use std::ffi::OsStr;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::process::Command;
 
 use anyhow::{Context, Result};
@@ -51,6 +53,14 @@ impl Cluster {
             daemon.check_alive()?;
             self.admin().run(etcdctl(node).args(["endpoint", "health"])).map(drop)
         })
+    }
+
+    /// Overwrites one of the cluster's keys, such as `policy` or `shards/3`, as a slip with `etcdctl` would.
+    pub fn put_in_etcd(&self, key: &str, value: &[u8]) -> Result<()> {
+        let mut put = etcdctl(self.wait_for_etcd_leader()?);
+        self.admin()
+            .run(put.args(["put", &format!("/keel/keel/{key}")]).arg(OsStr::from_bytes(value)))
+            .map(drop)
     }
 
     /// Takes the snapshot that [`Self::restore_etcd`] goes back to.

@@ -30,6 +30,8 @@ fn rules_and_the_pool_change_without_a_restart_and_outlast_one() -> Result<()> {
         ("subscribers.prefixes=['100.64.0.0/11']", "add --rejudge"),
         ("nat.port_block=32", "nat.port_block"),
         ("nat.pool=['198.18.0.0/25']", "with no address"),
+        ("nat.pool=['198.18.0.0/24', '224.0.0.0/24']", "multicast"),
+        ("nat.pool=['198.18.0.0/24', '198.51.100.12']", "in use at node n2"),
     ] {
         let error = apply(&lab, &[NO_MAIL, wrong], "--yes").expect_err(wrong).to_string();
         assert!(error.contains(words), "{error}");
@@ -61,11 +63,19 @@ fn rules_and_the_pool_change_without_a_restart_and_outlast_one() -> Result<()> {
     })?;
 
     let rejudge = ["apply", "--yes", "--rejudge", &cluster.site().path("wanted.toml").display().to_string()];
+    let shown = lab.keel(&[&["apply", "--dry-run"], &rejudge[2..]].concat())?;
+    assert!(shown.contains("2 flows of 2 subscribers would be ended"), "{shown}");
+    mail.expect_alive()?;
     assert!(lab.keel(&rejudge)?.contains("2 flows were ended"));
     expect_blocked(&mail.server, mail.external, &mail.client)?;
     old.expect_alive()?;
     assert!(lab.keel(&["flows", "kill"]).is_err(), "it must not end every flow unasked");
-    assert!(lab.keel(&["flows", "kill", "--subscriber", "100.64.0.201"])?.contains("1 flows were ended"));
+    let kill = |words: &[&str]| lab.keel(&[&["flows", "kill", "--subscriber"], words].concat());
+    let refusal = kill(&["0.0.0.0/0"]).expect_err("nobody agreed").to_string();
+    assert!(refusal.contains("add --yes"), "{refusal}");
+    assert_eq!(kill(&["100.64.0.201", "--dry-run"])?.trim(), "1 flows of 1 subscribers would be ended.");
+    old.expect_alive()?;
+    assert!(kill(&["100.64.0.201", "--yes"])?.contains("1 flows were ended"));
     expect_blocked(&old.server, old.external, &old.client)?;
     assert_eq!(UdpFlow::open(&lab, subscriber(201, 3), server(204, 53))?.external.ip().octets()[2], 1);
     expect_promises_kept(&lab, traffic)

@@ -108,7 +108,7 @@ fn a_flow_is_not_reported_ended_until_its_backup_knows() -> Result<()> {
     // The owner still answers commands, but reaches no other node.
     lab.cluster().split(&[owner], &[(owner + 1) % 3, (owner + 2) % 3])?;
     let file = lab.cluster().config_file(owner).display().to_string();
-    let said = lab.keel(&["flows", "kill", "--subscriber", "100.64.0.1", "--config", &file])?;
+    let said = lab.keel(&["flows", "kill", "--yes", "--subscriber", "100.64.0.1", "--config", &file])?;
     assert!(said.starts_with("1 flows"), "{said}");
     lab.kill_and_wait(owner)?;
     expect_blocked(&flow.server, flow.external, &flow.client)

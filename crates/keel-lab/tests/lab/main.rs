@@ -13,6 +13,7 @@ mod checking;
 mod conntrack;
 mod deploy_guide;
 mod direct_steering;
+mod etcd_damaged;
 mod etcd_down;
 mod etcd_gone_back;
 mod everyday_tools;

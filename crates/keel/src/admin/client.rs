@@ -164,7 +164,7 @@ impl Client {
         let mut asking: JoinSet<_> = self.members.iter().map(ask).collect();
         while let Some(answer) = asking.join_next().await {
             if let Ok(Ok(Ok(Response::Policy(text)))) = answer {
-                return policy::plan(&config.plan, &text);
+                return policy::plan(&config.plan, text.as_bytes());
             }
         }
         bail!("no node answers; see `keel status`")

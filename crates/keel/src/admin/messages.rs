@@ -1,6 +1,6 @@
 //! What a command can ask a node, and what it hears back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::RangeInclusive;
 
@@ -78,6 +78,8 @@ pub(crate) struct Recollection {
     pub charter: Charter,
     /// With its version.
     pub policy: (u64, String),
+    /// What etcd has in its place, if that cannot be used.
+    pub refused_policy: Option<Vec<u8>>,
     pub me: Registration,
     /// Those of nodes that are gone too.
     pub registrations: Vec<Registration>,
@@ -91,6 +93,8 @@ pub struct NodeStatus {
     pub view: NodeView,
     /// The version of its policy.
     pub policy: u64,
+    /// A warning for each value in etcd that it cannot use.
+    pub etcd_damage: BTreeSet<String>,
     /// How many more shards it has the memory for.
     pub room: usize,
     /// Events of the port-block log that wait in the shards that it owns.

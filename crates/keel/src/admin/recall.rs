@@ -28,7 +28,7 @@ pub(crate) struct Recall(Vec<Recollection>);
 pub(crate) struct Repairs {
     pub charter: Option<Charter>,
     /// What etcd has, and what it should have.
-    pub policy: Option<(Option<String>, String)>,
+    pub policy: Option<(Option<Vec<u8>>, String)>,
     /// Likewise.
     pub registrations: Vec<(Option<Registration>, Registration)>,
     pub entries: Vec<Rewrite>,
@@ -74,6 +74,16 @@ impl Recall {
         self.0.iter().flat_map(|answer| &answer.registrations)
     }
 
+    /// The newest policy that any of them goes by, after its version.
+    pub fn newest_policy(&self) -> Option<&(u64, String)> {
+        self.0.iter().map(|answer| &answer.policy).max()
+    }
+
+    /// Whether any of them has seen the policy that is stored, and cannot use it.
+    pub fn refuses_policy(&self, stored: &Contents) -> bool {
+        stored.policy.is_some() && self.0.iter().any(|answer| answer.refused_policy == stored.policy)
+    }
+
     /// What `stored` lacks. If it was read after the nodes were asked, a healthy etcd lacks nothing.
     pub fn repairs(&self, stored: &Contents) -> Result<Repairs> {
         let stored_entries: BTreeMap<_, _> = stored.entries.iter().map(|(shard, it)| (*shard, it)).collect();
@@ -90,9 +100,11 @@ impl Recall {
             (old != Some(new)).then(|| (old.cloned(), new.clone()))
         };
         let stored_version =
-            stored.policy.as_deref().map(policy::parse).transpose()?.map_or(0, |it| it.version);
-        let newer =
-            self.0.iter().map(|answer| &answer.policy).max().filter(|(version, _)| *version > stored_version);
+            stored.policy.as_deref().map_or(Ok(0), |text| policy::parse(text).map(|it| it.version));
+        let newer = self.newest_policy().filter(|(version, _)| {
+            self.refuses_policy(stored)
+                || stored_version.is_ok_and(|stored_version| *version > stored_version)
+        });
         Ok(Repairs {
             policy: newer.map(|(_, text)| (stored.policy.clone(), text.clone())),
             charter: self.0.first().filter(|_| stored.charter.is_none()).map(|answer| answer.charter.clone()),

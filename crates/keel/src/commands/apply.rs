@@ -1,32 +1,33 @@
 //! `keel apply`: changes the rules, timeouts, quotas or pool of a running cluster.
 
-use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use keel_etcd::{Charter, Contents};
 use keel_functions::{Plan, Policy};
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
-use crate::admin::{Client, Filter};
+use super::consent::Consent;
+use super::flows;
+use crate::admin::{Client, Filter, Recall, addresses_to_ask};
 use crate::config::{Config, policy};
 use crate::process::block_on;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(10);
+const RECALL_PATIENCE: Duration = Duration::from_secs(2);
+const RESTORE_FIRST: &str = "etcd has lost some of what the nodes know; run `keel restore-map` first";
 
 /// The arguments of `keel apply`.
 #[derive(clap::Args)]
 pub struct Apply {
     /// A node's configuration, as it should be [default: the one that --config names].
     file: Option<PathBuf>,
-    /// Only show what would change.
-    #[arg(long, conflicts_with_all = ["yes", "rejudge"])]
-    dry_run: bool,
-    /// Do not ask.
-    #[arg(long, short)]
-    yes: bool,
+    #[command(flatten)]
+    consent: Consent,
     /// Also end the flows that the new rules would not let open. Otherwise they keep their verdict.
     #[arg(long)]
     rejudge: bool,
@@ -38,38 +39,38 @@ impl Apply {
         let mut wanted = self.file.as_deref().map_or_else(|| Ok(config.clone()), Config::load)?;
         block_on(async {
             let (client, etcd) = (Client::find(config).await?, config.etcd().await?);
-            let known = client.plan(&wanted).await?;
             let stored = etcd.read().await.with_context(|| config.etcd_unreachable())?;
-            let running = stored
-                .policy
-                .as_deref()
-                .map_or_else(|| Ok(known.clone()), |text| policy::plan(&known, text))?;
-            let charter = stored.charter.filter(|_| running.policy().version >= known.policy().version);
-            let charter =
-                charter.context("etcd has lost some of what the nodes know; run `keel restore-map` first")?;
+            let charter = stored.charter.as_ref().context(RESTORE_FIRST)?;
+            wanted.check_fixed_settings(&policy::beside(charter))?;
+            let (running, is_damaged) = running_plan(&client, config, &wanted, &stored, charter).await?;
             let steps = Policy::steps(&running, &wanted.plan).context("nothing was changed")?;
             let last = steps.last().expect("there is always one");
             wanted.plan = running.with_policy(last)?.into();
-            wanted.check_fixed_settings(&charter)?;
+            wanted.check_fixed_settings(charter)?;
+            wanted.check_pool(&stored.registrations).context("nothing was changed")?;
 
             let changes = changes(&running, last);
-            if changes.is_empty() {
+            let must_store = is_damaged || !changes.is_empty();
+            changes.iter().for_each(|line| println!("{line}"));
+            if !must_store {
                 println!(
                     "The cluster has these rules, timeouts, quotas and addresses already. Other settings take a restart."
                 );
-            } else {
-                println!("{}", changes.join("\n"));
             }
-            if self.dry_run || changes.is_empty() && !self.rejudge {
+            if self.rejudge && !self.consent.yes {
+                flows::show_count(&client, |_| true, &Filter::default(), |flow| wanted.plan.forbids(flow))
+                    .await;
+            }
+            if self.consent.dry_run || !must_store && !self.rejudge {
                 return Ok(());
             }
             ensure!(
                 self.rejudge || wanted.plan.has_subscribers_of(&running),
                 "nothing was changed: taking addresses out of `subscribers.prefixes` ends their flows; add --rejudge to do that"
             );
-            self.ask()?;
+            self.consent.ask()?;
             let mut old = stored.policy;
-            for step in steps.iter().filter(|_| !changes.is_empty()) {
+            for step in steps.iter().filter(|_| must_store) {
                 let new = policy::text(step);
                 let is_stored =
                     etcd.set_policy(old.as_deref(), &new).await.with_context(|| config.etcd_unreachable())?;
@@ -78,9 +79,9 @@ impl Apply {
                     "someone else has just changed the policy; run this again to see what is left"
                 );
                 wait_for_nodes(&client, step.version).await?;
-                old = Some(new);
+                old = Some(new.into());
             }
-            if !changes.is_empty() {
+            if must_store {
                 println!(
                     "Version {} is in force. Nodes that start later take it in place of their own files'.",
                     last.version
@@ -88,26 +89,46 @@ impl Apply {
             }
             if self.rejudge {
                 let ended =
-                    super::flows::kill(&client, |_| true, &Filter { forbidden: true, ..Filter::default() })
-                        .await?;
+                    flows::kill(&client, |_| true, &Filter { forbidden: true, ..Filter::default() }).await?;
                 println!("{ended} flows were ended.");
             }
             Ok(())
         })
     }
+}
 
-    fn ask(&self) -> Result<()> {
-        if self.yes {
-            return Ok(());
+/// The plan to start from, and whether etcd's policy must be replaced even if that does not change.
+async fn running_plan(
+    client: &Client,
+    config: &Config,
+    wanted: &Config,
+    stored: &Contents,
+    charter: &Charter,
+) -> Result<(Arc<Plan>, bool)> {
+    let known = client.plan(wanted).await;
+    let in_etcd = stored.policy.as_deref().map(|text| match &known {
+        Ok(known) => policy::successor(known, text),
+        Err(_) => policy::first(&wanted.plan, text, Some(charter)),
+    });
+    match in_etcd.transpose() {
+        Ok(in_etcd) => {
+            let known = known?;
+            let running = in_etcd.unwrap_or_else(|| known.clone());
+            ensure!(running.policy().version >= known.policy().version, RESTORE_FIRST);
+            return Ok((running, false));
         }
-        ensure!(io::stdin().is_terminal(), "nothing was changed; add --yes to go ahead");
-        print!("Go ahead? [y/N] ");
-        io::stdout().flush()?;
-        let mut answer = String::new();
-        io::stdin().read_line(&mut answer)?;
-        ensure!(matches!(answer.trim(), "y" | "Y" | "yes"), "nothing was changed");
-        Ok(())
+        Err(damage) => println!("What etcd holds will be replaced, since {damage:#}."),
     }
+    let mut recall = Recall::default();
+    recall.ask(config, &addresses_to_ask(config, stored), RECALL_PATIENCE).await;
+    let Some((version, text)) = recall.newest_policy() else {
+        println!(
+            "No node answers, so the file cannot be compared with the policy that was in force. Make sure that none is forwarding."
+        );
+        return Ok((policy::of_charter(&wanted.plan, charter)?, true));
+    };
+    println!("The nodes go by version {version}. Any changes from that follow.");
+    Ok((policy::plan(&wanted.plan, text.as_bytes())?, true))
 }
 
 /// A node that is down reads the policy when it starts.

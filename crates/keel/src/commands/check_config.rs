@@ -1,19 +1,64 @@
 //! `keel check-config`.
 
 use std::io::{self, Write};
+use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 
 use crate::config::Config;
+use crate::config::machine::{self, Network};
 
-/// Runs the command. To have loaded a configuration is to have checked it.
-pub fn check_config(config: &Config) -> Result<()> {
-    let mut out = io::stdout().lock();
-    writeln!(out, "The configuration of node {:?} is valid. Every node must agree on:", config.node.name)?;
-    let charter = config.charter();
-    writeln!(out, "  the key with fingerprint {}", config.key.fingerprints().join(" or "))?;
-    for (setting, value) in charter.settings {
-        writeln!(out, "  {setting} = {value}")?;
+/// The arguments of `keel check-config`.
+#[derive(clap::Args)]
+pub struct CheckConfig {
+    /// The file is for another machine: check it alone, and not this one's keys, CPUs, folders, addresses or interfaces.
+    #[arg(long)]
+    other_machine: bool,
+}
+
+impl CheckConfig {
+    /// Runs the command. To have loaded a configuration is to have checked all that is the same on any machine.
+    pub fn run(&self, path: &Path) -> Result<()> {
+        let config = if self.other_machine { Config::load_without_keys(path) } else { Config::load(path) }?;
+        let unchecked = match self.other_machine {
+            true => {
+                Some("its keys, CPUs, folders, addresses and interfaces; run this on the node too".to_owned())
+            }
+            false => check_machine(&config).map_err(|error| {
+                anyhow!("{error:#}\nIf the file is for another machine, add --other-machine.")
+            })?,
+        };
+        let mut out = io::stdout().lock();
+        writeln!(
+            out,
+            "The configuration of node {:?} is valid. Every node must agree on:",
+            config.node.name
+        )?;
+        if !self.other_machine {
+            writeln!(out, "  the key with fingerprint {}", config.key.fingerprints().join(" or "))?;
+        }
+        for (setting, value) in config.charter().settings {
+            writeln!(out, "  {setting} = {value}")?;
+        }
+        writeln!(out, "It forwards packets of up to {} bytes whole.", config.plan.mtu())?;
+        Ok(unchecked.iter().try_for_each(|unchecked| writeln!(out, "Not checked: {unchecked}."))?)
     }
-    Ok(writeln!(out, "It forwards packets of up to {} bytes whole.", config.plan.mtu())?)
+}
+
+/// Returns what could not be checked.
+fn check_machine(config: &Config) -> Result<Option<String>> {
+    machine::check_resources(config)?;
+    let network = machine::check_network(config)?;
+    machine::mtu_warnings(config).iter().for_each(|warning| eprintln!("keel: warning: {warning}"));
+    Ok(match network {
+        Network::Elsewhere => Some(format!(
+            "its addresses, ports and interfaces. This machine does not have `node.address` ({}), and the node \
+             cannot start here until it does",
+            config.node.address
+        )),
+        Network::InUse => {
+            Some(format!("whether its ports are free, since a node listens on {} already", config.address()))
+        }
+        Network::Ready => None,
+    })
 }

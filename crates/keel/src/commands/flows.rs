@@ -1,14 +1,16 @@
 //! `keel flows`. There may be tens of millions, so they are written as they come.
 
+use std::collections::HashSet;
 use std::io::{self, BufWriter, Write};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::ControlFlow;
 
 use anyhow::{Result, ensure};
 use ipnet::Ipv4Net;
-use keel_functions::{Plan, Protocol};
+use keel_functions::{Flow, Plan, Protocol};
 use keel_state::ShardId;
 
+use super::consent::Consent;
 use crate::admin::{Client, Filter, FoundFlow};
 use crate::config::Config;
 use crate::process::block_on;
@@ -37,9 +39,14 @@ pub struct Flows {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// End the flows that match. Their ends are not told.
+    /// Count the flows that match, ask, and end them. Their ends are not told.
     #[command(arg_required_else_help = true)]
-    Kill(Choice),
+    Kill {
+        #[command(flatten)]
+        choice: Choice,
+        #[command(flatten)]
+        consent: Consent,
+    },
 }
 
 #[derive(clap::Args, Clone, Copy, Default, PartialEq)]
@@ -76,10 +83,17 @@ impl Choice {
         move |shard| only.is_none_or(|only| only == shard)
     }
 
-    async fn kill(self, config: &Config) -> Result<()> {
+    async fn kill(self, config: &Config, consent: Consent) -> Result<()> {
         ensure!(self != Self::default(), "say which flows to end; `--subscriber 0.0.0.0/0` means all");
         let client = Client::find(config).await?;
         let plan = client.plan(config).await?;
+        if !consent.yes {
+            let is_any = show_count(&client, self.shards(&plan), &self.filter(false), |_| true).await;
+            if consent.dry_run || !is_any {
+                return Ok(());
+            }
+        }
+        consent.ask()?;
         let is_retired = self.external.is_some_and(|(address, _)| plan.is_retired(address));
         let mut ended = 0;
         for _ in 0..if is_retired { PASSES_OVER_RETIRED } else { 1 } {
@@ -91,6 +105,29 @@ impl Choice {
         println!("{ended} flows were ended.");
         Ok(())
     }
+}
+
+/// Says how many flows would be ended, and returns whether there may be any.
+pub(super) async fn show_count(
+    client: &Client,
+    shards: impl Fn(ShardId) -> bool,
+    filter: &Filter,
+    is_meant: impl Fn(&Flow) -> bool,
+) -> bool {
+    let (mut flows, mut subscribers) = (0_usize, HashSet::new());
+    let count = |FoundFlow { flow, .. }: FoundFlow<'_>| {
+        if is_meant(&flow) {
+            flows += 1;
+            subscribers.insert(*flow.inside().ip());
+        }
+        ControlFlow::Continue(())
+    };
+    let missing = client.flows(shards, filter, count).await.len();
+    println!("{flows} flows of {} subscribers would be ended.", subscribers.len());
+    if missing > 0 {
+        println!("There may be many more, since the owners of {missing} shards did not answer.");
+    }
+    flows + missing > 0
 }
 
 /// Ends flows, and returns how many were live.
@@ -117,8 +154,8 @@ impl Flows {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
         let Self { choice, resting, limit, json, .. } = *self;
-        if let Some(Action::Kill(choice)) = self.action {
-            return block_on(choice.kill(config));
+        if let Some(Action::Kill { choice, consent }) = self.action {
+            return block_on(choice.kill(config, consent));
         }
         let mut out = BufWriter::new(io::stdout().lock());
         let missing = block_on(async {

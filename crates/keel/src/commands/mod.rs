@@ -2,6 +2,7 @@
 
 mod apply;
 mod check_config;
+mod consent;
 mod drain;
 mod events;
 mod explain;
@@ -18,7 +19,7 @@ mod who;
 use std::io;
 
 pub use self::apply::Apply;
-pub use self::check_config::check_config;
+pub use self::check_config::CheckConfig;
 pub use self::drain::Drain;
 pub use self::events::Events;
 pub use self::explain::Explain;

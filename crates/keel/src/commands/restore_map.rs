@@ -1,4 +1,4 @@
-//! `keel restore-map`: gives a restored or wiped etcd back what the running nodes remember (rule 11).
+//! `keel restore-map`: gives a restored, wiped or damaged etcd back what the running nodes remember (rule 11).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -33,8 +33,12 @@ impl RestoreMap {
                 let stored = read().await?;
                 self.check_all_answered(&recall, &stored)?;
                 let repairs = recall.repairs(&stored)?;
-                if repairs.is_empty() {
+                if repairs.is_empty() && stored.unreadable.is_empty() {
                     break;
+                }
+                for unreadable in &stored.unreadable {
+                    println!("Deleting a key, since {unreadable}.");
+                    etcd.delete(unreadable).await.with_context(|| config.etcd_unreachable())?;
                 }
                 let (entries, registrations) = (repairs.entries.len(), repairs.registrations.len());
                 let policy = if repairs.policy.is_some() { "the policy, " } else { "" };

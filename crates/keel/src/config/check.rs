@@ -2,11 +2,18 @@
 
 use std::fmt::Display;
 use std::net::Ipv4Addr;
+use std::num::NonZeroU16;
 use std::ops::RangeInclusive;
 
 use anyhow::{Result, ensure};
 
-use super::{Cluster, Network, Node, Wire};
+use super::{Bgp, Cluster, Network, Node, Wire};
+
+/// The last that a set of CPUs can name, in the C library.
+const MAX_CPU: usize = 1023;
+/// In bytes, as the kernel limits them.
+const LONGEST_INTERFACE_NAME: usize = 15;
+const LONGEST_SOCKET_PATH: usize = 107;
 
 pub(super) fn node(node: &Node) -> Result<()> {
     name("node.name", &node.name)?;
@@ -21,6 +28,21 @@ pub(super) fn node(node: &Node) -> Result<()> {
         node.cpus.len(),
         node.workers
     );
+    for (at, &cpu) in node.cpus.iter().enumerate() {
+        within("node.cpus", cpu, 0..=MAX_CPU)?;
+        // Each would poll for its whole time slice, while the other's packets wait.
+        ensure!(
+            !node.cpus[..at].contains(&cpu),
+            "`node.cpus` has {cpu} twice; give each worker its own, or list none"
+        );
+    }
+    // It names the node's folder of the log.
+    ensure!(
+        ![".", ".."].contains(&node.name.as_str()),
+        "`node.name` is {:?}; use letters or digits",
+        node.name
+    );
+    ensure!(!node.http.ip().is_multicast(), "`node.http` is {}; use an address of this server", node.http);
     Ok(())
 }
 
@@ -34,9 +56,11 @@ pub(crate) fn cluster_address([named, stored]: [&str; 2], cluster: &str, etcd: &
             "`{stored}` has a URL with a user in it; use a client certificate instead"
         );
         let rest = url.strip_prefix("http://").or(url.strip_prefix("https://"));
-        let port = rest.and_then(|rest| rest.rsplit_once(':')?.1.parse::<u16>().ok());
+        let host_and_port = rest.and_then(|rest| rest.rsplit_once(':'));
         ensure!(
-            port.is_some(),
+            host_and_port.is_some_and(|(host, port)| {
+                !host.is_empty() && !host.contains(['/', ' ']) && port.parse::<NonZeroU16>().is_ok()
+            }),
             "`{stored}` has {url:?}; write each member as \"https://HOST:PORT\", or with http"
         );
     }
@@ -59,6 +83,13 @@ pub(super) fn wire(wire: &Wire) -> Result<()> {
     within("wire.bfd_interval_ms", wire.bfd_interval_ms, 1..=10_000)?;
     within("wire.bfd_multiplier", wire.bfd_multiplier, 2..=u8::MAX)?;
     within("wire.mtu", wire.mtu, 640..=65_000)?;
+    if let Some(listen) = wire.listen {
+        ensure!(listen.port() != 0, "`wire.listen` is {listen}; give the port that the routers send to");
+        Some(*listen.ip())
+            .filter(|it| !it.is_unspecified())
+            .map(|it| unicast("wire.listen", it))
+            .transpose()?;
+    }
     for (section, network) in [("wire.inside", &wire.inside), ("wire.outside", &wire.outside)] {
         one_kind_of_wire(wire, section, network)?;
         within(&format!("{section}.vni"), network.vni.unwrap_or(0), 0..=0xff_ffff)?;
@@ -67,11 +98,24 @@ pub(super) fn wire(wire: &Wire) -> Result<()> {
             !network.routers.is_empty(),
             "`{section}.routers` is empty; add a [[{section}.routers]] section"
         );
+        ensure!(
+            network.routers.iter().any(|router| !router.routes.is_empty()),
+            "every `{section}.routers.routes` is empty, so no packet could leave on that side; list some, or leave it out"
+        );
+        if let Some(name) = &network.interface {
+            ensure!(
+                (1..=LONGEST_INTERFACE_NAME).contains(&name.len()),
+                "`{section}.interface` is {name:?}; name one that `ip link` lists"
+            );
+        }
         for (at, router) in network.routers.iter().enumerate() {
-            router
-                .tunnel
-                .iter()
-                .try_for_each(|end| unicast(&format!("{section}.routers.tunnel"), *end.ip()))?;
+            if let Some(end) = router.tunnel {
+                unicast(&format!("{section}.routers.tunnel"), *end.ip())?;
+                ensure!(
+                    end.port() != 0 && Some(end) != wire.listen,
+                    "`{section}.routers.tunnel` is {end}, where no router can listen; give the router's own end"
+                );
+            }
             unicast(&format!("{section}.routers.address"), router.address)?;
             let earlier = network.routers[..at].iter().map(|other| other.address);
             ensure!(
@@ -96,6 +140,15 @@ pub(super) fn wire(wire: &Wire) -> Result<()> {
             inside.address
         );
     }
+    Ok(())
+}
+
+pub(super) fn bgp(Bgp { routes_file, bird_socket }: &Bgp) -> Result<()> {
+    ensure!(routes_file.file_name().is_some(), "`bgp.routes_file` is {routes_file:?}; name a file");
+    ensure!(
+        (1..=LONGEST_SOCKET_PATH).contains(&bird_socket.as_os_str().len()),
+        "`bgp.bird_socket` is {bird_socket:?}; give a path of 1 to {LONGEST_SOCKET_PATH} bytes"
+    );
     Ok(())
 }
 

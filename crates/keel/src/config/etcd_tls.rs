@@ -29,13 +29,8 @@ impl EtcdTls {
         ["cluster.etcd_tls.ca_file", "cluster.etcd_tls.cert_file", "cluster.etcd_tls.key_file"];
     pub(crate) const FLAGS: [&str; 3] = ["--etcd-ca-file", "--etcd-cert-file", "--etcd-key-file"];
 
-    /// Checks the settings against etcd's URLs, and the files too. Relative paths start from `folder`.
-    pub(crate) fn load(
-        &self,
-        [ca, cert, key]: [&str; 3],
-        urls: &[String],
-        folder: &Path,
-    ) -> Result<Option<Tls>> {
+    /// Checks the settings against each other and against etcd's URLs.
+    pub(super) fn check(&self, [ca, cert, key]: [&str; 3], urls: &[String]) -> Result<()> {
         let wanted = self.ca_file.is_some() || self.cert_file.is_some() || self.key_file.is_some();
         for url in urls {
             if url.starts_with("https://") {
@@ -50,12 +45,24 @@ impl EtcdTls {
                 );
             }
         }
+        ensure!(
+            self.cert_file.is_some() == self.key_file.is_some(),
+            "only one of `{cert}` and `{key}` is set; a client certificate takes both"
+        );
+        Ok(())
+    }
+
+    /// Checks the files too. Relative paths start from `folder`.
+    pub(crate) fn load(
+        &self,
+        names @ [ca, cert, key]: [&str; 3],
+        urls: &[String],
+        folder: &Path,
+    ) -> Result<Option<Tls>> {
+        self.check(names, urls)?;
         let Some(ca_file) = &self.ca_file else { return Ok(None) };
-        let identity = match (&self.cert_file, &self.key_file) {
-            (Some(certificate), Some(key)) => Some((folder.join(certificate), folder.join(key))),
-            (None, None) => None,
-            _ => bail!("only one of `{cert}` and `{key}` is set; a client certificate takes both"),
-        };
+        let identity = self.cert_file.as_ref().zip(self.key_file.as_ref());
+        let identity = identity.map(|(certificate, key)| (folder.join(certificate), folder.join(key)));
         let tls = Tls { ca: folder.join(ca_file), identity };
         if let Err(error) = tls.check() {
             let setting = match (&error, &tls.identity) {

@@ -1,9 +1,11 @@
 //! A node's configuration, checked, and what follows from it.
 
 mod check;
+mod clashes;
 mod etcd_tls;
 mod file;
 mod infrastructure;
+pub(crate) mod machine;
 pub(crate) mod policy;
 mod secrets;
 
@@ -57,12 +59,7 @@ pub struct Config {
 impl Config {
     /// Reads and checks a file, and the key that it names.
     pub fn load(path: &Path) -> Result<Self> {
-        let text = std::fs::read_to_string(path).with_context(|| {
-            format!(
-                "cannot read the configuration {}; name another with --config or KEEL_CONFIG",
-                path.display()
-            )
-        })?;
+        let text = read(path)?;
         let folder = path.parent().unwrap_or(Path::new(""));
         let read_key = |file: &Path| {
             let file = folder.join(file);
@@ -83,6 +80,11 @@ impl Config {
         Ok(config)
     }
 
+    /// Reads and checks a file alone, for another machine. The result has a key that is no cluster's.
+    pub fn load_without_keys(path: &Path) -> Result<Self> {
+        Self::parse(&read(path)?, |_| Ok("0".repeat(64).parse()?)).with_context(|| path.display().to_string())
+    }
+
     /// Checks the text of a file. `read_key` is given `cluster.key_file`.
     pub fn parse(text: &str, read_key: impl FnOnce(&Path) -> Result<KeyRing>) -> Result<Self> {
         let File { node, cluster, wire, subscribers, flows, timeouts, nat, firewall, mut path, log, bgp } =
@@ -90,6 +92,12 @@ impl Config {
         check::node(&node)?;
         check::cluster(&cluster)?;
         check::wire(&wire)?;
+        cluster.etcd_tls.check(EtcdTls::SETTINGS, &cluster.etcd)?;
+        bgp.iter().try_for_each(check::bgp)?;
+        ensure!(
+            log.directory.as_ref().is_none_or(|directory| !directory.as_os_str().is_empty()),
+            "`log.directory` is empty; name a folder, or leave it out to keep no log"
+        );
         ensure!(
             bgp.is_none() || nat.enabled,
             "`[bgp]` announces the pool, and `nat.enabled` is false; remove that section, and use `ecmp` steering"
@@ -100,7 +108,17 @@ impl Config {
         let functions =
             keel_functions::Settings { subscribers, flows, timeouts, nat, firewall, path, log: log.clone() };
         let plan = Arc::new(Plan::new(functions, cluster.shards)?);
-        Ok(Self { key: read_key(&cluster.key_file)?, etcd_tls: None, node, cluster, wire, plan, log, bgp })
+        let (records, needed) = (plan.records_per_shard(), plan.records_for_first_flow());
+        ensure!(
+            records >= needed,
+            "`flows.max` leaves each shard {records} records, and one flow may take {needed}; raise it to {} or more",
+            needed * usize::from(cluster.shards)
+        );
+        let config =
+            Self { key: read_key(&cluster.key_file)?, etcd_tls: None, node, cluster, wire, plan, log, bgp };
+        config.check_ports()?;
+        config.check_pool(&[])?;
+        Ok(config)
     }
 
     /// Where this node takes heartbeats and commands.
@@ -188,6 +206,12 @@ impl Config {
             ..keel_state::Settings::new(self.cluster.shards.into())
         }
     }
+}
+
+fn read(path: &Path) -> Result<String> {
+    std::fs::read_to_string(path).with_context(|| {
+        format!("cannot read the configuration {}; name another with --config or KEEL_CONFIG", path.display())
+    })
 }
 
 #[cfg(test)]

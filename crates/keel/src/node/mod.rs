@@ -11,6 +11,7 @@
 //! | `http` | metrics, health and readiness |
 //! | the main thread | etcd and the operator's commands, which may both take their time |
 
+mod etcd_damage;
 mod http;
 mod infrastructure;
 mod join;
@@ -30,6 +31,7 @@ use keel_cluster::{Layout, Placement};
 use tokio::net::TcpListener;
 use tracing::info;
 
+use self::etcd_damage::EtcdDamage;
 use self::mailbox::mailbox;
 use self::policy::CurrentPlan;
 use self::pulse::Pulse;
@@ -37,7 +39,7 @@ use self::spares::Spares;
 use self::survey::Survey;
 use self::worker::{Progress, Siblings, Worker};
 use crate::block_log::{self, Files, Troubles};
-use crate::config::Config;
+use crate::config::{Config, machine};
 use crate::link::Bound;
 use crate::process::{StopSignals, block_on, spawn};
 use crate::steering::Announcer;
@@ -57,6 +59,7 @@ pub fn run(config: Config) -> Result<()> {
 }
 
 async fn serve(mut config: Config) -> Result<()> {
+    machine::check_resources(&config)?;
     wire::wait_for_last_run(&config);
     // Sockets come first. A second process started by mistake then fails here, before it can register in place
     // of the one that is running.
@@ -106,6 +109,7 @@ async fn serve(mut config: Config) -> Result<()> {
         cluster: config.cluster.name.clone(),
         charter: config.charter(),
         plan: CurrentPlan::new(config.plan.clone()),
+        etcd_damage: EtcdDamage::default(),
         pulse: to_pulse.clone(),
         spares: spares.clone(),
         workers: workers.iter().map(|(worker, _)| worker.clone()).collect(),

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
+use anyhow::Result;
 use keel_functions::Plan;
 use tracing::{error, info};
 
@@ -34,27 +35,23 @@ impl CurrentPlan {
         self.lock().is_lost
     }
 
-    /// An etcd that was restored may offer an old policy, which is ignored like an old map.
-    pub fn learn(&self, stored: &str, workers: &[Sender<Command>]) {
+    /// Fails if the policy cannot be used. An etcd that was restored may offer an old one, which is ignored like an old map.
+    pub fn learn(&self, stored: &[u8], workers: &[Sender<Command>]) -> Result<()> {
         let mut current = self.lock();
-        if policy::parse(stored).is_ok_and(|policy| policy.version <= current.plan.policy().version) {
-            return;
-        }
-        match policy::plan(&current.plan, stored) {
-            Ok(plan) => {
-                info!(version = plan.policy().version, "a new policy is in force");
-                for worker in workers {
-                    let plan = plan.clone();
-                    worker.send(Command::Drive(Box::new(|engine, _| engine.function_mut().set_plan(plan))));
-                }
-                *current = Current { plan, since: Instant::now(), is_lost: false };
+        let plan = policy::successor(&current.plan, stored)?;
+        if plan.policy().version > current.plan.policy().version {
+            info!(version = plan.policy().version, "a new policy is in force");
+            for worker in workers {
+                let plan = plan.clone();
+                worker.send(Command::Drive(Box::new(|engine, _| engine.function_mut().set_plan(plan))));
             }
-            Err(error) => error!("{error:#}; this node keeps the one that it has"),
+            *current = Current { plan, since: Instant::now(), is_lost: false };
         }
+        Ok(())
     }
 
     /// Compares it with all that etcd had at `asked_at` or later.
-    pub fn check_stored(&self, asked_at: Instant, stored: Option<&str>) {
+    pub fn check_stored(&self, asked_at: Instant, stored: Option<&[u8]>) {
         let Ok(stored) = stored.map(policy::parse).transpose() else { return };
         let mut current = self.lock();
         // A reading that began before another member told of the plan need not have it.

@@ -33,17 +33,24 @@ impl Known {
 
 /// From now on, the workers get each new policy and the pulse thread gets every change.
 pub(super) fn follow(etcd: &Etcd, me: &Registration, survey: &Survey) {
-    let (store, me, Survey { plan, workers, pulse, .. }) = (etcd.clone(), me.clone(), survey.clone());
+    let (store, me, Survey { plan, etcd_damage, workers, pulse, .. }) =
+        (etcd.clone(), me.clone(), survey.clone());
     let known = Arc::new(Mutex::new(Known::new(&me, survey)));
     etcd.follow(move |member, update| {
         if let Update::Whole(_, stored) | Update::Changed(stored) = &update {
-            stored.policy.iter().for_each(|policy| plan.learn(policy, &workers));
+            if let Some(policy) = &stored.policy {
+                etcd_damage.note_policy(member, policy, plan.learn(policy, &workers));
+            }
             // Before the pulse thread hears of the map, so that no worker serves a shard without this.
             known.lock().expect("nothing panics under this lock").learn(&stored.registrations);
         }
         if let Update::Whole(asked_at, stored) = &update {
             plan.check_stored(*asked_at, stored.policy.as_deref());
+            etcd_damage.note_keys(member, &stored.unreadable);
             stay_registered(&store, stored, &me);
+        }
+        if let Update::Lost(_) = &update {
+            etcd_damage.forget(member);
         }
         pulse.send(Input::Etcd(Some(member), update));
     });

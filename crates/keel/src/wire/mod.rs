@@ -12,7 +12,7 @@ mod sockets;
 mod xdp;
 
 pub use self::bind::bind;
-pub(crate) use self::bind::wait_for_last_run;
+pub(crate) use self::bind::{check_interfaces, wait_for_last_run};
 pub use self::egress::Egress;
 pub use self::frames::{FRAMING, NextHop, framing, mac_for};
 pub use self::ingress::{Ingress, LinkFrame};

@@ -1,5 +1,7 @@
 //! What `keel status` warns of, each with its remedy.
 
+use std::collections::BTreeSet;
+
 use keel_state::{Entry, Holder, ShardId, Standing};
 
 use super::Answers;
@@ -54,6 +56,8 @@ impl Answers<'_> {
                 "etcd holds an older map than {ahead}, or an older policy: it was restored or wiped, and a failure now may stall shards; run `keel restore-map`, which loses no flow"
             ),
         );
+        let damage: BTreeSet<_> = self.answers.iter().flat_map(|answer| &answer.etcd_damage).collect();
+        damage.into_iter().for_each(|warning| warn(true, warning.clone()));
         let newest = self.answers.iter().map(|answer| answer.policy).max();
         let outdated = nodes(&|answer| Some(answer.policy) < newest);
         warn(
@@ -147,6 +151,7 @@ mod tests {
                 view,
                 room,
                 policy: 0,
+                etcd_damage: BTreeSet::new(),
                 log_backlog: 0,
                 log_troubles: Vec::new(),
                 differing: Vec::new(),

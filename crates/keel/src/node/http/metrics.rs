@@ -197,6 +197,11 @@ impl Page {
                 "Sinks of the port-block log that fail.",
                 status.log_troubles.len() as f64,
             ),
+            (
+                "etcd_unusable_values",
+                "Values in etcd that this node cannot use.",
+                status.etcd_damage.len() as f64,
+            ),
             ("room_shards", "More shards that this node has the memory for.", status.room as f64),
             (
                 "shards_to_inherit",

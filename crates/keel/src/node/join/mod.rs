@@ -4,12 +4,12 @@ mod keys;
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use keel_cluster::{Duty, Registration};
-use keel_etcd::{Charter, Etcd};
+use keel_etcd::{Charter, Contents, Etcd};
 use keel_state::{Member, NodeId};
 use tokio::time::{Instant, sleep};
-use tracing::{info, warn};
+use tracing::{error, info, warn};
 
 use crate::admin::{Recall, addresses_to_ask};
 use crate::config::{Config, policy};
@@ -22,21 +22,52 @@ const WITNESSES: usize = 8;
 /// Every start waits this long if a node is down.
 const WITNESS_PATIENCE: Duration = Duration::from_millis(250);
 
-/// Puts the cluster's policy, if it has one, in place of the file's.
+/// Puts the cluster's policy, if it has one, in place of the file's. The file's may let through what has been forbidden
+/// since. So if etcd's cannot be used the node takes that of the running nodes, and if none runs it waits.
 pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<()> {
-    if let Some(stored) = persist(config, async || etcd.read().await).await?.policy {
-        config.plan = policy::plan(&config.plan, &stored)?;
-        info!(
-            version = config.plan.policy().version,
-            "rules, timeouts, quotas and pool are those of the last `keel apply`, not this file's"
-        );
-    }
+    let mut has_complained = false;
+    config.plan = loop {
+        let stored = persist(config, async || etcd.read().await).await?;
+        let Some(text) = &stored.policy else { return Ok(()) };
+        stored
+            .charter
+            .iter()
+            .try_for_each(|charter| config.check_fixed_settings(&policy::beside(charter)))?;
+        let usable = policy::first(&config.plan, text, stored.charter.as_ref());
+        let recall =
+            ask_witnesses(config, &stored, if usable.is_ok() { WITNESSES } else { usize::MAX }).await;
+        match (usable, recall.newest_policy()) {
+            (_, Some((version, kept))) if recall.refuses_policy(&stored) => {
+                warn!(
+                    "the policy in etcd cannot be used, so this node goes by version {version} as the others do"
+                );
+                if *version == 0 {
+                    return Ok(());
+                }
+                break policy::plan(&config.plan, kept.as_bytes())?;
+            }
+            (Ok(plan), _) => break plan,
+            // Others run with it, so the fault is in this node's file.
+            (Err(error), Some((_, theirs))) if theirs.as_bytes() == text => return Err(error),
+            (Err(error), _) if !std::mem::replace(&mut has_complained, true) => {
+                error!(
+                    "{error:#}, and no running node has another; this node waits until `keel apply` replaces it"
+                );
+            }
+            _ => sleep(WITNESS_PATIENCE).await,
+        }
+    };
+    info!(
+        version = config.plan.policy().version,
+        "rules, timeouts, quotas and pool are those of the last `keel apply`, not this file's"
+    );
     Ok(())
 }
 
 /// Checks this node against the cluster's charter, and registers it. Also returns how many nodes there now are.
 pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registration, usize)> {
     check_etcd_is_current(config, etcd).await?;
+    config.check_pool(&[])?;
     let ours = config.charter();
     loop {
         let charter = persist(config, async || etcd.establish(&ours).await).await?;
@@ -77,18 +108,33 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
 /// back, it could take another's id, or help to found a second cluster on the same pool.
 async fn check_etcd_is_current(config: &Config, etcd: &Etcd) -> Result<()> {
     let read = async || persist(config, async || etcd.read().await).await;
-    let mut addresses = addresses_to_ask(config, &read().await?);
-    addresses.retain(|&address| address != config.address());
-    addresses.truncate(WITNESSES);
-    let mut recall = Recall::default();
-    recall.ask(config, &addresses, WITNESS_PATIENCE).await;
+    let recall = ask_witnesses(config, &read().await?, WITNESSES).await;
+    let stored = read().await?;
+    let mut repairs = recall.repairs(&stored)?;
+    repairs.policy.take_if(|_| recall.refuses_policy(&stored));
+    if let Some(unreadable) = stored.unreadable.iter().find(|it| it.keeps_nodes_out || !repairs.is_empty()) {
+        bail!(
+            "{unreadable}; run `keel restore-map --off {}`, or if no node is running delete that key with etcdctl, \
+             and start this node again",
+            config.node.name
+        );
+    }
     ensure!(
-        recall.repairs(&read().await?)?.is_empty(),
+        repairs.is_empty(),
         "etcd has lost some of what the running nodes know: it was restored or wiped; run \
          `keel restore-map --off {}`, and start this node again",
         config.node.name
     );
     Ok(())
+}
+
+async fn ask_witnesses(config: &Config, stored: &Contents, most: usize) -> Recall {
+    let mut addresses = addresses_to_ask(config, stored);
+    addresses.retain(|&address| address != config.address());
+    addresses.truncate(most);
+    let mut recall = Recall::default();
+    recall.ask(config, &addresses, WITNESS_PATIENCE).await;
+    recall
 }
 
 /// The calendar's seconds above random bits. It must grow even if etcd has forgotten `old`, hence the calendar,

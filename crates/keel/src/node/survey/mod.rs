@@ -11,6 +11,7 @@ use keel_functions::Middlebox;
 use keel_state::{Engine, Report, ShardId, Standing, Time};
 use tokio::sync::oneshot;
 
+use super::etcd_damage::EtcdDamage;
 use super::mailbox::Sender;
 use super::policy::CurrentPlan;
 use super::pulse::{Input, Pulse};
@@ -28,6 +29,7 @@ pub(super) struct Survey {
     pub cluster: String,
     pub charter: Charter,
     pub plan: CurrentPlan,
+    pub etcd_damage: EtcdDamage,
     pub pulse: Sender<Input>,
     pub spares: Spares,
     pub workers: Vec<Sender<Command>>,
@@ -80,6 +82,7 @@ impl Survey {
             view,
             // Each worker has it by the time that it answers below.
             policy: self.plan.get().policy().version,
+            etcd_damage: self.etcd_damage.warnings(),
             room: self.spares.room(),
             log_backlog: 0,
             log_troubles: self.log_troubles.list(),
@@ -106,7 +109,8 @@ impl Survey {
         let (cluster, charter) = (self.cluster.clone(), self.charter.clone());
         let plan = self.plan.get();
         let policy = (plan.policy().version, policy::text(plan.policy()));
-        Some(Recollection { cluster, charter, policy, me: view.me, registrations, entries })
+        let refused_policy = self.etcd_damage.refused_policy();
+        Some(Recollection { cluster, charter, policy, refused_policy, me: view.me, registrations, entries })
     }
 
     /// On another thread, since this one also talks to etcd in a failover.

@@ -5,7 +5,7 @@ mod xdp;
 
 use anyhow::Result;
 
-pub(crate) use self::xdp::wait_for_last_run;
+pub(crate) use self::xdp::{check_interfaces, wait_for_last_run};
 use super::sockets::{LinkSocket, Port};
 use crate::config::Config;
 

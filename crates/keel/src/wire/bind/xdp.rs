@@ -71,6 +71,17 @@ pub(super) fn bind(wire: &Wire, workers: usize) -> Result<(Vec<Port>, LinkSocket
     Ok((ports, LinkSocket::Xdp(Taps::new(taps, programs)?)))
 }
 
+/// Checks the interfaces, if the wire is AF_XDP, as far as can be done without taking hold of them.
+pub fn check_interfaces(Config { wire, node, .. }: &Config) -> Result<()> {
+    for (section, network) in [("wire.inside", &wire.inside), ("wire.outside", &wire.outside)] {
+        if let Some(name) = &network.interface {
+            check_address(section, network)?;
+            find(section, name, wire.mtu, node.workers)?;
+        }
+    }
+    Ok(())
+}
+
 /// The kernel would answer ARP for it too, and draw the packets to itself.
 fn check_address(section: &str, network: &Network) -> Result<()> {
     match Interface::with_address(network.address)? {

@@ -1,0 +1,78 @@
+//! etcd holds a value that Keel did not write. That is reported and can be mended, and no node goes by a wrong policy meanwhile.
+
+use anyhow::Result;
+use keel_lab::addresses::Side;
+
+use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+use crate::support::sockets::{UdpFlow, expect_blocked, udp};
+use crate::support::{TestLab, server, subscriber};
+
+/// No node's own file has this rule.
+const NO_MAIL: &str = "firewall.rules=[{action='drop', destination_ports='25'}]";
+const NOT_EVEN_TEXT: &[u8] = b"\xff{\"version\":";
+
+#[test]
+fn an_unreadable_policy_is_reported_and_replaced_and_never_gives_way_to_a_file() -> Result<()> {
+    let lab = TestLab::up(3, &["nat.port_rest_s=0"])?;
+    let cluster = lab.cluster();
+    let file = lab.changed_config(0, &[NO_MAIL], "wanted.toml")?.display().to_string();
+    let apply = || lab.keel(&["apply", "--yes", &file]);
+    let expect_no_mail = |host| {
+        let mail = udp(&lab, Side::Outside, server(host, 25))?;
+        UdpFlow::open(&lab, subscriber(host, 1), server(host, 53))?;
+        expect_blocked(&udp(&lab, Side::Inside, subscriber(host, 2))?, server(host, 25), &mail)
+    };
+    apply()?;
+    let flow = UdpFlow::open(&lab, subscriber(1, 1), server(1, 53))?;
+    cluster.put_in_etcd("policy", NOT_EVEN_TEXT)?;
+    lab.expect_warning("policy cannot be read")?;
+
+    // In the end every node has the policy only from the others.
+    for node in 0..3 {
+        cluster.restart(node)?;
+        lab.wait_until_settled()?;
+    }
+    flow.expect_alive()?;
+    expect_no_mail(2)?;
+    let said = apply()?;
+    assert!(said.contains("Version 2 is in force"), "{said}");
+    lab.expect_no_warning()?;
+
+    // With no node left to ask, they wait.
+    cluster.put_in_etcd("policy", NOT_EVEN_TEXT)?;
+    cluster.kill_together(&[0, 1, 2])?;
+    (0..3).try_for_each(|node| cluster.restart(node))?;
+    (0..3).try_for_each(|node| lab.expect_logged(node, "waits until `keel apply` replaces it"))?;
+    apply()?;
+    lab.wait_until_settled()?;
+    lab.expect_no_warning()?;
+    expect_no_mail(3)
+}
+
+#[test]
+fn other_unreadable_keys_are_named_and_written_back_with_no_flow_lost() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let cluster = lab.cluster();
+    let traffic = start_load(&lab)?;
+
+    // A key that nothing depends on must not keep the nodes from the rest.
+    cluster.put_in_etcd("failovers/stray", NOT_EVEN_TEXT)?;
+    lab.expect_warning("/failovers/stray in etcd cannot be read")?;
+    lab.kill_and_wait(3)?;
+    cluster.restart(3)?;
+    lab.wait_until_settled()?;
+
+    for key in ["charter", "nodes/1", "shards/0"] {
+        cluster.put_in_etcd(key, NOT_EVEN_TEXT)?;
+        lab.expect_warning(&format!("/{key} in etcd cannot be read"))?;
+    }
+    cluster.put_in_etcd("policy", NOT_EVEN_TEXT)?;
+    lab.expect_warning("policy cannot be read")?;
+    expect_service(&traffic)?;
+    lab.keel(&["restore-map"])?;
+    lab.expect_no_warning()?;
+    cluster.restart(3)?;
+    lab.wait_until_settled()?;
+    expect_service(&traffic)?;
+    expect_promises_kept(&lab, traffic)
+}

@@ -1,0 +1,86 @@
+//! Settings that are each valid, but that claim the same address or port.
+
+use std::net::{IpAddr, SocketAddr};
+
+use anyhow::{Result, ensure};
+use keel_cluster::Registration;
+
+use super::Config;
+
+impl Config {
+    /// Checks that the pool has no address that this file, or one of `nodes`, uses for something else. Routers send the
+    /// pool to Keel, which would give that address to subscribers.
+    pub fn check_pool(&self, nodes: &[Registration]) -> Result<()> {
+        let nodes = nodes.iter().filter(|node| !node.gone);
+        let others = nodes.flat_map(|node| {
+            node.infrastructure
+                .iter()
+                .map(|&address| (format!("in use at node {}", node.name), address.into()))
+        });
+        for (user, address) in self.addresses().into_iter().chain(others) {
+            ensure!(
+                !matches!(address, IpAddr::V4(address) if self.plan.gives_out(address)),
+                "`nat.pool` has {address}, which is also {user}; take it out of the pool"
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks that the node's sockets can all be bound at once, beside etcd's and the collector's.
+    pub(super) fn check_ports(&self) -> Result<()> {
+        let (own, http) = (SocketAddr::from(self.address()), self.node.http);
+        let (first, last) = (self.node.port, self.node.port + self.node.workers as u16);
+        if let Some(listen) = self.wire.listen {
+            ensure!(
+                !(first..=last).any(|port| clash(listen.into(), (own.ip(), port).into())),
+                "`wire.listen` is {listen}, but heartbeats and workers use UDP ports {first} to {last} of that address; \
+                 change it or `node.port`"
+            );
+        }
+        ensure!(
+            !clash(http, own),
+            "`node.http` is {http}, where the node takes commands; change it or `node.port`"
+        );
+        for (service, address) in self.services() {
+            ensure!(address != own, "`node.port` is {first}, but `{service}` has {address}; choose another");
+            let is_here = address.ip() == own.ip() || address.ip().is_loopback() || address.ip() == http.ip();
+            ensure!(
+                !(is_here && clash(address, http)),
+                "`node.http` is {http}, but `{service}` has {address}; choose another"
+            );
+        }
+        Ok(())
+    }
+
+    /// Each after the setting that has it.
+    fn addresses(&self) -> Vec<(String, IpAddr)> {
+        let mut all = vec![
+            ("node.address".to_owned(), self.node.address.into()),
+            ("node.http".to_owned(), self.node.http.ip()),
+        ];
+        all.extend(self.wire.listen.map(|listen| ("wire.listen".to_owned(), (*listen.ip()).into())));
+        all.extend(self.services().map(|(setting, address)| (setting.to_owned(), address.ip())));
+        for (section, network) in [("wire.inside", &self.wire.inside), ("wire.outside", &self.wire.outside)] {
+            all.push((format!("{section}.address"), network.address.into()));
+            for router in &network.routers {
+                all.push((format!("{section}.routers.address"), router.address.into()));
+                all.extend(
+                    router.tunnel.map(|end| (format!("{section}.routers.tunnel"), (*end.ip()).into())),
+                );
+            }
+        }
+        all.into_iter().map(|(setting, address)| (format!("in `{setting}`"), address)).collect()
+    }
+
+    /// The TCP services that the node uses, where they are given by address and not by name.
+    fn services(&self) -> impl Iterator<Item = (&'static str, SocketAddr)> {
+        let etcd = self.cluster.etcd.iter().filter_map(|url| Some(("cluster.etcd", url.split('/').nth(2)?)));
+        let collector = self.log.collector.as_deref().map(|collector| ("log.collector", collector));
+        etcd.chain(collector).filter_map(|(setting, address)| Some((setting, address.parse().ok()?)))
+    }
+}
+
+fn clash(one: SocketAddr, other: SocketAddr) -> bool {
+    one.port() == other.port()
+        && (one.ip() == other.ip() || one.ip().is_unspecified() || other.ip().is_unspecified())
+}

@@ -1,0 +1,113 @@
+//! Whether this machine has what a configuration asks of it. Nothing here disturbs a node that is running.
+
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::{fs, process, thread};
+
+use anyhow::{Context, Result, bail};
+use keel_io::xdp::Interface;
+
+use super::Config;
+use crate::wire;
+
+/// Checks the CPUs and the folders, and names all that are wrong.
+pub(crate) fn check_resources(config: &Config) -> Result<()> {
+    let cpus = config.node.cpus.iter().map(|&cpu| {
+        // Only the kernel knows which CPUs are online, and within this process's cpuset.
+        let pinned = thread::spawn(move || keel_io::pin(cpu)).join().expect("pinning does not panic");
+        pinned.ok().with_context(|| {
+            format!("`node.cpus` has {cpu}, which this machine lacks or does not let Keel use; see `lscpu`")
+        })
+    });
+    let log = config.log.directory.iter().map(|directory| {
+        try_to_write_in(&directory.join(&config.node.name)).with_context(|| {
+            format!(
+                "`log.directory` is {directory:?}; name a folder that the node's user can make and write to"
+            )
+        })
+    });
+    let routes = config.bgp.iter().map(|bgp| {
+        let file = &bgp.routes_file;
+        let written = if file.is_dir() {
+            Err(ErrorKind::IsADirectory.into())
+        } else {
+            try_to_write_in(file.parent().unwrap_or(file))
+        };
+        written
+            .with_context(|| format!("`bgp.routes_file` is {file:?}; put it in a folder of the node's own"))
+    });
+    let problems: Vec<_> =
+        cpus.chain(log).chain(routes).filter_map(Result::err).map(|it| format!("{it:#}")).collect();
+    if !problems.is_empty() {
+        bail!(problems.join("\n"));
+    }
+    Ok(())
+}
+
+/// How far the network could be checked.
+pub(crate) enum Network {
+    /// The machine does not have `node.address`, or not yet.
+    Elsewhere,
+    /// A node is listening already, so the ports are taken.
+    InUse,
+    Ready,
+}
+
+/// Checks the addresses, the ports and the interfaces. A node finds the same faults as it binds its sockets.
+pub(crate) fn check_network(config: &Config) -> Result<Network> {
+    let Config { node, wire, .. } = config;
+    if UdpSocket::bind((node.address, 0)).is_err() {
+        return Ok(Network::Elsewhere);
+    }
+    let is_in_use =
+        TcpListener::bind(config.address()).is_err() && UdpSocket::bind(config.address()).is_err();
+    // Port 0 tests only the address.
+    let spare =
+        |address: SocketAddr| SocketAddr::new(address.ip(), if is_in_use { 0 } else { address.port() });
+    let tcp = [("node.port", config.address().into()), ("node.http", node.http)];
+    let own =
+        (node.port..=node.port + node.workers as u16).map(|port| ("node.port", (node.address, port).into()));
+    let udp = own.chain(wire.listen.map(|listen| ("wire.listen", listen.into())));
+    let tcp = tcp
+        .into_iter()
+        .map(|(setting, address)| (setting, address, TcpListener::bind(spare(address)).map(drop)));
+    let udp = udp.map(|(setting, address)| (setting, address, UdpSocket::bind(spare(address)).map(drop)));
+    for (setting, address, bound) in tcp.chain(udp) {
+        bound.with_context(|| {
+            format!("cannot listen on {address}; `{setting}` must give a free port of this machine")
+        })?;
+    }
+    wire::check_interfaces(config)?;
+    Ok(if is_in_use { Network::InUse } else { Network::Ready })
+}
+
+/// Settings that ask for larger packets than their interface takes. A node starts all the same, since that can be mended while it runs.
+pub(crate) fn mtu_warnings(config: &Config) -> Vec<String> {
+    let tunnel = config.wire.listen.map(|listen| ("wire.mtu", config.wire.mtu, *listen.ip()));
+    let paths = [("cluster.mtu", config.cluster.mtu, config.node.address)].into_iter().chain(tunnel);
+    let warning = |(setting, wanted, address)| {
+        let name = Interface::with_address(address).ok()??;
+        let mtu = Interface::find(&name).ok()?.mtu;
+        (wanted > mtu)
+            .then(|| format!("`{setting}` is {wanted}, but {name} has an MTU of {mtu}; make them agree"))
+    };
+    paths.filter_map(warning).collect()
+}
+
+/// Makes what is missing of `folder` inside a scratch folder, and removes that again. Had root made the real one, the
+/// node's user could not write to it.
+fn try_to_write_in(folder: &Path) -> io::Result<()> {
+    let folder = std::path::absolute(Path::new(".").join(folder))?;
+    let existing = folder.ancestors().find(|it| it.symlink_metadata().is_ok()).expect("the root exists");
+    let scratch = existing.join(format!(".keel-check-{}", process::id()));
+    let missing = folder.strip_prefix(existing).expect("it is an ancestor");
+    let missing: PathBuf = missing.iter().filter(|part| *part != "..").collect();
+    let made = fs::create_dir(&scratch).and_then(|()| fs::create_dir_all(scratch.join(missing)));
+    let _ = fs::remove_dir_all(&scratch);
+    match made {
+        // That is no fault of the configuration, and `keel status` warns of it.
+        Err(error) if error.kind() == ErrorKind::StorageFull => Ok(()),
+        made => made,
+    }
+}

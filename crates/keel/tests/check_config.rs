@@ -1,0 +1,141 @@
+//! `keel check-config` names what would stop or break a node, and `keel node` refuses the same.
+
+use std::fs;
+use std::net::{TcpListener, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+const EXAMPLE: &str = include_str!("../../../examples/keel.toml");
+const POOL: &str = r#"pool = ["198.18.0.0/24"]"#;
+const LISTEN: &str = "198.51.100.10:4789";
+
+/// Writes the example with these replacements.
+fn file(folder: &str, changes: &[(&str, &str)]) -> PathBuf {
+    let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(folder);
+    fs::create_dir_all(&folder).unwrap();
+    let change = |text: String, (old, new): &(&str, &str)| {
+        assert!(text.contains(old), "the example has no {old}");
+        text.replace(old, new)
+    };
+    fs::write(folder.join("keel.toml"), changes.iter().fold(EXAMPLE.replace("/etc/keel/key", "key"), change))
+        .unwrap();
+    fs::write(folder.join("key"), "5a".repeat(32)).unwrap();
+    folder.join("keel.toml")
+}
+
+/// Its output if it succeeds, and else its complaints.
+fn keel(file: &Path, words: &[&str]) -> Result<String, String> {
+    let output =
+        Command::new(env!("CARGO_BIN_EXE_keel")).args(words).arg("--config").arg(file).output().unwrap();
+    let [said, complaints] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    if output.status.success() { Ok(said) } else { Err(complaints) }
+}
+
+fn expect_refused(file: &Path, words: &[&str], named: &str) {
+    let outcome = keel(file, words);
+    assert!(
+        outcome.as_ref().is_err_and(|complaints| complaints.contains(named)),
+        "{words:?}, {named}: {outcome:?}"
+    );
+}
+
+#[test]
+fn what_no_machine_could_run_is_refused() {
+    let pools = [
+        ("127.0.0.0/24", "loopback"),
+        ("224.0.0.0/24", "multicast"),
+        ("0.0.0.0/24", "this network"),
+        ("169.254.1.0/24", "link-local"),
+        ("255.255.255.0/24", "broadcast"),
+        ("192.0.2.10", "node.address"),
+        ("192.0.2.12", "cluster.etcd"),
+        ("198.51.100.10", "wire.listen"),
+        ("198.51.100.2", "wire.outside.routers.tunnel"),
+        ("203.0.113.10", "wire.inside.address"),
+        ("203.0.113.129", "wire.outside.routers.address"),
+    ];
+    let pools = pools.map(|(range, named)| (format!("pool = ['198.18.0.0/24', '{range}']"), named));
+    let others = [
+        (LISTEN, "192.0.2.10:7400", "UDP ports 7400 to 7401"),
+        (LISTEN, "192.0.2.10:7401", "UDP ports 7400 to 7401"),
+        (LISTEN, "0.0.0.0:7401", "UDP ports 7400 to 7401"),
+        (LISTEN, "198.51.100.10:0", "wire.listen"),
+        (LISTEN, "224.0.0.1:4789", "wire.listen"),
+        ("198.51.100.1:4789", LISTEN, "wire.inside.routers.tunnel"),
+        ("198.51.100.1:4789", "198.51.100.1:0", "wire.inside.routers.tunnel"),
+        (r#"# routes = ["0.0.0.0/0"]"#, "routes = []", "wire.inside.routers.routes"),
+        (r#"# http = "127.0.0.1:9740""#, "http = '0.0.0.0:7400'", "node.http"),
+        (r#"# http = "127.0.0.1:9740""#, "http = '0.0.0.0:2379'", "cluster.etcd"),
+        ("# port = 7400", "port = 2379", "node.port"),
+        ("# cpus = []", "cpus = [5000]", "node.cpus"),
+        ("# workers = 1", "workers = 2\ncpus = [0, 0]", "0 twice"),
+        (r#"name = "n0""#, "name = '..'", "node.name"),
+        ("http://192.0.2.11:2379", "http://:2379", "cluster.etcd"),
+        ("http://192.0.2.11:2379", "https://192.0.2.11:2379", "cluster.etcd_tls.ca_file"),
+        (r#"prefixes = ["100.64.0.0/10"]"#, "prefixes = ['224.0.0.0/8']", "subscribers.prefixes"),
+        ("[log]", "[log]\ndirectory = ''", "log.directory"),
+        ("[log]", "[log]\ndirectory = 'x'\ncollector = ':0'", "log.collector"),
+        ("[log]", "[log]\ndirectory = 'x'\ncollector = '198.18.0.5:4739'", "log.collector"),
+        ("[subscribers]", "[bgp]\nroutes_file = '/'\nbird_socket = 'x'\n[subscribers]", "bgp.routes_file"),
+    ];
+    for (old, new, named) in pools.iter().map(|(new, named)| (POOL, new.as_str(), *named)).chain(others) {
+        let file = file("anywhere", &[(old, new)]);
+        for words in [&["check-config", "--other-machine"][..], &["check-config"], &["node"], &["apply"]] {
+            expect_refused(&file, words, named);
+        }
+    }
+    let shared_ports = (r#"# mapping = "per-flow""#, "mapping = 'endpoint-independent'");
+    expect_refused(
+        &file("anywhere", &[shared_ports, ("# max = 4000000", "max = 48")]),
+        &["check-config"],
+        "flows.max",
+    );
+}
+
+#[test]
+fn what_this_machine_lacks_is_refused_unless_the_file_is_for_another() {
+    for (old, new, named) in [
+        ("# cpus = []", "cpus = [1023]", "node.cpus"),
+        ("[log]", "[log]\ndirectory = '/proc/keel'", "log.directory"),
+        ("[log]", "[log]\ndirectory = 'key/blocks'", "log.directory"),
+        (
+            "[subscribers]",
+            "[bgp]\nroutes_file = '/proc/routes'\nbird_socket = 'x'\n[subscribers]",
+            "bgp.routes_file",
+        ),
+    ] {
+        let file = file("here", &[(old, new)]);
+        expect_refused(&file, &["check-config"], named);
+        expect_refused(&file, &["node"], named);
+        fs::remove_file(file.with_file_name("key")).unwrap();
+        keel(&file, &["check-config", "--other-machine"]).unwrap();
+    }
+}
+
+#[test]
+fn addresses_and_ports_are_checked_on_the_machine_that_has_the_nodes_address() {
+    let elsewhere = file("elsewhere", &[("[log]", "[log]\ndirectory = 'new/blocks'")]);
+    assert!(keel(&elsewhere, &["check-config"]).unwrap().contains("does not have `node.address`"));
+    assert_eq!(
+        fs::read_dir(elsewhere.parent().unwrap()).unwrap().count(),
+        2,
+        "the check left something behind"
+    );
+
+    // All of 127.0.0.0/8 is this machine's, and nothing else uses this address.
+    let here = format!("127.77.{}.{}", std::process::id() / 250 % 250, 1 + std::process::id() % 250);
+    let (address, http, listen) =
+        (format!("address = '{here}'"), format!("http = '{here}:9740'"), format!("{here}:4789"));
+    let local = [(r#"address = "192.0.2.10""#, address.as_str()), (r#"# http = "127.0.0.1:9740""#, &http)];
+    expect_refused(&file("local", &local), &["check-config"], "wire.listen");
+    let xdp = [("\nlisten", "\n#"), ("\ntunnel", "\n#"), ("\nvni", "\ninterface = 'absent0' #")];
+    expect_refused(&file("local", &[&local[..], &xdp].concat()), &["check-config"], "wire.inside.interface");
+
+    let file = file("local", &[local[0], local[1], (LISTEN, &listen)]);
+    assert!(!keel(&file, &["check-config"]).unwrap().contains("Not checked"));
+    let _worker = UdpSocket::bind((here.as_str(), 7401)).unwrap();
+    expect_refused(&file, &["check-config"], "node.port");
+    let _node =
+        (UdpSocket::bind((here.as_str(), 7400)).unwrap(), TcpListener::bind((here.as_str(), 7400)).unwrap());
+    assert!(keel(&file, &["check-config"]).unwrap().contains("a node listens"));
+}
