@@ -63,7 +63,8 @@ pub(crate) fn write_configs(directory: &Path, spec: &Spec, hosts: &[Host], route
         if spec.direct {
             config.insert("bgp".to_owned(), super::bird::section(directory, node).into());
         }
-        spec.settings.iter().try_for_each(|setting| setting.apply(&mut config))?;
+        let its_own = spec.node_settings.iter().filter(|(of, _)| *of == node).map(|(_, setting)| setting);
+        its_own.chain(&spec.settings).try_for_each(|setting| setting.apply(&mut config))?;
         fs::write(config_path(directory, node), config.to_string())?;
     }
     Ok(())

@@ -47,6 +47,8 @@ pub struct Spec {
     pub pool: Ipv4Net,
     /// Changes to every node's configuration, applied in order.
     pub settings: Vec<Setting>,
+    /// Changes to the configuration of the node with that number, applied before those.
+    pub node_settings: Vec<(usize, Setting)>,
     /// A CPU for each worker, node by node, or none.
     pub cpus: Vec<usize>,
     /// Nodes take turns among this many zones.
@@ -68,6 +70,7 @@ impl Spec {
             wire: Wire::Vxlan,
             pool: DEFAULT_POOL,
             settings: Vec::new(),
+            node_settings: Vec::new(),
             cpus: Vec::new(),
             zones: None,
             keel,

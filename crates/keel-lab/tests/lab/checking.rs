@@ -11,9 +11,10 @@ use serde_json::{Value, json};
 
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::{UdpFlow, udp};
-use crate::support::{TestLab, server, subscriber};
+use crate::support::{TWO_COPIES, TestLab, server, subscriber};
 
-const SETTINGS: [&str; 3] = [
+const SETTINGS: [&str; 4] = [
+    TWO_COPIES,
     "node.workers=2",
     "cluster.verify_slots_per_s=80000",
     r#"firewall.rules=[{ action = "accept", destination_ports = "7" }, { action = "drop", destination_ports = "25" }]"#,

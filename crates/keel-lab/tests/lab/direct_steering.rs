@@ -162,7 +162,8 @@ fn strike_each_node(fault: Step, repair: Step) -> Result<()> {
 }
 
 fn up(nodes: usize) -> Result<(TestLab, Traffic)> {
-    let lab = TestLab::of(&Spec { direct: true, ..spec(nodes, &[])? })?;
+    // Packets that pass between the workers of one node count as handed off too.
+    let lab = TestLab::of(&Spec { direct: true, ..spec(nodes, &["node.workers=1"])? })?;
     let traffic = start_load(&lab)?;
     expect_direct(&lab, &traffic)?;
     Ok((lab, traffic))

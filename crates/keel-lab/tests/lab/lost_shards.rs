@@ -9,7 +9,7 @@ use keel_lab::cluster::node_name;
 
 use crate::support::promises::start_load;
 use crate::support::sockets::{UdpFlow, deliver, expect_blocked, udp};
-use crate::support::{TestLab, server, subscriber};
+use crate::support::{TWO_COPIES, TestLab, server, subscriber};
 
 const NODES: usize = 4;
 /// etcd keeps its majority without them.
@@ -35,7 +35,7 @@ fn when_the_whole_cluster_restarts() -> Result<()> {
 }
 
 fn lose(victims: &[usize], end: fn(&TestLab, usize) -> Result<()>) -> Result<()> {
-    let lab = TestLab::up(NODES, &[&format!("nat.port_rest_s={}", REST.as_secs())])?;
+    let lab = TestLab::up(NODES, &[TWO_COPIES, &format!("nat.port_rest_s={}", REST.as_secs())])?;
     let cluster = lab.cluster();
     let open = |host| UdpFlow::open(&lab, subscriber(host, 1000), server(host, 1000));
     let flows = (1..=FLOWS).map(open).collect::<Result<Vec<_>>>()?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use keel_lab::system::wait;
 
-use crate::support::TestLab;
+use crate::support::{TestLab, spec};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 
 /// They are closest around `cluster.failure_timeout_ms` and `cluster.hold_ms`, where a node wakes mid-takeover.
@@ -13,7 +13,7 @@ const PAUSES_MS: [u64; 9] = [10, 30, 55, 70, 100, 200, 300, 1_000, 10_000];
 
 #[test]
 fn flows_survive_pauses_from_10_ms_to_10_s() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::exactly(&spec(3, &[])?)?;
     let traffic = start_load(&lab)?;
     for (node, millis) in (0..3).cycle().zip(PAUSES_MS) {
         lab.cluster().pause(node)?;

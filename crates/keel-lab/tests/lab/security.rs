@@ -15,14 +15,14 @@ use keel_seal::{Endpoint, FORMAT, OVERHEAD, Sealer};
 
 use crate::support::packets::{Forger, udp_packet};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::{TestLab, spec};
+use crate::support::{TWO_COPIES, TestLab, spec};
 
 /// A command that cannot use etcd asks the configuration's own node instead. Nothing listens here.
 const NO_NODE: &str = "node.port=7300";
 
 #[test]
 fn flows_survive_a_kill_and_a_new_key_while_etcd_demands_certificates() -> Result<()> {
-    let lab = TestLab::of(&Spec { etcd_tls: true, direct: true, ..spec(3, &[])? })?;
+    let lab = TestLab::of(&Spec { etcd_tls: true, direct: true, ..spec(3, &[TWO_COPIES])? })?;
     let (cluster, traffic) = (lab.cluster(), start_load(&lab)?);
     expect_service(&traffic)?;
     cluster.kill(1)?;

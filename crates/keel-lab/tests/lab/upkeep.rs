@@ -5,7 +5,7 @@ use keel_lab::cluster::{NodeState, node_name};
 use keel_lab::system::wait;
 
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::{QUIET, TestLab, spec};
+use crate::support::{QUIET, TWO_COPIES, TestLab, spec};
 
 fn expect_state(lab: &TestLab, node: usize, state: NodeState) -> Result<()> {
     wait::until(&format!("node {node} to be {state:?}"), || {
@@ -18,7 +18,7 @@ fn expect_state(lab: &TestLab, node: usize, state: NodeState) -> Result<()> {
 
 #[test]
 fn a_drained_node_holds_nothing_even_after_a_restart_until_it_is_undrained() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::up(3, &[TWO_COPIES])?;
     let traffic = start_load(&lab)?;
     lab.keel(&["drain", "n1"])?;
     lab.cluster().status()?.check_protected_without("n1")?;
@@ -37,7 +37,7 @@ fn a_drained_node_holds_nothing_even_after_a_restart_until_it_is_undrained() -> 
 
 #[test]
 fn each_node_in_turn_drains_on_sigterm_and_comes_back() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::up(3, &[TWO_COPIES])?;
     let traffic = start_load(&lab)?;
     for node in 0..3 {
         lab.cluster().stop(node)?;
@@ -53,7 +53,7 @@ fn each_node_in_turn_drains_on_sigterm_and_comes_back() -> Result<()> {
 /// Were it to exit, the one node left could forward nothing.
 #[test]
 fn a_node_that_is_told_to_stop_stays_while_it_has_no_heir() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::up(3, &[TWO_COPIES])?;
     let (cluster, traffic) = (lab.cluster(), start_load(&lab)?);
     cluster.kill(2)?;
     cluster.wait_until_protected_without(2)?;
@@ -88,7 +88,7 @@ fn a_node_is_removed_and_then_added() -> Result<()> {
 /// Nodes 0 to 2 are in three zones, so etcd keeps its majority.
 #[test]
 fn flows_survive_the_loss_of_a_whole_zone() -> Result<()> {
-    let lab = TestLab::of(&keel_lab::Spec { zones: Some(3), ..spec(6, &[])? })?;
+    let lab = TestLab::of(&keel_lab::Spec { zones: Some(3), ..spec(6, &[TWO_COPIES])? })?;
     let traffic = start_load(&lab)?;
     expect_service(&traffic)?;
     lab.cluster().kill_together(&[1, 4])?;

@@ -18,7 +18,7 @@ use serde_json::Value;
 use crate::node_faults::{Step, strike_each_node_of};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::{TcpFlow, UdpFlow, deliver, receive};
-use crate::support::{QUIET, TestLab, server, spec, subscriber};
+use crate::support::{QUIET, TWO_COPIES, TestLab, server, spec, subscriber};
 
 const ONE_INTERFACE: &str = "wire.outside.interface=inside";
 
@@ -168,7 +168,7 @@ fn a_flood_is_shed_and_does_not_look_like_death() -> Result<()> {
     const TRAIN: usize = 64;
     /// Enough that every node owns some, backs some up, and hands some off.
     const FLOWS: u8 = 36;
-    let lab = up(&["node.round_us=5000"])?;
+    let lab = TestLab::exactly(&Spec { wire: Wire::Xdp, ..spec(3, &["node.round_us=5000"])? })?;
     for node in 0..3 {
         let port = xdp_port(Side::Inside, node);
         lab.cluster().switch().namespace().run(command("ethtool").args(["-L", &port, "tx", "1"]))?;
@@ -224,7 +224,7 @@ fn sent_to_nodes(lab: &TestLab) -> Result<u64> {
 /// A veth refuses native XDP when its peer's frames may be larger than a page.
 #[test]
 fn generic_xdp_stands_in_for_native() -> Result<()> {
-    let lab = up(&[])?;
+    let lab = up(&[TWO_COPIES])?;
     lab.expect_logged(0, "inside has 4 queues on native XDP, in copy mode")?;
     let flow = TcpFlow::open(&lab, subscriber(1, 5000), server(1, 80))?;
     for node in 0..3 {

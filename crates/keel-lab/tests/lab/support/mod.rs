@@ -9,6 +9,7 @@ pub mod prometheus;
 pub mod promises;
 pub mod sockets;
 pub mod tshark;
+mod variation;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Deref;
@@ -27,6 +28,8 @@ use keel_lab::{Lab, Spec};
 pub const KEEL_LAB: &str = env!("CARGO_BIN_EXE_keel-lab");
 /// The default table would take gigabytes for each lab.
 pub const SMALL_TABLE: &str = "flows.max=200000";
+/// For a test that takes away two holders of a shard, or drains one of three nodes.
+pub const TWO_COPIES: &str = "cluster.copies=2";
 /// How long to go on listening for a packet that must not come. It is well over `cluster.hold_ms`.
 pub const QUIET: Duration = Duration::from_millis(600);
 
@@ -86,6 +89,8 @@ impl Drop for Turn {
 }
 
 /// A lab for one test. If the test fails, its output ends with the nodes' logs.
+///
+/// Workers, copies and timers [vary](variation) from test to test, except for those that the test sets itself.
 pub struct TestLab {
     lab: Lab,
     _turn: Turn,
@@ -97,6 +102,11 @@ impl TestLab {
     }
 
     pub fn of(spec: &Spec) -> Result<Self> {
+        Self::exactly(&variation::vary(spec)?)
+    }
+
+    /// With nothing varied, for a test that is about Keel's defaults or is measured against them.
+    pub fn exactly(spec: &Spec) -> Result<Self> {
         let turn = Turn::take()?;
         Ok(Self { lab: Lab::up(&unique_name(), spec)?, _turn: turn })
     }
