@@ -6,6 +6,7 @@
 mod control;
 mod detector;
 mod heartbeat;
+mod invariants;
 mod map;
 mod members;
 mod opinion;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use keel_state::{Cause, Entry, Epoch, Holder, MAX_BACKUPS, Member, Report, ShardId, Standing, Time};
 
+use crate::invariants::check_rewrite;
 use crate::members::Willingness;
 use crate::{Health, Map, Members, Opinions, Placement, Settings};
 
@@ -75,7 +76,14 @@ impl Steward<'_> {
             };
             Some((shard, step?))
         };
-        self.map.iter().filter_map(step).collect()
+        self.map.iter().filter_map(step).inspect(|(shard, step)| self.check(*shard, step)).collect()
+    }
+
+    fn check(&self, shard: ShardId, step: &Step) {
+        if let Step::Write(new) = step {
+            let old = self.map.get(shard);
+            check_rewrite(shard, self.me, old.and_then(|old| self.standing(shard, old)), old, new);
+        }
     }
 
     /// Whether this node is a backup that has abandoned its copy.

@@ -135,7 +135,8 @@ impl Sealer {
             key.seal_in_place_separate_tag(nonce, Aad::from(&*header), payload)
         });
         tag.copy_from_slice(sealed.expect("a datagram is not too long to seal").as_ref());
-        self.counter += 1;
+        // The counter is the nonce, which must never come round again.
+        self.counter = self.counter.strict_add(1);
     }
 }
 

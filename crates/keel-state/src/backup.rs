@@ -7,7 +7,7 @@ use crate::log::WINDOW;
 use crate::message::{Ack, Batch, Malformed, Message, Term};
 use crate::output::Context;
 use crate::replica::Replica;
-use crate::{Derived, Event, Member, Output, Record, Seq, Slot, Time};
+use crate::{Derived, Event, Member, Output, Record, Seq, Slot, Time, invariant};
 
 /// How long a backup leaves a due alarm alone. By then the owner has expired most such records.
 const ALARM_LAG_MS: u32 = 10_000;
@@ -24,6 +24,12 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
     /// `replica` is either complete or empty. The first acknowledgement goes unasked, because the owner may
     /// have adopted this epoch first and sent batches that were fenced.
     pub fn new(mut replica: Replica<R, D>, term: Term, owner: Member) -> Self {
+        invariant!(
+            replica.complete || replica.log.last() == Seq(0),
+            "shard {}: a partial copy was carried into epoch {} (rule 7)",
+            term.shard,
+            term.epoch
+        );
         replica.comparison.forget_findings();
         Self { replica, term, owner, ack_due: true, gap: true }
     }

@@ -24,6 +24,7 @@ mod engine;
 mod event;
 mod function;
 mod ids;
+mod invariant;
 mod lanes;
 mod log;
 mod map;

@@ -31,10 +31,11 @@ impl<L: FromBytes + IntoBytes + Immutable> PacketQueue<L> {
     /// Queues a copy of `packet`. `label` may change the copy, and withdraws it by returning an error.
     #[inline]
     pub fn push<E>(&mut self, packet: &[u8], label: impl FnOnce(&mut [u8]) -> Result<L, E>) -> Result<(), E> {
-        debug_assert!(self.has_room_for(packet));
+        // A length that was cut short would have the rest of this packet taken for others, labels and all.
+        let len = u16::try_from(packet.len()).expect("the caller has checked for room");
         let start = self.bytes.len();
         self.bytes.reserve(Self::OVERHEAD + packet.len());
-        self.bytes.extend_from_slice(&(packet.len() as u16).to_le_bytes());
+        self.bytes.extend_from_slice(&len.to_le_bytes());
         self.bytes.extend_from_slice(L::new_zeroed().as_bytes());
         self.bytes.extend_from_slice(packet);
         let (overhead, copy) = self.bytes[start..].split_at_mut(Self::OVERHEAD);

@@ -2,7 +2,7 @@
 
 use crate::changes::Changes;
 use crate::queue::PacketQueue;
-use crate::{Derived, Exit, Key, Record, ShardId, ShardTime, Slot, Store};
+use crate::{Derived, Exit, Key, Record, ShardId, ShardTime, Slot, Store, invariant};
 
 /// How long a record outlives its deadline while there is room, so that a packet which was sent in time and
 /// delayed on the way still finds its flow.
@@ -72,6 +72,7 @@ impl<R: Record, D: Derived<R>> Transaction<'_, R, D> {
     /// Adds a record, unless the table is full. Nothing is ever evicted to make room.
     pub fn insert(&mut self, record: &R) -> Option<Slot> {
         let slot = self.store.vacant_slot()?;
+        invariant!(self.store.get(slot).is_none(), "shard {}: a new record would replace another", self.shard);
         self.changes.put(slot, record);
         self.store.put(slot, record);
         self.store.prefetch_vacancy();

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use keel_cluster::Registration;
 use keel_io::{MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket};
 use keel_seal::{Endpoint, HEADER_LEN, KeyRing, OVERHEAD, Opener, Rejected, Sealer};
-use keel_state::{Channel, Member, ShardId, Tally, Time};
+use keel_state::{Channel, Member, ShardId, Tally, Time, invariant};
 use keel_worker::Datagram;
 
 use crate::Counter;
@@ -121,7 +121,11 @@ impl Link {
         let peer = key.map(|key| Peer { member, streams: (0..streams).map(|at| stream(key, at)).collect() });
         self.flush();
         self.peers.resize_with(self.peers.len().max(member.node.index() + 1), || None);
-        self.peers[member.node.index()] = peer;
+        let old = std::mem::replace(&mut self.peers[member.node.index()], peer);
+        invariant!(
+            gone || old.is_none_or(|old| old.member.incarnation < member.incarnation),
+            "a second stream to {member:?} would repeat the nonces of the first"
+        );
     }
 
     /// Queues a message for the worker of `to` that runs `shard`.

@@ -1,6 +1,7 @@
 //! Which blocks of each address belong to nobody.
 
 use keel_memory::Flat;
+use keel_state::invariant;
 use rand::Rng;
 
 pub(super) const WORD: usize = u64::BITS as usize;
@@ -72,7 +73,9 @@ impl FreeBlocks {
 
     pub(super) fn set_taken(&mut self, address: usize, block: u16, taken: bool) {
         let (word, step) = (usize::from(block) / WORD, if taken { 1 } else { -1 });
-        self.bits[address * self.words_per_address + word] ^= 1 << (usize::from(block) % WORD);
+        let (bits, bit) = (&mut self.bits[address * self.words_per_address + word], 1 << (usize::from(block) % WORD));
+        invariant!((*bits & bit == 0) == taken, "block {block} of address {address} was taken or freed twice");
+        *bits ^= bit;
         self.crowded_addresses -= usize::from(self.is_crowded(address));
         let in_group = &mut self.taken_in_group[address * self.groups_per_address + word / GROUP];
         for count in [in_group, &mut self.taken[address]] {

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use keel_memory::{Flat, prefetch};
 use keel_packet::Protocol;
+use keel_state::invariant;
 use rand::Rng;
 use zerocopy::FromZeros;
 
@@ -158,10 +159,19 @@ impl Ports {
     pub(super) fn take(&mut self, holding: &mut Holding, address: usize, protocol: Protocol, port: u16) {
         let (space, block, blocks) = (space_of(protocol), self.block_of(port), self.blocks_of(address));
         self.mark(space, address, port, true);
+        invariant!(
+            holding.blocks == 0 || holding.address() == address,
+            "a subscriber has ports of addresses {} and {address}, so the wrong ones would be freed",
+            holding.address
+        );
         holding.address = address as u16;
         let blocks = &mut self.blocks[blocks];
         let mut held = blocks[usize::from(block)].held;
         let is_new = held == [0; SPACES];
+        invariant!(
+            is_new || holding.block_with_room(protocol).is_some(),
+            "port {port} of address {address} is in another subscriber's block"
+        );
         held[space] += 1;
         blocks[usize::from(block)].held = held;
         if is_new {

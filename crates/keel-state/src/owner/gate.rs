@@ -82,6 +82,11 @@ impl Gate {
         self.needs > last
     }
 
+    /// The batch that the oldest packet waits for.
+    pub fn oldest_needs(&self) -> Option<Seq> {
+        self.held.iter().next().map(|(oldest, _)| Seq(oldest.needs))
+    }
+
     /// Has `process` rewrite a copy of the packet in place, and holds it for the batch that `process` names.
     #[inline]
     pub fn hold<E>(

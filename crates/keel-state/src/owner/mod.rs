@@ -17,7 +17,7 @@ use crate::message::{Message, Term};
 use crate::output::Context;
 use crate::queue::PacketQueue;
 use crate::replica::Replica;
-use crate::{Derived, Event, Fate, Member, Output, Record, Seq, Slot, Time, Transaction};
+use crate::{Derived, Event, Fate, Member, Output, Record, Seq, Slot, Time, Transaction, invariant};
 
 /// With this many batches unacknowledged, the next one waits until it is full.
 const SMALL_BATCHES_IN_FLIGHT: usize = 8;
@@ -140,6 +140,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
 
     /// Runs a transaction that no packet asked for.
     pub fn transact<T>(&mut self, run: impl FnOnce(&mut Transaction<'_, R, D>) -> T) -> T {
+        invariant!(self.is_serving(), "shard {}: an owner writes while it may not (rule 7)", self.term.shard);
         let (result, _) = self.writer.transact(&mut self.replica, self.term, run);
         self.hold_emitted();
         result
@@ -183,11 +184,23 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         if self.phase == Phase::Levelling {
             return;
         }
+        let (shard, oldest) = (self.term.shard, self.gate.oldest_needs());
+        invariant!(
+            oldest.is_none_or(|needs| needs > self.replica.log.committed()),
+            "shard {shard}: a packet waits for a batch that was acknowledged before it was processed (rule 1)"
+        );
+        let released_before = context.tally.get(Event::PacketsReleased);
         // `None` sorts first, so one backup that has acknowledged nothing holds everything back.
         if let Some(everywhere) = self.followers.iter().map(|follower| follower.acked).min().flatten() {
             self.replica.log.commit(everywhere);
         }
         self.gate.release(self.term.shard, self.replica.log.committed(), context);
+        // Packets leave in order, so if any has left, the oldest one's batch must be on every backup.
+        invariant!(
+            context.tally.get(Event::PacketsReleased) == released_before
+                || self.followers.iter().all(|follower| follower.acked >= oldest),
+            "shard {shard}: a packet was released before every backup had acknowledged its batch (rule 1)"
+        );
     }
 
     /// Releases what has been acknowledged, and sends what has not.

@@ -6,12 +6,23 @@ use super::{Follower, Gate, Owner, Phase, Writer};
 use crate::message::{Batch, Malformed, Term};
 use crate::output::Context;
 use crate::replica::Replica;
-use crate::{Derived, Entry, Event, Output, Record, Seq, Settings, Slot, Tally, Time};
+use crate::{Derived, Entry, Event, Output, Record, Seq, Settings, Slot, Tally, Time, invariant};
 
 impl<R: Record, D: Derived<R>> Owner<R, D> {
     /// Takes charge of a shard. It serves once its log is level with the other copies that were carried over.
     pub fn new(replica: Replica<R, D>, term: Term, entry: &Entry, settings: &Settings, now: Time) -> Self {
         assert!(replica.complete, "shard {}: only a complete copy may lead", term.shard);
+        invariant!(
+            replica.store.is_indexed(),
+            "shard {}: an owner would not find some of its records, and give their ports out again",
+            term.shard
+        );
+        invariant!(
+            entry.is_well_formed() && replica.since == entry.owner.since,
+            "shard {}: a copy begun in epoch {} may not lead under {entry:?} (rules 1 and 7)",
+            term.shard,
+            replica.since
+        );
         let mut owner = Self {
             replica,
             term,
@@ -29,6 +40,12 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
 
     /// Goes on as owner in the very next epoch, with other backups.
     pub fn change_backups(&mut self, entry: &Entry, tally: &mut Tally<Event>) {
+        invariant!(
+            entry.is_well_formed() && entry.epoch == self.term.epoch.next(),
+            "shard {}: the owner of epoch {} may not simply go on under {entry:?} (rules 1 and 7)",
+            self.term.shard,
+            self.term.epoch
+        );
         self.term.epoch = entry.epoch;
         // A backup that is not complete starts again with each epoch, so nothing known about it still holds.
         let levelling = self.phase == Phase::Levelling;
@@ -79,6 +96,11 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
     /// Every copy is a prefix of the same log. Were this node to write while one was longer, the two would
     /// differ under the same sequence number for ever.
     pub(super) fn level(&mut self, context: &mut Context<'_, impl Output>) -> bool {
+        invariant!(
+            !self.has_unsealed_changes() && self.gate.is_empty(),
+            "shard {}: a packet was processed before the logs were level (rule 7)",
+            self.term.shard
+        );
         let last = self.replica.log.last();
         let mut level = true;
         for follower in self.followers.iter_mut().filter(|follower| follower.holder.since < self.term.epoch) {

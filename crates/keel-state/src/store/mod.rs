@@ -20,7 +20,7 @@ use zerocopy::IntoBytes;
 pub(crate) use self::bitmap::Bitmap;
 use self::index::Index;
 use self::timers::Timers;
-use crate::{Derived, Key, Record, ShardId, ShardTime, Slot};
+use crate::{Derived, Key, Record, ShardId, ShardTime, Slot, invariant};
 
 /// A secret for hashing keys, since subscribers choose them and could otherwise aim at one bucket.
 #[derive(Clone, Copy)]
@@ -94,7 +94,16 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
             .map(|at| (Slot(at as u32), &self.records[at]))
     }
 
+    /// Whether every record can be looked up, and is known to the derived state.
+    pub(crate) fn is_indexed(&self) -> bool {
+        self.indexed == self.capacity()
+    }
+
     pub(crate) fn assign(&mut self, shard: ShardId) {
+        invariant!(
+            self.len == 0 && self.flows() == 0 && self.is_indexed(),
+            "shard {shard} was given a table that still holds some of another copy"
+        );
         self.derived.assign(shard);
     }
 
