@@ -11,16 +11,26 @@ pub(crate) fn check_rewrite(
     new: &Entry,
 ) {
     let check = |holds: bool, rule: &str| {
-        invariant!(holds, "shard {shard}: {rule}, but {me:?} as {standing:?} would replace {old:?} with {new:?}");
+        invariant!(
+            holds,
+            "shard {shard}: {rule}, but {me:?} as {standing:?} would replace {old:?} with {new:?}"
+        );
     };
     // The last epoch is never well formed. Only a damaged map gets there, and every node ignores the entry.
-    check(new.is_well_formed() || new.epoch == Epoch(u32::MAX), "an entry names a backup on another node (rule 1)");
-    check(new.epoch == old.map_or(Epoch(1), |old| old.epoch.next()), "each rewrite takes the next epoch (rule 6)");
+    check(
+        new.is_well_formed() || new.epoch == Epoch(u32::MAX),
+        "an entry names a backup on another node (rule 1)",
+    );
+    check(
+        new.epoch == old.map_or(Epoch(1), |old| old.epoch.next()),
+        "each rewrite takes the next epoch (rule 6)",
+    );
 
     let starts_empty = matches!(new.cause, Cause::Created | Cause::Afresh);
     let kept = old.filter(|_| !starts_empty);
     check(
-        new.holders().all(|&it| it.since == new.epoch || kept.and_then(|old| old.holder(it.member)) == Some(it)),
+        new.holders()
+            .all(|&it| it.since == new.epoch || kept.and_then(|old| old.holder(it.member)) == Some(it)),
         "a copy is either new or carried over from the last entry (rule 7)",
     );
     let has_complete_copy = |member| match standing {

@@ -72,7 +72,11 @@ impl<R: Record, D: Derived<R>> Transaction<'_, R, D> {
     /// Adds a record, unless the table is full. Nothing is ever evicted to make room.
     pub fn insert(&mut self, record: &R) -> Option<Slot> {
         let slot = self.store.vacant_slot()?;
-        invariant!(self.store.get(slot).is_none(), "shard {}: a new record would replace another", self.shard);
+        invariant!(
+            self.store.get(slot).is_none(),
+            "shard {}: a new record would replace another",
+            self.shard
+        );
         self.changes.put(slot, record);
         self.store.put(slot, record);
         self.store.prefetch_vacancy();

@@ -73,8 +73,12 @@ impl FreeBlocks {
 
     pub(super) fn set_taken(&mut self, address: usize, block: u16, taken: bool) {
         let (word, step) = (usize::from(block) / WORD, if taken { 1 } else { -1 });
-        let (bits, bit) = (&mut self.bits[address * self.words_per_address + word], 1 << (usize::from(block) % WORD));
-        invariant!((*bits & bit == 0) == taken, "block {block} of address {address} was taken or freed twice");
+        let (bits, bit) =
+            (&mut self.bits[address * self.words_per_address + word], 1 << (usize::from(block) % WORD));
+        invariant!(
+            (*bits & bit == 0) == taken,
+            "block {block} of address {address} was taken or freed twice"
+        );
         *bits ^= bit;
         self.crowded_addresses -= usize::from(self.is_crowded(address));
         let in_group = &mut self.taken_in_group[address * self.groups_per_address + word / GROUP];

@@ -126,6 +126,13 @@ fn a_refusal_is_answered_but_not_without_limit() {
 }
 
 #[test]
+fn errors_to_subscribers_come_from_the_address_that_is_set() {
+    let old = edit_ip(&udp(CLIENT, SERVER), |ip| ip.time_to_live = 1);
+    let (left, _) = Rig::new(&format!("path.icmp_source = '{ROUTER}'")).outcome(Inside, &old);
+    assert_eq!(plain(left), [(Inside, error(ROUTER, [11, 0], 0, &old, TTL))]);
+}
+
+#[test]
 fn the_segment_size_is_clamped_wherever_it_lies() {
     use TcpOptionElement::{MaximumSegmentSize, Noop};
     for (settings, offered, due) in [

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use keel_functions::DropReason::{ClosedQuota, PoolFull, Quota, RateLimit, SubscribersFull, TableFull};
+use keel_functions::DropReason::{
+    ClosedQuota, NotASubscriber, PoolFull, Quota, RateLimit, SubscribersFull, TableFull,
+};
 
 use crate::rig::{Connection, PASS, Rig};
 use crate::wire::{CLIENT, SERVER, Tcp, ping, subscriber, udp, with_port};
@@ -59,6 +61,21 @@ fn a_pool_gives_out_every_port_once_and_then_refuses() {
     }
     rig.wait(200.0);
     assert_eq!(rig.open(inside(64_512)), Ok(externals[777]));
+}
+
+#[test]
+fn every_prefix_and_every_range_of_the_pool_is_used_from_the_first_port_up() {
+    let mut rig = Rig::new(
+        "subscribers.prefixes = ['10.0.0.0/31', '172.16.0.0/31']
+         nat = { pool = ['198.18.0.1', '198.18.9.9'], first_port = 65532, port_block = 2 }",
+    );
+    let mut externals = BTreeSet::new();
+    for inside in ["10.0.0.0:1", "10.0.0.1:1", "172.16.0.0:1", "172.16.0.1:1"].map(|it| it.parse().unwrap()) {
+        externals.extend([1, 2].map(|port| rig.open(with_port(inside, port)).unwrap().to_string()));
+    }
+    let ports_of = |address| (65532..=65535).map(move |port| format!("{address}:{port}"));
+    assert_eq!(externals, ["198.18.0.1", "198.18.9.9"].into_iter().flat_map(ports_of).collect());
+    assert_eq!(rig.open(subscriber(1, 1)), Err(NotASubscriber));
 }
 
 #[test]

@@ -25,6 +25,25 @@ fn the_first_rule_that_matches_decides() {
 }
 
 #[test]
+fn each_condition_decides_by_itself() {
+    for (condition, holds, fails) in [
+        ("direction", "out", "in"),
+        ("protocol", "udp", "tcp"),
+        ("source", "100.64.0.6/31", "192.0.2.1/32"),
+        ("destination", "192.0.2.0/31", "100.64.0.7/32"),
+        ("source_ports", "4999-5000", "443"),
+        ("destination_ports", "443-444", "5000"),
+    ] {
+        let verdict = |value| {
+            Rig::new(&format!("firewall.rules = [{{ action = 'drop', {condition} = '{value}' }}]"))
+                .open(CLIENT)
+                .err()
+        };
+        assert_eq!([holds, fails].map(verdict), [Some(Rule), None], "{condition}");
+    }
+}
+
+#[test]
 fn a_rule_with_ports_does_not_match_an_echo_identifier() {
     let mut rig = Rig::new("firewall.rules = [{ action = 'drop', source_ports = '0-65535' }]");
     assert_eq!(rig.open(CLIENT), Err(Rule));

@@ -29,6 +29,29 @@ fn each_kind_of_flow_has_its_own_timeout() {
 }
 
 #[test]
+fn each_timeout_can_be_set() {
+    let timeouts = "timeouts = { udp_s = 11, icmp_s = 22, tcp_transitory_s = 33, tcp_s = 44 }";
+    let syn = Tcp::syn(0).between(CLIENT, SERVER);
+    for (packet, seconds) in [(udp(CLIENT, SERVER), 11.0), (ping(CLIENT, SERVER), 22.0), (syn, 33.0)] {
+        let mut rig = Rig::new(timeouts);
+        rig.outbound(&packet).unwrap();
+        assert_lives_for(&mut rig, seconds);
+    }
+    assert_lives_for(&mut Connection::established(timeouts).rig, 44.0);
+}
+
+#[test]
+fn a_port_rests_for_as_long_as_is_set() {
+    let mut rig = Rig::new("timeouts.udp_s = 1\nnat.port_rest_s = 500");
+    rig.open(CLIENT).unwrap();
+    rig.wait(1.5);
+    rig.wait(499.0);
+    assert_eq!(rig.records().len(), 1, "it was freed early");
+    rig.wait(2.0);
+    assert_eq!(rig.records(), [], "it was freed late");
+}
+
+#[test]
 fn a_packet_from_either_side_restarts_the_timer_on_both_copies() {
     let mut rig = Rig::new("");
     let external = rig.open(CLIENT).unwrap();

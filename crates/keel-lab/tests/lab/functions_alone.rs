@@ -18,7 +18,7 @@ fn the_firewall_alone_filters_without_translating() -> Result<()> {
 
 #[test]
 fn the_nat_alone_translates() -> Result<()> {
-    let lab = TestLab::up(3, &["firewall.enabled=false"])?;
+    let lab = TestLab::up(3, &["firewall.enabled=false", "firewall.rules=[{action='drop'}]"])?;
     let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 53))?;
     assert!(DEFAULT_POOL.contains(flow.external.ip()), "{} is not in the pool", flow.external);
     expect_survival(&lab, &flow)

@@ -36,6 +36,7 @@ mod remote;
 mod rules;
 mod scans;
 mod security;
+mod settings;
 mod stale_input;
 mod start_up_errors;
 mod three_copies;

@@ -7,9 +7,9 @@ use keel_lab::addresses::{Network, Side};
 use keel_lab::system::{command, run, wait};
 use serde_json::Value;
 
-use crate::support::{TWO_COPIES, TestLab};
 use crate::support::prometheus::{Prometheus, instance, monitoring_file};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+use crate::support::{TWO_COPIES, TestLab};
 
 const KILLED: usize = 0;
 const UNPLUGGED: usize = 3;

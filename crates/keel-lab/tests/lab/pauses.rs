@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use keel_lab::system::wait;
 
-use crate::support::{TestLab, spec};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+use crate::support::{TestLab, spec};
 
 /// They are closest around `cluster.failure_timeout_ms` and `cluster.hold_ms`, where a node wakes mid-takeover.
 const PAUSES_MS: [u64; 9] = [10, 30, 55, 70, 100, 200, 300, 1_000, 10_000];

@@ -77,7 +77,7 @@ fn rotate(lab: &TestLab, traffic: &Traffic) -> Result<[String; 2]> {
     };
     fs::write(&file, format!("{old}\n{new}\n"))?;
     [0, 1].into_iter().try_for_each(restart)?;
-    expect_node_refused(lab, "cluster.key_file=new-key", "is not held by n2")?;
+    expect_node_refused(lab, &["cluster.key_file=new-key"], &["is not held by n2"])?;
     restart(2)?;
     fs::write(&file, &new)?;
     (0..3).try_for_each(restart)?;
@@ -87,7 +87,7 @@ fn rotate(lab: &TestLab, traffic: &Traffic) -> Result<[String; 2]> {
 
 fn expect_old_key_refused(lab: &TestLab, [old, new]: &[String; 2]) -> Result<()> {
     let (admin, with_old) = (lab.cluster().admin(), "cluster.key_file=old-key");
-    expect_node_refused(lab, with_old, "does not hold the key")?;
+    expect_node_refused(lab, &[with_old], &["does not hold the key"])?;
     expect_refusal(lab, "status", &[with_old], &["does not hold the key"])?;
     // With no etcd to put the command off, it is the node that refuses.
     let no_etcd = format!(r#"cluster.etcd=["https://{}:1"]"#, Network::Cluster.node(0));
@@ -120,7 +120,7 @@ fn expect_other_format_named(lab: &TestLab) -> Result<()> {
     etcdctl(lab, &["put", "/keel/later/charter", &format!(r#"{{"format":{other}}}"#)])?;
     etcdctl(lab, &["put", "/keel/later/nodes/0", "laid out in some new way"])?;
     let refusal = format!("speaks format {other} and this program speaks {FORMAT}");
-    expect_node_refused(lab, "cluster.name=later", &refusal)?;
+    expect_node_refused(lab, &["cluster.name=later"], &[&refusal])?;
     expect_refusal(lab, "status", &[NO_NODE, "cluster.name=later"], &[&refusal])?;
 
     let [from, to] = [1, 0].map(|node| SocketAddrV4::new(Network::Cluster.node(node), 7400));
@@ -147,14 +147,10 @@ fn expect_no_secret_written(lab: &TestLab, keys: &[String; 2]) -> Result<()> {
 }
 
 /// A fourth node, on the first one's server.
-fn expect_node_refused(lab: &TestLab, setting: &str, words: &str) -> Result<()> {
+pub fn expect_node_refused(lab: &TestLab, settings: &[&str], words: &[&str]) -> Result<()> {
     let listen = format!("wire.listen={}:4790", Network::Wire.node(0));
-    expect_refusal(
-        lab,
-        "node",
-        &[NO_NODE, "node.name=n3", "node.http=127.0.0.1:9741", &listen, setting],
-        &[words],
-    )
+    let fourth = [NO_NODE, "node.name=n3", "node.http=127.0.0.1:9741", &listen];
+    expect_refusal(lab, "node", &[&fourth, settings].concat(), words)
 }
 
 /// Runs `keel` with the first node's configuration and `settings`. It must fail, and say all of `words`.

@@ -1,0 +1,101 @@
+//! Every timer is set far above its default, and something must then take at least that long. A busy machine can only
+//! make it take longer.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use keel_lab::addresses::{Network, Side};
+use keel_lab::system::wait;
+
+use crate::support::packets::{Injector, Sniffer, udp_packet};
+use crate::support::sockets::{UdpFlow, receive};
+use crate::support::{TestLab, server, spec, subscriber};
+
+const ROUND: Duration = Duration::from_millis(5);
+const HEARTBEAT: Duration = Duration::from_millis(100);
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
+const HOLD: Duration = Duration::from_millis(900);
+const HEARTBEAT_PORT: u16 = 7400;
+const NODES: usize = 4;
+/// It hosts no member of etcd, so a takeover from it waits for no election.
+const OWNER: usize = 3;
+
+#[test]
+fn rounds_heartbeats_holds_and_timeouts_last_as_long_as_configured() -> Result<()> {
+    let settings = [
+        &format!("node.round_us={}", ROUND.as_micros()),
+        &format!("cluster.heartbeat_ms={}", HEARTBEAT.as_millis()),
+        &format!("cluster.failure_timeout_ms={}", FAILURE_TIMEOUT.as_millis()),
+        &format!("cluster.hold_ms={}", HOLD.as_millis())[..],
+    ];
+    let lab = TestLab::exactly(&spec(NODES, &settings)?)?;
+    let mut hosts = 1..=u8::MAX;
+    let flow = wait::until("a flow that the last node owns", || {
+        let host = hosts.next().context("it owns none")?;
+        let flow = UdpFlow::open(&lab, subscriber(host, 1000), server(host, 1000))?;
+        ensure!(lab.owner_of(flow.inside)? == OWNER, "another owns it");
+        Ok(flow)
+    })?;
+    expect_long_rounds(&flow)?;
+    expect_few_heartbeats(&lab)?;
+    expect_long_hold(&lab, &flow)?;
+
+    lab.wait_until_settled()?;
+    ensure!(lab.owner_of(flow.inside)? == OWNER, "the flow has not come back to its owner");
+    let killed_at = Instant::now();
+    lab.cluster().kill(OWNER)?;
+    flow.expect_alive()?;
+    // Its last heartbeat was before the kill, and long before if the machine is busy.
+    assert!(killed_at.elapsed() > FAILURE_TIMEOUT / 2, "it was replaced after {:?}", killed_at.elapsed());
+    Ok(())
+}
+
+/// Each way, the owner takes a packet in one round and releases it in a later one.
+fn expect_long_rounds(flow: &UdpFlow) -> Result<()> {
+    let round_trip = |_| {
+        let start = Instant::now();
+        flow.expect_alive().map(|()| start.elapsed())
+    };
+    let mut times = (0..40).map(round_trip).collect::<Result<Vec<_>>>()?;
+    times.sort();
+    assert!(times[times.len() / 4] >= ROUND, "round trips took {times:?}");
+    Ok(())
+}
+
+fn expect_few_heartbeats(lab: &TestLab) -> Result<()> {
+    let (start, sniffer) = (Instant::now(), Sniffer::new(&lab.cluster().node_namespace(OWNER))?);
+    let mut heard = 0;
+    wait::until("ten heartbeats", || {
+        let packets =
+            sniffer.take().into_iter().filter(|packet| *packet.from.ip() == Network::Cluster.node(0));
+        heard += packets.filter(|packet| packet.to.port() == HEARTBEAT_PORT).count() as u32;
+        ensure!(heard >= 10, "only {heard} came");
+        Ok(())
+    })?;
+    // News makes for one out of turn.
+    assert!(start.elapsed() >= HEARTBEAT * heard / 3, "{heard} came in {:?}", start.elapsed());
+    Ok(())
+}
+
+/// A packet waits in the owner's gate while the other nodes are paused, and in its socket while it is paused itself.
+fn expect_long_hold(lab: &TestLab, flow: &UdpFlow) -> Result<()> {
+    let injector = Injector::new(lab, &lab.router(Side::Inside), Side::Inside, OWNER)?;
+    for paused in [&[0, 1, 2][..], &[OWNER]] {
+        let leaves_after = |pause| {
+            let payload = rand::random::<[u8; 16]>();
+            paused.iter().try_for_each(|&node| lab.cluster().pause(node))?;
+            injector.send(&udp_packet(flow.inside, flow.remote, &payload)?)?;
+            wait::sleep(pause)?;
+            paused.iter().try_for_each(|&node| lab.cluster().resume(node))?;
+            flow.server.set_read_timeout(Some(HOLD / 2))?;
+            anyhow::Ok(receive(&flow.server, &payload).is_some())
+        };
+        // On a busy machine a pause may overrun.
+        wait::until(&format!("a packet to outlast a pause of {paused:?}"), || {
+            ensure!(leaves_after(HOLD / 2)?, "it was dropped");
+            Ok(())
+        })?;
+        assert!(!leaves_after(HOLD * 4 / 3)?, "a stale packet left after a pause of {paused:?}");
+    }
+    Ok(())
+}

@@ -1,0 +1,102 @@
+//! The tests of `keel-functions` follow a setting from the plan to the packets. These cover the way to the plan.
+
+use std::sync::Arc;
+
+use keel_functions::{Plan, Policy};
+use toml::{Table, Value, toml};
+
+use crate::names::every_setting;
+use crate::parse;
+
+const EXAMPLE: &str = include_str!("../../../../examples/keel.toml");
+
+/// What only a restart or a new cluster changes, with nothing at its default.
+fn lasting() -> Table {
+    toml! {
+        subscribers.max = 1234
+        flows.max = 56789
+        nat.pool = ["198.18.4.0/23"]
+        nat.first_port = 2000
+        nat.port_block = 10
+        nat.port_rest_s = 7.0
+        nat.mapping = "endpoint-independent"
+        nat.filtering = "address-dependent"
+        path = { mtu = 1300, clamp_mss = false, icmp_errors = false, icmp_source = "192.0.2.1" }
+        log = { directory = "blocks", collector = "192.0.2.50:4739", backlog = 999, keep_days = 9 }
+    }
+}
+
+/// Likewise what `keel apply` changes.
+fn policy() -> Table {
+    toml! {
+        subscribers.prefixes = ["100.64.0.0/11", "10.0.0.0/8"]
+        subscribers.flow_limit = 77
+        subscribers.closed_limit = 88
+        subscribers.new_flows_per_s = 99
+        flows.inbound_share = 0.5
+        timeouts = { udp_s = 1.0, tcp_s = 2.0, tcp_transitory_s = 3.0, icmp_s = 4.0 }
+        nat.block_limit = 5
+        nat.resting_limit = 600
+        nat.bypass = [{ destination = "198.19.0.0/24", destination_ports = "53" }]
+        firewall.pass_protocols = [47]
+        firewall.rules = [{ action = "accept", direction = "in", protocol = "udp", source = "198.19.0.0/16", destination = "10.0.0.0/24", source_ports = "1-2", destination_ports = "3" }]
+    }
+}
+
+fn merged(mut file: Table, changes: Table) -> Table {
+    for (name, changed) in changes {
+        let section = file.entry(name).or_insert(Table::new().into());
+        section.as_table_mut().unwrap().extend(changed.as_table().unwrap().clone());
+    }
+    file
+}
+
+/// The plan of the example with these changes.
+fn plan_of(changes: Table) -> Arc<Plan> {
+    parse(&merged(EXAMPLE.parse().unwrap(), changes).to_string()).unwrap().plan
+}
+
+#[test]
+fn these_tests_leave_out_no_setting_of_the_network_functions() {
+    let sections = Value::from(merged(lasting(), policy()));
+    for setting in every_setting() {
+        let is_the_nodes = ["node.", "cluster.", "wire.", "bgp."].iter().any(|it| setting.starts_with(it));
+        let value =
+            setting.split('.').try_fold(&sections, |table, key| table.get(0).unwrap_or(table).get(key));
+        // To turn a function off would hide its other settings. The lab runs each function alone.
+        let is_a_switch = setting.ends_with(".enabled");
+        assert!(value.is_some() || is_the_nodes || is_a_switch, "add {setting} to `lasting` or to `policy`");
+    }
+}
+
+#[test]
+fn the_plan_has_the_files_settings() {
+    let sections = merged(lasting(), policy());
+    let expected = Plan::new(sections.clone().try_into().unwrap(), 48).unwrap();
+    assert_eq!(format!("{:#?}", plan_of(sections)), format!("{expected:#?}"));
+}
+
+#[test]
+fn a_policy_that_is_applied_makes_the_plan_that_a_file_would() {
+    for firewall in [true, false] {
+        let changes = merged(policy(), toml! { firewall.enabled = firewall });
+        let (running, wanted) = (plan_of(lasting()), plan_of(merged(lasting(), changes)));
+        let stored = serde_json::to_string(&Policy::steps(&running, &wanted).unwrap().pop()).unwrap();
+        let mut policy: Policy = serde_json::from_str(&stored).unwrap();
+        policy.version = 0;
+        assert_eq!(format!("{:#?}", running.with_policy(&policy).unwrap()), format!("{wanted:#?}"));
+    }
+}
+
+#[test]
+fn the_narrowest_network_limits_the_path() {
+    for (changes, mtu) in [
+        (toml! { wire.mtu = 1400 }, 1350),
+        (toml! { cluster.mtu = 1300 }, 1236),
+        (toml! { wire.mtu = 9000 cluster.mtu = 9000 }, 1500),
+        (toml! { wire.mtu = 9000 path.mtu = 4000 }, 4000),
+        (toml! { wire.mtu = 1400 path.mtu = 4000 }, 1350),
+    ] {
+        assert_eq!(plan_of(changes.clone()).mtu(), mtu, "with {changes}");
+    }
+}
