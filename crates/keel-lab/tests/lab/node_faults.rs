@@ -4,14 +4,15 @@
 use anyhow::{Context, Result};
 use keel_lab::Cluster;
 
-use crate::support::TestLab;
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+use crate::support::{TestLab, spec};
 
 pub type Step = fn(&Cluster, usize) -> Result<()>;
 
+/// The commonest fault, with the settings that most clusters have.
 #[test]
 fn flows_survive_kill_and_restart() -> Result<()> {
-    strike_each_node(&[], &[Cluster::kill], Cluster::restart)
+    strike_each_node_of(&TestLab::exactly(&spec(3, &[])?)?, &[Cluster::kill], Cluster::restart)
 }
 
 #[test]
