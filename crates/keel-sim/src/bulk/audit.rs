@@ -11,8 +11,8 @@ use crate::{MILLISECOND, Nanos, Promise, SECOND, Verdict, broken};
 const PATIENCE: Nanos = 10 * SECOND;
 
 impl World {
-    /// The owners have every flow that must be live and none that must have expired, and the backups have the same.
-    pub(super) fn audit(&mut self) -> Verdict {
+    /// The owners have every flow that must be live, and none that must have expired.
+    pub(super) fn audit_owners(&mut self) -> Verdict {
         let give_up_at = self.now + PATIENCE;
         while let Some(flow) = self.overdue_flow() {
             if self.now >= give_up_at {
@@ -20,7 +20,12 @@ impl World {
             }
             self.run_for(100 * MILLISECOND)?;
         }
-        self.check_live_flows()?;
+        self.check_live_flows()
+    }
+
+    /// And the backups have the same.
+    pub(super) fn audit(&mut self) -> Verdict {
+        self.audit_owners()?;
         // The log's sinks take this long to confirm an event, which changes the tables.
         self.run_for(300 * MILLISECOND)?;
         self.compare_copies()?;

@@ -46,7 +46,18 @@ impl World {
         for round in 1..=rounds {
             self.bulk().begin_round();
             self.leap_with_backups(leap)?;
-            self.play_round(flows, round, calm.contains(&round))?;
+            let speaks =
+                |&flow: &usize| round == 1 || Hosts::never_idles(flow) || self.random.random_ratio(1, 3);
+            let mut flows: Vec<_> = (0..flows).filter(speaks).collect();
+            flows.shuffle(&mut self.random);
+            if calm.contains(&round) {
+                self.get_through(flows)?;
+            } else if round > 2 && self.random.random_ratio(if round == calm.end { 2 } else { 1 }, 4) {
+                self.get_through_without_owner(flows)?;
+            } else {
+                self.converse_through_faults(&flows, round)?;
+                self.get_through(flows)?;
+            }
             self.audit()?;
         }
         self.empty_tables(leap)?;
@@ -81,15 +92,21 @@ impl World {
         broken(Promise::Recovery, "a shard's log does not move after a leap of the clocks".to_owned())
     }
 
-    /// All flows speak in the first round, and some in each of the others. Those that the faults silenced try again.
-    fn play_round(&mut self, flows: usize, round: u32, is_calm: bool) -> Verdict {
-        let speaks = |&flow: &usize| round == 1 || Hosts::never_idles(flow) || self.random.random_ratio(1, 3);
-        let mut flows: Vec<_> = (0..flows).filter(speaks).collect();
-        flows.shuffle(&mut self.random);
+    /// A node that fails is usually back in a moment, with a fresh copy that hides whatever its backup had got wrong.
+    /// Here it stays down until the tables of the backup that took over have been audited.
+    fn get_through_without_owner(&mut self, flows: Vec<usize>) -> Verdict {
+        let node = self.owner_of(LARGE_SHARD).expect("there has been no fault").member.node.index();
+        self.note(format!("{node} crashes, and stays down"));
+        self.end(node);
+        self.run_for(200 * MILLISECOND)?;
+        self.get_through(flows)?;
+        self.audit_owners()?;
+        self.start(node);
+        self.wait_until_whole()
+    }
 
-        if !is_calm {
-            self.converse_through_faults(&flows, round)?;
-        }
+    /// Each of the flows that has had no answer in this round tries until it has.
+    fn get_through(&mut self, mut flows: Vec<usize>) -> Verdict {
         for _ in 0..=TRIES {
             flows.retain(|&flow| !self.bulk().is_answered(flow));
             self.converse_in_bulk(&flows, PACE as f64 / MILLISECOND as f64)?;
