@@ -2,6 +2,36 @@
 rule_files: [alerts.yml]
 evaluation_interval: 30s
 tests:
+  # n1 is cut off throughout. Then n2 dies, and nobody takes its shards.
+  - interval: 30s
+    input_series:
+      - {series: 'keel_shards_stalled{job="keel",instance="n0"}', values: 0x10 12x30}
+      - {series: 'keel_shards_stalled{job="keel",instance="n1"}', values: 24x10 24x30}
+      - {series: 'keel_shards_stalled{job="keel",instance="n2"}', values: 0x10 stale}
+    alert_rule_test:
+      - {alertname: KeelShardsStalled, eval_time: 5m}
+      - alertname: KeelShardsStalled
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel}
+            exp_annotations:
+              summary: "Some shards forward nothing, or no node can be scraped"
+              runbook: docs/runbook.md#keelshardsstalled
+
+  - interval: 30s
+    input_series:
+      - {series: 'up{job="keel",instance="n0"}', values: 1x10 0x30}
+      - {series: 'up{job="keel",instance="n1"}', values: 0x10 0x30}
+    alert_rule_test:
+      - {alertname: KeelShardsStalled, eval_time: 5m}
+      - alertname: KeelShardsStalled
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel}
+            exp_annotations:
+              summary: "Some shards forward nothing, or no node can be scraped"
+              runbook: docs/runbook.md#keelshardsstalled
+
   - interval: 30s
     input_series:
       - {series: 'keel_shards_without_owner{job="keel",instance="n0"}', values: 0x10 6x30}
@@ -320,3 +350,24 @@ tests:
             exp_annotations:
               summary: "One more failure would not fit in the memory of n0"
               runbook: docs/runbook.md#keelnoroomforfailure
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_drops_total{job="keel",instance="n0",reason="kernel_wire"}', values: 7x10 500+500x30}
+      - {series: 'keel_packets_in_total{job="keel",instance="n0"}', values: 0+10000x41}
+    alert_rule_test:
+      - {alertname: KeelKernelDrops, eval_time: 5m}
+      - alertname: KeelKernelDrops
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: keel, instance: n0, reason: kernel_wire}
+            exp_annotations:
+              summary: "The kernel of n0 drops packets before Keel can read them"
+              runbook: docs/runbook.md#keelkerneldrops
+      - alertname: KeelOverloaded
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel, instance: n0}
+            exp_annotations:
+              summary: "n0 drops more than one packet in a thousand because it cannot keep up"
+              runbook: docs/runbook.md#keeloverloaded

@@ -2,6 +2,15 @@
 groups:
   - name: keel
     rules:
+      # Each node counts the whole cluster's. One that is cut off sees no shard forward, so the best-informed counts.
+      - alert: KeelShardsStalled
+        expr: min by (job) (keel_shards_stalled) > 0 or max by (job) (up{job=~"keel.*"}) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Some shards forward nothing, or no node can be scraped"
+          runbook: docs/runbook.md#keelshardsstalled
+
       # A node that is cut off hears no owner but itself, so the best-informed node counts.
       - alert: KeelShardsWithoutOwner
         expr: min by (job) (keel_shards_without_owner) > 0
@@ -104,7 +113,7 @@ groups:
 
       - alert: KeelOverloaded
         expr: sum by (job, instance)
-          (rate(keel_drops_total{reason=~"shed|worker_behind|gate_full|log_full|stale.*|send_failed|queued_in_stall"}[1m]))
+          (rate(keel_drops_total{reason=~"shed|worker_behind|gate_full|log_full|stale.*|send_failed|queued_in_stall|kernel_wire|kernel_peers"}[1m]))
           > 0.001 * rate(keel_packets_in_total[1m])
         for: 5m
         labels: {severity: critical}
@@ -182,6 +191,15 @@ groups:
         annotations:
           summary: "Packets on {{ $labels.instance }} wait over 10 ms for their second copy"
           runbook: docs/runbook.md#keelcommitslow
+
+      # Any count matters, since one may stand for a whole GRO batch.
+      - alert: KeelKernelDrops
+        expr: rate(keel_drops_total{reason=~"kernel_wire|kernel_peers|kernel_heartbeats|kernel_arp_bfd"}[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The kernel of {{ $labels.instance }} drops packets before Keel can read them"
+          runbook: docs/runbook.md#keelkerneldrops
 
       - alert: KeelNoRoomForFailure
         expr: keel_room_shards < keel_shards_to_inherit

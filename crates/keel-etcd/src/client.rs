@@ -60,6 +60,13 @@ impl Etcd {
         self.race(|client, layout| async move { Ok(read(&client, &layout).await?.0) }).await
     }
 
+    /// What any one member has stored, which may be out of date. It needs no quorum.
+    pub async fn read_without_quorum(&self) -> Result<Contents, Error> {
+        let options = || GetOptions::new().with_serializable();
+        self.race_once(|client, layout| async move { Ok(read_with(&client, &layout, options()).await?.0) })
+            .await
+    }
+
     /// Asks every member, and returns the first answer. It sits out an election.
     pub(crate) async fn race<T: Send + 'static, Request>(
         &self,
@@ -112,7 +119,11 @@ pub(crate) async fn in_time<T>(request: impl Future<Output = Result<T, Error>>) 
 
 /// Also returns the revision that was read.
 pub(crate) async fn read(client: &Client, layout: &Layout) -> Result<(Contents, i64), Error> {
+    read_with(client, layout, GetOptions::new()).await
+}
+
+async fn read_with(client: &Client, layout: &Layout, options: GetOptions) -> Result<(Contents, i64), Error> {
     let mut client = client.kv_client().max_decoding_message_size(LARGEST_ANSWER);
-    let answer = client.get(layout.prefix(), Some(GetOptions::new().with_prefix())).await?;
+    let answer = client.get(layout.prefix(), Some(options.with_prefix())).await?;
     Ok((layout.decode(answer.kvs())?, answer.header().map_or(0, |header| header.revision())))
 }

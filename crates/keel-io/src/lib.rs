@@ -2,6 +2,7 @@
 
 mod arrival;
 mod clock;
+mod drops;
 mod host;
 mod outbox;
 mod sorter;
@@ -14,6 +15,7 @@ pub mod xdp;
 
 pub use arrival::ArrivalClock;
 pub use clock::uptime;
+pub use drops::DropCounter;
 pub use host::host_addresses;
 pub use outbox::Outbox;
 pub use sorter::Sorter;

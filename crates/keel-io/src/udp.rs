@@ -13,6 +13,7 @@ use std::time::Duration;
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, Type};
 
+use crate::drops::{DropCounter, SocketKind, udp_drops};
 use crate::sys::checked;
 
 /// The most that one UDP send may carry.
@@ -97,12 +98,12 @@ impl Socket {
 
     /// How many trains the kernel has dropped because the receive buffer was full.
     pub fn dropped(&self) -> u64 {
-        let mut figures = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
-        let mut len = size_of_val(&figures) as libc::socklen_t;
-        let (socket, into) = (self.socket.as_raw_fd(), figures.as_mut_ptr().cast());
-        // SAFETY: the kernel writes at most `len` bytes into `figures`. If the call fails they stay zero.
-        unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_MEMINFO, into, &mut len) };
-        figures[libc::SK_MEMINFO_DROPS as usize].into()
+        udp_drops(self).unwrap_or(0).into()
+    }
+
+    /// The same count, for another thread to read.
+    pub fn drop_counter(&self) -> io::Result<DropCounter> {
+        DropCounter::new(self, SocketKind::Udp)
     }
 
     /// Sends `bytes` as datagrams of `segment` bytes each. The last may be shorter.

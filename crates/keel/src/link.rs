@@ -5,7 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use anyhow::{Context, Result};
 use keel_cluster::Registration;
-use keel_io::{MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket};
+use keel_io::{DropCounter, MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket};
 use keel_seal::{Endpoint, HEADER_LEN, KeyRing, OVERHEAD, Opener, Rejected, Sealer};
 use keel_state::{Channel, Member, ShardId, Tally, Time, invariant};
 use keel_worker::Datagram;
@@ -38,6 +38,10 @@ impl Bound {
             format!("cannot listen on {address}; `node.address` must be this machine's, and `node.port` and the ports above it free")
         })?;
         Ok(Self { socket: socket.with_offload(config.node.segmentation_offload)?.with_timestamps()?, lane })
+    }
+
+    pub fn drop_counter(&self) -> std::io::Result<DropCounter> {
+        self.socket.drop_counter()
     }
 
     pub fn into_link(self, config: &Config, me: Member) -> Link {

@@ -14,7 +14,8 @@ use socket2::{Domain, Socket, Type};
 
 use super::ring::{Mapping, Ring};
 use super::{Interface, Mode};
-use crate::sys::{checked, set};
+use crate::drops::{DropCounter, SocketKind};
+use crate::sys::{checked, get, set};
 
 /// A frame must fit in one page, after the kernel's 256 bytes of headroom and with its link headers.
 pub const MAX_MTU: usize = 4096 - BUFFER_OVERHEAD;
@@ -79,7 +80,7 @@ pub fn open(interface: &Interface, queue: u32, mode: Mode) -> io::Result<(Receiv
     // In copy mode this limits the frames on their way out, and by default to about a hundred.
     setsockopt(&socket, sockopt::SndBufForce, &(SEND_BUFFERS as usize * size))?;
 
-    let layout: libc::xdp_mmap_offsets = get(&socket, libc::XDP_MMAP_OFFSETS)?;
+    let layout: libc::xdp_mmap_offsets = get(&socket, libc::SOL_XDP, libc::XDP_MMAP_OFFSETS)?;
     let mut fill = Ring::map(socket.as_fd(), libc::XDP_UMEM_PGOFF_FILL_RING, layout.fr)?;
     let received = Ring::map(socket.as_fd(), libc::XDP_PGOFF_RX_RING as u64, layout.rx)?;
     let outgoing = Ring::map(socket.as_fd(), libc::XDP_PGOFF_TX_RING as u64, layout.tx)?;
@@ -95,7 +96,7 @@ pub fn open(interface: &Interface, queue: u32, mode: Mode) -> io::Result<(Receiv
     checked(unsafe {
         libc::bind(socket.as_raw_fd(), (&raw const address).cast(), size_of_val(&address) as u32)
     })?;
-    let zero_copy = get::<u32>(&socket, libc::XDP_OPTIONS)? & libc::XDP_OPTIONS_ZEROCOPY != 0;
+    let zero_copy = get::<u32>(&socket, libc::SOL_XDP, libc::XDP_OPTIONS)? & libc::XDP_OPTIONS_ZEROCOPY != 0;
 
     let (shared, free, longest) =
         (Arc::new(Shared { socket, buffers }), offsets.collect(), interface.mtu + ETHERNET_HEADER);
@@ -113,6 +114,11 @@ impl Receiver {
         }
         self.received.pop(READ, &mut self.held);
         self.held.len() == READ
+    }
+
+    /// Counts the frames that found its ring full, or no free buffer.
+    pub fn drop_counter(&self) -> io::Result<DropCounter> {
+        DropCounter::new(self, SocketKind::Xdp)
     }
 
     /// What was last received, oldest first.
@@ -192,20 +198,5 @@ impl Shared {
         let (offset, len) = (frame.addr as usize, frame.len as usize);
         assert!(offset + len <= self.buffers.len, "a frame at {offset} is outside the buffers");
         std::ptr::slice_from_raw_parts_mut(self.buffers.start.wrapping_add(offset), len)
-    }
-}
-
-fn get<T>(socket: &Socket, option: libc::c_int) -> io::Result<T> {
-    // SAFETY: every option is a structure of integers, and the call writes no more than `len` bytes of it.
-    unsafe {
-        let (mut value, mut len) = (zeroed::<T>(), size_of::<T>() as u32);
-        checked(libc::getsockopt(
-            socket.as_raw_fd(),
-            libc::SOL_XDP,
-            option,
-            (&raw mut value).cast(),
-            &mut len,
-        ))?;
-        Ok(value)
     }
 }

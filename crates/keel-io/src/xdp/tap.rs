@@ -9,6 +9,7 @@ use socket2::{Domain, Socket, Type};
 
 use super::{Interface, Station};
 use crate::Instruction;
+use crate::drops::{DropCounter, SocketKind};
 use crate::steering::attach;
 use crate::sys::{checked, set};
 
@@ -46,6 +47,11 @@ impl Tap {
     /// As much of the next frame as fits in `buffer`, if one is waiting.
     pub fn receive<'a>(&self, buffer: &'a mut [u8]) -> Option<&'a [u8]> {
         (&self.0).read(buffer).ok().map(|len| &buffer[..len])
+    }
+
+    /// Counts the frames that passed its filter and found its buffer full. Make only one for each tap.
+    pub fn drop_counter(&self) -> io::Result<DropCounter> {
+        DropCounter::new(self, SocketKind::Packet)
     }
 
     /// Sends one frame.

@@ -26,7 +26,7 @@ pub use config::Router;
 pub(crate) use config::{Host, config_path, shard_count, write_configs};
 pub use etcd_tls::issue_certificates;
 pub use loss::{Loss, Port};
-pub use reports::{Flow, NodeState, NodeStatus, ShardStatus, Status};
+pub use reports::{Flow, NodeState, NodeStatus, ShardStatus, Stall, Status};
 pub use setting::Setting;
 pub use switch::Switch;
 pub use wire::{Wire, xdp_port};

@@ -14,6 +14,10 @@ use super::Cluster;
 pub struct Status {
     /// Live flows.
     pub flows: u64,
+    /// Shards that forward nothing.
+    pub shards_stalled: usize,
+    /// The same, by cause.
+    pub stalls: Vec<Stall>,
     /// Shards without two complete copies.
     pub shards_unprotected: usize,
     /// Shards not yet where placement wants them.
@@ -26,6 +30,15 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     /// Every shard.
     pub map: Vec<ShardStatus>,
+}
+
+/// Shards that forward nothing, for one cause.
+#[derive(Debug, Deserialize)]
+pub struct Stall {
+    /// The kind of cause.
+    pub cause: String,
+    /// Their numbers.
+    pub shards: Vec<u32>,
 }
 
 /// One node's line in the status.

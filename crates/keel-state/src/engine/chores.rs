@@ -8,7 +8,7 @@ use crate::{Event, NetworkFunction, ShardId, Slot, Time, Transaction};
 /// Each shard has its turn at expiry this often while the engine is busy.
 const TURN: Duration = Duration::from_millis(3);
 /// And this often while it is idle.
-const IDLE_TURN: Duration = Duration::from_millis(50);
+pub(super) const IDLE_TURN: Duration = Duration::from_millis(50);
 /// Shards that are behind get one more turn in each step, and another for each of these that the step took. The table
 /// of an overloaded worker would otherwise fill with records that have expired.
 const CATCH_UP: Duration = Duration::from_micros(100);
@@ -51,6 +51,7 @@ impl<F: NetworkFunction> Engine<F> {
             0..(self.active.len() * elapsed.subsec_nanos() as usize).div_ceil(TURN.subsec_nanos() as usize)
         {
             self.chores.turn = (self.chores.turn + 1) % self.active.len();
+            self.sample_commits(now, self.active[self.chores.turn]);
             self.expire(now, self.active[self.chores.turn]);
         }
         self.copy(now, elapsed);

@@ -38,7 +38,7 @@ impl<F: NetworkFunction> Engine<F> {
     /// Each part names all its fields here, so that a new one cannot be left out by accident.
     pub fn hash_state(&self, now: Time, hasher: &mut impl Hasher) {
         self.me.hash(hasher);
-        for Shard { epoch, owner, role, waiting, reported: _, runs_here: _ } in &self.shards {
+        for Shard { epoch, owner, role, waiting, reported: _, runs_here: _, commits: _ } in &self.shards {
             (epoch, owner, std::mem::discriminant(role), waiting.iter().count()).hash(hasher);
             waiting.iter().for_each(|waiting| waiting.hash(hasher));
             match role {

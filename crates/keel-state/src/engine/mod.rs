@@ -2,6 +2,7 @@
 
 mod chores;
 mod inspect;
+mod liveness;
 mod marks;
 mod packets;
 mod post;
@@ -11,6 +12,8 @@ mod verify;
 
 use self::chores::Chores;
 pub use self::inspect::Progress;
+use self::liveness::CommitWatch;
+pub use self::liveness::Liveness;
 pub use self::marks::Mark;
 use self::packets::Waiting;
 pub use self::post::Post;
@@ -57,6 +60,7 @@ struct Shard<R: Record, D> {
     /// Packets that wait for a change of owner to finish.
     waiting: PacketQueue<Waiting>,
     reported: Option<Report>,
+    commits: CommitWatch,
 }
 
 /// Runs a network function over one worker's shards, and replicates its state.
@@ -94,6 +98,7 @@ impl<F: NetworkFunction> Engine<F> {
             role: Role::Bystander,
             waiting: PacketQueue::new(settings.held_bytes),
             reported: None,
+            commits: CommitWatch::default(),
         };
         Self {
             me,

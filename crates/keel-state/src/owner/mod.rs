@@ -22,7 +22,7 @@ use crate::{Derived, Event, Fate, Member, Output, Record, Seq, Slot, Time, Trans
 /// With this many batches unacknowledged, the next one waits until it is full.
 const SMALL_BATCHES_IN_FLIGHT: usize = 8;
 /// An idle shard sends an empty batch this often, to keep its backups' clocks in step.
-const IDLE_BATCH: Duration = Duration::from_millis(500);
+pub(crate) const IDLE_BATCH: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {

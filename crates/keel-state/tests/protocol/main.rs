@@ -5,5 +5,6 @@ mod commit;
 mod comparison;
 mod counting;
 mod expiry;
+mod liveness;
 mod new_backup;
 mod succession;

@@ -12,18 +12,19 @@ use keel_functions::{Flow, Plan, Protocol};
 use keel_seal::KeyRing;
 use keel_state::{Record, ShardId, ShardTime, Slot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 use zerocopy::FromBytes;
 
 use super::connection::{Connection, Fault};
-use super::{Filter, Incident, NodeStatus, Request, Response, Summary};
+use super::gather::{ROUND, ask_all, ask_one};
+use super::{
+    ClusterStatus, Filter, Incident, NodeStatus, NodeView, Request, Response, Stalls, Summary, discovery,
+};
 use crate::block_log::Excerpt;
 use crate::config::{Config, policy};
 
 /// For a node that others can still hear.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// For one that none of them can.
-const ROUND: Duration = Duration::from_millis(100);
 
 /// For etcd to choose another leader.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(10);
@@ -64,8 +65,27 @@ pub struct Client {
 }
 
 impl Client {
-    /// Finds the nodes through etcd or through the node that `config` describes, whichever answers first.
+    /// Finds the nodes through etcd or through the node that `config` describes, whichever answers first. If
+    /// neither answers at once, it tries any other node that it can find.
     pub async fn find(config: &Config) -> Result<Self> {
+        let elsewhere = async {
+            sleep(ROUND).await;
+            timeout(PATIENCE, discovery::from_any_node(config)).await.ok().flatten()
+        };
+        let (shards, members) = tokio::select! {
+            found = Self::find_nearby(config) => found?,
+            Some(found) = elsewhere => found,
+        };
+        Ok(Self { key: config.key.clone(), shards, members })
+    }
+
+    /// For a node to ask the cluster that it knows.
+    pub(crate) fn of(view: &NodeView, key: KeyRing) -> Self {
+        Self { key, shards: view.map.len(), members: view.members.clone() }
+    }
+
+    /// The number of shards, and the running nodes.
+    async fn find_nearby(config: &Config) -> Result<(usize, Vec<Registration>)> {
         let from_etcd = async {
             let contents = config.etcd().await?.read().await.map_err(|error| config.etcd_failure(error))?;
             // An etcd that was wiped is no reason to give up on the nodes, which know better.
@@ -81,28 +101,28 @@ impl Client {
             let keys: Vec<_> =
                 running.iter().flat_map(|node| &node.keys).chain([&charter.key_fingerprint]).collect();
             ensure!(config.key.shared_with(&keys).is_some(), config.wrong_key());
-            let shards = charter.settings.get("cluster.shards").and_then(|shards| shards.parse().ok());
+            let shards = discovery::shard_count(&charter);
             Ok((shards.context("etcd does not say how many shards the cluster has")?, running))
         };
         let from_node = async {
-            let view = timeout(PATIENCE, status(config.address(), config.key.clone())).await??.view;
+            let view =
+                timeout(PATIENCE, ask_one::<NodeStatus>(config.address(), config.key.clone())).await??.view;
             Ok((view.map.len(), view.members))
         };
         tokio::pin!(from_etcd, from_node);
         let neither = |etcd: anyhow::Error, node: Fault| {
             anyhow!("{etcd:#}; nor can the node at {} be asked: {node}", config.address())
         };
-        let (shards, members) = tokio::select! {
+        tokio::select! {
             found = &mut from_etcd => match found {
-                Ok(found) => found,
-                Err(etcd) => from_node.await.map_err(|node| neither(etcd, node))?,
+                Ok(found) => Ok(found),
+                Err(etcd) => from_node.await.map_err(|node| neither(etcd, node)),
             },
             found = &mut from_node => match found {
-                Ok(found) => found,
-                Err(node) => from_etcd.await.map_err(|etcd| neither(etcd, node))?,
+                Ok(found) => Ok(found),
+                Err(node) => from_etcd.await.map_err(|etcd| neither(etcd, node)),
             },
-        };
-        Ok(Self { key: config.key.clone(), shards, members })
+        }
     }
 
     /// The same, but it sits out a failure that has taken both that node and etcd's leader.
@@ -118,38 +138,22 @@ impl Client {
 
     /// Asks every node how it is, and puts the answers together.
     pub async fn summary(&self) -> Summary {
-        let give_up_at = Instant::now() + PATIENCE;
-        let ask = |node: &Registration| {
-            let (name, asking) = (node.name.clone(), status(node.address, self.key.clone()));
-            async move { (name, asking.await) }
-        };
-        let mut asking: JoinSet<_> = self.members.iter().map(ask).collect();
-        let (mut answers, mut refusals) = (BTreeMap::new(), BTreeMap::new());
-        loop {
-            let round_ends = Instant::now() + ROUND;
-            while let Ok(Some(answer)) = timeout_at(round_ends, asking.join_next()).await {
-                match answer {
-                    Ok((_, Ok(answer))) => drop(answers.insert(answer.view.me.member.node, answer)),
-                    Ok((name, Err(fault @ (Fault::Format(_) | Fault::Key)))) => {
-                        drop(refusals.insert(name, fault))
-                    }
-                    _ => {}
-                }
-            }
-            let mut heard = answers.values().flat_map(|answer| &answer.view.health);
-            let hopeful = answers.is_empty()
-                || heard.any(|(node, health)| health.in_contact() && !answers.contains_key(node));
-            if asking.is_empty() || !hopeful || round_ends >= give_up_at {
-                let mut summary =
-                    Summary::new(self.shards, &self.members, &answers.into_values().collect::<Vec<_>>());
-                summary
-                    .warnings
-                    .extend(refusals.iter().map(|(name, why)| format!("{name} cannot be asked: {why}")));
-                return summary;
-            }
-            // The silent node may have died just now. Its peers will know in a moment.
-            answers.values().for_each(|answer| drop(asking.spawn(ask(&answer.view.me))));
-        }
+        let (answers, refusals) = ask_all(&self.members, &self.key, PATIENCE).await;
+        let mut summary = Summary::new(self.shards, &self.members, &answers);
+        summary.warnings.extend(refusals.iter().map(|(name, why)| format!("{name} cannot be asked: {why}")));
+        summary
+    }
+
+    /// The same, and which shards forward nothing.
+    pub async fn status(&self) -> ClusterStatus {
+        let (stalls, mut summary) = tokio::join!(self.stalls_within(PATIENCE), self.summary());
+        summary.warnings.splice(..0, stalls.warnings());
+        ClusterStatus { stalls, summary }
+    }
+
+    /// `patience` is for a node that others can still hear.
+    pub(crate) async fn stalls_within(&self, patience: Duration) -> Stalls {
+        Stalls::new(self.shards, &ask_all(&self.members, &self.key, patience).await.0)
     }
 
     /// The plan of `config` with the cluster's policy, from the first node to answer. The file's own may have been edited.
@@ -337,13 +341,6 @@ impl Client {
             *next = page.next;
         }
         Some(ControlFlow::Continue(()))
-    }
-}
-
-async fn status(address: SocketAddrV4, key: KeyRing) -> Result<NodeStatus, Fault> {
-    match ask(address, key, Request::Status).await? {
-        Response::Status(status) => Ok(*status),
-        _ => Err(Fault::Malformed),
     }
 }
 

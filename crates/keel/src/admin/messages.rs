@@ -8,7 +8,7 @@ use ipnet::Ipv4Net;
 use keel_cluster::{Health, Registration};
 use keel_etcd::Charter;
 use keel_functions::{Explanation, Flow, LogEntry, Plan, Protocol};
-use keel_state::{Entry, Findings, NodeId, Pass, Report, ShardId, Side, Slot};
+use keel_state::{Entry, Findings, Liveness, Member, NodeId, Pass, Report, ShardId, Side, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::block_log::Excerpt;
@@ -52,6 +52,8 @@ pub enum Request {
     History,
     /// Put a checkpoint in this shard's port-block log soon, if the node owns it.
     Checkpoint(ShardId),
+    /// What the node can see of whether shards forward.
+    Evidence,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +71,7 @@ pub(crate) enum Response {
     BlockEvents(Result<Excerpt, String>),
     History(Vec<super::Sighting>),
     Checkpoint,
+    Evidence(Box<Evidence>),
 }
 
 /// What one node remembers of all that it has read from etcd.
@@ -107,6 +110,21 @@ pub struct NodeStatus {
     pub shards: Vec<(Report, usize)>,
     /// Everything that it has counted since it started.
     pub counters: BTreeMap<String, u64>,
+    /// What the kernel has lately dropped in front of it.
+    pub recent_drops: Vec<(super::Queue, u64)>,
+}
+
+/// What one node can see of whether shards forward.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Evidence {
+    /// What it knows of the cluster.
+    pub view: NodeView,
+    /// The state of each copy that it has. Those of a worker that did not answer are missing.
+    pub copies: Vec<Liveness>,
+    /// For each side, whether BFD is up with any router, which then sends it traffic.
+    pub bfd_up: [bool; 2],
+    /// For each side, whether any router answers BFD or ARP, and so can be sent traffic.
+    pub router_answers: [bool; 2],
 }
 
 /// The cluster as one node sees it.
@@ -138,6 +156,38 @@ pub struct NodeView {
     pub routers_down: Vec<SocketAddrV4>,
     /// The paths from other nodes' workers to its own that do not work well.
     pub bad_paths: Vec<keel_cluster::BadPath>,
+}
+
+impl NodeView {
+    /// Whether that is this node, or a run that it is in contact with.
+    pub fn hears(&self, member: Member) -> bool {
+        member == self.me.member
+            || self.health.get(&member.node).is_some_and(|health| health.in_contact())
+                && self.members.iter().any(|node| node.member == member)
+    }
+
+    /// The view of node `me` in a healthy cluster of `nodes` with no shards.
+    #[cfg(test)]
+    pub(super) fn among(me: usize, nodes: usize) -> Self {
+        use keel_state::testing::member;
+
+        let node = |n| Registration::new(member(n), &format!("n{n}"), "192.0.2.10:7400".parse().unwrap(), 1);
+        Self {
+            me: node(me),
+            other_format: None,
+            serving: true,
+            members: (0..nodes).map(node).collect(),
+            health: (0..nodes).filter(|&n| n != me).map(|n| (member(n).node, Health::Settled)).collect(),
+            map: Vec::new(),
+            misplaced: 0,
+            to_inherit: 0,
+            failovers: 0,
+            reaches_etcd: true,
+            etcd_is_behind: false,
+            routers_down: Vec::new(),
+            bad_paths: Vec::new(),
+        }
+    }
 }
 
 /// A packet that is only asked about.

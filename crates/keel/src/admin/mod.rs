@@ -2,17 +2,23 @@
 
 mod client;
 mod connection;
+mod discovery;
+mod gather;
 mod incidents;
 mod messages;
+mod queue;
 mod recall;
 mod server;
+mod stalls;
 mod summary;
 
 pub use self::client::{Client, FoundFlow};
 pub(crate) use self::connection::Connection;
 pub use self::incidents::{Incident, Outcome, Shards, Sighting, Steps, Witness};
-pub use self::messages::{Filter, FlowPage, NodeStatus, NodeView, Probe, Request};
+pub use self::messages::{Evidence, Filter, FlowPage, NodeStatus, NodeView, Probe, Request};
 pub(crate) use self::messages::{Prospect, Recollection, Response};
+pub use self::queue::Queue;
 pub(crate) use self::recall::{Recall, Repairs, addresses_to_ask};
 pub(crate) use self::server::{Responder, serve};
-pub use self::summary::{NodeSummary, ShardSummary, Summary};
+pub use self::stalls::{Stall, Stalls};
+pub use self::summary::{ClusterStatus, NodeSummary, ShardSummary, Summary};

@@ -151,7 +151,7 @@ impl Recall {
     }
 }
 
-async fn recollection(address: SocketAddrV4, key: KeyRing) -> Result<Recollection, Fault> {
+pub(super) async fn recollection(address: SocketAddrV4, key: KeyRing) -> Result<Recollection, Fault> {
     match Connection::connect(address, &key).await?.ask(&Request::Recall).await? {
         Response::Recall(recollection) => Ok(*recollection),
         _ => Err(Fault::Malformed),

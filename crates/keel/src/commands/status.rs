@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use anyhow::Result;
 use comfy_table::{CellAlignment, Table, presets};
 
-use crate::admin::{Client, Summary};
+use crate::admin::{Client, ClusterStatus, Summary};
 use crate::config::Config;
 use crate::process::block_on;
 
@@ -23,10 +23,18 @@ pub struct Status {
 impl Status {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
-        let summary = block_on(async { Ok(Client::find(config).await?.summary().await) })?;
+        let status = block_on(async { Ok(Client::find(config).await?.status().await) })?;
         let mut out = io::stdout().lock();
         if self.json {
-            return Ok(writeln!(out, "{}", serde_json::to_string_pretty(&summary)?)?);
+            return Ok(writeln!(out, "{}", serde_json::to_string_pretty(&status)?)?);
+        }
+        let ClusterStatus { stalls, summary } = status;
+        match stalls.shards_stalled {
+            0 => writeln!(out, "0 of {} shards stalled.", summary.shards)?,
+            stalled => writeln!(out, "OUTAGE: {stalled} of {} shards stalled.", summary.shards)?,
+        }
+        for stall in &stalls.stalls {
+            writeln!(out, "  {}: {}", stall.shards.len(), stall.why)?;
         }
         let Summary { flows, shards, shards_unprotected, shards_moving, failovers, .. } = summary;
         writeln!(
@@ -37,7 +45,8 @@ impl Status {
         if self.counters {
             writeln!(out, "\n{}", counters(&summary))?;
         }
-        for warning in &summary.warnings {
+        // The first warnings are of the stalls, which are already at the top.
+        for warning in &summary.warnings[stalls.stalls.len()..] {
             writeln!(out, "\nwarning: {warning}")?;
         }
         Ok(())

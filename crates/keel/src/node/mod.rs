@@ -15,6 +15,7 @@ mod etcd_damage;
 mod http;
 mod infrastructure;
 mod join;
+mod kernel_drops;
 mod leave;
 mod mailbox;
 mod policy;
@@ -32,6 +33,7 @@ use tokio::net::TcpListener;
 use tracing::info;
 
 use self::etcd_damage::EtcdDamage;
+use self::kernel_drops::KernelDrops;
 use self::mailbox::mailbox;
 use self::policy::CurrentPlan;
 use self::pulse::Pulse;
@@ -71,6 +73,9 @@ async fn serve(mut config: Config) -> Result<()> {
     let commands = commands
         .with_context(|| format!("cannot listen on {}; choose a free `node.port`", config.address()))?;
     let (ports, neighbours) = wire::bind(&config)?;
+    let kernel_drops = KernelDrops::new(&heartbeats, &lanes, &ports, &neighbours)
+        .context("cannot read the kernel's counts of drops")?;
+    tokio::spawn(kernel_drops.clone().sample());
     let http = http::Server::bind(&config)?;
 
     let log = Files::of(&config);
@@ -113,6 +118,7 @@ async fn serve(mut config: Config) -> Result<()> {
         pulse: to_pulse.clone(),
         spares: spares.clone(),
         workers: workers.iter().map(|(worker, _)| worker.clone()).collect(),
+        kernel_drops,
         log,
         log_troubles: Troubles::default(),
     };
@@ -134,7 +140,7 @@ async fn serve(mut config: Config) -> Result<()> {
     let pulse = Pulse::new(&config, &me, ends);
     spawn("pulse", move || pulse.run())?;
 
-    http.start(survey.clone())?;
+    http.start(survey.clone(), config.key.clone())?;
     tokio::spawn(admin::serve(commands, config.key.clone(), survey.clone()));
     store::follow(&etcd, &me, &survey);
     tokio::select! {

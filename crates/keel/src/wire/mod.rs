@@ -4,6 +4,7 @@
 //! of their own, so that a flood of packets cannot make the routers think that the node is dead.
 
 mod bind;
+mod drops;
 mod egress;
 mod frames;
 mod ingress;

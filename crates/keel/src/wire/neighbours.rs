@@ -18,6 +18,8 @@ use crate::config::{Network, Router, Wire};
 
 /// How often a router is asked for its Ethernet address while its BFD is down. BFD's own frames carry it after that.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
+/// A router that has left this many requests in a row unanswered is out of reach. The last may be only just sent.
+const UNANSWERED_LIMIT: u8 = 2;
 /// How long a side may have no router before the node counts as cut off from it: after it had one, and after BFD was
 /// first allowed up, which takes a few of its slowest packets.
 const LOST_AFTER: Duration = Duration::from_millis(300);
@@ -36,6 +38,8 @@ pub struct Bfd {
     pub router: Ipv4Addr,
     /// Whether the session is up.
     pub up: bool,
+    /// Whether the router has lately answered ARP, which it is asked only while the session is down.
+    pub answers_arp: bool,
 }
 
 struct Neighbour {
@@ -46,6 +50,8 @@ struct Neighbour {
     hop: NextHop,
     session: Session,
     ask_at: Time,
+    /// ARP requests since its last reply.
+    unanswered: u8,
 }
 
 /// The node's dealings with all its routers.
@@ -72,6 +78,7 @@ impl Neighbours {
             hop: NextHop::default(),
             session: Session::new(rand::random_range(1..=u32::MAX), interval, wire.bfd_multiplier),
             ask_at: Time::default(),
+            unanswered: UNANSWERED_LIMIT,
         };
         Self {
             socket,
@@ -106,8 +113,10 @@ impl Neighbours {
         if target != neighbour.network.address {
             return;
         }
-        if arp.is_some_and(|arp| arp.operation == Operation::Request) {
-            neighbour.send_arp(&self.socket, Operation::Reply, frame.source);
+        match arp.map(|arp| arp.operation) {
+            Some(Operation::Request) => neighbour.send_arp(&self.socket, Operation::Reply, frame.source),
+            Some(Operation::Reply) => neighbour.unanswered = 0,
+            None => {}
         }
         if let Some(control) = control {
             neighbour.session.handle(since_start(now), &control);
@@ -137,6 +146,7 @@ impl Neighbours {
             }
             if !up && now >= neighbour.ask_at {
                 neighbour.ask_at = now + ASK_AGAIN;
+                neighbour.unanswered = neighbour.unanswered.saturating_add(1);
                 neighbour.send_arp(&self.socket, Operation::Request, ethernet::BROADCAST);
             }
         }
@@ -163,7 +173,12 @@ impl Neighbours {
 
     /// The state of BFD with each router.
     pub fn sessions(&self) -> Vec<Bfd> {
-        let session = |it: &Neighbour| Bfd { side: it.side, router: it.router.address, up: it.hop.up };
+        let session = |it: &Neighbour| Bfd {
+            side: it.side,
+            router: it.router.address,
+            up: it.hop.up,
+            answers_arp: it.unanswered < UNANSWERED_LIMIT,
+        };
         self.neighbours.iter().map(session).collect()
     }
 

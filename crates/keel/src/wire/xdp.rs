@@ -24,7 +24,7 @@ pub(super) const LINK_FRAME_BYTES: usize = 256;
 
 /// The queues that one worker reads.
 pub struct Queues {
-    receivers: Vec<Receiver>,
+    pub(super) receivers: Vec<Receiver>,
     /// The number of each one's interface.
     interfaces: Vec<usize>,
     watch: Watch,
@@ -86,7 +86,7 @@ pub(super) fn send(sender: &mut Sender, outbox: &Outbox, stale_at: Time, tally: 
 
 /// A tap on each interface, by its number. The interfaces' programs are attached for as long as this lives.
 pub struct Taps {
-    taps: Vec<Tap>,
+    pub(super) taps: Vec<Tap>,
     watch: Watch,
     _programs: Vec<Program>,
 }

@@ -14,6 +14,11 @@ impl Table {
         Ok(Self(namespace.clone()))
     }
 
+    /// Takes it away, with all its rules.
+    pub fn remove(namespace: &Namespace) -> Result<()> {
+        namespace.run(command("nft").arg("delete table ip test")).map(drop)
+    }
+
     /// The packets that a named counter has seen.
     pub fn count(&self, counter: &str) -> Result<u64> {
         let json = self.0.run(command("nft").args(["--json", "list", "counter", "ip", "test", counter]))?;

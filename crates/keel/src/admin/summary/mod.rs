@@ -1,4 +1,4 @@
-//! The state of the cluster, put together from the nodes that answered. This is what `keel status --json` prints.
+//! The state of the cluster, put together from the nodes that answered.
 
 mod paths;
 mod warnings;
@@ -10,7 +10,18 @@ use keel_cluster::{Duty, Registration};
 use keel_state::{Entry, Holder, Member, Report, ShardId, Standing};
 use serde::Serialize;
 
-use super::NodeStatus;
+use super::{NodeStatus, Stalls};
+
+/// What `keel status --json` prints.
+#[derive(Clone, Debug, Serialize)]
+pub struct ClusterStatus {
+    /// The shards that forward nothing.
+    #[serde(flatten)]
+    pub stalls: Stalls,
+    /// All the rest. Its first warnings are of those shards.
+    #[serde(flatten)]
+    pub summary: Summary,
+}
 
 /// The whole cluster.
 #[derive(Clone, Debug, Serialize)]

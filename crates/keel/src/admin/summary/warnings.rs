@@ -87,6 +87,9 @@ impl Answers<'_> {
             if let Some(warning) = &answer.view.other_format {
                 warn(true, format!("on {}, {warning}", answer.view.me.name));
             }
+            for &(queue, drops) in &answer.recent_drops {
+                warn(true, queue.warning(&answer.view.me.name, drops));
+            }
             for trouble in &answer.log_troubles {
                 warn(true, format!("on {}, {trouble}", answer.view.me.name));
             }
@@ -122,31 +125,13 @@ impl Answers<'_> {
 mod tests {
     use std::collections::BTreeMap;
 
-    use keel_cluster::Registration;
-    use keel_state::testing::member;
-
     use super::*;
     use crate::admin::{NodeView, Summary};
 
     #[test]
     fn warns_when_one_more_failure_would_not_fit() {
         let warns = |room, to_inherit| {
-            let me = Registration::new(member(0), "n0", "192.0.2.10:7400".parse().unwrap(), 1);
-            let view = NodeView {
-                members: vec![me.clone()],
-                me,
-                other_format: None,
-                serving: true,
-                health: BTreeMap::new(),
-                map: Vec::new(),
-                misplaced: 0,
-                to_inherit,
-                failovers: 0,
-                reaches_etcd: true,
-                etcd_is_behind: false,
-                routers_down: Vec::new(),
-                bad_paths: Vec::new(),
-            };
+            let view = NodeView { to_inherit, ..NodeView::among(0, 1) };
             let answer = NodeStatus {
                 view,
                 room,
@@ -157,6 +142,7 @@ mod tests {
                 differing: Vec::new(),
                 shards: Vec::new(),
                 counters: BTreeMap::new(),
+                recent_drops: Vec::new(),
             };
             Summary::new(0, &[], &[answer]).warnings.iter().any(|warning| warning.contains("memory of n0"))
         };

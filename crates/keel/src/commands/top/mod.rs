@@ -13,7 +13,7 @@ use ratatui::crossterm::event::{self, KeyCode, KeyModifiers};
 use ratatui::layout::Rect;
 use ratatui::widgets::Widget;
 
-use crate::admin::{Client, Incident, NodeSummary, Summary};
+use crate::admin::{Client, ClusterStatus, Incident, NodeSummary, Stalls, Summary};
 use crate::config::Config;
 use crate::process::block_on;
 
@@ -37,6 +37,7 @@ pub struct Top {
 struct View {
     cluster: String,
     client: Client,
+    stalls: Stalls,
     summary: Summary,
     asked_at: Instant,
     incidents: Vec<Incident>,
@@ -97,10 +98,10 @@ impl Top {
 impl View {
     async fn new(config: &Config) -> Result<Self> {
         let (client, asked_at) = (Client::find(config).await?, Instant::now());
-        let summary = client.summary().await;
+        let ClusterStatus { stalls, summary } = client.status().await;
         let (incidents, _) = client.incidents(&summary).await;
         let (cluster, rates, sent) = (config.cluster.name.clone(), BTreeMap::new(), VecDeque::new());
-        Ok(Self { cluster, client, summary, asked_at, incidents, rates, sent })
+        Ok(Self { cluster, client, stalls, summary, asked_at, incidents, rates, sent })
     }
 
     async fn refresh(&mut self, config: &Config) {
@@ -109,7 +110,9 @@ impl View {
             self.client = client;
         }
         let seconds = std::mem::replace(&mut self.asked_at, Instant::now()).elapsed().as_secs_f64();
-        let before = std::mem::replace(&mut self.summary, self.client.summary().await);
+        let ClusterStatus { stalls, summary } = self.client.status().await;
+        self.stalls = stalls;
+        let before = std::mem::replace(&mut self.summary, summary);
         let rates = |node: &NodeSummary| {
             let old =
                 before.nodes.iter().find(|old| old.name == node.name && old.answered() && node.answered())?;

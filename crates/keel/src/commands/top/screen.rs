@@ -23,7 +23,7 @@ impl Widget for &View {
         Widget::render(self.nodes(nodes.height.saturating_sub(2).into()), nodes, buffer);
 
         let strip: Line = self.summary.map.iter().map(|shard| self.mark_of(shard)).collect();
-        let title = "Shards by owner: capital = two copies, small = one copy, ! = no owner answers";
+        let title = "Shards by owner: capital = two copies, small = one copy, ! = stalled, ? = its owner does not answer";
         Paragraph::new(strip).wrap(Wrap { trim: false }).block(section(title)).render(shards, buffer);
 
         let sent = self.sent.iter().copied().take(area.width.into());
@@ -68,6 +68,10 @@ impl View {
             (0, _) => (format!("PROTECTED, {down} OF {} NODES DOWN", summary.nodes.len()), Color::Yellow),
             (shards, _) => (format!("{shards} SHARDS UNPROTECTED"), Color::Red),
         };
+        let stalled = match self.stalls.shards_stalled {
+            0 => " 0 STALLED ".black().on_green(),
+            shards => format!(" {shards} SHARDS STALLED ").white().on_red(),
+        };
         let facts = format!(
             " {} at {}: {} flows, {} shards moving, {} failovers. q quits.",
             self.cluster,
@@ -76,7 +80,7 @@ impl View {
             summary.shards_moving,
             summary.failovers
         );
-        Line::from_iter([format!(" {state} ").black().bg(colour).bold(), facts.into()])
+        Line::from_iter([stalled.bold(), format!(" {state} ").black().bg(colour).bold(), facts.into()])
     }
 
     /// If they do not all fit in `room`, those in trouble come first.
@@ -107,9 +111,12 @@ impl View {
     }
 
     fn mark_of(&self, shard: &ShardSummary) -> Span<'static> {
+        if self.stalls.contains(shard.shard) {
+            return "!".white().on_red();
+        }
         let owns = |node: &NodeSummary| node.answered() && shard.owner.as_ref() == Some(&node.name);
         let owner = self.summary.nodes.iter().position(owns);
-        owner.map_or("!".white().on_red(), |at| mark(at, shard.protected))
+        owner.map_or("?".black().on_yellow(), |at| mark(at, shard.protected))
     }
 }
 

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use keel_cluster::Duty;
 use keel_functions::Usage;
-use keel_state::{Holder, Report, Side, Standing};
+use keel_state::{Report, Side, Standing};
 use prometheus::core::Collector;
 use prometheus::{
     Gauge, GaugeVec, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, Result, TextEncoder,
 };
 
+use super::stalled::StalledShards;
 use crate::admin::{NodeStatus, NodeView};
 use crate::node::pulse::Pulse;
 use crate::node::survey::{Survey, inspect};
@@ -38,7 +39,11 @@ pub(super) fn commit_latency() -> Histogram {
 }
 
 /// `None` if a thread's mailbox is full.
-pub(super) async fn scrape(survey: &Survey, commit_latency: &Histogram) -> Option<String> {
+pub(super) async fn scrape(
+    survey: &Survey,
+    commit_latency: &Histogram,
+    stalled: &StalledShards,
+) -> Option<String> {
     let (status, sessions) = (survey.status().await?, survey.inspect_pulse(Pulse::sessions).await?);
     let (mut held, mut fills) = (0, Vec::new());
     for worker in &survey.workers {
@@ -46,10 +51,12 @@ pub(super) async fn scrape(survey: &Survey, commit_latency: &Histogram) -> Optio
         held += packets;
         fills.extend(shards);
     }
+    let stalled = stalled.count(&status.view).await;
     let write = || {
         let page = Page(Registry::new_custom(Some("keel".to_owned()), None)?);
         page.add(commit_latency.clone())?;
         page.gauge("held_packets", "Packets that wait for a second copy or a new owner.", held as f64)?;
+        page.gauge("shards_stalled", "Shards of the whole cluster that forward nothing.", stalled as f64)?;
         page.counters(&status.counters)?;
         page.copies(&status)?;
         page.cluster(&status.view)?;
@@ -76,28 +83,27 @@ fn is_owner(report: &Report) -> bool {
     matches!(report.standing, Standing::Owner { .. })
 }
 
-/// Whether a holder is this node, or a run that it is in contact with.
-fn is_heard(view: &NodeView, holder: &Holder) -> bool {
-    holder.member == view.me.member
-        || view.members.iter().any(|node| node.member == holder.member)
-            && view.health.get(&holder.member.node).is_some_and(|health| health.in_contact())
-}
-
 /// Whether this node's copy is the only complete one that it can reach.
 fn is_only_copy(view: &NodeView, report: &Report) -> bool {
     let Some(Some(entry)) = view.map.get(report.shard.index()) else { return false };
     match report.standing {
         Standing::Owner { complete_backups, .. } => !(0..)
             .zip(&entry.backups)
-            .any(|(at, backup)| complete_backups >> at & 1 == 1 && is_heard(view, backup)),
-        Standing::Complete => !entry.holders().any(|it| it.member != view.me.member && is_heard(view, it)),
+            .any(|(at, backup)| complete_backups >> at & 1 == 1 && view.hears(backup.member)),
+        Standing::Complete => !entry.holders().any(|it| it.member != view.me.member && view.hears(it.member)),
         Standing::Filling | Standing::Bystander => false,
     }
 }
 
 impl Page {
     fn counters(&self, counters: &BTreeMap<String, u64>) -> Result<()> {
-        let drops = IntCounterVec::new(Opts::new("drops_total", "Packets dropped."), &["reason"])?;
+        let drops = IntCounterVec::new(
+            Opts::new(
+                "drops_total",
+                "Packets dropped. In the kernel's UDP sockets, a GRO batch counts once.",
+            ),
+            &["reason"],
+        )?;
         for (name, &count) in counters {
             match name.strip_prefix("drop_") {
                 Some(reason) => drops.with_label_values(&[reason]).inc_by(count),
@@ -137,7 +143,7 @@ impl Page {
         self.counter("failovers", "Evictions of a node in the whole cluster.", view.failovers as u64)?;
         self.counter("shard_losses", "Times that any shard of the cluster lost every copy.", losses)?;
         let in_contact = view.health.values().filter(|health| health.in_contact()).count();
-        let ownerless = view.map.len() - entries().filter(|entry| is_heard(view, &entry.owner)).count();
+        let ownerless = view.map.len() - entries().filter(|entry| view.hears(entry.owner.member)).count();
         let gauges = [
             ("peers", "Other nodes that are registered.", view.health.len()),
             ("peers_in_contact", "Other nodes that this one is in contact with.", in_contact),
@@ -225,7 +231,7 @@ impl Page {
     fn routers(&self, sessions: &[Bfd]) -> Result<()> {
         let bfd =
             GaugeVec::new(Opts::new("bfd_up", "Whether BFD is up with a router."), &["side", "router"])?;
-        for Bfd { side, router, up } in sessions {
+        for Bfd { side, router, up, .. } in sessions {
             let side = if *side == Side::Inside { "inside" } else { "outside" };
             bfd.with_label_values(&[side, &router.to_string()]).set(u8::from(*up).into());
         }

@@ -1,6 +1,7 @@
 //! `/metrics`, `/healthz` and `/readyz`, on a thread of their own: the main thread has etcd to write to in a failover.
 
 mod metrics;
+mod stalled;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use keel_cluster::Duty;
+use keel_seal::KeyRing;
 use keel_state::Side;
 use prometheus::Histogram;
 use prometheus::local::LocalHistogram;
@@ -21,6 +23,7 @@ use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{sleep, timeout};
 use tracing::error;
 
+use self::stalled::StalledShards;
 use super::survey::{Survey, inspect};
 use crate::config::Config;
 use crate::process::{block_on, spawn};
@@ -42,6 +45,7 @@ pub(super) struct Server {
 struct Pages {
     survey: Survey,
     commit_latency: Histogram,
+    stalled: StalledShards,
     turn: Mutex<()>,
 }
 
@@ -60,8 +64,10 @@ impl Server {
         self.commit_latency.local()
     }
 
-    pub fn start(self, survey: Survey) -> Result<()> {
-        let pages = Arc::new(Pages { survey, commit_latency: self.commit_latency, turn: Mutex::new(()) });
+    pub fn start(self, survey: Survey, key: KeyRing) -> Result<()> {
+        let stalled = StalledShards::new(key);
+        let pages =
+            Arc::new(Pages { survey, commit_latency: self.commit_latency, stalled, turn: Mutex::new(()) });
         spawn("http", move || {
             if let Err(error) = block_on(serve(self.listener, pages)) {
                 error!("metrics and health checks are not served: {error:#}");
@@ -105,7 +111,9 @@ impl Pages {
 
     async fn page(&self, path: &str) -> Option<(StatusCode, String)> {
         Some(match path {
-            "/metrics" => (StatusCode::OK, metrics::scrape(&self.survey, &self.commit_latency).await?),
+            "/metrics" => {
+                (StatusCode::OK, metrics::scrape(&self.survey, &self.commit_latency, &self.stalled).await?)
+            }
             "/healthz" => {
                 self.survey.inspect_pulse(|_| ()).await?;
                 for worker in &self.survey.workers {

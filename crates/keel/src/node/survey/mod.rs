@@ -1,6 +1,7 @@
 //! Answers the operator's questions by looking in on the other threads between their rounds.
 
 mod checks;
+mod evidence;
 mod flows;
 mod log_host;
 
@@ -10,8 +11,10 @@ use keel_etcd::Charter;
 use keel_functions::Middlebox;
 use keel_state::{Engine, Report, ShardId, Standing, Time};
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::etcd_damage::EtcdDamage;
+use super::kernel_drops::KernelDrops;
 use super::mailbox::Sender;
 use super::policy::CurrentPlan;
 use super::pulse::{Input, Pulse};
@@ -23,6 +26,8 @@ use crate::config::policy;
 
 /// Transactions that a worker is asked to run in one go: about a tenth of a millisecond's work.
 const CHANGES: usize = 128;
+/// No command waits longer. With a stuck worker, its questions would otherwise take up every connection for good.
+const STATUS_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(super) struct Survey {
@@ -33,6 +38,7 @@ pub(super) struct Survey {
     pub pulse: Sender<Input>,
     pub spares: Spares,
     pub workers: Vec<Sender<Command>>,
+    pub kernel_drops: KernelDrops,
     pub log: Option<Files>,
     pub log_troubles: Troubles,
 }
@@ -40,7 +46,10 @@ pub(super) struct Survey {
 impl Responder for Survey {
     async fn respond(&self, request: Request) -> Option<Response> {
         Some(match request {
-            Request::Status => Response::Status(Box::new(self.status().await?)),
+            Request::Status => {
+                Response::Status(Box::new(timeout(STATUS_PATIENCE, self.status()).await.ok()??))
+            }
+            Request::Evidence => Response::Evidence(Box::new(self.evidence().await?)),
             Request::Flows { shard, from, filter, kill } => {
                 let plan = self.plan.get();
                 Response::Flows(self.flows(shard, from, |flow| filter.admits(&plan, flow), kill).await?)
@@ -88,7 +97,8 @@ impl Survey {
             log_troubles: self.log_troubles.list(),
             differing: self.differing().await?,
             shards: Vec::new(),
-            counters: Default::default(),
+            counters: self.kernel_drops.counters().collect(),
+            recent_drops: self.kernel_drops.recent(),
         };
         for worker in &self.workers {
             let look =

@@ -1,0 +1,90 @@
+//! Whether a shard's log is being committed, which is what lets its packets leave (rule 1).
+//!
+//! An idle owner still sends an empty batch twice a second, so there is evidence with or without traffic. Each batch
+//! also says how far the log is committed, so a backup can tell as well. The log is sampled in the shard's turn at
+//! expiry, which adds nothing to the work for a packet. Nothing in the protocol depends on the result.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::chores::IDLE_TURN;
+use super::{Engine, Role, Shard};
+use crate::owner::IDLE_BATCH;
+use crate::{NetworkFunction, Seq, ShardId, Time};
+
+/// A wait for a commit that is longer than this is a stall, even if `hold` lets packets wait longer.
+const LONGEST_WAIT: Duration = Duration::from_millis(250);
+
+/// What one copy of a shard shows of its progress.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Liveness {
+    /// The shard.
+    pub shard: ShardId,
+    /// Whether this copy is the owner's.
+    pub owns: bool,
+    /// For an owner, whether batches are acknowledged before their packets go stale. For a backup, whether the
+    /// owner has lately said that more of the log is committed.
+    pub committing: bool,
+    /// The shard's own clock, to compare with [`Entry::opens_at_ms`](crate::Entry::opens_at_ms).
+    pub age: Duration,
+}
+
+/// Samples of one shard's log. They outlast a change of role, so that a handover does not look like a stall.
+#[derive(Default)]
+pub(super) struct CommitWatch {
+    committed: Seq,
+    advanced_at: Option<Time>,
+    /// An owner times one batch at a time: this one, from then.
+    timed: (Seq, Time),
+    /// How long the one before took.
+    last_wait: Duration,
+}
+
+impl<F: NetworkFunction> Engine<F> {
+    /// The state of every copy that this worker has.
+    pub fn liveness(&self, now: Time) -> impl Iterator<Item = Liveness> {
+        let limit = self.settings.hold.min(LONGEST_WAIT);
+        self.active.iter().filter_map(move |&shard| {
+            let Shard { role, commits, .. } = &self.shards[shard.index()];
+            let (replica, committing) = match role {
+                Role::Bystander => return None,
+                Role::Owner(owner) => {
+                    let caught_up = owner.is_serving() && owner.replica.log.uncommitted() == 0;
+                    (&owner.replica, caught_up || now.since(commits.timed.1).max(commits.last_wait) <= limit)
+                }
+                Role::Backup(backup) => {
+                    let is_recent = |at| now.since(at) <= IDLE_BATCH + IDLE_TURN + limit;
+                    (&backup.replica, commits.advanced_at.is_some_and(is_recent))
+                }
+            };
+            Some(Liveness {
+                shard,
+                owns: matches!(role, Role::Owner(_)),
+                committing,
+                age: replica.clock.age(now),
+            })
+        })
+    }
+
+    pub(super) fn sample_commits(&mut self, now: Time, shard: ShardId) {
+        let Shard { role, commits, .. } = &mut self.shards[shard.index()];
+        let (log, serving) = match role {
+            Role::Bystander => return,
+            Role::Owner(owner) => (&owner.replica.log, Some(owner.is_serving())),
+            Role::Backup(backup) => (&backup.replica.log, None),
+        };
+        if std::mem::replace(&mut commits.committed, log.committed()) < log.committed() {
+            commits.advanced_at = Some(now);
+        }
+        let (batch, since) = commits.timed;
+        commits.last_wait = match serving {
+            Some(false) => return,
+            Some(true) if log.uncommitted() == 0 => Duration::ZERO,
+            Some(true) if log.committed() < batch => return,
+            Some(true) => now.since(since),
+            None => Duration::ZERO,
+        };
+        commits.timed = (log.last(), now);
+    }
+}

@@ -1,0 +1,61 @@
+//! What each copy can say of whether its shard forwards.
+
+use std::time::Duration;
+
+use keel_state::testing::Datagram;
+
+use crate::counting::Story;
+
+const STEP: Duration = Duration::from_millis(5);
+const STEPS_IN_SECOND: usize = 200;
+
+/// What the owner and its first backup say after each step of a second.
+fn watch(story: &mut Story, busy: bool, passes: impl Fn(&Datagram) -> bool) -> Vec<[bool; 2]> {
+    let step = |_| {
+        if busy {
+            story.count(0, 7);
+        }
+        story.0.advance(STEP);
+        story.0.settle_with(&passes);
+        [0, 1].map(|n| story.0.engines[n].liveness(story.0.now).all(|copy| copy.committing))
+    };
+    (0..STEPS_IN_SECOND).map(step).collect()
+}
+
+#[test]
+fn both_copies_tell_whether_every_backup_acknowledges_with_or_without_traffic() {
+    let faults: [fn(&Datagram) -> bool; 3] = [|it| it.to != 1, |it| it.from != 1, |it| it.to != 2];
+    for (busy, passes) in [false, true].into_iter().flat_map(|busy| faults.map(|passes| (busy, passes))) {
+        let mut story = Story::new(&[1, 2]);
+        watch(&mut story, busy, |_| true);
+        assert!(watch(&mut story, busy, |_| true).iter().all(|&said| said == [true; 2]));
+
+        watch(&mut story, busy, passes);
+        watch(&mut story, busy, passes);
+        assert!(watch(&mut story, busy, passes).iter().all(|&said| said == [false; 2]));
+
+        assert_eq!(watch(&mut story, busy, |_| true).pop(), Some([true; 2]));
+    }
+}
+
+#[test]
+fn an_owner_whose_acknowledgements_all_come_too_late_says_so() {
+    let (mut story, mut on_the_way) = (Story::new(&[1]), std::collections::VecDeque::new());
+    for step in 0..2 * STEPS_IN_SECOND {
+        story.count(0, 7);
+        story.0.advance(STEP);
+        let mut acknowledgements = Vec::new();
+        story.0.settle_with(|message| {
+            acknowledgements.extend((message.to == 0).then(|| message.clone()));
+            message.to != 0
+        });
+        on_the_way.push_back(acknowledgements);
+        // 300 ms, where a packet may be held for 200.
+        if on_the_way.len() > 60 {
+            on_the_way.pop_front().into_iter().flatten().for_each(|message| story.0.deliver(&message));
+        }
+        let committing = story.0.engines[0].liveness(story.0.now).all(|copy| copy.committing);
+        assert!(step < 60 || !committing, "at step {step}");
+    }
+    assert!(story.emitted().is_empty());
+}

@@ -1,0 +1,143 @@
+//! Which shards are forwarding nothing, and why.
+//!
+//! A shard forwards when its log is being committed, it is not resting, its owner can send to a router on each side,
+//! and the routers send to some node. Each of these is judged from what the nodes see on the data path. The map only
+//! says whose word counts. A shard with no evidence either way counts as stalled, unless all its holders are heard.
+
+mod cause;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_state::{Entry, Holder, Liveness, Member, ShardId, Side};
+use serde::Serialize;
+
+use self::cause::Cause;
+use super::Evidence;
+
+const SIDES: [Side; 2] = [Side::Inside, Side::Outside];
+
+/// The stalled shards of the whole cluster.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Stalls {
+    /// Shards that are forwarding nothing at this moment, for whatever reason.
+    pub shards_stalled: usize,
+    /// Those shards, grouped by their cause.
+    pub stalls: Vec<Stall>,
+}
+
+/// Shards that are stalled for one cause.
+#[derive(Clone, Debug, Serialize)]
+pub struct Stall {
+    /// The kind of cause, as a word that scripts can match. docs/runbook.md lists them.
+    pub cause: &'static str,
+    /// The cause in full, naming the nodes.
+    pub why: String,
+    /// The shards, in order.
+    pub shards: Vec<ShardId>,
+}
+
+impl Stalls {
+    pub(super) fn new(shards: usize, answers: &[Evidence]) -> Self {
+        let (witnesses, mut by_cause) = (Witnesses(answers), BTreeMap::<_, Vec<_>>::new());
+        for shard in (0..shards as u16).map(ShardId) {
+            if let Err(cause) = witnesses.check(shard) {
+                by_cause.entry(cause).or_default().push(shard);
+            }
+        }
+        let stall =
+            |(cause, shards): (Cause, _)| Stall { why: cause.to_string(), cause: cause.into(), shards };
+        Self {
+            shards_stalled: by_cause.values().map(Vec::len).sum(),
+            stalls: by_cause.into_iter().map(stall).collect(),
+        }
+    }
+
+    /// Whether this shard is one of them.
+    pub fn contains(&self, shard: ShardId) -> bool {
+        self.stalls.iter().any(|stall| stall.shards.contains(&shard))
+    }
+
+    pub(super) fn warnings(&self) -> impl Iterator<Item = String> {
+        let warning = |stall: &Stall| format!("{} shards forward nothing: {}", stall.shards.len(), stall.why);
+        self.stalls.iter().map(warning)
+    }
+}
+
+/// The nodes that answered.
+struct Witnesses<'a>(&'a [Evidence]);
+
+impl Witnesses<'_> {
+    fn check(&self, shard: ShardId) -> Result<(), Cause> {
+        if self.0.is_empty() {
+            return Err(Cause::NoAnswer);
+        }
+        let entries = self.0.iter().filter_map(|answer| answer.view.map.get(shard.index())?.as_ref());
+        let entry = entries.max_by_key(|entry| entry.epoch).ok_or(Cause::NoOwner)?;
+        self.check_holders(entry)?;
+        self.check_log(shard, entry)?;
+        self.check_routers(entry.owner.member)
+    }
+
+    /// An idle shard's log takes most of a second to show that a holder has died. Heartbeats show it sooner.
+    fn check_holders(&self, entry: &Entry) -> Result<(), Cause> {
+        let is_lost = |holder: &&Holder| !self.0.iter().any(|answer| answer.view.hears(holder.member));
+        match entry.holders().find(is_lost) {
+            Some(lost) if *lost == entry.owner => Err(Cause::OwnerLost(self.name(lost))),
+            Some(lost) => Err(Cause::BackupLost(self.name(lost))),
+            None => Ok(()),
+        }
+    }
+
+    fn check_log(&self, shard: ShardId, entry: &Entry) -> Result<(), Cause> {
+        let copy = |holder: &Holder| self.of(holder.member)?.copies.iter().find(|copy| copy.shard == shard);
+        let copies = || entry.holders().filter_map(copy);
+        let age = copies().map(|copy| copy.age).max();
+        if age.is_some_and(|age| age < Duration::from_millis(entry.opens_at_ms)) {
+            return Err(Cause::Resting);
+        }
+        let owner = self.name(&entry.owner);
+        match copy(&entry.owner) {
+            Some(Liveness { owns: true, committing: true, .. }) => Ok(()),
+            Some(Liveness { owns: true, .. }) => {
+                let backups: Vec<_> = entry.backups.iter().map(|backup| self.name(backup)).collect();
+                Err(Cause::Unacknowledged { owner, backups: backups.join(" or ") })
+            }
+            // The owner cannot be asked, its worker is slow to answer, or it was asked in the middle of a handover.
+            _ if copies().any(|copy| copy.committing) => Ok(()),
+            _ if self.of(entry.owner.member).is_some() => Err(Cause::WorkerStuck(owner)),
+            _ if copies().next().is_some() => Err(Cause::LogStopped(owner)),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_routers(&self, owner: Member) -> Result<(), Cause> {
+        if let Some(answer) = self.of(owner)
+            && let Some(side) = SIDES.into_iter().find(|&side| !answer.router_answers[side as usize])
+        {
+            return Err(Cause::NoRouter(answer.view.me.name.clone(), side_name(side)));
+        }
+        // Nodes that have left the routes on purpose say nothing of those that could not be asked.
+        let can_tell = self.of(owner).is_some() || self.0.iter().any(|answer| answer.view.serving);
+        match SIDES.into_iter().find(|&side| !self.0.iter().any(|answer| answer.bfd_up[side as usize])) {
+            Some(side) if can_tell => Err(Cause::NotRouted(side_name(side))),
+            _ => Ok(()),
+        }
+    }
+
+    fn of(&self, member: Member) -> Option<&Evidence> {
+        self.0.iter().find(|answer| answer.view.me.member == member)
+    }
+
+    fn name(&self, holder: &Holder) -> String {
+        let mut nodes = self.0.iter().flat_map(|answer| &answer.view.members);
+        let node = nodes.find(|node| node.member.node == holder.member.node);
+        node.map_or_else(|| format!("#{}", holder.member.node), |node| node.name.clone())
+    }
+}
+
+fn side_name(side: Side) -> &'static str {
+    if side == Side::Inside { "inside" } else { "outside" }
+}

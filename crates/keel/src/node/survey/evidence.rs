@@ -1,0 +1,40 @@
+//! A node's part in telling which shards are stalled. Unlike its status, this is answered even if a worker is stuck.
+
+use std::time::Duration;
+
+use keel_state::Side;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
+
+use super::Survey;
+use crate::admin::Evidence;
+use crate::wire::Bfd;
+
+/// For the workers of a node that serves, none of which has been found stuck.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// Otherwise. The other nodes may not hear this one, and whoever asks will then not wait long for it.
+const SHORT_PATIENCE: Duration = Duration::from_millis(50);
+
+impl Survey {
+    pub async fn evidence(&self) -> Option<Evidence> {
+        let (view, sessions) = self.inspect_pulse(|pulse| (pulse.view(), pulse.sessions())).await?;
+        let give_up_at = Instant::now() + if view.serving { PATIENCE } else { SHORT_PATIENCE };
+        let ask = |worker| {
+            let survey = self.clone();
+            let asking = async move {
+                survey.drive(worker, |engine, now| engine.liveness(now).collect::<Vec<_>>()).await
+            };
+            timeout_at(give_up_at, asking)
+        };
+        let answers = (0..self.workers.len()).map(ask).collect::<JoinSet<_>>().join_all().await;
+        let on_each_side = |test: fn(&Bfd) -> bool| {
+            [Side::Inside, Side::Outside].map(|side| sessions.iter().any(|it| it.side == side && test(it)))
+        };
+        Some(Evidence {
+            view,
+            copies: answers.into_iter().flatten().flatten().flatten().collect(),
+            bfd_up: on_each_side(|router| router.up),
+            router_answers: on_each_side(|router| router.up || router.answers_arp),
+        })
+    }
+}
