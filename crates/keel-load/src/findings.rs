@@ -7,9 +7,9 @@ use serde::Serialize;
 
 use crate::record::Slice;
 use crate::timeline::{BEFORE_FAULT, Phase, Timeline};
-use crate::{Breaches, MILLISECOND, Nanos, Record, Scenario};
+use crate::{Breaches, Listing, MILLISECOND, Nanos, Record, Scenario, Survival};
 
-/// All that can be told from the traffic alone.
+/// All that can be told from the traffic and the middlebox's listings.
 #[derive(Clone, Debug, Serialize)]
 pub struct Findings {
     /// Wrong answers.
@@ -18,7 +18,7 @@ pub struct Findings {
     pub breach_examples: Vec<String>,
     /// Why the run says nothing about the middlebox's speed, if the generator was the one overloaded.
     pub void_because: Option<String>,
-    /// The limits that some phase missed.
+    /// The limits that some phase, or the sweep, missed.
     #[serde(skip)]
     pub missed: BTreeSet<&'static str>,
     /// Delivered.
@@ -38,12 +38,11 @@ pub struct Findings {
     pub duplicates: u64,
     /// Subscribers that had live flows on two external addresses at once.
     pub subscribers_on_several_addresses: u64,
-    /// Flows that the sweep reached from outside and then from inside.
-    pub flows_swept: usize,
-    /// Flows that were live when the last phase ended, but did not pass the sweep: lost, or expired before their turn.
+    /// What became of the flows that were live after the load.
+    #[serde(flatten)]
+    pub survival: Survival,
+    /// Flows that were open when the last phase ended, but did not pass the sweep. Most expired before their turn.
     pub flows_unswept: u64,
-    /// Of the lost flows, those that the middlebox still had. Their probes were dropped or late, which is a breach too.
-    pub lost_flows_still_listed: usize,
     /// Hostile packets sent, by kind.
     pub hostile_sent: BTreeMap<String, u64>,
     /// The run, step by step.
@@ -89,16 +88,24 @@ pub struct Point {
 }
 
 impl Findings {
-    /// `clock_error` is how far apart the clocks of the generator's machines may be.
-    pub fn new(scenario: &Scenario, mut record: Record, clock_error: Nanos) -> Self {
+    /// The first of the `listings` began after every lane [had drained](crate::Lane::has_drained), and the second after
+    /// every lane was done. `clock_error` is how far apart the clocks of the generator's machines may be.
+    pub fn new(
+        scenario: &Scenario,
+        mut record: Record,
+        listings: Option<[Listing; 2]>,
+        clock_error: Nanos,
+    ) -> Self {
         record.check_ports(clock_error);
+        let survival = Survival::judge(&mut record, listings, clock_error);
         let timeline = &scenario.timeline;
         let whole = total(&record, timeline, timeline.start..timeline.end, |_| true);
         let seconds = (timeline.end - timeline.start) as f64 / 1e9;
         let phases: Vec<_> =
             timeline.phases.iter().map(|phase| PhaseFindings::new(&record, timeline, phase)).collect();
+        let missed = timeline.phases.iter().zip(&phases).flat_map(|(phase, found)| found.missed(phase));
         let missed =
-            timeline.phases.iter().zip(&phases).flat_map(|(phase, found)| found.missed(phase)).collect();
+            missed.chain((survival.flows_with_probes_dropped > 0).then_some("probe_tries")).collect();
         let points = points(&record, timeline);
         let live = points.iter().filter(|point| point.at_s >= 0.0).map(|point| point.live_flows);
         let outage = |(slice, &span)| {
@@ -117,9 +124,8 @@ impl Findings {
             phases,
             duplicates: whole.duplicates,
             subscribers_on_several_addresses: record.subscribers_on_several_addresses,
-            flows_swept: record.survivors.len(),
+            survival,
             flows_unswept: record.unswept,
-            lost_flows_still_listed: record.lost_but_listed,
             breach_examples: record.examples,
             hostile_sent: record.hostile,
             points,

@@ -5,23 +5,27 @@
 //!
 //! A [`Workload`] and a run's [`Parameters`] make a [`Scenario`]. Each [`Lane`] plays and checks a share of its
 //! subscribers, with no I/O, and leaves a [`Record`]. [`net`] runs lanes on threads and real sockets. The
-//! records, merged, give the [`Findings`].
+//! records, merged, and two [`Listing`]s of the middlebox's flows give the [`Findings`].
 
 mod findings;
 pub mod frame;
 mod histogram;
 mod holdings;
 mod lane;
+mod listing;
 pub mod net;
 mod record;
 mod scenario;
+mod survival;
 mod timeline;
 pub mod workload;
 
 pub use findings::{Findings, PhaseFindings, Point};
 pub use lane::{Lane, Place, Wire};
+pub use listing::{ListedFlow, Listing};
 pub use record::{Breaches, FlowKey, Record};
 pub use scenario::{Parameters, SERVERS, Scenario};
+pub use survival::Survival;
 pub use workload::Workload;
 
 /// A time since the warm-up began, or a length of time, in nanoseconds.
@@ -38,7 +42,7 @@ pub fn nanos(seconds: f64) -> Nanos {
 }
 
 /// Where a packet is sent from, or seen.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Side {
     /// Among the subscribers.
     #[default]

@@ -2,18 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{End, Packet, Reading, Sighting, Tag, show};
 use crate::histogram::Histogram;
 use crate::holdings::Holdings;
+use crate::survival::{Drops, LiveFlow, Unanswered};
 use crate::{MILLISECOND, Nanos, Side};
 
 /// Wrong answers. Any one of them fails a run, at any load.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, derive_more::AddAssign)]
 pub struct Breaches {
-    /// Packets of a live flow that came out with another external address or port.
+    /// Packets of a live flow that came out with another external address or port, and flows listed with one.
     pub remapped: u64,
     /// Flows that had the external address and port of another live flow.
     pub duplicate_port: u64,
@@ -21,9 +21,9 @@ pub struct Breaches {
     pub misdelivered: u64,
     /// Packets that came out although they must be dropped.
     pub leaked: u64,
-    /// Live flows that the sweep could not get through.
+    /// Live flows that the middlebox no longer had, by its listing or by their probes.
     pub lost_flows: u64,
-    /// Flows whose packet counter was below the packets delivered, or above the packets sent.
+    /// Flows whose packet counter was missing, below the packets delivered, or above the packets sent.
     pub counter_behind: u64,
 }
 
@@ -63,19 +63,10 @@ pub struct FlowKey {
     pub tcp: bool,
 }
 
-/// A flow that passed the sweep.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Survivor {
-    pub key: FlowKey,
-    pub delivered: u32,
-    pub sent: u32,
-    pub live_until: Nanos,
-}
-
 /// Everything that a run's findings are worked out from.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Record {
-    /// So far. Ports and counters are checked only at the end.
+    /// So far. Ports and the survival of flows are checked only at the end.
     pub breaches: Breaches,
     /// The first few breaches, in words.
     pub examples: Vec<String>,
@@ -87,11 +78,12 @@ pub struct Record {
     /// For each slice, the longest outage that began in it.
     pub(crate) outages: Vec<Nanos>,
     pub(crate) holdings: Holdings,
-    pub(crate) survivors: Vec<Survivor>,
+    pub(crate) live: Vec<LiveFlow>,
     pub(crate) unswept: u64,
-    /// The flows that the sweep called lost, and how many of them the middlebox listed afterwards.
-    pub(crate) lost: Vec<FlowKey>,
-    pub(crate) lost_but_listed: usize,
+    pub(crate) unanswered: BTreeMap<FlowKey, Unanswered>,
+    /// Probes that came through only after three tries had not.
+    pub(crate) answered_late: u64,
+    pub(crate) drops: Drops,
     pub(crate) hostile: BTreeMap<String, u64>,
     pub(crate) subscribers_on_several_addresses: u64,
     /// How much of the schedule had not been reached when the run ended, in each lane that fell short.
@@ -148,40 +140,14 @@ impl Record {
         self.outages.resize(self.slices.len(), 0);
         self.outages.iter_mut().zip(other.outages).for_each(|(ours, theirs)| *ours = theirs.max(*ours));
         self.holdings.merge(other.holdings);
-        self.survivors.extend(other.survivors);
+        self.live.extend(other.live);
         self.unswept += other.unswept;
-        self.lost.extend(other.lost);
+        self.unanswered.extend(other.unanswered);
+        self.answered_late += other.answered_late;
+        self.drops.merge(other.drops);
         other.hostile.into_iter().for_each(|(kind, count)| *self.hostile.entry(kind).or_default() += count);
         self.subscribers_on_several_addresses += other.subscribers_on_several_addresses;
         self.unreached = self.unreached.max(other.unreached);
-    }
-
-    /// Compares the middlebox's packet counters, all read by `read_by`, with what was sent and delivered. A flow
-    /// that may have expired by then need not be listed.
-    pub fn check_counters(&mut self, mut counters: Vec<(FlowKey, u64)>, read_by: Nanos) {
-        counters.par_sort_unstable();
-        let is_listed = |key: &&FlowKey| counters.binary_search_by_key(*key, |&(key, _)| key).is_ok();
-        self.lost_but_listed = self.lost.iter().filter(is_listed).count();
-        let mut survivors = std::mem::take(&mut self.survivors);
-        survivors.par_sort_unstable_by_key(|survivor| survivor.key);
-        let mut counters = counters.into_iter().peekable();
-        for &Survivor { key, delivered, sent, live_until } in &survivors {
-            while counters.next_if(|(listed, _)| *listed < key).is_some() {}
-            let counter = counters.next_if(|(listed, _)| *listed == key).map(|(_, packets)| packets);
-            if counter
-                .map_or(live_until > read_by, |packets| !(delivered.into()..=sent.into()).contains(&packets))
-            {
-                self.breach(
-                    |all| &mut all.counter_behind,
-                    || {
-                        format!(
-                            "{key} counts {counter:?} packets, with {delivered} delivered and {sent} sent"
-                        )
-                    },
-                );
-            }
-        }
-        self.survivors = survivors;
     }
 
     /// Finds flows that had the same port at the same time, by more than the machines' clocks may differ.

@@ -49,3 +49,15 @@ impl Drop for Cores {
         let _ = sched_setaffinity(Pid::from_raw(0), &self.before);
     }
 }
+
+/// The model of this machine's CPUs, and how many of them the calling thread may use.
+pub fn describe() -> String {
+    let info = std::fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
+    let field = |name| {
+        let mut fields = info.lines().filter_map(|line| line.split_once(':'));
+        fields.find(|(key, _)| key.trim() == name).map_or("unknown", |(_, value)| value.trim())
+    };
+    let count = std::thread::available_parallelism().map_or(1, usize::from);
+    // A virtual machine's model name may say little, so the numbers are given too.
+    format!("{count} × {} (family {}, model {})", field("model name"), field("cpu family"), field("model"))
+}

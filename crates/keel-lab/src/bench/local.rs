@@ -49,15 +49,14 @@ pub fn run(options: &Options, workload: Workload, pace: f64) -> Result<Report> {
     subject.wait_until_ready(&generator)?;
     generator.begin(Instant::now() + SETTLE);
 
-    let observed = observe(&scenario, &*subject, &generator, cores.lanes)?;
+    let (observed, first_listing) = observe(&scenario, &*subject, &generator, cores.lanes, || Ok(()))?;
+    let last_listing = subject.list(&generator)?;
     let mut record = generator.take_record();
     drop(cores);
-    if let Some(counters) = subject.counters()? {
-        record.check_counters(counters, generator.now());
-    }
     wait::check_interrupt()?;
     record.changes.extend(observed.changes());
-    Ok(Report::new(options, &scenario, Findings::new(&scenario, record, 0), &observed))
+    let listings = first_listing.zip(last_listing).map(Into::into);
+    Ok(Report::new(options, &scenario, Findings::new(&scenario, record, listings, 0), &observed))
 }
 
 /// Builds the subject's network and configuration, and says how the generator is to reach it.

@@ -33,7 +33,7 @@ use keel_load::Workload;
 pub use self::options::Options;
 use self::report::{Report, html, summary};
 
-/// The exit status of a run with no breach that was void or missed a limit.
+/// The exit status of a run with no breach and no unjudged flow that was void or missed a limit.
 const MISSED: u8 = 3;
 
 /// Runs the command.
@@ -58,7 +58,7 @@ pub fn run(options: &Options) -> Result<ExitCode> {
     );
     Ok(match report {
         Report { pass: true, .. } => ExitCode::SUCCESS,
-        _ if report.has_breach() => ExitCode::FAILURE,
+        _ if report.has_failed() => ExitCode::FAILURE,
         _ => MISSED.into(),
     })
 }

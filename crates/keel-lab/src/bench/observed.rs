@@ -1,16 +1,22 @@
 //! What befell the subject in a run, and how it recovered, by its own account.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use keel_load::net::Generator;
 use keel_load::workload::Action;
-use keel_load::{Nanos, SECOND, Scenario};
+use keel_load::{Listing, Nanos, SECOND, Scenario};
 
 use super::faults::{self, Struck};
 use super::subject::Subject;
 use super::watch::{self, Sample};
+use crate::system::wait;
 
 /// A failover this soon after a fault may be that fault's doing.
 const AFTERMATH: Nanos = 3 * SECOND;
+
+/// How often the generator is asked whether its load has drained.
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// What was seen of the subject itself.
 pub struct Observed {
@@ -19,19 +25,30 @@ pub struct Observed {
     pub lanes: usize,
 }
 
-/// Injects the faults and watches the subject, until the generator is done.
+/// Injects the faults and watches the subject, until the generator is done. Also returns the first listing, which is
+/// taken once the load has drained from this machine's generator, and `others_drained` has returned for any others.
 pub fn observe(
     scenario: &Scenario,
     subject: &dyn Subject,
     generator: &Generator,
     lanes: usize,
-) -> Result<Observed> {
-    let (samples, faults) = std::thread::scope(|scope| {
-        let faults =
-            scope.spawn(|| faults::inject(scenario, subject, generator).inspect_err(|_| generator.stop()));
-        (watch::watch(scenario, subject, generator), faults.join().expect("injecting does not panic"))
+    others_drained: impl FnOnce() -> Result<()> + Send,
+) -> Result<(Observed, Option<Listing>)> {
+    let inject_and_list = || {
+        let faults = faults::inject(scenario, subject, generator)?;
+        wait::sleep(Duration::from_nanos(scenario.end().saturating_sub(generator.now())))?;
+        while !generator.has_drained() {
+            wait::sleep(POLL_INTERVAL)?;
+        }
+        others_drained()?;
+        anyhow::Ok((faults, subject.list(generator)?))
+    };
+    let (samples, struck_and_listed) = std::thread::scope(|scope| {
+        let thread = scope.spawn(|| inject_and_list().inspect_err(|_| generator.stop()));
+        (watch::watch(scenario, subject, generator), thread.join().expect("it does not panic"))
     });
-    Ok(Observed { faults: faults?, samples: samples?, lanes })
+    let (faults, listing) = struck_and_listed?;
+    Ok((Observed { faults, samples: samples?, lanes }, listing))
 }
 
 impl Observed {

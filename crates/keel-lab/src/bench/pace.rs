@@ -8,13 +8,13 @@ use super::report::{Report, summary};
 const PRECISION: f64 = 1.1;
 const SLOWEST: f64 = 1.0 / 128.0;
 
-/// The run at the highest pace that passed; or one with a breach; or, if none passed, the slowest.
+/// The run at the highest pace that passed; or one with a breach or an unjudged flow; or, if none passed, the slowest.
 pub fn find(mut run_at: impl FnMut(f64) -> Result<Report>) -> Result<Report> {
     let (mut passed, mut failed, mut pace): (Option<Report>, Option<f64>, f64) = (None, None, 1.0);
     loop {
         let report = run_at(pace)?;
         eprintln!("pace {pace}: {}", summary::verdict(&report));
-        if report.has_breach() || !report.pass && passed.is_none() && pace <= SLOWEST {
+        if report.has_failed() || !report.pass && passed.is_none() && pace <= SLOWEST {
             return Ok(report);
         }
         if report.pass {

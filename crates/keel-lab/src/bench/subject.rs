@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use keel_load::FlowKey;
+use keel_load::Listing;
 use keel_load::net::Generator;
 use keel_load::workload::Direction;
 
@@ -52,8 +52,8 @@ pub trait Subject: Sync {
     /// `None` if it has no replication to report on.
     fn health(&self) -> Option<Health>;
 
-    /// The processes whose CPU time and memory it is charged with.
-    fn processes(&self) -> Vec<u32>;
+    /// By node: the processes whose CPU time and memory it is charged with.
+    fn processes(&self) -> Vec<Vec<u32>>;
 
     /// The CPU time so far, and the bytes of memory, that it uses outside any process. `None` if that cannot be
     /// measured, and so neither can its cost.
@@ -61,6 +61,6 @@ pub trait Subject: Sync {
         Some((Duration::ZERO, 0))
     }
 
-    /// Each flow's packet counter, or `None` if it keeps none.
-    fn counters(&self) -> Result<Option<Vec<(FlowKey, u64)>>>;
+    /// All its flows, as quickly as they can be had, with times by the generator's clock. `None` if it keeps none.
+    fn list(&self, generator: &Generator) -> Result<Option<Listing>>;
 }

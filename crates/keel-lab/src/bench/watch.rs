@@ -22,13 +22,21 @@ pub struct Sample {
     /// When the look began, and when it ended.
     pub asked_at: Nanos,
     pub at: Nanos,
-    pub cpu: Duration,
+    /// Time outside any process is charged to the node that leads, since that is the one that forwards.
+    pub cpu_by_node: Vec<Duration>,
     pub resident_bytes: u64,
     /// `None` if the subject does not say.
     pub unprotected: Option<f64>,
     pub failovers: usize,
     pub layout: u64,
     pub counters: BTreeMap<String, u64>,
+}
+
+impl Sample {
+    /// Of all the nodes together.
+    pub fn cpu(&self) -> Duration {
+        self.cpu_by_node.iter().sum()
+    }
 }
 
 /// Samples until the generator is done.
@@ -39,12 +47,20 @@ pub fn watch(scenario: &Scenario, subject: &dyn Subject, generator: &Generator) 
     while !generator.is_done() {
         (total.asked_at, total.resident_bytes) = (generator.now(), 0);
         if let Some((kernel_cpu, kernel_bytes)) = subject.kernel_usage() {
-            total.cpu += kernel_cpu.saturating_sub(std::mem::replace(&mut kernel_seen, kernel_cpu));
+            let processes = subject.processes();
+            total.cpu_by_node.resize(processes.len(), Duration::ZERO);
+            let in_kernel = kernel_cpu.saturating_sub(std::mem::replace(&mut kernel_seen, kernel_cpu));
+            if !in_kernel.is_zero() {
+                total.cpu_by_node[subject.leader()?] += in_kernel;
+            }
             total.resident_bytes += kernel_bytes;
-            for pid in subject.processes() {
-                let Some((cpu, resident_bytes)) = usage(pid) else { continue };
-                total.cpu += cpu.saturating_sub(cpu_seen.insert(pid, cpu).unwrap_or_default());
-                total.resident_bytes += resident_bytes;
+            for (node, pids) in processes.into_iter().enumerate() {
+                for pid in pids {
+                    let Some((cpu, resident_bytes)) = usage(pid) else { continue };
+                    total.cpu_by_node[node] +=
+                        cpu.saturating_sub(cpu_seen.insert(pid, cpu).unwrap_or_default());
+                    total.resident_bytes += resident_bytes;
+                }
             }
         }
         if let Some(health) = subject.health() {

@@ -12,7 +12,7 @@ use anyhow::{Result, bail, ensure};
 use keel::config::Config;
 use keel::wire::{self, Exit, Ingress, Neighbours, NextHop, Port};
 use keel_io::{Inbox, Sorter, wait_readable};
-use keel_load::FlowKey;
+use keel_load::Listing;
 use keel_load::net::Generator;
 use keel_packet::bfd::Permit;
 use keel_packet::{Headers, Rewrite, ethernet};
@@ -126,11 +126,11 @@ impl Subject for Bare {
         None
     }
 
-    fn processes(&self) -> Vec<u32> {
-        (0..self.0.nodes()).filter_map(|node| self.0.node_daemon(node).pid()).collect()
+    fn processes(&self) -> Vec<Vec<u32>> {
+        (0..self.0.nodes()).map(|node| self.0.node_daemon(node).pid().into_iter().collect()).collect()
     }
 
-    fn counters(&self) -> Result<Option<Vec<(FlowKey, u64)>>> {
+    fn list(&self, _: &Generator) -> Result<Option<Listing>> {
         Ok(None)
     }
 }

@@ -27,6 +27,11 @@ impl FromStr for Setting {
 }
 
 impl Setting {
+    /// The value, if it is `key` that this sets.
+    pub fn value_of(&self, key: &str) -> Option<&Value> {
+        (self.key == key).then_some(&self.value)
+    }
+
     /// Puts the value into `config`, making the tables on the way to it.
     pub fn apply(&self, config: &mut Table) -> Result<()> {
         let mut parts = self.key.split('.');

@@ -33,6 +33,7 @@ impl Lane {
     /// Judges packets that bear this lane's tag, and sends the packets that follow from them.
     pub fn observe(&mut self, now: Nanos, sightings: &[Sighting], wire: &mut impl Wire) {
         self.now = now;
+        self.heard_at = sightings.last().map_or(self.heard_at, |_| now);
         for at in 0..sightings.len() + AHEAD {
             if let Some(ticket) = sightings.get(at).and_then(|later| self.tickets.get(later.ticket)) {
                 self.flows.prefetch(ticket.flow);
@@ -54,9 +55,12 @@ impl Lane {
             if !ticket.hostile {
                 self.count(&ticket);
             }
-            if ticket.latency_us == UNDELIVERED
-                && awaits(&self.flows.table[ticket.flow as usize], ticket.step)
-            {
+            if ticket.latency_us != UNDELIVERED {
+                continue;
+            }
+            if matches!(ticket.step, Step::ProbeIn | Step::ProbeOut) {
+                self.probe_lost(ticket.flow, ticket.due, wire);
+            } else if awaits(&self.flows.table[ticket.flow as usize], ticket.step) {
                 self.try_again(ticket.flow, ticket.due + PATIENCE, wire);
             }
         }

@@ -6,7 +6,7 @@
 //! | `script` | takes a flow from its first packet to its timeout |
 //! | `hostile` | sends what must be dropped |
 //! | `judge` | checks each packet that comes back, and accounts for those that do not |
-//! | `sweep` | calls on every live flow at the end |
+//! | `sweep` | probes every live flow at the end |
 
 mod arrivals;
 mod flow;
@@ -74,6 +74,8 @@ pub struct Lane {
     arrivals: Arrivals,
     hostility: Hostility,
     accounts: Accounts,
+    /// When one of its packets last came out of the middlebox.
+    heard_at: Nanos,
     sweep: Option<Sweep>,
     /// What it has seen so far.
     pub record: Record,
@@ -107,6 +109,7 @@ impl Lane {
             arrivals,
             hostility,
             accounts: Accounts::default(),
+            heard_at: 0,
             sweep: None,
             record: Record {
                 slices: vec![Default::default(); slices],
@@ -134,10 +137,16 @@ impl Lane {
             self.attack(reached, wire);
         }
         let unreached = end.saturating_sub(self.wheel.reached() + crate::MILLISECOND);
-        if now >= end + sweep::PAUSE && unreached == 0 || now >= end + 2 * SECOND {
+        if now >= end.max(self.heard_at) + sweep::PAUSE && unreached == 0 || now >= end + 2 * SECOND {
             self.record.unreached = unreached;
-            self.sweep = Some(Sweep::new(now, self.sweep_rate()));
+            self.begin_sweep();
         }
+    }
+
+    /// Whether the load has stopped and left the middlebox's queues. The lane has then noted how its flows stand, and
+    /// the middlebox can be asked for its listing.
+    pub fn has_drained(&self) -> bool {
+        self.sweep.is_some()
     }
 
     /// Whether the sweep is over and every packet is accounted for.
@@ -152,10 +161,8 @@ impl Lane {
 
     /// Closes the books.
     pub fn finish(mut self) -> Record {
-        for place in 0..self.flows.used {
-            self.note_survivor(place);
-            self.retire(place);
-        }
+        self.note_live_flows();
+        (0..self.flows.used).for_each(|place| self.retire(place));
         self.record.hostile = self.hostility.sent();
         self.record
     }

@@ -100,33 +100,25 @@ impl Lane {
             Step::Fin => self.begin(place, Step::FinAck, at, wire),
             Step::FinAck => self.begin(place, Step::LastAck, at, wire),
             Step::LastAck | Step::Rst => self.fall_silent(place),
-            Step::ProbeIn => self.begin(place, Step::ProbeOut, at, wire),
-            Step::ProbeOut => flow.stage = Stage::Swept,
+            Step::ProbeIn => {
+                self.probe_answered(place);
+                self.begin(place, Step::ProbeOut, at, wire);
+            }
+            Step::ProbeOut => {
+                flow.stage = Stage::Swept;
+                self.probe_answered(place);
+            }
         }
     }
 
-    /// The step that the flow was waiting for is lost.
+    /// The step of its opening or ending that the flow was waiting for is lost.
     #[cold]
     pub(super) fn try_again(&mut self, place: u32, at: Nanos, wire: &mut impl Wire) {
         let flow = &self.flows.table[place as usize];
-        let probing = matches!(flow.step, Step::ProbeIn | Step::ProbeOut);
-        // Each probe has a whole second, or one stall of the generator's would use up all three.
-        let at = if probing { self.now } else { at };
         let may_send =
             if flow.has_been_live() { flow.is_live(at + super::sweep::MARGIN) } else { !flow.floods };
-        if flow.tries < TRIES && may_send && (probing || at < self.scenario.end()) {
-            if probing && let Some(sweep) = &mut self.sweep {
-                sweep.make_room_for_retry();
-            }
+        if flow.tries < TRIES && may_send && at < self.scenario.end() {
             return self.attempt(place, at, wire);
-        }
-        if probing && flow.tries == TRIES {
-            let (key, step) = (flow.key(), flow.step);
-            self.record.lost.push(key);
-            self.record.breach(
-                |all| &mut all.lost_flows,
-                || format!("{key} is live, but three tries of {step:?} were lost"),
-            );
         }
         if flow.has_been_live() { self.fall_silent(place) } else { self.retire(place) }
     }
@@ -176,7 +168,7 @@ impl Lane {
     }
 
     #[inline]
-    fn attempt(&mut self, place: u32, at: Nanos, wire: &mut impl Wire) {
+    pub(super) fn attempt(&mut self, place: u32, at: Nanos, wire: &mut impl Wire) {
         let flow = &mut self.flows.table[place as usize];
         flow.tries += 1;
         let (step, from, packet) = (flow.step, flow.sender(flow.step), flow.control_packet(flow.step));
@@ -196,14 +188,14 @@ impl Lane {
     }
 
     #[inline]
-    fn fall_silent(&mut self, place: u32) {
+    pub(super) fn fall_silent(&mut self, place: u32) {
         let flow = &mut self.flows.table[place as usize];
         flow.stage = Stage::Silent;
         self.wheel.push(Due { at: flow.live_until, flow: place });
     }
 
     #[inline]
-    fn send(
+    pub(super) fn send(
         &mut self,
         place: u32,
         step: Step,

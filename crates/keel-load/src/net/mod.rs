@@ -6,7 +6,7 @@ mod runner;
 mod trains;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -68,6 +68,7 @@ struct Shared {
     /// When the warm-up began, or will.
     began: OnceLock<Instant>,
     stop: AtomicBool,
+    lanes_drained: AtomicUsize,
     lanes_done: AtomicU64,
     routes: Routes,
     /// By lane.
@@ -107,6 +108,7 @@ impl Generator {
         let shared = Arc::new(Shared {
             began: OnceLock::new(),
             stop: AtomicBool::new(false),
+            lanes_drained: AtomicUsize::new(0),
             lanes_done: AtomicU64::new(0),
             routes: Routes::default(),
             progress: (0..lanes).map(|_| Default::default()).collect(),
@@ -159,6 +161,12 @@ impl Generator {
         self.shared.now()
     }
 
+    /// The same, for another thread.
+    pub fn clock(&self) -> impl Fn() -> Nanos + Clone + Send + Sync + use<> {
+        let shared = self.shared.clone();
+        move || shared.now()
+    }
+
     /// The routers' tables.
     pub fn routes(&self) -> &Routes {
         &self.shared.routes
@@ -184,6 +192,11 @@ impl Generator {
     /// Ends the run at once.
     pub fn stop(&self) {
         self.shared.stop.store(true, Relaxed);
+    }
+
+    /// Whether the load has stopped and left the middlebox's queues, so that it is time for the first listing.
+    pub fn has_drained(&self) -> bool {
+        self.shared.lanes_drained.load(Relaxed) == self.lanes.len() || self.is_done()
     }
 
     /// Whether every lane has finished its sweep.

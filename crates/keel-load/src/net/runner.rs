@@ -81,7 +81,8 @@ impl Runner {
         while self.shared.now() == 0 && !self.shared.stop.load(Relaxed) {
             std::thread::sleep(NAP);
         }
-        let (mut inbox, mut version, mut send_at, mut done) = (Inbox::default(), 0, 0, false);
+        let (mut inbox, mut version, mut send_at) = (Inbox::default(), 0, 0);
+        let (mut drained, mut done) = (false, false);
         let tick = TICK * (self.setup.nodes.len() as Nanos / 3).saturating_sub(1).max(1);
         // A lane that is done goes on receiving for the others.
         while !self.shared.stop.load(Relaxed)
@@ -102,6 +103,9 @@ impl Runner {
                     .iter()
                     .zip(self.lane.progress())
                     .for_each(|(cell, count)| cell.store(count, Relaxed));
+                if self.lane.has_drained() && !std::mem::replace(&mut drained, true) {
+                    self.shared.lanes_drained.fetch_add(1, Relaxed);
+                }
                 if self.lane.is_done() && !std::mem::replace(&mut done, true) {
                     self.shared.lanes_done.fetch_add(1, Relaxed);
                 }

@@ -14,7 +14,7 @@ const HOSTILE: &str = r#"hostile = [
 fn with_every_kind_of_flow_and_attack() {
     let findings = Rig::new(HOSTILE).judge(Nat::forward);
     assert_passes(&findings);
-    assert!(findings.flows_swept > 300, "only {} flows were swept", findings.flows_swept);
+    assert!(findings.survival.flows_swept > 300, "{:?}", findings.survival);
     assert_eq!(findings.hostile_sent.values().filter(|sent| **sent > 200).count(), 5);
     assert_eq!((findings.worst.loss, findings.duplicates), (0.0, 0));
 }
@@ -73,8 +73,7 @@ fn when_packets_are_lost_delayed_and_repeated_on_either_side_of_it() {
         rig.parameters.seed = seed;
         let mut random = SmallRng::seed_from_u64(seed);
         let findings = rig.judge(|nat, frame| {
-            // The sweep is spared, since three losses in a row are a lost flow by definition.
-            let fate = if frame.is_in(0.0..6.0) { random.random_range(0..20) } else { 20 };
+            let fate = random.random_range(0..20);
             let out = (fate != 0).then(|| nat.forward(frame)).flatten();
             match (fate, out) {
                 (1, _) | (_, None) => vec![],

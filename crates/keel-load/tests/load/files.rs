@@ -15,10 +15,9 @@ fn assert_refused(text: &str, expected: &str) {
 #[test]
 fn the_projects_own_load() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-    for name in ["harborline", "harborline-failover", "hot-pool", "soak", "full-size", "mass-expiry", "flood"]
-    {
-        Workload::load(&folder.join(name).with_extension("toml")).unwrap();
-    }
+    let files = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let workloads = files.filter(|file| file.extension().is_some_and(|ending| ending == "toml"));
+    assert!(workloads.map(|file| Workload::load(&file).unwrap()).count() > 5);
 }
 
 #[test]

@@ -10,5 +10,6 @@ mod correct;
 mod files;
 mod leaks;
 mod limits;
+mod survival;
 mod traffic;
 mod void;

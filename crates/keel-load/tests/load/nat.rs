@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use etherparse::TcpHeader;
 use keel_load::frame::End;
 use keel_load::workload::Timeouts;
-use keel_load::{FlowKey, Nanos, Scenario, Side, nanos};
+use keel_load::{FlowKey, ListedFlow, Listing, Nanos, Scenario, Side, nanos};
 
 use crate::parsed::{Flaw, Parsed};
 use crate::rig::Frame;
@@ -25,8 +25,8 @@ pub enum Refusal {
 #[derive(Default)]
 pub struct Flow {
     packets: u64,
-    expires: Nanos,
-    established: bool,
+    pub expires: Nanos,
+    pub established: bool,
     closing: bool,
     /// By the side that acknowledges.
     acknowledged: [Option<u32>; 2],
@@ -62,8 +62,18 @@ impl Nat {
         Some(Frame { bytes: bytes.ok()?, side: frame.side.opposite(), at: frame.at })
     }
 
-    pub fn counters(&self) -> Vec<(FlowKey, u64)> {
-        self.flows.iter().map(|(key, flow)| (*key, flow.packets)).collect()
+    /// The flows that are live at `now`, in order.
+    pub fn list(&self, now: Nanos) -> Listing {
+        let listed = |(&key, flow): (&FlowKey, &Flow)| ListedFlow {
+            key,
+            external: self.externals[&(key.tcp, key.inside)],
+            packets: flow.packets,
+        };
+        Listing::whole(
+            self.flows.iter().filter(|(_, flow)| flow.expires > now).map(listed).collect(),
+            now,
+            now,
+        )
     }
 
     fn translate(&mut self, frame: &Frame) -> Result<Vec<u8>, Refusal> {

@@ -6,12 +6,14 @@ use std::sync::Arc;
 
 use keel_load::frame::Packet;
 use keel_load::{
-    Findings, Lane, Nanos, Parameters, Place, Record, SECOND, Scenario, Side, Wire, Workload, nanos,
+    Findings, Lane, Listing, Nanos, Parameters, Place, Record, SECOND, Scenario, Side, Wire, Workload, nanos,
 };
 
 use crate::nat::Nat;
 
 const TICK: Nanos = 400_000;
+/// The first listing is taken this long after the load has drained, so that the sweep is under way, as in a real run.
+const LISTING_DELAY: Nanos = SECOND / 20;
 
 /// Every kind of flow and ending, with some that outlive the warm-up.
 const MIXED: &str = r#"
@@ -74,7 +76,7 @@ pub struct Outcome {
     pub scenario: Arc<Scenario>,
     pub record: Record,
     pub nat: Nat,
-    pub ended_at: Nanos,
+    pub listings: [Listing; 2],
 }
 
 impl Rig {
@@ -117,9 +119,10 @@ impl Rig {
             (0..self.lanes).map(|lane| Lane::new(scenario.clone(), place(lane))).collect();
         let (mut nat, mut record, mut wire) = (Nat::new(&scenario), Record::default(), Sent::default());
         let mut on_the_way = BTreeMap::<Nanos, Vec<Frame>>::new();
+        let (mut drained_at, mut first_listing) = (None, None);
         while !lanes.iter().all(Lane::is_done) {
             wire.now += TICK;
-            assert!(wire.now < scenario.end() + 30 * SECOND, "the sweep does not end");
+            assert!(wire.now < scenario.end() + 60 * SECOND, "the sweep does not end");
             if (nanos(self.stall.start)..nanos(self.stall.end)).contains(&wire.now) {
                 continue;
             }
@@ -136,16 +139,20 @@ impl Rig {
             for frame in wire.frames.drain(..).flat_map(|frame| middlebox(&mut nat, frame)) {
                 on_the_way.entry(frame.at).or_default().push(frame);
             }
+            drained_at = drained_at.or(lanes.iter().all(Lane::has_drained).then_some(wire.now));
+            if drained_at.is_some_and(|at| wire.now >= at + LISTING_DELAY) {
+                first_listing.get_or_insert_with(|| nat.list(wire.now));
+            }
         }
         lanes.into_iter().for_each(|lane| record.merge(lane.finish()));
-        Outcome { scenario, record, nat, ended_at: wire.now }
+        let listings = [first_listing.unwrap_or_else(|| nat.list(wire.now)), nat.list(wire.now)];
+        Outcome { scenario, record, nat, listings }
     }
 }
 
 impl Outcome {
-    pub fn findings(mut self) -> Findings {
-        self.record.check_counters(self.nat.counters(), self.ended_at);
-        Findings::new(&self.scenario, self.record, 0)
+    pub fn findings(self) -> Findings {
+        Findings::new(&self.scenario, self.record, Some(self.listings), 0)
     }
 }
 
@@ -168,7 +175,7 @@ impl Wire for Sent {
 #[track_caller]
 pub fn assert_misses(findings: &Findings, limits: &[&str]) {
     assert_eq!(findings.breaches, Default::default(), "{:#?}", findings.breach_examples);
-    assert_eq!(findings.void_because, None);
+    assert_eq!((&findings.void_because, findings.survival.flows_unjudged), (&None, 0));
     assert_eq!(Vec::from_iter(findings.missed.iter().copied()), limits, "{:#?}", findings.phases);
 }
 

@@ -57,6 +57,12 @@ struct Cursor {
     shown: HashSet<(Protocol, SocketAddrV4, SocketAddrV4, SocketAddrV4)>,
 }
 
+impl Cursor {
+    fn new() -> Self {
+        Self { next: Some(Slot(0)), shown: HashSet::new() }
+    }
+}
+
 /// A way to every node of a cluster.
 pub struct Client {
     key: KeyRing,
@@ -186,7 +192,24 @@ impl Client {
         self.walk(shards, Duration::ZERO, request, visit).await
     }
 
-    /// The same, but ends the flows.
+    /// Shows `visit` every flow of one shard, in one try with the owner that `summary` names. Returns whether that
+    /// was all of them. Several shards can be listed at once in this way.
+    pub async fn flows_of_shard(
+        &self,
+        summary: &Summary,
+        shard: ShardId,
+        mut visit: impl FnMut(FoundFlow<'_>),
+    ) -> bool {
+        let Some(owner) = self.owner(summary, shard) else { return false };
+        let request = |shard, from| Request::Flows { shard, from, filter: Filter::default(), kill: false };
+        let mut visit = |found: FoundFlow<'_>| {
+            visit(found);
+            ControlFlow::Continue(())
+        };
+        self.list(owner, shard, &mut Cursor::new(), request, &mut visit).await.is_some()
+    }
+
+    /// Like [`flows`](Self::flows), but ends the flows.
     pub async fn kill_flows(
         &self,
         shards: impl Fn(ShardId) -> bool,
@@ -209,10 +232,9 @@ impl Client {
         let mut missing = Vec::new();
         for shard in (0..self.shards as u16).map(ShardId).filter(|&shard| shards(shard)) {
             // Every copy has a flow in the same slot, so a new owner can go on where the old one stopped.
-            let (mut listed, mut cursor) = (None, Cursor { next: Some(Slot(0)), shown: HashSet::new() });
+            let (mut listed, mut cursor) = (None, Cursor::new());
             for tries in 1.. {
-                let owner = summary.map[shard.index()].owner.as_deref();
-                let owner = owner.and_then(|name| self.answering(&summary, name));
+                let owner = self.owner(&summary, shard);
                 if let Some(owner) = owner {
                     listed = self.list(owner, shard, &mut cursor, &request, &mut visit).await;
                 }
@@ -297,6 +319,11 @@ impl Client {
             .into_iter()
             .flatten()
             .collect()
+    }
+
+    /// `None` if the shard has none, or it did not answer.
+    fn owner(&self, summary: &Summary, shard: ShardId) -> Option<&Registration> {
+        self.answering(summary, summary.map[shard.index()].owner.as_deref()?)
     }
 
     /// `None` if it did not answer.

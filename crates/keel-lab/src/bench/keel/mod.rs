@@ -1,10 +1,11 @@
 //! Keel as the bench's subject.
 
+mod listing;
 mod operator;
 mod settings;
 
 use anyhow::Result;
-use keel_load::FlowKey;
+use keel_load::Listing;
 use keel_load::net::Generator;
 use keel_load::workload::Direction;
 
@@ -63,14 +64,12 @@ impl Subject for Local {
         self.operator.health().filter(|_| self.replicates)
     }
 
-    fn processes(&self) -> Vec<u32> {
-        (0..self.cluster.nodes())
-            .flat_map(|node| self.cluster.daemons(node))
-            .filter_map(|daemon| daemon.pid())
-            .collect()
+    fn processes(&self) -> Vec<Vec<u32>> {
+        let pids = |node| self.cluster.daemons(node).into_iter().filter_map(|daemon| daemon.pid()).collect();
+        (0..self.cluster.nodes()).map(pids).collect()
     }
 
-    fn counters(&self) -> Result<Option<Vec<(FlowKey, u64)>>> {
-        Ok(self.operator.counters())
+    fn list(&self, generator: &Generator) -> Result<Option<Listing>> {
+        self.operator.list(generator).map(Some)
     }
 }

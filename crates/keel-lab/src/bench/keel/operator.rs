@@ -1,22 +1,23 @@
 //! What the bench asks of a running cluster, wherever it is, and what its routers follow.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddrV4;
-use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex};
 
-use anyhow::{Result, ensure};
-use keel::admin::{Client, Filter};
+use anyhow::{Context, Result, ensure};
+use keel::admin::Client;
 use keel::config::Config;
 use keel_etcd::Update;
-use keel_functions::Protocol;
 use keel_load::net::{Generator, ShardOf};
-use keel_load::{FlowKey, Side};
+use keel_load::{Listing, Side};
 use tokio::runtime::Runtime;
 
+use super::listing;
 use crate::bench::subject::Health;
 use crate::cluster::node_name;
 use crate::system::wait;
+
+/// The nodes are listed side by side, on a thread each, up to this many.
+const MOST_THREADS: usize = 8;
 
 /// What a router needs for a route to each shard.
 pub fn shard_of(config: &Config) -> ShardOf {
@@ -31,7 +32,7 @@ pub fn shard_of(config: &Config) -> ShardOf {
 pub struct Operator {
     config: Config,
     nodes: usize,
-    /// Its one thread is in the operator's network namespace.
+    /// Its threads are in the operator's network namespace.
     runtime: Runtime,
     client: Mutex<Option<Arc<Client>>>,
 }
@@ -39,7 +40,10 @@ pub struct Operator {
 impl Operator {
     /// Call this in the network namespace from which the nodes can be reached.
     pub fn new(config: Config, nodes: usize) -> Result<Self> {
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(nodes.min(MOST_THREADS))
+            .enable_all()
+            .build()?;
         Ok(Self { config, nodes, runtime, client: Mutex::new(None) })
     }
 
@@ -113,24 +117,10 @@ impl Operator {
         })
     }
 
-    /// Lists every flow. Those of a shard that does not answer are missing, and so count against it.
-    pub fn counters(&self) -> Option<Vec<(FlowKey, u64)>> {
-        let client = self.client()?;
-        Some(self.run(async move {
-            let (mut counters, end) = (Vec::new(), |end: SocketAddrV4| (end.ip().to_bits(), end.port()));
-            let visit = |found: keel::admin::FoundFlow<'_>| {
-                let flow = found.flow;
-                let key = FlowKey {
-                    inside: end(flow.inside()),
-                    remote: end(flow.remote()),
-                    tcp: flow.protocol() == Protocol::Tcp,
-                };
-                counters.push((key, flow.packets()));
-                ControlFlow::Continue(())
-            };
-            client.flows(|_| true, &Filter::default(), visit).await;
-            counters
-        }))
+    /// Lists every flow.
+    pub fn list(&self, generator: &Generator) -> Result<Listing> {
+        let client = self.client().context("the cluster was never found")?;
+        Ok(self.run(listing::list(client, self.config.plan.clone(), generator.clock())))
     }
 
     fn client(&self) -> Option<Arc<Client>> {

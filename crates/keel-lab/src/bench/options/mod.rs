@@ -10,7 +10,7 @@ use serde::Serialize;
 pub use self::remote::Remote;
 use crate::cluster::Setting;
 
-/// Exits with 0 on a pass, 1 on a breach or an error, and 3 if the run only missed a limit or was void.
+/// Exits with 0 on a pass, 1 on a breach, an unjudged flow or an error, and 3 if the run only missed a limit or was void.
 #[derive(Args, Clone, Debug)]
 pub struct Options {
     /// The workload, as in workloads/README.md
@@ -63,6 +63,15 @@ pub struct Options {
     /// For nodes on other machines
     #[command(flatten)]
     pub remote: Remote,
+}
+
+impl Options {
+    /// Whether the subject sends many datagrams in one call. Linux's own NAT sends each packet as it forwards it.
+    pub fn batches_sends(&self) -> bool {
+        let offload =
+            self.settings.iter().rev().find_map(|setting| setting.value_of("node.segmentation_offload"));
+        self.subject != SubjectKind::Peer && offload.and_then(toml::Value::as_bool) != Some(false)
+    }
 }
 
 /// How the routers choose a node.

@@ -22,7 +22,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use keel_load::net::{self, Generator, Setup};
 use keel_load::workload::Direction;
-use keel_load::{FlowKey, Scenario};
+use keel_load::{Listing, Scenario};
 use nix::sys::signal::Signal;
 
 use self::cost::Forwarders;
@@ -223,8 +223,8 @@ impl Subject for Peer {
         })
     }
 
-    fn processes(&self) -> Vec<u32> {
-        (0..NODES).flat_map(|node| self.namespace(node).pids().unwrap_or_default()).collect()
+    fn processes(&self) -> Vec<Vec<u32>> {
+        (0..NODES).map(|node| self.namespace(node).pids().unwrap_or_default()).collect()
     }
 
     fn kernel_usage(&self) -> Option<(Duration, u64)> {
@@ -234,7 +234,10 @@ impl Subject for Peer {
         Some((self.forwarders.time()?, cost::table_bytes(entries, self.limits.buckets)))
     }
 
-    fn counters(&self) -> Result<Option<Vec<(FlowKey, u64)>>> {
-        table::counters(&self.namespace(self.leader()?)).map(Some)
+    fn list(&self, generator: &Generator) -> Result<Option<Listing>> {
+        let began = generator.now();
+        let dump = table::dump(&self.namespace(self.leader()?))?;
+        let read_by = generator.now();
+        Ok(Some(Listing::whole(table::flows_in(&dump)?, began, read_by)))
     }
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::net::Ipv4Addr;
 
 use anyhow::{Context, Result};
-use keel_load::{FlowKey, Scenario};
+use keel_load::{FlowKey, ListedFlow, Scenario};
 
 use crate::system::{Namespace, command};
 
@@ -23,28 +23,30 @@ pub fn count(namespace: &Namespace) -> Result<u64> {
         .enter(|| Ok(fs::read_to_string("/proc/sys/net/netfilter/nf_conntrack_count")?.trim().parse()?))
 }
 
-/// Each flow's packets, both ways together.
-pub fn counters(namespace: &Namespace) -> Result<Vec<(FlowKey, u64)>> {
-    let listing = namespace.run(command("conntrack").args(["--dump", "--family", "ipv4"]))?;
-    listing
-        .lines()
-        .map(|line| parse(line).with_context(|| format!("cannot read the flow `{line}`")))
-        .collect()
+/// Its flows, one on each line.
+pub fn dump(namespace: &Namespace) -> Result<String> {
+    namespace.run(command("conntrack").args(["--dump", "--family", "ipv4"]))
+}
+
+/// Reads what [`dump`] gave.
+pub fn flows_in(dump: &str) -> Result<Vec<ListedFlow>> {
+    dump.lines().map(|line| parse(line).with_context(|| format!("cannot read the flow `{line}`"))).collect()
 }
 
 /// A line has each field twice: first as the subscriber sends it, and then for the replies.
-fn parse(line: &str) -> Option<(FlowKey, u64)> {
+fn parse(line: &str) -> Option<ListedFlow> {
     let values = |key: &'static str| line.split(' ').filter_map(move |word| word.strip_prefix(key));
-    let end = |address, port| {
+    let end = |address, port, which| {
         Some((
-            values(address).next()?.parse::<Ipv4Addr>().ok()?.to_bits(),
-            values(port).next()?.parse().ok()?,
+            values(address).nth(which)?.parse::<Ipv4Addr>().ok()?.to_bits(),
+            values(port).nth(which)?.parse().ok()?,
         ))
     };
     let key = FlowKey {
-        inside: end("src=", "sport=")?,
-        remote: end("dst=", "dport=")?,
+        inside: end("src=", "sport=", 0)?,
+        remote: end("dst=", "dport=", 0)?,
         tcp: line.starts_with("tcp"),
     };
-    Some((key, values("packets=").map(|count| count.parse::<u64>().ok()).sum::<Option<_>>()?))
+    let packets = values("packets=").map(|count| count.parse::<u64>().ok()).sum::<Option<_>>()?;
+    Some(ListedFlow { key, external: end("dst=", "dport=", 1)?, packets })
 }

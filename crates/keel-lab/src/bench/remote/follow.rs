@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use keel::config::Config;
 use keel_load::Scenario;
 
-use super::link::{self, Cue, Hello, Link, Ready, Refusal, Swept};
+use super::link::{self, Cue, Drained, Hello, Link, Ready, Refusal, Swept};
 use super::nodes::Nodes;
 use super::{clock, part};
 use crate::bench::Options;
@@ -26,6 +26,10 @@ pub fn follow(options: &Options, scenario: Scenario, config: Config) -> Result<(
             Cue::Begin(time) => {
                 generator.begin(clock::instant(time));
                 eprintln!("generating; part 0 will have the report");
+                while !generator.has_drained() {
+                    link.idle()?;
+                }
+                link.send(&Drained)?;
                 while !generator.is_done() {
                     link.idle()?;
                 }

@@ -10,7 +10,7 @@ use keel::config::Config;
 use keel_load::{Findings, Nanos, Record, Scenario};
 
 use super::clock::{self, Reading};
-use super::link::{self, Cue, Hello, Link, Ready, Refusal, Swept};
+use super::link::{self, Cue, Drained, Hello, Link, Ready, Refusal, Swept};
 use super::nodes::Nodes;
 use super::part;
 use crate::bench::observed::{Observed, observe};
@@ -30,7 +30,7 @@ pub fn lead(options: &Options, scenario: Scenario, config: Config) -> Result<Rep
     let ready = others.iter_mut().map(Link::receive).collect::<Result<Vec<Ready>>>()?;
     let lanes = cores.lanes + ready.iter().map(|part| part.lanes).sum::<usize>();
     nodes.wait_until_ready(&generator)?;
-    nodes.check_empty()?;
+    nodes.check_empty(&generator)?;
 
     let first_readings = others.iter_mut().map(Reading::take).collect::<Result<Vec<_>>>()?;
     let (begin, start_unix_s) = choose_beginning(remote, &scenario)?;
@@ -38,20 +38,18 @@ pub fn lead(options: &Options, scenario: Scenario, config: Config) -> Result<Rep
         link.send(&Cue::Begin(reading.theirs_at(begin)))?;
     }
     generator.begin(clock::instant(begin));
-    let observed = observe(&scenario, &nodes, &generator, lanes)?;
+    let others_drained = || others.iter_mut().try_for_each(|link| link.receive().map(|Drained| ()));
+    let (observed, first_listing) = observe(&scenario, &nodes, &generator, lanes, others_drained)?;
     let mut record = generator.take_record();
     drop(cores);
 
-    // Counters are read once nobody sends, and before the records are fetched, while flows would be expiring.
+    // The last listing is taken once nobody sends, and before the records are fetched, while flows would be expiring.
     others.iter_mut().try_for_each(|link| link.receive().map(|Swept| ()))?;
-    let (counters, read_by) = (nodes.counters()?, generator.now());
+    let listings = first_listing.zip(nodes.list(&generator)?).map(Into::into);
     let clock_error = collect(&mut others, &first_readings, &mut record)?;
-    if let Some(counters) = counters {
-        record.check_counters(counters, read_by + clock_error);
-    }
     record.changes.extend(observed.changes());
     let mut report =
-        Report::new(options, &scenario, Findings::new(&scenario, record, clock_error), &observed);
+        Report::new(options, &scenario, Findings::new(&scenario, record, listings, clock_error), &observed);
     report.machines = Some(Machines {
         nodes: remote.at.clone(),
         generators: remote.generators.clone(),

@@ -42,11 +42,15 @@ pub struct Ready {
 pub enum Cue {
     /// The answer is the part's clock, as a `Duration`.
     Time,
-    /// The warm-up begins when the part's clock shows this. The answer is [`Swept`].
+    /// The warm-up begins when the part's clock shows this. The answers are [`Drained`], and then [`Swept`].
     Begin(Duration),
     /// The answer is the part's [`Record`].
     Collect,
 }
+
+/// A part's load has stopped, and left the nodes' queues.
+#[derive(Serialize, Deserialize)]
+pub struct Drained;
 
 /// A part has sent its last packet.
 #[derive(Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use keel::config::Config;
-use keel_load::FlowKey;
+use keel_load::Listing;
 use keel_load::net::Generator;
 
 use crate::bench::keel::Operator;
@@ -22,8 +22,8 @@ impl<'a> Nodes<'a> {
     }
 
     /// An earlier run's flows have this run's addresses, and their counters would be taken for breaches.
-    pub fn check_empty(&self) -> Result<()> {
-        let flows = self.operator.counters().unwrap_or_default().len();
+    pub fn check_empty(&self, generator: &Generator) -> Result<()> {
+        let flows = self.operator.list(generator)?.flows.len();
         ensure!(flows == 0, "the nodes already hold {flows} flows; restart them all, with an empty etcd");
         Ok(())
     }
@@ -54,12 +54,12 @@ impl Subject for Nodes<'_> {
         self.operator.health()
     }
 
-    fn processes(&self) -> Vec<u32> {
+    fn processes(&self) -> Vec<Vec<u32>> {
         Vec::new()
     }
 
-    fn counters(&self) -> Result<Option<Vec<(FlowKey, u64)>>> {
-        Ok(self.operator.counters())
+    fn list(&self, generator: &Generator) -> Result<Option<Listing>> {
+        self.operator.list(generator).map(Some)
     }
 }
 

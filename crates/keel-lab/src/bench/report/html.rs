@@ -25,7 +25,7 @@ pub fn page(report: &Report) -> Result<String> {
     let (title, verdict) = (escape(&summary::title(report)), escape(&summary::verdict(report)));
     let class = match report.pass {
         true => "passed",
-        false if report.has_breach() => "breached",
+        false if report.has_failed() => "breached",
         false => "neither",
     };
     let mut page = format!(

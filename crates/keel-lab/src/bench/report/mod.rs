@@ -7,12 +7,14 @@ pub mod summary;
 
 use std::collections::BTreeMap;
 
-use keel_load::{Breaches, Findings, Nanos, Scenario};
+use keel_load::{Breaches, Findings, Nanos, SECOND, Scenario};
 use serde::Serialize;
 
 pub use self::machines::Machines;
+use super::cores;
 use super::observed::Observed;
 use super::options::{Options, Steering, SubjectKind};
+use super::watch::Sample;
 
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -27,6 +29,10 @@ pub struct Report {
     pub pace: f64,
     pub seed: u64,
     pub wire: &'static str,
+    /// Whether the subject sent many datagrams in one call, which costs far less for each than one to a call.
+    pub batched_sends: bool,
+    /// The model and number of the CPUs that this machine gave to the run.
+    pub cpu: String,
     /// Null for a lab on one machine.
     pub machines: Option<Machines>,
     pub steering: Steering,
@@ -41,6 +47,8 @@ pub struct Report {
     pub traffic: Findings,
     /// These are null where the subject cannot be measured, or has no such thing.
     pub cores: Option<f64>,
+    /// The most that any one node, with its etcd member, used in any one second after the warm-up.
+    pub cores_peak: Option<f64>,
     pub packets_per_core_s: Option<f64>,
     pub resident_bytes: Option<u64>,
     /// The median in each quarter of the run, which shows a leak and hides a node that is down for a moment.
@@ -80,9 +88,10 @@ impl Report {
         let (first, last) =
             (nearest(scenario.start()).unwrap_or_default(), nearest(scenario.end()).unwrap_or_default());
         let sampled_s = (last.asked_at - first.asked_at) as f64 / 1e9;
-        let cores = Some((last.cpu - first.cpu).as_secs_f64() / sampled_s).filter(|cores| *cores > 0.0);
+        let cores = Some((last.cpu() - first.cpu()).as_secs_f64() / sampled_s).filter(|cores| *cores > 0.0);
         let measured = observed.samples.iter().filter(|sample| (first.at..=last.at).contains(&sample.at));
-        let memory: Vec<_> = measured.map(|sample| sample.resident_bytes).collect();
+        let measured: Vec<_> = measured.collect();
+        let memory: Vec<_> = measured.iter().map(|sample| sample.resident_bytes).collect();
         let resident_bytes = memory.iter().copied().max().filter(|bytes| *bytes > 0);
         let copies = if last.unprotected.is_some() { 2 } else { 1 };
         let grown =
@@ -113,7 +122,7 @@ impl Report {
         missed.extend((false_failovers > 0).then_some("false_failovers"));
         let void = traffic.void_because.is_some();
         Self {
-            pass: !void && missed.is_empty() && traffic.breaches == Breaches::default(),
+            pass: !void && missed.is_empty() && !has_failed(&traffic),
             void,
             missed: missed.into_iter().collect(),
             workload: options.file.file_name().unwrap_or_default().to_string_lossy().into_owned(),
@@ -124,6 +133,8 @@ impl Report {
             pace: scenario.parameters.pace,
             seed: options.seed,
             wire: "vxlan",
+            batched_sends: options.batches_sends(),
+            cpu: cores::describe(),
             machines: None,
             steering: options.steering,
             warmup_s: scenario.start() as f64 / 1e9,
@@ -132,6 +143,7 @@ impl Report {
             smallest_frame_bytes: keel_load::frame::SYN_LEN + keel_load::frame::ETHERNET_BYTES,
             generator_threads: observed.lanes,
             cores,
+            cores_peak: peak_cores(&measured),
             packets_per_core_s: cores.map(|cores| traffic.packets_per_s / cores),
             resident_bytes,
             resident_bytes_by_quarter: resident_bytes.map(|_| medians_by_quarter(&memory)),
@@ -152,9 +164,24 @@ impl Report {
         }
     }
 
-    pub fn has_breach(&self) -> bool {
-        self.traffic.breaches != Breaches::default()
+    /// Whether there was a breach, or may have been one.
+    pub fn has_failed(&self) -> bool {
+        has_failed(&self.traffic)
     }
+}
+
+fn has_failed(traffic: &Findings) -> bool {
+    traffic.breaches != Breaches::default() || traffic.survival.flows_unjudged > 0
+}
+
+/// The most cores that one node used between two samples a second apart.
+fn peak_cores(samples: &[&Sample]) -> Option<f64> {
+    let in_second_after = |(at, first): (usize, &&Sample)| {
+        let last = samples[at..].iter().find(|later| later.asked_at >= first.asked_at + SECOND)?;
+        let most = first.cpu_by_node.iter().zip(&last.cpu_by_node).map(|(from, to)| *to - *from).max()?;
+        Some(most.as_nanos() as f64 / (last.asked_at - first.asked_at) as f64)
+    };
+    samples.iter().enumerate().filter_map(in_second_after).reduce(f64::max).filter(|cores| *cores > 0.0)
 }
 
 /// `series` must not be empty.

@@ -2,13 +2,18 @@
 
 use std::fmt::Write;
 
+use keel_load::Breaches;
+
 use super::Report;
 use crate::bench::options::SubjectKind;
 
 /// One line.
 pub fn verdict(report: &Report) -> String {
     match &report.traffic.void_because {
-        _ if report.has_breach() => "FAILED with a breach".to_owned(),
+        _ if report.traffic.breaches != Breaches::default() => "FAILED with a breach".to_owned(),
+        _ if report.has_failed() => {
+            format!("FAILED: {} flows unjudged", report.traffic.survival.flows_unjudged)
+        }
         Some(reason) => format!("VOID: {reason}"),
         None if report.pass => "PASSED".to_owned(),
         None => format!("MISSED {}", report.missed.join(", ")),
@@ -47,7 +52,7 @@ pub fn title(report: &Report) -> String {
 
 /// Each figure's label, and the figure.
 pub fn rows(report: &Report) -> Vec<(String, String)> {
-    let (traffic, worst) = (&report.traffic, &report.traffic.worst);
+    let (traffic, worst, survival) = (&report.traffic, &report.traffic.worst, &report.traffic.survival);
     let mut rows = Vec::new();
     let mut row = |label: &str, figure: String| rows.push((label.to_owned(), figure));
     let breaches = serde_json::to_value(traffic.breaches).unwrap_or_default();
@@ -58,9 +63,14 @@ pub fn rows(report: &Report) -> Vec<(String, String)> {
         .map(|(kind, count)| format!("{count} {}", kind.replace('_', " ")));
     row("breaches", breaches.collect::<Vec<_>>().join(", "));
     traffic.breach_examples.iter().for_each(|example| row("", example.clone()));
-    if traffic.breaches.lost_flows > 0 {
-        let listed = traffic.lost_flows_still_listed;
-        row("", format!("{listed} of the lost flows are still listed, so their probes were dropped or late"));
+    if survival.lost_flows_still_listed > 0 {
+        row(
+            "",
+            format!(
+                "{} of the lost flows are still listed, so only their probes showed it",
+                survival.lost_flows_still_listed
+            ),
+        );
     }
     row(
         "delivered",
@@ -101,9 +111,14 @@ pub fn rows(report: &Report) -> Vec<(String, String)> {
     if let (Some(cores), Some(bytes), Some(each)) =
         (report.cores, report.resident_bytes, report.bytes_per_flow_copy)
     {
+        let peak =
+            report.cores_peak.map_or(String::new(), |peak| format!(" ({peak:.2} at most on one node)"));
         row(
             "cost",
-            format!("{cores:.2} cores, {} MB, {each:.0} bytes for each copy of a flow", bytes / 1_000_000),
+            format!(
+                "{cores:.2} cores{peak}, {} MB, {each:.0} bytes for each copy of a flow",
+                bytes / 1_000_000
+            ),
         );
     }
     if let Some(quarters) = report.resident_bytes_by_quarter {
@@ -124,17 +139,29 @@ pub fn rows(report: &Report) -> Vec<(String, String)> {
     row("its own drops", drops.collect::<Vec<_>>().join(", "));
     let hostile = traffic.hostile_sent.iter().map(|(kind, count)| format!("{count} {kind}"));
     row("hostile sent", hostile.collect::<Vec<_>>().join(", "));
+    let listed = survival
+        .listing_s
+        .map_or(String::new(), |seconds| format!("{} listed in {seconds:.1} s, ", survival.flows_listed));
     row(
-        "checked",
+        "flows",
         format!(
-            "{} flows swept and {} not, {} subscribers on several addresses; {} generator threads, 64-byte frames grown to {}",
-            traffic.flows_swept,
+            "{listed}{} probed and {} not, {} with three probes dropped, {} unjudged",
+            survival.flows_swept,
             traffic.flows_unswept,
-            traffic.subscribers_on_several_addresses,
-            report.generator_threads,
-            report.smallest_frame_bytes
+            survival.flows_with_probes_dropped,
+            survival.flows_unjudged
         ),
     );
+    row("subscribers", format!("{} on several addresses", traffic.subscribers_on_several_addresses));
+    row(
+        "generator",
+        format!(
+            "{} threads, 64-byte frames grown to {}",
+            report.generator_threads, report.smallest_frame_bytes
+        ),
+    );
+    let sends = if report.batched_sends { "many datagrams to a send" } else { "one datagram to a send" };
+    row("measured on", format!("{}; {} with {sends}", report.cpu, report.wire));
     report.machines.iter().for_each(|machines| row("machines", machines.to_string()));
     rows.retain(|(_, figure)| !figure.is_empty());
     rows

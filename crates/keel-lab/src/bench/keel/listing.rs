@@ -1,0 +1,76 @@
+//! Lists a cluster's flows for the judge: all the nodes at once, and on each of them one shard after another.
+//!
+//! Flows go on expiring meanwhile, and only those that should outlive the reading of their shard can be judged. So each
+//! shard is read in as short a time as it can be, and its own time is noted.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel::admin::{Client, FoundFlow, Summary};
+use keel_functions::{Plan, Protocol};
+use keel_load::{FlowKey, ListedFlow, Listing, Nanos};
+use keel_state::ShardId;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+/// For a shard that has no owner in reach, as in a takeover. After this it is left unread.
+const PATIENCE: Duration = Duration::from_secs(10);
+const ASK_AGAIN: Duration = Duration::from_millis(50);
+
+/// `now` is the generator's clock.
+pub async fn list(
+    client: Arc<Client>,
+    plan: Arc<Plan>,
+    now: impl Fn() -> Nanos + Clone + Send + 'static,
+) -> Listing {
+    let (began, give_up_at) = (now(), Instant::now() + PATIENCE);
+    let (mut parts, mut read_by) = (Vec::new(), Vec::new());
+    loop {
+        let summary = Arc::new(client.summary().await);
+        read_by.resize(summary.shards, None);
+        let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+        for unread in summary.map.iter().filter(|shard| read_by[shard.shard.index()].is_none()) {
+            by_owner.entry(&unread.owner).or_default().push(unread.shard);
+        }
+        let read = |shards| read_shards(client.clone(), summary.clone(), shards, now.clone());
+        let reading: JoinSet<_> = by_owner.into_values().map(read).collect();
+        for (shard, at, flows) in reading.join_all().await.into_iter().flatten() {
+            read_by[shard.index()] = Some(at);
+            parts.push(flows);
+        }
+        if !read_by.contains(&None) || Instant::now() >= give_up_at {
+            break;
+        }
+        sleep(ASK_AGAIN).await;
+    }
+    let shard_of = Arc::new(move |subscriber: u32| plan.shard_of_subscriber(subscriber.into()).index());
+    Listing { began, flows: parts.concat(), read_by, shard_of }
+}
+
+/// Those of `shards` that could be read in full, each with the time at which that was done.
+async fn read_shards(
+    client: Arc<Client>,
+    summary: Arc<Summary>,
+    shards: Vec<ShardId>,
+    now: impl Fn() -> Nanos,
+) -> Vec<(ShardId, Nanos, Vec<ListedFlow>)> {
+    let end = |end: SocketAddrV4| (end.ip().to_bits(), end.port());
+    let mut read = Vec::new();
+    for shard in shards {
+        let mut flows = Vec::new();
+        let visit = |FoundFlow { flow, expires_in, .. }: FoundFlow<'_>| {
+            let tcp = flow.protocol() == Protocol::Tcp;
+            let key = FlowKey { inside: end(flow.inside()), remote: end(flow.remote()), tcp };
+            // A record that is past its deadline only waits to be removed. It would let no packet in.
+            if !expires_in.is_zero() {
+                flows.push(ListedFlow { key, external: end(flow.external()), packets: flow.packets() });
+            }
+        };
+        if client.flows_of_shard(&summary, shard, visit).await {
+            read.push((shard, now(), flows));
+        }
+    }
+    read
+}

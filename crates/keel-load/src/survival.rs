@@ -1,0 +1,219 @@
+//! Decides, for each flow that should be live after the load, whether the middlebox still has it.
+//!
+//! There are three witnesses, and any one of them can convict:
+//!
+//! 1. The first listing, taken as soon as the load has drained, before many flows can expire. It is not affected by
+//!    dropped packets, so it is what makes the count exact in overload.
+//! 2. The sweep's probes, since a listing could lie. An unanswered try counts only if no other probe is known to have
+//!    been dropped at about that time.
+//! 3. The last listing, taken after the sweep, whose counters must include the probes.
+
+use std::collections::BTreeSet;
+
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::frame::{End, show};
+use crate::{FlowKey, ListedFlow, Listing, MILLISECOND, Nanos, Record, SECOND, Side};
+
+/// The tries that a probe is allowed by the workload format.
+pub(crate) const TRIES: usize = 3;
+/// Drops are noted in windows of this length. One excuses the tries of its own window, and of those on either side.
+const WINDOW: Nanos = 100 * MILLISECOND;
+/// A middlebox may keep its deadlines in whole milliseconds.
+const CLOCK_GRAIN: Nanos = 2 * MILLISECOND;
+/// A listing may take this long, and a second more for each [`LISTED_PER_S`] flows. A flow that expires later than
+/// that, while it waits to be listed, is unjudged: a slow listing must not be a way to hide a loss.
+const LISTING_PATIENCE: Nanos = 5 * SECOND;
+const LISTED_PER_S: u64 = 2_000_000;
+
+/// What the generator knew of a flow at one moment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub delivered: u32,
+    pub live_until: Nanos,
+}
+
+/// A flow that was live after the load.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LiveFlow {
+    pub key: FlowKey,
+    pub external: End,
+    /// In all, probes included.
+    pub sent: u32,
+    /// Before each of the two listings began.
+    pub standings: [Standing; 2],
+    /// Both of its probes came through.
+    pub answered: bool,
+}
+
+/// A probe that never came through.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Unanswered {
+    pub from: Side,
+    /// When each was sent.
+    pub tries: Vec<Nanos>,
+    /// Otherwise the tries ended because the flow's time was up.
+    pub given_up_live: bool,
+}
+
+impl Unanswered {
+    /// The tries that no drop excuses.
+    pub fn calm_tries(&self, drops: &Drops) -> usize {
+        self.tries.iter().filter(|&&sent_at| !drops.is_near(sent_at)).count()
+    }
+}
+
+/// The times at which the middlebox dropped a probe of a flow that it had.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Drops(BTreeSet<u64>);
+
+impl Drops {
+    pub fn note(&mut self, sent_at: Nanos) {
+        self.0.insert(sent_at / WINDOW);
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
+    fn is_near(&self, time: Nanos) -> bool {
+        self.0.range((time / WINDOW).saturating_sub(1)..=time / WINDOW + 1).next().is_some()
+    }
+}
+
+/// What became of the flows that were live after the load. Those that did not survive are among the breaches.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Survival {
+    /// Flows that should have been live when their shard was first listed, and were compared with that listing.
+    pub flows_listed: usize,
+    /// Flows that should have been live, and whose survival could not be decided: their shard could not be listed in
+    /// time, or packets were still being dropped after many tries of their probes. A run with any does not pass.
+    pub flows_unjudged: usize,
+    /// Flows that the sweep reached from outside and then from inside.
+    pub flows_swept: usize,
+    /// Flows that are not lost, but had three tries of a probe dropped. A run with any misses `probe_tries`.
+    pub flows_with_probes_dropped: u64,
+    /// Of the lost flows, those that only the probes revealed.
+    pub lost_flows_still_listed: usize,
+    /// How long the first listing took. Null if the middlebox keeps no flows.
+    pub listing_s: Option<f64>,
+    /// The flows that were lost, in order.
+    #[serde(skip)]
+    pub lost: Vec<FlowKey>,
+}
+
+/// What one listing says of one flow.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Entry {
+    /// The flow was free to expire before its shard had been read.
+    NotDue,
+    Unread,
+    Intact,
+    Missing,
+    MovedTo(End),
+    Miscounted {
+        packets: u64,
+        delivered: u32,
+    },
+}
+
+/// A listing, sorted so that flows can be looked up.
+struct Index {
+    listing: Listing,
+    /// Flows that are live after this have waited too long to be listed.
+    deadline: Nanos,
+    /// By how much the time of a reading may be understated.
+    slack: Nanos,
+}
+
+impl Index {
+    fn new(mut listing: Listing, clock_error: Nanos) -> Self {
+        listing.flows.par_sort_unstable_by_key(|flow| flow.key);
+        let deadline = listing.began + LISTING_PATIENCE + listing.flows.len() as u64 * SECOND / LISTED_PER_S;
+        Self { listing, deadline, slack: CLOCK_GRAIN + clock_error }
+    }
+
+    fn entry(&self, flow: &LiveFlow, Standing { delivered, live_until }: Standing) -> Entry {
+        let Listing { began, flows, read_by, shard_of } = &self.listing;
+        let Some(read_by) = read_by[shard_of(flow.key.inside.0)] else {
+            return if live_until > *began { Entry::Unread } else { Entry::NotDue };
+        };
+        let entry = match flows.binary_search_by_key(&flow.key, |listed| listed.key).map(|at| flows[at]) {
+            Err(_) => Entry::Missing,
+            Ok(ListedFlow { external, .. }) if external != flow.external => Entry::MovedTo(external),
+            Ok(ListedFlow { packets, .. }) if !(delivered.into()..=flow.sent.into()).contains(&packets) => {
+                Entry::Miscounted { packets, delivered }
+            }
+            Ok(_) => Entry::Intact,
+        };
+        match entry {
+            _ if live_until > read_by + self.slack => entry,
+            _ if live_until <= self.deadline => Entry::NotDue,
+            Entry::Intact => entry,
+            _ => Entry::Unread,
+        }
+    }
+}
+
+impl Survival {
+    /// Judges the record's live flows, and adds to its breaches. A middlebox that keeps no flows has no listings.
+    pub(crate) fn judge(record: &mut Record, listings: Option<[Listing; 2]>, clock_error: Nanos) -> Self {
+        let mut flows = std::mem::take(&mut record.live);
+        flows.par_sort_unstable_by_key(|flow| flow.key);
+        let mut survival = Self {
+            flows_with_probes_dropped: record.answered_late,
+            listing_s: listings.as_ref().map(|[first, _]| (first.ended() - first.began) as f64 / 1e9),
+            ..Self::default()
+        };
+        let indexes = listings.map(|both| both.map(|listing| Index::new(listing, clock_error)));
+        let entries = |flow: &LiveFlow| match &indexes {
+            Some(indexes) => [0, 1].map(|which| indexes[which].entry(flow, flow.standings[which])),
+            None => [Entry::NotDue; 2],
+        };
+        for (flow, entries) in flows.iter().zip(flows.par_iter().map(entries).collect::<Vec<_>>()) {
+            survival.flows_listed += usize::from(!matches!(entries[0], Entry::NotDue | Entry::Unread));
+            survival.flows_swept += usize::from(flow.answered);
+            survival.judge_flow(record, flow, entries);
+        }
+        survival
+    }
+
+    /// A flow counts as one breach at most.
+    fn judge_flow(&mut self, record: &mut Record, flow: &LiveFlow, entries: [Entry; 2]) {
+        let LiveFlow { key, external, sent, answered, .. } = *flow;
+        let probe = record.unanswered.remove(&key).unwrap_or_default();
+        let gone = entries.into_iter().find(|entry| matches!(entry, Entry::Missing | Entry::MovedTo(_)));
+        let listed_as = |entry| match entry {
+            Entry::MovedTo(other) => format!("is listed on {}, not {}", show(other), show(external)),
+            Entry::Miscounted { packets, delivered } => {
+                format!("counts {packets} packets, with {delivered} delivered and {sent} sent")
+            }
+            _ => "is not listed".to_owned(),
+        };
+        if let Some(entry) = gone.filter(|_| !answered) {
+            self.lost.push(key);
+            return record
+                .breach(|all| &mut all.lost_flows, || format!("{key} is live, but {}", listed_as(entry)));
+        }
+        if probe.calm_tries(&record.drops) >= TRIES {
+            self.lost.push(key);
+            self.lost_flows_still_listed += usize::from(entries.contains(&Entry::Intact));
+            let (tries, from) = (probe.tries.len(), probe.from);
+            return record.breach(
+                |all| &mut all.lost_flows,
+                || format!("{key} is live, but {tries} probes from {from:?} were lost while no others were"),
+            );
+        }
+        self.flows_with_probes_dropped += u64::from(probe.tries.len() >= TRIES);
+        let example = |entry| move || format!("{key} {}", listed_as(entry));
+        match gone.or(entries.into_iter().find(|entry| matches!(entry, Entry::Miscounted { .. }))) {
+            Some(entry @ Entry::MovedTo(_)) => record.breach(|all| &mut all.remapped, example(entry)),
+            Some(entry) => record.breach(|all| &mut all.counter_behind, example(entry)),
+            None => {
+                let unread = matches!(entries, [_, Entry::Unread] | [Entry::Unread, Entry::NotDue]);
+                self.flows_unjudged += usize::from(unread || probe.given_up_live);
+            }
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! Flows that are lost on purpose are reported, each of them and no other, whether or not the middlebox is overloaded
+//! and whether or not its listing tells the truth.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use keel_load::{Breaches, Findings, FlowKey, ListedFlow, Listing, MILLISECOND, Nanos, SECOND, Side};
+use rand::prelude::*;
+
+use crate::breaches::{NONE, QUIET};
+use crate::nat::Nat;
+use crate::rig::{Frame, Outcome, Rig, assert_misses, assert_passes};
+
+/// About 20,000 packets a second. A fifth of the flows expire in each second after the load.
+const BUSY: &str = r#"connections_per_s = 1000
+    timeouts = { udp_s = 5, tcp_s = 5, tcp_transitory_s = 2 }
+    class = [
+        { name = "chat", proto = "udp", share = 0.5, packets = [[19, 1.0]], gap_ms = 5 },
+        { name = "feed", proto = "tcp", share = 0.5, packets = [[17, 1.0]], gap_ms = 5 },
+    ]"#;
+const CALM: u64 = 1_000_000;
+const A_THIRD: u64 = 6_000;
+/// The load ends at 6 s, and the sweep begins a tenth of a second later.
+const AFTER_LOAD: Range<f64> = 6.05..99.0;
+
+/// A short queue in front of the NAT, which is served at a fixed rate.
+struct Queue {
+    per_s: u64,
+    busy_until: Nanos,
+}
+
+impl Queue {
+    fn admits(&mut self, frame: &Frame) -> bool {
+        let has_room = self.busy_until <= frame.at + 2 * MILLISECOND;
+        if has_room {
+            self.busy_until = frame.at.max(self.busy_until) + SECOND / self.per_s;
+        }
+        has_room
+    }
+}
+
+/// Has the NAT forget some established connections during the load, and some flows of every kind just after it. Returns
+/// them, each with the time at which it would have expired.
+fn plant_losses(carries_per_s: u64) -> (Outcome, Vec<(ListedFlow, Nanos)>) {
+    let mut queue = Queue { per_s: carries_per_s, busy_until: 0 };
+    let (mut planted, mut times) = (Vec::new(), vec![AFTER_LOAD, 4.0..6.0]);
+    let outcome = Rig::new(BUSY).play(|nat, frame| {
+        if times.pop_if(|seconds| frame.is_in(seconds.clone())).is_some() {
+            // A packet from inside would open any other flow again.
+            let stays_lost = |flow: &ListedFlow| times.is_empty() || nat.flows[&flow.key].established;
+            let chosen: Vec<_> = nat.list(frame.at).flows.into_iter().filter(stays_lost).step_by(7).collect();
+            planted
+                .extend(chosen.into_iter().map(|flow| (flow, nat.flows.remove(&flow.key).unwrap().expires)));
+        }
+        queue.admits(&frame).then(|| nat.forward(frame)).flatten()
+    });
+    (outcome, planted)
+}
+
+#[test]
+fn exactly_the_planted_losses_calm_and_at_three_times_what_is_carried() {
+    for carries_per_s in [CALM, A_THIRD] {
+        let (outcome, planted) = plant_losses(carries_per_s);
+        let (listed_at, findings) = (outcome.listings[0].began, outcome.findings());
+        let outliving = |time| planted.iter().filter(move |(_, at)| *at > time).map(|(flow, _)| flow.key);
+        let lost = BTreeSet::from_iter(findings.survival.lost.iter().copied());
+        // The judge allows two milliseconds for the middlebox's clock, and the rig's has a grain of its own.
+        assert!(lost.is_superset(&outliving(listed_at + 3 * MILLISECOND).collect()), "a loss was missed");
+        assert!(lost.is_subset(&outliving(listed_at).collect()), "a flow was wrongly called lost");
+        assert!(lost.len() > 150 && lost.len() > outliving(listed_at + 2 * SECOND).count());
+        assert_eq!(findings.breaches, Breaches { lost_flows: lost.len() as u64, ..NONE });
+        assert_eq!((findings.survival.flows_unjudged, findings.survival.lost_flows_still_listed), (0, 0));
+        assert_eq!(findings.worst.loss > 0.5, carries_per_s == A_THIRD, "{:?}", findings.worst);
+    }
+}
+
+/// Three tries take two seconds, so the probes can only convict a flow that has that long to live when its turn comes.
+#[test]
+fn planted_losses_that_the_listing_hides() {
+    for carries_per_s in [CALM, A_THIRD] {
+        let (mut outcome, planted) = plant_losses(carries_per_s);
+        outcome
+            .listings
+            .iter_mut()
+            .for_each(|listing| listing.flows.extend(planted.iter().map(|(flow, _)| flow)));
+        let (listed_at, findings) = (outcome.listings[0].began, outcome.findings());
+        let lost = &findings.survival.lost;
+        let is_planted = |key: &FlowKey| planted.iter().any(|(flow, _)| flow.key == *key);
+        assert!(!lost.is_empty() && lost.iter().all(is_planted));
+        assert_eq!(findings.survival.lost_flows_still_listed, lost.len());
+        let mut long_lived = planted.iter().filter(|(_, expires)| *expires > listed_at + 3 * SECOND);
+        assert!(carries_per_s != CALM || long_lived.all(|(flow, _)| lost.contains(&flow.key)));
+    }
+}
+
+/// The middlebox slows down just as the load ends, so the sweep itself overloads it.
+#[test]
+fn no_flow_is_lost_by_probes_that_overload_drops() {
+    let mut queue = Queue { per_s: A_THIRD, busy_until: 0 };
+    let findings = Rig::new(&BUSY.replace("_s = 5", "_s = 30")).judge(|nat, frame| {
+        (!frame.is_in(AFTER_LOAD) || queue.admits(&frame)).then(|| nat.forward(frame)).flatten()
+    });
+    assert_misses(&findings, &["probe_tries"]);
+    assert!(findings.survival.flows_with_probes_dropped > 100);
+    assert_eq!(findings.survival.flows_unjudged, 0);
+}
+
+/// The last few flows to be tried have only the controls to speak for them.
+#[test]
+fn nor_by_random_losses_that_never_end() {
+    for seed in 0..5 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let findings = Rig::new(QUIET)
+            .judge(|nat, frame| nat.forward(frame).filter(|out| !out.is_in(AFTER_LOAD) || random.random()));
+        assert_misses(&findings, &["probe_tries"]);
+    }
+}
+
+#[test]
+fn a_flow_that_answers_the_third_try_passes_and_one_that_needs_a_fourth_misses_a_limit() {
+    let dark_until =
+        |end| Rig::new(QUIET).judge(|nat, frame| nat.forward(frame).filter(|out| !out.is_in(6.05..end)));
+    let (third, fourth) = (dark_until(8.05), dark_until(9.05));
+    assert_passes(&third);
+    assert_misses(&fourth, &["probe_tries"]);
+    assert!(third.survival.flows_swept > 500 && fourth.survival.flows_with_probes_dropped > 500);
+}
+
+/// Flows of which the listing speaks well, but for which nothing ever comes through in time.
+#[test]
+fn flows_that_no_longer_lead_out_or_whose_probes_all_come_over_a_second_late() {
+    let late = |delay_s, side: Option<Side>| {
+        Rig::new(QUIET).judge(|nat, frame| {
+            let out = nat.forward(frame)?;
+            let is_late = out.is_in(AFTER_LOAD) && side.is_none_or(|side| side == out.side);
+            Some(if is_late { out.delayed(delay_s) } else { out })
+        })
+    };
+    let in_time = late(0.99, None);
+    assert_passes(&in_time);
+    let flows = in_time.survival.flows_swept;
+    for findings in [late(1.01, None), late(1000.0, Some(Side::Outside))] {
+        assert_eq!((findings.survival.flows_swept, findings.survival.lost_flows_still_listed), (0, flows));
+        assert_eq!(findings.breaches, Breaches { lost_flows: flows as u64, ..NONE });
+    }
+}
+
+#[test]
+fn flows_are_unjudged_if_the_middlebox_stops_for_good_in_the_middle_of_the_sweep() {
+    let findings = Rig::new(QUIET).judge(|nat, frame| nat.forward(frame).filter(|out| out.is_in(0.0..6.15)));
+    let (all, survival) = (findings.survival.flows_listed, &findings.survival);
+    assert!(survival.flows_swept > 0 && survival.flows_unjudged > 0);
+    assert_eq!(survival.flows_swept + survival.flows_unjudged + survival.lost.len(), all);
+}
+
+/// The NAT keeps the mapping, so a packet from inside would open the flow again on the same port, with nothing
+/// to show that it had been lost.
+#[test]
+fn a_lost_flow_that_only_a_packet_from_outside_reveals() {
+    let mut lost = None;
+    let mut outcome = Rig::new(QUIET).play(|nat, frame| {
+        if lost.is_none() && frame.is_in(3.0..6.0) {
+            lost = nat.list(frame.at).flows.first().copied();
+            nat.flows.pop_first();
+        }
+        nat.forward(frame)
+    });
+    outcome.listings.iter_mut().for_each(|listing| listing.flows.extend(lost));
+    assert_eq!(outcome.findings().breaches, Breaches { lost_flows: 1, ..NONE });
+}
+
+fn with_listings(workload: &str, spoil: impl FnOnce(&mut [Listing; 2])) -> Findings {
+    let mut outcome = Rig::new(workload).play(Nat::forward);
+    spoil(&mut outcome.listings);
+    outcome.findings()
+}
+
+#[test]
+fn a_counter_that_is_too_low_too_high_or_missing_in_either_listing() {
+    // The first listing is taken during the sweep, so it may count either of the two probes or not.
+    for (which, too_few, too_many) in [(0, 0, 4), (1, 2, 4)] {
+        let spoilers: [&dyn Fn(&mut Vec<ListedFlow>); 3] =
+            [&|all| all[0].packets = too_few, &|all| all[0].packets = too_many, &|all| _ = all.remove(0)];
+        for spoil in spoilers {
+            let findings = with_listings(QUIET, |listings| spoil(&mut listings[which].flows));
+            assert_eq!(findings.breaches, Breaches { counter_behind: 1, ..NONE });
+        }
+    }
+}
+
+#[test]
+fn a_flow_that_is_listed_on_another_port() {
+    let findings = with_listings(QUIET, |[first, _]| first.flows[0].external.1 += 1);
+    assert_eq!(findings.breaches, Breaches { remapped: 1, ..NONE });
+}
+
+/// No probe is sent after a FIN or RST, so only the listing can show these.
+#[test]
+fn a_closed_connection_that_is_forgotten_or_moved_before_its_time() {
+    let closed = r#"timeouts.tcp_transitory_s = 60
+        phase = [{ seconds = 3 }, { seconds = 1, load = 0 }]
+        connections_per_s = 10
+        class = [{ name = "brief", proto = "tcp", share = 1, packets = [[0, 1]], gap_ms = 1, end = { rst = 1 } }]"#;
+    let findings = with_listings(closed, |[first, _]| {
+        first.flows.remove(0);
+        first.flows[0].external.0 += 1;
+    });
+    assert_eq!((findings.breaches, findings.survival.flows_swept), (Breaches { lost_flows: 2, ..NONE }, 0));
+}
+
+#[test]
+fn each_flow_is_held_to_the_time_at_which_its_own_shard_was_read() {
+    let mut outcome = Rig::new(BUSY).play(Nat::forward);
+    let [first, last] = &mut outcome.listings;
+    let (all, shard_of) = (first.flows.len(), |address: u32| address as usize % 2);
+    first.flows.retain(|flow| shard_of(flow.key.inside.0) == 0);
+    first.flows.extend(last.flows.iter().filter(|flow| shard_of(flow.key.inside.0) == 1));
+    (first.read_by, first.shard_of) = (vec![Some(first.began), Some(last.began)], Arc::new(shard_of));
+    let findings = outcome.findings();
+    assert_passes(&findings);
+    assert!((all / 2..all).contains(&findings.survival.flows_listed));
+}
+
+#[test]
+fn the_flows_of_a_shard_that_cannot_be_listed_are_unjudged() {
+    let flows = Rig::new(QUIET).judge(Nat::forward).survival.flows_listed;
+    let unjudged = |unread: &[usize]| {
+        let findings =
+            with_listings(QUIET, |listings| unread.iter().for_each(|&at| listings[at].read_by = vec![None]));
+        assert_eq!(findings.breaches, NONE);
+        findings.survival.flows_unjudged
+    };
+    assert!(unjudged(&[0, 1]) >= flows && unjudged(&[1]) >= flows);
+    // All but a few that were about to expire have been probed, and so are in the last listing.
+    assert!(unjudged(&[0]) < 5);
+}
+
+#[test]
+fn so_are_those_that_expire_while_a_slow_listing_keeps_them_waiting() {
+    let slow = |listing: &mut Listing| *listing = Listing::whole(Vec::new(), listing.began, 100 * SECOND);
+    let findings = with_listings(QUIET, |listings| listings.iter_mut().for_each(slow));
+    assert_eq!(findings.breaches, NONE);
+    assert!(findings.survival.flows_unjudged > 500);
+}
