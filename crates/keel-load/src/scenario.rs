@@ -147,14 +147,14 @@ impl Scenario {
     }
 
     /// The same in the busiest phase. A block counts twice, since it may hold more than its share of busy subscribers.
-    pub fn peak_packets_per_s(&self) -> f64 {
+    pub(crate) fn peak_packets_per_s(&self) -> f64 {
         let loads =
             self.timeline.phases.iter().map(|phase| 1.0 + (phase.load - 1.0) * (2.0 * phase.block).min(1.0));
         self.packets_per_s() * loads.fold(1.0, f64::max)
     }
 
     /// The most that the rate of new flows is multiplied by, for any subscriber in any phase.
-    pub fn highest_load(&self) -> f64 {
+    pub(crate) fn highest_load(&self) -> f64 {
         self.timeline.phases.iter().map(|phase| phase.load).fold(1.0, f64::max)
     }
 

@@ -1,11 +1,12 @@
 //! Shares out this machine's CPUs, so that the generator and its subject do not take turns on one.
 
 use anyhow::Result;
+use keel_load::net::Demand;
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
-/// What one lane is trusted with. It can do more, but is then less punctual.
-const PACKETS_PER_LANE: f64 = 1.4e6;
+use super::options::Options;
+
 /// For etcd, heartbeats and the bench itself.
 const SPARE: usize = 2;
 
@@ -23,16 +24,16 @@ pub struct Cores {
 
 impl Cores {
     /// Also confines the calling thread, and so all that it starts, to the CPUs that are left over.
-    pub fn share_out(lanes: Option<usize>, packets_per_s: f64, workers: usize, pin: bool) -> Result<Self> {
+    pub fn share_out(options: &Options, demand: &Demand, workers: usize) -> Result<Self> {
         let this_thread = Pid::from_raw(0);
         let before = sched_getaffinity(this_thread)?;
         let mut free: Vec<_> = (0..CpuSet::count()).filter(|&cpu| before.is_set(cpu) == Ok(true)).collect();
         let all = free.len();
-        let lanes = lanes.unwrap_or(
-            ((packets_per_s / PACKETS_PER_LANE).ceil() as usize).clamp(1, (free.len() * 3 / 8).max(1)),
-        );
+        let lanes = options
+            .threads
+            .map_or_else(|| lanes_for(demand.lanes(options.workers.into()), all, workers), usize::from);
         // A light load is better served by the scheduler, which can also make room for other labs.
-        let heavy = pin || packets_per_s >= PACKETS_PER_LANE / 8.0;
+        let heavy = options.pin || !demand.is_light();
         let mut reserve = |count: usize| {
             if heavy && free.len() >= count + SPARE { free.split_off(free.len() - count) } else { Vec::new() }
         };
@@ -42,6 +43,19 @@ impl Cores {
         sched_setaffinity(this_thread, &rest)?;
         Ok(Self { all, lanes, for_lanes, for_workers, before })
     }
+}
+
+/// As many as are wanted, of the CPUs that the subject's workers leave. If they leave few, the two take turns on the
+/// rest of the machine, and the generator still gets its part.
+fn lanes_for(wanted: usize, cpus: usize, workers: usize) -> usize {
+    let room = cpus.saturating_sub(workers + SPARE).max(cpus * 3 / 8).max(1);
+    if wanted > room {
+        eprintln!(
+            "the load calls for {wanted} generator threads, and these {cpus} CPUs have room for {room}; \
+             if the run is void, lower --scale or --pace"
+        );
+    }
+    wanted.min(room)
 }
 
 impl Drop for Cores {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use keel::config::Config;
-use keel_load::net::{Generator, Network, Setup};
+use keel_load::net::{Demand, Generator, Network, Setup};
 use keel_load::{Findings, Scenario, Workload};
 
 use super::cores::Cores;
@@ -32,12 +32,9 @@ const CROWDED_ROUNDS: &str = "node.round_us=1500";
 pub fn run(options: &Options, workload: Workload, pace: f64) -> Result<Report> {
     let scenario = Arc::new(scenario(options, workload, pace)?);
     let (nodes, workers) = (usize::from(options.nodes), usize::from(options.workers));
-    let load = scenario.peak_packets_per_s();
-    let (load, cpus) = match options.subject {
-        SubjectKind::Peer => (peer::GENERATOR_COST * load, peer::cpus_wanted(workers)),
-        _ => (load, nodes * workers),
-    };
-    let cores = Cores::share_out(options.threads.map(usize::from), load, cpus, options.pin)?;
+    let cpus =
+        if options.subject == SubjectKind::Peer { peer::cpus_wanted(workers) } else { nodes * workers };
+    let cores = Cores::share_out(options, &Demand::new(&scenario, 1, options.batches_sends()), cpus)?;
 
     let site = Site::named(&format!("bench-{}-{:04x}", std::process::id(), rand::random::<u16>()))?;
     let _teardown = site.claim()?;

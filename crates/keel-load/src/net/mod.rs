@@ -1,5 +1,6 @@
 //! The generator on real sockets: one thread for each lane, and one that plays the routers' part in ARP and BFD.
 
+mod demand;
 mod router;
 mod routes;
 mod runner;
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use keel_io::{Instruction, Socket};
 
+pub use self::demand::Demand;
 pub use self::routes::Routes;
 use self::runner::Runner;
 use crate::{Nanos, Place, Record, Scenario, Side};
@@ -241,11 +243,13 @@ fn listen(setup: &Setup) -> Result<(Vec<Socket>, Socket)> {
     Ok((inputs, control))
 }
 
-/// As few sockets as will do, since a train has one source port.
+/// As few as will do, since a train has one source port.
+fn sockets_for_each_lane(lanes: usize, spread: usize) -> usize {
+    (1..).find(|each| (each * lanes).is_multiple_of(spread)).expect("`spread` itself will do")
+}
+
 fn outputs(setup: &Setup, lane: usize) -> Result<Vec<Socket>> {
-    let each = (1..)
-        .find(|each| (each * setup.lanes).is_multiple_of(setup.spread))
-        .expect("`spread` itself will do");
+    let each = sockets_for_each_lane(setup.lanes, setup.spread);
     let bind = |at: usize| {
         let address = SocketAddrV4::new(*setup.tunnel.ip(), FIRST_SOURCE_PORT + (lane * each + at) as u16);
         Socket::bind(address, SOCKET_BUFFER)

@@ -16,7 +16,7 @@ use crate::frame::Sighting;
 use crate::{Lane, Nanos, Place, Record, Scenario, Side};
 
 /// Packets gather for this long before they are sent, as they would behind a network card's interrupt. The wait
-/// is part of every latency that is reported. Each tick costs a send for each node, so beyond eight they are longer.
+/// is part of every latency that is reported.
 const TICK: Nanos = 50_000;
 /// How long a lane without a CPU of its own sleeps when it has nothing to read.
 const NAP: Duration = Duration::from_micros(100);
@@ -29,6 +29,11 @@ pub(super) struct Ends {
     pub from_others: Vec<Consumer<Sighting>>,
     /// For ARP and BFD that came in a train of packets.
     pub frames: mpsc::SyncSender<(SocketAddrV4, Vec<u8>)>,
+}
+
+/// Each tick costs a send for each node, so beyond eight they are longer.
+pub(super) fn tick(nodes: usize) -> Nanos {
+    TICK * (nodes as Nanos / 3).saturating_sub(1).max(1)
 }
 
 /// Makes a queue, and leaves its far end among `ends`.
@@ -83,7 +88,7 @@ impl Runner {
         }
         let (mut inbox, mut version, mut send_at) = (Inbox::default(), 0, 0);
         let (mut drained, mut done) = (false, false);
-        let tick = TICK * (self.setup.nodes.len() as Nanos / 3).saturating_sub(1).max(1);
+        let tick = tick(self.setup.nodes.len());
         // A lane that is done goes on receiving for the others.
         while !self.shared.stop.load(Relaxed)
             && self.shared.lanes_done.load(Relaxed) < self.sorted.len() as u64

@@ -7,6 +7,7 @@ mod rig;
 
 mod breaches;
 mod correct;
+mod demand;
 mod files;
 mod leaks;
 mod limits;

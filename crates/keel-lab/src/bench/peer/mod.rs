@@ -37,8 +37,6 @@ use crate::system::{Namespace, Site, require_tools, wait};
 
 /// Whatever `--nodes` says: conntrackd and VRRP make a pair.
 const NODES: usize = 2;
-/// What a packet through the peer costs the generator, in packets through Keel. The kernel sends no trains.
-pub const GENERATOR_COST: f64 = 4.0;
 /// RPS picks a CPU by a hash of the tunnel's source port, so it takes several ports for each to even out.
 const PORTS_PER_CPU: usize = 8;
 /// conntrackd does not resend what is lost until its hello, sent once a second, has been answered.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use keel::config::Config;
 use keel_load::Scenario;
-use keel_load::net::{Generator, Network, Setup};
+use keel_load::net::{Demand, Generator, Network, Setup};
 
 use super::configs::{router_address, tunnel};
 use crate::addresses::Side;
@@ -32,8 +32,8 @@ pub fn describe(options: &Options, scenario: &Scenario, config: &Config) -> Resu
 /// Starts this machine's routers and lanes.
 pub fn start(options: &Options, scenario: &Arc<Scenario>, config: &Config) -> Result<(Generator, Cores)> {
     let (at, part, generators) = (&options.remote.at, options.remote.part, &options.remote.generators);
-    let load = scenario.packets_per_s() * scenario.highest_load() / generators.len() as f64;
-    let cores = Cores::share_out(options.threads.map(usize::from), load, 0, options.pin)?;
+    let demand = Demand::new(scenario, generators.len(), config.node.segmentation_offload);
+    let cores = Cores::share_out(options, &demand, 0)?;
     let network = |side: Side| Network {
         vni: side.vni(),
         address: router_address(side, part),
