@@ -9,6 +9,7 @@
 //! 3. The last listing, taken after the sweep, whose counters must include the probes.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -64,13 +65,17 @@ impl Unanswered {
     }
 }
 
-/// The times at which the middlebox dropped a probe of a flow that it had.
+/// The times at which the middlebox dropped a probe of a flow that it had, or held a packet for too long.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Drops(BTreeSet<u64>);
 
 impl Drops {
     pub fn note(&mut self, sent_at: Nanos) {
         self.0.insert(sent_at / WINDOW);
+    }
+
+    pub fn note_all(&mut self, span: Range<Nanos>) {
+        self.0.extend(span.start / WINDOW..=span.end / WINDOW);
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -90,6 +95,8 @@ pub struct Survival {
     /// Flows that should have been live, and whose survival could not be decided: their shard could not be listed in
     /// time, or packets were still being dropped after many tries of their probes. A run with any does not pass.
     pub flows_unjudged: usize,
+    /// The first of them, in words.
+    pub unjudged_example: Option<String>,
     /// Flows that the sweep reached from outside and then from inside.
     pub flows_swept: usize,
     /// Flows that are not lost, but had three tries of a probe dropped. A run with any misses `probe_tries`.
@@ -183,7 +190,8 @@ impl Survival {
     fn judge_flow(&mut self, record: &mut Record, flow: &LiveFlow, entries: [Entry; 2]) {
         let LiveFlow { key, external, sent, answered, .. } = *flow;
         let probe = record.unanswered.remove(&key).unwrap_or_default();
-        let gone = entries.into_iter().find(|entry| matches!(entry, Entry::Missing | Entry::MovedTo(_)));
+        let (tries, from) = (probe.tries.len(), probe.from);
+        let is_gone = |entry: &Entry| matches!(entry, Entry::Missing | Entry::MovedTo(_));
         let listed_as = |entry| match entry {
             Entry::MovedTo(other) => format!("is listed on {}, not {}", show(other), show(external)),
             Entry::Miscounted { packets, delivered } => {
@@ -191,7 +199,8 @@ impl Survival {
             }
             _ => "is not listed".to_owned(),
         };
-        if let Some(entry) = gone.filter(|_| !answered) {
+        // A flow that answered its probes, and is in the last listing, was there whatever the first one said.
+        if let Some(entry) = entries.into_iter().skip(answered.into()).find(is_gone) {
             self.lost.push(key);
             return record
                 .breach(|all| &mut all.lost_flows, || format!("{key} is live, but {}", listed_as(entry)));
@@ -199,21 +208,30 @@ impl Survival {
         if probe.calm_tries(&record.drops) >= TRIES {
             self.lost.push(key);
             self.lost_flows_still_listed += usize::from(entries.contains(&Entry::Intact));
-            let (tries, from) = (probe.tries.len(), probe.from);
             return record.breach(
                 |all| &mut all.lost_flows,
                 || format!("{key} is live, but {tries} probes from {from:?} were lost while no others were"),
             );
         }
-        self.flows_with_probes_dropped += u64::from(probe.tries.len() >= TRIES);
+        self.flows_with_probes_dropped += u64::from(tries >= TRIES);
         let example = |entry| move || format!("{key} {}", listed_as(entry));
-        match gone.or(entries.into_iter().find(|entry| matches!(entry, Entry::Miscounted { .. }))) {
+        match entries.into_iter().find(|entry| is_gone(entry) || matches!(entry, Entry::Miscounted { .. })) {
             Some(entry @ Entry::MovedTo(_)) => record.breach(|all| &mut all.remapped, example(entry)),
             Some(entry) => record.breach(|all| &mut all.counter_behind, example(entry)),
-            None => {
-                let unread = matches!(entries, [_, Entry::Unread] | [Entry::Unread, Entry::NotDue]);
-                self.flows_unjudged += usize::from(unread || probe.given_up_live);
+            None if matches!(entries, [_, Entry::Unread] | [Entry::Unread, Entry::NotDue]) => {
+                self.leave_unjudged(|| format!("{key} is in a shard that could not be listed in time"));
             }
+            None if probe.given_up_live => self.leave_unjudged(|| {
+                format!(
+                    "{key} answered none of {tries} probes from {from:?}, but others were being dropped too"
+                )
+            }),
+            None => {}
         }
+    }
+
+    fn leave_unjudged(&mut self, why: impl FnOnce() -> String) {
+        self.flows_unjudged += 1;
+        self.unjudged_example.get_or_insert_with(why);
     }
 }

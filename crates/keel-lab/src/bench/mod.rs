@@ -25,6 +25,7 @@ mod subject;
 mod watch;
 pub mod yardstick;
 
+use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
@@ -48,9 +49,17 @@ pub fn run(options: &Options) -> Result<ExitCode> {
     } else {
         run_at(options.pace)?
     };
+    if let Some(path) = &options.report {
+        write(path, &report.without_timeline()?)?;
+    }
+    if let Some(path) = &options.lost {
+        write(
+            path,
+            &report.traffic.survival.lost.iter().map(|flow| format!("{flow}\n")).collect::<String>(),
+        )?;
+    }
     if let Some(path) = &options.html {
-        std::fs::write(path, html::page(&report)?)
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        write(path, &html::page(&report)?)?;
     }
     println!(
         "{}",
@@ -61,4 +70,8 @@ pub fn run(options: &Options) -> Result<ExitCode> {
         _ if report.has_failed() => ExitCode::FAILURE,
         _ => MISSED.into(),
     })
+}
+
+fn write(path: &Path, text: &str) -> Result<()> {
+    std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }

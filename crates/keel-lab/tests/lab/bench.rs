@@ -2,13 +2,14 @@
 
 use std::fs;
 
-use anyhow::{Result, ensure};
-use keel_lab::system::wait;
+use anyhow::{Context, Result, ensure};
+use keel_lab::Cluster;
+use keel_lab::system::{Site, wait};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
 
-use crate::support::bench::{run, site_prefix, start};
+use crate::support::bench::{finish, run, site_prefix, start};
 use crate::support::{Turn, expect_nothing_left, traces_of};
 
 const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/harborline.toml");
@@ -54,6 +55,40 @@ fn an_interrupted_run_leaves_nothing() -> Result<()> {
     expect_nothing_left(&name)
 }
 
+/// The generator is not told, and the flows send nothing that would show it.
+#[test]
+fn exactly_the_flows_that_an_operator_ends_are_reported_lost() -> Result<()> {
+    const QUIET: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/workloads/quiet.toml");
+    let _turn = Turn::take()?;
+    let path = format!("{}/lost-{}", env!("CARGO_TARGET_TMPDIR"), std::process::id());
+    let child = start(&[QUIET, "--nodes", "3", "--lost", &path])?;
+    let ended = end_a_subscribers_flows(&site_prefix(&child));
+    let (status, report) = finish(child)?;
+    let (ended, lost) = (ended?, fs::read_to_string(&path)?);
+    fs::remove_file(path)?;
+
+    assert!(ended > 0 && lost.lines().all(|flow| flow.starts_with("udp 100.64.0.1:")), "{lost}");
+    assert_eq!((lost.lines().count(), &report["breaches"]["lost_flows"]), (ended, &json!(ended)));
+    assert_eq!((status, &report["pass"], &report["flows_unjudged"]), (Some(1), &json!(false), &json!(0)));
+    Ok(())
+}
+
+/// Waits until the bench's cluster has some, and returns how many were ended.
+fn end_a_subscribers_flows(site_prefix: &str) -> Result<usize> {
+    const SUBSCRIBER: [&str; 2] = ["--subscriber", "100.64.0.1"];
+    let cluster = wait::until("the subscriber to have flows", || {
+        let mut names =
+            fs::read_dir("/run/keel-lab")?.flatten().filter_map(|site| site.file_name().into_string().ok());
+        let name = names.find(|name| name.starts_with(site_prefix)).context("the bench has no site yet")?;
+        let cluster = Cluster::open(&Site::named(&name)?)?;
+        ensure!(cluster.flows(&SUBSCRIBER)?.len() >= 10, "it has too few");
+        Ok(cluster)
+    })?;
+    let said = cluster.admin().run(cluster.keel()?.args(["flows", "kill", "--yes"]).args(SUBSCRIBER))?;
+    let count = said.lines().find_map(|line| line.strip_suffix(" flows were ended."));
+    Ok(count.with_context(|| format!("`keel flows kill` said {said:?}"))?.parse()?)
+}
+
 /// Runs to the end, and checks what holds for any subject.
 fn judge(arguments: &[&str]) -> Result<Value> {
     let report = run(&[RUN, &["--seconds", "2"], arguments].concat())?;
@@ -63,15 +98,16 @@ fn judge(arguments: &[&str]) -> Result<Value> {
     asked.as_object().into_iter().flatten().for_each(|(key, value)| assert_eq!(&report[key], value, "{key}"));
     expect_numbers(
         &report,
-        "packets_per_s connections_per_s gbit_per_s live_flows cores packets_per_core_s bytes_per_flow_copy \
-         p50_ms p99_ms p999_ms loss refused reordered outage_ms reprotect_s false_failovers",
+        "packets_per_s connections_per_s gbit_per_s live_flows cores cores_peak packets_per_core_s bytes_per_flow_copy \
+         p50_ms p99_ms p999_ms loss refused reordered outage_ms reprotect_s false_failovers flows_unjudged",
     );
     Ok(report)
 }
 
 fn expect_keel(report: &Value, steering: &str) {
     assert_eq!(report["steering"], steering);
-    expect_numbers(report, "replication_bytes_per_packet");
+    expect_numbers(report, "replication_bytes_per_packet listing_s");
+    assert!(report["flows_listed"].as_u64() > Some(0));
     assert!(report["resident_bytes_by_quarter"][3].as_u64() > Some(0));
     assert!(report["hostile_sent"]["unsolicited"].as_u64() > Some(0));
 }

@@ -27,6 +27,8 @@ fn the_peer_carries_a_small_workload_and_is_judged() -> Result<()> {
     for breach in ["remapped", "misdelivered", "leaked", "lost_flows", "counter_behind"] {
         assert_eq!(report["breaches"][breach], 0, "{report:#}");
     }
+    assert!(report["flows_listed"].as_u64() > Some(100), "{report:#}");
+    assert!(report["flows_unjudged"] == 0 && report["flows_with_probes_dropped"] == 0, "{report:#}");
     assert_eq!(backlog()?, backlog_before, "a machine-wide limit was left raised");
     Ok(())
 }

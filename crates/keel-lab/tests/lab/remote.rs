@@ -103,8 +103,10 @@ fn two_parts_judge_one_run_through_a_fault() -> Result<()> {
     let report: Value = serde_json::from_slice(&leader.stdout)?;
     let breaches = report["breaches"].as_object().context("no breaches are listed")?;
     assert!(breaches.values().all(|count| count == 0), "{report:#}");
+    assert_eq!(report["flows_with_probes_dropped"], 0, "{report:#}");
     // About 4,900 flows are live at the end, and one part has only half of them.
     assert!(report["flows_swept"].as_u64() > Some(3_300), "{report:#}");
+    assert!(report["flows_listed"].as_u64() > Some(3_300), "{report:#}");
     assert_eq!(report["faults"][0]["what"], "pause n2");
     assert_eq!(report["machines"]["faults_injected_by"], "./fault");
 

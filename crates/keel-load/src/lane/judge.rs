@@ -79,7 +79,7 @@ impl Lane {
     fn judge(&mut self, seen: &Sighting, wire: &mut impl Wire) {
         let Some(ticket) = self.tickets.get(seen.ticket).filter(|ticket| seen.at < ticket.due + PATIENCE)
         else {
-            return;
+            return self.came_late(seen.at.saturating_sub(PATIENCE)..seen.at);
         };
         let sent = *ticket;
         let from = if sent.inbound { Side::Outside } else { Side::Inside };

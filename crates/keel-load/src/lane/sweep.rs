@@ -3,10 +3,12 @@
 //! The order matters: a packet from inside would give a lost flow a new mapping, and hide that it had none.
 //!
 //! A probe may go unanswered because its flow is lost, or because the middlebox is dropping packets. The sweep only
-//! gathers the evidence for each, and `survival` weighs it. Two things show that packets were being dropped: a flow that
-//! answers a later try, and the loss of a *control*, which is a further probe of a flow that has already answered.
+//! gathers the evidence for each, and `survival` weighs it. Three things show that packets were being dropped: a flow that
+//! answers a later try, a packet that comes out too late, and the loss of a *control*, which is a further probe of a
+//! flow that has already answered.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use super::flow::{Flow, Stage, Step};
 use super::{Lane, STEP, Wire};
@@ -121,6 +123,14 @@ impl Lane {
         if let Some(Unanswered { tries, .. }) = sweep.and_then(|sweep| sweep.unanswered.remove(&place)) {
             self.record.answered_late += u64::from(tries.len() >= TRIES);
             tries.into_iter().for_each(|sent_at| self.record.drops.note(sent_at));
+        }
+    }
+
+    /// A packet was in the middlebox for all of `span`, and so has come too late to count. So may probes of that time.
+    #[cold]
+    pub(super) fn came_late(&mut self, span: Range<Nanos>) {
+        if self.sweep.is_some() {
+            self.record.drops.note_all(span);
         }
     }
 

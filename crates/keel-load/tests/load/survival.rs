@@ -127,22 +127,34 @@ fn a_flow_that_answers_the_third_try_passes_and_one_that_needs_a_fourth_misses_a
     assert!(third.survival.flows_swept > 500 && fourth.survival.flows_with_probes_dropped > 500);
 }
 
-/// Flows of which the listing speaks well, but for which nothing ever comes through in time.
 #[test]
-fn flows_that_no_longer_lead_out_or_whose_probes_all_come_over_a_second_late() {
-    let late = |delay_s, side: Option<Side>| {
-        Rig::new(QUIET).judge(|nat, frame| {
-            let out = nat.forward(frame)?;
-            let is_late = out.is_in(AFTER_LOAD) && side.is_none_or(|side| side == out.side);
-            Some(if is_late { out.delayed(delay_s) } else { out })
-        })
+fn flows_that_are_listed_but_no_longer_lead_out() {
+    let flows = Rig::new(QUIET).judge(Nat::forward).survival.flows_swept;
+    let findings = Rig::new(QUIET).judge(|nat, frame| {
+        nat.forward(frame).filter(|out| out.side == Side::Inside || !out.is_in(AFTER_LOAD))
+    });
+    assert_eq!((findings.survival.flows_swept, findings.survival.lost_flows_still_listed), (0, flows));
+    assert_eq!(findings.breaches, Breaches { lost_flows: flows as u64, ..NONE });
+}
+
+/// They are not lost, but nor has any probe counted. The run cannot pass.
+#[test]
+fn flows_whose_probes_all_come_over_a_second_late_are_unjudged() {
+    let late = |delay_s| {
+        Rig::new(&QUIET.replace("udp_s = 60", "udp_s = 600").replace("per_s = 10", "per_s = 1")).judge(
+            |nat, frame| {
+                let out = nat.forward(frame)?;
+                Some(if out.is_in(AFTER_LOAD) { out.delayed(delay_s) } else { out })
+            },
+        )
     };
-    let in_time = late(0.99, None);
+    let in_time = late(0.99);
     assert_passes(&in_time);
-    let flows = in_time.survival.flows_swept;
-    for findings in [late(1.01, None), late(1000.0, Some(Side::Outside))] {
-        assert_eq!((findings.survival.flows_swept, findings.survival.lost_flows_still_listed), (0, flows));
-        assert_eq!(findings.breaches, Breaches { lost_flows: flows as u64, ..NONE });
+    for findings in [late(1.01), late(1.5)] {
+        assert_eq!(
+            (findings.breaches, findings.survival.flows_unjudged),
+            (NONE, in_time.survival.flows_swept)
+        );
     }
 }
 
@@ -177,16 +189,20 @@ fn with_listings(workload: &str, spoil: impl FnOnce(&mut [Listing; 2])) -> Findi
 }
 
 #[test]
-fn a_counter_that_is_too_low_too_high_or_missing_in_either_listing() {
+fn a_counter_that_is_too_low_or_too_high_in_either_listing() {
     // The first listing is taken during the sweep, so it may count either of the two probes or not.
-    for (which, too_few, too_many) in [(0, 0, 4), (1, 2, 4)] {
-        let spoilers: [&dyn Fn(&mut Vec<ListedFlow>); 3] =
-            [&|all| all[0].packets = too_few, &|all| all[0].packets = too_many, &|all| _ = all.remove(0)];
-        for spoil in spoilers {
-            let findings = with_listings(QUIET, |listings| spoil(&mut listings[which].flows));
-            assert_eq!(findings.breaches, Breaches { counter_behind: 1, ..NONE });
-        }
+    for (which, packets) in [(0, 0), (0, 4), (1, 2), (1, 4)] {
+        let findings = with_listings(QUIET, |listings| listings[which].flows[0].packets = packets);
+        assert_eq!(findings.breaches, Breaches { counter_behind: 1, ..NONE });
     }
+}
+
+#[test]
+fn a_flow_that_answers_its_probes_but_is_missing_from_a_listing() {
+    let missing_from =
+        |which: usize| with_listings(QUIET, |listings| _ = listings[which].flows.remove(0)).breaches;
+    assert_eq!(missing_from(0), Breaches { counter_behind: 1, ..NONE });
+    assert_eq!(missing_from(1), Breaches { lost_flows: 1, ..NONE });
 }
 
 #[test]

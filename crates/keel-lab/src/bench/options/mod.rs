@@ -48,13 +48,19 @@ pub struct Options {
     /// Print one JSON document
     #[arg(long)]
     pub json: bool,
+    /// Also write the report to a file, as JSON, without the `timeline` that makes up most of it
+    #[arg(long, value_name = "FILE")]
+    pub report: Option<PathBuf>,
+    /// Also write the flows that were lost to a file, one on each line
+    #[arg(long, value_name = "FILE")]
+    pub lost: Option<PathBuf>,
     /// Also write a page with plots over time
     #[arg(long, value_name = "FILE")]
     pub html: Option<PathBuf>,
     /// What the traffic goes through
     #[arg(long, value_enum, default_value_t = SubjectKind::Keel)]
     pub subject: SubjectKind,
-    /// The generator's threads [default: enough for the load]
+    /// The generator's threads [default: as many as the workload calls for and the machine has room for]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     pub threads: Option<u8>,
     /// Give each worker and each of the generator's threads a CPU of its own even if the load is light

@@ -150,7 +150,8 @@ impl Report {
             bytes_per_flow_copy: resident_bytes
                 .map(|bytes| bytes as f64 / (copies * traffic.live_flows.max(1)) as f64),
             replication_bytes_per_packet: per_packet("log_bytes"),
-            hand_off_bytes_per_packet: per_packet("hand_off_bytes"),
+            // With `direct` steering there may be none to count.
+            hand_off_bytes_per_packet: per_packet("hand_off_bytes").or(per_packet("log_bytes").map(|_| 0.0)),
             reprotect_s: faults.iter().map(|fault| fault.reprotect_s).fold(0.0, f64::max),
             false_failovers,
             faults,
@@ -162,6 +163,13 @@ impl Report {
                 .collect(),
             traffic,
         }
+    }
+
+    /// As JSON that is small enough to keep.
+    pub fn without_timeline(&self) -> serde_json::Result<String> {
+        let mut json = serde_json::to_value(self)?;
+        json.as_object_mut().expect("a report is a struct").remove("timeline");
+        Ok(format!("{json:#}\n"))
     }
 
     /// Whether there was a breach, or may have been one.

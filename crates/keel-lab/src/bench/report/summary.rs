@@ -152,6 +152,7 @@ pub fn rows(report: &Report) -> Vec<(String, String)> {
             survival.flows_unjudged
         ),
     );
+    survival.unjudged_example.iter().for_each(|example| row("", example.clone()));
     row("subscribers", format!("{} on several addresses", traffic.subscribers_on_several_addresses));
     row(
         "generator",
