@@ -3,7 +3,7 @@ SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
 RUN_AS_ROOT := $(if $(SUDO),--config 'target."cfg(unix)".runner = "$(SUDO)"')
 
-.PHONY: bench bench-peer break-rules build deb demo fuzz outages test setup soak yardsticks
+.PHONY: bench bench-peer break-rules build check compare deb demo fuzz lint number outages test setup soak yardsticks
 
 build: setup
 	cargo build --release --workspace
@@ -16,24 +16,46 @@ deb: setup
 demo: build
 	$(SUDO) $(RELEASE)/keel-lab demo
 
-# The best pace at which this code has passed both harborline workloads; see docs/performance.md.
-PACE := 0.6
+# The best pace at which this code has passed both harborline workloads by the rule of `make number`.
+PACE := 0.5
 
-# A missed limit (status 3) is listed, but only a breach fails.
-bench: build
-	@$(SUDO) $(RELEASE)/keel-lab bench workloads/harborline.toml --nodes 4 --pace $(PACE) --warmup 30 --seconds 20 \
-		--seed $$(date +%s) || [ $$? -eq 3 ]
+# Where the measurements below leave their JSON reports. Those behind published figures are kept in reports/.
+REPORTS := $(RELEASE)/reports
+BENCH := $(SUDO) $(RELEASE)/keel-lab bench --nodes 4
+
+$(REPORTS):
+	mkdir -p $@
+
+# The project's number, by its whole rule; see docs/bench.md. It takes about twelve minutes.
+number: build | $(REPORTS)
+	@scripts/number $(PACE) $(REPORTS) $(BENCH)
+
+# A quick stand-in for it. A missed limit (status 3) is listed, but only a breach or an unjudged flow fails.
+bench: build | $(REPORTS)
+	@$(BENCH) workloads/harborline.toml --pace $(PACE) --warmup 30 --seconds 20 --seed $$(date +%s) \
+		--report $(REPORTS)/bench.json || [ $$? -eq 3 ]
 
 # Linux with conntrackd, at about the most that it carries. Its breaches are listed, and fail nothing.
-bench-peer: build
-	-@$(SUDO) $(RELEASE)/keel-lab bench workloads/harborline.toml --nodes 4 --subject peer --scale 0.02 --warmup 10 --seconds 10
+bench-peer: build | $(REPORTS)
+	-@$(BENCH) workloads/harborline.toml --subject peer --scale 0.02 --warmup 10 --seconds 10 \
+		--report $(REPORTS)/bench-peer.json
 
-# Twenty kills at a light load, for Keel and then for Linux with conntrackd. Only Keel's breaches fail it.
-OUTAGES := $(SUDO) $(RELEASE)/keel-lab bench $(RELEASE)/outages.toml --nodes 4 --scale 0.01 --warmup 5
-outages: build
+# Like with like: Linux sends one datagram at a time, so here Keel does too. Each has about the most that it carries
+# with one CPU forwarding on each node that does: four of Keel's, and one of the pair's.
+COMPARE := $(BENCH) workloads/harborline.toml --warmup 30 --seconds 20
+KEEL_SCALE := 0.09
+PEER_SCALE := 0.02
+compare: build | $(REPORTS)
+	@$(COMPARE) --set node.segmentation_offload=false --scale $(KEEL_SCALE) --report $(REPORTS)/compare-keel.json \
+		|| [ $$? -eq 3 ]
+	-@$(COMPARE) --subject peer --scale $(PEER_SCALE) --report $(REPORTS)/compare-peer.json
+
+# Twenty kills at a hundredth of the load, for Keel and then for Linux with conntrackd. Only Keel's breaches fail it.
+OUTAGES := $(BENCH) $(RELEASE)/outages.toml --scale 0.01 --warmup 5
+outages: build | $(REPORTS)
 	scripts/outage-workload kill 8 >$(RELEASE)/outages.toml
-	@$(OUTAGES) --workers 2 || [ $$? -eq 3 ]
-	-@$(OUTAGES) --subject peer
+	@$(OUTAGES) --workers 2 --report $(REPORTS)/outages-keel.json || [ $$? -eq 3 ]
+	-@$(OUTAGES) --subject peer --report $(REPORTS)/outages-peer.json
 
 # Plants each bug of variants/broken/ in the real code, and checks that the simulator, or the test that it names, catches it.
 break-rules: setup
@@ -54,11 +76,19 @@ soak: build
 yardsticks: build
 	scripts/variant variants/unreplicated.patch keel $(RELEASE)/keel-unreplicated
 
-# The lab's tests run the `keel` that the release build leaves beside `keel-lab`.
-test: setup
+# What needs no root and no daemon, which is all but the lab's own tests. It installs nothing.
+check: lint
+	cargo test --release --workspace --exclude keel-lab
+	cargo test --release --package keel-lab --lib
+
+lint:
 	cargo fmt --check
 	for variant in $$(find variants -name '*.patch'); do patch --dry-run --quiet -p1 <$$variant || exit; done
 	cargo clippy --workspace --all-targets -- -D warnings
+	RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --lib
+
+# The lab's tests run the `keel` that the release build leaves beside `keel-lab`.
+test: setup lint
 	cargo build --release --workspace
 	cargo test --release --workspace $(RUN_AS_ROOT)
 
