@@ -1,6 +1,6 @@
 # The baseline
 
-Tag `baseline`: `614ba495f59ab82705ee7b49c508f97e08069c52`, "Add keel-lab bench, with two yardsticks and the Linux peer".
+Commit `614ba495f59ab82705ee7b49c508f97e08069c52`, "Add keel-lab bench, with two yardsticks and the Linux peer".
 
 Measured on an otherwise idle virtual machine: 32 vCPUs, AMD EPYC, 125 GiB, Linux 6.18. Runs marked † were made on a
 second one of that description. The wire is VXLAN over veth and a bridge with segmentation offload, which is not a
