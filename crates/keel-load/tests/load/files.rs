@@ -17,7 +17,8 @@ fn the_projects_own_load() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
     let files = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let workloads = files.filter(|file| file.extension().is_some_and(|ending| ending == "toml"));
-    assert!(workloads.map(|file| Workload::load(&file).unwrap()).count() > 5);
+    let loaded: Vec<_> = workloads.map(|file| Workload::load(&file).unwrap()).collect();
+    assert!(loaded.len() > 5);
 }
 
 #[test]
