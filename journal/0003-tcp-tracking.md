@@ -18,7 +18,7 @@ leaves 12 bytes for each end.
 ## Choice
 Option 3. Output commit means that a new owner is never behind a packet that has left, so its one assumption survives a
 takeover and nothing is relaxed. For each end, the record has the highest number sent (`end`), the furthest it was ever
-allowed (`limit`), its largest window, its scale and eight flags. With `oldest` = `end` − the receiver's largest
+allowed (`limit`), its largest window, its scale and twelve flags. With `oldest` = `end` − the receiver's largest
 window (at least 65,535) − 65,535:
 
 | Field | Must lie between |
@@ -33,7 +33,8 @@ The cases that bounds do not settle:
 
 | Case | What happens | Why |
 |---|---|---|
-| RST in the window | Passes, and shortens the timeout. Undone once *both* ends have sent again | Its receiver may ignore it (RFC 5961). One end's packets may just have been on their way |
+| RST in the window | Passes, and shortens the timeout. Undone once its sender proves to be alive: see below | Its receiver may ignore it (RFC 5961). But packets that were sent before it may come after it |
+| A SYN with an old number, on a closed connection | Passes, and changes nothing unless a SYN-ACK with new numbers answers it | It may be a late copy, and copies of the whole handshake would establish a dead connection |
 | A second SYN-ACK with other numbers | Passes, and the client's first acknowledgement picks one | A server that uses SYN cookies may do this, and either may be the one that arrives |
 | A bare ACK that answers a SYN, and the opener's RST | Pass, whatever their numbers | It is how a server is told to forget an old connection |
 | A new SYN from inside on a live connection | Passes, with the old numbers kept. A second one in a row replaces the connection | The server's challenge needs the old numbers, and there is no room for both sets |
@@ -50,7 +51,17 @@ The cases that bounds do not settle:
   of two SYN-ACKs offered scaling, the tracker could follow the wrong one, and then drop data inside the real window.
   It cannot know which arrived, so the largest offer now stands, at the price of wide bounds if the other was taken.
 
+- **"An RST is false once both ends have sent again."** An independent check let an RST overtake its sender's last data,
+  and the dead connection then held its port for two hours. Counting only numbers beyond the RST's would have let one
+  forged RST at the far edge of the window leave a quiet connection with the short timeout. So the evidence depends on
+  where the RST lay (`tcp/reset.rs`). One at the sender's `end` is undone only by numbers beyond it, or by an
+  acknowledgement of data that passed after it. Any other is also undone when its sender speaks *after* the receiver has,
+  as it does after a challenge. And if data then ends exactly where an RST said, that RST was true after all. There is no
+  room for the RST's number, so `end` moves to it, and the window is taken to be larger by as much.
+
 ## What is left
+- If an RST overtakes several segments and the last of them is lost, the others can still undo it: that looks just like
+  a forged RST and a challenge. The receiver's next segment then draws another RST.
 - An RST is checked against the window, not against the exact next number, which the tracker cannot know.
 - If both ends have forgotten a connection that the tracker holds, reusing its ports costs one SYN retransmission. If
   the new SYN also falls between the old `oldest` and `end`, it is taken for a repeat, and that attempt fails.

@@ -298,7 +298,7 @@ tests:
 
   - interval: 30s
     input_series:
-      - {series: 'keel_pool_fullest_ratio{job="keel",instance="n0"}', values: 0.8x10 0.95x30}
+      - {series: 'keel_pool_fullest_ratio{job="keel",instance="n0"}', values: 0.8x10 0.87x30}
     alert_rule_test:
       - {alertname: KeelPoolNearlyFull, eval_time: 5m}
       - alertname: KeelPoolNearlyFull
@@ -306,12 +306,12 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: keel}
             exp_annotations:
-              summary: "An external address has given out nine tenths of its ports"
+              summary: "An external address has given out 85% of its ports"
               runbook: docs/runbook.md#keelpoolnearlyfull
 
   - interval: 30s
     input_series:
-      - {series: 'keel_table_fullest_ratio{job="keel",instance="n0"}', values: 0.8x10 0.95x30}
+      - {series: 'keel_table_fullest_ratio{job="keel",instance="n0"}', values: 0.8x10 0.87x30}
     alert_rule_test:
       - {alertname: KeelTableNearlyFull, eval_time: 5m}
       - alertname: KeelTableNearlyFull
@@ -319,7 +319,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: keel}
             exp_annotations:
-              summary: "A shard's table is nine tenths full"
+              summary: "A shard's table is 85% full"
               runbook: docs/runbook.md#keeltablenearlyfull
 
   - interval: 30s

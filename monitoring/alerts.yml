@@ -169,19 +169,19 @@ groups:
           runbook: docs/runbook.md#keelbadpath
 
       - alert: KeelPoolNearlyFull
-        expr: max by (job) (keel_pool_fullest_ratio) > 0.9
+        expr: max by (job) (keel_pool_fullest_ratio) > 0.85
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "An external address has given out nine tenths of its ports"
+          summary: "An external address has given out 85% of its ports"
           runbook: docs/runbook.md#keelpoolnearlyfull
 
       - alert: KeelTableNearlyFull
-        expr: max by (job) (keel_table_fullest_ratio) > 0.9
+        expr: max by (job) (keel_table_fullest_ratio) > 0.85
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "A shard's table is nine tenths full"
+          summary: "A shard's table is 85% full"
           runbook: docs/runbook.md#keeltablenearlyfull
 
       - alert: KeelCommitSlow

@@ -7,7 +7,7 @@
 
 /// The reserve is one part in this many,
 const PART: usize = 8;
-/// but no larger than this, which is enough for hundreds of greedy subscribers.
+/// but no larger than this, since a large table would otherwise waste much memory for little gain.
 const LARGEST: usize = 8192;
 /// There, a subscriber may hold one part in this many of what is free.
 const SHARE_OF_FREE: usize = 16;
