@@ -45,6 +45,9 @@ so a deposed owner cannot write one. Checkpoints are not confirmed, since the ne
 - **`punctual_from`.** Two hours of silence prove nothing if `held` events were overdue. The shard knows when they were, and says so.
 - **The shard's addresses and block size in each checkpoint.** Otherwise a cluster that was created again with another pool would find the wrong shard's log whole.
 
+One run on a lab of four nodes had 15,000 new subscribers a second for 30 s, with two kills, a restart and a pause. With one node still dead, `keel who` proved the right subscriber for 500 of 500
+packets seen outside, and had no gap for 300 ports and times drawn at random. With only one or two nodes' folders, it proved the right one for 338 of 450 and said `gap` for the rest: never another, and never nobody.
+
 The price is that a search checks every line of four or five files, and lines are a third longer. docs/logging.md has the times.
 
 ## Wrong guesses

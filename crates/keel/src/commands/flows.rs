@@ -97,7 +97,7 @@ impl Choice {
         let is_retired = self.external.is_some_and(|(address, _)| plan.is_retired(address));
         let mut ended = 0;
         for _ in 0..if is_retired { PASSES_OVER_RETIRED } else { 1 } {
-            match kill(&client, self.shards(&plan), &self.filter(true)).await? {
+            match kill(&client, self.shards(&plan), &self.filter(false)).await? {
                 0 => break,
                 more => ended += more,
             }

@@ -38,9 +38,9 @@ pub struct Who {
     /// When it was seen, such as 2027-01-01T09:30:00Z or 2027-01-01T10:30+01:00 [default: now].
     #[arg(long, value_name = "TIME", value_parser = time)]
     at: Option<Timestamp>,
-    /// How far that time may be off. Everyone who had the port within this is named.
-    #[arg(long, value_name = "SECONDS", default_value_t = 1, value_parser = clap::value_parser!(u32).range(..=86_400))]
-    tolerance: u32,
+    /// How far that time may be off. Everyone who had the port within this is named [default: 1, or 0 without --at].
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(..=86_400))]
+    tolerance: Option<u32>,
     /// Search this copy of a node's folder of the log, and not the cluster. May be repeated.
     #[arg(long, value_name = "FOLDER")]
     archive: Vec<PathBuf>,
@@ -76,7 +76,8 @@ impl Who {
             .plan
             .block_around(external.port())
             .context("that port is never given to anyone; check it")?;
-        let (at_ms, tolerance_ms) = (at.as_millisecond().max(0) as u64, 1000 * u64::from(self.tolerance));
+        let tolerance = self.tolerance.unwrap_or(self.at.is_some().into());
+        let (at_ms, tolerance_ms) = (at.as_millisecond().max(0) as u64, 1000 * u64::from(tolerance));
         // Nothing can have been seen later than now.
         let times = at_ms.saturating_sub(tolerance_ms)..=at_ms + self.at.map_or(0, |_| tolerance_ms);
         let block = SocketAddrV4::new(address, first_port);
