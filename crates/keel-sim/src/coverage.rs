@@ -120,6 +120,7 @@ pub enum Situation {
     EventReportedAgain,
     EventReportedByHeir,
     BlockChangedHands,
+    EventNumberCrossedBoundary,
     PacketsAttributed,
     // Bulk traffic, which must come last.
     HighSlotUsedAfterTakeover,

@@ -1,11 +1,15 @@
 //! Runs that start old: every clock and counter is just short of a power of two, and crosses it during the faults.
 //!
 //! Keel has no mode for this. It is given a map that an earlier cluster left in etcd, a number for its first batch,
-//! and clocks that leap ahead together as if every machine had been suspended.
+//! and clocks that leap ahead together as if every machine had been suspended. Counts that live in records are raised
+//! by the network function's wrapper, through ordinary transactions.
 
-use keel_state::{Cause, Entry, Epoch, Holder, Member, NodeId, Seq};
+use keel_functions::{Flow, LogEntry};
+use keel_state::{Cause, Entry, Epoch, Holder, Member, NodeId, Record, Seq, Slot};
 use rand::prelude::*;
+use zerocopy::{FromZeros, IntoBytes};
 
+use crate::spy::State;
 use crate::world::World;
 use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND, Situation, Verdict};
 
@@ -13,6 +17,9 @@ use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND, Situation, Verdict};
 pub const LEAP_AT: Nanos = 800 * MILLISECOND;
 /// Where a shard's time, which is 32 bits of milliseconds, wraps.
 const SHARD_TIME_WRAPS: Nanos = MILLISECOND << 32;
+
+/// An old run's events are numbered 1, and then from this far short of the boundary.
+pub const EVENTS_BEFORE_BOUNDARY: u64 = 8;
 
 /// The boundaries that an old run is to cross.
 #[derive(Clone, Copy, Debug)]
@@ -25,6 +32,8 @@ pub struct Boundaries {
     pub revision: u32,
     /// A flow's packets and bytes.
     pub counters: [u64; 2],
+    /// Of the log of port blocks.
+    pub event_number: u64,
 }
 
 impl Boundaries {
@@ -40,6 +49,7 @@ impl Boundaries {
             incarnation: power(&[8, 16, 31, 32, 53, 63]),
             revision: power(&[8, 16, 31]) as u32,
             counters: [power(&[16, 31, 32, 32, 48]), power(&[16, 31, 32, 32, 48])],
+            event_number: power(&[16, 31, 32, 32, 53]),
         }
     }
 
@@ -47,6 +57,43 @@ impl Boundaries {
     pub fn head_start(&self) -> [u64; 2] {
         [self.counters[0] - 5, self.counters[1] - 300]
     }
+}
+
+/// Stands in for the billions of packets that no run has time for, in the transaction that opens a flow.
+pub fn age_flow(state: &mut State<'_>, slot: Slot, old: Boundaries) {
+    let (flow, [packets, bytes]) = (state.get(slot), old.head_start());
+    if flow.packets() == 1 {
+        let aged = with_word(with_word(flow, 0, 1 + packets), 8, flow.bytes() + bytes);
+        assert_eq!(
+            (aged.packets(), aged.bytes()),
+            (1 + packets, flow.bytes() + bytes),
+            "the counters have moved"
+        );
+        state.update(slot, &aged);
+    }
+}
+
+/// The same for the count of a shard's events, in the transaction that logs the first.
+pub fn age_log(state: &mut State<'_>, old: Boundaries) {
+    let number = |record: &Flow| match LogEntry::from_report(record.as_bytes()) {
+        Some((LogEntry::Checkpoint(checkpoint), _)) => checkpoint.last.number,
+        _ => 0,
+    };
+    // Its key is empty but for its class, which is in the top bits of the last byte.
+    let mut classes = (0..8).map(|class| with_word(Flow::new_zeroed(), 56, class << 61));
+    let key = classes.find(Flow::is_event_count).expect("the class has moved").key(0);
+    let slot = state.find(0, key).expect("an event has been counted");
+    let (record, aged_number) = (state.get(slot), old.event_number - EVENTS_BEFORE_BOUNDARY - 1);
+    if number(&record) == 1 {
+        let aged = with_word(record, 28, aged_number);
+        assert_eq!(number(&aged), aged_number, "the count has moved");
+        state.update(slot, &aged);
+    }
+}
+
+fn with_word(mut record: Flow, offset: usize, value: u64) -> Flow {
+    record.as_mut_bytes()[offset..offset + 8].copy_from_slice(&value.to_le_bytes());
+    record
 }
 
 impl World {

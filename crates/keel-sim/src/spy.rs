@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use keel_functions::{DropReason, Flow, Middlebox, Note, Occupancy, Parsed};
 use keel_state::{Classified, Fate, NetworkFunction, Record, ShardId, ShardTime, Side, Slot, Transaction};
-use zerocopy::transmute;
 
+use crate::old::{self, Boundaries};
 use crate::setup::{Setup, Traffic};
 use crate::traffic::PacketId;
 use crate::{bulk, mixed, plain};
@@ -56,11 +56,10 @@ pub struct Spy {
     pub middlebox: Middlebox,
     notebook: Notebook,
     traffic: Traffic,
-    /// In an old run: the packets and bytes that each new flow of plain traffic is credited with.
-    head_start: Option<[u64; 2]>,
+    old: Option<Boundaries>,
 }
 
-type State<'a> = Transaction<'a, Flow, Occupancy>;
+pub type State<'a> = Transaction<'a, Flow, Occupancy>;
 
 impl Spy {
     pub fn new(setup: &Setup, seed: [u8; 32], notebook: &Notebook) -> Self {
@@ -68,23 +67,8 @@ impl Spy {
             middlebox: Middlebox::new(setup.plan.clone(), seed),
             notebook: notebook.clone(),
             traffic: setup.traffic,
-            head_start: setup.old.map(|old| old.head_start()),
+            old: setup.old,
         }
-    }
-
-    /// Stands in for the billions of packets that no run has time for, in the transaction that opens the flow.
-    fn give_head_start(&self, state: &mut State<'_>, slot: Slot) {
-        let flow = state.get(slot);
-        let (Some([packets, bytes]), 1) = (self.head_start, flow.packets()) else { return };
-        let mut words: [u64; 8] = transmute!(flow);
-        (words[0], words[1]) = (words[0] + packets, words[1] + bytes);
-        let old: Flow = transmute!(words);
-        assert_eq!(
-            (old.packets(), old.bytes()),
-            (1 + packets, flow.bytes() + bytes),
-            "a flow's counters come first"
-        );
-        state.update(slot, &old);
     }
 
     fn process_bulk(
@@ -115,7 +99,12 @@ impl Spy {
     ) -> Result<Fate, DropReason> {
         let reassembled = |spy: &Self| spy.middlebox.notes().get(Note::DatagramsReassembled);
         let (id, is_fragment, before) = (mixed::id_of(packet), mixed::is_fragment(packet), reassembled(self));
+        let assigned = |spy: &Self| spy.middlebox.notes().get(Note::BlocksAssigned);
+        let assigned_before = assigned(self);
         let verdict = self.middlebox.process(state, parsed, found, packet);
+        if let Some(old) = self.old.filter(|_| assigned(self) > assigned_before) {
+            old::age_log(state, old);
+        }
         if !is_fragment || verdict.is_err() || reassembled(self) > before {
             let decision =
                 Decision { id, shard: state.shard(), time: state.now(), verdict: verdict.map(drop) };
@@ -167,7 +156,9 @@ impl NetworkFunction for Spy {
         let before = found.map(|slot| state.get(slot));
         let verdict = self.middlebox.process(state, &class.parsed, found, packet);
         let slot = state.find(class.index, class.key);
-        slot.into_iter().for_each(|slot| self.give_head_start(state, slot));
+        if let Some((slot, old)) = slot.zip(self.old) {
+            old::age_flow(state, slot, old);
+        }
         let after = slot.map(|slot| state.get(slot));
         self.notebook.borrow_mut().push(Deed::Ran {
             shard: state.shard(),

@@ -22,6 +22,7 @@ impl World {
         self.wait_for_empty_tables()?;
         let mixed = self.mixed.as_ref().expect("the run has this traffic");
         mixed.log.check(&self.timeline, &mut self.coverage)?;
+        mixed.log.check_numbers(&self.timeline, self.setup.old, &mut self.coverage)?;
         let is_roomy = self.setup.engine.held_bytes > 100 * MTU;
         if let Some(letter) = mixed.journeys.iter().find_map(|journey| journey.torn()).filter(|_| is_roomy) {
             return broken(Promise::Survival, format!("only some fragments of {letter:?} left"));

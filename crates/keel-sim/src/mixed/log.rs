@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use keel_functions::{BlockEvent, Happening, Sinks};
+use keel_functions::{BlockEvent, Happening, LogEntry, Sinks};
 use keel_state::{Member, ShardId};
 use rand::prelude::*;
 
 use super::Mixed;
 use super::copies::Subject;
 use crate::node::Input;
+use crate::old::{Boundaries, EVENTS_BEFORE_BOUNDARY};
 use crate::scene::Scene;
 use crate::timeline::Timeline;
 use crate::world::{Event, World};
@@ -38,13 +39,15 @@ pub struct Log {
     reporters: BTreeMap<BlockEvent, Member>,
     /// By block.
     uses: BTreeMap<SocketAddrV4, Vec<Use>>,
+    /// By shard and era: each event that was reported, after its number.
+    numbered: BTreeMap<(ShardId, u32), BTreeSet<(u64, BlockEvent)>>,
 }
 
 impl Log {
     pub fn new(has_collector: bool) -> Self {
         let names = std::iter::once(Sinks::DISK).chain(has_collector.then_some(Sinks::COLLECTOR));
         let sinks = names.map(|name| Sink { name, down_until: 0, events: BTreeMap::new() }).collect();
-        Self { sinks, reporters: BTreeMap::new(), uses: BTreeMap::new() }
+        Self { sinks, reporters: BTreeMap::new(), uses: BTreeMap::new(), numbered: BTreeMap::new() }
     }
 
     pub fn note_use(&mut self, block: SocketAddrV4, packet: Use) {
@@ -79,6 +82,30 @@ impl Log {
         }
         Ok(())
     }
+
+    /// A reader finds gaps in the log by the events' numbers, so none may be left out or used twice.
+    pub fn check_numbers(
+        &self,
+        timeline: &Timeline,
+        old: Option<Boundaries>,
+        coverage: &mut Coverage,
+    ) -> Verdict {
+        for (&(shard, _), events) in
+            self.numbered.iter().filter(|&(&(shard, era), _)| era == timeline.era(shard))
+        {
+            let due =
+                std::iter::once(1).chain(old.map_or(2, |old| old.event_number - EVENTS_BEFORE_BOUNDARY)..);
+            if let Some((due, event)) = due.zip(events).find(|(due, (number, _))| due != number) {
+                return broken(
+                    Promise::Attribution,
+                    format!("shard {shard} logged {event:?} in place of event {due}"),
+                );
+            }
+            let has_crossed = old.zip(events.last()).is_some_and(|(old, (last, _))| *last > old.event_number);
+            coverage.add(Situation::EventNumberCrossedBoundary, has_crossed.into());
+        }
+        Ok(())
+    }
 }
 
 struct Holding {
@@ -107,7 +134,14 @@ fn holdings(events: &[&BlockEvent]) -> Vec<Holding> {
 impl Mixed {
     /// Promise 1 for a report: nothing is logged that a failure could undo.
     pub fn release_report(&mut self, shard: ShardId, report: &[u8], scene: &mut Scene<'_>) -> Verdict {
-        let (event, _) = BlockEvent::from_report(report).expect("only events are reported");
+        let Some((LogEntry::Event(event, serial), _)) = LogEntry::from_report(report) else {
+            unreachable!("only events are reported");
+        };
+        self.log
+            .numbered
+            .entry((shard, scene.adopted[&shard].losses))
+            .or_default()
+            .insert((serial.number, event));
         if !self.copies.are_two(shard, Subject::Event(event), None, scene) {
             let what = format!("node {} reported {event:?}, which no other node has", scene.member.node);
             return broken(Promise::OutputCommit, what);

@@ -103,6 +103,8 @@ pub struct Sockets {
     pub siblings_read_at: Time,
     /// Each node that it has met, this one too, with how many datagrams have gone to each of its workers.
     nodes: BTreeMap<NodeId, (Member, Vec<u64>)>,
+    /// What those count from. In an old run they cross the same boundary as the batches do.
+    first_sequence: u64,
     peers: Queue<Datagram>,
     siblings: Queue<Datagram>,
     wire: Queue<(Side, Vec<u8>)>,
@@ -118,6 +120,7 @@ impl Sockets {
             me,
             worker: settings.worker,
             hold: settings.hold,
+            first_sequence: settings.first_batch.0 - 1,
             read_size,
             now: Time::default(),
             flood: None,
@@ -138,7 +141,9 @@ impl Sockets {
 
     pub fn meet(&mut self, node: &Registration) {
         self.nodes.remove(&node.member.node);
-        self.nodes.extend((!node.gone).then(|| (node.member.node, (node.member, vec![0; node.workers]))));
+        self.nodes.extend(
+            (!node.gone).then(|| (node.member.node, (node.member, vec![self.first_sequence; node.workers]))),
+        );
     }
 
     pub fn queue_datagram(&mut self, now: Time, datagram: Datagram) {
