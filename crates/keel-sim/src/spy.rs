@@ -21,8 +21,10 @@ pub enum Deed {
         before: Option<Flow>,
         after: Option<Flow>,
     },
-    /// With mixed traffic there are only these two: a worker looked at a packet that came from this side,
+    /// With mixed traffic there are only these three: a worker looked at a packet that came from this side,
     Steered(Side, Vec<u8>),
+    /// an owner kept a fragment to wait for the others,
+    Kept(PacketId, ShardTime),
     /// and an owner judged one that was whole, or that it had put together.
     Decided(Decision),
     /// With bulk traffic there are these two: an owner judged a packet,
@@ -109,6 +111,8 @@ impl Spy {
             let decision =
                 Decision { id, shard: state.shard(), time: state.now(), verdict: verdict.map(drop) };
             self.notebook.borrow_mut().push(Deed::Decided(decision));
+        } else {
+            self.notebook.borrow_mut().push(Deed::Kept(id, state.now()));
         }
         verdict
     }

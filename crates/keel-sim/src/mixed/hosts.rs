@@ -65,7 +65,7 @@ impl World {
         let id = PacketId::try_from(self.mixed().journeys.len()).expect("a run is too short to run out");
         let whole = letter.build(id);
         let mut pieces = letter::split(&whole, piece_size.unwrap_or(whole.len() - IP_HEADER));
-        self.mixed().journeys.push(Journey::new(side, letter, pieces[0].len()));
+        self.mixed().journeys.push(Journey::new(side, letter, &pieces));
         pieces.shuffle(&mut self.random);
         if pieces.len() > 1 && self.random.random_ratio(1, 10) {
             pieces.pop();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use etherparse::Icmpv4Type;
 use etherparse::icmpv4::{DestUnreachableHeader, TimeExceededCode};
 use keel_functions::{DropReason, Plan};
-use keel_state::{ShardTime, Side};
+use keel_state::{Member, ShardTime, Side};
 
 use super::copies::{self, Subject};
 use super::letter::{IP_HEADER, Letter, Piece, TRANSPORT_HEADER, id_of};
@@ -18,11 +18,17 @@ use crate::setup::{ICMP_SOURCE, MTU};
 use crate::spy::{Decision, Deed};
 use crate::{Promise, Situation, Verdict, broken};
 
+/// How far apart a datagram's fragments may be (RFC 6146, section 3.4).
+const REASSEMBLY_MS: i32 = 2000;
+
 /// A letter's way. A hairpin adds a leg, and so does an error about that leg.
 pub struct Journey {
     legs: Vec<Leg>,
     /// The pieces that have been looped. Each is steered again by every worker that it comes to.
     looped: Vec<Vec<u8>>,
+    /// How many pieces it was sent in, and who kept each that is waiting, and when.
+    pieces: usize,
+    kept: Vec<(Member, ShardTime)>,
 }
 
 struct Leg {
@@ -45,8 +51,23 @@ struct Left {
 }
 
 impl Journey {
-    pub fn new(from: Side, letter: Letter, largest_piece: usize) -> Self {
-        Self { legs: vec![Leg::new(from, letter, largest_piece)], looped: Vec::new() }
+    pub fn new(from: Side, letter: Letter, pieces: &[Vec<u8>]) -> Self {
+        let legs = vec![Leg::new(from, letter, pieces[0].len())];
+        Self { legs, looped: Vec::new(), pieces: pieces.len(), kept: Vec::new() }
+    }
+
+    /// An owner that gets every piece in time must not keep the last. Those of a hairpin are not counted.
+    fn note_kept(&mut self, owner: Member, time: ShardTime) -> Verdict {
+        let Leg { letter, judged: None, .. } = &self.legs[0] else { return Ok(()) };
+        self.kept.push((owner, time));
+        let first = self.kept[0].1;
+        let is_in_time = |&(it, time): &(Member, ShardTime)| {
+            it == owner && (0..=REASSEMBLY_MS).contains(&time.millis_since(first))
+        };
+        match self.kept.len() == self.pieces && self.kept.iter().all(is_in_time) {
+            true => broken(Promise::Survival, format!("node {} did not put {letter:?} together", owner.node)),
+            false => Ok(()),
+        }
     }
 
     /// Whether the first owner released all of it, or else the error that any router would have sent.
@@ -118,6 +139,7 @@ impl Mixed {
     pub fn witness(&mut self, deed: Deed, scene: &mut Scene<'_>) -> Verdict {
         match deed {
             Deed::Decided(decision) => self.witness_decision(decision, scene),
+            Deed::Kept(id, time) => self.journeys[usize::from(id)].note_kept(scene.member, time),
             // No host forges an address of the pool, so this has come from a gate.
             Deed::Steered(Side::Outside, bytes)
                 if Piece::parse(&bytes).is_some_and(|piece| is_in_pool(&piece.header.source.into())) =>
