@@ -8,6 +8,7 @@ use keel_load::workload::{Action, Fault, Role, Target};
 use keel_load::{Nanos, SECOND, Scenario, nanos};
 
 use super::subject::{Blow, Subject};
+use crate::cluster::{Loss, Port};
 use crate::system::wait;
 
 /// Roles are resolved this long before their fault, since finding etcd's leader takes a moment.
@@ -67,6 +68,14 @@ impl Cast<'_> {
             Action::Kill => Blow::Kill(self.target(fault, true)?),
             Action::Pause => Blow::Pause(self.target(fault, true)?),
             Action::Isolate => Blow::Isolate(self.target(fault, true)?, direction),
+            Action::Lose => Blow::Lose(Loss {
+                port: Some(Port::Workers),
+                above: fault.above,
+                percent: fault.percent.unwrap_or(100.0),
+                to: self.target(fault, true)?,
+                from: fault.peer.map(|peer| self.node(peer)).transpose()?,
+                both_ways: false,
+            }),
             Action::Cut => {
                 let target = self.target(fault, true)?;
                 Blow::Cut(target, self.node(fault.peer.unwrap_or(Target::Role(Role::Partner)))?, direction)
@@ -120,6 +129,11 @@ impl std::fmt::Display for Struck {
             }
             Blow::Isolate(node, direction) => write!(f, " n{node}{}", one_way(direction)),
             Blow::Cut(node, peer, direction) => write!(f, " n{node} from n{peer}{}", one_way(direction)),
+            Blow::Lose(Loss { to, from, above, percent, .. }) => {
+                write!(f, " {percent}% to n{to}")?;
+                from.iter().try_for_each(|from| write!(f, " from n{from}"))?;
+                above.iter().try_for_each(|above| write!(f, " above {above} bytes"))
+            }
             Blow::Split | Blow::Heal => Ok(()),
         }
     }

@@ -8,8 +8,10 @@ use keel_load::Listing;
 use keel_load::net::Generator;
 use keel_load::workload::Direction;
 
+use crate::cluster::Loss;
+
 /// A fault with its roles resolved to nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub enum Blow {
     Kill(usize),
     Restart(usize),
@@ -19,6 +21,8 @@ pub enum Blow {
     Isolate(usize, Direction),
     /// The target, its peer, and the direction as the target sees it.
     Cut(usize, usize, Direction),
+    /// Some of the workers' datagrams, while heartbeats pass.
+    Lose(Loss),
     Split,
     Heal,
 }

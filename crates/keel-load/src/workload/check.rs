@@ -95,7 +95,7 @@ fn limits(limits: Limits) -> Result<()> {
 
 fn faults(faults: &[Fault]) -> Result<()> {
     let (mut earliest, mut targeted) = (0.0, false);
-    for &Fault { at_s, action, target, peer, direction } in faults {
+    for &Fault { at_s, action, target, peer, direction, above, percent } in faults {
         let fault = format!("the {action} at {at_s} s");
         ensure!(
             at_s >= earliest,
@@ -103,7 +103,16 @@ fn faults(faults: &[Fault]) -> Result<()> {
         );
         within("fault.at_s", at_s, NOT_NEGATIVE)?;
         earliest = at_s;
-        ensure!(peer.is_none() || action == Action::Cut, "{fault} has a `peer`, which only a cut takes");
+        let loses = action == Action::Lose;
+        ensure!(
+            peer.is_none() || action == Action::Cut || loses,
+            "{fault} has a `peer`, which only a cut takes, or lose"
+        );
+        ensure!(
+            loses || (above, percent) == (None, None),
+            "{fault} has `above` or `percent`, which only lose takes"
+        );
+        within("fault.percent", percent.unwrap_or(100.0), 1e-3..=100.0)?;
         let cuts = matches!(action, Action::Isolate | Action::Cut);
         ensure!(direction.is_none() || cuts, "{fault} has a `direction`, which only isolate and cut take");
         if matches!(action, Action::Split | Action::Heal) {

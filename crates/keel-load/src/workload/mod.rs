@@ -174,6 +174,9 @@ pub struct Fault {
     pub target: Option<Target>,
     pub peer: Option<Target>,
     pub direction: Option<Direction>,
+    /// For `lose`: only packets of more bytes than this, and only this many in a hundred.
+    pub above: Option<u16>,
+    pub percent: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, strum::Display)]
@@ -186,6 +189,7 @@ pub enum Action {
     Resume,
     Isolate,
     Cut,
+    Lose,
     Split,
     Heal,
 }

@@ -51,6 +51,7 @@ impl Subject for Local {
                 cut(node, &[&all[..node], &all[node + 1..]].concat(), direction)
             }
             Blow::Cut(node, peer, direction) => cut(node, &[peer], direction),
+            Blow::Lose(loss) => cluster.lose(loss),
             Blow::Split => cluster.split(&all[..nodes / 2], &all[nodes / 2..]),
             Blow::Heal => cluster.heal_all(),
         }

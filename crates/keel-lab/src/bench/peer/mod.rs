@@ -201,6 +201,9 @@ impl Subject for Peer {
             }
             // In a pair, the rest of the system is the other node.
             Blow::Isolate(node, direction) | Blow::Cut(node, _, direction) => self.cut(node, direction),
+            Blow::Lose(_) => {
+                anyhow::bail!("the pair has no workers whose datagrams could be lost; use `cut`")
+            }
             Blow::Split => self.cut(0, Direction::Both),
             Blow::Heal => self.switch().change(|links| links.blocked.clear()),
         }

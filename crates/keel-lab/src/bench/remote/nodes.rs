@@ -8,6 +8,7 @@ use keel_load::net::Generator;
 use crate::bench::keel::Operator;
 use crate::bench::options::{Options, Steering};
 use crate::bench::subject::{Blow, Health, Subject};
+use crate::cluster::Loss;
 use crate::cluster::etcd;
 use crate::system::{command, run, wait};
 
@@ -72,6 +73,10 @@ fn arguments(blow: Blow) -> String {
         Blow::Resume(node) => format!("resume {node}"),
         Blow::Isolate(node, direction) => format!("isolate {node} {direction:?}").to_lowercase(),
         Blow::Cut(node, peer, direction) => format!("cut {node} {peer} {direction:?}").to_lowercase(),
+        Blow::Lose(Loss { to, from, above, percent, .. }) => {
+            let from = from.map_or("all".to_owned(), |from| from.to_string());
+            format!("lose {to} {from} {} {percent}", above.unwrap_or(0))
+        }
         Blow::Split => "split".to_owned(),
         Blow::Heal => "heal".to_owned(),
     }
