@@ -22,12 +22,35 @@ pub enum Instruction {
     SourceAddress,
     /// Skips this many instructions if what was loaded equals the value.
     SkipIfEqual(u32, u8),
+    /// Skips this many instructions if it does not.
+    SkipUnlessEqual(u32, u8),
+    /// Remembers what was loaded.
+    Save,
+    /// Takes the exclusive or of what was loaded and what was saved.
+    XorSaved,
     /// Takes the remainder of what was loaded.
     Modulo(u32),
     /// Chooses the socket whose number was loaded or computed.
     ChooseLoaded,
     /// Chooses this socket.
     Choose(u32),
+}
+
+/// Chooses `choice` if every load gives the value beside it, and otherwise goes on to the instruction that follows.
+pub fn choose_if(conditions: &[(Instruction, u32)], choice: u32) -> Vec<Instruction> {
+    let mut program = Vec::new();
+    for (at, &(load, value)) in conditions.iter().enumerate() {
+        let rest = 2 * (conditions.len() - at) - 1;
+        let rest = rest.try_into().expect("a rule has few conditions");
+        program.extend([load, Instruction::SkipUnlessEqual(value, rest)]);
+    }
+    program.push(Instruction::Choose(choice));
+    program
+}
+
+/// Has the kernel drop whatever comes to `socket`, and count it as [dropped](Socket::dropped).
+pub fn discard_input(socket: &Socket) -> io::Result<()> {
+    attach(socket.as_fd(), libc::SO_ATTACH_FILTER, &[Instruction::Choose(0)])
 }
 
 /// Attaches `program` to the group that `socket` is in. Sockets are numbered in the order they were bound. A
@@ -38,7 +61,8 @@ pub fn steer(socket: &Socket, program: &[Instruction]) -> io::Result<()> {
 
 pub(crate) fn attach(socket: BorrowedFd<'_>, option: libc::c_int, program: &[Instruction]) -> io::Result<()> {
     use libc::{
-        BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_H, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_MOD, BPF_RET, BPF_W,
+        BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_H, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_MISC, BPF_MOD, BPF_RET,
+        BPF_TAX, BPF_W, BPF_X, BPF_XOR,
     };
     let encode = |instruction: &Instruction| {
         let (code, jt, k) = match *instruction {
@@ -48,6 +72,16 @@ pub(crate) fn attach(socket: BorrowedFd<'_>, option: libc::c_int, program: &[Ins
             Instruction::SourcePort => (BPF_LD | BPF_H | BPF_ABS, 0, (libc::SKF_NET_OFF + 20) as u32),
             Instruction::SourceAddress => (BPF_LD | BPF_W | BPF_ABS, 0, (libc::SKF_NET_OFF + 12) as u32),
             Instruction::SkipIfEqual(value, skip) => (BPF_JMP | BPF_JEQ | BPF_K, skip, value),
+            Instruction::SkipUnlessEqual(value, skip) => {
+                return libc::sock_filter {
+                    code: (BPF_JMP | BPF_JEQ | BPF_K) as u16,
+                    jt: 0,
+                    jf: skip,
+                    k: value,
+                };
+            }
+            Instruction::Save => (BPF_MISC | BPF_TAX, 0, 0),
+            Instruction::XorSaved => (BPF_ALU | BPF_XOR | BPF_X, 0, 0),
             Instruction::Modulo(divisor) => (BPF_ALU | BPF_MOD | BPF_K, 0, divisor),
             Instruction::ChooseLoaded => (BPF_RET | BPF_A, 0, 0),
             Instruction::Choose(socket) => (BPF_RET | BPF_K, 0, socket),

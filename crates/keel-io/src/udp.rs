@@ -53,6 +53,12 @@ impl Socket {
         Self::open(address, buffer_bytes, true)
     }
 
+    /// Binds a second socket to this one's address. A later [`bind`](Self::bind) still finds the address taken.
+    pub fn share(&self, buffer_bytes: usize) -> io::Result<Self> {
+        self.socket.set_reuse_port(true)?;
+        Self::bind_shared(self.address()?, buffer_bytes)
+    }
+
     fn open(address: SocketAddrV4, buffer_bytes: usize, shared: bool) -> io::Result<Self> {
         let socket = socket2::Socket::new(Domain::IPV4, Type::DGRAM.nonblocking(), None)?;
         socket.set_reuse_port(shared)?;

@@ -11,4 +11,6 @@ mod stream;
 
 pub use key::{ClusterKey, KeyError};
 pub use ring::KeyRing;
-pub use stream::{Endpoint, FORMAT, HEADER_LEN, OVERHEAD, Opener, Rejected, Sealer, sender, sequence};
+pub use stream::{
+    Endpoint, FORMAT, HEADER_LEN, OVERHEAD, Opener, RUNS_OFFSET, Rejected, Sealer, runs, sender, sequence,
+};

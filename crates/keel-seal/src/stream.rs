@@ -15,6 +15,8 @@ pub const FORMAT: u8 = 5;
 pub const HEADER_LEN: usize = size_of::<Header>();
 /// The bytes before and after the payload.
 pub const OVERHEAD: usize = HEADER_LEN + TAG_LEN;
+/// Where in a datagram its [`runs`] are.
+pub const RUNS_OFFSET: usize = std::mem::offset_of!(Header, runs);
 const TAG_LEN: usize = 16;
 /// A key seals 2^22 datagrams, at most 275 GB, which is within what TLS 1.3 allows for this cipher.
 const GENERATION_SHIFT: u32 = 22;
@@ -36,7 +38,7 @@ struct Header {
     format: u8,
     lane: u8,
     node: U16,
-    /// Only so that a datagram from or for another run is not mistaken for a forgery.
+    /// So that a datagram from or for another run, or from a stranger, can be told without decrypting it.
     runs: U32,
     counter: U64,
 }
@@ -64,6 +66,11 @@ pub fn sequence(datagram: &[u8]) -> Result<u64, Rejected> {
     header(datagram).map(|header| header.counter.get())
 }
 
+/// What the header of every datagram between two incarnations has in it, in either direction.
+pub fn runs(one: u64, other: u64) -> [u8; 4] {
+    ((one ^ other) as u32).to_le_bytes()
+}
+
 fn header(datagram: &[u8]) -> Result<Header, Rejected> {
     match Header::read_from_prefix(datagram) {
         Ok((header, _)) if header.format != FORMAT => Err(Rejected::Format),
@@ -82,7 +89,7 @@ struct Keys {
 
 impl Keys {
     fn runs(&self) -> U32 {
-        ((self.from.incarnation ^ self.to.incarnation) as u32).into()
+        U32::from_bytes(runs(self.from.incarnation, self.to.incarnation))
     }
 
     /// Runs `operation` with the key for `counter`, and keeps that key if it succeeds.

@@ -15,6 +15,8 @@ use crate::config::Config;
 
 /// Room for every window of batches that peers may have in flight, and for a few milliseconds of packets.
 pub(crate) const SOCKET_BUFFER: usize = 16 << 20;
+/// For what is only sampled, or read a little at a time. A flood fills it, and the kernel drops the rest.
+pub(crate) const SMALL_SOCKET_BUFFER: usize = 128 << 10;
 /// The Ethernet, IPv4 and UDP headers of a datagram.
 const HEADERS: usize = 42;
 
@@ -26,6 +28,7 @@ fn lane_of(worker: Option<usize>) -> u8 {
 /// A socket that is bound, for a node that has not registered yet.
 pub(crate) struct Bound {
     socket: Socket,
+    strangers: Socket,
     lane: u8,
 }
 
@@ -34,10 +37,19 @@ impl Bound {
     pub fn new(config: &Config, worker: Option<usize>) -> Result<Self> {
         let lane = lane_of(worker);
         let address = SocketAddrV4::new(config.node.address, config.node.port + u16::from(lane));
-        let socket = Socket::bind(address, SOCKET_BUFFER).with_context(|| {
+        // It is bound first, because the first socket gets the datagrams that are too short to be steered.
+        let strangers = Socket::bind(address, SMALL_SOCKET_BUFFER).with_context(|| {
             format!("cannot listen on {address}; `node.address` must be this machine's, and `node.port` and the ports above it free")
         })?;
-        Ok(Self { socket: socket.with_offload(config.node.segmentation_offload)?.with_timestamps()?, lane })
+        // Heartbeats go one at a time. With the offload, one read could bring thousands of forgeries and delay BFD.
+        let offload = config.node.segmentation_offload && worker.is_some();
+        let socket = strangers.share(SOCKET_BUFFER)?.with_offload(offload)?.with_timestamps()?;
+        Ok(Self { socket, strangers: strangers.with_offload(config.node.segmentation_offload)?, lane })
+    }
+
+    /// The port's other socket, for datagrams that are from no member.
+    pub fn for_strangers(&self) -> std::io::Result<Socket> {
+        self.strangers.try_clone()
     }
 
     pub fn drop_counter(&self) -> std::io::Result<DropCounter> {

@@ -1,4 +1,4 @@
-//! The XDP program. It is two dozen instructions, assembled here so that the build needs no BPF compiler.
+//! The XDP program. It is a few dozen instructions, assembled here so that the build needs no BPF compiler.
 #![allow(unsafe_code)]
 
 use std::io;
@@ -13,10 +13,13 @@ const MAP_CREATE: u32 = 0;
 const MAP_UPDATE_ELEM: u32 = 2;
 const PROG_LOAD: u32 = 5;
 const LINK_CREATE: u32 = 28;
+const MAP_TYPE_ARRAY: u32 = 2;
 const MAP_TYPE_XSKMAP: u32 = 17;
 const PROG_TYPE_XDP: u32 = 6;
 const ATTACH_TYPE_XDP: u32 = 37;
 const PSEUDO_MAP_FD: u8 = 1;
+const PSEUDO_MAP_VALUE: u8 = 2;
+const KTIME_GET_NS: u32 = 5;
 const REDIRECT_MAP: u32 = 51;
 const XDP_DROP: u32 = 1;
 const XDP_PASS: u32 = 2;
@@ -24,6 +27,9 @@ const XDP_PASS: u32 = 2;
 // Opcodes (RFC 9669). The comparisons with a constant are of 32 bits.
 const LOAD_WORD: u8 = 0x61;
 const LOAD_SHORT: u8 = 0x69;
+const LOAD_BYTE: u8 = 0x71;
+const LOAD_WIDE: u8 = 0x79;
+const STORE_WIDE: u8 = 0x7b;
 const LOAD_WIDE_CONSTANT: u8 = 0x18;
 const SET: u8 = 0xb7;
 const COPY: u8 = 0xbf;
@@ -32,8 +38,13 @@ const JUMP: u8 = 0x05;
 const JUMP_IF_ABOVE_REGISTER: u8 = 0x2d;
 const JUMP_IF_EQUAL: u8 = 0x16;
 const JUMP_UNLESS_EQUAL: u8 = 0x56;
+const JUMP_IF_ANY_BIT: u8 = 0x46;
 const CALL: u8 = 0x85;
 const EXIT: u8 = 0x95;
+
+/// Broadcasts and multicasts go on to the kernel at 10,000 a second, in bursts of up to 1,000.
+const BROADCAST_INTERVAL_NS: u32 = 100_000;
+const BROADCAST_BURST_NS: u32 = 1000 * BROADCAST_INTERVAL_NS;
 
 /// A host on the interface's network that the kernel does not know of.
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +66,9 @@ pub enum Mode {
 
 /// Takes from the kernel the frames that are sent *through* some stations: to the Ethernet address of one, but
 /// neither ARP nor for its IP address. It is attached until this is dropped or the process dies.
+///
+/// It also limits broadcasts. The kernel takes microseconds over each ARP request, so a storm of them would overflow the
+/// card's queue, and BFD would be lost with them.
 pub struct Program {
     sockets: OwnedFd,
     _link: OwnedFd,
@@ -64,7 +78,8 @@ impl Program {
     /// A queue's frames for the stations are dropped until it is [given](Self::direct) a socket.
     pub fn attach(interface: &Interface, stations: &[Station], mode: Mode) -> io::Result<Self> {
         let sockets = create(MAP_CREATE, &[MAP_TYPE_XSKMAP, 4, 4, interface.receive_queues as u32])?;
-        let code = assemble(stations, &sockets);
+        let allowance = create(MAP_CREATE, &[MAP_TYPE_ARRAY, 4, 8, 1])?;
+        let code = assemble(stations, &sockets, &allowance);
         let ([code_0, code_1], [licence_0, licence_1]) = (words(&code[0]), words(c"Apache-2.0".as_ptr()));
         let program =
             create(PROG_LOAD, &[PROG_TYPE_XDP, code.len() as u32, code_0, code_1, licence_0, licence_1])?;
@@ -97,11 +112,12 @@ fn op(code: u8, target: u8, source: u8, offset: i16, constant: u32) -> Op {
     Op { code, registers, offset, constant }
 }
 
-fn assemble(stations: &[Station], sockets: &OwnedFd) -> Vec<Op> {
+fn assemble(stations: &[Station], sockets: &OwnedFd, allowance: &OwnedFd) -> Vec<Op> {
     // Stand-ins for the offsets of jumps, until their targets are known.
     const OURS: i16 = -1;
     const TAKE: i16 = -2;
     const PASS: i16 = -3;
+    const BROADCAST: i16 = -4;
     let ether_type = |value: libc::c_int| u32::from((value as u16).to_be());
     // Register 1 is `struct xdp_md`, which has the frame's start at 0, its end at 4 and its queue at 16.
     let mut code = vec![
@@ -117,7 +133,11 @@ fn assemble(stations: &[Station], sockets: &OwnedFd) -> Vec<Op> {
         code.push(op(JUMP_UNLESS_EQUAL, 3, 0, 1, u32::from_ne_bytes([a, b, c, d])));
         code.push(op(JUMP_IF_EQUAL, 4, 0, OURS, u16::from_ne_bytes([e, f]).into()));
     }
-    code.push(op(JUMP, 0, 0, PASS, 0));
+    code.extend([
+        op(LOAD_BYTE, 3, 2, 0, 0),
+        op(JUMP_IF_ANY_BIT, 3, 0, BROADCAST, 1),
+        op(JUMP, 0, 0, PASS, 0),
+    ]);
     let ours = code.len();
     code.extend([
         op(LOAD_SHORT, 3, 2, 12, 0),
@@ -135,6 +155,8 @@ fn assemble(stations: &[Station], sockets: &OwnedFd) -> Vec<Op> {
         op(CALL, 0, 0, 0, REDIRECT_MAP),
         op(EXIT, 0, 0, 0, 0),
     ]);
+    let broadcast = code.len();
+    code.extend(drop_beyond_allowance(allowance));
     let pass = code.len();
     code.extend([op(SET, 0, 0, 0, XDP_PASS), op(EXIT, 0, 0, 0, 0)]);
     for (at, op) in code.iter_mut().enumerate() {
@@ -142,11 +164,33 @@ fn assemble(stations: &[Station], sockets: &OwnedFd) -> Vec<Op> {
             OURS => ours,
             TAKE => take,
             PASS => pass,
+            BROADCAST => broadcast,
             _ => continue,
         };
         op.offset = (target - at - 1) as i16;
     }
     code
+}
+
+/// The generic cell rate algorithm. `allowance` holds the time at which the next frame is due, and a frame that is more
+/// than a burst early is dropped. Two queues may race for it, which lets a few more through.
+fn drop_beyond_allowance(allowance: &OwnedFd) -> [Op; 13] {
+    [
+        op(CALL, 0, 0, 0, KTIME_GET_NS),
+        op(LOAD_WIDE_CONSTANT, 1, PSEUDO_MAP_VALUE, 0, allowance.as_raw_fd() as u32),
+        op(0, 0, 0, 0, 0),
+        // Register 2 is the later of that time and now.
+        op(LOAD_WIDE, 2, 1, 0, 0),
+        op(JUMP_IF_ABOVE_REGISTER, 2, 0, 1, 0),
+        op(COPY, 2, 0, 0, 0),
+        op(ADD, 0, 0, 0, BROADCAST_BURST_NS),
+        op(JUMP_IF_ABOVE_REGISTER, 2, 0, 3, 0),
+        op(ADD, 2, 0, 0, BROADCAST_INTERVAL_NS),
+        op(STORE_WIDE, 1, 2, 0, 0),
+        op(JUMP, 0, 0, 2, 0),
+        op(SET, 0, 0, 0, XDP_DROP),
+        op(EXIT, 0, 0, 0, 0),
+    ]
 }
 
 /// A pointer as two words of `union bpf_attr`.

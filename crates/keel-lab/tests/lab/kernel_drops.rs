@@ -8,6 +8,7 @@ use keel_lab::addresses::{Network, Side};
 use keel_lab::cluster::Wire;
 use keel_lab::system::{Namespace, wait};
 
+use crate::support::packets::header_between;
 use crate::support::{QUIET, TestLab, server, spec};
 
 const PAUSED: usize = 2;
@@ -31,6 +32,9 @@ fn overflow_every_queue(wire: Wire) -> Result<()> {
     let (peer, next_hop) = (cluster.node_namespace(0), Side::Inside.node(PAUSED));
     let port = |port| SocketAddrV4::new(Network::Cluster.node(PAUSED), port);
     router.ip(&format!("route add {} via {next_hop}", remote.ip()))?;
+    // The kernel turns away junk that does not look like a peer's, or like a router's first BFD packet.
+    let mut junk = header_between(&lab, 0, PAUSED)?;
+    junk.resize(1300, 0);
     let floods = [
         (lab.host(Side::Inside), remote),
         (peer.clone(), port(7402)),
@@ -39,7 +43,7 @@ fn overflow_every_queue(wire: Wire) -> Result<()> {
     ];
     for (at, (from, to)) in floods.into_iter().enumerate() {
         cluster.pause(PAUSED)?;
-        flood(&from, to)?;
+        flood(&from, to, &junk)?;
         cluster.resume(PAUSED)?;
         wait::until(&format!("drops in {:?} alone", &QUEUES[..=at]), || {
             let node = cluster.status()?.nodes.swap_remove(PAUSED);
@@ -55,7 +59,7 @@ fn overflow_every_queue(wire: Wire) -> Result<()> {
     // The warning lasts some seconds, which a slow machine could miss.
     wait::until("a warning", || {
         cluster.pause(PAUSED)?;
-        flood(&cluster.node_namespace(0), port(7400))?;
+        flood(&cluster.node_namespace(0), port(7400), &junk)?;
         cluster.resume(PAUSED)?;
         wait::sleep(QUIET)?;
         let warnings = cluster.status()?.warnings;
@@ -64,9 +68,9 @@ fn overflow_every_queue(wire: Wire) -> Result<()> {
     })
 }
 
-fn flood(from: &Namespace, to: SocketAddrV4) -> Result<()> {
+fn flood(from: &Namespace, to: SocketAddrV4, junk: &[u8]) -> Result<()> {
     let socket = from.enter(|| Ok(UdpSocket::bind("0.0.0.0:0")?))?;
     // Only a neighbour's packets can arrive with this, and BFD takes no others.
     socket.set_ttl(255)?;
-    (0..DATAGRAMS).try_for_each(|_| Ok(socket.send_to(&[0; 1300], to).map(drop)?))
+    (0..DATAGRAMS).try_for_each(|_| Ok(socket.send_to(junk, to).map(drop)?))
 }

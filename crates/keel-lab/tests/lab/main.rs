@@ -18,6 +18,7 @@ mod etcd_down;
 mod etcd_gone_back;
 mod everyday_tools;
 mod fail_closed;
+mod floods;
 mod floods_of_flows;
 mod flow_listing;
 mod forged_tcp;

@@ -14,7 +14,7 @@ pub const PORT: u16 = 3784;
 
 const VERSION: u8 = 1;
 /// A packet that has passed a router cannot have this TTL, so only a neighbour can speak.
-const TTL: u8 = 255;
+pub const TTL: u8 = 255;
 /// Class selector 6, for network control (RFC 4594, section 3.2).
 const NETWORK_CONTROL: u8 = 0xc0;
 

@@ -4,5 +4,5 @@
 mod control;
 mod session;
 
-pub use control::{Control, Diagnostic, PORT, State};
+pub use control::{Control, Diagnostic, PORT, State, TTL};
 pub use session::{Permit, Session};

@@ -10,7 +10,7 @@ use keel_io::DropCounter;
 
 use crate::admin::Queue;
 use crate::link::Bound;
-use crate::wire::{LinkSocket, Port};
+use crate::wire::{NeighbourSockets, Port};
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 
@@ -30,7 +30,7 @@ impl KernelDrops {
         heartbeats: &Bound,
         peers: &[Bound],
         ports: &[Port],
-        neighbours: &LinkSocket,
+        neighbours: &NeighbourSockets,
     ) -> io::Result<Self> {
         let mut counters = vec![(Queue::Heartbeats, heartbeats.drop_counter()?)];
         for socket in peers {

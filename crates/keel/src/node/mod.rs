@@ -22,6 +22,7 @@ mod policy;
 mod pulse;
 mod spares;
 mod store;
+mod strangers;
 mod survey;
 mod worker;
 
@@ -38,6 +39,7 @@ use self::mailbox::mailbox;
 use self::policy::CurrentPlan;
 use self::pulse::Pulse;
 use self::spares::Spares;
+use self::strangers::Strangers;
 use self::survey::Survey;
 use self::worker::{Progress, Siblings, Worker};
 use crate::block_log::{self, Files, Troubles};
@@ -69,6 +71,7 @@ async fn serve(mut config: Config) -> Result<()> {
     let lanes = (0..config.node.workers)
         .map(|worker| Bound::new(&config, Some(worker)))
         .collect::<Result<Vec<_>>>()?;
+    let strangers = Strangers::new(lanes.iter().chain([&heartbeats]))?;
     let commands = TcpListener::bind(config.address()).await;
     let commands = commands
         .with_context(|| format!("cannot listen on {}; choose a free `node.port`", config.address()))?;
@@ -129,6 +132,7 @@ async fn serve(mut config: Config) -> Result<()> {
     let announcer = Announcer::start(&config, me.member)?;
     let ends = pulse::Ends {
         heartbeats,
+        strangers: strangers.clone(),
         neighbours,
         mail: pulse_mail,
         workers,
@@ -142,7 +146,7 @@ async fn serve(mut config: Config) -> Result<()> {
 
     http.start(survey.clone(), config.key.clone())?;
     tokio::spawn(admin::serve(commands, config.key.clone(), survey.clone()));
-    store::follow(&etcd, &me, &survey);
+    store::follow(&etcd, &me, &survey, strangers);
     tokio::select! {
         () = leave::when_told(StopSignals::catch()?, &etcd, &survey) => return Ok(()),
         () = store::propose(&etcd, proposed, &to_pulse) => {}

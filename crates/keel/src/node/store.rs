@@ -4,38 +4,48 @@ use std::sync::{Arc, Mutex};
 
 use keel_cluster::{Members, Proposal, Registration};
 use keel_etcd::{Contents, Etcd, Update};
+use keel_state::Member;
 use tokio::sync::mpsc::Receiver;
 
 use super::infrastructure::Guard;
 use super::mailbox::Sender;
 use super::pulse::Input;
+use super::strangers::Strangers;
 use super::survey::Survey;
 
 /// The nodes that have registered, and what must be told of them.
 struct Known {
+    me: Member,
     members: Members,
+    strangers: Strangers,
     infrastructure: Guard,
 }
 
 impl Known {
-    fn new(me: &Registration, survey: &Survey) -> Self {
-        let mut known = Self { members: Members::default(), infrastructure: Guard::start(survey) };
+    fn new(me: &Registration, survey: &Survey, strangers: Strangers) -> Self {
+        let mut known = Self {
+            me: me.member,
+            members: Members::default(),
+            strangers,
+            infrastructure: Guard::start(survey),
+        };
         known.learn(std::slice::from_ref(me));
         known
     }
 
     fn learn(&mut self, registrations: &[Registration]) {
         if registrations.iter().filter(|node| self.members.learn(node)).count() > 0 {
+            self.strangers.admit(self.me, &self.members);
             self.infrastructure.update(&self.members);
         }
     }
 }
 
 /// From now on, the workers get each new policy and the pulse thread gets every change.
-pub(super) fn follow(etcd: &Etcd, me: &Registration, survey: &Survey) {
+pub(super) fn follow(etcd: &Etcd, me: &Registration, survey: &Survey, strangers: Strangers) {
     let (store, me, Survey { plan, etcd_damage, workers, pulse, .. }) =
         (etcd.clone(), me.clone(), survey.clone());
-    let known = Arc::new(Mutex::new(Known::new(&me, survey)));
+    let known = Arc::new(Mutex::new(Known::new(&me, survey, strangers)));
     etcd.follow(move |member, update| {
         if let Update::Whole(_, stored) | Update::Changed(stored) = &update {
             if let Some(policy) = &stored.policy {

@@ -5,7 +5,7 @@ use std::io;
 use keel_io::DropCounter;
 use keel_io::xdp::{Receiver, Tap};
 
-use super::{Inlet, LinkSocket};
+use super::{Inlet, LinkSocket, NeighbourSockets};
 
 impl Inlet {
     pub(crate) fn drop_counters(&self) -> io::Result<Vec<DropCounter>> {
@@ -16,8 +16,14 @@ impl Inlet {
     }
 }
 
-impl LinkSocket {
+impl NeighbourSockets {
     pub(crate) fn drop_counters(&self) -> io::Result<Vec<DropCounter>> {
+        Ok(self.sessions.drop_counters()?.into_iter().chain(self.discovery.drop_counters()?).collect())
+    }
+}
+
+impl LinkSocket {
+    fn drop_counters(&self) -> io::Result<Vec<DropCounter>> {
         match self {
             Self::Vxlan(socket) => Ok(vec![socket.drop_counter()?]),
             Self::Xdp(taps) => taps.taps.iter().map(Tap::drop_counter).collect(),

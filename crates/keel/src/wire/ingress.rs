@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 
 use keel_io::Train;
 use keel_packet::arp::Arp;
+use keel_packet::bfd::Control;
 use keel_packet::ethernet::Frame;
 use keel_packet::{Mac, ethernet, ipv4, vxlan};
 use keel_state::{Side, Tally};
@@ -15,7 +16,7 @@ use crate::config::Wire;
 /// The EtherType of IPv6 (RFC 2464).
 const IPV6: u16 = 0x86dd;
 
-/// An ARP packet, or an IPv4 packet for the node itself.
+/// An ARP packet, or a BFD packet for the node itself.
 #[derive(Debug)]
 pub struct LinkFrame {
     pub(super) side: Side,
@@ -154,7 +155,9 @@ impl Network {
             ethernet::IPV4 if ours && ipv4::destination(frame.payload) != Some(self.address) => {
                 return Ok(Some((self.side, ipv4::trim(frame.payload))));
             }
-            ethernet::IPV4 if ours => {}
+            ethernet::IPV4 if ours && Control::parse_ip(frame.payload).is_some() => {}
+            // The kernel sees only the first frame of a train, so the rest must not be able to flood the pulse thread.
+            ethernet::IPV4 if ours => return Err(Counter::FramesIgnored),
             ethernet::ARP => {}
             IPV6 => return Err(Counter::DropIpv6),
             _ => return Err(Counter::DropBadFrame),

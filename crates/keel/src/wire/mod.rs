@@ -1,6 +1,6 @@
 //! The wire: Ethernet frames to and from the routers, in VXLAN or on real interfaces.
 //!
-//! Workers have an [`Ingress`] and an [`Egress`]. ARP and BFD belong to [`Neighbours`], on a thread and a socket
+//! Workers have an [`Ingress`] and an [`Egress`]. ARP and BFD belong to [`Neighbours`], on a thread and sockets
 //! of their own, so that a flood of packets cannot make the routers think that the node is dead.
 
 mod bind;
@@ -8,6 +8,7 @@ mod drops;
 mod egress;
 mod frames;
 mod ingress;
+mod neighbour_sockets;
 mod neighbours;
 mod sockets;
 mod xdp;
@@ -17,5 +18,6 @@ pub(crate) use self::bind::{check_interfaces, wait_for_last_run};
 pub use self::egress::Egress;
 pub use self::frames::{FRAMING, NextHop, framing, mac_for};
 pub use self::ingress::{Ingress, LinkFrame};
+pub use self::neighbour_sockets::NeighbourSockets;
 pub use self::neighbours::{Bfd, Neighbours};
 pub use self::sockets::{Exit, Inlet, LinkSocket, Outlet, Port};

@@ -13,6 +13,7 @@ use tracing::info;
 
 use super::frames::{NextHop, framing, mac_for};
 use super::ingress::{Ingress, LinkFrame};
+use super::neighbour_sockets::NeighbourSockets;
 use super::sockets::{Exit, LinkSocket};
 use crate::config::{Network, Router, Wire};
 
@@ -49,6 +50,7 @@ struct Neighbour {
     exit: Exit,
     hop: NextHop,
     session: Session,
+    discriminator: u32,
     ask_at: Time,
     /// ARP requests since its last reply.
     unanswered: u8,
@@ -56,7 +58,7 @@ struct Neighbour {
 
 /// The node's dealings with all its routers.
 pub struct Neighbours {
-    socket: LinkSocket,
+    sockets: NeighbourSockets,
     neighbours: Vec<Neighbour>,
     changed: bool,
     routed_until: Time,
@@ -68,21 +70,23 @@ fn since_start(now: Time) -> Duration {
 
 impl Neighbours {
     /// Sessions start down, and stay so until they are [permitted](Self::run) to come up.
-    pub fn new(wire: &Wire, socket: LinkSocket) -> Self {
+    pub fn new(wire: &Wire, sockets: NeighbourSockets) -> Self {
         let interval = Duration::from_millis(wire.bfd_interval_ms);
-        let neighbour = |(side, network, router): (Side, &Network, &Router)| Neighbour {
-            side,
-            network: network.clone(),
-            router: router.clone(),
-            exit: Exit::to(wire, side, router),
-            hop: NextHop::default(),
-            session: Session::new(rand::random_range(1..=u32::MAX), interval, wire.bfd_multiplier),
-            ask_at: Time::default(),
-            unanswered: UNANSWERED_LIMIT,
-        };
+        let neighbour =
+            |((side, network, router), &discriminator): ((Side, &Network, &Router), _)| Neighbour {
+                side,
+                network: network.clone(),
+                router: router.clone(),
+                exit: Exit::to(wire, side, router),
+                hop: NextHop::default(),
+                session: Session::new(discriminator, interval, wire.bfd_multiplier),
+                discriminator,
+                ask_at: Time::default(),
+                unanswered: UNANSWERED_LIMIT,
+            };
         Self {
-            socket,
-            neighbours: wire.routers().map(neighbour).collect(),
+            neighbours: wire.routers().zip(&sockets.discriminators).map(neighbour).collect(),
+            sockets,
             changed: false,
             routed_until: crate::now() + NOT_FOUND_AFTER,
         }
@@ -90,8 +94,7 @@ impl Neighbours {
 
     /// Takes in what the routers have sent, and returns how many packets among it were meant for a worker.
     pub fn receive(&mut self, now: Time, inbox: &mut Inbox, ingress: &mut Ingress) -> usize {
-        let mut frames = Vec::new();
-        let strays = self.socket.receive(inbox, ingress, |frame| frames.push(frame));
+        let (frames, strays) = self.sockets.receive(now, inbox, ingress);
         frames.iter().for_each(|frame| self.handle(now, frame));
         strays
     }
@@ -109,16 +112,25 @@ impl Neighbours {
         let neighbour =
             neighbours.find(|neighbour| neighbour.side == frame.side && neighbour.router.address == sender);
         let Some(neighbour) = neighbour else { return };
-        self.changed |= neighbour.hop.mac.replace(frame.source) != Some(frame.source);
+        // While BFD is up, only a frame with the discriminator is believed. Any other could be a forgery, meant to draw
+        // the router's traffic or end the session. If the router has really changed, the session soon times out.
+        let is_believed = !neighbour.session.is_up()
+            || control.is_some_and(|control| control.your_discriminator == neighbour.discriminator);
+        if is_believed {
+            self.changed |= neighbour.hop.mac.replace(frame.source) != Some(frame.source);
+        }
         if target != neighbour.network.address {
             return;
         }
         match arp.map(|arp| arp.operation) {
-            Some(Operation::Request) => neighbour.send_arp(&self.socket, Operation::Reply, frame.source),
+            Some(Operation::Request) => {
+                let to = neighbour.hop.mac.unwrap_or(frame.source);
+                neighbour.send_arp(&self.sockets.sessions, Operation::Reply, to);
+            }
             Some(Operation::Reply) => neighbour.unanswered = 0,
             None => {}
         }
-        if let Some(control) = control {
+        if let Some(control) = control.filter(|_| is_believed) {
             neighbour.session.handle(since_start(now), &control);
         }
     }
@@ -130,13 +142,14 @@ impl Neighbours {
 
     /// Sends what is due, and returns the next hops if they have changed.
     pub fn run(&mut self, now: Time, permit: Permit) -> Option<Vec<NextHop>> {
+        self.sockets.tick(now);
         for neighbour in &mut self.neighbours {
             neighbour.session.permit(permit);
             while let Some(control) = neighbour.session.poll(since_start(now)) {
                 let packet =
                     control.to_ip(neighbour.network.address, neighbour.router.address, BFD_SOURCE_PORT);
                 if let Some(mac) = neighbour.hop.mac {
-                    neighbour.send(&self.socket, mac, ethernet::IPV4, &packet);
+                    neighbour.send(&self.sockets.sessions, mac, ethernet::IPV4, &packet);
                 }
             }
             let up = neighbour.session.is_up();
@@ -147,7 +160,7 @@ impl Neighbours {
             if !up && now >= neighbour.ask_at {
                 neighbour.ask_at = now + ASK_AGAIN;
                 neighbour.unanswered = neighbour.unanswered.saturating_add(1);
-                neighbour.send_arp(&self.socket, Operation::Request, ethernet::BROADCAST);
+                neighbour.send_arp(&self.sockets.sessions, Operation::Request, ethernet::BROADCAST);
             }
         }
         let has_router =
@@ -166,9 +179,15 @@ impl Neighbours {
         now > self.routed_until
     }
 
-    /// When [`run`](Self::run) next has BFD to send or to miss.
+    /// When [`run`](Self::run) next has something to do.
     pub fn deadline(&self) -> Option<Time> {
-        self.neighbours.iter().map(|neighbour| Time::default() + neighbour.session.deadline()).min()
+        let sessions = self.neighbours.iter().map(|neighbour| Time::default() + neighbour.session.deadline());
+        sessions.chain(self.sockets.deadline()).min()
+    }
+
+    /// How many frames for the node itself the kernel has dropped, because they were not a router's ARP or BFD.
+    pub fn ignored(&self) -> u64 {
+        self.sockets.ignored()
     }
 
     /// The state of BFD with each router.
@@ -194,7 +213,7 @@ impl Neighbours {
 
 impl AsFd for Neighbours {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+        self.sockets.as_fd()
     }
 }
 

@@ -6,8 +6,8 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use anyhow::{Context, Result};
 use etherparse::{IpNumber, PacketBuilder, SlicedPacket, TcpHeader, TransportSlice};
 use keel_lab::Lab;
-use keel_lab::addresses::{Side, node_tunnel};
-use keel_lab::system::Namespace;
+use keel_lab::addresses::{Network, Side, node_tunnel};
+use keel_lab::system::{Namespace, wait};
 use socket2::{Domain, Protocol, Socket, Type};
 
 const ETHERTYPE_IPV4: u16 = 0x0800;
@@ -85,6 +85,17 @@ impl Injector {
 fn mac_after(label: &str, text: &str) -> Result<Vec<u8>> {
     let mac = text.split_whitespace().skip_while(|&word| word != label).nth(1);
     Ok(hex::decode(mac.with_context(|| format!("no {label} in {text:?}"))?.replace(':', ""))?)
+}
+
+/// The start of a datagram from one node to another: its format, its sender and the two nodes' runs. Junk that begins
+/// with this, and comes from the sender's address, gets past the kernel's filter at any of the receiver's ports.
+pub fn header_between(lab: &Lab, from: usize, to: usize) -> Result<Vec<u8>> {
+    let sniffer = Sniffer::new(&lab.cluster().node_namespace(to))?;
+    wait::until("a datagram between two nodes", || {
+        let mut seen = sniffer.take().into_iter().filter(|packet| packet.protocol == IpNumber::UDP);
+        let genuine = seen.find(|packet| *packet.from.ip() == Network::Cluster.node(from));
+        Ok(genuine.context("there is none")?.payload[..8].to_vec())
+    })
 }
 
 /// A TCP or UDP packet.

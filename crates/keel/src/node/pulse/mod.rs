@@ -14,6 +14,7 @@ use keel_cluster::{Action, Control, Failover, Layout, Placement, Proposal, Readi
 use keel_etcd::{Contents, Update};
 use keel_io::{Inbox, wait_readable};
 use keel_packet::bfd::Permit;
+use keel_seal::Rejected;
 use keel_state::{Channel, ShardId, Tally, Time};
 use keel_worker::Command::{Abandon, Adopt, Detour, Meet, Stop};
 use keel_worker::Datagram;
@@ -23,13 +24,14 @@ use self::history::History;
 use self::other_format::OtherFormat;
 use super::mailbox::{Mailbox, Sender};
 use super::spares::Spares;
+use super::strangers::Strangers;
 use super::worker::{Command, News, Progress};
 use crate::Counter;
 use crate::admin::{NodeView, Sighting};
 use crate::config::Config;
 use crate::link::Link;
 use crate::steering::Announcer;
-use crate::wire::{Bfd, Ingress, LinkSocket, Neighbours};
+use crate::wire::{Bfd, Ingress, NeighbourSockets, Neighbours};
 
 /// A worker that has begun no round for this long is stuck. An idle one begins a round at least every 50 ms, and a busy
 /// one was seen to wait 40 ms for a processor.
@@ -37,6 +39,8 @@ const STUCK: Duration = Duration::from_millis(250);
 
 /// Of the heartbeats' socket: enough for all that gather between two beats, and a limit under a flood.
 const READS_IN_ROUND: usize = 8;
+/// Strangers' datagrams are only counted, so they may wait.
+const SAMPLE_STRANGERS_EVERY: Duration = Duration::from_millis(100);
 
 pub(super) enum Input {
     /// From this member of etcd, or in answer to a proposal.
@@ -49,7 +53,8 @@ pub(super) enum Input {
 /// What joins the pulse thread to the rest of the node.
 pub(super) struct Ends {
     pub heartbeats: Link,
-    pub neighbours: LinkSocket,
+    pub strangers: Strangers,
+    pub neighbours: NeighbourSockets,
     pub mail: Mailbox<Input>,
     pub workers: Vec<(Sender<Command>, Arc<Progress>)>,
     pub proposals: tokio::sync::mpsc::Sender<Proposal>,
@@ -62,6 +67,8 @@ pub(super) struct Pulse {
     me: Registration,
     control: Control,
     heartbeats: Link,
+    strangers: Strangers,
+    sample_strangers_at: Time,
     other_format: OtherFormat,
     ingress: Ingress,
     neighbours: Neighbours,
@@ -84,12 +91,15 @@ pub(super) struct Pulse {
 
 impl Pulse {
     pub fn new(config: &Config, me: &Registration, ends: Ends) -> Self {
-        let Ends { heartbeats, neighbours, mail, workers, proposals, spares, layouts, announcer } = ends;
+        let Ends { heartbeats, strangers, neighbours, mail, workers, proposals, spares, layouts, announcer } =
+            ends;
         let (settings, now) = (config.control_settings(), crate::now());
         Self {
             me: me.clone(),
             control: Control::new(me, settings, now),
             heartbeats,
+            strangers,
+            sample_strangers_at: now,
             other_format: OtherFormat::default(),
             ingress: Ingress::new(&config.wire),
             neighbours: Neighbours::new(&config.wire, neighbours),
@@ -116,11 +126,11 @@ impl Pulse {
                 "heartbeats run at ordinary priority ({error}), so load may cause failovers; grant CAP_SYS_NICE"
             );
         }
-        let mut last = crate::now();
+        let (mut last, mut behind) = (crate::now(), false);
         while !self.control.is_replaced() {
             let deadline = self.neighbours.deadline().into_iter().fold(self.control.deadline(), Time::min);
             // Being woken for each heartbeat would cost more than all the rest.
-            let can_wait = self.control.heartbeats_can_wait();
+            let can_wait = self.control.heartbeats_can_wait() && !behind;
             let urgent = if can_wait { self.mail.as_fd() } else { self.heartbeats.as_fd() };
             let sources = [self.mail.as_fd(), urgent, self.neighbours.as_fd()];
             let [mail, heartbeats, frames] = wait_readable(sources, deadline.since(crate::now()));
@@ -135,13 +145,14 @@ impl Pulse {
                     self.handle(now, input);
                 }
             }
-            if heartbeats || can_wait {
-                let _ = (0..READS_IN_ROUND).all(|_| self.read_heartbeats(now));
+            if heartbeats || can_wait || behind {
+                behind = (0..READS_IN_ROUND).all(|_| self.read_heartbeats(now));
             }
             if frames {
                 self.read_frames(now);
             }
             self.act(now);
+            self.sample_strangers(now);
         }
     }
 
@@ -184,7 +195,12 @@ impl Pulse {
 
     pub fn counters(&self) -> impl Iterator<Item = (String, u64)> {
         let tallies = [&self.tally, self.heartbeats.tally(), self.ingress.tally()];
-        tallies.into_iter().flat_map(Tally::iter).map(|(name, count)| (name.to_owned(), count))
+        let ignored = (Counter::FramesIgnored.into(), self.neighbours.ignored());
+        tallies
+            .into_iter()
+            .flat_map(Tally::iter)
+            .chain([ignored])
+            .map(|(name, count)| (name.to_owned(), count))
     }
 
     fn handle(&mut self, now: Time, input: Input) {
@@ -253,6 +269,17 @@ impl Pulse {
             }
         }
         more
+    }
+
+    fn sample_strangers(&mut self, now: Time) {
+        if now < self.sample_strangers_at {
+            return;
+        }
+        self.sample_strangers_at = now + SAMPLE_STRANGERS_EVERY;
+        self.strangers.sample(&mut self.inbox, |source, datagram| {
+            self.other_format.notice(now, source, datagram);
+            self.tally.count(keel_seal::sender(datagram).err().unwrap_or(Rejected::Stranger).into());
+        });
     }
 
     fn read_frames(&mut self, now: Time) {

@@ -7,15 +7,17 @@ use keel_io::{Instruction, Socket};
 use keel_packet::ethernet;
 use tracing::warn;
 
+use super::classify::Classifier;
 use crate::config::Config;
-use crate::link::SOCKET_BUFFER;
+use crate::link::{SMALL_SOCKET_BUFFER, SOCKET_BUFFER};
+use crate::wire::NeighbourSockets;
 use crate::wire::frames::FRAMING;
 use crate::wire::sockets::{Inlet, LinkSocket, Outlet, Port};
 
-pub(super) fn bind(config: &Config, listen: SocketAddrV4) -> Result<(Vec<Port>, LinkSocket)> {
+pub(super) fn bind(config: &Config, listen: SocketAddrV4) -> Result<(Vec<Port>, NeighbourSockets)> {
     let (wire, workers) = (&config.wire, config.node.workers);
-    let bind = || {
-        Socket::bind_shared(listen, SOCKET_BUFFER)
+    let bind = |buffer_bytes| {
+        Socket::bind_shared(listen, buffer_bytes)
             .and_then(|socket| socket.with_offload(config.node.segmentation_offload))
             .with_context(|| {
                 format!("cannot listen on {listen}; `wire.listen` must be a free port of this machine")
@@ -27,13 +29,13 @@ pub(super) fn bind(config: &Config, listen: SocketAddrV4) -> Result<(Vec<Port>, 
             inlet: Inlet::Vxlan(socket.with_timestamps()?),
         })
     };
-    let (for_workers, for_neighbours) =
-        ((0..workers).map(|_| port(bind()?)).collect::<Result<_>>()?, bind()?);
-    if for_neighbours.buffer_bytes()? < SOCKET_BUFFER {
+    let for_workers = (0..workers).map(|_| port(bind(SOCKET_BUFFER)?)).collect::<Result<_>>()?;
+    let (sessions, discovery, ignored) = (bind(SOCKET_BUFFER)?, bind(SMALL_SOCKET_BUFFER)?, bind(0)?);
+    if sessions.buffer_bytes()? < SOCKET_BUFFER {
         warn!("socket buffers are small, and bursts will be lost; set net.core.rmem_max to {SOCKET_BUFFER}");
     }
     // Routers derive the source port from the inner flow (RFC 7348, 5), so one flow keeps to one worker.
-    let program = [
+    let mut program = vec![
         Instruction::Short(FRAMING as u32 - 2),
         Instruction::SkipIfEqual(ethernet::ARP.into(), 6),
         Instruction::Word(FRAMING as u32 + 16),
@@ -42,8 +44,15 @@ pub(super) fn bind(config: &Config, listen: SocketAddrV4) -> Result<(Vec<Port>, 
         Instruction::SourcePort,
         Instruction::Modulo(workers as u32),
         Instruction::ChooseLoaded,
-        Instruction::Choose(workers as u32),
     ];
-    keel_io::steer(&for_neighbours, &program).context("cannot steer ARP and BFD to their own socket")?;
-    Ok((for_workers, LinkSocket::Vxlan(for_neighbours)))
+    // What is left is ARP, or is for the node itself. Sockets are numbered in the order that they were bound.
+    let (classifier, after_workers) = (Classifier::new(wire, FRAMING), workers as u32);
+    program.extend(classifier.sessions(after_workers));
+    program.extend(classifier.discovery(after_workers + 1));
+    program.push(Instruction::Choose(after_workers + 2));
+    keel_io::steer(&sessions, &program).and_then(|()| keel_io::discard_input(&ignored)).context(
+        "cannot steer ARP and BFD to their own sockets; with many routers, raise net.core.optmem_max",
+    )?;
+    let sockets = [sessions, discovery].map(LinkSocket::Vxlan);
+    Ok((for_workers, NeighbourSockets::new(sockets, Some(ignored), classifier.discriminators)?))
 }

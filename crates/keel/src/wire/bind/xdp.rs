@@ -10,7 +10,9 @@ use keel_io::xdp::{self, Interface, MAX_MTU, Mode, Program, Receiver, Sender, St
 use keel_packet::ethernet;
 use tracing::{info, warn};
 
+use super::classify::Classifier;
 use crate::config::{Config, Network, Wire};
+use crate::wire::NeighbourSockets;
 use crate::wire::frames::mac_for;
 use crate::wire::sockets::{Inlet, LinkSocket, Outlet, Port};
 use crate::wire::xdp::{LINK_FRAME_BYTES, Queues, Taps};
@@ -29,8 +31,10 @@ pub fn wait_for_last_run(config: &Config) {
 }
 
 /// Worker `w` of `n` reads queues `w`, `w + n` and so on of each interface, and sends on queue `w`.
-pub(super) fn bind(wire: &Wire, workers: usize) -> Result<(Vec<Port>, LinkSocket)> {
-    let (mut taps, mut programs) = (Vec::new(), Vec::new());
+pub(super) fn bind(wire: &Wire, workers: usize) -> Result<(Vec<Port>, NeighbourSockets)> {
+    let (mut sessions, mut discovery, mut programs) = (Vec::new(), Vec::new(), Vec::new());
+    // A tap's filter chooses how many of a frame's bytes to keep.
+    let (classifier, keep) = (Classifier::new(wire, ethernet::HEADER_LEN), LINK_FRAME_BYTES as u32);
     let mut shares: Vec<(Vec<Receiver>, Vec<usize>, Vec<Sender>)> =
         (0..workers).map(|_| Default::default()).collect();
     let sides = [("wire.inside", &wire.inside), ("wire.outside", &wire.outside)];
@@ -42,7 +46,12 @@ pub(super) fn bind(wire: &Wire, workers: usize) -> Result<(Vec<Port>, LinkSocket
             |(_, side): &(_, &Network)| Station { mac: mac_for(side.address), address: side.address };
         let stations: Vec<_> = sides.iter().map(station).collect();
         let explain = |error| explain(name, error);
-        taps.push(Tap::open(&interface, &stations, &link_filter(wire)).map_err(explain)?);
+        let tap = |mut filter: Vec<_>| {
+            filter.push(Instruction::Choose(0));
+            Tap::open(&interface, &stations, &filter).map_err(explain)
+        };
+        sessions.push(tap(classifier.sessions(keep))?);
+        discovery.push(tap(classifier.discovery(keep))?);
         let (program, mode) = attach(name, &interface, &stations).map_err(explain)?;
         let mut zero_copy = true;
         for queue in 0..interface.receive_queues {
@@ -68,7 +77,8 @@ pub(super) fn bind(wire: &Wire, workers: usize) -> Result<(Vec<Port>, LinkSocket
         let queues = Queues::new(receivers, interfaces)?;
         ports.push(Port { inlet: Inlet::Xdp(queues), outlet: Outlet::Xdp(senders) });
     }
-    Ok((ports, LinkSocket::Xdp(Taps::new(taps, programs)?)))
+    let sockets = [Taps::new(sessions, programs)?, Taps::new(discovery, Vec::new())?].map(LinkSocket::Xdp);
+    Ok((ports, NeighbourSockets::new(sockets, None, classifier.discriminators)?))
 }
 
 /// Checks the interfaces, if the wire is AF_XDP, as far as can be done without taking hold of them.
@@ -120,32 +130,6 @@ fn attach(name: &str, interface: &Interface, stations: &[Station]) -> io::Result
         warn!("the driver of {name} refuses XDP ({error}), so the kernel runs it, which is slower");
         attach(Mode::Generic)
     })
-}
-
-/// Keeps ARP about the node's addresses, and what a neighbour sends to them. Only a neighbour's packet can have a
-/// TTL of 255 (RFC 5881, 5), so nobody beyond the routers can flood the pulse thread.
-fn link_filter(wire: &Wire) -> [Instruction; 14] {
-    use Instruction::{Byte, Choose, Short, SkipIfEqual, Word};
-    let (inside, outside) = (wire.inside.address.into(), wire.outside.address.into());
-    let payload = ethernet::HEADER_LEN as u32;
-    [
-        Short(payload - 2),
-        SkipIfEqual(ethernet::ARP.into(), 7),
-        // IPv4's destination, and its TTL.
-        Word(payload + 16),
-        SkipIfEqual(inside, 2),
-        SkipIfEqual(outside, 1),
-        Choose(0),
-        Byte(payload + 8),
-        SkipIfEqual(255, 5),
-        Choose(0),
-        // ARP's target.
-        Word(payload + 24),
-        SkipIfEqual(inside, 2),
-        SkipIfEqual(outside, 1),
-        Choose(0),
-        Choose(LINK_FRAME_BYTES as u32),
-    ]
 }
 
 fn is_busy(error: &io::Error) -> bool {

@@ -1,0 +1,155 @@
+//! Floods at one node's own addresses, while connections run. None may end a BFD session or cause a failover.
+//!
+//! They start beyond the routers' packet filter, so it is the node that has to cope.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use keel::wire::mac_for;
+use keel_io::xdp::{Interface, Tap};
+use keel_io::{Instruction, Socket};
+use keel_lab::Spec;
+use keel_lab::addresses::{Network, Side, host, node_tunnel};
+use keel_lab::cluster::Wire;
+use keel_lab::system::{Namespace, wait};
+use keel_packet::arp::{Arp, Operation};
+use keel_packet::bfd::{self, Control, Diagnostic, State};
+use keel_packet::{Mac, ethernet, vxlan};
+
+use crate::support::packets::{header_between, udp_packet};
+use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+use crate::support::{TestLab, spec};
+
+const VICTIM: usize = 0;
+const THREADS: usize = 2;
+/// Many times as long as BFD and the heartbeats may be silent.
+const EACH_FLOOD: Duration = Duration::from_millis(500);
+const INTRUDER: Mac = [2, 0, 0, 0, 6, 6];
+
+#[test]
+fn on_vxlan() -> Result<()> {
+    withstand(Wire::Vxlan, |lab| {
+        flood_from_the_routers_networks(lab)?;
+        let datagram =
+            [&vxlan::header(Side::Inside.vni())[..], &arp(Side::Inside, Side::Inside.router())].concat();
+        for sender in [lab.cluster().node_namespace(1), lab.router(Side::Inside)] {
+            flood_datagrams(&sender, node_tunnel(VICTIM), &datagram)?;
+        }
+        ensure!(lab.counter("frames_ignored")? > 0, "the floods never reached the node");
+        flood_ports_between_nodes(lab)
+    })
+}
+
+#[test]
+fn on_af_xdp() -> Result<()> {
+    withstand(Wire::Xdp, flood_from_the_routers_networks)
+}
+
+fn withstand(wire: Wire, floods: impl Fn(&TestLab) -> Result<()>) -> Result<()> {
+    let lab = TestLab::of(&Spec { wire, ..spec(3, &[])? })?;
+    let traffic = start_load(&lab)?;
+    let sessions_lost = || lab.cluster().node_daemon(VICTIM).log().matches("BFD is down").count();
+    let before = (lab.cluster().status()?.failovers, sessions_lost());
+    floods(&lab)?;
+    assert_eq!(
+        (lab.wait_until_settled()?.failovers, sessions_lost()),
+        before,
+        "failovers, and BFD sessions lost"
+    );
+    expect_service(&traffic)?;
+    expect_promises_kept(&lab, traffic)
+}
+
+fn flood_from_the_routers_networks(lab: &TestLab) -> Result<()> {
+    for side in Side::ALL {
+        let (router, node) = (lab.router(side), side.node(VICTIM));
+        let frame =
+            |packet: &[u8]| [&ethernet::header(mac_for(node), INTRUDER, ethernet::IPV4), packet].concat();
+        let end = |address| SocketAddrV4::new(address, bfd::PORT);
+        let frames = [
+            // As if it had come from beyond the router.
+            frame(&udp_packet(end(side.router()), end(node), &[0; 24])?),
+            frame(&bfd_down(0).to_ip(side.router(), node, 49_152)),
+            frame(&bfd_down(1).to_ip(side.router(), node, 49_152)),
+            arp(side, host(side.overlay(), 99)),
+            arp(side, side.router()),
+        ];
+        for frame in frames {
+            let open = || Ok(Tap::open(&Interface::find("overlay")?, &[], &[Instruction::Choose(0)])?);
+            flood(&router, open, |tap| tap.send(&frame))?;
+        }
+        // The last flood has just ended, and the node must still be found.
+        router.ip(&format!("neighbour flush to {node}"))?;
+        wait::until("the node to answer ARP", || {
+            let entry = router.ip(&format!("neighbour show {node}"))?;
+            ensure!(entry.contains("lladdr"), "the router has {entry:?}");
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+/// The junk has the header of a genuine datagram, and a number that makes the receiver derive a key to check it.
+fn flood_ports_between_nodes(lab: &TestLab) -> Result<()> {
+    let junk = [&header_between(lab, 1, VICTIM)?[..], &(1u64 << 40).to_le_bytes(), &[0; 16]].concat();
+    for port in [7400, 7401] {
+        let target = SocketAddrV4::new(Network::Cluster.node(VICTIM), port);
+        lab.expect_counted("messages_from_stranger", || {
+            flood_datagrams(&lab.cluster().admin(), target, &junk)
+        })?;
+    }
+    assert_eq!(lab.counter("messages_forged")?, 0, "junk got as far as being decrypted");
+    Ok(())
+}
+
+/// An intruder's broadcast, which asks for the victim in the name of `sender`.
+fn arp(side: Side, sender: Ipv4Addr) -> Vec<u8> {
+    let (operation, target) = (Operation::Request, side.node(VICTIM));
+    let arp = Arp { operation, sender_mac: INTRUDER, sender, target_mac: [0; 6], target };
+    [&ethernet::header(ethernet::BROADCAST, INTRUDER, ethernet::ARP)[..], &arp.to_bytes()].concat()
+}
+
+/// One such packet would end the session, if it were believed.
+fn bfd_down(your_discriminator: u32) -> Control {
+    Control {
+        state: State::Down,
+        diagnostic: Diagnostic::NONE,
+        poll: true,
+        is_final: false,
+        demand: false,
+        multiplier: 3,
+        my_discriminator: 1,
+        your_discriminator,
+        desired_min_tx: Duration::from_secs(1),
+        required_min_rx: Duration::from_secs(1),
+    }
+}
+
+fn flood_datagrams(from: &Namespace, to: SocketAddrV4, datagram: &[u8]) -> Result<()> {
+    let train = datagram.repeat(64);
+    let open = || Ok(Socket::bind(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0), 1 << 20)?);
+    flood(from, open, |socket| socket.send(to, &train, datagram.len()))
+}
+
+fn flood<T>(
+    from: &Namespace,
+    open: impl Fn() -> Result<T> + Sync,
+    send: impl Fn(&T) -> std::io::Result<()> + Sync,
+) -> Result<()> {
+    let run = || {
+        from.enter(|| {
+            let (socket, start, mut any_left) = (open()?, Instant::now(), false);
+            while start.elapsed() < EACH_FLOOD {
+                any_left |= send(&socket).is_ok();
+            }
+            ensure!(any_left, "the kernel refused the whole flood");
+            Ok(())
+        })
+    };
+    thread::scope(|scope| {
+        let threads: Vec<_> = (0..THREADS).map(|_| scope.spawn(run)).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a flood does not panic"))
+    })
+}

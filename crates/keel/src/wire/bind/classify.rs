@@ -1,0 +1,77 @@
+//! Has the kernel pick out the routers' ARP and BFD, so that a flood at the node's address never shares a queue with them.
+
+use keel_io::Instruction::{Byte, Short, SourceAddress, Word};
+use keel_io::{Instruction, choose_if};
+use keel_packet::{Protocol, bfd, ethernet};
+
+use crate::config::{Network, Router, Wire};
+
+/// Classic BPF for the two sockets of [`NeighbourSockets`](crate::wire::NeighbourSockets).
+pub(super) struct Classifier<'a> {
+    wire: &'a Wire,
+    /// Where a frame's payload starts.
+    payload: u32,
+    /// Of this node's BFD session with each router. They are random, so nobody can forge them without seeing them.
+    pub discriminators: Vec<u32>,
+}
+
+impl<'a> Classifier<'a> {
+    pub fn new(wire: &'a Wire, payload: usize) -> Self {
+        let discriminators = wire.routers().map(|_| rand::random_range(1..=u32::MAX)).collect();
+        Self { wire, payload: payload as u32, discriminators }
+    }
+
+    /// Chooses `choice` for BFD that names one of the sessions. Other frames go on to the next instruction.
+    pub fn sessions(&self, choice: u32) -> Vec<Instruction> {
+        let routers = self.wire.routers().zip(&self.discriminators);
+        routers.flat_map(|((_, network, router), &ours)| self.bfd(network, router, ours, choice)).collect()
+    }
+
+    /// The same for a router's ARP, and for BFD from a router that does not know the session yet.
+    pub fn discovery(&self, choice: u32) -> Vec<Instruction> {
+        let both = |(_, network, router)| {
+            [self.arp(network, router, choice), self.bfd(network, router, 0, choice)].concat()
+        };
+        self.wire.routers().flat_map(both).collect()
+    }
+
+    fn arp(&self, network: &Network, router: &Router, choice: u32) -> Vec<Instruction> {
+        let (sender, target) = (self.payload + 14, self.payload + 24);
+        let fields = [(Word(sender), router.address.into()), (Word(target), network.address.into())];
+        self.frame_from(router, ethernet::ARP, &fields, choice)
+    }
+
+    fn bfd(
+        &self,
+        network: &Network,
+        router: &Router,
+        your_discriminator: u32,
+        choice: u32,
+    ) -> Vec<Instruction> {
+        const VERSION_4_WITH_NO_OPTIONS: u32 = 0x45;
+        let (ip, udp, control) = (self.payload, self.payload + 20, self.payload + 28);
+        let fields = [
+            (Byte(ip), VERSION_4_WITH_NO_OPTIONS),
+            (Byte(ip + 8), bfd::TTL.into()),
+            (Byte(ip + 9), Protocol::Udp as u32),
+            (Word(ip + 12), router.address.into()),
+            (Word(ip + 16), network.address.into()),
+            (Short(udp + 2), bfd::PORT.into()),
+            (Word(control + 8), your_discriminator),
+        ];
+        self.frame_from(router, ethernet::IPV4, &fields, choice)
+    }
+
+    fn frame_from(
+        &self,
+        router: &Router,
+        ether_type: u16,
+        fields: &[(Instruction, u32)],
+        choice: u32,
+    ) -> Vec<Instruction> {
+        let mut conditions = vec![(Short(self.payload - 2), ether_type.into())];
+        conditions.extend(router.tunnel.map(|tunnel| (SourceAddress, tunnel.ip().to_bits())));
+        conditions.extend(fields);
+        choose_if(&conditions, choice)
+    }
+}
