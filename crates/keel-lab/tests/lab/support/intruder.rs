@@ -5,7 +5,9 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use anyhow::{Result, ensure};
-use keel_lab::addresses::{Network, Side, router_tunnel};
+use etherparse::icmpv4::DestUnreachableHeader::FragmentationNeeded;
+use etherparse::{Icmpv4Type, PacketBuilder};
+use keel_lab::addresses::{Network, Side, node_tunnel, router_tunnel};
 use keel_lab::system::{Namespace, command, wait};
 
 use super::QUIET;
@@ -24,7 +26,7 @@ const WATCH: &str = "
         udp length 341 ip daddr { 192.0.2.0/24, 198.51.100.0/24, 203.0.113.0/24 } counter name forwarded
     }";
 
-/// One side's router, and the host behind it.
+/// One side's router, and the host behind it. The inside's comes first.
 pub struct Edge {
     pub router: Namespace,
     /// On the host's link.
@@ -40,9 +42,13 @@ pub fn expect_routers_closed(edges: &[Edge; 2]) -> Result<()> {
     let counts = || -> Result<Vec<u64>> {
         watches.iter().flat_map(|watch| ["taken", "forwarded"].map(|counter| watch.count(counter))).collect()
     };
+    let is_narrowed = |edge: &Edge| -> Result<bool> {
+        Ok(edge.router.ip(&format!("route get {}", node_tunnel(0).ip()))?.contains("mtu"))
+    };
     attack(edges)?;
     wait::sleep(QUIET)?;
     assert_eq!(counts()?, [0; 4], "taken and forwarded by the inside router, then by the outside router");
+    assert!(!is_narrowed(&edges[0])? && !is_narrowed(&edges[1])?, "a forged error lowered a tunnel's MTU");
 
     for edge in edges {
         edge.router.run(command("nft").arg("delete table ip keel_filter"))?;
@@ -50,6 +56,7 @@ pub fn expect_routers_closed(edges: &[Edge; 2]) -> Result<()> {
     wait::until("the attack to work on routers with no filter", || {
         attack(edges)?;
         ensure!(!counts()?.contains(&0), "the counts are {:?}", counts()?);
+        ensure!(is_narrowed(&edges[0])? && is_narrowed(&edges[1])?, "the forged errors had no effect");
         Ok(())
     })
 }
@@ -60,8 +67,9 @@ fn attack(edges: &[Edge; 2]) -> Result<()> {
         Side::ALL.into_iter().flat_map(|side| [side.node(0), side.router(), *router_tunnel(side).ip()]),
     );
     let targets = [&inner[..], &edges.each_ref().map(|edge| edge.router_address)].concat();
-    for edge in edges {
+    for (edge, side) in edges.iter().zip(Side::ALL) {
         let forger = Forger::new(&edge.host)?;
+        forger.send_to(&fragmentation_needed(edge, side)?, edge.router_address)?;
         for &source in inner.iter().chain([&edge.host_address]) {
             for (&target, port) in targets.iter().flat_map(|target| [3784, 4789].map(|port| (target, port))) {
                 let (from, to) = (SocketAddrV4::new(source, 49_152), SocketAddrV4::new(target, port));
@@ -70,4 +78,15 @@ fn attack(edges: &[Edge; 2]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// It claims that the router's packets to a node are too long. It quotes an echo reply, which needs no socket to match.
+fn fragmentation_needed(edge: &Edge, side: Side) -> Result<Vec<u8>> {
+    let (mut quoted, mut error) = (Vec::new(), Vec::new());
+    let tunnel = PacketBuilder::ipv4(router_tunnel(side).ip().octets(), node_tunnel(0).ip().octets(), 64);
+    tunnel.icmpv4_echo_reply(0, 0).write(&mut quoted, &[])?;
+    let kind = Icmpv4Type::DestinationUnreachable(FragmentationNeeded { next_hop_mtu: 1000 });
+    let outer = PacketBuilder::ipv4(edge.host_address.octets(), edge.router_address.octets(), 64);
+    outer.icmpv4(kind).write(&mut error, &quoted)?;
+    Ok(error)
 }

@@ -42,8 +42,11 @@ impl Forger {
     }
 
     pub fn send(&self, packet: &[u8]) -> Result<()> {
-        let to = Captured::parse(packet).context("not TCP or UDP")?.to;
-        self.0.send_to(packet, &SocketAddrV4::new(*to.ip(), 0).into())?;
+        self.send_to(packet, *Captured::parse(packet).context("not TCP or UDP")?.to.ip())
+    }
+
+    pub fn send_to(&self, packet: &[u8], to: Ipv4Addr) -> Result<()> {
+        self.0.send_to(packet, &SocketAddrV4::new(to, 0).into())?;
         Ok(())
     }
 }
