@@ -18,7 +18,7 @@ use keel_packet::arp::{Arp, Operation};
 use keel_packet::bfd::{self, Control, Diagnostic, State};
 use keel_packet::{Mac, ethernet, vxlan};
 
-use crate::support::packets::{header_between, udp_packet};
+use crate::support::packets::{forged_datagram, udp_packet};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::{TestLab, spec};
 
@@ -80,7 +80,6 @@ fn flood_from_the_routers_networks(lab: &TestLab) -> Result<()> {
             let open = || Ok(Tap::open(&Interface::find("overlay")?, &[], &[Instruction::Choose(0)])?);
             flood(&router, open, |tap| tap.send(&frame))?;
         }
-        // The last flood has just ended, and the node must still be found.
         router.ip(&format!("neighbour flush to {node}"))?;
         wait::until("the node to answer ARP", || {
             let entry = router.ip(&format!("neighbour show {node}"))?;
@@ -91,9 +90,8 @@ fn flood_from_the_routers_networks(lab: &TestLab) -> Result<()> {
     Ok(())
 }
 
-/// The junk has the header of a genuine datagram, and a number that makes the receiver derive a key to check it.
 fn flood_ports_between_nodes(lab: &TestLab) -> Result<()> {
-    let junk = [&header_between(lab, 1, VICTIM)?[..], &(1u64 << 40).to_le_bytes(), &[0; 16]].concat();
+    let junk = forged_datagram(lab, 1, VICTIM)?;
     for port in [7400, 7401] {
         let target = SocketAddrV4::new(Network::Cluster.node(VICTIM), port);
         lab.expect_counted("messages_from_stranger", || {

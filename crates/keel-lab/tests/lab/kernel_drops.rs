@@ -8,7 +8,7 @@ use keel_lab::addresses::{Network, Side};
 use keel_lab::cluster::Wire;
 use keel_lab::system::{Namespace, wait};
 
-use crate::support::packets::header_between;
+use crate::support::packets::forged_datagram;
 use crate::support::{QUIET, TestLab, server, spec};
 
 const PAUSED: usize = 2;
@@ -33,7 +33,7 @@ fn overflow_every_queue(wire: Wire) -> Result<()> {
     let port = |port| SocketAddrV4::new(Network::Cluster.node(PAUSED), port);
     router.ip(&format!("route add {} via {next_hop}", remote.ip()))?;
     // The kernel turns away junk that does not look like a peer's, or like a router's first BFD packet.
-    let mut junk = header_between(&lab, 0, PAUSED)?;
+    let mut junk = forged_datagram(&lab, 0, PAUSED)?;
     junk.resize(1300, 0);
     let floods = [
         (lab.host(Side::Inside), remote),

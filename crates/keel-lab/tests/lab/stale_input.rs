@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use keel_io::Socket;
 use keel_lab::addresses::{Network, Side};
 use keel_lab::system::wait::{self, PATIENCE};
 
-use crate::support::packets::{Captured, Injector, Sniffer, udp_packet};
+use crate::support::packets::{Injector, forged_datagram, udp_packet};
 use crate::support::sockets::{UdpFlow, receive};
 use crate::support::{QUIET, TestLab, server, subscriber};
 
@@ -25,7 +25,7 @@ fn junk_at_the_peers_socket_does_not_starve_the_wire() -> Result<()> {
     let (injector, packet) = (injector(&lab)?, udp_packet(flow.inside, flow.remote, b"meanwhile")?);
     let any = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
     let stranger = lab.cluster().node_namespace(0).enter(|| Ok(Socket::bind(any, 1 << 20)?))?;
-    let (junk, is_over) = (forged_datagram(&lab)?.repeat(64), AtomicBool::new(false));
+    let (junk, is_over) = (forged_datagram(&lab, 0, NODE)?.repeat(64), AtomicBool::new(false));
     thread::scope(|scope| {
         scope.spawn(|| {
             let (start, target) =
@@ -77,15 +77,4 @@ fn what_queued_during_a_pause_is_dropped() -> Result<()> {
 
 fn injector(lab: &TestLab) -> Result<Injector> {
     Injector::new(lab, &lab.router(Side::Inside), Side::Inside, NODE)
-}
-
-/// Begins like a real datagram from node 0's worker, and has a sequence number for which a new key must be derived.
-fn forged_datagram(lab: &TestLab) -> Result<Vec<u8>> {
-    let sniffer = Sniffer::new(&lab.cluster().node_namespace(NODE))?;
-    let real = wait::until("a datagram between two workers", || {
-        let is_ours =
-            |it: &Captured| *it.from.ip() == Network::Cluster.node(0) && it.to.port() == WORKER_PORT;
-        sniffer.take().into_iter().find(is_ours).context("none has come")
-    })?;
-    Ok([&real.payload[..8], &(1_u64 << 40).to_le_bytes(), &[0; 16]].concat())
 }

@@ -90,14 +90,15 @@ fn mac_after(label: &str, text: &str) -> Result<Vec<u8>> {
     Ok(hex::decode(mac.with_context(|| format!("no {label} in {text:?}"))?.replace(':', ""))?)
 }
 
-/// The start of a datagram from one node to another: its format, its sender and the two nodes' runs. Junk that begins
-/// with this, and comes from the sender's address, gets past the kernel's filter at any of the receiver's ports.
-pub fn header_between(lab: &Lab, from: usize, to: usize) -> Result<Vec<u8>> {
+/// Junk that is as costly to refuse as junk can be. It begins like a real datagram between these nodes, so from the
+/// sender's address it gets past the kernel's filter, and it has a sequence number for which a new key must be derived.
+pub fn forged_datagram(lab: &Lab, from: usize, to: usize) -> Result<Vec<u8>> {
     let sniffer = Sniffer::new(&lab.cluster().node_namespace(to))?;
     wait::until("a datagram between two nodes", || {
         let mut seen = sniffer.take().into_iter().filter(|packet| packet.protocol == IpNumber::UDP);
-        let genuine = seen.find(|packet| *packet.from.ip() == Network::Cluster.node(from));
-        Ok(genuine.context("there is none")?.payload[..8].to_vec())
+        let real =
+            seen.find(|packet| *packet.from.ip() == Network::Cluster.node(from)).context("none has come")?;
+        Ok([&real.payload[..8], &(1_u64 << 40).to_le_bytes(), &[0; 16]].concat())
     })
 }
 
