@@ -31,14 +31,10 @@ impl PortChooser {
         protocol: Protocol,
     ) -> Result<(SocketAddrV4, bool), DropReason> {
         // A subscriber keeps to one address, and is refused if that is full (RFC 7857, section 4).
-        let ((address, external), holding) = match occupancy.holding_to_keep(nat, subscriber) {
-            Some(holding) => {
-                ((holding.address(), occupancy.address_at(nat, holding.address())), Some(holding))
-            }
-            None => {
-                let first = first_address(nat, shard, occupancy, subscriber).ok_or(DropReason::PoolFull)?;
-                (first, occupancy.former_holding(subscriber, first.0))
-            }
+        let holding = occupancy.holding_to_keep(nat, subscriber);
+        let (address, external) = match holding {
+            Some(holding) => (holding.address(), occupancy.address_at(nat, holding.address())),
+            None => first_address(nat, shard, occupancy, subscriber).ok_or(DropReason::PoolFull)?,
         };
         let (ports, own_block) = (occupancy.ports(), holding.and_then(|it| it.block_with_room(protocol)));
         if let (None, Some(holding)) = (own_block, holding) {

@@ -226,7 +226,8 @@ impl Middlebox {
 
     fn room(&self, state: &State<'_>, subscriber: Ipv4Addr) -> Room {
         let occupancy = state.derived();
-        let (holding, free) = (occupancy.holding(subscriber), occupancy.ports().free_blocks());
+        let holding = self.plan.nat.as_ref().and_then(|nat| occupancy.holding_to_keep(nat, subscriber));
+        let free = occupancy.ports().free_blocks();
         let free_blocks = |nat| match holding {
             Some(holding) => free.count(holding.address()),
             None => occupancy.places_in_use(nat, state.shard()).map(|(place, _)| free.count(place)).sum(),

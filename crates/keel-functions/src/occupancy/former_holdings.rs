@@ -16,8 +16,8 @@ use super::subscribers::Subscriber;
 pub(super) struct FormerHoldings(BTreeMap<(Ipv4Addr, usize), Holding>);
 
 impl FormerHoldings {
-    pub fn get(&self, subscriber: Ipv4Addr, address: usize) -> Option<&Holding> {
-        self.0.get(&(subscriber, address))
+    pub fn of(&self, subscriber: Ipv4Addr) -> impl Iterator<Item = &Holding> {
+        self.0.range((subscriber, 0)..=(subscriber, usize::MAX)).map(|(_, holding)| holding)
     }
 
     /// Makes `address` the subscriber's present one.

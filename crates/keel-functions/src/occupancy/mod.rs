@@ -87,7 +87,7 @@ impl Occupancy {
     /// Prefetches the block that a subscriber's next port will come from.
     #[inline]
     pub(crate) fn prepare_port_for(&self, subscriber: Ipv4Addr, protocol: Protocol) {
-        if let Some(holding) = self.holding(subscriber)
+        if let Some(Subscriber { holding, .. }) = self.subscribers.get(subscriber)
             && let Some(block) = holding.block_with_room(protocol)
         {
             self.ports.prefetch_block(holding.address(), protocol, block);
@@ -112,22 +112,17 @@ impl Occupancy {
         &self.inbound
     }
 
-    /// A subscriber's part of the pool, if it has any.
-    pub(crate) fn holding(&self, subscriber: Ipv4Addr) -> Option<&Holding> {
-        self.subscribers.get(subscriber).map(|known| &known.holding).filter(|holding| holding.blocks() > 0)
-    }
-
-    /// The same, unless the subscriber is free to leave a retired address, since all its ports there are resting.
+    /// The holding that a subscriber's next port must come from. If all its ports rest, it leaves a retired address.
     #[inline]
     pub(crate) fn holding_to_keep(&self, nat: &NatPlan, subscriber: Ipv4Addr) -> Option<&Holding> {
-        let known = self.subscribers.get(subscriber).filter(|known| known.holding.blocks() > 0)?;
-        let stays = known.ports_in_use > 0 || !nat.is_retired(self.address_at(nat, known.holding.address()));
-        stays.then_some(&known.holding)
-    }
-
-    /// What still rests of a subscriber's on an address that it has left.
-    pub(crate) fn former_holding(&self, subscriber: Ipv4Addr, address: usize) -> Option<&Holding> {
-        self.former_holdings.get(subscriber, address)
+        let known = self.subscribers.get(subscriber)?;
+        if known.ports_in_use > 0 {
+            return Some(&known.holding);
+        }
+        // Which of them is the present one then depends on the order that a copy saw the records in, and must not matter.
+        let address = |holding: &&Holding| self.address_at(nat, holding.address());
+        let all = self.former_holdings.of(subscriber).chain([&known.holding]);
+        all.filter(|holding| holding.blocks() > 0 && !nat.is_retired(address(holding))).min_by_key(address)
     }
 
     /// Whether the block of one of the shard's ports is nobody's.

@@ -4,8 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
 
 use keel_functions::DropReason::{NoFlow, PoolFull};
+use keel_functions::Outcome;
+use keel_state::Side;
 use rand::prelude::*;
 
+use crate::explain::explain;
 use crate::rig::Rig;
 use crate::wire::{SERVER, subscriber, udp};
 
@@ -35,6 +38,19 @@ fn nobody_gets_a_port_before_it_has_rested_even_if_the_address_is_put_back() {
     }
 }
 
+/// An explanation is undone, and that includes setting a resting record aside.
+fn explain_and_open(rig: &mut Rig, from: SocketAddrV4) {
+    let before = rig.records();
+    let explained = explain(rig, Side::Inside, &udp(from, SERVER)).outcome;
+    assert_eq!(rig.records(), before);
+    match (explained, rig.open(from)) {
+        (Outcome::Forwarded { source, port_is_drawn, .. }, Ok(external)) => {
+            assert!(source == external || port_is_drawn && source.ip() == external.ip());
+        }
+        (explained, opened) => assert!(matches!(explained, Outcome::Dropped { .. }) && opened.is_err()),
+    }
+}
+
 #[test]
 fn ports_rest_and_subscribers_keep_to_one_address_however_the_pool_changes() {
     let pools = ["'198.18.0.1'", "'198.18.0.2'", "'198.18.0.3'", "'198.18.0.1-198.18.0.3'"];
@@ -59,7 +75,10 @@ fn ports_rest_and_subscribers_keep_to_one_address_however_the_pool_changes() {
                     rig.wait(1.0);
                     now += 1;
                 }
-                _ => _ = rig.open(subscriber(random.random_range(0..5), random.random_range(0..4))),
+                _ => explain_and_open(
+                    &mut rig,
+                    subscriber(random.random_range(0..5), random.random_range(0..4)),
+                ),
             }
             let mut addresses = BTreeSet::new();
             for flow in rig.records().iter().filter(|it| it.is_flow() && !it.is_resting()) {
