@@ -53,3 +53,12 @@ comes back with the same ends gets a new port, and its old record is given other
   subscribers opened flows after the flood, the share shrank by more than its reserve, and nothing more came in. We left that, since the
   subscribers' own flows come first, and [the documents](../docs/limits.md) say so.
 - We took 8,192 records to be enough for hundreds of greedy subscribers. A larger reserve also gives each of them more, and it was 66.
+- We thought that it did not matter which of a subscriber's addresses a copy took for the present one while all its ports rested. A random test
+  showed `keel explain` naming one address and the packet then getting another. The choice now follows from the records alone.
+
+## Cost
+Counted by cachegrind on an owner and its backup together: about 22 more instructions for a packet of a live TCP flow, and about 1,400 more
+over a connection's life, mostly for counting it as closed. A subscriber's entry grew from 28 bytes to 36.
+
+On 4 nodes, `hot-pool.toml` at scale 0.125 and pace 0.2 had no refusal by a reserve, the rate or the limit on closed connections, in a build
+that counted the reserve's apart. `surge.toml` at scale 0.01 refused only subscribers at `port_limit`; that run was void, on a busy machine.
