@@ -27,7 +27,7 @@ impl Routes<'_> {
             Grade::Blocked => self.relay(from, to).is_none(),
             // If all this node's paths are bad, the fault is its own, and the others will reject it; or it is the
             // whole network's, and rejecting every peer would stop what still gets through.
-            Grade::Down => self.has_sound_peer(),
+            Grade::Down => self.relay(from, to).is_none() && self.has_sound_peer(),
             Grade::Untested | Grade::Lossy | Grade::Sound => false,
         })
     }
