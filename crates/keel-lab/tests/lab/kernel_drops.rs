@@ -56,6 +56,15 @@ fn overflow_every_queue(wire: Wire) -> Result<()> {
             Ok(())
         })?;
     }
+    let before = lab.counter("drop_kernel_strangers")?;
+    cluster.pause(PAUSED)?;
+    flood(&cluster.admin(), port(7401), &junk)?;
+    cluster.resume(PAUSED)?;
+    wait::until("a stranger's datagrams to be counted", || {
+        let count = lab.counter("drop_kernel_strangers")?;
+        ensure!(count > before + DATAGRAMS / 4, "there are {count}");
+        Ok(())
+    })?;
     // The warning lasts some seconds, which a slow machine could miss.
     wait::until("a warning", || {
         cluster.pause(PAUSED)?;

@@ -15,6 +15,8 @@ pub enum Queue {
     Heartbeats,
     /// ARP and BFD from the routers: a VXLAN socket, or packet sockets.
     ArpBfd,
+    /// Whatever comes to the ports between nodes from no member.
+    Strangers,
 }
 
 impl Queue {
@@ -26,7 +28,7 @@ impl Queue {
         format!("drop_kernel_{}", <&str>::from(self))
     }
 
-    pub(super) fn warning(self, node: &str, drops: u64) -> String {
+    pub(super) fn warning(self, node: &str, drops: u64) -> Option<String> {
         const OVERLOAD: &str = "its workers cannot keep up; give it more, add a node, or filter the flood";
         const FLOOD: &str = "look for a flood at its own addresses, or a stall of the whole node";
         let (what, remedy) = match self {
@@ -34,10 +36,12 @@ impl Queue {
             Self::Peers => ("from other nodes' workers", OVERLOAD),
             Self::Heartbeats => ("at the heartbeats' port", FLOOD),
             Self::ArpBfd => ("at the socket for ARP and BFD", FLOOD),
+            // Nothing of use is lost there, and peers fill it for a moment when this node restarts.
+            Self::Strangers => return None,
         };
-        format!(
+        Some(format!(
             "in the last {} s the kernel of {node} dropped {drops} packets or GRO batches {what}: {remedy}",
             Self::RECENT_SECONDS
-        )
+        ))
     }
 }

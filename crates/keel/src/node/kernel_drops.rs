@@ -36,6 +36,9 @@ impl KernelDrops {
         for socket in peers {
             counters.push((Queue::Peers, socket.drop_counter()?));
         }
+        for socket in peers.iter().chain([heartbeats]) {
+            counters.push((Queue::Strangers, socket.for_strangers()?.drop_counter()?));
+        }
         for port in ports {
             counters.extend(port.inlet.drop_counters()?.into_iter().map(|counter| (Queue::Wire, counter)));
         }

@@ -87,9 +87,11 @@ impl Answers<'_> {
             if let Some(warning) = &answer.view.other_format {
                 warn(true, format!("on {}, {warning}", answer.view.me.name));
             }
-            for &(queue, drops) in &answer.recent_drops {
-                warn(true, queue.warning(&answer.view.me.name, drops));
-            }
+            let drops = answer
+                .recent_drops
+                .iter()
+                .filter_map(|&(queue, drops)| queue.warning(&answer.view.me.name, drops));
+            drops.for_each(|warning| warn(true, warning));
             for trouble in &answer.log_troubles {
                 warn(true, format!("on {}, {trouble}", answer.view.me.name));
             }
