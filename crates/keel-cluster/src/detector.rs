@@ -9,7 +9,7 @@ use std::time::Duration;
 use keel_state::{Member, NodeId, Time};
 
 use crate::heartbeat::{Heartbeat, View};
-use crate::paths::{Grade, Routes};
+use crate::paths::{Connection, Grade, Routes};
 use crate::{Health, Opinion, Opinions, Settings};
 
 /// How long a peer must be in contact before shards move to it. Each failure or restart soon after a return doubles that.
@@ -42,9 +42,7 @@ pub(crate) struct Peer {
     pub stamp: Option<u64>,
     /// Whether heartbeats passed both ways when it was last judged.
     pub answers: bool,
-    /// The grade of the workers' paths from it, and whether this node does without it for want of a path.
-    pub inbound: Grade,
-    pub rejected: bool,
+    pub connection: Connection,
     /// Our newest heartbeat that it has echoed.
     echoed: Option<Time>,
     /// When its newest heartbeat came.
@@ -61,6 +59,7 @@ pub(crate) struct Detector {
     me: NodeId,
     heartbeat: Duration,
     timeout: Duration,
+    probe_interval: Duration,
     partners: Vec<NodeId>,
     peers: BTreeMap<NodeId, Peer>,
     last_run: Time,
@@ -86,6 +85,7 @@ impl Detector {
             me,
             heartbeat,
             timeout,
+            probe_interval: settings.probe_interval(),
             partners: Vec::new(),
             peers: BTreeMap::new(),
             last_run: now,
@@ -108,8 +108,7 @@ impl Detector {
                 view,
                 stamp: None,
                 answers: false,
-                inbound: Grade::Untested,
-                rejected: false,
+                connection: Connection::default(),
                 echoed: None,
                 heard_at: now,
                 close_since: None,
@@ -125,16 +124,16 @@ impl Detector {
     }
 
     pub fn set_inbound(&mut self, node: NodeId, grade: Grade) {
-        self.peers.entry(node).and_modify(|peer| peer.inbound = grade);
+        self.peers.entry(node).and_modify(|peer| peer.connection.inbound = grade);
     }
 
     pub fn routes(&self) -> Routes<'_> {
         Routes { me: self.me, detector: self }
     }
 
-    /// Whether a peer's heartbeats pass, and its paths have yet to be tested.
-    pub fn is_being_tested(&self, peer: &Peer) -> bool {
-        peer.answers && self.routes().is_untested(peer)
+    /// Whether there is a peer that may be alive, and whose paths have yet to be tested.
+    pub fn has_paths_to_test(&self) -> bool {
+        self.peers().any(|peer| peer.health == Health::Suspected && self.routes().is_untested(peer))
     }
 
     pub fn peers(&self) -> impl Iterator<Item = &Peer> + Clone {
@@ -255,14 +254,16 @@ impl Detector {
     fn follow_contact(&mut self, now: Time) -> BTreeMap<NodeId, Health> {
         let routes = self.routes();
         let state = |peer| {
-            let (answers, rejected) = (self.answers_until(peer) > Some(now), routes.rejects(peer));
-            let is_connected = !(routes.is_untested(peer) || rejected || peer.view.rejects.contains(self.me));
-            (answers, rejected, answers && is_connected, now < self.excused_until(peer))
+            let answers = self.answers_until(peer) > Some(now);
+            let connection = routes.review(now, 3 * self.probe_interval, peer);
+            let is_connected =
+                !(routes.is_untested(peer) || connection.rejected || peer.view.rejects.contains(self.me));
+            (answers, connection, answers && is_connected, now < self.excused_until(peer))
         };
         let states: Vec<_> = self.peers().map(state).collect();
         let (mut before, mut regained) = (BTreeMap::new(), false);
-        for ((&node, peer), (answers, rejected, in_contact, excused)) in self.peers.iter_mut().zip(states) {
-            (peer.answers, peer.rejected) = (answers || excused && peer.answers, rejected);
+        for ((&node, peer), (answers, connection, in_contact, excused)) in self.peers.iter_mut().zip(states) {
+            (peer.answers, peer.connection) = (answers || excused && peer.answers, connection);
             if in_contact && !peer.health.in_contact() {
                 before.insert(node, peer.health);
                 (peer.health, peer.changed_at, regained) = (Health::Returning, now, true);
@@ -304,7 +305,8 @@ impl Detector {
         let jury = || self.in_contact().filter(|witness| anyone || watches(witness));
         let witnesses = || jury().filter(|witness| witness.echoed >= Some(since));
         let agreeing = witnesses().filter(|witness| !witness.view.hears.contains(peer.member.node)).count();
-        let is_too_soon = now.since(self.woke_at) < self.timeout || self.is_being_tested(peer);
+        let is_too_soon =
+            now.since(self.woke_at) < self.timeout || peer.answers && self.routes().is_untested(peer);
         if is_too_soon || witnesses().next().is_none() {
             Health::Suspected
         } else if 2 * agreeing > jury().count() {

@@ -5,9 +5,9 @@
 
 use std::time::{Duration, SystemTime};
 
-use crate::{Inbox, Socket, uptime};
+use crate::{Inbox, uptime};
 
-/// Keep one for each socket, which must have [timestamps](Socket::with_timestamps).
+/// Keep one for each socket, which must have [timestamps](crate::Socket::with_timestamps).
 #[derive(Default)]
 pub struct ArrivalClock {
     /// The [`uptime`] before the last read that emptied the socket.
@@ -17,12 +17,12 @@ pub struct ArrivalClock {
 }
 
 impl ArrivalClock {
-    /// Calls [`Socket::receive`]. Returns an [`uptime`] before which none of that input had arrived, and whether more
+    /// Calls `read`, which is [`Socket::receive`](crate::Socket::receive) or the like. Returns an [`uptime`] before which none of that input had arrived, and whether more
     /// may be waiting.
-    pub fn receive(&mut self, socket: &Socket, inbox: &mut Inbox) -> (Duration, bool) {
+    pub fn receive(&mut self, inbox: &mut Inbox, read: impl FnOnce(&mut Inbox) -> bool) -> (Duration, bool) {
         // In this order, a stall between the two makes the offset too small, and so has no effect.
         let (calendar, now) = (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), uptime());
-        let more = socket.receive(inbox);
+        let more = read(inbox);
         (self.convert(inbox.oldest_timestamp(), calendar, now, more), more)
     }
 
@@ -49,6 +49,7 @@ mod tests {
     use std::os::fd::AsFd;
 
     use super::*;
+    use crate::Socket;
 
     /// The socket is empty at an uptime of 10 s, gets a datagram at 11 s, and is read at 15 s. The calendar is stepped
     /// just before the read.
@@ -74,7 +75,7 @@ mod tests {
             crate::wait_readable([socket.as_fd()], Duration::from_secs(10));
             let queued_by = uptime() + Duration::from_millis(5);
             std::thread::sleep(Duration::from_millis(50));
-            let (arrived, _) = clock.receive(&socket, &mut inbox);
+            let (arrived, _) = clock.receive(&mut inbox, |inbox| socket.receive(inbox));
             assert_eq!(inbox.trains().next().unwrap().datagrams.len(), 2);
             (queued_by - Duration::from_secs(1)..queued_by).contains(&arrived)
         };

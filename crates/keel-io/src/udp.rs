@@ -153,6 +153,15 @@ impl Socket {
 
     /// Replaces what `inbox` holds with the trains that are waiting, and returns whether more may be.
     pub fn receive(&self, inbox: &mut Inbox) -> bool {
+        self.receive_up_to(SLOT_BYTES, inbox)
+    }
+
+    /// The same without copying them. The trains have their true lengths, and whatever bytes the inbox held.
+    pub fn discard(&self, inbox: &mut Inbox) -> bool {
+        self.receive_up_to(0, inbox)
+    }
+
+    fn receive_up_to(&self, train_bytes: usize, inbox: &mut Inbox) -> bool {
         // SAFETY: zeros are valid for these plain C structures.
         let (mut messages, mut buffers, mut sources, mut controls): (
             [libc::mmsghdr; SLOTS],
@@ -163,7 +172,7 @@ impl Socket {
         let parts = buffers.iter_mut().zip(&mut sources).zip(&mut controls);
         let slots = inbox.bytes.chunks_exact_mut(SLOT_BYTES);
         for ((message, slot), ((buffer, source), control)) in messages.iter_mut().zip(slots).zip(parts) {
-            *buffer = libc::iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot.len() };
+            *buffer = libc::iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot[..train_bytes].len() };
             let header = &mut message.msg_hdr;
             (header.msg_namelen, header.msg_controllen) = (size_of_val(source) as u32, size_of_val(control));
             (header.msg_name, header.msg_control) = ((&raw mut *source).cast(), (&raw mut *control).cast());
@@ -171,7 +180,9 @@ impl Socket {
         }
         let (socket, no_timeout) = (self.socket.as_raw_fd(), std::ptr::null_mut());
         // SAFETY: each message points at its own buffer, address and control space, of the lengths it states.
-        let count = unsafe { libc::recvmmsg(socket, messages.as_mut_ptr(), SLOTS as u32, 0, no_timeout) };
+        let count = unsafe {
+            libc::recvmmsg(socket, messages.as_mut_ptr(), SLOTS as u32, libc::MSG_TRUNC, no_timeout)
+        };
 
         inbox.arrivals.clear();
         for at in 0..count.max(0) as usize {
@@ -187,7 +198,12 @@ impl Socket {
             };
             let segment = segment.map_or(len, |segment| segment as usize).max(1);
             let stamp = stamp.map(|stamp| Duration::new(stamp.tv_sec as u64, stamp.tv_nsec as u32));
-            inbox.arrivals.push(Arrival { from, len, segment, stamp: stamp.unwrap_or_default() });
+            inbox.arrivals.push(Arrival {
+                from,
+                len: len.min(SLOT_BYTES),
+                segment,
+                stamp: stamp.unwrap_or_default(),
+            });
         }
         inbox.arrivals.len() == SLOTS
     }

@@ -1,5 +1,6 @@
 //! The network between the nodes.
 
+use keel_cluster::Readiness;
 use keel_state::{Channel, Member, NodeId};
 use rand::prelude::*;
 
@@ -58,8 +59,8 @@ pub struct Network {
     /// From one node to another. A pair is listed once for each fault that cuts it.
     pub cuts: Vec<(usize, usize)>,
     pub path_faults: Vec<PathFault>,
-    /// Those whose log or handed-off packets such a fault has lost.
-    pub senders_on_bad_paths: Vec<Member>,
+    /// Those whose log or handed-off packets such a fault has lost, each as it then stood with the routers.
+    pub senders_on_bad_paths: Vec<(NodeId, Readiness)>,
     /// How many have been sent, and their bytes.
     pub heartbeats: [u64; 2],
 }
@@ -84,6 +85,10 @@ impl Network {
     pub fn make_steady(&mut self) {
         let chance = self.usual.loss / 20.0;
         (self.jitter, self.usual.loss, self.usual.delay.0) = (1, chance, chance);
+    }
+
+    pub fn is_calm(&self) -> bool {
+        self.usual.loss == 0.0
     }
 
     /// From now on it loses nothing without a fault.
@@ -146,7 +151,13 @@ impl World {
         let is_lost =
             self.network.path_faults.iter().filter(is_hit).any(|it| self.random.random_bool(it.loss));
         if is_lost && datagram.is_some_and(|datagram| datagram.channel.is_some()) {
-            self.network.senders_on_bad_paths.push(from);
+            // Its workers may have yet to read the detour that made it ready. No router would be as quick.
+            let process = self.process(from).expect("it has just sent");
+            let readiness = match process.control.readiness() {
+                Readiness::Ready if process.has_mail_for_workers(self.now) => Readiness::Unsure,
+                readiness => readiness,
+            };
+            self.network.senders_on_bad_paths.push((from.node, readiness));
         }
         is_lost
     }

@@ -13,23 +13,23 @@ fn expect_promises_to_hold(first: u64, count: u64, flags: &[&str]) {
 
 #[test]
 fn fixed_seeds_hold_and_reach_every_rare_situation() {
-    expect_promises_to_hold(0, 1500, &["--require-coverage"]);
+    expect_promises_to_hold(0, 1820, &["--require-coverage"]);
 }
 
 #[test]
 fn fresh_seeds_hold() {
-    expect_promises_to_hold(rand::random::<u32>().into(), 200, &[]);
+    expect_promises_to_hold(rand::random::<u32>().into(), 250, &[]);
 }
 
 #[test]
 fn three_copies_hold_on_a_larger_cluster() {
-    expect_promises_to_hold(0, 30, &["--nodes", "12", "--copies", "3"]);
+    expect_promises_to_hold(0, 37, &["--nodes", "12", "--copies", "3"]);
 }
 
 /// Only here do most peers take turns at heartbeats, and only partners bear witness.
 #[test]
 fn forty_nodes_hold() {
-    expect_promises_to_hold(0, 12, &["--nodes", "40"]);
+    expect_promises_to_hold(0, 15, &["--nodes", "40"]);
 }
 
 /// More than one byte can number.

@@ -49,6 +49,9 @@ pub trait Io: Output {
     /// Reads some of the packets that routers have sent.
     fn read_wire<'a>(&mut self, inbox: &'a mut Self::Inbox) -> Read<(Side, &'a [u8])>;
 
+    /// Drops what [`read_wire`](Self::read_wire) would have read, as cheaply as it can, and counts it as rejected.
+    fn discard_wire<'a>(&mut self, inbox: &'a mut Self::Inbox) -> Read<(Side, &'a [u8])>;
+
     /// From now on, messages to other workers are dropped rather than sent once the clock has passed `deadline`.
     fn set_send_deadline(&mut self, deadline: Time);
 
@@ -64,6 +67,6 @@ pub trait Io: Output {
     /// How many datagrams have been sent to one worker of a peer.
     fn datagrams_sent(&self, to: Member, worker: usize) -> u64;
 
-    /// How often the socket for peers has dropped something, as it does when it is full.
+    /// How often the socket for peers has dropped something: because it was full, or for a bad checksum.
     fn socket_drops(&self) -> u64;
 }

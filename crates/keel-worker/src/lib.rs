@@ -6,9 +6,10 @@
 //! | To learn | Read |
 //! |---|---|
 //! | what the sockets must provide | `io` |
-//! | the order of a round, and what is dropped | `round` |
+//! | the order of a round, and what is dropped | `round`, `freshness` |
 //! | how paths to other nodes are probed and counted | `probes` |
 
+mod freshness;
 mod io;
 mod probes;
 mod round;

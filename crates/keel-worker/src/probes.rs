@@ -5,10 +5,12 @@ use std::time::Duration;
 use keel_cluster::{PathCounts, PathReport, Received, Registration, Sent, worker_pairs};
 use keel_state::{NodeId, Settings, Time};
 
-use crate::{Datagram, Io};
+use crate::{Datagram, Io, Read};
 
 /// Paths that are probed at a time. In a large cluster they take turns, so that the cost does not grow with it.
 const PATHS_IN_TURN: usize = 8;
+/// No socket is so small that it overflows before one read can take this much from it.
+const BACKLOG_BYTES: usize = 64 << 10;
 /// The first byte of a probe. To an engine it is padding, so no datagram of messages begins with it.
 const PROBE: u8 = 0;
 
@@ -18,6 +20,9 @@ pub(crate) struct Probes {
     /// In the order of [`key`].
     paths: Vec<PathCounts>,
     turn: usize,
+    /// Whether the socket has held a backlog since the last report, and its count of drops when it last had.
+    had_backlog: bool,
+    overflows: u64,
 }
 
 fn key(path: &PathCounts) -> (NodeId, usize) {
@@ -26,7 +31,14 @@ fn key(path: &PathCounts) -> (NodeId, usize) {
 
 impl Probes {
     pub fn new(interval: Duration) -> Self {
-        Self { interval, due_at: Time::default(), paths: Vec::new(), turn: 0 }
+        Self {
+            interval,
+            due_at: Time::default(),
+            paths: Vec::new(),
+            turn: 0,
+            had_backlog: false,
+            overflows: 0,
+        }
     }
 
     /// Starts afresh with a new run of a peer, or forgets one that is gone.
@@ -44,8 +56,10 @@ impl Probes {
     }
 
     /// Counts datagrams that have come.
-    pub fn count(&mut self, datagrams: &[Datagram<'_>]) {
-        for run in datagrams.chunk_by(|one, next| (one.from, one.worker) == (next.from, next.worker)) {
+    pub fn count(&mut self, read: &Read<Datagram<'_>>) {
+        self.had_backlog |=
+            read.more || read.items.iter().map(|it| it.payload.len()).sum::<usize>() >= BACKLOG_BYTES;
+        for run in read.items.chunk_by(|one, next| (one.from, one.worker) == (next.from, next.worker)) {
             let found = self.paths.binary_search_by_key(&(run[0].from.node, run[0].worker), key).ok();
             let path = found.map(|at| &mut self.paths[at]).filter(|path| path.peer == run[0].from);
             let Some(PathCounts { received, .. }) = path else { continue };
@@ -79,6 +93,10 @@ impl Probes {
         for path in &mut self.paths {
             path.sent.datagrams = io.datagrams_sent(path.peer, path.peer_worker);
         }
-        Some(PathReport { worker, read_up_to, socket_drops: io.socket_drops(), paths: self.paths.clone() })
+        // The kernel counts corrupted datagrams with those that found no room, and they are the path's fault.
+        if std::mem::take(&mut self.had_backlog) {
+            self.overflows = io.socket_drops();
+        }
+        Some(PathReport { worker, read_up_to, socket_drops: self.overflows, paths: self.paths.clone() })
     }
 }

@@ -6,13 +6,15 @@ use keel_cluster::{PathReport, Registration};
 use keel_state::{Engine, Entry, Epoch, Member, NetworkFunction, NodeId, ShardId, Time};
 
 use crate::Io;
+use crate::freshness::Freshness;
 use crate::probes::Probes;
 
 /// A worker that has been behind with its peers for this long is overloaded, and not merely late. It is longer
 /// than the stalls of a virtual machine, after which a worker catches up without dropping anything.
 const OVERLOADED_AFTER: Duration = Duration::from_millis(100);
-/// While it is behind with its peers, a worker still gives the wire a turn this often.
-const WIRE_WAITS_AT_MOST: Duration = Duration::from_millis(20);
+/// While it is behind with its peers, a worker still gives the wire a turn this often. By then it is shedding, which
+/// usually ends the wait. Any sooner, it would hand more packets to peers that are as busy, only for them to be shed.
+const WIRE_WAITS_AT_MOST: Duration = Duration::from_millis(150);
 /// Reads of one socket in a round. With only one, a worker that gets many short trains would spend its time on what
 /// each round costs, and get less done the more it was offered.
 const READS_IN_ROUND: usize = 4;
@@ -40,10 +42,13 @@ pub struct Worker<F: NetworkFunction> {
     /// Others may look at it or run transactions on it between two rounds.
     pub engine: Engine<F>,
     probes: Probes,
+    freshness: Freshness,
     /// Since when each read of the peers' socket has been full of genuine datagrams.
     behind_since: Option<Time>,
     peers_read_up_to: Time,
     wire_read_at: Time,
+    /// Whether the wire's queue is so long that what is next in it is stale, or is about to be.
+    wire_is_overdue: bool,
     began_at: Time,
 }
 
@@ -57,11 +62,13 @@ impl<F: NetworkFunction> Worker<F> {
     /// `probe_interval` is [the cluster's](keel_cluster::Settings::probe_interval).
     pub fn new(engine: Engine<F>, probe_interval: Duration) -> Self {
         Self {
+            freshness: Freshness::new(engine.settings().hold),
             engine,
             probes: Probes::new(probe_interval),
             behind_since: None,
             peers_read_up_to: Time::default(),
             wire_read_at: Time::default(),
+            wire_is_overdue: false,
             began_at: Time::default(),
         }
     }
@@ -82,6 +89,7 @@ impl<F: NetworkFunction> Worker<F> {
     pub fn receive<I: Io>(&mut self, io: &mut I, inbox: &mut I::Inbox) -> bool {
         let now = io.now();
         self.began_at = now;
+        self.freshness.note_running(now);
         // Rule 10. If the node stalls in this round, the packets that it was about to hand off must not reach their
         // owner as if they were new. Anything else that is dropped with them will be sent again.
         io.set_send_deadline(now + self.hold());
@@ -115,11 +123,6 @@ impl<F: NetworkFunction> Worker<F> {
         self.engine.settings().hold
     }
 
-    /// Rule 10: a packet that was sent long ago must not come out as if it were new, whatever kept it waiting.
-    fn is_stale(&self, now: Time, arrived: Time) -> bool {
-        now.since(arrived) > self.hold()
-    }
-
     fn read_peers<I: Io>(&mut self, overloaded: bool, io: &mut I, inbox: &mut I::Inbox) -> Found {
         let read = io.read_peers(inbox);
         let now = io.now();
@@ -130,12 +133,12 @@ impl<F: NetworkFunction> Worker<F> {
         if read.is_empty() {
             return Found::Nothing;
         }
-        self.probes.count(&read.items);
+        self.probes.count(&read);
         let mut post = self.engine.sort(now, read.items.iter().map(|it| (it.from, it.payload)), io);
         // These packets have waited longest, and need a send of their own in any case.
         self.engine.release(now, io);
         io.flush_wire();
-        if overloaded || self.is_stale(now, read.arrived) {
+        if self.freshness.is_stale(now, read.arrived) || overloaded {
             self.engine.shed(&mut post);
         }
         self.engine.handle_post(now, post, io);
@@ -149,7 +152,7 @@ impl<F: NetworkFunction> Worker<F> {
         }
         let (now, me) = (io.now(), self.engine.me());
         let mut post = self.engine.sort(now, read.items.into_iter().map(|messages| (me, messages)), io);
-        if self.is_stale(now, read.arrived) {
+        if self.freshness.is_stale(now, read.arrived) {
             self.engine.shed(&mut post);
         }
         self.engine.handle_post(now, post, io);
@@ -157,12 +160,16 @@ impl<F: NetworkFunction> Worker<F> {
     }
 
     fn read_wire<I: Io>(&mut self, io: &mut I, inbox: &mut I::Inbox) -> Found {
-        let read = io.read_wire(inbox);
+        // In overload most of the wire is dropped here, and copying it first would slow the rest.
+        let is_dropped = self.wire_is_overdue;
+        let read = if is_dropped { io.discard_wire(inbox) } else { io.read_wire(inbox) };
+        let now = io.now();
+        self.wire_is_overdue = read.more && self.freshness.is_nearly_stale(now, read.arrived);
         if read.is_empty() {
             return Found::Nothing;
         }
-        let now = io.now();
-        match self.is_stale(now, read.arrived) {
+        match self.freshness.is_stale(now, read.arrived) {
+            _ if is_dropped => self.engine.count_stale_input(read.rejected),
             true => self.engine.count_stale_input(read.items.len()),
             false => self.engine.handle_packets(now, read.items, io),
         }

@@ -19,11 +19,13 @@ impl Control {
         }
         let view = View {
             hears: self.detector.in_contact().map(|peer| peer.member.node).collect(),
-            inbound: Grades::new(self.detector.peers().map(|peer| (peer.member.node, peer.inbound))),
+            inbound: Grades::new(
+                self.detector.peers().map(|peer| (peer.member.node, peer.connection.inbound)),
+            ),
             rejects: self
                 .detector
                 .peers()
-                .filter(|peer| peer.rejected)
+                .filter(|peer| peer.connection.rejected)
                 .map(|peer| peer.member.node)
                 .collect(),
             partners: self.detector.partners().to_vec(),
@@ -34,19 +36,25 @@ impl Control {
             life: self.life,
             stranded: self.stranded.clone(),
         };
-        let mut heartbeat = Heartbeat { stamp: now.as_nanos(), urgent: news, view, ..Heartbeat::default() };
+        let mut heartbeat = Heartbeat { stamp: now.as_nanos(), view, ..Heartbeat::default() };
         for peer in self.detector.peers() {
             let node = peer.member.node;
             let close = self.detector.is_close(peer);
             let its_turn =
                 (self.beats + node.index() + self.me.node.index()).is_multiple_of(self.detector.period());
-            if !(close && (regular || news) || regular && its_turn || self.answers_due.contains(&node)) {
+            let asks = self.questions_due.contains(&node);
+            if !(asks
+                || close && (regular || news)
+                || regular && its_turn
+                || self.answers_due.contains(&node))
+            {
                 continue;
             }
             let lagging = self.lagging.entry(node).or_default();
             let behind = close && peer.health.in_contact() && peer.view.height < self.map.height();
             *lagging = if behind { *lagging + usize::from(regular) } else { 0 };
             (heartbeat.echo, heartbeat.close) = (peer.stamp, peer.close_since.is_some());
+            heartbeat.urgent = news || asks;
             heartbeat.sent = self.paths.sender_reports(node);
             // Its own watch is usually quicker, so it is given two heartbeats' start.
             heartbeat.entries =
@@ -54,5 +62,6 @@ impl Control {
             self.actions.push_back(Action::Send(peer.member, heartbeat.encode()));
         }
         self.answers_due.clear();
+        self.questions_due.clear();
     }
 }

@@ -85,7 +85,9 @@ pub struct Control {
     provided: bool,
     /// For each peer, the heartbeats in a row at which its map was behind ours.
     lagging: BTreeMap<NodeId, usize>,
+    /// The peers that are owed an answer at once, and those that are to be asked for one at the next beat.
     answers_due: Vec<NodeId>,
+    questions_due: Vec<NodeId>,
     plan_at: Time,
     /// Until then, only a heartbeat with news in it can change what the detector thinks.
     judge_at: Time,
@@ -122,6 +124,7 @@ impl Control {
             provided: false,
             lagging: BTreeMap::new(),
             answers_due: Vec::new(),
+            questions_due: Vec::new(),
             plan_at: now,
             judge_at: now,
             proposed: (Vec::new(), now, now),
@@ -208,8 +211,12 @@ impl Control {
     /// Takes in what a worker has counted on its paths.
     pub fn handle_path_report(&mut self, now: Time, report: &PathReport) {
         for node in self.paths.handle_report(now, report) {
+            // In a large cluster its turn for a heartbeat may be a long way off.
+            if self.detector.period() > 1 && !self.questions_due.contains(&node) {
+                self.questions_due.push(node);
+            }
             let grade = self.paths.grade(node);
-            if self.detector.peer(node).is_none_or(|peer| peer.inbound == grade) {
+            if self.detector.peer(node).is_none_or(|peer| peer.connection.inbound == grade) {
                 continue;
             }
             self.detector.set_inbound(node, grade);
@@ -283,8 +290,7 @@ impl Control {
     pub fn readiness(&self) -> Readiness {
         if !self.working || self.detector.is_alone() || !self.map.is_complete() || self.is_drained() {
             Readiness::Withdrawn
-        } else if self.is_current() && !self.detector.peers().any(|peer| self.detector.is_being_tested(peer))
-        {
+        } else if self.is_current() && !self.detector.has_paths_to_test() {
             Readiness::Ready
         } else {
             Readiness::Unsure

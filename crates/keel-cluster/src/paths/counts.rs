@@ -51,7 +51,7 @@ pub struct PathReport {
     pub worker: usize,
     /// It has read every datagram that reached its socket before this time.
     pub read_up_to: Time,
-    /// How often its socket has dropped something. Such loss is the worker's own, and no path's.
+    /// Grows whenever its socket overflows. Such loss is the worker's own, and no path's.
     pub socket_drops: u64,
     /// All its paths.
     pub paths: Vec<PathCounts>,

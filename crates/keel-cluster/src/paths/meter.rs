@@ -10,7 +10,7 @@ use super::{Received, Sent};
 
 /// A path that loses more than this share of its datagrams is avoided, if there is a better one.
 const LOSSY: Threshold = Threshold { share: 0.01, alarm_at: 4.0 };
-/// One that loses more than this counts as down.
+/// One that loses more than this is not fit for use.
 const DOWN: Threshold = Threshold { share: 0.04, alarm_at: 8.0 };
 /// The most that one report counts for, in datagrams. A single burst of loss, however long, raises no alarm.
 const WEIGHT_OF_REPORT: f64 = 2.0;
@@ -22,6 +22,11 @@ const MISSES: u32 = 4;
 const HOLD_DOWN: Duration = Duration::from_secs(4);
 const LONGEST_HOLD_DOWN: Duration = Duration::from_secs(16);
 const FORGIVEN_AFTER: Duration = Duration::from_secs(60);
+/// Loss that is back this soon is caused by the load, which probes cannot show. Such a path may be held down for longer.
+const RELAPSE_UNDER_LOAD: Duration = Duration::from_secs(10);
+const LONGEST_HOLD_DOWN_UNDER_LOAD: Duration = Duration::from_secs(512);
+/// Fewer datagrams than this cannot show that a lossy path has got better.
+const LEAST_SAMPLE: f64 = 300.0;
 
 /// How good a path is, from worst to best.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,7 +36,11 @@ pub(crate) enum Grade {
     /// No probe has come or been missed yet.
     #[default]
     Untested,
+    /// It loses everything, or all full-size datagrams.
+    Dead,
+    /// It loses more than [`DOWN`].
     Down,
+    /// It loses more than [`LOSSY`].
     Lossy,
     Sound,
 }
@@ -126,7 +135,7 @@ pub(super) struct Meter {
     probes: Misses,
     /// For [`LOSSY`] and for [`DOWN`].
     excess: [f64; 2],
-    /// `Down`, `Lossy` or `Sound`.
+    /// `Dead` or better.
     grade: Grade,
     /// When the stretch began by which it will next be judged, and the counts then.
     trial: (Time, Received),
@@ -152,7 +161,7 @@ impl Meter {
     pub fn grade(&self) -> Grade {
         match self.grade {
             grade if self.received.probe > 0 => grade,
-            Grade::Down => Grade::Blocked,
+            Grade::Dead => Grade::Blocked,
             _ => Grade::Untested,
         }
     }
@@ -181,7 +190,7 @@ impl Meter {
         self.datagrams.update(now, read_up_to, self.sent.datagrams, received.expected);
         self.probes.update(now, read_up_to, self.sent.probes, received.probe);
         if self.is_failing() {
-            self.degrade(now, Grade::Down);
+            self.degrade(now, Grade::Dead);
         }
         if self.is_failing() || !was_working {
             // What was lost before it worked says nothing about how it works.
@@ -200,6 +209,11 @@ impl Meter {
         }
     }
 
+    /// Whether something that was sent has yet to turn up.
+    pub fn is_in_doubt(&self) -> bool {
+        self.grade > Grade::Dead && self.datagrams.in_a_row.max(self.probes.in_a_row) > 0
+    }
+
     fn is_failing(&self) -> bool {
         self.datagrams.are_too_many() || self.probes.are_too_many()
     }
@@ -210,15 +224,19 @@ impl Meter {
         }
         (self.grade, self.trial.0) = (grade, now);
         if let Some(improved_at) = self.improved_at.take() {
-            let relapsed = now.since(improved_at) < FORGIVEN_AFTER;
-            self.hold_down = if relapsed { (2 * self.hold_down).min(LONGEST_HOLD_DOWN) } else { HOLD_DOWN };
+            let longest = match now.since(improved_at) {
+                lasted if lasted < RELAPSE_UNDER_LOAD && grade > Grade::Dead => LONGEST_HOLD_DOWN_UNDER_LOAD,
+                lasted if lasted < FORGIVEN_AFTER => LONGEST_HOLD_DOWN,
+                _ => HOLD_DOWN,
+            };
+            self.hold_down = (2 * self.hold_down).min(longest);
         }
     }
 
     fn end_trial(&mut self, now: Time) {
         let loss = Loss::between(self.trial.1, self.received);
         let earned = match loss.share() / HYSTERESIS {
-            _ if loss.sent == 0.0 => Grade::Down,
+            _ if loss.sent < if self.grade == Grade::Dead { 1.0 } else { LEAST_SAMPLE } => return,
             share if share < LOSSY.share => Grade::Sound,
             share if share < DOWN.share => Grade::Lossy,
             _ => Grade::Down,

@@ -29,7 +29,7 @@ pub use self::counts::{PathCounts, PathReport, Received, Sent, worker_pairs};
 pub(crate) use self::meter::Grade;
 use self::meter::Meter;
 pub use self::meter::PathFault;
-pub(crate) use self::routes::Routes;
+pub(crate) use self::routes::{Connection, Routes};
 use crate::{Registration, Settings};
 
 /// So that a heartbeat fits in one datagram. Further paths take turns.
@@ -101,7 +101,7 @@ impl Paths {
         }
     }
 
-    /// Takes in a worker's counts, and returns the peers whose [grade](Self::grade) may have changed.
+    /// Takes in a worker's counts, and returns the peers whose [grade](Self::grade) may have changed, or may be about to.
     pub fn handle_report(&mut self, now: Time, report: &PathReport) -> Vec<NodeId> {
         let (drops, excused_until) = &mut self.overflows[report.worker];
         if std::mem::replace(drops, report.socket_drops) != report.socket_drops {
@@ -116,7 +116,9 @@ impl Paths {
                 true => pair.inbound.excuse(now, counts.received),
                 false => pair.inbound.update(now, report.read_up_to, counts.received),
             }
-            changed.extend((pair.inbound.grade() != before).then_some(counts.peer.node));
+            changed.extend(
+                (pair.inbound.grade() != before || pair.inbound.is_in_doubt()).then_some(counts.peer.node),
+            );
         }
         changed
     }

@@ -3,10 +3,29 @@
 //! A detour changes nothing in the map and costs no copy, so it is always tried first. Only a peer that cannot be
 //! reached even by a relay is *rejected*. The detector then treats it as if its heartbeats had stopped.
 
-use keel_state::{Member, NodeId};
+use std::time::Duration;
+
+use keel_state::{Member, NodeId, Time};
 
 use super::Grade;
 use crate::detector::{Detector, Peer};
+
+/// A peer whose own paths were bad is no proof that the network works until they have been good for this long. That
+/// is longer than other paths are held down after the same fault.
+const RECOVERY: Duration = Duration::from_secs(20);
+
+/// What a node remembers of its paths to and from one peer.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Connection {
+    /// The grade of the paths from the peer.
+    pub inbound: Grade,
+    /// Since when either direction has been down or dead, and when that last ended.
+    down_since: Option<Time>,
+    recovered_at: Option<Time>,
+    /// Since when there has been cause to reject the peer, and whether it is rejected.
+    cause_since: Option<Time>,
+    pub rejected: bool,
+}
 
 /// Every node grades the paths that lead to it, and tells the others in its heartbeats. This joins their accounts.
 pub(crate) struct Routes<'a> {
@@ -20,16 +39,29 @@ impl Routes<'_> {
         self.both_ways(peer).contains(&Grade::Untested)
     }
 
-    /// Whether this node must do without a peer.
-    pub fn rejects(&self, peer: &Peer) -> bool {
+    /// Decides whether this node must do without a peer. The cause must have lasted for `patience`, because a fault of
+    /// the whole network is noticed on one path after another, and at first looks like the fault of one node.
+    pub fn review(&self, now: Time, patience: Duration, peer: &Peer) -> Connection {
+        let (old, grades) = (peer.connection, self.both_ways(peer));
+        let is_down = grades.iter().any(|grade| matches!(grade, Grade::Dead | Grade::Down));
+        let down_since = is_down.then(|| old.down_since.unwrap_or(now));
+        let recovered_at = if old.down_since.is_some() && !is_down { Some(now) } else { old.recovered_at };
         let ends = [(self.me, peer.member.node), (peer.member.node, self.me)];
-        ends.into_iter().zip(self.both_ways(peer)).any(|((from, to), grade)| match grade {
-            Grade::Blocked => self.relay(from, to).is_none(),
-            // If all this node's paths are bad, the fault is its own, and the others will reject it; or it is the
-            // whole network's, and rejecting every peer would stop what still gets through.
-            Grade::Down => self.relay(from, to).is_none() && self.has_sound_peer(),
-            Grade::Untested | Grade::Lossy | Grade::Sound => false,
-        })
+        let has_no_way = |&((from, to), grade): &(_, Grade)| {
+            grade < Grade::Lossy && grade != Grade::Untested && self.relay(from, to).is_none()
+        };
+        let worst = ends.into_iter().zip(grades).filter(has_no_way).map(|(_, grade)| grade).min();
+        // If all this node's paths are about as bad, the fault is its own, and the others will reject it; or it is
+        // the whole network's, and rejecting every peer would stop what still gets through.
+        let has_cause = match worst {
+            Some(Grade::Dead) => self.has_peer_as_good_as(Grade::Lossy, now, down_since),
+            Some(Grade::Down) => self.has_peer_as_good_as(Grade::Sound, now, down_since),
+            worst => worst.is_some(),
+        };
+        let cause_since = has_cause.then(|| old.cause_since.unwrap_or(now));
+        let rejected =
+            worst == Some(Grade::Blocked) || cause_since.is_some_and(|since| now.since(since) >= patience);
+        Connection { inbound: old.inbound, down_since, recovered_at, cause_since, rejected }
     }
 
     /// The relay for each peer that needs one.
@@ -53,7 +85,7 @@ impl Routes<'_> {
         let good_enough: &[Grade] = match self.grade(from, to) {
             Grade::Sound | Grade::Untested => &[],
             Grade::Lossy => &[Grade::Sound],
-            Grade::Down | Grade::Blocked => &[Grade::Sound, Grade::Lossy],
+            Grade::Down | Grade::Dead | Grade::Blocked => &[Grade::Sound, Grade::Lossy],
         };
         let far_end = if from == self.me { to } else { from };
         good_enough.iter().find_map(|&least| {
@@ -71,18 +103,24 @@ impl Routes<'_> {
         relays.map(|relay| relay.member).min_by_key(|relay| relay.node < after)
     }
 
-    fn has_sound_peer(&self) -> bool {
-        self.detector.in_contact().any(|peer| self.both_ways(peer) == [Grade::Sound; 2])
+    /// It must not itself have been hit by a fault that began at `fault_at`.
+    fn has_peer_as_good_as(&self, least: Grade, now: Time, fault_at: Option<Time>) -> bool {
+        self.detector.in_contact().any(|peer| {
+            let was_spared = |at: Time| Some(at) < fault_at || now.since(at) > RECOVERY;
+            self.both_ways(peer).iter().all(|&grade| grade >= least)
+                && peer.connection.down_since.is_none()
+                && peer.connection.recovered_at.is_none_or(was_spared)
+        })
     }
 
     /// To the peer, and from it.
     fn both_ways(&self, peer: &Peer) -> [Grade; 2] {
-        [peer.view.inbound.grade(self.me), peer.inbound]
+        [peer.view.inbound.grade(self.me), peer.connection.inbound]
     }
 
     fn grade(&self, from: NodeId, to: NodeId) -> Grade {
         let grade = match to == self.me {
-            true => self.detector.peer(from).map(|peer| peer.inbound),
+            true => self.detector.peer(from).map(|peer| peer.connection.inbound),
             false => self.detector.peer(to).map(|peer| peer.view.inbound.grade(from)),
         };
         grade.unwrap_or_default()

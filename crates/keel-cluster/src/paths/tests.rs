@@ -58,7 +58,9 @@ impl Path {
             let read_up_to = Time::default() + self.now.since(Time::default() + self.lag);
             let report =
                 PathReport { worker: 0, read_up_to, socket_drops: self.socket_drops, paths: vec![counts] };
-            self.changes += self.paths.handle_report(self.now, &report).len();
+            let before = self.paths.grade(PEER);
+            self.paths.handle_report(self.now, &report);
+            self.changes += usize::from(self.paths.grade(PEER) != before);
         }
         self.paths.grade(PEER)
     }
@@ -71,9 +73,9 @@ impl Path {
 #[test]
 fn a_dead_path_and_a_small_mtu_are_told_apart() {
     let (mut dead, mut narrow) = (Path::new(), Path::new());
-    assert_eq!((dead.run(5, 2, |_, _| true), dead.fault()), (Grade::Down, Some(PathFault::Silent)));
+    assert_eq!((dead.run(5, 2, |_, _| true), dead.fault()), (Grade::Dead, Some(PathFault::Silent)));
     // Among so many small datagrams, the large ones are no share worth speaking of.
-    assert_eq!(narrow.run(5, 1000, |_, is_probe| is_probe), Grade::Down);
+    assert_eq!(narrow.run(5, 1000, |_, is_probe| is_probe), Grade::Dead);
     assert_eq!(narrow.fault(), Some(PathFault::LargeDatagrams));
 }
 
@@ -133,4 +135,15 @@ fn a_path_that_relapses_is_held_down_for_longer() {
     };
     let waits = [(); 3].map(|()| reports_until_sound());
     assert!(waits[1] > waits[0] * 3 / 2 && waits[2] > waits[1] * 3 / 2, "{waits:?}");
+}
+
+#[test]
+fn loss_that_only_load_brings_out_is_tried_ever_more_seldom() {
+    let mut path = Path::new();
+    let mut reports_until_sound = || {
+        path.run(10, 100, |sequence, _| sequence % 10 == 1);
+        (1..).find(|_| path.run(1, 2, |_, _| false) == Grade::Sound).unwrap()
+    };
+    let waits = [(); 7].map(|()| reports_until_sound());
+    assert!(REPORT * waits[6] > Duration::from_secs(200), "{waits:?}");
 }

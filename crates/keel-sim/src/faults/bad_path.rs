@@ -1,7 +1,8 @@
 //! A scenario of its own: one partial fault of the network, which lasts. Keel must stop using the bad paths soon, say
 //! which they are, and leave things so until the fault has ended.
 
-use keel_cluster::Readiness;
+use keel_cluster::{BadPath, Readiness};
+use keel_state::NodeId;
 use rand::prelude::*;
 
 use super::Remedy;
@@ -22,7 +23,6 @@ impl World {
     pub fn for_bad_path(seed: u64, overrides: Overrides) -> Self {
         let mut world = Self::new(seed, overrides, Traffic::Plain);
         (world.faults.until, world.faults.ambushes, world.setup.chaos) = (Nanos::MAX, false, false);
-        world.network.calm_down();
         world
     }
 
@@ -51,10 +51,19 @@ impl World {
         let joins_late = self.random.random_ratio(1, 4);
         (0..self.nodes.len()).filter(|&it| it != node || !joins_late).for_each(|it| self.start(it));
         self.schedule(SECOND / 2, Event::Traffic);
+        let fault = self.draw_path_fault(node);
+        let is_everywhere = !joins_late && fault.port == Port::Workers && self.random.random_ratio(1, 5);
+        if fault.loss < 1.0 || is_everywhere {
+            // Where all paths lose a little, Keel gives up no node for losing more.
+            self.network.calm_down();
+        }
         let delay = self.random.random_range(3 * SECOND..4 * SECOND);
         self.run_for(delay)?;
 
-        let fault = self.draw_path_fault(node);
+        if is_everywhere {
+            return self.run_bad_network(PathFault { from: None, to: None, ..fault });
+        }
+        self.note("the fault begins".to_owned());
         self.network.path_faults.push(fault);
         self.start(node);
         // A node that joins must prove its paths first, and so may lose nothing at all.
@@ -64,9 +73,9 @@ impl World {
             false => WORKED_ROUND_WITHIN,
         })?;
         self.network.senders_on_bad_paths.clear();
-        self.expect_bad_paths_unused(SETTLES_WITHIN)?;
+        self.expect_bad_paths_unused(SETTLES_WITHIN, joins_late.then_some(node))?;
         let settled = self.etcd.contents.entries.clone();
-        self.expect_bad_paths_unused(WATCHED_FOR)?;
+        self.expect_bad_paths_unused(WATCHED_FOR, None)?;
         if settled != self.etcd.contents.entries {
             return broken(Promise::Recovery, "the map still changes while a path is bad".to_owned());
         }
@@ -80,30 +89,43 @@ impl World {
         Ok(())
     }
 
-    /// A node that does not offer itself still gets packets from careless routers, and may do with them what it can.
-    fn expect_bad_paths_unused(&mut self, duration: Nanos) -> Verdict {
-        for _ in 0..duration / (10 * MILLISECOND) {
-            self.run_for(10 * MILLISECOND)?;
-            let senders = std::mem::take(&mut self.network.senders_on_bad_paths);
-            let mut senders = senders.into_iter().filter_map(|sender| self.process(sender));
-            if let Some(sender) = senders.find(|it| it.control.readiness() == Readiness::Ready) {
-                return broken(
-                    Promise::Recovery,
-                    format!("node {} still uses a bad path", sender.member.node),
-                );
-            }
+    /// With every path as bad as any other there is nobody to fail over to, when the fault begins or when it ends.
+    fn run_bad_network(&mut self, fault: PathFault) -> Verdict {
+        let before = self.etcd.contents.entries.clone();
+        self.note("the fault begins, on every path".to_owned());
+        self.network.path_faults.push(fault);
+        self.run_for(SETTLES_WITHIN)?;
+        self.expect_named(fault)?;
+        self.later(0, Remedy::MendPath(fault));
+        self.run_for(WATCHED_FOR)?;
+        if before != self.etcd.contents.entries {
+            return broken(Promise::Recovery, "a fault of the whole network changed the map".to_owned());
         }
-        Ok(())
+        self.faults.until = self.now;
+        self.recover()
     }
 
-    /// Some path that the fault hits must be reported, and no other.
+    /// A node that does not offer itself still gets packets from careless routers, and may do with them what it can.
+    fn expect_bad_paths_unused(&mut self, duration: Nanos, newcomer: Option<usize>) -> Verdict {
+        self.run_for(duration)?;
+        let draws_traffic = |&(node, readiness): &(NodeId, Readiness)| match readiness {
+            Readiness::Unsure => newcomer != Some(node.index()),
+            readiness => readiness == Readiness::Ready,
+        };
+        match self.network.senders_on_bad_paths.drain(..).find(draws_traffic) {
+            Some((node, _)) => broken(Promise::Recovery, format!("node {node} still uses a bad path")),
+            None => Ok(()),
+        }
+    }
+
+    /// Some path that the fault hits must be reported, and no other, unless all of them lose a little.
     fn expect_named(&self, fault: PathFault) -> Verdict {
         let processes = self.nodes.iter().flat_map(|node| &node.process);
         let named =
             processes.flat_map(|it| it.control.bad_paths().into_iter().map(|path| (path, it.member.node)));
-        let named: Vec<_> = named.collect();
-        let is_hit = named.iter().all(|(path, to)| fault.covers(path.from, *to, Some(path.to_worker)));
-        match is_hit && named.is_empty() == (fault.port == Port::Heartbeats) {
+        let is_hit = |(path, to): &(BadPath, NodeId)| fault.covers(path.from, *to, Some(path.to_worker));
+        let named: Vec<_> = named.filter(|it| self.network.is_calm() || is_hit(it)).collect();
+        match named.iter().all(is_hit) && named.is_empty() == (fault.port == Port::Heartbeats) {
             true => Ok(()),
             false => broken(Promise::Recovery, format!("these paths are reported as bad: {named:?}")),
         }

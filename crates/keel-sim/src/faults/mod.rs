@@ -49,6 +49,10 @@ impl Faults {
         self.restoring
     }
 
+    pub fn has_trap(&self) -> bool {
+        self.trap.is_some()
+    }
+
     fn is_quiet(&self) -> bool {
         self.pending == 0
     }
@@ -200,6 +204,9 @@ impl World {
 
     fn pause(&mut self, node: usize, kind: Situation) {
         let (now, lasts) = (self.now, self.spread(MILLISECOND, 3 * SECOND));
+        // After a shorter one, nothing could tell how long input had waited outside the machine.
+        let is_long = lasts > 2 * self.setup.engine.hold.as_nanos() as Nanos;
+        let kernel_too = kind == Situation::Pause && is_long && self.random.random();
         let Some(process) = &mut self.nodes[node].process else { return };
         let mut threads: Vec<_> = process
             .workers
@@ -211,7 +218,9 @@ impl World {
             return;
         }
         threads.truncate(if kind == Situation::PauseOfOneWorker { 1 } else { usize::MAX });
-        threads.into_iter().for_each(|thread| thread.paused = now..now + lasts);
+        threads
+            .into_iter()
+            .for_each(|thread| (thread.paused, thread.kernel_too) = (now..now + lasts, kernel_too));
         if kind == Situation::PauseWithClockStopped {
             // A little less, so that a slow clock does not go back.
             self.nodes[node].offset -= lasts - lasts / 1000;

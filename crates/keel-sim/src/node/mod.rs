@@ -12,10 +12,13 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 
 use keel_cluster::{Control, PathReport, Placement, Registration};
 use keel_functions::{BlockEvent, DropReason, Flow, Occupancy, Sinks};
-use keel_state::{Entry, Event as Counted, Member, NodeId, Report, ShardId, Side, Standing, Store, Time};
+use keel_state::{
+    Channel, Entry, Event as Counted, Member, NodeId, Report, ShardId, Side, Standing, Store, Time,
+};
 use keel_worker::Command;
 use rand::prelude::*;
 
+use self::sockets::Arrival;
 pub use self::sockets::{Datagram, Flood, NO_WORKER};
 use self::worker::Worker;
 use crate::etcd::News;
@@ -55,6 +58,8 @@ pub struct Node {
 #[derive(Default)]
 pub struct Thread {
     pub paused: std::ops::Range<Nanos>,
+    /// The pause is the whole machine's, so that its kernel sees no input until it ends.
+    pub kernel_too: bool,
     timer: Option<Nanos>,
     /// When all that was put in its mailbox so far will have been read.
     mail_by: Nanos,
@@ -87,6 +92,10 @@ impl Node {
 impl Process {
     pub fn worker_of(&self, shard: ShardId) -> &Worker {
         &self.workers[shard.worker(self.workers.len())]
+    }
+
+    pub fn has_mail_for_workers(&self, now: Nanos) -> bool {
+        self.workers.iter().any(|worker| worker.thread.mail_by >= now)
     }
 
     pub fn standing(&self, shard: ShardId) -> Option<Report> {
@@ -202,15 +211,25 @@ impl World {
         if self.process(member).is_none() {
             return Ok(());
         }
-        // The kernel fills a worker's sockets whether or not the worker runs.
-        let clock = self.nodes[member.node.index()].clock(now);
+        if let Input::Datagram(Datagram { channel: Some(Channel::Log), .. }) = input
+            && self.faults.has_trap()
+            && self.random.random()
+        {
+            // The worker releases in the step that reads an acknowledgement, so this is the last moment between the two.
+            self.spring_trap(member, true, false);
+        }
+        // A worker's sockets fill whether or not the worker runs.
+        let thread = self.running(member).thread(worker);
+        let seen_at = if thread.kernel_too { now.max(thread.paused.end) } else { now };
+        let node = &self.nodes[member.node.index()];
+        let arrival = Arrival { came: node.clock(now), stamped: node.clock(seen_at) };
         let input = match (worker, input) {
             (Some(worker), Input::Packet(side, bytes)) => {
-                self.running(member).workers[worker].sockets.queue_packet(clock, side, bytes);
+                self.running(member).workers[worker].sockets.queue_packet(arrival, side, bytes);
                 return self.wake(member, worker);
             }
             (Some(worker), Input::Datagram(datagram)) => {
-                self.running(member).workers[worker].sockets.queue_datagram(clock, datagram);
+                self.running(member).workers[worker].sockets.queue_datagram(arrival, datagram);
                 return self.wake(member, worker);
             }
             (_, input) => input,

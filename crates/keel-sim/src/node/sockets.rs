@@ -57,16 +57,24 @@ pub struct Step {
     pub fresh_packets: usize,
     pub stale_packets: usize,
     pub read_the_log: bool,
-    pub released: Vec<(Side, Vec<u8>)>,
+    /// Each with what the worker had [heard](Sockets::heard_at) by then.
+    pub released: Vec<(Side, Vec<u8>, Nanos)>,
     pub reports: Vec<(ShardId, Vec<u8>)>,
     /// What it flushed.
     pub sent: Vec<Datagram>,
     pub emitted: Vec<(Side, Vec<u8>)>,
 }
 
-/// A socket's input, each with the time that it came.
+/// When some input reached the machine, and when its kernel saw it. They differ if the machine was paused.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub came: Time,
+    pub stamped: Time,
+}
+
+/// A socket's input.
 struct Queue<T> {
-    input: VecDeque<(Time, T)>,
+    input: VecDeque<(Arrival, T)>,
     capacity: usize,
 }
 
@@ -75,13 +83,13 @@ impl<T> Queue<T> {
         Self { input: VecDeque::new(), capacity: READS_IN_SOCKET * read_size }
     }
 
-    fn offer(&mut self, now: Time, input: T) -> bool {
+    fn offer(&mut self, arrival: Arrival, input: T) -> bool {
         let has_room = self.input.len() < self.capacity;
-        self.input.extend(has_room.then_some((now, input)));
+        self.input.extend(has_room.then_some((arrival, input)));
         has_room
     }
 
-    fn take(&mut self, most: usize) -> Vec<(Time, T)> {
+    fn take(&mut self, most: usize) -> Vec<(Arrival, T)> {
         self.input.drain(..most.min(self.input.len())).collect()
     }
 }
@@ -146,15 +154,15 @@ impl Sockets {
         );
     }
 
-    pub fn queue_datagram(&mut self, now: Time, datagram: Datagram) {
+    pub fn queue_datagram(&mut self, arrival: Arrival, datagram: Datagram) {
         match datagram.from == self.me {
-            true => _ = self.siblings.offer(now, datagram),
-            false => self.drops += u64::from(!self.peers.offer(now, datagram)),
+            true => _ = self.siblings.offer(arrival, datagram),
+            false => self.drops += u64::from(!self.peers.offer(arrival, datagram)),
         }
     }
 
-    pub fn queue_packet(&mut self, now: Time, side: Side, bytes: Vec<u8>) {
-        self.wire.offer(now, (side, bytes));
+    pub fn queue_packet(&mut self, arrival: Arrival, side: Side, bytes: Vec<u8>) {
+        self.wire.offer(arrival, (side, bytes));
     }
 
     pub fn has_input(&self) -> bool {
@@ -163,16 +171,16 @@ impl Sockets {
     }
 
     /// Notes the age of some input, and returns when the oldest of it came.
-    fn note_ages<T>(&mut self, input: &[(Time, T)], packets: impl Fn(&T) -> usize) -> Time {
-        for (arrived, item) in input {
+    fn note_ages<T>(&mut self, input: &[(Arrival, T)], packets: impl Fn(&T) -> usize) -> Time {
+        for (arrival, item) in input {
             let Step { fresh_packets, stale_packets, .. } = &mut self.step;
-            *if self.now.since(*arrived) > self.hold { stale_packets } else { fresh_packets } +=
+            *if self.now.since(arrival.came) > self.hold { stale_packets } else { fresh_packets } +=
                 packets(item);
         }
-        input.first().map_or(self.now, |&(arrived, _)| arrived)
+        input.first().map_or(self.now, |(arrival, _)| arrival.stamped)
     }
 
-    fn keep_datagrams(&mut self, input: Vec<(Time, Datagram)>, inbox: &mut Inbox) -> Time {
+    fn keep_datagrams(&mut self, input: Vec<(Arrival, Datagram)>, inbox: &mut Inbox) -> Time {
         let handed_off = |it: &Datagram| if it.channel == Some(Channel::HandOff) { it.messages } else { 0 };
         let arrived = self.note_ages(&input, handed_off);
         inbox.datagrams = input.into_iter().map(|(_, datagram)| datagram).collect();
@@ -263,6 +271,11 @@ impl Io for Sockets {
         Read { items, rejected: 0, arrived, more }
     }
 
+    fn discard_wire<'a>(&mut self, inbox: &'a mut Inbox) -> Read<(Side, &'a [u8])> {
+        let read = self.read_wire(inbox);
+        Read { rejected: read.items.len(), items: Vec::new(), ..read }
+    }
+
     fn set_send_deadline(&mut self, deadline: Time) {
         self.deadline = Some(deadline);
     }
@@ -306,7 +319,7 @@ impl Output for Sockets {
     }
 
     fn transmit(&mut self, packet: Released<'_>) {
-        self.step.released.push((packet.side(), packet.bytes().to_vec()));
+        self.step.released.push((packet.side(), packet.bytes().to_vec(), self.heard_at));
         self.unemitted.push((packet.side(), packet.bytes().to_vec()));
     }
 

@@ -186,21 +186,23 @@ impl World {
             timeline: &self.timeline,
             coverage: &mut self.coverage,
         };
-        let (mut deeds, mut released) = (deeds.into_iter(), step.released.iter());
-        if let Some(mixed) = &mut self.mixed {
-            deeds.try_for_each(|deed| mixed.witness(deed, &mut scene))?;
-            released.try_for_each(|(side, bytes)| mixed.release(*side, bytes, false, &mut scene))?;
-            step.reports
-                .iter()
-                .try_for_each(|(shard, bytes)| mixed.release_report(*shard, bytes, &mut scene))?;
-        } else if let Some(bulk) = &mut self.bulk {
-            deeds.try_for_each(|deed| bulk.witness(deed, &mut scene))?;
-            released.try_for_each(|(side, bytes)| bulk.release(*side, bytes, &mut scene))?;
-        } else {
-            deeds.try_for_each(|deed| self.judge.witness(deed, flushing, &mut scene))?;
-            released.try_for_each(|(side, bytes)| self.judge.release(*side, bytes, &mut scene))?;
+        for deed in deeds {
+            match (&mut self.mixed, &mut self.bulk) {
+                (Some(mixed), _) => mixed.witness(deed, &mut scene)?,
+                (_, Some(bulk)) => bulk.witness(deed, &mut scene)?,
+                _ => self.judge.witness(deed, flushing, &mut scene)?,
+            }
         }
-        Ok(())
+        for (side, bytes, heard_at) in &step.released {
+            scene.heard_at = *heard_at;
+            match (&mut self.mixed, &mut self.bulk) {
+                (Some(mixed), _) => mixed.release(*side, bytes, false, &mut scene)?,
+                (_, Some(bulk)) => bulk.release(*side, bytes, &mut scene)?,
+                _ => self.judge.release(*side, bytes, &mut scene)?,
+            }
+        }
+        let Some(mixed) = &mut self.mixed else { return Ok(()) };
+        step.reports.iter().try_for_each(|(shard, bytes)| mixed.release_report(*shard, bytes, &mut scene))
     }
 
     fn dispatch(&mut self, from: Member, worker: usize, step: Step) {

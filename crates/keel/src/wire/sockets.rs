@@ -56,11 +56,13 @@ impl Inlet {
         }
     }
 
-    /// The same, and first a time before which none of it had arrived.
-    pub fn receive_timed(&mut self, inbox: &mut Inbox, clock: &mut ArrivalClock) -> (Time, bool) {
+    /// The same, and first a time before which none of it had arrived. Unless it is to `keep` them, the frames
+    /// can only be counted.
+    pub fn receive_timed(&mut self, inbox: &mut Inbox, clock: &mut ArrivalClock, keep: bool) -> (Time, bool) {
         match self {
             Self::Vxlan(socket) => {
-                let (arrived, more) = clock.receive(socket, inbox);
+                let (arrived, more) = clock
+                    .receive(inbox, |inbox| if keep { socket.receive(inbox) } else { socket.discard(inbox) });
                 (Time::default() + arrived, more)
             }
             Self::Xdp(queues) => queues.receive_timed(),

@@ -52,7 +52,8 @@ impl Io for Sockets {
     }
 
     fn read_peers<'a>(&mut self, inbox: &'a mut Inbox) -> Read<Datagram<'a>> {
-        let (arrived, more) = inbox.peers_clock.receive(self.link.socket(), &mut inbox.trains);
+        let (arrived, more) =
+            inbox.peers_clock.receive(&mut inbox.trains, |into| self.link.socket().receive(into));
         let mut read = Read { items: Vec::new(), rejected: 0, arrived: Time::default() + arrived, more };
         for datagram in inbox.trains.trains().flat_map(|train| train.datagrams) {
             match self.link.open(datagram) {
@@ -71,7 +72,7 @@ impl Io for Sockets {
 
     fn read_wire<'a>(&mut self, inbox: &'a mut Inbox) -> Read<(Side, &'a [u8])> {
         let Inbox { inlet, trains, wire_clock, .. } = inbox;
-        let (arrived, more) = inlet.receive_timed(trains, wire_clock);
+        let (arrived, more) = inlet.receive_timed(trains, wire_clock, true);
         let frames = inlet.count(trains);
         if frames == 0 {
             return Read { items: Vec::new(), rejected: 0, arrived, more };
@@ -81,6 +82,12 @@ impl Io for Sockets {
             self.tally.add(Counter::DropMisdirected, usize::from(!passed_on));
         });
         Read { rejected: frames - items.len(), items, arrived, more }
+    }
+
+    fn discard_wire<'a>(&mut self, inbox: &'a mut Inbox) -> Read<(Side, &'a [u8])> {
+        let Inbox { inlet, trains, wire_clock, .. } = inbox;
+        let (arrived, more) = inlet.receive_timed(trains, wire_clock, false);
+        Read { items: Vec::new(), rejected: inlet.count(trains), arrived, more }
     }
 
     fn set_send_deadline(&mut self, deadline: Time) {
