@@ -45,16 +45,17 @@ impl World {
         let calm = 3..3 + self.random.random_range(0..=rounds.saturating_sub(3));
         for round in 1..=rounds {
             self.bulk().begin_round();
-            self.leap_with_backups(leap)?;
             let speaks =
                 |&flow: &usize| round == 1 || Hosts::never_idles(flow) || self.random.random_ratio(1, 3);
             let mut flows: Vec<_> = (0..flows).filter(speaks).collect();
             flows.shuffle(&mut self.random);
             if calm.contains(&round) {
+                self.leap_with_backups(leap)?;
                 self.get_through(flows)?;
             } else if round > 2 && self.random.random_ratio(if round == calm.end { 2 } else { 1 }, 4) {
-                self.get_through_without_owner(flows)?;
+                self.play_without_owner(leap, flows)?;
             } else {
+                self.leap_with_backups(leap)?;
                 self.converse_through_faults(&flows, round)?;
                 self.get_through(flows)?;
             }
@@ -93,11 +94,14 @@ impl World {
     }
 
     /// A node that fails is usually back in a moment, with a fresh copy that hides whatever its backup had got wrong.
-    /// Here it stays down until the tables of the backup that took over have been audited.
-    fn get_through_without_owner(&mut self, flows: Vec<usize>) -> Verdict {
+    /// Here it is down from before the leap, so that the backup has the flows to expire, until that has been audited.
+    fn play_without_owner(&mut self, leap: Nanos, flows: Vec<usize>) -> Verdict {
         let node = self.owner_of(LARGE_SHARD).expect("there has been no fault").member.node.index();
         self.note(format!("{node} crashes, and stays down"));
         self.end(node);
+        // Its last batches must arrive first, or they would undo the leap.
+        self.run_for(20 * MILLISECOND)?;
+        self.leap(leap);
         self.run_for(200 * MILLISECOND)?;
         self.get_through(flows)?;
         self.audit_owners()?;
