@@ -77,3 +77,7 @@ cluster must recover as after any run. It does not ask that every shard serves w
 
 The old bug fails 30 of the first 1,000 seeds. Ten of the first 20,000 found one more, with three copies and three cuts. Both are planted as
 `lasting-cuts-*.patch`, which `make break-rules` runs in this scenario.
+
+## Old and large seeds
+[Entry 0028](0028-old-and-large-seeds.md) adds runs that start just short of every wrap, tables as large as a real shard's, and
+TCP in the mixed traffic.

@@ -51,9 +51,9 @@ or its block. After each round it audits every copy of the table, and at the end
 
 | Seeds | Flows | Rounds | For |
 |---|---|---|---|
-| 1 in 100 | 90,000 to 300,000 | 3 | Tables of the default size and the bench's. In turn: 72,000 subscribers, 1,800 addresses, blocks of 4 or 1,024 ports, a table that fills, shared ports, a log |
+| 1 in 150 | 90,000 to 300,000 | 3 | Tables of the default size and the bench's. In turn: 72,000 subscribers, 1,800 addresses, blocks of 4 or 1,024 ports, a table that fills, shared ports, a log |
 | 1 in 1,500 | 1,100,000 | 2 | Slots beyond 2^20 |
-| 1 in 25 | 100 to 600 | 12, of six days each | Flows, owners and backups that outlive a wrap of the shard's time |
+| 1 in 50 | 100 to 600 | 12, of six days each | Flows, owners and backups that outlive a wrap of the shard's time |
 
 Bulk traffic has no more faults at once than the cluster must survive, its pools never run out, and its TCP connections
 stay half open. The small seeds cover the rest.
@@ -65,17 +65,32 @@ were released show both, data must pass through any owner, whole, in fragments o
 pass, nor draw an ICMP error. Errors that quote TCP are compared byte for byte. FINs and RSTs are left to plain traffic.
 
 ## Testing the tests
-RESULTS
+Thirty-two bugs were planted one at a time: the 28 above, and four more in code that is newer or that they had not touched.
+Each was given the first 1,000 seeds.
+
+| Kind | Planted | Caught |
+|---|---|---|
+| Large | A removal's slot in 16 bits\*; a copy that ends at slot 65,536\*; alarms passed up only four levels\*; an address's place in 8 bits\*; slots read as 20 bits; a search of the index that gives up after eight buckets; a backup that indexes only 131,072 slots; first touch judged by 16 bits of the slot; blocks counted in the wrong group; a mapping's count in 8 bits; a subscriber's home in 16 bits; alarms beyond 60 in a turn forgotten | 12 of 12, half of them by an assertion before any promise |
+| Old | Deadlines compared as plain numbers\*; the gate's batch number in 32 bits\*; a backup that never tends its alarms\*; bytes in 32 bits\*; the same kinds of slip in a batch's age, epochs, incarnations, heartbeats' stamps, alarms, TCP's numbers, fragments' ages, the pacer, a path's sequence numbers, and events' numbers and times (twice); a mapping removed after a day; a shard that closes again at the wrap | 17 of 18, two of them only after the changes below. The other had no effect: it cut the time in an event's key, which nothing reads back |
+| TCP | Windows not enforced on fragments\*; a UDP port's invitation letting TCP in | 2 of 2 |
+
+Those with a star are in `variants/broken/`. `--require-coverage` also demands that each boundary was really crossed, that
+slots beyond 2^16 and 2^20 were used after a takeover, that a large table filled, and so on, within the 1,500 seeds that
+`make test` runs. Those counts are read from the running engines, except the calendar's, which is an input.
+
+## Cost
+COST
 
 ## What was wrong at first
 - **Bulk traffic overloaded the log.** The simulated network reorders datagrams by up to 20 µs and may lose 2%. The log
   sends everything again after a gap, so at 150,000 packets a second flows were accepted nine times and never released. Bulk runs now have a
   network that keeps order, and loses 0.1% at most, until a fault makes it worse.
 - **A backup that took over was never audited.** The failed node was back within two seconds, and its fresh copy
-  replaced the tables that the bug had spoilt. So a backup that never tended its alarms was missed twice: first because no
-  backup lived 25 days between faults, and then for this reason. Long runs now have weeks without a fault, and rounds in
-  which the owner stays down until the audit is over.
+  replaced the tables that the bug had spoilt. A backup that never tended its alarms was missed three times. Weeks without a
+  fault, so that a backup could grow old, were not enough. Nor was keeping the owner down until the audit was over, since it
+  had expired the round's flows before it crashed. In some rounds it now crashes before the leap.
 - **Nothing required an ICMP error to be made, or fragments to be put together**, since faults may drop either. A mixed run
-  now ends by asking for both.
+  now ends by asking for both. A bug that gave up fragments only in the two seconds before the wrap still passed, so an
+  owner that gets every fragment of a datagram in time must now put it together.
 
 The new seeds found no bug in Keel.

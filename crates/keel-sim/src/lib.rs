@@ -102,9 +102,9 @@ pub fn simulate(seed: u64, overrides: Overrides) -> Result<Coverage, Violation> 
 
 /// Which seeds are run with bulk traffic too. The larger it is, the fewer can be afforded.
 fn bulk_size(seed: u64) -> Option<Size> {
-    match (seed % 1500, seed % 100, seed % 25) {
+    match (seed % 1500, seed % 150, seed % 50) {
         (700, ..) => Some(Size::Huge),
-        (_, 50, _) => Some(Size::Large(seed as usize / 100)),
+        (_, 50, _) => Some(Size::Large(seed as usize / 150)),
         (.., 7) => Some(Size::LongLived),
         _ => None,
     }

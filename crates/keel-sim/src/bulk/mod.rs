@@ -131,10 +131,10 @@ impl World {
         let percent = self.random.random_range(if round == 1 { 60..100 } else { 0..3 });
         let before = flows.len() * percent / 100;
         self.converse_in_bulk(&flows[..before], flows.len() as f64 / lasts as f64)?;
-        if round == 2 || self.random.random() {
-            self.stop_on_purpose(
-                self.owner_of(LARGE_SHARD).expect("there has been no fault").member.node.index(),
-            );
+        // The last round's next fault may have struck it already.
+        let owner = self.owner_of(LARGE_SHARD).map(|owner| owner.member.node.index());
+        if let Some(owner) = owner.filter(|_| round == 2 || self.random.random()) {
+            self.stop_on_purpose(owner);
         }
         self.schedule(0, Event::Fault);
         self.converse_in_bulk(&flows[before..], flows.len() as f64 / lasts as f64)?;
