@@ -66,20 +66,28 @@ pass, nor draw an ICMP error. Errors that quote TCP are compared byte for byte. 
 
 ## Testing the tests
 Thirty-two bugs were planted one at a time: the 28 above, and four more in code that is newer or that they had not touched.
-Each was given the first 1,000 seeds.
+Each was given the first 1,000 seeds, of which 1 in 100 was then large and 1 in 25 long-lived.
 
 | Kind | Planted | Caught |
 |---|---|---|
-| Large | A removal's slot in 16 bits\*; a copy that ends at slot 65,536\*; alarms passed up only four levels\*; an address's place in 8 bits\*; slots read as 20 bits; a search of the index that gives up after eight buckets; a backup that indexes only 131,072 slots; first touch judged by 16 bits of the slot; blocks counted in the wrong group; a mapping's count in 8 bits; a subscriber's home in 16 bits; alarms beyond 60 in a turn forgotten | 12 of 12, half of them by an assertion before any promise |
+| Large | A removal's slot in 16 bits\*; a copy that ends at slot 65,536\*; alarms passed up only four levels\*; an address's place in 8 bits\*; slots read as 20 bits; a search of the index that gives up after eight buckets; a backup that indexes only 131,072 slots; first touch judged by 16 bits of the slot; blocks counted in the wrong group; a mapping's count in 8 bits; a subscriber's home in 16 bits; alarms beyond 60 in a turn forgotten | 12 of 12, about half by an assertion before any promise |
 | Old | Deadlines compared as plain numbers\*; the gate's batch number in 32 bits\*; a backup that never tends its alarms\*; bytes in 32 bits\*; the same kinds of slip in a batch's age, epochs, incarnations, heartbeats' stamps, alarms, TCP's numbers, fragments' ages, the pacer, a path's sequence numbers, and events' numbers and times (twice); a mapping removed after a day; a shard that closes again at the wrap | 17 of 18, two of them only after the changes below. The other had no effect: it cut the time in an event's key, which nothing reads back |
 | TCP | Windows not enforced on fragments\*; a UDP port's invitation letting TCP in | 2 of 2 |
 
 Those with a star are in `variants/broken/`. `--require-coverage` also demands that each boundary was really crossed, that
 slots beyond 2^16 and 2^20 were used after a takeover, that a large table filled, and so on, within the 1,500 seeds that
-`make test` runs. Those counts are read from the running engines, except the calendar's, which is an input.
+`make test` runs.
 
 ## Cost
-COST
+Seeds 0 to 999, in seconds of CPU, with the three programs running side by side on a busy machine:
+
+| `27eb644` | Now, without bulk traffic | Now |
+|---|---|---|
+| 88 | 220 | 287 |
+
+Starting old cost nothing that could be measured (53 s against 53 s for 600 seeds). The middle column also has the worker's
+real round and the probes of its paths, which came at the same time. Bulk traffic adds 30% to it. A large seed takes 2 to 14 s,
+and the largest about 14 s. At first 1 seed in 100 was large and 1 in 25 long-lived, which added 39%.
 
 ## What was wrong at first
 - **Bulk traffic overloaded the log.** The simulated network reorders datagrams by up to 20 µs and may lose 2%. The log
