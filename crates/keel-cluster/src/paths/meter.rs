@@ -197,7 +197,10 @@ impl Meter {
             (self.trial, self.excess) = ((now, received), [0.0; 2]);
             return;
         }
-        for (at, (threshold, grade)) in [(LOSSY, Grade::Lossy), (DOWN, Grade::Down)].into_iter().enumerate() {
+        // One that loses most of its datagrams must not pass for merely lossy while the second alarm builds up.
+        let is_hopeless = self.grade == Grade::Sound && Loss::between(self.trial.1, received).share() > 0.5;
+        let alarms = [(LOSSY, if is_hopeless { Grade::Down } else { Grade::Lossy }), (DOWN, Grade::Down)];
+        for (at, (threshold, grade)) in alarms.into_iter().enumerate() {
             if threshold.is_exceeded(&mut self.excess[at], loss) {
                 self.degrade(now, grade);
             }

@@ -224,6 +224,7 @@ impl World {
         if kind == Situation::PauseWithClockStopped {
             // A little less, so that a slow clock does not go back.
             self.nodes[node].offset -= lasts - lasts / 1000;
+            self.nodes[node].stopped_until = now + lasts;
             self.timeline.note_stopped_clock(lasts);
         }
         self.timeline.note_delay(lasts);

@@ -50,6 +50,8 @@ pub enum Input {
 pub struct Node {
     /// The clock reads `offset` plus true time, fast or slow by `drift` parts in a million.
     pub offset: Nanos,
+    /// Until this true time it stands still, at what it will read then.
+    pub stopped_until: Nanos,
     drift: i64,
     pub starts: u64,
     pub process: Option<Process>,
@@ -79,12 +81,14 @@ impl Node {
         Self {
             offset: random.random_range(1000..1_000_000) * SECOND,
             drift: random.random_range(-500..=500),
+            stopped_until: 0,
             starts: 0,
             process: None,
         }
     }
 
     pub fn clock(&self, now: Nanos) -> Time {
+        let now = now.max(self.stopped_until);
         Time::from_nanos((self.offset + now).strict_add_signed(now as i64 * self.drift / 1_000_000))
     }
 }
