@@ -52,6 +52,19 @@ whose packets had never come out, which are not live by the workload's definitio
 answering its probes was called `counter_behind`; it is now a lost flow. One also left 41 flows unjudged. We believe that they were ended after the first listing and expired before
 the second, while lost probes of other ended flows excused their own. That was not proved, and no run without planted losses has had one.
 
+## What an independent check found
+In two cases the new judge was less strict than the old one. Each now has a test.
+
+- **A wrong counter or port was ignored if the flow was free to expire** before the last listing read it. That allowance is for a flow that may have been opened
+  afresh, and nothing reopens one that has answered its probes.
+- **In a calm run, one unrelated drop excused a flow that was listed but dead**, if it expired before it had three calm tries. The run only missed `probe_tries`.
+  Such a flow is now unjudged, unless there was overload. To call it lost would accuse a flow that was there and unlucky. Overload is a share as well as a count,
+  since ten drops among a million probes explain nothing. Both thresholds were chosen by reasoning, not fitted.
+  We first took any run that missed `loss` as overloaded. But the planted flows' own packets, 0.1% of all, missed it and so excused them. It now takes 1%.
+
+No test had combined real losses with dropped probes. Those that do now record every try and every drop themselves, and work out from them which flows must be reported.
+Writing them showed a limit that remains: tries are exactly a second apart, so a dropper with a fixed period can hit the same flow every time. If it hits nothing else, that flow is called lost, as the old judge would have too.
+
 ## The generator's threads
 One thread, against four nodes with small tables:
 

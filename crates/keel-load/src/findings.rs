@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::Serialize;
 
 use crate::record::Slice;
+use crate::survival::OVERLOAD_SHARE;
 use crate::timeline::{BEFORE_FAULT, Phase, Timeline};
 use crate::{Breaches, Listing, MILLISECOND, Nanos, Record, Scenario, Survival};
 
@@ -97,15 +98,18 @@ impl Findings {
         clock_error: Nanos,
     ) -> Self {
         record.check_ports(clock_error);
-        let survival = Survival::judge(&mut record, listings, clock_error);
         let timeline = &scenario.timeline;
         let whole = total(&record, timeline, timeline.start..timeline.end, |_| true);
         let seconds = (timeline.end - timeline.start) as f64 / 1e9;
         let phases: Vec<_> =
             timeline.phases.iter().map(|phase| PhaseFindings::new(&record, timeline, phase)).collect();
-        let missed = timeline.phases.iter().zip(&phases).flat_map(|(phase, found)| found.missed(phase));
-        let missed =
-            missed.chain((survival.flows_with_probes_dropped > 0).then_some("probe_tries")).collect();
+        let mut missed: BTreeSet<_> =
+            timeline.phases.iter().zip(&phases).flat_map(|(phase, found)| found.missed(phase)).collect();
+        let worst = phases.iter().fold(PhaseFindings::default(), PhaseFindings::worse);
+        // Lost flows lose their packets too, and can miss `loss` by themselves. That must not excuse them.
+        let overloaded = missed.contains("loss") && worst.loss >= OVERLOAD_SHARE;
+        let survival = Survival::judge(&mut record, listings, clock_error, overloaded);
+        missed.extend((survival.flows_with_probes_dropped > 0).then_some("probe_tries"));
         let points = points(&record, timeline);
         let live = points.iter().filter(|point| point.at_s >= 0.0).map(|point| point.live_flows);
         let outage = |(slice, &span)| {
@@ -120,7 +124,7 @@ impl Findings {
             connections_per_s: whole.opened as f64 / seconds,
             gbit_per_s: whole.delivered_bytes as f64 * 8.0 / seconds / 1e9,
             live_flows: live.clone().sum::<u64>() / live.count().max(1) as u64,
-            worst: phases.iter().fold(PhaseFindings::default(), PhaseFindings::worse),
+            worst,
             phases,
             duplicates: whole.duplicates,
             subscribers_on_several_addresses: record.subscribers_on_several_addresses,

@@ -5,10 +5,11 @@
 //! 1. The first listing, taken as soon as the load has drained, before many flows can expire. It is not affected by
 //!    dropped packets, so it is what makes the count exact in overload.
 //! 2. The sweep's probes, since a listing could lie. An unanswered try counts only if no other probe is known to have
-//!    been dropped at about that time.
+//!    been dropped at about that time. But only overload lets a flow that never answered pass: after a stray drop,
+//!    it is unjudged.
 //! 3. The last listing, taken after the sweep, whose counters must include the probes.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rayon::prelude::*;
@@ -21,6 +22,9 @@ use crate::{FlowKey, ListedFlow, Listing, MILLISECOND, Nanos, Record, SECOND, Si
 pub(crate) const TRIES: usize = 3;
 /// Drops are noted in windows of this length. One excuses the tries of its own window, and of those on either side.
 const WINDOW: Nanos = 100 * MILLISECOND;
+/// Drops are overload if there are this many around a try, and they are at least [`OVERLOAD_SHARE`] of the probes.
+const OVERLOAD_DROPS: u64 = 10;
+pub(crate) const OVERLOAD_SHARE: f64 = 0.01;
 /// A middlebox may keep its deadlines in whole milliseconds.
 const CLOCK_GRAIN: Nanos = 2 * MILLISECOND;
 /// A listing may take this long, and a second more for each [`LISTED_PER_S`] flows. A flow that expires later than
@@ -61,29 +65,61 @@ pub(crate) struct Unanswered {
 impl Unanswered {
     /// The tries that no drop excuses.
     pub fn calm_tries(&self, drops: &Drops) -> usize {
-        self.tries.iter().filter(|&&sent_at| !drops.is_near(sent_at)).count()
+        self.tries.iter().filter(|&&sent_at| drops.around(sent_at).dropped == 0).count()
+    }
+
+    /// The tries at which nothing else was dropped, or too little to explain them.
+    fn tries_without_overload(&self, drops: &Drops) -> usize {
+        self.tries.iter().filter(|&&sent_at| !drops.around(sent_at).is_overload()).count()
     }
 }
 
-/// The times at which the middlebox dropped a probe of a flow that it had, or held a packet for too long.
+/// By window: how often the middlebox dropped a probe of a flow that it had, or held a packet for too long.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Drops(BTreeSet<u64>);
+pub(crate) struct Drops(BTreeMap<u64, Tally>);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Tally {
+    dropped: u64,
+    answered: u64,
+}
+
+impl Tally {
+    fn plus(self, other: Self) -> Self {
+        Self { dropped: self.dropped + other.dropped, answered: self.answered + other.answered }
+    }
+
+    fn is_overload(self) -> bool {
+        self.dropped >= OVERLOAD_DROPS
+            && self.dropped as f64 >= OVERLOAD_SHARE * (self.dropped + self.answered) as f64
+    }
+}
 
 impl Drops {
     pub fn note(&mut self, sent_at: Nanos) {
-        self.0.insert(sent_at / WINDOW);
+        self.note_all(sent_at..sent_at);
     }
 
     pub fn note_all(&mut self, span: Range<Nanos>) {
-        self.0.extend(span.start / WINDOW..=span.end / WINDOW);
+        for window in span.start / WINDOW..=span.end / WINDOW {
+            self.0.entry(window).or_default().dropped += 1;
+        }
+    }
+
+    pub fn note_answer(&mut self, at: Nanos) {
+        self.0.entry(at / WINDOW).or_default().answered += 1;
     }
 
     pub fn merge(&mut self, other: Self) {
-        self.0.extend(other.0);
+        for (window, theirs) in other.0 {
+            let ours = self.0.entry(window).or_default();
+            *ours = ours.plus(theirs);
+        }
     }
 
-    fn is_near(&self, time: Nanos) -> bool {
-        self.0.range((time / WINDOW).saturating_sub(1)..=time / WINDOW + 1).next().is_some()
+    fn around(&self, time: Nanos) -> Tally {
+        let windows = self.0.range((time / WINDOW).saturating_sub(1)..=time / WINDOW + 1);
+        windows.map(|(_, &tally)| tally).fold(Tally::default(), Tally::plus)
     }
 }
 
@@ -93,7 +129,8 @@ pub struct Survival {
     /// Flows that should have been live when their shard was first listed, and were compared with that listing.
     pub flows_listed: usize,
     /// Flows that should have been live, and whose survival could not be decided: their shard could not be listed in
-    /// time, or packets were still being dropped after many tries of their probes. A run with any does not pass.
+    /// time, packets were still being dropped after many tries of their probes, or three tries went unanswered with only
+    /// stray drops to excuse them. A run with any does not pass.
     pub flows_unjudged: usize,
     /// The first of them, in words.
     pub unjudged_example: Option<String>,
@@ -108,6 +145,9 @@ pub struct Survival {
     /// The flows that were lost, in order.
     #[serde(skip)]
     pub lost: Vec<FlowKey>,
+    /// And those that were unjudged.
+    #[serde(skip)]
+    pub unjudged: Vec<FlowKey>,
 }
 
 /// What one listing says of one flow.
@@ -141,11 +181,10 @@ impl Index {
         Self { listing, deadline, slack: CLOCK_GRAIN + clock_error }
     }
 
-    fn entry(&self, flow: &LiveFlow, Standing { delivered, live_until }: Standing) -> Entry {
+    /// `which` of the two listings this is.
+    fn entry(&self, flow: &LiveFlow, which: usize) -> Entry {
         let Listing { began, flows, read_by, shard_of } = &self.listing;
-        let Some(read_by) = read_by[shard_of(flow.key.inside.0)] else {
-            return if live_until > *began { Entry::Unread } else { Entry::NotDue };
-        };
+        let Standing { delivered, live_until } = flow.standings[which];
         let entry = match flows.binary_search_by_key(&flow.key, |listed| listed.key).map(|at| flows[at]) {
             Err(_) => Entry::Missing,
             Ok(ListedFlow { external, .. }) if external != flow.external => Entry::MovedTo(external),
@@ -153,6 +192,14 @@ impl Index {
                 Entry::Miscounted { packets, delivered }
             }
             Ok(_) => Entry::Intact,
+        };
+        // A flow that is free to expire may have been opened afresh, with a new port and counter. Not so one that has
+        // answered: its outbound probe came out while it was live, and nothing is sent from inside after that.
+        if which == 1 && flow.answered && matches!(entry, Entry::MovedTo(_) | Entry::Miscounted { .. }) {
+            return entry;
+        }
+        let Some(read_by) = read_by[shard_of(flow.key.inside.0)] else {
+            return if live_until > *began { Entry::Unread } else { Entry::NotDue };
         };
         match entry {
             _ if live_until > read_by + self.slack => entry,
@@ -165,7 +212,13 @@ impl Index {
 
 impl Survival {
     /// Judges the record's live flows, and adds to its breaches. A middlebox that keeps no flows has no listings.
-    pub(crate) fn judge(record: &mut Record, listings: Option<[Listing; 2]>, clock_error: Nanos) -> Self {
+    /// `overloaded` says that the load itself lost packets to overload.
+    pub(crate) fn judge(
+        record: &mut Record,
+        listings: Option<[Listing; 2]>,
+        clock_error: Nanos,
+        overloaded: bool,
+    ) -> Self {
         let mut flows = std::mem::take(&mut record.live);
         flows.par_sort_unstable_by_key(|flow| flow.key);
         let mut survival = Self {
@@ -175,19 +228,19 @@ impl Survival {
         };
         let indexes = listings.map(|both| both.map(|listing| Index::new(listing, clock_error)));
         let entries = |flow: &LiveFlow| match &indexes {
-            Some(indexes) => [0, 1].map(|which| indexes[which].entry(flow, flow.standings[which])),
+            Some(indexes) => [0, 1].map(|which| indexes[which].entry(flow, which)),
             None => [Entry::NotDue; 2],
         };
         for (flow, entries) in flows.iter().zip(flows.par_iter().map(entries).collect::<Vec<_>>()) {
             survival.flows_listed += usize::from(!matches!(entries[0], Entry::NotDue | Entry::Unread));
             survival.flows_swept += usize::from(flow.answered);
-            survival.judge_flow(record, flow, entries);
+            survival.judge_flow(record, flow, entries, overloaded);
         }
         survival
     }
 
     /// A flow counts as one breach at most.
-    fn judge_flow(&mut self, record: &mut Record, flow: &LiveFlow, entries: [Entry; 2]) {
+    fn judge_flow(&mut self, record: &mut Record, flow: &LiveFlow, entries: [Entry; 2], overloaded: bool) {
         let LiveFlow { key, external, sent, answered, .. } = *flow;
         let probe = record.unanswered.remove(&key).unwrap_or_default();
         let (tries, from) = (probe.tries.len(), probe.from);
@@ -219,18 +272,26 @@ impl Survival {
             Some(entry @ Entry::MovedTo(_)) => record.breach(|all| &mut all.remapped, example(entry)),
             Some(entry) => record.breach(|all| &mut all.counter_behind, example(entry)),
             None if matches!(entries, [_, Entry::Unread] | [Entry::Unread, Entry::NotDue]) => {
-                self.leave_unjudged(|| format!("{key} is in a shard that could not be listed in time"));
+                self.leave_unjudged(key, || format!("{key} is in a shard that could not be listed in time"));
             }
-            None if probe.given_up_live => self.leave_unjudged(|| {
+            None if probe.given_up_live => self.leave_unjudged(key, || {
                 format!(
                     "{key} answered none of {tries} probes from {from:?}, but others were being dropped too"
                 )
             }),
+            None if !overloaded && probe.tries_without_overload(&record.drops) >= TRIES => {
+                self.leave_unjudged(key, || {
+                    format!(
+                        "{key} answered none of {tries} probes from {from:?}, while few others were dropped"
+                    )
+                });
+            }
             None => {}
         }
     }
 
-    fn leave_unjudged(&mut self, why: impl FnOnce() -> String) {
+    fn leave_unjudged(&mut self, key: FlowKey, why: impl FnOnce() -> String) {
+        self.unjudged.push(key);
         self.flows_unjudged += 1;
         self.unjudged_example.get_or_insert_with(why);
     }

@@ -118,6 +118,7 @@ impl Lane {
     /// The flow is there, so any earlier tries of this probe were dropped.
     #[inline]
     pub(super) fn probe_answered(&mut self, place: u32) {
+        self.record.drops.note_answer(self.now);
         let was_retried = self.flows.table[place as usize].tries > 1;
         let sweep = self.sweep.as_mut().filter(|_| was_retried);
         if let Some(Unanswered { tries, .. }) = sweep.and_then(|sweep| sweep.unanswered.remove(&place)) {

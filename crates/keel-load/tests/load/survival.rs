@@ -1,7 +1,7 @@
 //! Flows that are lost on purpose are reported, each of them and no other, whether or not the middlebox is overloaded
 //! and whether or not its listing tells the truth.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use rand::prelude::*;
 
 use crate::breaches::{NONE, QUIET};
 use crate::nat::Nat;
+use crate::parsed::Parsed;
 use crate::rig::{Frame, Outcome, Rig, assert_misses, assert_passes};
 
 /// About 20,000 packets a second. A fifth of the flows expire in each second after the load.
@@ -42,10 +43,12 @@ impl Queue {
 
 /// Has the NAT forget some established connections during the load, and some flows of every kind just after it. Returns
 /// them, each with the time at which it would have expired.
-fn plant_losses(carries_per_s: u64) -> (Outcome, Vec<(ListedFlow, Nanos)>) {
-    let mut queue = Queue { per_s: carries_per_s, busy_until: 0 };
+fn plant_losses(
+    workload: &str,
+    mut admits: impl FnMut(&Frame) -> bool,
+) -> (Outcome, Vec<(ListedFlow, Nanos)>) {
     let (mut planted, mut times) = (Vec::new(), vec![AFTER_LOAD, 4.0..6.0]);
-    let outcome = Rig::new(BUSY).play(|nat, frame| {
+    let outcome = Rig::new(workload).play(|nat, frame| {
         if times.pop_if(|seconds| frame.is_in(seconds.clone())).is_some() {
             // A packet from inside would open any other flow again.
             let stays_lost = |flow: &ListedFlow| times.is_empty() || nat.flows[&flow.key].established;
@@ -53,7 +56,7 @@ fn plant_losses(carries_per_s: u64) -> (Outcome, Vec<(ListedFlow, Nanos)>) {
             planted
                 .extend(chosen.into_iter().map(|flow| (flow, nat.flows.remove(&flow.key).unwrap().expires)));
         }
-        queue.admits(&frame).then(|| nat.forward(frame)).flatten()
+        admits(&frame).then(|| nat.forward(frame)).flatten()
     });
     (outcome, planted)
 }
@@ -61,7 +64,8 @@ fn plant_losses(carries_per_s: u64) -> (Outcome, Vec<(ListedFlow, Nanos)>) {
 #[test]
 fn exactly_the_planted_losses_calm_and_at_three_times_what_is_carried() {
     for carries_per_s in [CALM, A_THIRD] {
-        let (outcome, planted) = plant_losses(carries_per_s);
+        let mut queue = Queue { per_s: carries_per_s, busy_until: 0 };
+        let (outcome, planted) = plant_losses(BUSY, |frame| queue.admits(frame));
         let (listed_at, findings) = (outcome.listings[0].began, outcome.findings());
         let outliving = |time| planted.iter().filter(move |(_, at)| *at > time).map(|(flow, _)| flow.key);
         let lost = BTreeSet::from_iter(findings.survival.lost.iter().copied());
@@ -75,23 +79,123 @@ fn exactly_the_planted_losses_calm_and_at_three_times_what_is_carried() {
     }
 }
 
+/// A run whose listings hide the planted losses, so that only the probes can show them.
+struct Hidden {
+    findings: Findings,
+    /// The planted flows that were probed three times or more.
+    tried: BTreeSet<FlowKey>,
+    /// Those of them with three tries at which nothing else was dropped.
+    tried_in_calm: BTreeSet<FlowKey>,
+    /// The planted flows that had three seconds to live when the sweep began.
+    long_lived: BTreeSet<FlowKey>,
+}
+
+impl Hidden {
+    /// Asserts what holds whatever is dropped: three calm tries convict, a flow that outlives all its tries fails the
+    /// run, and only planted flows are lost.
+    fn run(workload: &str, mut admits: impl FnMut(&Frame) -> bool) -> Self {
+        let (mut probes, mut drops) = (HashMap::<_, Vec<Nanos>>::new(), BTreeSet::new());
+        let (mut outcome, planted) = plant_losses(workload, |frame| {
+            if frame.is_in(AFTER_LOAD) && frame.side == Side::Outside {
+                let Parsed { source, destination, .. } = Parsed::new(&frame.bytes).unwrap();
+                probes.entry((source, destination)).or_default().push(frame.at);
+            }
+            let is_admitted = admits(frame);
+            drops.extend((!is_admitted).then_some(frame.at));
+            is_admitted
+        });
+        for listing in &mut outcome.listings {
+            listing.flows.extend(planted.iter().map(|(flow, _)| flow));
+        }
+        let with_three_tries = |counts: &dyn Fn(Nanos) -> bool| {
+            let tries = |flow: &ListedFlow| {
+                let all = probes.get(&(flow.key.remote, flow.external));
+                all.into_iter().flatten().filter(|&&at| counts(at)).count()
+            };
+            planted.iter().filter(|(flow, _)| tries(flow) >= 3).map(|(flow, _)| flow.key).collect()
+        };
+        // The judge notes drops by tenths of a second, and one excuses the tenths on either side.
+        let is_calm = |at: Nanos| drops.range(at - SECOND / 5..at + SECOND / 5).next().is_none();
+        let listed_at = outcome.listings[0].began;
+        let long_lived = planted.iter().filter(|(_, expires)| *expires > listed_at + 3 * SECOND);
+        let outlives_all_tries = |(flow, expires): &&(ListedFlow, Nanos)| {
+            let last = probes.get(&(flow.key.remote, flow.external)).and_then(|tries| tries.last());
+            last.is_some_and(|at| *expires > at + SECOND + SECOND / 10)
+        };
+        let outlived_all_tries =
+            planted.iter().filter(outlives_all_tries).map(|(flow, _)| flow.key).collect();
+        let hidden = Self {
+            tried: with_three_tries(&|_| true),
+            tried_in_calm: with_three_tries(&is_calm),
+            long_lived: long_lived.map(|(flow, _)| flow.key).collect(),
+            findings: outcome.findings(),
+        };
+        let lost = hidden.lost();
+        assert!(lost.is_superset(&hidden.tried_in_calm), "a loss was missed");
+        assert!(lost.is_subset(&hidden.tried), "a flow was wrongly called lost");
+        assert!(hidden.accused().is_superset(&outlived_all_tries), "a loss was passed");
+        assert_eq!(hidden.findings.breaches, Breaches { lost_flows: lost.len() as u64, ..NONE });
+        assert_eq!(hidden.findings.survival.lost_flows_still_listed, lost.len());
+        hidden
+    }
+
+    fn lost(&self) -> BTreeSet<FlowKey> {
+        self.findings.survival.lost.iter().copied().collect()
+    }
+
+    /// Lost or unjudged: either fails the run.
+    fn accused(&self) -> BTreeSet<FlowKey> {
+        self.lost().into_iter().chain(self.findings.survival.unjudged.iter().copied()).collect()
+    }
+}
+
 /// Three tries take two seconds, so the probes can only convict a flow that has that long to live when its turn comes.
 #[test]
 fn planted_losses_that_the_listing_hides() {
     for carries_per_s in [CALM, A_THIRD] {
-        let (mut outcome, planted) = plant_losses(carries_per_s);
-        outcome
-            .listings
-            .iter_mut()
-            .for_each(|listing| listing.flows.extend(planted.iter().map(|(flow, _)| flow)));
-        let (listed_at, findings) = (outcome.listings[0].began, outcome.findings());
-        let lost = &findings.survival.lost;
-        let is_planted = |key: &FlowKey| planted.iter().any(|(flow, _)| flow.key == *key);
-        assert!(!lost.is_empty() && lost.iter().all(is_planted));
-        assert_eq!(findings.survival.lost_flows_still_listed, lost.len());
-        let mut long_lived = planted.iter().filter(|(_, expires)| *expires > listed_at + 3 * SECOND);
-        assert!(carries_per_s != CALM || long_lived.all(|(flow, _)| lost.contains(&flow.key)));
+        let mut queue = Queue { per_s: carries_per_s, busy_until: 0 };
+        let hidden = Hidden::run(BUSY, |frame| queue.admits(frame));
+        assert!(!hidden.tried_in_calm.is_empty() && hidden.accused().is_subset(&hidden.tried));
+        assert!(carries_per_s != CALM || hidden.lost().is_superset(&hidden.long_lived));
     }
+}
+
+/// The drops are too few to explain three unanswered tries, but there is one near most tries. The run misses `loss`, but
+/// only by the packets of the lost flows.
+#[test]
+fn stray_drops_do_not_let_hidden_losses_pass() {
+    let mut random = SmallRng::seed_from_u64(0);
+    let hidden = Hidden::run(BUSY, |frame| !frame.is_in(AFTER_LOAD) || random.random_bool(0.997));
+    assert!(hidden.findings.missed.contains("loss"));
+    assert!(hidden.findings.survival.flows_unjudged > 50);
+    assert_eq!(hidden.accused(), hidden.tried);
+}
+
+#[test]
+fn hidden_losses_while_the_sweep_itself_is_overloaded() {
+    let overloaded = |workload: &str| {
+        let mut queue = Queue { per_s: A_THIRD, busy_until: 0 };
+        let hidden = Hidden::run(workload, |frame| !frame.is_in(AFTER_LOAD) || queue.admits(frame));
+        assert!(hidden.findings.worst.loss < 0.01 && hidden.findings.missed.contains("probe_tries"));
+        assert!(hidden.tried.len() > 50);
+        hidden
+    };
+    // Most flows expire before the overload ends, and their tries show nothing.
+    let brief = overloaded(BUSY);
+    assert!(brief.accused().len() < brief.tried.len());
+    // The lost flows' own retries keep the queue full, so a live flow may have every try dropped, and be unjudged.
+    let lasting = overloaded(&BUSY.replace("_s = 5", "_s = 30"));
+    assert!(lasting.accused().intersection(&lasting.tried).count() > lasting.tried.len() / 2);
+}
+
+#[test]
+fn hidden_losses_are_unjudged_if_the_overload_never_ends() {
+    let mut random = SmallRng::seed_from_u64(0);
+    // No flow expires before it has had all its tries.
+    let workload = BUSY.replace("_s = 5", "_s = 100").replace("per_s = 1000", "per_s = 30");
+    let hidden = Hidden::run(&workload, |frame| !frame.is_in(AFTER_LOAD) || random.random_bool(0.7));
+    assert!(hidden.findings.survival.flows_unjudged > 50);
+    assert_eq!(hidden.accused(), hidden.tried);
 }
 
 /// The middlebox slows down just as the load ends, so the sweep itself overloads it.
@@ -135,6 +239,16 @@ fn flows_that_are_listed_but_no_longer_lead_out() {
     });
     assert_eq!((findings.survival.flows_swept, findings.survival.lost_flows_still_listed), (0, flows));
     assert_eq!(findings.breaches, Breaches { lost_flows: flows as u64, ..NONE });
+}
+
+#[test]
+fn a_flow_whose_first_two_tries_come_late_and_whose_third_is_in_time_passes() {
+    let findings = Rig::new(QUIET).judge(|nat, frame| {
+        let out = nat.forward(frame)?;
+        Some(if out.is_in(6.05..8.05) { out.delayed(1.01) } else { out })
+    });
+    assert_passes(&findings);
+    assert_eq!(findings.survival.flows_swept, Rig::new(QUIET).judge(Nat::forward).survival.flows_swept);
 }
 
 /// They are not lost, but nor has any probe counted. The run cannot pass.
@@ -195,6 +309,22 @@ fn a_counter_that_is_too_low_or_too_high_in_either_listing() {
         let findings = with_listings(QUIET, |listings| listings[which].flows[0].packets = packets);
         assert_eq!(findings.breaches, Breaches { counter_behind: 1, ..NONE });
     }
+}
+
+/// The flow was free to expire before its shard was read. But it is listed, so what is listed must be right.
+#[test]
+fn a_wrong_counter_or_port_in_a_last_listing_that_is_read_late() {
+    let read_late = |spoil: fn(&mut ListedFlow)| {
+        with_listings(QUIET, |[_, last]| {
+            // Late enough that no flow is due, and none has been kept waiting.
+            *last = Listing::whole(last.flows.clone(), 100 * SECOND, 100 * SECOND);
+            spoil(&mut last.flows[0]);
+        })
+    };
+    assert_passes(&read_late(|_| {}));
+    assert_eq!(read_late(|flow| flow.packets -= 1).breaches, Breaches { counter_behind: 1, ..NONE });
+    assert_eq!(read_late(|flow| flow.packets += 1).breaches, Breaches { counter_behind: 1, ..NONE });
+    assert_eq!(read_late(|flow| flow.external.1 += 1).breaches, Breaches { lost_flows: 1, ..NONE });
 }
 
 #[test]
