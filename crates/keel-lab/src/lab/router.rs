@@ -125,6 +125,16 @@ protocol static {{ ipv4; route 0.0.0.0/0{next_hops}; }}
     let site = cluster.site();
     let [config_file, socket] = ["conf", "socket"].map(|kind| site.path(&format!("{}.{kind}", role(side))));
     fs::write(&config_file, config)?;
-    let words = ["bird".into(), "-f".into(), "-c".into(), config_file, "-s".into(), socket];
+    // A real router's BFD does not wait for a processor behind everything else on a busy machine.
+    let words = [
+        "nice".into(),
+        "-n-20".into(),
+        "bird".into(),
+        "-f".into(),
+        "-c".into(),
+        config_file,
+        "-s".into(),
+        socket,
+    ];
     site.daemon(role(side)).start(router, &words)
 }
