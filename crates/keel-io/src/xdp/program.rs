@@ -42,9 +42,9 @@ const JUMP_IF_ANY_BIT: u8 = 0x46;
 const CALL: u8 = 0x85;
 const EXIT: u8 = 0x95;
 
-/// Broadcasts and multicasts go on to the kernel at 10,000 a second, in bursts of up to 1,000.
-const BROADCAST_INTERVAL_NS: u32 = 100_000;
-const BROADCAST_BURST_NS: u32 = 1000 * BROADCAST_INTERVAL_NS;
+/// Broadcasts, multicasts and BFD of no known session go on to the kernel at 10,000 a second, in bursts of up to 1,000.
+const LIMIT_INTERVAL_NS: u32 = 100_000;
+const LIMIT_BURST_NS: u32 = 1000 * LIMIT_INTERVAL_NS;
 
 /// A host on the interface's network that the kernel does not know of.
 #[derive(Clone, Copy, Debug)]
@@ -67,8 +67,8 @@ pub enum Mode {
 /// Takes from the kernel the frames that are sent *through* some stations: to the Ethernet address of one, but
 /// neither ARP nor for its IP address. It is attached until this is dropped or the process dies.
 ///
-/// It also limits broadcasts. The kernel takes microseconds over each ARP request, so a storm of them would overflow the
-/// card's queue, and BFD would be lost with them.
+/// The kernel is slow to refuse a frame, so a flood would overflow the card's queue, and BFD would be lost with it. So
+/// this also limits broadcasts, and drops or limits what is for a station's IP address and is not its BFD.
 pub struct Program {
     sockets: OwnedFd,
     _link: OwnedFd,
@@ -76,10 +76,16 @@ pub struct Program {
 
 impl Program {
     /// A queue's frames for the stations are dropped until it is [given](Self::direct) a socket.
-    pub fn attach(interface: &Interface, stations: &[Station], mode: Mode) -> io::Result<Self> {
+    /// `sessions` are the stations' BFD discriminators.
+    pub fn attach(
+        interface: &Interface,
+        stations: &[Station],
+        sessions: &[u32],
+        mode: Mode,
+    ) -> io::Result<Self> {
         let sockets = create(MAP_CREATE, &[MAP_TYPE_XSKMAP, 4, 4, interface.receive_queues as u32])?;
         let allowance = create(MAP_CREATE, &[MAP_TYPE_ARRAY, 4, 8, 1])?;
-        let code = assemble(stations, &sockets, &allowance);
+        let code = assemble(stations, sessions, &sockets, &allowance);
         let ([code_0, code_1], [licence_0, licence_1]) = (words(&code[0]), words(c"Apache-2.0".as_ptr()));
         let program =
             create(PROG_LOAD, &[PROG_TYPE_XDP, code.len() as u32, code_0, code_1, licence_0, licence_1])?;
@@ -112,12 +118,14 @@ fn op(code: u8, target: u8, source: u8, offset: i16, constant: u32) -> Op {
     Op { code, registers, offset, constant }
 }
 
-fn assemble(stations: &[Station], sockets: &OwnedFd, allowance: &OwnedFd) -> Vec<Op> {
+fn assemble(stations: &[Station], sessions: &[u32], sockets: &OwnedFd, allowance: &OwnedFd) -> Vec<Op> {
     // Stand-ins for the offsets of jumps, until their targets are known.
     const OURS: i16 = -1;
     const TAKE: i16 = -2;
     const PASS: i16 = -3;
-    const BROADCAST: i16 = -4;
+    const LIMIT: i16 = -4;
+    const FOR_STATION: i16 = -5;
+    const DROP: i16 = -6;
     let ether_type = |value: libc::c_int| u32::from((value as u16).to_be());
     // Register 1 is `struct xdp_md`, which has the frame's start at 0, its end at 4 and its queue at 16.
     let mut code = vec![
@@ -133,11 +141,7 @@ fn assemble(stations: &[Station], sockets: &OwnedFd, allowance: &OwnedFd) -> Vec
         code.push(op(JUMP_UNLESS_EQUAL, 3, 0, 1, u32::from_ne_bytes([a, b, c, d])));
         code.push(op(JUMP_IF_EQUAL, 4, 0, OURS, u16::from_ne_bytes([e, f]).into()));
     }
-    code.extend([
-        op(LOAD_BYTE, 3, 2, 0, 0),
-        op(JUMP_IF_ANY_BIT, 3, 0, BROADCAST, 1),
-        op(JUMP, 0, 0, PASS, 0),
-    ]);
+    code.extend([op(LOAD_BYTE, 3, 2, 0, 0), op(JUMP_IF_ANY_BIT, 3, 0, LIMIT, 1), op(JUMP, 0, 0, PASS, 0)]);
     let ours = code.len();
     code.extend([
         op(LOAD_SHORT, 3, 2, 12, 0),
@@ -145,7 +149,7 @@ fn assemble(stations: &[Station], sockets: &OwnedFd, allowance: &OwnedFd) -> Vec
         op(JUMP_UNLESS_EQUAL, 3, 0, TAKE, ether_type(libc::ETH_P_IP)),
         op(LOAD_WORD, 3, 2, 30, 0),
     ]);
-    code.extend(stations.iter().map(|to| op(JUMP_IF_EQUAL, 3, 0, PASS, to.address.to_bits().to_be())));
+    code.extend(stations.iter().map(|to| op(JUMP_IF_EQUAL, 3, 0, FOR_STATION, to.address.to_bits().to_be())));
     let take = code.len();
     code.extend([
         op(LOAD_WORD, 2, 1, 16, 0),
@@ -155,16 +159,32 @@ fn assemble(stations: &[Station], sockets: &OwnedFd, allowance: &OwnedFd) -> Vec
         op(CALL, 0, 0, 0, REDIRECT_MAP),
         op(EXIT, 0, 0, 0, 0),
     ]);
-    let broadcast = code.len();
-    code.extend(drop_beyond_allowance(allowance));
+    let for_station = code.len();
+    code.extend([
+        // BFD has a TTL of 255 (RFC 5881, 5), and the receiver's discriminator at byte 50.
+        op(LOAD_BYTE, 3, 2, 22, 0),
+        op(JUMP_UNLESS_EQUAL, 3, 0, DROP, 255),
+        op(LOAD_WORD, 3, 1, 4, 0),
+        op(COPY, 4, 2, 0, 0),
+        op(ADD, 4, 0, 0, 54),
+        op(JUMP_IF_ABOVE_REGISTER, 4, 3, DROP, 0),
+        op(LOAD_WORD, 3, 2, 50, 0),
+    ]);
+    code.extend(sessions.iter().map(|session| op(JUMP_IF_EQUAL, 3, 0, PASS, session.to_be())));
+    let limit = code.len();
+    code.extend(spend(allowance, DROP));
     let pass = code.len();
     code.extend([op(SET, 0, 0, 0, XDP_PASS), op(EXIT, 0, 0, 0, 0)]);
+    let drop = code.len();
+    code.extend([op(SET, 0, 0, 0, XDP_DROP), op(EXIT, 0, 0, 0, 0)]);
     for (at, op) in code.iter_mut().enumerate() {
         let target = match op.offset {
             OURS => ours,
             TAKE => take,
             PASS => pass,
-            BROADCAST => broadcast,
+            LIMIT => limit,
+            FOR_STATION => for_station,
+            DROP => drop,
             _ => continue,
         };
         op.offset = (target - at - 1) as i16;
@@ -173,8 +193,8 @@ fn assemble(stations: &[Station], sockets: &OwnedFd, allowance: &OwnedFd) -> Vec
 }
 
 /// The generic cell rate algorithm. `allowance` holds the time at which the next frame is due, and a frame that is more
-/// than a burst early is dropped. Two queues may race for it, which lets a few more through.
-fn drop_beyond_allowance(allowance: &OwnedFd) -> [Op; 13] {
+/// than a burst early jumps to `refused`. Two queues may race for it, which lets a few more through.
+fn spend(allowance: &OwnedFd, refused: i16) -> [Op; 10] {
     [
         op(CALL, 0, 0, 0, KTIME_GET_NS),
         op(LOAD_WIDE_CONSTANT, 1, PSEUDO_MAP_VALUE, 0, allowance.as_raw_fd() as u32),
@@ -183,13 +203,10 @@ fn drop_beyond_allowance(allowance: &OwnedFd) -> [Op; 13] {
         op(LOAD_WIDE, 2, 1, 0, 0),
         op(JUMP_IF_ABOVE_REGISTER, 2, 0, 1, 0),
         op(COPY, 2, 0, 0, 0),
-        op(ADD, 0, 0, 0, BROADCAST_BURST_NS),
-        op(JUMP_IF_ABOVE_REGISTER, 2, 0, 3, 0),
-        op(ADD, 2, 0, 0, BROADCAST_INTERVAL_NS),
+        op(ADD, 0, 0, 0, LIMIT_BURST_NS),
+        op(JUMP_IF_ABOVE_REGISTER, 2, 0, refused, 0),
+        op(ADD, 2, 0, 0, LIMIT_INTERVAL_NS),
         op(STORE_WIDE, 1, 2, 0, 0),
-        op(JUMP, 0, 0, 2, 0),
-        op(SET, 0, 0, 0, XDP_DROP),
-        op(EXIT, 0, 0, 0, 0),
     ]
 }
 

@@ -128,7 +128,7 @@ protocol static {{ ipv4; route 0.0.0.0/0{next_hops}; }}
     // A real router's BFD does not wait for a processor behind everything else on a busy machine.
     let words = [
         "nice".into(),
-        "-n-20".into(),
+        "--adjustment=-20".into(),
         "bird".into(),
         "-f".into(),
         "-c".into(),

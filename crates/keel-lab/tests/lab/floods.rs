@@ -8,17 +8,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use keel::wire::mac_for;
-use keel_io::xdp::{Interface, Tap};
-use keel_io::{Instruction, Socket};
+use keel_io::Socket;
 use keel_lab::Spec;
 use keel_lab::addresses::{Network, Side, host, node_tunnel};
 use keel_lab::cluster::Wire;
 use keel_lab::system::{Namespace, wait};
-use keel_packet::arp::{Arp, Operation};
 use keel_packet::bfd::{self, Control, Diagnostic, State};
-use keel_packet::{Mac, ethernet, vxlan};
+use keel_packet::{ethernet, vxlan};
 
-use crate::support::packets::{forged_datagram, udp_packet};
+use crate::support::packets::{INTRUDER, arp_request, forged_datagram, frame_sender, udp_packet};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::{TestLab, spec};
 
@@ -26,7 +24,6 @@ const VICTIM: usize = 0;
 const THREADS: usize = 2;
 /// Many times as long as BFD and the heartbeats may be silent.
 const EACH_FLOOD: Duration = Duration::from_millis(500);
-const INTRUDER: Mac = [2, 0, 0, 0, 6, 6];
 
 #[test]
 fn on_vxlan() -> Result<()> {
@@ -77,8 +74,7 @@ fn flood_from_the_routers_networks(lab: &TestLab) -> Result<()> {
             arp(side, side.router()),
         ];
         for frame in frames {
-            let open = || Ok(Tap::open(&Interface::find("overlay")?, &[], &[Instruction::Choose(0)])?);
-            flood(&router, open, |tap| tap.send(&frame))?;
+            flood(|| frame_sender(&router), |tap| tap.send(&frame))?;
         }
         router.ip(&format!("neighbour flush to {node}"))?;
         wait::until("the node to answer ARP", || {
@@ -104,9 +100,7 @@ fn flood_ports_between_nodes(lab: &TestLab) -> Result<()> {
 
 /// An intruder's broadcast, which asks for the victim in the name of `sender`.
 fn arp(side: Side, sender: Ipv4Addr) -> Vec<u8> {
-    let (operation, target) = (Operation::Request, side.node(VICTIM));
-    let arp = Arp { operation, sender_mac: INTRUDER, sender, target_mac: [0; 6], target };
-    [&ethernet::header(ethernet::BROADCAST, INTRUDER, ethernet::ARP)[..], &arp.to_bytes()].concat()
+    arp_request(ethernet::BROADCAST, sender, side.node(VICTIM))
 }
 
 /// One such packet would end the session, if it were believed.
@@ -127,24 +121,21 @@ fn bfd_down(your_discriminator: u32) -> Control {
 
 fn flood_datagrams(from: &Namespace, to: SocketAddrV4, datagram: &[u8]) -> Result<()> {
     let train = datagram.repeat(64);
-    let open = || Ok(Socket::bind(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0), 1 << 20)?);
-    flood(from, open, |socket| socket.send(to, &train, datagram.len()))
+    let open = || from.enter(|| Ok(Socket::bind(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0), 1 << 20)?));
+    flood(open, |socket| socket.send(to, &train, datagram.len()))
 }
 
 fn flood<T>(
-    from: &Namespace,
     open: impl Fn() -> Result<T> + Sync,
     send: impl Fn(&T) -> std::io::Result<()> + Sync,
 ) -> Result<()> {
     let run = || {
-        from.enter(|| {
-            let (socket, start, mut any_left) = (open()?, Instant::now(), false);
-            while start.elapsed() < EACH_FLOOD {
-                any_left |= send(&socket).is_ok();
-            }
-            ensure!(any_left, "the kernel refused the whole flood");
-            Ok(())
-        })
+        let (socket, start, mut any_left) = (open()?, Instant::now(), false);
+        while start.elapsed() < EACH_FLOOD {
+            any_left |= send(&socket).is_ok();
+        }
+        ensure!(any_left, "the kernel refused the whole flood");
+        Ok(())
     };
     thread::scope(|scope| {
         let threads: Vec<_> = (0..THREADS).map(|_| scope.spawn(run)).collect();

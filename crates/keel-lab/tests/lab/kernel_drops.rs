@@ -3,12 +3,13 @@
 use std::net::{SocketAddrV4, UdpSocket};
 
 use anyhow::{Context, Result, ensure};
+use keel::wire::mac_for;
 use keel_lab::Spec;
 use keel_lab::addresses::{Network, Side};
 use keel_lab::cluster::Wire;
 use keel_lab::system::{Namespace, wait};
 
-use crate::support::packets::forged_datagram;
+use crate::support::packets::{arp_request, forged_datagram, frame_sender};
 use crate::support::{QUIET, TestLab, server, spec};
 
 const PAUSED: usize = 2;
@@ -32,18 +33,20 @@ fn overflow_every_queue(wire: Wire) -> Result<()> {
     let (peer, next_hop) = (cluster.node_namespace(0), Side::Inside.node(PAUSED));
     let port = |port| SocketAddrV4::new(Network::Cluster.node(PAUSED), port);
     router.ip(&format!("route add {} via {next_hop}", remote.ip()))?;
-    // The kernel turns away junk that does not look like a peer's, or like a router's first BFD packet.
+    // The kernel turns away junk that does not look like a peer's datagram or a router's ARP.
     let mut junk = forged_datagram(&lab, 0, PAUSED)?;
     junk.resize(1300, 0);
-    let floods = [
-        (lab.host(Side::Inside), remote),
-        (peer.clone(), port(7402)),
-        (peer, port(7400)),
-        (router, SocketAddrV4::new(next_hop, 3784)),
+    let (tap, arp) =
+        (frame_sender(&router)?, arp_request(mac_for(next_hop), Side::Inside.router(), next_hop));
+    let floods: [&dyn Fn() -> Result<()>; 4] = [
+        &|| flood(&lab.host(Side::Inside), remote, &junk),
+        &|| flood(&peer, port(7402), &junk),
+        &|| flood(&peer, port(7400), &junk),
+        &|| Ok((0..DATAGRAMS).try_for_each(|_| tap.send(&arp))?),
     ];
-    for (at, (from, to)) in floods.into_iter().enumerate() {
+    for (at, overflow) in floods.into_iter().enumerate() {
         cluster.pause(PAUSED)?;
-        flood(&from, to, &junk)?;
+        overflow()?;
         cluster.resume(PAUSED)?;
         wait::until(&format!("drops in {:?} alone", &QUEUES[..=at]), || {
             let node = cluster.status()?.nodes.swap_remove(PAUSED);
@@ -79,7 +82,5 @@ fn overflow_every_queue(wire: Wire) -> Result<()> {
 
 fn flood(from: &Namespace, to: SocketAddrV4, junk: &[u8]) -> Result<()> {
     let socket = from.enter(|| Ok(UdpSocket::bind("0.0.0.0:0")?))?;
-    // Only a neighbour's packets can arrive with this, and BFD takes no others.
-    socket.set_ttl(255)?;
     (0..DATAGRAMS).try_for_each(|_| Ok(socket.send_to(junk, to).map(drop)?))
 }

@@ -1,7 +1,7 @@
 //! The AF_XDP wire: bare frames on real interfaces.
 //!
 //! On each side the node is a station of its own beside the kernel, with its own Ethernet and IP addresses. What is
-//! sent through it goes to the workers' [`Queues`]. All else goes to the kernel, which ignores the node's ARP and
+//! sent through it goes to the workers' [`Queues`]. All else but floods goes to the kernel, which ignores the node's ARP and
 //! BFD, and there the pulse thread's [`Taps`] hear them.
 
 use std::collections::VecDeque;

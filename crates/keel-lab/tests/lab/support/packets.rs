@@ -5,11 +5,17 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 
 use anyhow::{Context, Result};
 use etherparse::{IpNumber, PacketBuilder, SlicedPacket, TcpHeader, TransportSlice};
+use keel_io::Instruction;
+use keel_io::xdp::{Interface, Tap};
 use keel_lab::Lab;
 use keel_lab::addresses::{Network, Side, node_tunnel};
 use keel_lab::system::{Namespace, wait};
+use keel_packet::arp::{Arp, Operation};
+use keel_packet::{Mac, ethernet};
 use socket2::{Domain, Protocol, Socket, Type};
 
+/// An Ethernet address that is nobody's in the lab.
+pub const INTRUDER: Mac = [2, 0, 0, 0, 6, 6];
 const ETHERTYPE_IPV4: u16 = 0x0800;
 const IPPROTO_RAW: i32 = 255;
 const SOCKET_BUFFER: usize = 1 << 20;
@@ -49,6 +55,17 @@ impl Forger {
         self.0.send_to(packet, &SocketAddrV4::new(to, 0).into())?;
         Ok(())
     }
+}
+
+/// Sends whole frames from a router to the nodes' network, on either wire.
+pub fn frame_sender(router: &Namespace) -> Result<Tap> {
+    router.enter(|| Ok(Tap::open(&Interface::find("overlay")?, &[], &[Instruction::Choose(0)])?))
+}
+
+/// A frame from [`INTRUDER`] that asks for `target` in the name of `sender`.
+pub fn arp_request(to: Mac, sender: Ipv4Addr, target: Ipv4Addr) -> Vec<u8> {
+    let arp = Arp { operation: Operation::Request, sender_mac: INTRUDER, sender, target_mac: [0; 6], target };
+    [&ethernet::header(to, INTRUDER, ethernet::ARP)[..], &arp.to_bytes()].concat()
 }
 
 /// Hands packets to one node through its tunnel, whatever the routers think of that node.

@@ -52,7 +52,8 @@ pub(super) fn bind(wire: &Wire, workers: usize) -> Result<(Vec<Port>, NeighbourS
         };
         sessions.push(tap(classifier.sessions(keep))?);
         discovery.push(tap(classifier.discovery(keep))?);
-        let (program, mode) = attach(name, &interface, &stations).map_err(explain)?;
+        let (program, mode) =
+            attach(name, &interface, &stations, &classifier.discriminators).map_err(explain)?;
         let mut zero_copy = true;
         for queue in 0..interface.receive_queues {
             let (receiver, sender) =
@@ -120,9 +121,15 @@ fn find(section: &str, name: &str, wire_mtu: usize, workers: usize) -> Result<In
     Ok(interface)
 }
 
-fn attach(name: &str, interface: &Interface, stations: &[Station]) -> io::Result<(Program, Mode)> {
-    let attach =
-        |mode| patiently(|| Program::attach(interface, stations, mode)).map(|program| (program, mode));
+fn attach(
+    name: &str,
+    interface: &Interface,
+    stations: &[Station],
+    sessions: &[u32],
+) -> io::Result<(Program, Mode)> {
+    let attach = |mode| {
+        patiently(|| Program::attach(interface, stations, sessions, mode)).map(|program| (program, mode))
+    };
     attach(Mode::Native).or_else(|error| {
         if is_busy(&error) || error.kind() == ErrorKind::PermissionDenied {
             return Err(error);
