@@ -35,6 +35,11 @@ leave. Flows from outside are counted apart from the subscriber's own: with one 
 To stop an outsider from keeping mappings alive we considered not letting its packets restart the timeout, which RFC 4787 allows. That would
 end one-way streams early, and add a test to every packet. Bounding the blocks and entries that such flows may be in does neither.
 
+That bound was at first three quarters, so that most subscribers could be reached at once. An independent check pointed out that an outsider
+could then leave active subscribers a quarter of an address. It is now `flows.inbound_share`, like the rest. The check also found that one flow
+on each mapping used up a victim's `nat.block_limit` for good, so such flows are now limited to half of those ports. We did not take the blocks
+that they keep out of the count for the reserve: a greedy subscriber with an accomplice outside could then empty it.
+
 ## The rate
 A token bucket needs the time, which a record's insertion does not carry, so it cannot be derived like the other counts. Replicating it would
 take a record for each subscriber and a second write for each flow. It is therefore the owner's alone, and a failover refills it. Only

@@ -14,10 +14,6 @@ use crate::rate_limiter::Metered;
 use crate::reserve::Reserve;
 use crate::{DropReason, Flow, Occupancy, State};
 
-/// A flow from outside keeps its subscriber's entry and its block of ports in use for as long as the outsider likes.
-/// It may do so with no more than this share of either, or `flows.inbound_share` if that is larger.
-const MOST_KEPT_IN_USE: f64 = 0.75;
-
 impl Middlebox {
     /// Whether `subscriber` may have the flow that a packet from `side` opens, in place of an `ended` one with the same
     /// ends if there is one. Returns what to charge to its rate once the flow has opened.
@@ -43,6 +39,9 @@ impl Middlebox {
             let limit = limits.live_flows.div_ceil(if self.plan.nat.is_some() { 2 } else { 1 });
             let counts = occupancy.inbound().of(subscriber);
             self.check_quota(counts, limit.saturating_sub(own.live), headers, replaced)?;
+            if replaced.is_none() && !self.inbound_may_keep_port(counts, headers.destination) {
+                return Err(DropReason::Quota);
+            }
             if ended.is_none() && state.vacancies() == 0 {
                 return Err(DropReason::TableFull);
             }
@@ -108,6 +107,12 @@ impl Middlebox {
             && self.inbound_may_keep_block(occupancy, external)
     }
 
+    /// Each of a subscriber's flows from outside may keep another of its ports, and `nat.block_limit` may allow it few.
+    fn inbound_may_keep_port(&self, held: FlowCounts, external: SocketAddrV4) -> bool {
+        let Some(nat) = self.plan.nat.as_ref().filter(|nat| nat.has(*external.ip())) else { return true };
+        (held.total() as usize) < nat.block_limit.saturating_mul(nat.port_block) / 2
+    }
+
     fn inbound_may_keep_subscriber(&self, occupancy: &Occupancy, subscriber: Ipv4Addr) -> bool {
         let kept = occupancy.inbound().subscribers();
         match occupancy.own_flows_and_records(subscriber) {
@@ -124,7 +129,8 @@ impl Middlebox {
             || self.inbound_may_keep(inbound.blocks_on(*external.ip()), blocks)
     }
 
+    /// A flow from outside keeps its subscriber's entry and its block of ports in use for as long as the outsider likes.
     fn inbound_may_keep(&self, kept: usize, all: usize) -> bool {
-        (kept as f64) < MOST_KEPT_IN_USE.max(self.plan.limits.inbound_share) * all as f64
+        (kept as f64) < self.plan.limits.inbound_share * all as f64
     }
 }

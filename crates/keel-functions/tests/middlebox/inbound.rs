@@ -102,16 +102,34 @@ fn a_scan_of_the_prefixes_does_not_fill_the_table_of_subscribers() {
 }
 
 #[test]
-fn an_outsider_cannot_keep_every_block_or_every_entry_of_subscribers_who_have_left() {
-    for (limit, kept) in [("nat.first_port = 64256", 15), ("subscribers.max = 20", 15)] {
-        let mut rig = Rig::new(&format!("{OPEN}{limit}"));
+fn an_outsider_keeps_only_its_share_of_the_blocks_and_entries_of_subscribers_who_have_left() {
+    let shares = [("", 5), ("flows.inbound_share = 0.5", 10)];
+    let limits = ["nat.first_port = 64256", "subscribers.max = 20"];
+    for (limit, (share, kept)) in limits.into_iter().flat_map(|limit| shares.map(|share| (limit, share))) {
+        let mut rig = Rig::new(&format!("{OPEN}{limit}\n{share}"));
         let victims = open_all(&mut rig, 0..20);
         for _ in 0..4 {
             assert_eq!(flood(&mut rig, &victims, 1).0, kept, "{limit}");
             rig.wait(250.0);
             rig.take_over();
         }
-        open_all(&mut rig, 20..25);
+        open_all(&mut rig, 20..40 - kept as u32);
+    }
+}
+
+#[test]
+fn a_victim_keeps_half_the_ports_of_its_block_limit() {
+    for way in [OPEN, BY_ADDRESS] {
+        let mut rig = Rig::new(&format!("{way}nat.block_limit = 2\nnat.port_block = 8"));
+        let mappings: Vec<_> = (0..16).map(|port| rig.open(subscriber(0, port)).unwrap()).collect();
+        let mut last = (0, None);
+        for _ in 0..4 {
+            last = flood(&mut rig, &mappings, 1);
+            rig.wait(250.0);
+            rig.take_over();
+        }
+        (100..108).for_each(|port| assert!(rig.open(subscriber(0, port)).is_ok(), "{way}: port {port}"));
+        assert_eq!(last.0, 8, "{way}");
     }
 }
 
