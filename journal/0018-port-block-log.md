@@ -51,6 +51,9 @@ packets seen outside, and had no gap for 300 ports and times drawn at random. Wi
 The price is that a search checks every line of four or five files, and lines are a third longer. docs/logging.md has the times.
 
 ## Wrong guesses
+- We put a block's holdings in order of time. An independent check set the calendar back between two, and `keel who` said "nobody" for the
+  later, which still had the block. Within one log the numbers now give the order, and a time that the block's events cover twice is a gap. A
+  step back that leaves them in order goes unnoticed, and the answer is then by the node's calendar.
 - We thought that twice the backlog left enough room for `held` events while a collector was down.
 - We guessed 800 events a second for a node. It is about 470.
 - At first the block's record was to double as its event. But a block can be released before its assignment is confirmed, and the one line

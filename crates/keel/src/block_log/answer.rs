@@ -6,10 +6,10 @@
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use jiff::Timestamp;
-use keel_functions::{Checkpoint, Happening, Serial};
+use keel_functions::{BlockEvent, Checkpoint, Happening, Serial};
 use serde::Serialize;
 
 use super::{Excerpt, LAPSE_MS, timestamp};
@@ -51,6 +51,9 @@ pub enum Gap {
     /// Blocks may have gone unmentioned until this time.
     #[error("the hourly events were held up until {0}, because the disks or the shard had stopped")]
     Overdue(Timestamp),
+    /// By the events' numbers one holding came after another, and by their times it did not.
+    #[error("a node's calendar went back, so that time was logged twice")]
+    Calendar,
     /// So many numbers were not read.
     #[error("{0} of the shard's events around that time were not found")]
     Missing(u64),
@@ -61,7 +64,7 @@ pub enum Gap {
 pub struct Answer {
     /// Those who certainly had the block at some moment of the time.
     pub holders: Vec<Holding>,
-    /// Those who had it earlier, and whose release may be in the gap.
+    /// Those who had it earlier, and whose release may be in the gap, or who had it at a time that was logged twice.
     pub possible_holders: Vec<Holding>,
     /// `None` if it is certain that nobody else had it.
     pub gap: Option<Gap>,
@@ -75,30 +78,73 @@ struct News {
     serial: Option<Serial>,
 }
 
+/// One holding, as the log has it.
+struct Logged {
+    since_ms: u64,
+    subscriber: Ipv4Addr,
+    /// Of its first event that was read.
+    first: Option<Serial>,
+    news: News,
+}
+
+impl Logged {
+    /// Within one log the numbers decide, since a calendar can go back.
+    fn follows(&self, other: &Self) -> bool {
+        match (self.first, other.first) {
+            (Some(own), Some(theirs)) if own.log_ms == theirs.log_ms => own.number > theirs.number,
+            _ => self.since_ms > other.since_ms,
+        }
+    }
+
+    /// Whether the calendar went back over some of `times`, from an event of this holding to the start of a `later` one.
+    fn is_overlapped_by(&self, later: &Self, times: &RangeInclusive<u64>) -> bool {
+        let last_ms = self.news.time_ms.max(self.since_ms);
+        later.follows(self) && overlaps(later.since_ms..last_ms, times)
+    }
+
+    /// The same, from its own start to its last event.
+    fn runs_backwards_over(&self, times: &RangeInclusive<u64>) -> bool {
+        overlaps(self.news.time_ms..self.since_ms, times)
+    }
+}
+
+/// Both ends of `repeated` count, unless they are the same: a block can change hands within a millisecond.
+fn overlaps(repeated: Range<u64>, times: &RangeInclusive<u64>) -> bool {
+    !repeated.is_empty() && repeated.start <= *times.end() && repeated.end >= *times.start()
+}
+
 impl Answer {
     /// For `times`, in milliseconds since 1970, as asked at `now_ms`.
     pub fn new(excerpt: &Excerpt, times: &RangeInclusive<u64>, now_ms: u64) -> Self {
         let (&start, &end) = (times.start(), times.end());
-        let holdings = last_news(excerpt);
+        let holdings = holdings(excerpt);
         let (mut holders, mut possible_holders, mut is_covered) = (Vec::new(), Vec::new(), false);
-        for (&(since_ms, subscriber), news) in holdings.iter().filter(|((since_ms, _), _)| *since_ms <= end) {
+        let mut is_repeated = false;
+        for logged @ &Logged { since_ms, subscriber, ref news, .. } in &holdings {
+            let until = news.is_release.then(|| timestamp(news.time_ms));
+            let holding = Holding { subscriber, since: timestamp(since_ms), until };
+            let clashes =
+                |other| logged.is_overlapped_by(other, times) || other.is_overlapped_by(logged, times);
+            if logged.runs_backwards_over(times) || holdings.iter().any(clashes) {
+                possible_holders.push(holding);
+                is_repeated = true;
+                continue;
+            }
+            if since_ms > end {
+                continue;
+            }
             let is_last_word = |serial: Serial| {
                 closing(excerpt, serial.log_ms, end)
                     .is_some_and(|it| excerpt.missing(serial.number, it.last) == 0)
             };
-            let next_ms = holdings
-                .keys()
-                .map(|&(next_ms, _)| next_ms)
-                .find(|&next_ms| next_ms > since_ms)
-                .unwrap_or(u64::MAX);
+            let later = holdings.iter().filter(|other| other.follows(logged));
+            let next_ms = later.map(|other| other.since_ms).min().unwrap_or(u64::MAX);
             let certain_until_ms = match news {
                 // A block can change hands within a millisecond, which is then the new holder's: the old one had gone quiet.
                 News { is_release: true, time_ms, .. } => time_ms.saturating_sub(1).max(since_ms),
-                News { serial: Some(serial), .. } if is_last_word(*serial) => next_ms - 1,
+                News { serial: Some(serial), .. } if is_last_word(*serial) => next_ms.saturating_sub(1),
                 News { time_ms, .. } => *time_ms,
             };
-            let until = news.is_release.then(|| timestamp(news.time_ms));
-            let holding = Holding { subscriber, since: timestamp(since_ms), until };
             if certain_until_ms >= start {
                 holders.push(holding);
                 is_covered |= since_ms <= start && certain_until_ms >= end;
@@ -107,21 +153,23 @@ impl Answer {
             }
         }
         let gap = check_whole(excerpt, times).err().filter(|_| !is_covered);
+        let gap = is_repeated.then_some(Gap::Calendar).or(gap);
         possible_holders.retain(|_| gap.is_some());
         Self { holders, possible_holders, gap: gap.map(|gap| if end >= now_ms { Gap::Future } else { gap }) }
     }
 }
 
-/// By when each holding began, and whose it is.
-fn last_news(excerpt: &Excerpt) -> BTreeMap<(u64, Ipv4Addr), News> {
+/// In order of when each began.
+fn holdings(excerpt: &Excerpt) -> Vec<Logged> {
     let mut holdings = BTreeMap::new();
-    for &(event, serial) in &excerpt.events {
-        let news =
-            News { is_release: event.happening == Happening::Released, time_ms: event.time_ms, serial };
-        let known = holdings.entry((event.since_ms, event.subscriber)).or_insert(news);
-        *known = news.max(*known);
+    for &(BlockEvent { since_ms, subscriber, happening, time_ms, .. }, serial) in &excerpt.events {
+        let news = News { is_release: happening == Happening::Released, time_ms, serial };
+        let new = Logged { since_ms, subscriber, first: serial, news };
+        let known = holdings.entry((since_ms, subscriber)).or_insert(new);
+        known.first = known.first.into_iter().chain(serial).min();
+        known.news = known.news.max(news);
     }
-    holdings
+    holdings.into_values().collect()
 }
 
 /// A log's first checkpoint after `end_ms`, which counts every event until then.

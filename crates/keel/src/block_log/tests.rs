@@ -227,6 +227,35 @@ fn silence_proves_nothing_while_hourly_events_are_overdue() {
 }
 
 #[test]
+fn after_the_calendar_goes_back_the_last_holder_is_named_and_the_repeated_time_is_a_gap() {
+    let mut story = Story::new("back");
+    // Subscriber 3 gets the block after 2 has released it, but by a calendar that says 190, and keeps it.
+    let back_ms = story.ms(190);
+    for entry in &mut story.entries {
+        match entry {
+            LogEntry::Event(event, _) if event.subscriber.octets()[3] == 3 => {
+                event.since_ms = back_ms;
+                match event.happening {
+                    Assigned => event.time_ms = back_ms,
+                    _ => event.happening = Held,
+                }
+            }
+            _ => {}
+        }
+    }
+    story.store("a", |_, _| true);
+    assert_eq!(story.ask(&["a"], CHANGING, 235..=235), (vec![3], vec![], None));
+    assert_eq!(story.ask(&["a"], CHANGING, 185..=185), (vec![], vec![], None));
+    for minute in [195, 205] {
+        let (holders, possible_holders, gap) = story.ask(&["a"], CHANGING, minute..=minute);
+        assert_eq!(
+            (holders, possible_holders, gap.map(<&str>::from)),
+            (vec![], vec![3, 2], Some("calendar"))
+        );
+    }
+}
+
+#[test]
 fn a_log_of_other_addresses_or_other_blocks_proves_nothing() {
     let story = Story::new("other");
     story.store("a", |_, _| true);
