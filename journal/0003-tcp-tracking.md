@@ -61,7 +61,9 @@ The cases that bounds do not settle:
 
 ## What is left
 - If an RST overtakes several segments and the last of them is lost, the others can still undo it: that looks just like
-  a forged RST and a challenge. The receiver's next segment then draws another RST.
+  a forged RST and a challenge. The receiver's next segment then draws another RST, which ends the connection again.
+  We considered asking for numbers at or beyond the RST's. But an RST ahead, an acknowledgement and a little data are the very
+  segments of a live connection that was sent a forged RST, and it would then be ended by four quiet minutes.
 - An RST is checked against the window, not against the exact next number, which the tracker cannot know.
 - If both ends have forgotten a connection that the tracker holds, reusing its ports costs one SYN retransmission. If
   the new SYN also falls between the old `oldest` and `end`, it is taken for a repeat, and that attempt fails.

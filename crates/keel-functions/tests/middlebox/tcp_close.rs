@@ -109,6 +109,24 @@ fn segments_that_an_rst_has_overtaken_do_not_undo_it_in_any_order() {
     }
 }
 
+/// Up to the data, these are the segments of `a_connection_outlives_an_rst_that_its_end_ignores`.
+#[test]
+fn an_rst_that_was_taken_for_forged_is_made_good_by_the_next() {
+    let mistaken = [
+        (true, Tcp::rst(5_000_021)),
+        (false, Tcp::at(1_000_001).ack(5_000_001)),
+        (true, Tcp::at(5_000_001).ack(1_000_001).data(10)),
+    ];
+    let rest_of_the_data = [(true, Tcp::at(5_000_011).ack(1_000_001).data(10))];
+    // An end that has closed answers each acknowledgement with an RST of that number.
+    let first_answer = [(true, Tcp::rst(5_000_001))];
+    let second_answer = [(false, Tcp::at(1_000_001).ack(5_000_011)), (true, Tcp::rst(5_000_011))];
+    for sequel in [&rest_of_the_data[..], &first_answer, &second_answer] {
+        let segments = [&mistaken, sequel].concat();
+        assert_eq!(state_after(&mut Connection::established(""), &segments), "reset", "{sequel:?}");
+    }
+}
+
 #[test]
 fn a_whole_window_that_an_rst_has_overtaken_does_not_undo_it() {
     let mut tcp = Connection::new("");
