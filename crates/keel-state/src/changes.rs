@@ -9,6 +9,7 @@ use crate::comparison::Digest;
 use crate::delta::{self, Delta};
 use crate::message::{Malformed, take};
 use crate::store::Bitmap;
+use crate::transaction::RECORDS_TOUCHED;
 use crate::{Epoch, Record, Slot};
 
 const KIND_SHIFT: u32 = 29;
@@ -19,6 +20,9 @@ const COPY_ENDS: u32 = 3;
 const ADD: u32 = 4;
 const COPY_REACHES: u32 = 5;
 const DIGEST: u32 = 6;
+
+/// The most that one transaction adds. While a backup is being filled, a record goes whole and then its change does.
+pub(crate) const LARGEST_TRANSACTION: usize = RECORDS_TOUCHED * (4 + delta::RECORD_BYTES + 4 + delta::ROOM);
 
 /// One step of the log.
 pub(crate) enum Change<'a, R> {
@@ -154,5 +158,42 @@ impl Changes {
     #[inline]
     fn word(&mut self, kind: u32, slot: u32) {
         self.bytes.extend_from_slice(&(kind << KIND_SHIFT | slot).to_le_bytes());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zerocopy::{FromBytes, Immutable};
+
+    use super::*;
+    use crate::{Key, ShardTime};
+
+    #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+    #[repr(C)]
+    struct Widest([u8; delta::RECORD_BYTES]);
+
+    impl Record for Widest {
+        const INDEXES: usize = 0;
+
+        fn key(&self, _: usize) -> Key {
+            unreachable!("it has no index")
+        }
+
+        fn deadline(&self) -> ShardTime {
+            ShardTime(0)
+        }
+    }
+
+    #[test]
+    fn the_largest_transaction_changes_every_byte_of_records_that_a_filling_backup_lacks() {
+        let (mut changes, [old, new]) =
+            (Changes::default(), [0, 1].map(|it| Widest([it; delta::RECORD_BYTES])));
+        changes.begin_copy(Epoch(1), RECORDS_TOUCHED);
+        let before = changes.bytes().len();
+        for slot in (0..RECORDS_TOUCHED as u32).map(Slot) {
+            changes.read(slot, &old);
+            changes.replace(slot, &old, &new);
+        }
+        assert_eq!(changes.bytes().len() - before, LARGEST_TRANSACTION);
     }
 }

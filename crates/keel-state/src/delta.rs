@@ -10,7 +10,7 @@ use crate::Record;
 use crate::message::Malformed;
 
 const MASK_BYTES: usize = 4;
-const RECORD_BYTES: usize = 64;
+pub(crate) const RECORD_BYTES: usize = 64;
 /// Deltas are written and read as if they had this length, which is the most that they can have.
 pub(crate) const ROOM: usize = MASK_BYTES + RECORD_BYTES;
 

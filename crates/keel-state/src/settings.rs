@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use crate::Seq;
+use crate::changes::LARGEST_TRANSACTION;
+use crate::message::BATCH_OVERHEAD;
 
 /// How one worker's engine is sized and paced. No setting can make it release a packet early.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +34,9 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// The least `message_bytes` that has room for any transaction of any function.
+    pub const SAFE_MESSAGE_BYTES: usize = BATCH_OVERHEAD + LARGEST_TRANSACTION;
+
     /// The usual bounds, for a node with one worker on a network with a 1500-byte MTU.
     pub fn new(shards: usize) -> Self {
         Self {

@@ -7,6 +7,8 @@ use crate::{Derived, Exit, Key, Record, ShardId, ShardTime, Slot, Store, invaria
 /// How long a record outlives its deadline while there is room, so that a packet which was sent in time and
 /// delayed on the way still finds its flow.
 pub(crate) const GRACE_MS: u32 = 100;
+/// [`Transaction::MAX_RECORDS`], whatever the type of record.
+pub(crate) const RECORDS_TOUCHED: usize = 7;
 
 /// The reads and writes of one packet, or of one expiry. They reach a backup together or not at all.
 pub struct Transaction<'a, R: Record, D> {
@@ -18,8 +20,8 @@ pub struct Transaction<'a, R: Record, D> {
 }
 
 impl<R: Record, D: Derived<R>> Transaction<'_, R, D> {
-    /// The most records that one transaction may read or write, so that it always fits in a batch.
-    pub const MAX_RECORDS: usize = 8;
+    /// The most records that one transaction may read, and write once each, so that it always fits in a batch.
+    pub const MAX_RECORDS: usize = RECORDS_TOUCHED;
 
     /// The shard that this is the state of.
     pub fn shard(&self) -> ShardId {
