@@ -60,3 +60,17 @@ fn a_subscriber_whose_address_is_full_is_refused_and_a_new_one_goes_elsewhere() 
     assert_eq!(rig.open(subscriber(0, ports)), Err(PoolFull));
     assert!((1..20).all(|n| *rig.open(subscriber(n, 0)).unwrap().ip() != home));
 }
+
+#[test]
+fn every_port_of_an_address_can_be_used_and_those_in_the_reserve_by_small_subscribers() {
+    let mut rig = Rig::new(
+        "nat.port_block = 1
+         subscribers = { max = 10000, flow_limit = 70000, new_flows_per_s = 70000 }",
+    );
+    let mut externals: BTreeSet<_> =
+        (0..u16::MAX).map_while(|port| rig.open(subscriber(0, port)).ok()).collect();
+    let small = 64_512 / 8;
+    externals.extend((1..=small).map(|n| rig.open(subscriber(n, 0)).unwrap()));
+    assert!(externals.iter().map(SocketAddrV4::port).eq(1024..=u16::MAX));
+    assert_eq!(rig.open(subscriber(small + 1, 0)), Err(PoolFull));
+}

@@ -118,21 +118,23 @@ impl Leg {
             }
             Err(DropReason::TooBig) => letter
                 .refused(DestUnreachableHeader::FragmentationNeeded { next_hop_mtu: MTU as u16 }, router),
-            Err(reason) if is_for_want_of_room(reason) && self.from == Side::Inside => {
+            Err(reason) if self.may_lack_room(reason) && self.from == Side::Inside => {
                 letter.refused(DestUnreachableHeader::Host, router)
             }
             Err(_) => return None,
         };
         Some((self.from, complaint))
     }
-}
 
-fn is_for_want_of_room(reason: DropReason) -> bool {
-    use DropReason::*;
-    matches!(
-        reason,
-        BacklogFull | ClosedQuota | InboundShare | PoolFull | Quota | SubscribersFull | TableFull
-    )
+    /// Whether `reason` is a limit that a new flow of this kind can meet.
+    fn may_lack_room(&self, reason: DropReason) -> bool {
+        use DropReason::*;
+        match reason {
+            ClosedQuota => self.letter.is_tcp(),
+            InboundShare => self.from == Side::Outside,
+            _ => matches!(reason, BacklogFull | PoolFull | Quota | SubscribersFull | TableFull),
+        }
+    }
 }
 
 impl Mixed {
@@ -192,7 +194,7 @@ impl Mixed {
             Err(DropReason::OutOfWindow) => {
                 kind.is_some_and(|kind| !handshake.unwrap_or_default().admits(leg.from, kind, may_open))
             }
-            Err(reason) => live.is_none() && is_for_want_of_room(reason),
+            Err(reason) => live.is_none() && leg.may_lack_room(reason),
         };
         if !is_right {
             let what = format!("node {} judged {:?} {verdict:?}", owner.node, leg.letter);
