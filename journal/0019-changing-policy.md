@@ -30,6 +30,10 @@ We chose 3. The node takes another's policy only from one that has seen the same
 that is not UTF-8 could never be compared and swapped. A well-formed policy with another founding pool was taken by running nodes, which moves every subscriber's shard. And any other unreadable key,
 even a note of an old failover, made every reading of etcd fail, which was reported as etcd being out of reach.
 
+A second check found values that could be read, but that running and starting nodes treated differently. Other rules under version 0 were ignored by the first and adopted by the second. A version just under
+the limit left none for the next `keel apply`; any fixed limit has that edge, so it is now the jump that is limited. A pool with a node's address was accepted, and that node could not start again. All three now count
+as unusable. And a node that finds another key unreadable waits for `keel restore-map` instead of exiting.
+
 ## What is not as one would like
 A subscriber has one address at a time. So it stays on a retired one for as long as it has any flow there, and a busy subscriber never leaves by itself.
 `keel flows kill --external` moves it.

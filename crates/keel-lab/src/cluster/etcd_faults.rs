@@ -63,6 +63,12 @@ impl Cluster {
             .map(drop)
     }
 
+    /// The value of one of the cluster's keys.
+    pub fn get_from_etcd(&self, key: &str) -> Result<String> {
+        let mut get = etcdctl(self.wait_for_etcd_leader()?);
+        self.admin().run(get.args(["get", "--print-value-only", &format!("/keel/keel/{key}")]))
+    }
+
     /// Takes the snapshot that [`Self::restore_etcd`] goes back to.
     pub fn snapshot_etcd(&self) -> Result<()> {
         self.admin()

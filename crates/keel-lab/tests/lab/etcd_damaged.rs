@@ -76,3 +76,29 @@ fn other_unreadable_keys_are_named_and_written_back_with_no_flow_lost() -> Resul
     expect_service(&traffic)?;
     expect_promises_kept(&lab, traffic)
 }
+
+#[test]
+fn a_pool_with_a_nodes_address_or_an_unreadable_key_strands_no_node_that_restarts() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let cluster = lab.cluster();
+    let flow = UdpFlow::open(&lab, subscriber(1, 1), server(1, 53))?;
+    let file = lab.changed_config(0, &[NO_MAIL], "wanted.toml")?.display().to_string();
+    lab.keel(&["apply", "--yes", &file])?;
+    let policy = cluster.get_from_etcd("policy")?.replace(r#""version":1"#, r#""version":2"#);
+    let with_node_2 = policy.replace(r#""added":[]"#, r#""added":[["198.51.100.12",0]]"#);
+    cluster.put_in_etcd("policy", with_node_2.as_bytes())?;
+    lab.expect_warning("`nat.pool` has 198.51.100.12")?;
+    cluster.restart(2)?;
+    lab.wait_until_settled()?;
+    lab.keel(&["apply", "--yes", &file])?;
+    lab.expect_no_warning()?;
+
+    lab.kill_and_wait(2)?;
+    ["charter", "nodes/1", "shards/0"].iter().try_for_each(|key| cluster.put_in_etcd(key, NOT_EVEN_TEXT))?;
+    cluster.restart(2)?;
+    lab.expect_logged(2, "this node waits until you run `keel restore-map --off n2`")?;
+    lab.keel(&["restore-map", "--off", "n2"])?;
+    lab.wait_until_settled()?;
+    lab.expect_no_warning()?;
+    flow.expect_alive()
+}

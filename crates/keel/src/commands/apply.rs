@@ -110,6 +110,7 @@ async fn running_plan(
         Ok(known) => policy::successor(known, text),
         Err(_) => policy::first(&wanted.plan, text, Some(charter)),
     });
+    let in_etcd = in_etcd.map(|plan| config.check_stored_pool(plan?, &stored.registrations));
     match in_etcd.transpose() {
         Ok(in_etcd) => {
             let known = known?;

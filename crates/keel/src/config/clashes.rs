@@ -1,9 +1,11 @@
 //! Settings that are each valid, but that claim the same address or port.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use keel_cluster::Registration;
+use keel_functions::Plan;
 
 use super::Config;
 
@@ -24,6 +26,13 @@ impl Config {
             );
         }
         Ok(())
+    }
+
+    /// Returns the plan of a stored policy if its pool passes [`Self::check_pool`]. A node would not start with another.
+    pub(crate) fn check_stored_pool(&self, plan: Arc<Plan>, nodes: &[Registration]) -> Result<Arc<Plan>> {
+        let config = Self { plan, ..self.clone() };
+        config.check_pool(nodes).context("the cluster's policy cannot be used")?;
+        Ok(config.plan)
     }
 
     /// Checks that the node's sockets can all be bound at once, beside etcd's and the collector's.

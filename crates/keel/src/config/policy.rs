@@ -7,15 +7,29 @@ use keel_etcd::Charter;
 use keel_functions::{Plan, Policy};
 
 const POOL: &str = "nat.pool";
+/// More versions than a node can have missed, and few enough that the numbers never run out.
+const LONGEST_JUMP: u64 = 1 << 32;
 
 pub(crate) fn text(policy: &Policy) -> String {
     serde_json::to_string(policy).expect("a policy has nothing that JSON cannot hold")
 }
 
 pub(crate) fn parse(text: &[u8]) -> Result<Policy> {
-    let policy: Policy = serde_json::from_slice(text).context("the cluster's policy cannot be read")?;
-    ensure!(policy.version < u64::MAX / 2, "the cluster's policy has a version that no other could follow");
-    Ok(policy)
+    serde_json::from_slice(text).context("the cluster's policy cannot be read")
+}
+
+fn check_version(old: &Policy, new: &Policy) -> Result<()> {
+    ensure!(
+        new.version.saturating_sub(old.version) <= LONGEST_JUMP,
+        "the cluster's policy has version {}, which is too far ahead for `keel apply` to have made it",
+        new.version
+    );
+    // Running nodes take up only a higher version, so a node that started with this one would differ from them.
+    ensure!(
+        new.version > 0 || text(new) == text(old),
+        "the cluster's policy has version 0, which stands for a node's own file, but is not this node's"
+    );
+    Ok(())
 }
 
 /// `base` with a stored policy in place of its own.
@@ -30,13 +44,14 @@ pub(crate) fn plan(base: &Plan, text: &[u8]) -> Result<Arc<Plan>> {
 pub(crate) fn successor(running: &Plan, stored: &[u8]) -> Result<Arc<Plan>> {
     let plan = plan(running, stored)?;
     let (old, new) = (running.policy(), plan.policy());
+    check_version(old, new)?;
     ensure!(
         plan.fixed_settings() == running.fixed_settings()
             && (new.version <= old.version || new.keeps_addresses_of(old)),
         "the cluster's policy would move addresses to other shards"
     );
     ensure!(
-        new.version != old.version || old.version == 0 || text(new) == text(old),
+        new.version != old.version || text(new) == text(old),
         "the cluster's policy was changed without a new version"
     );
     Ok(plan)
@@ -45,6 +60,7 @@ pub(crate) fn successor(running: &Plan, stored: &[u8]) -> Result<Arc<Plan>> {
 /// The same for a node that has only its file.
 pub(crate) fn first(file: &Plan, stored: &[u8], charter: Option<&Charter>) -> Result<Arc<Plan>> {
     let plan = plan(file, stored)?;
+    check_version(file.policy(), plan.policy())?;
     ensure!(
         charter.is_none_or(|charter| charter.settings.get(POOL) == plan.fixed_settings().get(POOL)),
         "the cluster's policy does not have the pool that the cluster was created with"
@@ -76,6 +92,19 @@ mod tests {
     }
 
     #[test]
+    fn running_and_starting_nodes_refuse_the_same_versions() {
+        let file = file("'198.18.0.0/30'");
+        let own = text(file.policy());
+        let numbered = |version: u64| own.replace(":0,", &format!(":{version},")).replace("300.0", "30.0");
+        for (stored, is_good) in
+            [(own.clone(), true), (numbered(0), false), (numbered(1000), true), (numbered(1 << 62), false)]
+        {
+            let verdicts = [successor(&file, stored.as_bytes()), first(&file, stored.as_bytes(), None)];
+            assert_eq!(verdicts.map(|it| it.is_ok()), [is_good; 2], "{stored}");
+        }
+    }
+
+    #[test]
     fn a_running_node_refuses_what_no_apply_made() {
         let founded = file("'198.18.0.0/30'");
         let steps = Policy::steps(&founded, &file("'198.18.0.0/30', '198.18.1.1'")).unwrap();
@@ -87,7 +116,9 @@ mod tests {
         for (bad, words) in [
             (String::new(), "cannot be read"),
             (next[..40].to_owned(), "cannot be read"),
-            (next.replace(":3,", &format!(":{},", u64::MAX)), "no other could follow"),
+            (next.replace(":3,", &format!(":{},", u64::MAX)), "too far ahead"),
+            (next.replace(":3,", &format!(":{},", u64::MAX / 2 - 1)), "too far ahead"),
+            (next.replace(":3,", ":0,"), "version 0"),
             (next.replace("300.0", "-1.0"), "does not fit"),
             (next.replace("198.18.0.0/30", "198.18.0.0/29"), "other shards"),
             (next.replace(",0]]", ",1]]"), "other shards"),

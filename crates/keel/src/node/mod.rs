@@ -146,7 +146,7 @@ async fn serve(mut config: Config) -> Result<()> {
 
     http.start(survey.clone(), config.key.clone())?;
     tokio::spawn(admin::serve(commands, config.key.clone(), survey.clone()));
-    store::follow(&etcd, &me, &survey, strangers);
+    store::follow(&config, &etcd, &me, &survey, strangers);
     tokio::select! {
         () = leave::when_told(StopSignals::catch()?, &etcd, &survey) => return Ok(()),
         () = store::propose(&etcd, proposed, &to_pulse) => {}

@@ -4,12 +4,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
 use anyhow::Result;
+use keel_cluster::Registration;
 use keel_functions::Plan;
 use tracing::{error, info};
 
 use super::mailbox::Sender;
 use super::worker::Command;
-use crate::config::policy;
+use crate::config::{Config, policy};
 
 /// The newest plan that this node has.
 #[derive(Clone)]
@@ -36,10 +37,17 @@ impl CurrentPlan {
     }
 
     /// Fails if the policy cannot be used. An etcd that was restored may offer an old one, which is ignored like an old map.
-    pub fn learn(&self, stored: &[u8], workers: &[Sender<Command>]) -> Result<()> {
+    pub fn learn(
+        &self,
+        stored: &[u8],
+        config: &Config,
+        nodes: &[Registration],
+        workers: &[Sender<Command>],
+    ) -> Result<()> {
         let mut current = self.lock();
         let plan = policy::successor(&current.plan, stored)?;
         if plan.policy().version > current.plan.policy().version {
+            let plan = config.check_stored_pool(plan, nodes)?;
             info!(version = plan.policy().version, "a new policy is in force");
             for worker in workers {
                 let plan = plan.clone();

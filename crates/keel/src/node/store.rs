@@ -12,6 +12,7 @@ use super::mailbox::Sender;
 use super::pulse::Input;
 use super::strangers::Strangers;
 use super::survey::Survey;
+use crate::config::Config;
 
 /// The nodes that have registered, and what must be told of them.
 struct Known {
@@ -42,17 +43,21 @@ impl Known {
 }
 
 /// From now on, the workers get each new policy and the pulse thread gets every change.
-pub(super) fn follow(etcd: &Etcd, me: &Registration, survey: &Survey, strangers: Strangers) {
+pub(super) fn follow(config: &Config, etcd: &Etcd, me: &Registration, survey: &Survey, strangers: Strangers) {
     let (store, me, Survey { plan, etcd_damage, workers, pulse, .. }) =
         (etcd.clone(), me.clone(), survey.clone());
     let known = Arc::new(Mutex::new(Known::new(&me, survey, strangers)));
+    let config = config.clone();
     etcd.follow(move |member, update| {
         if let Update::Whole(_, stored) | Update::Changed(stored) = &update {
-            if let Some(policy) = &stored.policy {
-                etcd_damage.note_policy(member, policy, plan.learn(policy, &workers));
-            }
             // Before the pulse thread hears of the map, so that no worker serves a shard without this.
-            known.lock().expect("nothing panics under this lock").learn(&stored.registrations);
+            let mut known = known.lock().expect("nothing panics under this lock");
+            known.learn(&stored.registrations);
+            if let Some(policy) = &stored.policy {
+                // Every node checks the pool against every node's addresses, so that all decide alike.
+                let nodes: Vec<_> = known.members.iter().cloned().collect();
+                etcd_damage.note_policy(member, policy, plan.learn(policy, &config, &nodes, &workers));
+            }
         }
         if let Update::Whole(asked_at, stored) = &update {
             plan.check_stored(*asked_at, stored.policy.as_deref());

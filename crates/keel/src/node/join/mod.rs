@@ -4,7 +4,7 @@ mod keys;
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use keel_cluster::{Duty, Registration};
 use keel_etcd::{Charter, Contents, Etcd};
 use keel_state::{Member, NodeId};
@@ -33,7 +33,8 @@ pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<()> 
             .charter
             .iter()
             .try_for_each(|charter| config.check_fixed_settings(&policy::beside(charter)))?;
-        let usable = policy::first(&config.plan, text, stored.charter.as_ref());
+        let usable = policy::first(&config.plan, text, stored.charter.as_ref())
+            .and_then(|plan| config.check_stored_pool(plan, &stored.registrations));
         let recall =
             ask_witnesses(config, &stored, if usable.is_ok() { WITNESSES } else { usize::MAX }).await;
         match (usable, recall.newest_policy()) {
@@ -47,8 +48,10 @@ pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<()> 
                 break policy::plan(&config.plan, kept.as_bytes())?;
             }
             (Ok(plan), _) => break plan,
-            // Others run with it, so the fault is in this node's file.
-            (Err(error), Some((_, theirs))) if theirs.as_bytes() == text => return Err(error),
+            // Others run with it. If the fault is in this node's file, that shows here or when it registers.
+            (Err(_), Some((_, theirs))) if theirs.as_bytes() == text => {
+                break policy::plan(&config.plan, text)?;
+            }
             (Err(error), _) if !std::mem::replace(&mut has_complained, true) => {
                 error!(
                     "{error:#}, and no running node has another; this node waits until `keel apply` replaces it"
@@ -108,24 +111,29 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
 /// back, it could take another's id, or help to found a second cluster on the same pool.
 async fn check_etcd_is_current(config: &Config, etcd: &Etcd) -> Result<()> {
     let read = async || persist(config, async || etcd.read().await).await;
-    let recall = ask_witnesses(config, &read().await?, WITNESSES).await;
-    let stored = read().await?;
-    let mut repairs = recall.repairs(&stored)?;
-    repairs.policy.take_if(|_| recall.refuses_policy(&stored));
-    if let Some(unreadable) = stored.unreadable.iter().find(|it| it.keeps_nodes_out || !repairs.is_empty()) {
-        bail!(
-            "{unreadable}; run `keel restore-map --off {}`, or if no node is running delete that key with etcdctl, \
-             and start this node again",
-            config.node.name
-        );
+    let (name, mut is_waiting) = (&config.node.name, false);
+    loop {
+        let recall = ask_witnesses(config, &read().await?, WITNESSES).await;
+        let stored = read().await?;
+        let mut repairs = recall.repairs(&stored)?;
+        repairs.policy.take_if(|_| recall.refuses_policy(&stored));
+        match stored.unreadable.iter().find(|it| it.keeps_nodes_out || !repairs.is_empty()) {
+            None if repairs.is_empty() => return Ok(()),
+            // `keel restore-map` deletes the key before it writes it back.
+            _ if is_waiting => sleep(WITNESS_PATIENCE).await,
+            Some(unreadable) => {
+                error!(
+                    "{unreadable}; this node waits until you run `keel restore-map --off {name}`, or, if no node is \
+                     running, delete that key with etcdctl"
+                );
+                is_waiting = true;
+            }
+            None => bail!(
+                "etcd has lost some of what the running nodes know: it was restored or wiped; run \
+                 `keel restore-map --off {name}`, and start this node again"
+            ),
+        }
     }
-    ensure!(
-        repairs.is_empty(),
-        "etcd has lost some of what the running nodes know: it was restored or wiped; run \
-         `keel restore-map --off {}`, and start this node again",
-        config.node.name
-    );
-    Ok(())
 }
 
 async fn ask_witnesses(config: &Config, stored: &Contents, most: usize) -> Recall {
