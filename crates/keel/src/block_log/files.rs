@@ -25,7 +25,7 @@ use crate::process::calendar_ms;
 const HOUR_MS: u64 = 3_600_000;
 /// A search begins this long before the time that it is about: far enough back to find a checkpoint from before the
 /// last event of every block that was held.
-const LOOK_BACK_MS: u64 = LAPSE_MS + 600_000;
+pub(super) const LOOK_BACK_MS: u64 = LAPSE_MS + 600_000;
 /// It goes on to the first checkpoint that is an hour later, since a block's next event proves who had it whatever else
 /// is missing. If the disks were down that checkpoint comes late, and this is the limit.
 const LOOK_AHEAD_MS: u64 = 24 * HOUR_MS;

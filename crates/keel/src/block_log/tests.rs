@@ -10,6 +10,7 @@ use keel_functions::{BlockEvent, Checkpoint, Happening, LogEntry, Plan, Serial};
 use keel_state::ShardId;
 
 use super::answer::Gap;
+use super::files::LOOK_BACK_MS;
 use super::{Answer, Excerpt, Files, timestamp};
 use crate::process::calendar_ms;
 
@@ -37,7 +38,8 @@ impl Story {
     /// Subscriber 1 has one block from minute 5 on. Subscriber 2 has another from 200 to 210, and 3 has that from 220 to 230.
     fn new(name: &str) -> Self {
         let root = std::env::temp_dir().join(format!("keel-log-{}-{name}", std::process::id()));
-        let start_ms = (calendar_ms() / (60 * MINUTE_MS) - 54) * 60 * MINUTE_MS;
+        // Whatever the time is now, keeping two days keeps just the last two hours of it.
+        let start_ms = ((calendar_ms() - LOOK_BACK_MS) / (60 * MINUTE_MS) - 52) * 60 * MINUTE_MS;
         let mut story = Self { root, start_ms, entries: Vec::new() };
         let mut last = Serial { log_ms: start_ms, number: 0 };
         for minute in 0..360 {
