@@ -10,8 +10,8 @@ use keel_state::{Member, NodeId, Time};
 use super::Grade;
 use crate::detector::{Detector, Peer};
 
-/// A peer whose own paths were bad is no proof that the network works until they have been good for this long. That
-/// is longer than other paths are held down after the same fault.
+/// A peer that was not there when a fault began, or was hit by it too, is no proof that the fault is another node's
+/// until its paths have worked for this long. Other paths may only be held down after a fault that is over.
 const RECOVERY: Duration = Duration::from_secs(20);
 
 /// What a node remembers of its paths to and from one peer.
@@ -19,9 +19,9 @@ const RECOVERY: Duration = Duration::from_secs(20);
 pub(crate) struct Connection {
     /// The grade of the paths from the peer.
     pub inbound: Grade,
-    /// Since when either direction has been down or dead, and when that last ended.
+    /// Since when either direction has been down or dead, and since when both have been fit for use.
     down_since: Option<Time>,
-    recovered_at: Option<Time>,
+    works_since: Option<Time>,
     /// Since when there has been cause to reject the peer, and whether it is rejected.
     cause_since: Option<Time>,
     pub rejected: bool,
@@ -45,7 +45,8 @@ impl Routes<'_> {
         let (old, grades) = (peer.connection, self.both_ways(peer));
         let is_down = grades.iter().any(|grade| matches!(grade, Grade::Dead | Grade::Down));
         let down_since = is_down.then(|| old.down_since.unwrap_or(now));
-        let recovered_at = if old.down_since.is_some() && !is_down { Some(now) } else { old.recovered_at };
+        let works = grades.iter().all(|&grade| grade >= Grade::Lossy);
+        let works_since = works.then(|| old.works_since.unwrap_or(now));
         let ends = [(self.me, peer.member.node), (peer.member.node, self.me)];
         let has_no_way = |&((from, to), grade): &(_, Grade)| {
             grade < Grade::Lossy && grade != Grade::Untested && self.relay(from, to).is_none()
@@ -54,14 +55,14 @@ impl Routes<'_> {
         // If all this node's paths are about as bad, the fault is its own, and the others will reject it; or it is
         // the whole network's, and rejecting every peer would stop what still gets through.
         let has_cause = match worst {
-            Some(Grade::Dead) => self.has_peer_as_good_as(Grade::Lossy, now, down_since),
+            Some(Grade::Dead) => old.rejected || self.has_peer_as_good_as(Grade::Lossy, now, down_since),
             Some(Grade::Down) => self.has_peer_as_good_as(Grade::Sound, now, down_since),
             worst => worst.is_some(),
         };
         let cause_since = has_cause.then(|| old.cause_since.unwrap_or(now));
         let rejected =
             worst == Some(Grade::Blocked) || cause_since.is_some_and(|since| now.since(since) >= patience);
-        Connection { inbound: old.inbound, down_since, recovered_at, cause_since, rejected }
+        Connection { inbound: old.inbound, down_since, works_since, cause_since, rejected }
     }
 
     /// The relay for each peer that needs one.
@@ -103,13 +104,12 @@ impl Routes<'_> {
         relays.map(|relay| relay.member).min_by_key(|relay| relay.node < after)
     }
 
-    /// It must not itself have been hit by a fault that began at `fault_at`.
+    /// It must have been spared by the fault that began at `fault_at`.
     fn has_peer_as_good_as(&self, least: Grade, now: Time, fault_at: Option<Time>) -> bool {
         self.detector.in_contact().any(|peer| {
             let was_spared = |at: Time| Some(at) < fault_at || now.since(at) > RECOVERY;
             self.both_ways(peer).iter().all(|&grade| grade >= least)
-                && peer.connection.down_since.is_none()
-                && peer.connection.recovered_at.is_none_or(was_spared)
+                && peer.connection.works_since.is_some_and(was_spared)
         })
     }
 

@@ -11,6 +11,7 @@ pub struct Cluster {
     pub nodes: Vec<Control>,
     pub map: Vec<Option<Entry>>,
     pub now: Time,
+    settings: Settings,
     /// Pairs that do not hear each other. The second's writes are lost too, so it never wins a race with the first.
     pub broken: Vec<[usize; 2]>,
 }
@@ -25,11 +26,18 @@ impl Cluster {
         let (settings, now) = (Settings { shards, copies, heartbeat, timeout, rest }, Time::default());
         let controls = (0..nodes).map(|node| Control::new(&registration(node), settings, now));
         let mut cluster =
-            Self { nodes: controls.collect(), map: vec![None; shards], now, broken: Vec::new() };
+            Self { nodes: controls.collect(), map: vec![None; shards], now, settings, broken: Vec::new() };
         (0..nodes).for_each(|node| cluster.register(&registration(node)));
         cluster.nodes.iter_mut().for_each(|node| node.handle_snapshot(now, now, &[]));
         cluster.run(2000);
         cluster
+    }
+
+    pub fn add_node(&mut self) {
+        self.nodes.push(Control::new(&registration(self.nodes.len()), self.settings, self.now));
+        (0..self.nodes.len()).for_each(|node| self.register(&registration(node)));
+        let entries: Vec<_> = (0..).map(ShardId).zip(self.map.iter().flatten().cloned()).collect();
+        self.nodes.last_mut().unwrap().handle_snapshot(self.now, self.now, &entries);
     }
 
     pub fn register(&mut self, registration: &Registration) {
