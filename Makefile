@@ -43,7 +43,7 @@ bench-peer: build | $(REPORTS)
 # Like with like: Linux sends one datagram at a time, so here Keel does too. Each has about the most that it carries
 # with one CPU forwarding on each node that does: four of Keel's, and one of the pair's.
 COMPARE := $(BENCH) workloads/harborline.toml --warmup 30 --seconds 20
-KEEL_SCALE := 0.09
+KEEL_SCALE := 0.08
 PEER_SCALE := 0.02
 compare: build | $(REPORTS)
 	@$(COMPARE) --set node.segmentation_offload=false --scale $(KEEL_SCALE) --report $(REPORTS)/compare-keel.json \
