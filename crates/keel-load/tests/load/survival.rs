@@ -198,7 +198,8 @@ fn hidden_losses_are_unjudged_if_the_overload_never_ends() {
     assert_eq!(hidden.accused(), hidden.tried);
 }
 
-/// The middlebox slows down just as the load ends, so the sweep itself overloads it.
+/// The middlebox slows down just as the load ends, so the sweep itself overloads it. The last flows to be tried have
+/// only the controls to speak for them.
 #[test]
 fn no_flow_is_lost_by_probes_that_overload_drops() {
     let mut queue = Queue { per_s: A_THIRD, busy_until: 0 };
@@ -210,7 +211,6 @@ fn no_flow_is_lost_by_probes_that_overload_drops() {
     assert_eq!(findings.survival.flows_unjudged, 0);
 }
 
-/// The last few flows to be tried have only the controls to speak for them.
 #[test]
 fn nor_by_random_losses_that_never_end() {
     for seed in 0..5 {
@@ -219,6 +219,15 @@ fn nor_by_random_losses_that_never_end() {
             .judge(|nat, frame| nat.forward(frame).filter(|out| !out.is_in(AFTER_LOAD) || random.random()));
         assert_misses(&findings, &["probe_tries"]);
     }
+}
+
+/// No flow has answered yet, so there are no controls. Those that answer afterwards show what happened.
+#[test]
+fn nor_by_expiring_after_three_tries_while_everything_is_dropped() {
+    let findings =
+        Rig::new(BUSY).judge(|nat, frame| (!frame.is_in(6.05..9.05)).then(|| nat.forward(frame)).flatten());
+    assert_misses(&findings, &["probe_tries"]);
+    assert!(findings.survival.flows_with_probes_dropped > findings.survival.flows_swept as u64);
 }
 
 #[test]
