@@ -32,7 +32,7 @@ The nodes needed no change. Asked all at once, four of them list 7.5 million flo
 
 ## Planted losses
 In memory (`keel-load/tests/load/survival.rs`), a correct NAT forgets one flow in seven, calm and behind a queue that serves a third of the load. The set of flows that is reported
-must equal the set that was planted and outlives the listing, to within 3 ms of its time.
+must equal the set that was planted and outlives the listing, to within 3 ms of its time. Taking out any one of the three signs of dropping makes a test fail.
 
 On a real cluster, we ran the traffic of `harborline.toml` on 4 nodes at `--pace 2 --scale 0.25`, silenced it for 4 s, and meanwhile listed and then ended (`keel flows kill`) all the flows
 of eight external addresses. Eight seconds of load followed, so that many of the ended flows would have expired just after it. The deadlines that `keel flows` had printed
@@ -50,7 +50,8 @@ With nothing planted, at `--pace 3 --scale 1.2`, which lost 63% of its packets, 
 **What went wrong.** Our first experiments ended the flows just after an overload. Ending them took so long that it overlapped the listing, and the cluster held many flows
 whose packets had never come out, which are not live by the workload's definition. So there was no independent truth to compare with. But those runs showed that a flow which vanished after
 answering its probes was called `counter_behind`; it is now a lost flow. One also left 41 flows unjudged. We believe that they were ended after the first listing and expired before
-the second, while lost probes of other ended flows excused their own. That was not proved, and no run without planted losses has had one.
+the second, while lost probes of other ended flows excused their own. That was not proved. No other run of Keel has had one. The Linux pair, at four times what it carries and after five false
+failovers, had 467 beside 99,626 lost flows.
 
 ## What an independent check found
 In two cases the new judge was less strict than the old one. Each now has a test.
