@@ -21,6 +21,8 @@ fn storm(cluster: &mut Cluster) {
 fn a_node_that_starts_after_a_storm_is_no_witness_against_the_others() {
     let mut cluster = Cluster::new(4, 2, 12);
     storm(&mut cluster);
+    // It is no relay between the two that are watched here.
+    cluster.broken = vec![[1, 4]];
     cluster.add_node();
     cluster.run(2000);
     assert!(cluster.nodes[0].health(member(4).node).is_some_and(|health| health.in_contact()));
