@@ -50,6 +50,12 @@ pub trait NetworkFunction {
     /// In `step` 1 it may follow what it prefetched in step 0.
     fn prepare(&self, _derived: &Self::Derived, _parsed: &Self::Parsed, _step: usize) {}
 
+    /// Whether a packet may cut its record's life short, as a TCP FIN does. That touches the timers and the derived
+    /// state, which are then prefetched too.
+    fn may_close(&self, _parsed: &Self::Parsed) -> bool {
+        false
+    }
+
     /// Judges and rewrites a packet. `found` is the record that has the key from `classify`, if there is one.
     /// What is done with `state` stands even if the packet is dropped.
     fn process(

@@ -41,6 +41,9 @@ pub trait Derived<R>: Send + 'static {
     /// Says that `observe` is about to be shown this change, so that it can prefetch what it will touch.
     fn prepare(&self, _old: Option<&R>, _new: Option<&R>) {}
 
+    /// The same for a record that a packet [may close](crate::NetworkFunction::may_close).
+    fn prepare_closing(&self, _record: &R) {}
+
     /// While true, records expire at their deadline exactly, without the usual grace.
     fn short_of_room(&self) -> bool {
         false

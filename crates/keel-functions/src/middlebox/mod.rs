@@ -204,6 +204,12 @@ impl NetworkFunction for Middlebox {
     }
 
     #[inline]
+    fn may_close(&self, parsed: &Parsed) -> bool {
+        let transport = parsed.headers.as_ref().map(|headers| &headers.transport);
+        matches!(transport, Some(Transport::Tcp(Segment { kind: Kind::Fin | Kind::Rst, .. })))
+    }
+
+    #[inline]
     fn process(
         &mut self,
         state: &mut State<'_>,

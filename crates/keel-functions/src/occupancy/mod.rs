@@ -332,6 +332,11 @@ impl Derived<Flow> for Occupancy {
         }
     }
 
+    #[inline]
+    fn prepare_closing(&self, flow: &Flow) {
+        self.prepare_for(*flow.inside().ip());
+    }
+
     fn short_of_room(&self) -> bool {
         self.ports.free_blocks().any_is_crowded() || self.subscribers.is_nearly_full()
     }

@@ -247,6 +247,11 @@ impl<F: NetworkFunction> Engine<F> {
                 self.function.prepare(store.derived(), &burst[at].class.parsed, 1);
             }
         }
+        for ((Staged { class, .. }, search), guess) in burst.iter().zip(&searches).zip(&guesses) {
+            if let (true, Some(slot)) = (self.function.may_close(&class.parsed), guess) {
+                search.store.prefetch_closing(*slot);
+            }
+        }
         guesses
     }
 

@@ -185,6 +185,13 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         self.derived.prepare(old, new);
     }
 
+    /// Prefetches what bringing a record's deadline forward would touch. The record should be in the cache by now.
+    #[inline]
+    pub(crate) fn prefetch_closing(&self, slot: Slot) {
+        self.timers.prefetch(slot);
+        self.derived.prepare_closing(&self.records[slot.index()]);
+    }
+
     #[inline]
     pub(crate) fn prefetch_record(&self, slot: Slot) {
         prefetch(&self.records[slot.index()]);

@@ -75,7 +75,7 @@ impl Egress {
     }
 
     /// Queues a packet. It leaves when its train is full, or at the next [`flush`](Self::flush).
-    #[inline]
+    #[inline(always)]
     pub fn transmit(&mut self, packet: &Released<'_>) {
         let routed = ipv4::addresses(packet.bytes()).ok().and_then(|(source, destination)| {
             let flow = source.to_bits() ^ destination.to_bits();

@@ -54,7 +54,8 @@ impl Io for Sockets {
     fn read_peers<'a>(&mut self, inbox: &'a mut Inbox) -> Read<Datagram<'a>> {
         let (arrived, more) =
             inbox.peers_clock.receive(&mut inbox.trains, |into| self.link.socket().receive(into));
-        let mut read = Read { items: Vec::new(), rejected: 0, arrived: Time::default() + arrived, more };
+        let items = Vec::with_capacity(inbox.trains.trains().map(|train| train.datagrams.len()).sum());
+        let mut read = Read { items, rejected: 0, arrived: Time::default() + arrived, more };
         for datagram in inbox.trains.trains().flat_map(|train| train.datagrams) {
             match self.link.open(datagram) {
                 Some(datagram) => read.items.push(datagram),
@@ -126,7 +127,7 @@ impl Output for Sockets {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn transmit(&mut self, packet: Released<'_>) {
         self.egress.transmit(&packet);
     }
