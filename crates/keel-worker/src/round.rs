@@ -97,7 +97,9 @@ impl<F: NetworkFunction> Worker<F> {
         let overloaded = self.behind_since.is_some_and(|since| now.since(since) > OVERLOADED_AFTER);
         let mut busy = read_on(|| self.read_peers(overloaded, io, inbox)) | self.read_siblings(io, inbox);
         // Packets that other nodes have already spent time on come before new ones, but may not starve them.
-        if self.behind_since.is_none() || now.since(self.wire_read_at) >= WIRE_WAITS_AT_MOST {
+        // With a short hold, their turn must come before they are stale.
+        let patience = WIRE_WAITS_AT_MOST.min(self.hold() * 3 / 4);
+        if self.behind_since.is_none() || now.since(self.wire_read_at) >= patience {
             self.wire_read_at = now;
             busy |= read_on(|| self.read_wire(io, inbox));
         }

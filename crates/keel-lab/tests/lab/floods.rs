@@ -87,7 +87,7 @@ fn flood_from_the_routers_networks(lab: &TestLab) -> Result<()> {
 }
 
 fn flood_ports_between_nodes(lab: &TestLab) -> Result<()> {
-    let junk = forged_datagram(lab, 1, VICTIM)?;
+    let junk = forged_datagram(lab, 1, 7400, VICTIM)?;
     for port in [7400, 7401] {
         let target = SocketAddrV4::new(Network::Cluster.node(VICTIM), port);
         lab.expect_counted("messages_from_stranger", || {

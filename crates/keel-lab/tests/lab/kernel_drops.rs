@@ -34,7 +34,7 @@ fn overflow_every_queue(wire: Wire) -> Result<()> {
     let port = |port| SocketAddrV4::new(Network::Cluster.node(PAUSED), port);
     router.ip(&format!("route add {} via {next_hop}", remote.ip()))?;
     // The kernel turns away junk that does not look like a peer's datagram or a router's ARP.
-    let mut junk = forged_datagram(&lab, 0, PAUSED)?;
+    let mut junk = forged_datagram(&lab, 0, 7400, PAUSED)?;
     junk.resize(1300, 0);
     let (tap, arp) =
         (frame_sender(&router)?, arp_request(mac_for(next_hop), Side::Inside.router(), next_hop));

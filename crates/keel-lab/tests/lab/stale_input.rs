@@ -25,7 +25,7 @@ fn junk_at_the_peers_socket_does_not_starve_the_wire() -> Result<()> {
     let (injector, packet) = (injector(&lab)?, udp_packet(flow.inside, flow.remote, b"meanwhile")?);
     let any = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
     let stranger = lab.cluster().node_namespace(0).enter(|| Ok(Socket::bind(any, 1 << 20)?))?;
-    let (junk, is_over) = (forged_datagram(&lab, 0, NODE)?.repeat(64), AtomicBool::new(false));
+    let (junk, is_over) = (forged_datagram(&lab, 0, WORKER_PORT, NODE)?.repeat(64), AtomicBool::new(false));
     thread::scope(|scope| {
         scope.spawn(|| {
             let (start, target) =

@@ -38,3 +38,40 @@ pub fn check_sends(member: Member, sockets: &Sockets, step: &Step, hold: Duratio
         false => Ok(()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keel_state::testing::member;
+    use keel_state::{Side, Time};
+
+    use super::super::sockets::{Arrival, Inbox};
+    use super::*;
+    use crate::Overrides;
+    use crate::setup::Traffic;
+    use crate::spy::Notebook;
+    use crate::world::World;
+
+    #[test]
+    fn the_wire_is_served_in_an_endless_overload_however_short_the_hold() {
+        for hold_ms in [20, 100, 200, 900] {
+            let (mut world, notebook) =
+                (World::new(0, Overrides::default(), Traffic::Plain), Notebook::default());
+            world.setup.engine.hold = Duration::from_millis(hold_ms);
+            let mut worker = world.new_worker(member(0), 0, 1, &notebook);
+            worker.sockets.flood = Some(Flood::Overload);
+            for millis in 1..=3000 {
+                let now = Time::default() + Duration::from_millis(millis);
+                worker.sockets.now = now;
+                if millis % 100 == 0 && millis <= 2000 {
+                    worker.sockets.queue_packet(
+                        Arrival { came: now, stamped: now },
+                        Side::Inside,
+                        vec![0; 20],
+                    );
+                }
+                worker.core.receive(&mut worker.sockets, &mut Inbox::default());
+            }
+            assert_eq!(notebook.take().len(), 20, "with a hold of {hold_ms} ms");
+        }
+    }
+}

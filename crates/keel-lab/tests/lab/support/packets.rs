@@ -107,14 +107,15 @@ fn mac_after(label: &str, text: &str) -> Result<Vec<u8>> {
     Ok(hex::decode(mac.with_context(|| format!("no {label} in {text:?}"))?.replace(':', ""))?)
 }
 
-/// Junk that is as costly to refuse as junk can be. It begins like a real datagram between these nodes, so from the
+/// Junk that is as costly to refuse as junk can be. It begins like a real datagram from this node and port, so from the
 /// sender's address it gets past the kernel's filter, and it has a sequence number for which a new key must be derived.
-pub fn forged_datagram(lab: &Lab, from: usize, to: usize) -> Result<Vec<u8>> {
+pub fn forged_datagram(lab: &Lab, from: usize, port: u16, to: usize) -> Result<Vec<u8>> {
     let sniffer = Sniffer::new(&lab.cluster().node_namespace(to))?;
     wait::until("a datagram between two nodes", || {
         let mut seen = sniffer.take().into_iter().filter(|packet| packet.protocol == IpNumber::UDP);
-        let real =
-            seen.find(|packet| *packet.from.ip() == Network::Cluster.node(from)).context("none has come")?;
+        let real = seen
+            .find(|packet| packet.from == SocketAddrV4::new(Network::Cluster.node(from), port))
+            .context("none has come")?;
         Ok([&real.payload[..8], &(1_u64 << 40).to_le_bytes(), &[0; 16]].concat())
     })
 }

@@ -19,25 +19,17 @@ const TIMERS: [&[&str]; 4] = [
     &["cluster.failure_timeout_ms=120", "wire.bfd_interval_ms=25", "wire.bfd_multiplier=3"],
 ];
 
-/// The modules whose tests hold Keel to its promises through faults. Longer timers or a third copy would make those
-/// easier to keep, so only their workers vary.
-const FAULT_TESTS: [&str; 10] = [
-    "etcd_down",
-    "etcd_gone_back",
-    "fail_closed",
-    "forged_tcp",
-    "lost_shards",
-    "node_faults",
-    "partitions",
-    "three_copies",
-    "upkeep",
-    "workload_faults",
-];
+/// How many of those rows are no easier than the defaults.
+const STRICT_TIMERS: usize = 2;
+
+/// The modules that may get longer timers or a third copy. The others hold Keel to its promises through faults or
+/// floods, which either would make easier.
+const CALM_TESTS: [&str; 4] = ["flow_listing", "settings", "start_up_errors", "untrusted_senders"];
 
 /// `spec` with this test's variation beneath its own settings.
 pub fn vary(spec: &Spec) -> Result<Spec> {
     let test = thread::current().name().context("start the lab on the test's own thread")?.to_owned();
-    let is_fault_test = test.split("::").next().is_some_and(|module| FAULT_TESTS.contains(&module));
+    let is_fault_test = test.split("::").next().is_none_or(|module| !CALM_TESTS.contains(&module));
     let mut dice = hash(&(test + &env::var("KEEL_VARIATION").unwrap_or_default()));
     let mut roll = |sides: usize| {
         let side = dice % sides;
@@ -46,7 +38,10 @@ pub fn vary(spec: &Spec) -> Result<Spec> {
     };
     let workers: Vec<_> = WORKERS[roll(WORKERS.len())].iter().cycle().take(spec.nodes).collect();
     let copies = format!("cluster.copies={}", COPIES[roll(COPIES.len())].min(spec.nodes));
-    let shared = if is_fault_test { Vec::new() } else { [TIMERS[roll(TIMERS.len())], &[&copies]].concat() };
+    let shared = match is_fault_test {
+        true => TIMERS[roll(STRICT_TIMERS)].to_vec(),
+        false => [TIMERS[roll(TIMERS.len())], &[&copies]].concat(),
+    };
     // The test harness shows this only for a test that failed.
     println!("Unless the test sets them itself, the nodes have {workers:?} workers and {shared:?}.");
 
