@@ -10,7 +10,8 @@ settings was ever tried with a node that disagreed.
 **Each lab test draws its workers, copies and timers from its own name** (`keel-lab/tests/lab/support/variation.rs`), and prints
 them if it fails. Running every test under every variation would take forty times as long, and a draw by the clock would make
 failures that do not repeat. `KEEL_VARIATION=anything` draws again. What a test sets itself is kept, and tests that a longer
-timeout would make easier, such as those of overload and of pauses, run with the defaults.
+timeout would make easier, such as those of overload and of pauses, run with the defaults. A review then found that other
+tests of faults had drawn longer timers or a third copy, so now only a few calm tests may; the rest vary in workers and in shorter timers.
 
 The first run failed 9 of 94 tests, none for a bug. Seven expected `packets_handed_off` to stand still, and it also counts packets
 between the workers of one node. Two waited for one of three nodes to drain while three copies were wanted. They now set one
