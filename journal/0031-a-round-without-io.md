@@ -47,3 +47,17 @@ latency was 187 to 228 ms in four runs, against 623 to 799 ms before.
 
 ## Planted bugs
 Each of the seven `round-*` patches in `variants/broken/` breaks one of these rules in the real round, and the simulator catches it.
+
+## What it all cost
+Saturated throughput was to stay within 3% of `27eb644`, with the health of paths, the new limits on flows and the release assertions all included.
+A profile first showed about 5.6% more time for each packet. The largest part was a cache miss on the subscriber's entry at each FIN or RST, now that closed
+connections are counted apart. `7e92711` prefetches that, and the timer that such a packet moves.
+
+| `27eb644` against `7e92711`, `harborline.toml` overloaded | M packets/s before | After |
+|---|---|---|
+| EPYC, pace 1.6, taking turns | 4.51, 2.33, 4.29, 2.22, 1.56, 3.53, 5.51, 4.99, 6.01, 5.09; median 4.40 | 5.60, 4.18, 4.00, 5.35, 2.72, 4.78, 5.03, 4.19, 5.02, 5.79; median 4.90 |
+| Xeon, pace 2.2, side by side on 16 CPUs each, with a simulation also running | 6.09, 5.82, 5.49, 6.27, 6.63, 4.76; mean 5.84 | 5.36, 5.60, 6.23, 5.77, 6.77, 5.26; mean 5.83 |
+
+The EPYC's second and fifth pairs were void, and so was the Xeon's last run of the new code. No loss shows, and no gain either: runs differ by
+far more than 3%, so these cannot rule out a loss of that size. The old judge reported lost flows in three of the EPYC's ten runs, as it
+[often did in overload](0025-an-exact-judge.md). The new one reported none.
