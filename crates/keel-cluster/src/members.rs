@@ -140,11 +140,15 @@ impl Members {
     pub(crate) fn willingness(&self, node: NodeId) -> Willingness {
         if self.is_draining(node) {
             Willingness::Draining
-        } else if self.unrouted.contains(&node) {
+        } else if self.is_unrouted(node) {
             Willingness::Unrouted
         } else {
             Willingness::Ready
         }
+    }
+
+    pub(crate) fn is_unrouted(&self, node: NodeId) -> bool {
+        self.unrouted.contains(&node)
     }
 
     pub(crate) fn set_unrouted(&mut self, nodes: Vec<NodeId>) {

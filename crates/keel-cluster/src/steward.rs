@@ -201,7 +201,8 @@ impl Steward<'_> {
         if !(stopped || self.calm && steady && all_complete(entry, complete)) {
             return None;
         }
-        let fit = |member| entry.holder(member).is_some() || self.may_join(member, entry);
+        let may_grow = !self.must_hand_over(entry);
+        let fit = |member| entry.holder(member).is_some() || may_grow && self.may_join(member, entry);
         let wanted = self.choose(shard, Vec::new(), fit);
         let mut next = Entry { epoch: entry.epoch.next(), cause: Cause::Move, ..entry.clone() };
         // A failover takes what backups it can get, so even one of those may be cut off from another.
@@ -225,6 +226,17 @@ impl Steward<'_> {
             (entry.holders().count() > self.settings.copies).then(|| next.backups.remove(surplus))?;
         }
         Some(Step::Write(next))
+    }
+
+    /// Whether this node has lost its routers, and a backup could forward in its place. The shard's packets are lost
+    /// until one does, so the handover must not wait for a copy to a better node. The new owner makes that copy.
+    fn must_hand_over(&self, entry: &Entry) -> bool {
+        let can_lead = |backup: &Holder| {
+            self.members.willingness(backup.member.node) == Willingness::Ready
+                && self.health(backup.member) == Health::Settled
+                && self.hears_all(backup.member, entry.holders())
+        };
+        self.members.is_unrouted(self.me.node) && entry.backups.iter().any(can_lead)
     }
 
     /// Whether a planned move may give a node a copy. One that is cut off from a holder could be handed the shard,

@@ -229,7 +229,7 @@ impl Control {
         }
     }
 
-    /// Says whether the node has lost its routers. Its shards then move as in a drain, and come back with them.
+    /// Says whether the node has lost its routers. Its backups then take its shards, which come back with the routers.
     pub fn set_unrouted(&mut self, unrouted: bool) {
         if std::mem::replace(&mut self.unrouted, unrouted) != unrouted && unrouted {
             warn!("no router answers on one side, so this node's shards will move to nodes that have one");
