@@ -51,9 +51,13 @@ or its block. After each round it audits every copy of the table, and at the end
 
 | Seeds | Flows | Rounds | For |
 |---|---|---|---|
-| 1 in 150 | 90,000 to 300,000 | 3 | Tables of the default size and the bench's. In turn: 72,000 subscribers, 1,800 addresses, blocks of 4 or 1,024 ports, a table that fills, shared ports, a log |
+| 1 in 100 | 90,000 to 300,000 | 3 | Tables of the default size and the bench's. In turn: 72,000 subscribers, 1,800 addresses, blocks of 4 or 1,024 ports, a table that fills, shared ports, a log |
 | 1 in 1,500 | 1,100,000 | 2 | Slots beyond 2^20 |
-| 1 in 50 | 100 to 600 | 12, of six days each | Flows, owners and backups that outlive a wrap of the shard's time |
+| 1 in 25 | 100 to 600 | 12, of six days each | Flows, owners and backups that outlive a wrap of the shard's time |
+
+A refusal for want of room is right only if the limit was reached. For the table's reserve and the inbound share, `keel-sim/src/limits.rs`
+works that out from the owner's records at the moment of the refusal, by the rules of [docs/limits.md](../docs/limits.md). For a while the judges
+took the NAT's word for it, and `limits-*` in `variants/broken/` are three bugs that they then let through.
 
 Bulk traffic has no more faults at once than the cluster must survive, its pools never run out, and its TCP connections
 stay half open. The small seeds cover the rest.
@@ -66,7 +70,7 @@ pass, nor draw an ICMP error. Errors that quote TCP are compared byte for byte. 
 
 ## Testing the tests
 Thirty-two bugs were planted one at a time: the 28 above, and four more in code that is newer or that they had not touched.
-Each was given the first 1,000 seeds, of which 1 in 100 was then large and 1 in 25 long-lived.
+Each was given the first 1,000 seeds, of which 1 in 100 is large and 1 in 25 long-lived.
 
 | Kind | Planted | Caught |
 |---|---|---|
@@ -86,8 +90,9 @@ Seeds 0 to 999, in seconds of CPU, with the three programs running side by side 
 | 88 | 220 | 287 |
 
 Starting old cost nothing that could be measured (53 s against 53 s for 600 seeds). The middle column also has the worker's
-real round and the probes of its paths, which came at the same time. Bulk traffic adds 30% to it. A large seed takes 2 to 14 s,
-and the largest about 14 s. At first 1 seed in 100 was large and 1 in 25 long-lived, which added 39%.
+real round and the probes of its paths, which came at the same time. A large seed takes 2 to 14 s, and the largest about 14 s. The last column was measured
+with 1 seed in 150 large and 1 in 50 long-lived, which added 30%. The shares in the table above add 39%. They were put back, since the
+planted bugs had been caught with them.
 
 ## What was wrong at first
 - **Bulk traffic overloaded the log.** The simulated network reorders datagrams by up to 20 µs and may lose 2%. The log

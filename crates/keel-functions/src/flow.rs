@@ -136,7 +136,7 @@ impl Flow {
 
     /// Whether this is the record that makes its external port taken.
     #[inline]
-    pub(crate) fn holds_port(&self) -> bool {
+    pub fn holds_port(&self) -> bool {
         self.flags & HOLDS_PORT != 0
     }
 
@@ -254,8 +254,9 @@ impl Flow {
         mapping(self) == mapping(other)
     }
 
+    /// The side that the flow's first packet came from.
     #[inline]
-    pub(crate) fn opener(&self) -> Side {
+    pub fn opener(&self) -> Side {
         if self.flags & OPENED_FROM_OUTSIDE == 0 { Side::Inside } else { Side::Outside }
     }
 }

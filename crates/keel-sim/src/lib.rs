@@ -9,13 +9,14 @@
 //! | what is simulated | `world`, `setup`, `old`, `network`, `node`, `etcd` |
 //! | what is done to it | `faults`, `upkeep`, `traffic` |
 //! | what the judges see | `spy`, `scene`, `timeline` |
-//! | what must hold, and what must be reached | `plain`, `mixed`, `bulk`, `rewrites`, `recovery`, `coverage` |
+//! | what must hold, and what must be reached | `plain`, `mixed`, `bulk`, `limits`, `rewrites`, `recovery`, `coverage` |
 
 mod bulk;
 mod census;
 mod coverage;
 mod etcd;
 mod faults;
+mod limits;
 mod mixed;
 mod network;
 mod node;
@@ -102,9 +103,9 @@ pub fn simulate(seed: u64, overrides: Overrides) -> Result<Coverage, Violation> 
 
 /// Which seeds are run with bulk traffic too. The larger it is, the fewer can be afforded.
 fn bulk_size(seed: u64) -> Option<Size> {
-    match (seed % 1500, seed % 150, seed % 50) {
+    match (seed % 1500, seed % 100, seed % 25) {
         (700, ..) => Some(Size::Huge),
-        (_, 50, _) => Some(Size::Large(seed as usize / 150)),
+        (_, 50, _) => Some(Size::Large(seed as usize / 100)),
         (.., 7) => Some(Size::LongLived),
         _ => None,
     }

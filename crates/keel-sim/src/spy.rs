@@ -4,8 +4,10 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use keel_functions::{DropReason, Flow, Middlebox, Note, Occupancy, Parsed};
+use keel_state::testing::table_of;
 use keel_state::{Classified, Fate, NetworkFunction, Record, ShardId, ShardTime, Side, Slot, Transaction};
 
+use crate::limits::{LARGEST_OPENING, TableReserve};
 use crate::old::{self, Boundaries};
 use crate::setup::{Setup, Traffic};
 use crate::traffic::PacketId;
@@ -26,7 +28,8 @@ pub enum Deed {
     /// an owner kept a fragment to wait for the others,
     Kept(PacketId, ShardTime),
     /// and an owner judged one that was whole, or that it had put together.
-    Decided(Decision),
+    /// If it refused for the inbound share, the shard's records at that moment come too.
+    Decided(Decision, Vec<Flow>),
     /// With bulk traffic there are these two: an owner judged a packet,
     Processed(Outcome),
     /// and ended a flow that was like this.
@@ -42,6 +45,8 @@ pub struct Outcome {
     /// What the table then had room for, and how many events waited in it.
     pub vacancies: usize,
     pub backlog: usize,
+    /// Whether it was refused while its subscriber had no right to the table's reserve.
+    pub is_kept_from_reserve: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -59,6 +64,7 @@ pub struct Spy {
     notebook: Notebook,
     traffic: Traffic,
     old: Option<Boundaries>,
+    reserve: Option<TableReserve>,
 }
 
 pub type State<'a> = Transaction<'a, Flow, Occupancy>;
@@ -70,6 +76,7 @@ impl Spy {
             notebook: notebook.clone(),
             traffic: setup.traffic,
             old: setup.old,
+            reserve: setup.bulk.map(|bulk| TableReserve::new(bulk.slots, bulk.subscribers)),
         }
     }
 
@@ -86,7 +93,14 @@ impl Spy {
             fate.map(|_| slot.expect("a new record can be found")).map(|slot| (slot, state.get(slot)));
         let (flow, id) = (bulk::flow_of(packet), plain::id_of(packet));
         let (vacancies, backlog) = (state.vacancies(), state.derived().backlog());
-        let outcome = Outcome { flow, id, shard: state.shard(), verdict, vacancies, backlog };
+        let subscriber = plain::ends(packet).map(|(source, _)| *source.ip());
+        let is_kept_from_reserve = fate.err() == Some(DropReason::TableFull)
+            && vacancies >= LARGEST_OPENING
+            && subscriber
+                .zip(self.reserve.as_mut())
+                .is_some_and(|(it, reserve)| reserve.excludes(it, table_of(state)));
+        let outcome =
+            Outcome { flow, id, shard: state.shard(), verdict, vacancies, backlog, is_kept_from_reserve };
         self.notebook.borrow_mut().push(Deed::Processed(outcome));
         fate
     }
@@ -110,7 +124,13 @@ impl Spy {
         if !is_fragment || verdict.is_err() || reassembled(self) > before {
             let decision =
                 Decision { id, shard: state.shard(), time: state.now(), verdict: verdict.map(drop) };
-            self.notebook.borrow_mut().push(Deed::Decided(decision));
+            let records = match verdict {
+                Err(DropReason::InboundShare) => {
+                    table_of(state).records_from(Slot(0)).map(|(_, it)| *it).collect()
+                }
+                _ => Vec::new(),
+            };
+            self.notebook.borrow_mut().push(Deed::Decided(decision, records));
         } else {
             self.notebook.borrow_mut().push(Deed::Kept(id, state.now()));
         }

@@ -309,7 +309,7 @@ impl Plan {
 
     /// The shard's share, and a margin because the subscribers that are active do not spread evenly. The
     /// margin is over five standard deviations of a random spread, whatever the share.
-    pub(crate) fn subscribers_per_shard(&self) -> usize {
+    pub fn subscribers_per_shard(&self) -> usize {
         let share = self.sharding.largest_share(self.max_subscribers);
         (share + share / 4 + 32).min(self.max_subscribers).min(self.records_per_shard())
     }

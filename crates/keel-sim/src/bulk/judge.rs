@@ -7,6 +7,7 @@ use keel_functions::{DropReason, Flow};
 use keel_state::{Member, ShardId, Side, Slot, Standing};
 
 use super::hosts::{Hosts, flow_of};
+use crate::limits::LARGEST_OPENING;
 use crate::mixed::{Log, Use};
 use crate::plain::{ends, id_of};
 use crate::scene::Scene;
@@ -17,8 +18,6 @@ use crate::{Nanos, Promise, Situation, Verdict, broken};
 
 /// More records than 16 bits can number.
 const LARGE: usize = 1 << 16;
-/// The most slots that a shard keeps from its busiest subscribers.
-const RESERVE: usize = 8192;
 /// Rounds of a long-lived run that are longer than it takes a shard's time to wrap.
 const ROUNDS_IN_A_WRAP: u32 = 9;
 
@@ -129,7 +128,7 @@ impl Bulk {
 
     /// Promises 2 and 4: the rightful owner has each live flow, with its mapping and all that was counted.
     fn witness_packet(&mut self, outcome: Outcome, scene: &mut Scene<'_>) -> Verdict {
-        let Outcome { flow, id, shard, verdict, vacancies, backlog } = outcome;
+        let Outcome { flow, id, shard, verdict, vacancies, backlog, is_kept_from_reserve } = outcome;
         let (known, capacity) = (self.flows[flow], scene.plan.records_per_shard());
         let is_live = self.is_recent(known.released_in);
         let is_right = match verdict {
@@ -138,8 +137,7 @@ impl Bulk {
                 Some(record.external()) == known.external && record.packets() > known.packets
             }
             Ok((_, record)) => self.is_recent(known.accepted_in) || record.packets() == 1,
-            // The last of the table is kept for subscribers that have few flows.
-            Err(DropReason::TableFull) => !is_live && vacancies <= (capacity / 8).clamp(8, RESERVE),
+            Err(DropReason::TableFull) => !is_live && (vacancies < LARGEST_OPENING || is_kept_from_reserve),
             Err(DropReason::BacklogFull) => !is_live && backlog >= self.backlog,
             Err(_) => false,
         };
@@ -150,7 +148,10 @@ impl Bulk {
         }
         let Ok((slot, record)) = verdict else {
             self.flows[flow].refused_in = self.round;
-            scene.coverage.add(Situation::LargeTableFull, (capacity > LARGE && vacancies < 8).into());
+            scene
+                .coverage
+                .add(Situation::LargeTableFull, (capacity > LARGE && vacancies < LARGEST_OPENING).into());
+            scene.coverage.add(Situation::KeptFromReserve, is_kept_from_reserve.into());
             return Ok(());
         };
         self.flows[flow].accepted_in = self.round;

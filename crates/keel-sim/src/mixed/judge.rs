@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use etherparse::Icmpv4Type;
 use etherparse::icmpv4::{DestUnreachableHeader, TimeExceededCode};
-use keel_functions::{DropReason, Plan};
+use keel_functions::{DropReason, Flow, Plan};
 use keel_state::{Member, ShardTime, Side};
 
 use super::copies::{self, Subject};
@@ -13,6 +13,7 @@ use super::letter::{IP_HEADER, Letter, Piece, TRANSPORT_HEADER, id_of};
 use super::ports::{ANYONE, Ends, Moment};
 use super::segment::Kind;
 use super::{Mixed, Use, is_in_pool};
+use crate::limits::inbound_has_its_share;
 use crate::scene::Scene;
 use crate::setup::{ICMP_SOURCE, MTU};
 use crate::spy::{Decision, Deed};
@@ -118,29 +119,25 @@ impl Leg {
             }
             Err(DropReason::TooBig) => letter
                 .refused(DestUnreachableHeader::FragmentationNeeded { next_hop_mtu: MTU as u16 }, router),
-            Err(reason) if self.may_lack_room(reason) && self.from == Side::Inside => {
+            Err(reason) if is_lack_of_room(reason) && self.from == Side::Inside => {
                 letter.refused(DestUnreachableHeader::Host, router)
             }
             Err(_) => return None,
         };
         Some((self.from, complaint))
     }
+}
 
-    /// Whether `reason` is a limit that a new flow of this kind can meet.
-    fn may_lack_room(&self, reason: DropReason) -> bool {
-        use DropReason::*;
-        match reason {
-            ClosedQuota => self.letter.is_tcp(),
-            InboundShare => self.from == Side::Outside,
-            _ => matches!(reason, BacklogFull | PoolFull | Quota | SubscribersFull | TableFull),
-        }
-    }
+/// No connection of this traffic ever closes, so `ClosedQuota` is never right.
+fn is_lack_of_room(reason: DropReason) -> bool {
+    use DropReason::*;
+    matches!(reason, BacklogFull | PoolFull | Quota | SubscribersFull | TableFull)
 }
 
 impl Mixed {
     pub fn witness(&mut self, deed: Deed, scene: &mut Scene<'_>) -> Verdict {
         match deed {
-            Deed::Decided(decision) => self.witness_decision(decision, scene),
+            Deed::Decided(decision, records) => self.witness_decision(decision, &records, scene),
             Deed::Kept(id, time) => self.journeys[usize::from(id)].note_kept(scene.member, time),
             // No host forges an address of the pool, so this has come from a gate.
             Deed::Steered(Side::Outside, bytes)
@@ -158,7 +155,7 @@ impl Mixed {
     }
 
     /// Promise 2: what the released packets have shown to be live or invited is let through, by any owner.
-    fn witness_decision(&mut self, decision: Decision, scene: &mut Scene<'_>) -> Verdict {
+    fn witness_decision(&mut self, decision: Decision, records: &[Flow], scene: &mut Scene<'_>) -> Verdict {
         let Decision { shard, verdict, .. } = decision;
         let (owner, era) = (scene.member, scene.adopted[&shard].losses);
         let now = Moment { owner, shard, era, at: scene.now, jumped: scene.timeline.jumped() };
@@ -194,7 +191,10 @@ impl Mixed {
             Err(DropReason::OutOfWindow) => {
                 kind.is_some_and(|kind| !handshake.unwrap_or_default().admits(leg.from, kind, may_open))
             }
-            Err(reason) => live.is_none() && leg.may_lack_room(reason),
+            Err(DropReason::InboundShare) => {
+                live.is_none() && is_knock && inbound_has_its_share(records, local, scene.plan)
+            }
+            Err(reason) => live.is_none() && is_lack_of_room(reason),
         };
         if !is_right {
             let what = format!("node {} judged {:?} {verdict:?}", owner.node, leg.letter);
@@ -232,6 +232,7 @@ impl Mixed {
                 is_forged && leg.largest_piece < leg.letter.len.min(MTU) && is_inherited(live),
             ),
             (Situation::BacklogFull, verdict == Err(DropReason::BacklogFull)),
+            (Situation::InboundShareReached, verdict == Err(DropReason::InboundShare)),
         ] {
             scene.coverage.add(situation, is_reached.into());
         }

@@ -33,7 +33,7 @@ pub struct Dimensions {
     /// Whether it has a log, and perhaps shared ports.
     pub has_features: bool,
     /// Of each shard.
-    slots: usize,
+    pub slots: usize,
     addresses: usize,
     port_block: usize,
 }

@@ -9,8 +9,8 @@ use strum::{IntoStaticStr, VariantArray};
 
 pub use self::pair::Pair;
 use crate::{
-    Cause, Channel, Engine, Entry, Epoch, Holder, Member, NetworkFunction, NodeId, Output, Reason, Released,
-    Settings, ShardId, Side, Stores, Time,
+    Cause, Channel, Engine, Entry, Epoch, Holder, Member, NetworkFunction, NodeId, Output, Reason, Record,
+    Released, Settings, ShardId, Side, Store, Stores, Time, Transaction,
 };
 
 /// Why a test's own network function drops a packet.
@@ -175,4 +175,10 @@ impl<F: NetworkFunction> Network<F> {
         engine.flush(self.now, &mut port);
         engine.poll_report().for_each(drop);
     }
+}
+
+/// The whole table that a transaction works on, for a checker. A network function must not act on what it reads here,
+/// since such a read does not send the record to a new backup.
+pub fn table_of<'a, R: Record, D>(state: &'a Transaction<'_, R, D>) -> &'a Store<R, D> {
+    state.store
 }

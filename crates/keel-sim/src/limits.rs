@@ -1,0 +1,95 @@
+//! Whether a limit of `docs/limits.md` had really been reached when a flow was refused for it.
+//!
+//! All is counted from the owner's records at the moment of the refusal, and nothing from the counts that the NAT keeps.
+
+use std::collections::{BTreeSet, HashMap};
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use keel_functions::{Flow, Occupancy, Plan};
+use keel_state::{Side, Slot, Store};
+
+/// A table with fewer vacancies may have no room for all the records that a new flow brings.
+pub const LARGEST_OPENING: usize = 8;
+/// The default `flows.inbound_share` is one part in this many.
+const INBOUND_PART: usize = 4;
+
+/// Whether a subscriber who has `held` of some `whole` may be refused more while `free` are left.
+fn is_kept_from(held: usize, whole: usize, free: usize) -> bool {
+    let reserve = (whole / 8).min(8192);
+    free == 0 || free <= reserve && held >= (free / 16).max(1)
+}
+
+fn is_inbound(record: &Flow) -> bool {
+    record.is_flow() && !record.is_resting() && record.opener() == Side::Outside
+}
+
+/// Whether the record gives its subscriber an entry in the table of subscribers.
+fn is_a_subscribers(record: &Flow) -> bool {
+    record.is_flow() || record.holds_port()
+}
+
+/// The last part of a large table, which is kept for subscribers that have few flows.
+pub struct TableReserve {
+    /// What a subscriber may always hold.
+    assured: usize,
+    /// Where each subscriber's records were last found. A search of the table for each refusal would take too long.
+    slots: HashMap<Ipv4Addr, Vec<Slot>>,
+}
+
+impl TableReserve {
+    /// For a shard with so many `slots`, and meant for so many `subscribers`.
+    pub fn new(slots: usize, subscribers: usize) -> Self {
+        Self { assured: (4 * slots).div_ceil(subscribers).min(slots / 64), slots: HashMap::new() }
+    }
+
+    /// Whether the table is down to its reserve, and `subscriber` has all that it may hold there.
+    pub fn excludes(&mut self, subscriber: Ipv4Addr, table: &Store<Flow, Occupancy>) -> bool {
+        let is_own = |&(_, record): &(Slot, &Flow)| {
+            *record.inside().ip() == subscriber && is_a_subscribers(record) && !is_inbound(record)
+        };
+        let has_enough = |slots: &[Slot]| {
+            let still_there = slots.iter().filter(|&&slot| {
+                table.records_from(slot).next().is_some_and(|found| found.0 == slot && is_own(&found))
+            });
+            let held = still_there.count();
+            held >= self.assured && is_kept_from(held, table.capacity(), table.vacancies())
+        };
+        let slots = self.slots.entry(subscriber).or_default();
+        has_enough(slots) || {
+            *slots = table.records_from(Slot(0)).filter(is_own).map(|(slot, _)| slot).collect();
+            has_enough(slots)
+        }
+    }
+}
+
+/// Whether flows from outside have their share of something that one more to `external` would need.
+/// `records` are all those of the shard.
+pub fn inbound_has_its_share(records: &[Flow], external: SocketAddrV4, plan: &Plan) -> bool {
+    let block_of = |end: SocketAddrV4| Some((*end.ip(), plan.block_around(end.port())?));
+    let is_translated = plan.shard_of_external(*external.ip()).is_some();
+    let mapping = records.iter().find(|it| it.holds_port() && it.external() == external);
+    let subscriber = *mapping.map_or(external, Flow::inside).ip();
+    let inbound: Vec<_> = records.iter().filter(|it| is_inbound(it)).collect();
+
+    let share = (inbound.len() + plan.records_per_shard() - records.len()).div_ceil(INBOUND_PART);
+    let held = inbound.iter().filter(|it| *it.inside().ip() == subscriber).count();
+    let of_table = is_kept_from(held, share, share.saturating_sub(inbound.len()));
+
+    let known: BTreeSet<_> =
+        records.iter().filter(|it| is_a_subscribers(it)).map(|it| *it.inside().ip()).collect();
+    let kept = inbound.iter().map(|it| *it.inside().ip()).collect::<BTreeSet<_>>().len();
+    let entries = match known.contains(&subscriber) {
+        true => plan.subscribers_per_shard(),
+        false => kept + plan.subscribers_per_shard() - known.len(),
+    };
+    let of_subscribers = held == 0 && INBOUND_PART * kept >= entries;
+
+    let on_address = inbound.iter().map(|it| it.external()).filter(|it| it.ip() == external.ip());
+    let blocks: BTreeSet<_> = on_address.map(block_of).collect();
+    let [first, last] = plan.first_block().expect("there is a NAT").map(usize::from);
+    let of_blocks = is_translated
+        && !blocks.contains(&block_of(external))
+        && INBOUND_PART * blocks.len() >= (65_536 - first) / (last - first + 1);
+
+    of_table || of_subscribers || of_blocks
+}
