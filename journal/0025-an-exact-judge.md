@@ -24,7 +24,7 @@ Only 1 (earlier) and 4 were built. [docs/bench.md](../docs/bench.md#how-lost-flo
 - **Each shard has its own time.** One time for the whole listing would excuse every flow that expires while other shards are read.
 - **Drops are shown from outside**: by a flow that answers a later try, by a packet that comes out over a second late, and by losing a further probe of a flow that has
   already answered. The last is for the end of the sweep, when a few unlucky flows are being tried with no others beside them.
-- **Whatever failed the old judge still does not pass.** A flow that answers only its fourth try is not lost, and is not called so. But the run misses `probe_tries`, and the lab's tests refuse that.
+- **Whatever failed the old judge still does not pass.** A flow that answers only its fourth try is not lost, and is not called so. But the run misses `probe_tries`, and the lab's tests refuse that. So do `make bench` and `make outages`: at first the run exited with 3, which they accept, and it now has a status of its own.
   A flow that never answers, while other probes are being dropped, is unjudged, which fails the run as a breach does.
 - **A slow listing is no way out.** A flow that expires while its shard is overdue is unjudged.
 

@@ -29,13 +29,16 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use keel_load::Workload;
+use keel_load::{Survival, Workload};
 
 pub use self::options::Options;
-use self::report::{Report, html, summary};
+use self::report::{html, summary};
 
 /// The exit status of a run with no breach and no unjudged flow that was void or missed a limit.
 const MISSED: u8 = 3;
+/// The same, if a live flow had three tries of a probe dropped. That is more than slowness, so whoever accepts
+/// [`MISSED`] does not accept this with it.
+const PROBES_DROPPED: u8 = 4;
 
 /// Runs the command.
 pub fn run(options: &Options) -> Result<ExitCode> {
@@ -65,13 +68,31 @@ pub fn run(options: &Options) -> Result<ExitCode> {
         "{}",
         if options.json { serde_json::to_string_pretty(&report)? } else { summary::text(&report) }
     );
-    Ok(match report {
-        Report { pass: true, .. } => ExitCode::SUCCESS,
-        _ if report.has_failed() => ExitCode::FAILURE,
-        _ => MISSED.into(),
-    })
+    Ok(exit_status(report.pass, report.has_failed(), &report.traffic.survival).into())
+}
+
+fn exit_status(has_passed: bool, has_failed: bool, survival: &Survival) -> u8 {
+    match () {
+        () if has_failed => 1,
+        () if survival.flows_with_probes_dropped > 0 => PROBES_DROPPED,
+        () if has_passed => 0,
+        () => MISSED,
+    }
 }
 
 fn write(path: &Path, text: &str) -> Result<()> {
     std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dropped_probes_are_not_taken_for_a_missed_limit() {
+        let dropped = Survival { flows_with_probes_dropped: 1, ..Survival::default() };
+        assert_eq!(exit_status(false, false, &Survival::default()), MISSED);
+        assert_eq!(exit_status(false, false, &dropped), PROBES_DROPPED);
+        assert_eq!(exit_status(false, true, &dropped), 1);
+    }
 }

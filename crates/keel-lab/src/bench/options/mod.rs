@@ -10,7 +10,8 @@ use serde::Serialize;
 pub use self::remote::Remote;
 use crate::cluster::Setting;
 
-/// Exits with 0 on a pass, 1 on a breach, an unjudged flow or an error, and 3 if the run only missed a limit or was void.
+/// Exits with 0 on a pass, 1 on a breach, an unjudged flow or an error, 4 if a live flow had three probes dropped,
+/// and 3 if the run only missed a limit or was void.
 #[derive(Args, Clone, Debug)]
 pub struct Options {
     /// The workload, as in workloads/README.md
