@@ -50,3 +50,4 @@ mod untrusted_senders;
 mod upkeep;
 mod workload_faults;
 mod xdp;
+mod xdp_queues;

@@ -1,0 +1,136 @@
+//! Holds a worker's AF_XDP rings, with no node behind them, to what `keel_worker::Io` promises of the wire.
+//! `keel`'s `node::worker::tests` do that for every other queue.
+
+use std::net::Ipv4Addr;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use keel::config::Config;
+use keel::wire::{self, Exit, Ingress, NeighbourSockets, NextHop, Port, framing, mac_for};
+use keel::{Counter, now};
+use keel_io::xdp::{Interface, READS_IN_RING, Tap};
+use keel_io::{ArrivalClock, Inbox, Instruction, Sorter};
+use keel_lab::system::{Namespace, Site, Teardown, command, wait};
+use keel_packet::ethernet;
+use keel_state::{Tally, Time};
+
+use crate::support::packets::{INTRUDER, udp_packet};
+use crate::support::{Turn, server, subscriber, unique_name};
+
+const EXAMPLE: &str = include_str!("../../../../examples/keel.toml");
+const INSIDE: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 10);
+/// What one read takes.
+const READ: usize = 128;
+/// Between the kernel's counting a frame and its showing it in the ring.
+const TOLERANCE: Duration = Duration::from_millis(5);
+const GAP: Duration = Duration::from_millis(10);
+
+/// The ring is kept full, while it is read slowly. Its frames have no timestamps, so their age is worked out.
+#[test]
+fn frames_never_look_newer_than_they_are_nor_older_than_the_ring_allows() -> Result<()> {
+    let mut rig = Rig::new()?;
+    let (mut inbox, mut clock) = (Inbox::default(), ArrivalClock::default());
+    let mut ingress = Ingress::new(&rig.config.wire);
+    ingress.set_next_hops(&[NextHop { mac: Some(INTRUDER), up: true }; 2]);
+    // When each read began, and by when each frame had come.
+    let (mut reads, mut came_by) = (vec![now()], Vec::<Time>::new());
+    assert!(!rig.port.inlet.receive_timed(&mut inbox, &mut clock, true).1);
+    let mut last = None;
+    for turn in 0..4 * READS_IN_RING {
+        let count = match turn {
+            0 => (READS_IN_RING + 1) * READ,
+            _ if turn < 2 * READS_IN_RING => 2 * READ,
+            _ => 0,
+        };
+        rig.send(came_by.len()..came_by.len() + count)?;
+        came_by.resize(came_by.len() + count, now());
+        wait::sleep(GAP)?;
+        reads.push(now());
+        let (arrived, more) = rig.port.inlet.receive_timed(&mut inbox, &mut clock, true);
+        let packets = rig.port.inlet.packets(&mut inbox, &mut ingress, drop);
+        assert_eq!(
+            (packets.len(), more),
+            if turn < 3 * READS_IN_RING - 1 { (READ, true) } else { (0, false) }
+        );
+        for (_, packet) in packets {
+            let number = usize::from_le_bytes(*packet.last_chunk().context("it is too short")?);
+            assert!(last.replace(number) < Some(number), "frame {number} is out of order");
+            assert!(arrived <= came_by[number] + TOLERANCE, "frame {number} came before {arrived:?}");
+        }
+        assert!(
+            arrived >= reads[reads.len().saturating_sub(READS_IN_RING + 1)],
+            "{arrived:?} is too long ago"
+        );
+    }
+    // What comes to an empty ring is no older than the read that found it so.
+    let (arrived, _) = rig.port.inlet.receive_timed(&mut inbox, &mut clock, true);
+    assert!(Some(&arrived) >= reads.last());
+    Ok(())
+}
+
+#[test]
+fn frames_that_have_gone_stale_are_not_sent() -> Result<()> {
+    let (mut rig, mut tally) = (Rig::new()?, Tally::default());
+    let headers = framing(&rig.config.wire.inside, INTRUDER, ethernet::IPV4);
+    for (payload, stale_at) in [(b"stale", now()), (b"fresh", now() + wait::PATIENCE)] {
+        let packet = udp_packet(server(1, 1000), subscriber(1, 1000), &payload.repeat(8))?;
+        let mut sorter = Sorter::default();
+        sorter.push(0, &headers, &packet, |_| unreachable!("one frame does not fill it"));
+        sorter.flush(|outbox| rig.port.outlet.send(outbox, Exit::Interface(0), stale_at, &mut tally));
+    }
+    let first =
+        wait::until("a frame", || Ok(rig.router.receive(&mut [0; 200]).context("none has come")?.to_vec()))?;
+    assert!(first.ends_with(b"fresh"), "{first:?}");
+    assert_eq!([Counter::DropStaleAtWire, Counter::PacketsOut].map(|it| tally.get(it)), [1, 1]);
+    Ok(())
+}
+
+/// One worker's port on one end of a veth, and a router's packet socket on the other.
+struct Rig {
+    config: Config,
+    port: Port,
+    router: Tap,
+    namespace: Namespace,
+    _programs: NeighbourSockets,
+    _teardown: Teardown,
+    _turn: Turn,
+}
+
+impl Rig {
+    fn new() -> Result<Self> {
+        let (_turn, site) = (Turn::take()?, Site::named(&unique_name())?);
+        let (_teardown, namespace) = (site.claim()?, site.add_namespace("node")?);
+        let shape = "numtxqueues 1 numrxqueues 1";
+        namespace.ip(&format!(
+            "link add name node {shape} type veth peer name router {shape}
+             link set dev node up
+             link set dev router up"
+        ))?;
+        let lines =
+            EXAMPLE.lines().filter(|line| !line.starts_with("listen =") && !line.starts_with("tunnel ="));
+        let lines = lines.map(|line| if line.starts_with("vni =") { "interface = \"node\"" } else { line });
+        let config = Config::parse(&lines.collect::<Vec<_>>().join("\n"), |_| Ok("0".repeat(64).parse()?))?;
+        let (mut ports, _programs) = namespace.enter(|| wire::bind(&config))?;
+        let router = namespace
+            .enter(|| Ok(Tap::open(&Interface::find("router")?, &[], &[Instruction::Choose(200)])?))?;
+        Ok(Self { config, port: ports.remove(0), router, namespace, _programs, _teardown, _turn })
+    }
+
+    /// Returns once the node's interface has had these frames.
+    fn send(&self, numbers: Range<usize>) -> Result<()> {
+        let header = ethernet::header(mac_for(INSIDE), INTRUDER, ethernet::IPV4);
+        for number in numbers.clone() {
+            let packet = udp_packet(subscriber(1, 1000), server(1, 1000), &number.to_le_bytes())?;
+            wait::until("room in the veth", || Ok(self.router.send(&[&header[..], &packet].concat())?))?;
+        }
+        wait::until("the frames to arrive", || {
+            let link: serde_json::Value = serde_json::from_str(
+                &self.namespace.run(command("ip").args(["-json", "-stats", "link", "show", "node"]))?,
+            )?;
+            let count = link[0]["stats64"]["rx"]["packets"].as_u64();
+            ensure!(count >= Some(numbers.end as u64), "{count:?} have");
+            Ok(())
+        })
+    }
+}

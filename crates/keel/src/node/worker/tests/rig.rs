@@ -1,0 +1,162 @@
+//! Workers' sockets on the loopback interface, with no thread behind them.
+
+use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use etherparse::PacketBuilder;
+use keel_cluster::Registration;
+use keel_functions::{Middlebox, Occupancy};
+use keel_io::{ArrivalClock, Bell, Socket, wait_readable};
+use keel_packet::ethernet;
+use keel_state::testing::{entry, member};
+use keel_state::{Engine, HashKey, Member, ShardId, Store, Tally};
+use keel_worker::{Command, Worker};
+use prometheus::{Histogram, HistogramOpts};
+
+use super::super::sockets::{Inbox, Sockets};
+use crate::block_log::Reports;
+use crate::config::Config;
+use crate::link::Bound;
+use crate::node::worker::Siblings;
+use crate::wire::{self, Egress, Ingress, NeighbourSockets, NextHop, Port, framing, mac_for};
+
+const EXAMPLE: &str = include_str!("../../../../../../examples/keel.toml");
+pub const SHARDS: u16 = 3;
+/// `cluster.hold_ms`, by default.
+pub const HOLD: Duration = Duration::from_millis(200);
+/// For what must come, however busy the machine.
+pub const PATIENCE: Duration = Duration::from_secs(30);
+
+/// What one worker has.
+pub struct End {
+    pub io: Sockets,
+    pub inbox: Inbox,
+}
+
+pub struct Node {
+    pub member: Member,
+    pub config: Config,
+    pub workers: Vec<End>,
+    /// The router of both its sides.
+    pub router: UdpSocket,
+    _neighbours: NeighbourSockets,
+}
+
+/// Two nodes that have met, with so many workers each.
+pub fn pair(workers: usize) -> [Node; 2] {
+    let mut nodes = [0, 1].map(|number| Node::new(member(number), workers));
+    let registrations = nodes.each_ref().map(|node| Registration {
+        keys: node.config.key.fingerprints(),
+        ..Registration::new(node.member, "node", node.config.address(), workers)
+    });
+    for (node, other) in nodes.iter_mut().zip(registrations.iter().rev()) {
+        node.workers.iter_mut().for_each(|end| end.io.link.meet(other));
+    }
+    wait_for_timestamps();
+    nodes
+}
+
+impl Node {
+    fn new(member: Member, workers: usize) -> Self {
+        let address = free_address();
+        let router = UdpSocket::bind((address, 0)).unwrap();
+        let tunnel = router.local_addr().unwrap().to_string();
+        let text = EXAMPLE
+            .replace("address = \"192.0.2.10\"", &format!("address = \"{address}\""))
+            .replace("198.51.100.10:", &format!("{address}:"))
+            .replace("198.51.100.1:4789", &tunnel)
+            .replace("198.51.100.2:4789", &tunnel)
+            .replace("# workers = 1", &format!("workers = {workers}"))
+            .replace("# shards = 48", &format!("shards = {SHARDS}"))
+            .replace("[flows]", "[flows]\nmax = 3000");
+        let config = Config::parse(&text, |_| Ok("0".repeat(64).parse()?)).unwrap();
+        assert_eq!(config.engine_settings(0).hold, HOLD);
+        let (ports, _neighbours) = wire::bind(&config).unwrap();
+        let siblings = Siblings::join((0..workers).map(|_| Arc::new(Bell::new().unwrap())).collect());
+        let end = |(number, (Port { inlet, outlet }, siblings))| {
+            let mut io = Sockets {
+                me: member,
+                link: Bound::new(&config, Some(number)).unwrap().into_link(&config, member),
+                siblings,
+                ingress: Ingress::new(&config.wire),
+                egress: Egress::new(&config.wire, outlet),
+                tell_pulse: Box::new(|_| true),
+                log: Reports::default(),
+                commit_latency: Histogram::with_opts(HistogramOpts::new("unused", "unused")).unwrap().local(),
+                tally: Tally::default(),
+            };
+            io.egress.set_next_hops(&[NextHop { mac: Some([2; 6]), up: true }; 2]);
+            io.siblings.set_deadline(crate::now() + 10 * PATIENCE);
+            End { io, inbox: Inbox::new(inlet) }
+        };
+        let workers = ports.into_iter().zip(siblings).enumerate().map(end).collect();
+        Self { member, config, workers, router, _neighbours }
+    }
+
+    /// Has the inside router send it a packet.
+    pub fn route(&self, packet: &[u8]) {
+        let inside = &self.config.wire.inside;
+        let frame = [&framing(inside, mac_for(inside.address), ethernet::IPV4), packet].concat();
+        self.router.send_to(&frame, self.config.wire.listen.unwrap()).unwrap();
+    }
+
+    /// The round of its first worker, in a cluster where node 0 owns every shard and node 1 backs it up.
+    pub fn round(&self) -> Worker<Middlebox> {
+        let plan = self.config.plan.clone();
+        let function = Middlebox::new(plan.clone(), [0; 32]);
+        let store =
+            move || Store::new(plan.records_per_shard(), HashKey([1, 3]), Occupancy::new(plan.clone()));
+        let engine = Engine::new(self.member, self.config.engine_settings(0), function, store);
+        let mut worker = Worker::new(engine, self.config.control_settings().probe_interval());
+        for shard in (0..SHARDS).map(ShardId) {
+            worker.obey(crate::now(), Command::Adopt(shard, entry(1, &[(0, 1), (1, 1)])));
+        }
+        worker
+    }
+}
+
+impl End {
+    pub fn run(&mut self, round: &mut Worker<Middlebox>) {
+        round.receive(&mut self.io, &mut self.inbox);
+        round.flush(&mut self.io);
+    }
+}
+
+/// A subscriber's packet, which ends with `payload`.
+pub fn packet(payload: &[u8]) -> Vec<u8> {
+    let mut packet = Vec::new();
+    PacketBuilder::ipv4([100, 64, 0, 1], [198, 19, 0, 1], 64)
+        .udp(1000, 1000)
+        .write(&mut packet, payload)
+        .unwrap();
+    packet
+}
+
+/// Waits for a socket to have input.
+pub fn expect_input(socket: &impl AsFd) {
+    assert_eq!(wait_readable([socket.as_fd()], PATIENCE), [true], "nothing came");
+}
+
+/// A loopback address that no other test has, in this process or in another.
+fn free_address() -> Ipv4Addr {
+    static NEXT: AtomicU32 = AtomicU32::new(1);
+    let own = (std::process::id() % 0xfffe + 1) << 8 | NEXT.fetch_add(1, Ordering::Relaxed);
+    Ipv4Addr::from_bits(127 << 24 | own)
+}
+
+/// The kernel takes a moment to begin stamping, after the machine's first socket has asked it to.
+fn wait_for_timestamps() {
+    let socket =
+        Socket::bind(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0), 1 << 16).unwrap().with_timestamps().unwrap();
+    let (mut clock, mut inbox) = (ArrivalClock::default(), keel_io::Inbox::default());
+    let is_stamped = |_| {
+        socket.send(socket.address().unwrap(), b"?", 1).unwrap();
+        let sent_by = keel_io::uptime();
+        std::thread::sleep(Duration::from_millis(5));
+        clock.receive(&mut inbox, |inbox| socket.receive(inbox)).0 <= sent_by
+    };
+    assert!((0..1000).any(is_stamped), "input is dated when it is read");
+}
