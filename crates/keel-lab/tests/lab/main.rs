@@ -23,6 +23,7 @@ mod floods_of_flows;
 mod flow_listing;
 mod forged_tcp;
 mod functions_alone;
+mod hanging;
 mod kernel_drops;
 mod lab_lifecycle;
 mod lost_shards;

@@ -9,21 +9,23 @@ pub mod prometheus;
 pub mod promises;
 pub mod sockets;
 pub mod tshark;
+mod turn;
 mod variation;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Condvar, Mutex, Once};
 use std::time::Duration;
-use std::{fs, process, thread};
+use std::{fs, process};
 
 use anyhow::{Context, Result, ensure};
 use keel_lab::addresses::Side;
 use keel_lab::cluster::{Setting, node_name};
 use keel_lab::system::wait;
 use keel_lab::{Lab, Spec};
+
+pub use self::turn::Turn;
 
 pub const KEEL_LAB: &str = env!("CARGO_BIN_EXE_keel-lab");
 /// The default table would take gigabytes for each lab.
@@ -62,30 +64,6 @@ pub fn expect_nothing_left(name: &str) -> Result<()> {
     let left = traces_of(name);
     ensure!(left.is_empty(), "left behind: {left:?}");
     Ok(())
-}
-
-/// The right to run a lab. A lab keeps a few cores busy, so only so many tests have one at a time.
-pub struct Turn(());
-
-static TURNS_TAKEN: Mutex<usize> = Mutex::new(0);
-static TURN_ENDED: Condvar = Condvar::new();
-
-impl Turn {
-    pub fn take() -> Result<Self> {
-        static CATCH: Once = Once::new();
-        CATCH.call_once(|| wait::catch_interrupts().expect("these signals can be caught"));
-        // The upper limit is for open files: every flow of every test is a socket of this process.
-        let limit = (thread::available_parallelism()?.get() / 4).clamp(1, 3);
-        *TURN_ENDED.wait_while(TURNS_TAKEN.lock().unwrap(), |taken| *taken >= limit).unwrap() += 1;
-        Ok(Self(()))
-    }
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        *TURNS_TAKEN.lock().unwrap() -= 1;
-        TURN_ENDED.notify_one();
-    }
 }
 
 /// A lab for one test. If the test fails, its output ends with the nodes' logs.
