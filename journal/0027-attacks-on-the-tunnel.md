@@ -53,7 +53,25 @@ that reached it on VXLAN.
 - **Wrong guess: that the socket filters would do on AF_XDP.** With them alone, broadcast ARP still cost 6 sessions and a failover, with the pulse thread at 6%.
   The veth had dropped 712,000 of 1.3 M frames, because its ring overflowed while the kernel refused each one. ICMP and forged BFD did the same in one run
   of two. The XDP program now drops or limits all three. Unicast ARP is still passed on, since the router's real requests look the same.
-- **One run of the lab's test lost a session on the side that was not flooded**, on all three nodes within 2 ms. So it was the router that had fallen silent,
-  presumably because BIRD waited for a CPU. The lab and the guide now run BIRD at nice -20.
+- **One run of the lab's test lost a session on the side that was not flooded**, on all three nodes within 2 ms. So it was the router that had fallen silent.
+  **Why is unexplained:** see below.
 - **Not mended:** whoever sees the traffic between nodes *and* forges its source. Only the cipher can tell such datagrams from real ones. It costs a failover,
   as dropping them would.
+
+## The router that fell silent
+
+The guess was that BIRD had waited for a CPU, and for a while the lab and the guide ran it at nice -20. That did nothing: with autogroup scheduling each
+daemon has a group of its own, and a nice value counts only within the group. So the failure of `floods::on_af_xdp` had only been rerun.
+
+The test was then run 24 times on 6 CPUs beside a compiler and some busy loops, each loop in a session of its own. The table has the longest that
+BIRD's BFD thread waited for a CPU in each run, from `/proc/PID/task/TID/schedstat`.
+
+| BIRD runs | Beside 12 loops, 5 runs | Beside 48 loops, 3 runs |
+|---|---|---|
+| As any process | 5 to 11 ms | 18 to 44 ms |
+| At nice -20 | 7 to 10 ms | 18 to 43 ms |
+| Under `SCHED_FIFO` | 0 to 2 ms | 0 to 5 ms |
+
+A node gives the router up after 60 ms of silence, so a wait of 50 ms could be enough, and a crowded machine comes near that. But no run lost a session, and
+nothing was recorded of the one that did. A stall of the virtual CPU would have looked the same. So the nice value is gone, and BIRD was not given
+`SCHED_FIFO`, which would make the test easier for a cause that has not been shown.

@@ -61,3 +61,10 @@ connections are counted apart. `7e92711` prefetches that, and the timer that suc
 The EPYC's second and fifth pairs were void, and so was the Xeon's last run of the new code. No loss shows, and no gain either: runs differ by
 far more than 3%, so these cannot rule out a loss of that size. The old judge reported lost flows in three of the EPYC's ten runs, as it
 [often did in overload](0025-an-exact-judge.md). The new one reported none.
+
+## Testing the real sockets
+The simulator has queues of its own, so only the lab tested the daemon's side of `Io`, and there one defence hid another. With the wire's input
+given no age at all, the lab's test of a pause still passed, since a worker that has stalled distrusts its input anyway. The planted bug that should have
+shown this dated input in the future instead. Now `keel/src/node/worker/tests/` fills each real queue until it overflows, reads it slowly, and compares each
+read's age with when its items were sent; each deadline for sending is tried with nothing before it; and the lab's `xdp_queues` does both on AF_XDP.
+`daemon-*` in `variants/broken/` take away one defence each.

@@ -125,16 +125,6 @@ protocol static {{ ipv4; route 0.0.0.0/0{next_hops}; }}
     let site = cluster.site();
     let [config_file, socket] = ["conf", "socket"].map(|kind| site.path(&format!("{}.{kind}", role(side))));
     fs::write(&config_file, config)?;
-    // A real router's BFD does not wait for a processor behind everything else on a busy machine.
-    let words = [
-        "nice".into(),
-        "--adjustment=-20".into(),
-        "bird".into(),
-        "-f".into(),
-        "-c".into(),
-        config_file,
-        "-s".into(),
-        socket,
-    ];
+    let words = ["bird".into(), "-f".into(), "-c".into(), config_file, "-s".into(), socket];
     site.daemon(role(side)).start(router, &words)
 }
