@@ -70,7 +70,14 @@ pub(crate) struct Detector {
 impl Opinions for Detector {
     fn peer(&self, node: NodeId) -> Option<Opinion<'_>> {
         let peer = self.peers.get(&node)?;
-        Some(Opinion { member: peer.member, health: peer.health, stranded: &peer.view.stranded })
+        let (since, flaps) = (peer.changed_at, peer.probation > 4 * PROBATION);
+        Some(Opinion {
+            member: peer.member,
+            health: peer.health,
+            since,
+            flaps,
+            stranded: &peer.view.stranded,
+        })
     }
 
     fn is_cut_from(&self, peer: NodeId, other: NodeId) -> bool {

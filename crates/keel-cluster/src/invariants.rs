@@ -1,12 +1,15 @@
 //! What every entry that a node proposes must satisfy, stated apart from the code that builds it.
 
-use keel_state::{Cause, Entry, Epoch, Member, ShardId, Standing, invariant};
+use keel_state::{Entry, Epoch, Member, ShardId, Standing, invariant};
+
+use crate::Members;
 
 /// `me`, which has `standing` in the epoch of `old`, is about to ask etcd to put `new` in its place.
 pub(crate) fn check_rewrite(
     shard: ShardId,
     me: Member,
     standing: Option<Standing>,
+    members: &Members,
     old: Option<&Entry>,
     new: &Entry,
 ) {
@@ -26,24 +29,34 @@ pub(crate) fn check_rewrite(
         "each rewrite takes the next epoch (rule 6)",
     );
 
-    let starts_empty = matches!(new.cause, Cause::Created | Cause::Afresh);
-    let kept = old.filter(|_| !starts_empty);
-    check(
-        new.holders()
-            .all(|&it| it.since == new.epoch || kept.and_then(|old| old.holder(it.member)) == Some(it)),
-        "a copy is either new or carried over from the last entry (rule 7)",
-    );
-    let has_complete_copy = |member| match standing {
-        Some(Standing::Owner { complete_backups, .. }) if member != me => kept
-            .and_then(|old| old.backups.iter().position(|backup| backup.member == member))
-            .is_some_and(|at| complete_backups >> at & 1 == 1),
-        Some(Standing::Owner { .. } | Standing::Complete) => member == me,
+    let has_complete_table = standing.is_some_and(Standing::has_complete_table);
+    let Some(old) = old.filter(|_| !new.cause.starts_empty()) else {
+        return check(!has_complete_table, "a shard that has a complete copy never starts empty (rule 11)");
+    };
+    let is_up_to_date = |member| match standing {
+        Some(Standing::Owner { complete_backups, .. }) => {
+            let place = old.backups.iter().position(|&backup| backup == member);
+            member == me || place.is_some_and(|at| complete_backups >> at & 1 == 1)
+        }
         _ => false,
     };
-    if starts_empty {
-        check(!has_complete_copy(me), "a shard that has a complete copy never starts empty (rule 11)");
-    } else {
-        let leads_with_its_copy = has_complete_copy(new.owner.member) && new.owner.since < new.epoch;
-        check(leads_with_its_copy, "only a complete copy may lead (rule 5)");
+    let leads_with_its_copy = new.owner == me && has_complete_table || is_up_to_date(new.owner);
+    check(leads_with_its_copy, "only a complete copy may lead (rule 5)");
+    if new.holders().all(is_up_to_date) {
+        return;
     }
+    check(
+        old.listed().all(|member| new.lists(member) || members.has_ended(member)),
+        "a copy is kept until the shard is protected without it (rule 15)",
+    );
+    let this = (old.epoch, old.holders().collect());
+    let mut epochs = old.past.iter().map(|past| (past.epoch, past.holders.clone())).chain([this]);
+    check(
+        epochs.all(|(epoch, holders): (Epoch, Vec<Member>)| {
+            new.past
+                .iter()
+                .any(|past| past.epoch >= epoch && past.holders.iter().all(|it| holders.contains(it)))
+        }),
+        "a new owner must still ask a holder of every epoch since the shard was protected (rule 15)",
+    );
 }

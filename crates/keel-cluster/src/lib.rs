@@ -1,7 +1,7 @@
 //! Who is alive, which paths work, where shards should be, and which changes of the map get them there.
 //!
 //! [`Control`] is one node's part in this. Like the state layer it has no sockets, clocks or threads. Nothing
-//! here is trusted for safety except `steward`, which keeps rules 5, 7 and 11. A wrong suspicion costs time.
+//! here is trusted for safety except `steward`, which keeps rules 5, 11 and 15. A wrong suspicion costs time.
 
 mod control;
 mod detector;

@@ -40,11 +40,10 @@ impl Map {
         (0..self.entries.len() as u16).map(|shard| (ShardId(shard), self.get(ShardId(shard))))
     }
 
-    /// The nodes with which `member` shares a shard, in order.
+    /// The nodes with which `member` shares a shard, in order. A kept copy counts, since it may have to take over.
     pub(crate) fn partners_of(&self, member: Member) -> Vec<NodeId> {
-        let shared =
-            self.iter().filter_map(|(_, entry)| entry).filter(|entry| entry.holder(member).is_some());
-        let mut partners: Vec<_> = shared.flat_map(Entry::holders).map(|holder| holder.member.node).collect();
+        let shared = self.iter().filter_map(|(_, entry)| entry).filter(|entry| entry.lists(member));
+        let mut partners: Vec<_> = shared.flat_map(Entry::listed).map(|partner| partner.node).collect();
         partners.retain(|&node| node != member.node);
         partners.sort_unstable();
         partners.dedup();
@@ -77,12 +76,24 @@ impl Map {
         })
     }
 
-    /// The `page`th group of `len` entries, most recently learnt first, going round for ever.
-    pub(crate) fn page(&self, page: usize, len: usize) -> Vec<(ShardId, Entry)> {
+    /// The `page`th group of entries, most recently learnt first, going round for ever. An entry grows with its past, so
+    /// a group is measured by the `members` that it names. It has at least one entry.
+    pub(crate) fn page(&self, page: usize, members: usize) -> Vec<(ShardId, Entry)> {
         let mut known: Vec<_> =
             (0..).zip(&self.entries).filter_map(|(at, known)| Some((at, known.as_ref()?))).collect();
         known.sort_by_key(|(_, (_, learnt_at))| std::cmp::Reverse(*learnt_at));
-        let chosen = known.chunks(len).nth(page % known.len().div_ceil(len).max(1)).unwrap_or_default();
-        chosen.iter().map(|(at, (entry, _))| (ShardId(*at), entry.clone())).collect()
+        let (mut pages, mut room) = (Vec::<Vec<_>>::new(), 0);
+        for (at, (entry, _)) in known {
+            let named =
+                entry.holders().count() + entry.past.iter().map(|past| past.holders.len()).sum::<usize>();
+            if named > room {
+                pages.push(Vec::new());
+                room = members;
+            }
+            room = room.saturating_sub(named);
+            pages.last_mut().expect("there is no room before the first").push((ShardId(at), entry));
+        }
+        let chosen = pages.get(page % pages.len().max(1)).into_iter().flatten();
+        chosen.map(|&(shard, entry)| (shard, entry.clone())).collect()
     }
 }

@@ -1,6 +1,6 @@
 //! What a node thinks of its peers: all that the steward takes from the detector.
 
-use keel_state::{Epoch, Member, NodeId, ShardId};
+use keel_state::{Epoch, Member, NodeId, ShardId, Time};
 use serde::{Deserialize, Serialize};
 
 /// What one node thinks of another.
@@ -31,7 +31,11 @@ pub struct Opinion<'a> {
     pub member: Member,
     /// How that seems to be.
     pub health: Health,
-    /// The shards of which it has said that its copy can never be completed.
+    /// When contact with it was last made or lost.
+    pub since: Time,
+    /// Whether it has failed several times in quick succession.
+    pub flaps: bool,
+    /// The shards of which it has said that it has no complete table, and will get none.
     pub stranded: &'a [(ShardId, Epoch)],
 }
 

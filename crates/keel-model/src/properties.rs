@@ -66,7 +66,7 @@ impl World {
                         && self.any_pair(|old, heir| {
                             let overdue =
                                 old.stopped && old.is_serving() && old.epoch().next() == self.entry().epoch;
-                            overdue && heir.me == self.entry().owner.member && old.trail() > heir.trail()
+                            overdue && heir.me == self.entry().owner && old.trail() > heir.trail()
                         })
                 }
                 Milestone::Refilled => self.current().any(|node| {

@@ -49,12 +49,11 @@ pub fn census(nodes: usize) -> Result<Census, Violation> {
 
     world.start(nodes);
     let grown = world.settle()?;
-    let new_holders =
-        |(old, new): (&Entry, &Entry)| new.holders().filter(|it| old.holder(it.member).is_none()).count();
+    let new_holders = |(old, new): (&Entry, &Entry)| new.holders().filter(|&it| !old.is_holder(it)).count();
 
     let (victim, crashed_at, writes) = (NodeId(1), world.now, world.etcd.writes);
     world.end(victim.index());
-    let names_victim = |entry: &Entry| entry.holders().any(|holder| holder.member.node == victim);
+    let names_victim = |entry: &Entry| entry.holders().any(|holder| holder.node == victim);
     while world.etcd.contents.entries.iter().flatten().any(names_victim) && world.now < crashed_at + SECOND {
         world.run_for(MILLISECOND)?;
     }
@@ -69,9 +68,9 @@ pub fn census(nodes: usize) -> Result<Census, Violation> {
     Ok(Census {
         nodes,
         shards: placed.len(),
-        owned: spread(&placed, |entry| entry.owner.member.node),
-        backed_up: spread(&placed, |entry| entry.backups[0].member.node),
-        most_owned_after_crash: spread(&survived, |entry| entry.owner.member.node)[1],
+        owned: spread(&placed, |entry| entry.owner.node),
+        backed_up: spread(&placed, |entry| entry.backups[0].node),
+        most_owned_after_crash: spread(&survived, |entry| entry.owner.node)[1],
         heartbeats_per_s,
         heartbeat_bytes_per_s,
         map_bytes: placed.iter().flat_map(serde_json::to_vec).map(|bytes| bytes.len()).sum(),

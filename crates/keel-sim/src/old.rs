@@ -5,7 +5,7 @@
 //! by the network function's wrapper, through ordinary transactions.
 
 use keel_functions::{Flow, LogEntry};
-use keel_state::{Cause, Entry, Epoch, Holder, Member, NodeId, Record, Seq, Slot};
+use keel_state::{Cause, Entry, Epoch, Member, NodeId, Record, Seq, Slot};
 use rand::prelude::*;
 use zerocopy::{FromZeros, IntoBytes};
 
@@ -105,12 +105,10 @@ impl World {
         self.nodes.iter_mut().for_each(|node| node.starts = old.incarnation - 2);
         for entry in &mut self.etcd.contents.entries {
             let epoch = Epoch(old.epoch - self.random.random_range(2..8));
-            let holder = |node| Holder {
-                member: Member { node: NodeId(node), incarnation: old.incarnation - 2 },
-                since: epoch,
-            };
-            let (owner, backups) = (holder(0), vec![holder(1)]);
-            *entry = Some(Entry { epoch, owner, backups, cause: Cause::Move, losses: 0, opens_at_ms: 0 });
+            let holder = |node| Member { node: NodeId(node), incarnation: old.incarnation - 2 };
+            let (owner, backups, past) = (holder(0), vec![holder(1)], Vec::new());
+            *entry =
+                Some(Entry { epoch, owner, backups, past, cause: Cause::Move, losses: 0, opens_at_ms: 0 });
         }
         self.judge.head_start = old.head_start();
     }
@@ -142,7 +140,7 @@ impl World {
     pub fn count_crossings(&mut self, old: Boundaries) {
         let mut crossed = Vec::new();
         for (shard, entry) in self.setup.shards().zip(self.etcd.contents.entries.iter().flatten()) {
-            let Some(owner) = self.process(entry.owner.member) else { continue };
+            let Some(owner) = self.process(entry.owner) else { continue };
             let (engine, now) =
                 (&owner.worker_of(shard).core.engine, self.nodes[owner.member.node.index()].clock(self.now));
             // One that has lost its state again is young.
@@ -153,7 +151,7 @@ impl World {
                 (Situation::EpochCrossedBoundary, entry.epoch.0 >= old.epoch),
                 (
                     Situation::BatchCrossedBoundary,
-                    engine.progress(shard).is_some_and(|it| it.last.0 >= old.batch),
+                    engine.progress(shard).is_some_and(|it| it.end.seq.0 >= old.batch),
                 ),
                 (Situation::NodeClockCrossedBoundary, now.as_nanos() % (MILLISECOND << 31) < 2 * SECOND),
             ]);

@@ -1,6 +1,6 @@
 //! Once the faults stop, the cluster must come back. Dropping everything for ever would keep every other promise.
 
-use keel_state::{Holder, ShardId, Slot, Time};
+use keel_state::{Member, ShardId, Slot, Time};
 
 use crate::world::World;
 use crate::{MILLISECOND, Nanos, Promise, SECOND, Verdict, broken};
@@ -52,9 +52,8 @@ impl World {
     fn note_standings(&mut self) {
         let mut lines = Vec::new();
         for (shard, entry) in (0..).map(ShardId).zip(&self.etcd.contents.entries) {
-            let standing = |holder: &Holder| {
-                (holder.member.node.0, self.process(holder.member).map(|process| process.standing(shard)))
-            };
+            let standing =
+                |holder: Member| (holder.node.0, self.process(holder).map(|process| process.standing(shard)));
             let entry =
                 entry.iter().filter(|entry| self.complete_copies(shard, entry) != self.setup.control.copies);
             lines.extend(entry.map(|entry| {
@@ -85,10 +84,8 @@ impl World {
     fn copies_agree(&self, shard: ShardId) -> bool {
         let records = |member| Some(self.process(member)?.store(shard)?.records_from(Slot(0)));
         self.etcd.contents.entries[shard.index()].as_ref().is_some_and(|entry| {
-            entry.backups.iter().all(|backup| {
-                records(backup.member)
-                    .zip(records(entry.owner.member))
-                    .is_some_and(|(copy, own)| copy.eq(own))
+            entry.backups.iter().all(|&backup| {
+                records(backup).zip(records(entry.owner)).is_some_and(|(copy, own)| copy.eq(own))
             })
         })
     }

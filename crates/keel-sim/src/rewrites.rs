@@ -10,14 +10,15 @@ use crate::{MILLISECOND, Promise, Situation, Verdict, broken};
 impl World {
     /// Holds a change of the map against what its holders really have.
     pub fn examine(&mut self, writer: Member, Rewrite { shard, old, new }: &Rewrite) -> Verdict {
-        let backups: Vec<_> = new
-            .backups
-            .iter()
-            .map(|backup| format!("{} since {}", backup.member.node, backup.since))
-            .collect();
+        let nodes = |members: &[Member]| members.iter().map(|member| member.node.0).collect::<Vec<_>>();
+        let past: Vec<_> = new.past.iter().map(|past| (past.epoch.0, nodes(&past.holders))).collect();
         self.note(format!(
-            "{} writes shard {shard} epoch {}: {:?}, owner {}, backups {backups:?}",
-            writer.node, new.epoch, new.cause, new.owner.member.node
+            "{} writes shard {shard} epoch {}: {:?}, owner {}, backups {:?}, past {past:?}",
+            writer.node,
+            new.epoch,
+            new.cause,
+            new.owner.node,
+            nodes(&new.backups)
         ));
         let is_first = self.timeline.is_unwritten(*shard);
         self.timeline.note_entry(*shard, new);
@@ -29,17 +30,18 @@ impl World {
         }
         let (had, has) = (self.complete_copies(*shard, old), self.complete_copies(*shard, new));
         // The writer may not have noticed yet, and those copies are the crash's loss and not the move's.
-        let dead = new.holders().filter(|holder| self.process(holder.member).is_none()).count();
+        let dead = new.holders().filter(|&holder| self.process(holder).is_none()).count();
         let (situation, ambush) = match new.cause {
-            Cause::Takeover => (Some(Situation::Takeover), Situation::FaultDuringTakeover),
+            Cause::Takeover | Cause::Recovery => (Some(Situation::Takeover), Situation::FaultDuringTakeover),
             Cause::BackupFailed => (Some(Situation::BackupReplaced), Situation::FaultDuringNewCopy),
-            Cause::Move if has + dead < had.min(self.setup.control.copies) => {
+            Cause::Readmitted => (None, Situation::FaultDuringNewCopy),
+            Cause::Move | Cause::Protected if has + dead < had.min(self.setup.control.copies) => {
                 return broken(
                     Promise::Survival,
                     format!("a planned move left shard {shard} with {has} complete copies of {had}"),
                 );
             }
-            Cause::Move => {
+            Cause::Move | Cause::Protected => {
                 ((new.owner != old.owner).then_some(Situation::Handover), Situation::FaultDuringPlannedMove)
             }
             Cause::Afresh | Cause::Created if !self.setup.chaos => {
@@ -55,14 +57,13 @@ impl World {
                 );
             }
             Cause::Afresh | Cause::Created => {
-                let partial = old.holders().any(|holder| self.process(holder.member).is_some());
+                let partial = old.holders().any(|holder| self.process(holder).is_some());
                 self.coverage.add(Situation::StartedAfreshWithPartialCopy, partial.into());
                 self.timeline.note_loss(self.now, *shard);
                 (Some(Situation::StartedAfresh), Situation::FaultDuringNewCopy)
             }
         };
-        let brings_newcomer =
-            new.holders().any(|holder| Some(holder.member.node.index()) == self.faults.newcomer);
+        let brings_newcomer = new.holders().any(|holder| Some(holder.node.index()) == self.faults.newcomer);
         let ambush = match ambush {
             Situation::FaultDuringPlannedMove if self.is_draining() => Situation::FaultDuringDrain,
             Situation::FaultDuringPlannedMove if brings_newcomer => Situation::FaultDuringRebalancing,
@@ -73,7 +74,7 @@ impl World {
             let victim =
                 old.holders().chain(new.holders()).choose(&mut self.random).expect("an entry has holders");
             let delay = self.spread(MILLISECOND / 16, 16 * MILLISECOND);
-            self.schedule(delay, Event::Ambush(victim.member.node.index(), ambush));
+            self.schedule(delay, Event::Ambush(victim.node.index(), ambush));
         }
         Ok(())
     }

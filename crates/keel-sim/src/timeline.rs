@@ -36,7 +36,7 @@ impl Timeline {
     }
 
     pub fn note_entry(&mut self, shard: ShardId, entry: &Entry) {
-        self.owners[shard.index()].push((entry.epoch, entry.owner.member));
+        self.owners[shard.index()].push((entry.epoch, entry.owner));
     }
 
     pub fn note_loss(&mut self, now: Nanos, shard: ShardId) {

@@ -1,13 +1,16 @@
-//! The backup of a shard: applies the owner's batches in order, and says how far it has come.
+//! A backup or a kept copy: takes the owner's batches in order, and says how far it has come.
+//!
+//! The two differ only in that the owner does not wait for a kept copy, and does not fill it.
 
 use std::hash::{Hash, Hasher};
 
-use crate::changes::Change;
-use crate::log::WINDOW;
-use crate::message::{Ack, Batch, Malformed, Message, Term};
+use crate::message::{Ack, Message, Term};
 use crate::output::Context;
-use crate::replica::Replica;
-use crate::{Derived, Event, Member, Output, Record, Seq, Slot, Time, invariant};
+use crate::replica::{Replica, Supplies, Table};
+use crate::{
+    Derived, Entry, Epoch, Event, LogPosition, Member, Output, Record, Slot, Standing, Stores, Time,
+    invariant,
+};
 
 /// How long a backup leaves a due alarm alone. By then the owner has expired most such records.
 const ALARM_LAG_MS: u32 = 10_000;
@@ -16,22 +19,45 @@ pub(crate) struct Backup<R: Record, D> {
     pub replica: Replica<R, D>,
     term: Term,
     owner: Member,
+    /// Whether it may build a table in this epoch: it is a backup, and has not abandoned its copy.
+    fills: bool,
+    /// See [`Entry::last_epoch_without`].
+    missed: Epoch,
     ack_due: bool,
     gap: bool,
 }
 
 impl<R: Record, D: Derived<R>> Backup<R, D> {
-    /// `replica` is either complete or empty. The first acknowledgement goes unasked, because the owner may
-    /// have adopted this epoch first and sent batches that were fenced.
-    pub fn new(mut replica: Replica<R, D>, term: Term, owner: Member) -> Self {
+    /// `replica` has a complete table or none. The first acknowledgement goes unasked, because the owner may
+    /// have adopted this epoch first and sent messages that were fenced.
+    pub fn new(mut replica: Replica<R, D>, me: Member, term: Term, entry: &Entry) -> Self {
         invariant!(
-            replica.complete || replica.log.last() == Seq(0),
-            "shard {}: a partial copy was carried into epoch {} (rule 7)",
+            matches!(replica.table, Table::Complete(_) | Table::None),
+            "shard {}: a partial table was carried into epoch {} (rule 8)",
             term.shard,
             term.epoch
         );
+        let fills = entry.is_holder(me);
+        if fills && !replica.is_complete() {
+            replica.table = Table::Due(term.epoch);
+        }
         replica.comparison.forget_findings();
-        Self { replica, term, owner, ack_due: true, gap: true }
+        let missed = entry.last_epoch_without(me);
+        Self { replica, term, owner: entry.owner, fills, missed, ack_due: true, gap: false }
+    }
+
+    /// Whether it is a backup, and not a kept copy.
+    pub fn is_backup(&self) -> bool {
+        self.missed < self.term.epoch
+    }
+
+    pub fn standing(&self) -> Standing {
+        match self.replica.table {
+            Table::None => Standing::LogOnly,
+            Table::Due(_) | Table::Filling(_) => Standing::Filling,
+            Table::Complete(_) if self.replica.log.end().epoch > self.missed => Standing::Complete,
+            Table::Complete(_) => Standing::Kept,
+        }
     }
 
     /// The caller has checked that the message belongs to this epoch.
@@ -39,6 +65,7 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
         &mut self,
         from: Member,
         message: Message<'_>,
+        supplies: &mut Supplies<'_, R, D>,
         context: &mut Context<'_, impl Output>,
     ) -> Result<(), Event> {
         if from != self.owner {
@@ -47,15 +74,14 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
         self.ack_due = true;
         match message {
             Message::Batch(batch) => {
-                self.handle_batch(context.now, &batch)?;
+                let fills_in = self.fills.then_some(self.term.epoch);
+                let accepted = self.replica.accept(context.now, &batch, fills_in, supplies, context.tally);
+                self.gap = accepted == Err(Event::BatchesOutOfOrder) || self.gap && accepted != Ok(true);
                 self.replica.comparison.tell(self.term.shard, context);
-                Ok(())
+                accepted.map(drop)
             }
-            Message::Probe(theirs) => {
-                let last = self.replica.log.last().0.min(theirs.0.saturating_add(WINDOW));
-                for seq in theirs.0..last {
-                    self.replica.send_batch(Seq(seq).next(), from, self.term, context);
-                }
+            Message::Probe { fetch_after } => {
+                fetch_after.into_iter().for_each(|theirs| self.send_log_after(theirs, context));
                 Ok(())
             }
             Message::Ack(_) => Err(Event::MessagesMalformed),
@@ -66,48 +92,45 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
     pub fn flush(&mut self, output: &mut impl Output) {
         if std::mem::take(&mut self.ack_due) {
             let gap = std::mem::take(&mut self.gap);
-            let ack = Ack { applied: self.applied(), complete: self.replica.complete, gap };
+            let ack = Ack { position: self.replica.position(), complete: self.replica.is_complete(), gap };
             Message::Ack(ack).send(self.owner, self.term, output);
+        }
+    }
+
+    /// Gives up a table that is not complete, for the rest of the epoch. The log stays, since it may be the only one
+    /// that can bring a kept copy up to date.
+    pub fn abandon(&mut self, stores: &mut dyn Stores<R, D>) {
+        if !self.replica.is_complete() {
+            self.replica.discard_table(stores);
+            self.fills = false;
         }
     }
 
     /// Sets early alarms again, so that a takeover finds few to deal with. Only the owner expires (rule 9).
     /// Returns whether there is more to do.
     pub fn tend_timers(&mut self, now: Time, most: usize, due: &mut Vec<Slot>) -> bool {
-        let now = self.replica.clock.time(now);
-        let more = self.replica.store.ring(now.minus_millis(ALARM_LAG_MS), most, due);
-        due.iter().for_each(|&slot| self.replica.store.rearm(slot, now));
+        let (Table::Filling(store) | Table::Complete(store)) = &mut self.replica.table else { return false };
+        let now = self.replica.log.clock.time(now);
+        let more = store.ring(now.minus_millis(ALARM_LAG_MS), most, due);
+        due.iter().for_each(|&slot| store.rearm(slot, now));
         more
     }
 
-    fn applied(&self) -> Option<Seq> {
-        Some(self.replica.log.last()).filter(|&last| last > Seq(0))
-    }
-
-    fn handle_batch(&mut self, now: Time, batch: &Batch<'_>) -> Result<(), Event> {
-        match self.applied() {
-            Some(applied) if batch.seq <= applied => return Ok(()),
-            Some(applied) if batch.seq == applied.next() => {}
-            None if self.begins_our_copy(batch) => {}
-            _ => {
-                self.gap = true;
-                return Err(Event::BatchesOutOfOrder);
-            }
+    /// Sends a recovering owner one window of the log. It asks again for the next.
+    fn send_log_after(&self, theirs: LogPosition, context: &mut Context<'_, impl Output>) {
+        let log = &self.replica.log;
+        let start = log.best_match(theirs).seq;
+        let mut sent = start;
+        while sent < log.last() && log.window_is_open(start, sent, context.settings.message_bytes) {
+            sent = sent.next();
+            log.send(sent, false, self.owner, self.term, context);
         }
-        self.replica.apply(now, batch).map_err(|Malformed| Event::MessagesMalformed)?;
-        self.replica.log.commit(batch.committed);
-        self.gap = false;
-        Ok(())
-    }
-
-    fn begins_our_copy(&self, batch: &Batch<'_>) -> bool {
-        matches!(Change::<R>::read(&mut &*batch.changes), Ok(Change::CopyBegins(epoch)) if epoch == self.term.epoch)
     }
 }
 
 impl<R: Record, D: Derived<R>> Hash for Backup<R, D> {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let Self { replica, term: _, owner, ack_due, gap } = self;
-        (replica, owner, ack_due, gap).hash(hasher);
+        let Self { replica, term: _, owner, fills, missed, ack_due, gap } = self;
+        (replica, owner, fills, missed, ack_due, gap).hash(hasher);
     }
 }

@@ -1,41 +1,32 @@
-//! What a batch says: a sequence of changes, written by the owner and read by its backups.
+//! What a batch says: a sequence of changes, written by the owner and read by every other copy.
 //!
 //! Each change starts with a 32-bit word, whose top bits give its kind and whose rest gives a slot. A new record
-//! goes whole, and a changed one as a [`Delta`].
+//! goes whole, and a changed one as a [`Delta`]. A removed one goes whole too, so that every change can be undone.
 
 use zerocopy::IntoBytes;
 
 use crate::comparison::Digest;
 use crate::delta::{self, Delta};
+use crate::fill::Fill;
 use crate::message::{Malformed, take};
-use crate::store::Bitmap;
 use crate::transaction::RECORDS_TOUCHED;
-use crate::{Epoch, Record, Slot};
+use crate::{Derived, Record, Slot, Store};
 
 const KIND_SHIFT: u32 = 29;
-const PUT: u32 = 0;
+const INSERT: u32 = 0;
 const REMOVE: u32 = 1;
-const COPY_BEGINS: u32 = 2;
-const COPY_ENDS: u32 = 3;
-const ADD: u32 = 4;
-const COPY_REACHES: u32 = 5;
-const DIGEST: u32 = 6;
+const ADD: u32 = 2;
+const DIGEST: u32 = 3;
 
 /// The most that one transaction adds. While a backup is being filled, a record goes whole and then its change does.
 pub(crate) const LARGEST_TRANSACTION: usize = RECORDS_TOUCHED * (4 + delta::RECORD_BYTES + 4 + delta::ROOM);
 
 /// One step of the log.
 pub(crate) enum Change<'a, R> {
-    Put(Slot, R),
+    Insert(Slot, R),
     Add(Slot, Delta<'a>),
-    Remove(Slot),
-    /// From here on, the log carries every record whole at least once. An empty backup of this epoch starts
-    /// here. It is always first in its batch.
-    CopyBegins(Epoch),
-    /// Every record before this slot has been sent since the copy began.
-    CopyReaches(Slot),
-    /// Every record has been sent since the copy began.
-    CopyEnds,
+    /// With the bytes of the record, which only an undo looks at.
+    Remove(Slot, &'a [u8]),
     /// What some slots hold at this point of the log.
     Digest(Digest),
 }
@@ -51,76 +42,66 @@ impl<'a, R: Record> Change<'a, R> {
             return Ok(Self::Add(slot, Delta::read::<R>(bytes)?));
         }
         Ok(match word >> KIND_SHIFT {
-            PUT => Self::Put(slot, take(bytes)?),
-            REMOVE => Self::Remove(slot),
-            COPY_BEGINS => Self::CopyBegins(Epoch(take(bytes)?)),
-            COPY_REACHES => Self::CopyReaches(slot),
-            COPY_ENDS => Self::CopyEnds,
+            INSERT => Self::Insert(slot, take(bytes)?),
+            REMOVE => Self::Remove(slot, bytes.split_off(..size_of::<R>()).ok_or(Malformed)?),
             DIGEST => Self::Digest(take(bytes)?),
             _ => return Err(Malformed),
         })
     }
+
+    /// The slot that it changes, if any.
+    #[inline(always)]
+    pub fn slot(&self) -> Option<Slot> {
+        match *self {
+            Self::Insert(slot, _) | Self::Add(slot, _) | Self::Remove(slot, _) => Some(slot),
+            Self::Digest(_) => None,
+        }
+    }
 }
 
-/// The changes that the owner has made since its last batch.
+/// Takes back `changes`, which were the last to be made to `store`, the newest first.
+///
+/// A copy may have stored them unread while it was filling, so nothing about them is taken for granted.
+pub(crate) fn undo<R: Record, D: Derived<R>>(mut changes: &[u8], store: &mut Store<R, D>) {
+    let made: Vec<_> = std::iter::from_fn(|| Change::<R>::read(&mut changes).ok()).collect();
+    for change in made.into_iter().rev() {
+        let Some(slot) = change.slot().filter(|slot| slot.index() < store.capacity()) else { continue };
+        let before = match change {
+            Change::Add(_, delta) => store.get(slot).map(|new| delta.taken_from(new)),
+            Change::Remove(_, record) => R::read_from_bytes(record).ok(),
+            Change::Insert(..) | Change::Digest(_) => None,
+        };
+        match before {
+            Some(record) => store.put(slot, &record),
+            None => store.remove(slot),
+        }
+    }
+}
+
+/// What the owner has written since its last batch.
 #[derive(Default, Hash)]
 pub(crate) struct Changes {
-    bytes: Vec<u8>,
-    /// While a new backup fills: the slots that it already has, or will have from these changes.
-    copied: Option<Bitmap>,
-    /// If the changes are to be undone: what each removal took away, which is nothing for a vacant slot.
-    removed: Option<Vec<Vec<u8>>>,
+    pub bytes: Vec<u8>,
+    pub fill: Fill,
 }
 
 impl Changes {
-    pub fn undoable() -> Self {
-        Self { removed: Some(Vec::new()), ..Self::default() }
-    }
-
-    /// Notes what a removal is about to take away, if it is to be undone.
+    /// The room that they take in a batch.
     #[inline]
-    pub fn keep_for_undo<'a, R: Record>(&mut self, record: impl FnOnce() -> Option<&'a R>) {
-        if let Some(removed) = &mut self.removed {
-            removed.push(record().map_or(Vec::new(), |record| record.as_bytes().to_vec()));
-        }
-    }
-
-    pub fn removed<R: Record>(&self) -> impl DoubleEndedIterator<Item = Option<R>> {
-        self.removed.iter().flatten().map(|bytes| R::read_from_bytes(bytes).ok())
-    }
-
-    pub fn bytes(&self) -> &[u8] {
-        &self.bytes
-    }
-
-    /// Forgets the first `len` bytes, which have become a batch.
-    pub fn consume(&mut self, len: usize) {
-        self.bytes.drain(..len);
-    }
-
-    /// Notes that a record was read, and returns whether that sent it. What a packet read must be on two
-    /// nodes too, so a backup that is still filling gets it now (rule 8).
-    #[inline(always)]
-    pub fn read<R: Record>(&mut self, slot: Slot, record: &R) -> bool {
-        let missing = self.copied.as_ref().is_some_and(|copied| !copied.get(slot.index()));
-        if missing {
-            self.put(slot, record);
-        }
-        missing
+    pub fn len(&self) -> usize {
+        self.bytes.len() + self.fill.bytes.len()
     }
 
     #[inline(never)]
-    pub fn put<R: Record>(&mut self, slot: Slot, record: &R) {
-        self.word(PUT, slot.0);
+    pub fn insert<R: Record>(&mut self, slot: Slot, record: &R) {
+        self.word(INSERT, slot.0);
         self.bytes.extend_from_slice(record.as_bytes());
-        if let Some(copied) = &mut self.copied {
-            copied.set(slot.index(), true);
-        }
+        self.fill.note_sent(slot);
     }
 
     #[inline]
     pub fn replace<R: Record>(&mut self, slot: Slot, old: &R, new: &R) {
-        self.read(slot, old);
+        self.fill.send_once(slot, old);
         // Making room for the most that there could be is quicker than making just enough.
         let start = self.bytes.len();
         self.bytes.extend_from_slice(&[0; 4 + delta::ROOM]);
@@ -130,29 +111,14 @@ impl Changes {
         self.bytes.truncate(start + 4 + len);
     }
 
-    pub fn remove(&mut self, slot: Slot) {
+    pub fn remove<R: Record>(&mut self, slot: Slot, record: &R) {
         self.word(REMOVE, slot.0);
-    }
-
-    pub fn begin_copy(&mut self, epoch: Epoch, slots: usize) {
-        assert!(self.bytes.is_empty(), "a copy begins at the start of a batch");
-        self.word(COPY_BEGINS, 0);
-        self.bytes.extend_from_slice(&epoch.0.to_le_bytes());
-        self.copied = Some(Bitmap::new(slots));
-    }
-
-    pub fn copy_reaches(&mut self, slot: Slot) {
-        self.word(COPY_REACHES, slot.0);
+        self.bytes.extend_from_slice(record.as_bytes());
     }
 
     pub fn digest(&mut self, digest: Digest) {
         self.word(DIGEST, 0);
         self.bytes.extend_from_slice(digest.as_bytes());
-    }
-
-    pub fn end_copy(&mut self) {
-        self.word(COPY_ENDS, 0);
-        self.copied = None;
     }
 
     #[inline]
@@ -188,12 +154,11 @@ mod tests {
     fn the_largest_transaction_changes_every_byte_of_records_that_a_filling_backup_lacks() {
         let (mut changes, [old, new]) =
             (Changes::default(), [0, 1].map(|it| Widest([it; delta::RECORD_BYTES])));
-        changes.begin_copy(Epoch(1), RECORDS_TOUCHED);
-        let before = changes.bytes().len();
+        changes.fill.begin(RECORDS_TOUCHED);
         for slot in (0..RECORDS_TOUCHED as u32).map(Slot) {
-            changes.read(slot, &old);
+            changes.fill.send_once(slot, &old);
             changes.replace(slot, &old, &new);
         }
-        assert_eq!(changes.bytes().len() - before, LARGEST_TRANSACTION);
+        assert_eq!(changes.len(), LARGEST_TRANSACTION);
     }
 }

@@ -14,7 +14,7 @@ pub enum Event {
     PacketsLooped,
     /// A packet was sent on towards its shard's owner.
     PacketsHandedOff,
-    /// The map names no owner for the packet's shard, or none that has a complete copy.
+    /// The map names no owner for the packet's shard.
     DropNoOwner,
     /// The packet went from node to node without finding its owner.
     DropTooManyHops,
@@ -28,6 +28,8 @@ pub enum Event {
     DropGateFull,
     /// The shard's backups are too far behind.
     DropLogFull,
+    /// The log that is retained for kept copies has reached its bound, and the shard is not protected yet (rule 13).
+    DropRetainedLogFull,
     /// Too many packets wait for a change of owner to finish.
     DropWaitingFull,
     /// The packet waited too long (rule 10).
@@ -40,8 +42,12 @@ pub enum Event {
     BatchesResent,
     /// A batch arrived before an earlier one, and will be asked for again.
     BatchesOutOfOrder,
-    /// A new owner fetched a batch from a backup that had got further (rule 7).
+    /// A new owner fetched a batch from a copy that had got further (rule 14).
     BatchesCaughtUp,
+    /// A batch that was never committed was taken back, because the new owner's log went on without it (rule 7).
+    BatchesUndone,
+    /// A complete copy was thrown away, because nobody had the log that would bring it up to date (rule 7).
+    CopiesDiscarded,
     /// A shard stopped for a handover that did not come in time, and went on serving.
     HandoversOverdue,
     /// A record went to a new backup in the background copy.

@@ -8,8 +8,9 @@
 //! |---|---|
 //! | what a network function must provide | `function`, `record`, `transaction` |
 //! | how a packet travels | `engine::packets`, then `owner`, then `owner::gate` |
-//! | how state travels | `log`, `message`, `owner::follower`, `backup`; round a bad path, `detour` |
-//! | what a change of the map does | `map`, `engine::roles` |
+//! | how state travels | `log`, `message`, `owner::follower`, `replica`, `backup`; round a bad path, `detour` |
+//! | how a new backup gets the table | `fill`, `owner::chores` |
+//! | what a change of the map does | `map`, `engine::roles`, `owner::succession`, `recovery` |
 //! | how copies are checked against each other | `comparison`, `engine::verify` |
 
 #[cfg(target_endian = "big")]
@@ -22,6 +23,7 @@ mod delta;
 mod detour;
 mod engine;
 mod event;
+mod fill;
 mod function;
 mod ids;
 mod invariant;
@@ -33,6 +35,7 @@ mod output;
 mod owner;
 mod queue;
 mod record;
+mod recovery;
 mod replica;
 mod settings;
 mod side;
@@ -48,7 +51,8 @@ pub use engine::{Engine, Liveness, Mark, Post, Progress, Report, Standing, Store
 pub use event::Event;
 pub use function::{Classified, Fate, NetworkFunction};
 pub use ids::{Epoch, Member, NodeId, Seq, ShardId, Slot};
-pub use map::{Cause, Entry, Holder, MAX_BACKUPS};
+pub use log::LogPosition;
+pub use map::{Cause, Entry, MAX_BACKUPS, MAX_LISTED, PastEpoch};
 pub use message::HAND_OFF_HEAD;
 pub use output::{Channel, Output};
 pub use owner::Released;

@@ -1,30 +1,74 @@
-//! The tail of a shard's log: the batches that some holder may still lack.
+//! The end of a shard's log: the batches that some copy may still lack.
 //!
-//! The owner keeps them to send again. Backups keep them too, so that after a takeover the survivor that is
-//! furthest ahead can bring the others level (rule 7).
+//! Normally that is only the last few. After a failover it is everything since the kept copies were replaced, until
+//! the shard is protected without them (rule 13). Every copy has the log, since any of them may be the last that does.
 
 use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 
-use crate::Seq;
+use crate::message::{Batch, Message, Term};
+use crate::output::Context;
+use crate::time::ShardClock;
+use crate::{Epoch, Member, Output, Seq};
 
-/// How many batches may be on their way to one node. It keeps a burst within the receiver's socket buffer.
+/// How many full batches may be on their way to one node. It keeps a burst within the receiver's socket buffer.
 pub(crate) const WINDOW: u64 = 32;
+/// The memory that a batch takes beside its changes: its place in the queue, and the allocator's header.
+const BATCH_MEMORY: usize = size_of::<Stored>() + 16;
+/// Batches that are freed in one step. A log that was retained for seconds would otherwise hold packets up as it goes.
+const FORGOTTEN_AT_ONCE: usize = 256;
 
-#[derive(Default)]
+/// Names one batch. Only one owner writes in an epoch, so two logs that have the same position are the same up to there.
+///
+/// Of two logs, the one whose end has the greater position is the later, even if it is the shorter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LogPosition {
+    /// The epoch in which the batch was written.
+    pub epoch: Epoch,
+    /// Its number.
+    pub seq: Seq,
+}
+
+struct Stored {
+    written_in: Epoch,
+    /// The bytes of changes in all the batches before it, from an arbitrary start.
+    offset: usize,
+    changes: Vec<u8>,
+    /// For backups that are filling. Only the owner has it, and only until they have acknowledged the batch.
+    fill: Vec<u8>,
+}
+
 pub(crate) struct Log {
-    /// Every holder has applied the batches up to this one, and they are forgotten.
+    /// The batch before the oldest.
+    forgotten: LogPosition,
+    /// Every backup has the batches up to this one, so their packets may have left and they are never undone.
     committed: Seq,
-    tail: VecDeque<Vec<u8>>,
-    bytes: usize,
+    batches: VecDeque<Stored>,
+    /// The offsets of the first batch that is not committed, and of the next to be added.
+    committed_offset: usize,
+    end_offset: usize,
     /// Buffers of forgotten batches, to use again.
     spare: Vec<Vec<u8>>,
+    /// The shard's time, which travels with its batches.
+    pub clock: ShardClock,
 }
 
 impl Log {
-    /// The log of a new shard, or of a backup, that begins with batch `first`.
-    pub fn starting_at(first: Seq) -> Self {
-        Self { committed: Seq(first.0 - 1), ..Self::default() }
+    /// An empty log that goes on after `forgotten`.
+    pub fn after(forgotten: LogPosition, clock: ShardClock) -> Self {
+        Self {
+            forgotten,
+            committed: forgotten.seq,
+            batches: VecDeque::new(),
+            committed_offset: 0,
+            end_offset: 0,
+            spare: Vec::new(),
+            clock,
+        }
+    }
+
+    pub fn forgotten(&self) -> LogPosition {
+        self.forgotten
     }
 
     pub fn committed(&self) -> Seq {
@@ -32,56 +76,160 @@ impl Log {
     }
 
     pub fn last(&self) -> Seq {
-        Seq(self.committed.0 + self.uncommitted() as u64)
+        Seq(self.forgotten.seq.0 + self.batches.len() as u64)
+    }
+
+    pub fn end(&self) -> LogPosition {
+        self.position_at(self.batches.len())
     }
 
     pub fn uncommitted(&self) -> usize {
-        self.tail.len()
+        (self.last().0 - self.committed.0) as usize
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.end_offset - self.committed_offset
     }
 
-    /// A batch's changes.
-    pub fn get(&self, seq: Seq) -> Option<&[u8]> {
-        Some(self.tail.get(seq.0.checked_sub(self.committed.0 + 1)? as usize)?)
+    /// The memory of the batches that are committed and could be forgotten, were it not for the kept copies.
+    pub fn retained_bytes(&self) -> usize {
+        let count = self.count_through(self.committed).min(self.batches.len().saturating_sub(1));
+        self.offset_at(count) - self.offset_at(0) + count * BATCH_MEMORY
     }
 
-    pub fn push(&mut self, changes: &[u8]) {
-        let mut buffer = self.buffer();
-        buffer.extend_from_slice(changes);
-        self.push_buffer(buffer);
+    /// Whether the batch after `sent` may go to a node that is known to have the log up to `acked`.
+    ///
+    /// Retained batches are mostly small, and a window of so few would make catching up slow. They are counted in bytes.
+    pub fn window_is_open(&self, acked: Seq, sent: Seq, message_bytes: usize) -> bool {
+        let in_flight = (sent.0 - acked.0) as usize;
+        let bytes = || self.offset_at(self.count_through(sent)) - self.offset_at(self.count_through(acked));
+        in_flight < WINDOW as usize
+            || sent < self.committed && bytes() + in_flight * BATCH_MEMORY < WINDOW as usize * message_bytes
     }
 
-    /// An empty buffer, for [`push_buffer`](Self::push_buffer).
-    pub fn buffer(&mut self) -> Vec<u8> {
+    /// Whether the log has this batch, or had it and has forgotten it.
+    pub fn contains(&self, batch: LogPosition) -> bool {
+        match batch.seq <= self.forgotten.seq {
+            true => batch.epoch <= self.forgotten.epoch,
+            false => self.get(batch.seq).is_some_and(|ours| ours.written_in == batch.epoch),
+        }
+    }
+
+    /// The last of our positions that another log could have too, given that it has `theirs` and agrees with ours no
+    /// further than that. It is `theirs` itself if we have that. If there is none, it is the last that was forgotten.
+    #[inline]
+    pub fn best_match(&self, theirs: LogPosition) -> LogPosition {
+        let by_number = self.position_at(self.count_through(theirs.seq));
+        match by_number.epoch <= theirs.epoch {
+            true => by_number,
+            false => self.position_at(self.batches.partition_point(|batch| batch.written_in <= theirs.epoch)),
+        }
+    }
+
+    /// Sends a batch, if it is still here. A copy that is complete has no use for the fill.
+    pub fn send(
+        &self,
+        seq: Seq,
+        with_fill: bool,
+        to: Member,
+        term: Term,
+        context: &mut Context<'_, impl Output>,
+    ) {
+        let Some(stored) = self.get(seq) else { return };
+        let batch = Batch {
+            previous: self.position_at(self.count_through(seq) - 1),
+            written_in: stored.written_in,
+            forgotten: self.forgotten.seq,
+            committed: self.committed.min(seq),
+            age: self.clock.age(context.now),
+            changes: &stored.changes,
+            fill: if with_fill && stored.written_in == term.epoch { &stored.fill } else { &[] },
+        };
+        Message::Batch(batch).send(to, term, context.output);
+    }
+
+    /// An empty buffer with room for `len` bytes, for [`push`](Self::push).
+    pub fn buffer(&mut self, len: usize) -> Vec<u8> {
         let mut buffer = self.spare.pop().unwrap_or_default();
         buffer.clear();
+        buffer.reserve_exact(len);
         buffer
     }
 
-    pub fn push_buffer(&mut self, changes: Vec<u8>) {
-        self.bytes += changes.len();
-        self.tail.push_back(changes);
+    pub fn push(&mut self, written_in: Epoch, changes: Vec<u8>, fill: Vec<u8>) {
+        let offset = self.end_offset;
+        self.end_offset += changes.len();
+        self.batches.push_back(Stored { written_in, offset, changes, fill });
+    }
+
+    /// Takes the newest batch off again if it comes after `seq`, and returns its changes.
+    pub fn pop_after(&mut self, seq: Seq) -> Option<Vec<u8>> {
+        let batch = (self.last() > seq).then(|| self.batches.pop_back())??;
+        self.end_offset = batch.offset;
+        (self.committed, self.committed_offset) =
+            (self.committed.min(self.last()), self.committed_offset.min(batch.offset));
+        Some(batch.changes)
     }
 
     pub fn commit(&mut self, seq: Seq) {
+        let mut at = self.count_through(self.committed);
         while self.committed < seq
-            && let Some(kept) = self.tail.pop_front()
+            && let Some(batch) = self.batches.get_mut(at)
         {
-            self.committed = self.committed.next();
-            self.bytes -= kept.len();
+            (self.committed, at) = (self.committed.next(), at + 1);
+            self.committed_offset += batch.changes.len();
+            batch.fill = Vec::new();
+        }
+    }
+
+    /// Forgets committed batches up to `seq`, or some of them if they are many.
+    ///
+    /// The newest always stays. A copy that is too far behind finds that out from the oldest batch that it is sent.
+    pub fn forget(&mut self, seq: Seq) {
+        let count = self.count_through(seq.min(self.committed)).min(self.batches.len().saturating_sub(1));
+        for _ in 0..count.min(FORGOTTEN_AT_ONCE) {
+            let batch = self.batches.pop_front().expect("they were counted");
+            self.forgotten = LogPosition { epoch: batch.written_in, seq: self.forgotten.seq.next() };
             if self.spare.len() < WINDOW as usize {
-                self.spare.push(kept);
+                self.spare.push(batch.changes);
             }
         }
+        if self.batches.capacity() > 4 * FORGOTTEN_AT_ONCE && self.batches.len() < WINDOW as usize {
+            self.batches.shrink_to(FORGOTTEN_AT_ONCE);
+        }
+    }
+
+    fn get(&self, seq: Seq) -> Option<&Stored> {
+        self.batches.get(seq.0.checked_sub(self.forgotten.seq.0 + 1)? as usize)
+    }
+
+    /// How many of the batches that are here come no later than `seq`.
+    #[inline]
+    fn count_through(&self, seq: Seq) -> usize {
+        (seq.0.saturating_sub(self.forgotten.seq.0) as usize).min(self.batches.len())
+    }
+
+    /// The position that the first `count` batches reach.
+    #[inline]
+    fn position_at(&self, count: usize) -> LogPosition {
+        let epoch = count.checked_sub(1).map_or(self.forgotten.epoch, |at| self.batches[at].written_in);
+        LogPosition { epoch, seq: Seq(self.forgotten.seq.0 + count as u64) }
+    }
+
+    /// The offset that they reach.
+    #[inline]
+    fn offset_at(&self, count: usize) -> usize {
+        self.batches.get(count).map_or(self.end_offset, |batch| batch.offset)
     }
 }
 
 impl Hash for Log {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let Self { committed, tail, bytes: _, spare: _ } = self;
-        (committed, tail).hash(hasher);
+        let Self { forgotten, committed, batches, committed_offset: _, end_offset: _, spare: _, clock: _ } =
+            self;
+        (forgotten, committed, batches.len()).hash(hasher);
+        for Stored { written_in, offset: _, changes, fill } in batches {
+            (written_in, changes, fill).hash(hasher);
+        }
     }
 }

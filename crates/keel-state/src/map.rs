@@ -1,4 +1,4 @@
-//! One shard's entry in the map: who owns it and who backs it up.
+//! One shard's entry in the map: who owns it, who backs it up, and who held it lately and still keeps a copy.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,16 +6,8 @@ use crate::{Epoch, Member};
 
 /// The most backups that an entry may name, including those that a planned move adds for a while.
 pub const MAX_BACKUPS: usize = 4;
-
-/// A node that keeps a copy of a shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Holder {
-    /// Which run of which node.
-    pub member: Member,
-    /// The epoch since which it has followed the log without a break. A copy begun in any other epoch may
-    /// have missed changes, and is thrown away (rule 7).
-    pub since: Epoch,
-}
+/// The most members that an entry may list, so that a set of them fits in a word.
+pub const MAX_LISTED: usize = u32::BITS as usize;
 
 /// Why an entry was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -25,24 +17,57 @@ pub enum Cause {
     Created,
     /// A backup took the place of an owner that failed.
     Takeover,
+    /// A kept copy took the place of an owner that failed, because no backup could.
+    Recovery,
     /// The owner replaced a backup that failed.
     BackupFailed,
+    /// A kept copy had caught up, and took the place of a backup that was still filling.
+    Readmitted,
+    /// Every backup was complete again, so the kept copies were let go.
+    Protected,
     /// The owner took a step towards the wanted placement.
     Move,
-    /// No complete copy was left, and the shard started empty (rule 11).
+    /// No copy was left that could serve, and the shard started empty (rule 11).
     Afresh,
 }
 
+impl Cause {
+    /// Whether the entry replaced a holder that was taken to have failed.
+    pub fn is_failover(self) -> bool {
+        matches!(self, Self::Takeover | Self::Recovery | Self::BackupFailed)
+    }
+
+    /// Whether the entry's owner begins with no state.
+    pub fn starts_empty(self) -> bool {
+        matches!(self, Self::Created | Self::Afresh)
+    }
+}
+
+/// The holders of an earlier epoch. If a packet left in that epoch, every one of them has its changes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PastEpoch {
+    /// The last epoch in which these were the holders.
+    pub epoch: Epoch,
+    /// In order, and without those that are known to have ended. So there may be none.
+    pub holders: Vec<Member>,
+}
+
 /// Who holds one shard in one epoch.
+///
+/// The *holders* are the owner and the backups. A member that is named only in `past` has a *kept copy*: it follows the
+/// log when it can, and no packet waits for it. The holders and the kept copies together are *listed*.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Entry {
     /// One more than that of the entry it replaced.
     pub epoch: Epoch,
     /// The only node that may change the shard's state.
-    pub owner: Holder,
+    pub owner: Member,
     /// The nodes that must all acknowledge a change.
-    pub backups: Vec<Holder>,
+    pub backups: Vec<Member>,
+    /// The epochs since the shard was last known to be protected, oldest first (rule 15).
+    pub past: Vec<PastEpoch>,
     /// Why this entry replaced the last.
     pub cause: Cause,
     /// How many times the shard has lost all its state.
@@ -53,22 +78,69 @@ pub struct Entry {
 
 impl Entry {
     /// The owner, then the backups.
-    pub fn holders(&self) -> impl Iterator<Item = &Holder> + Clone {
-        std::iter::once(&self.owner).chain(&self.backups)
+    pub fn holders(&self) -> impl Iterator<Item = Member> + Clone {
+        std::iter::once(self.owner).chain(self.backups.iter().copied())
     }
 
-    /// The place that `member` has in this entry, if any.
-    pub fn holder(&self, member: Member) -> Option<Holder> {
-        self.holders().find(|holder| holder.member == member).copied()
+    /// Whether `member` is the owner or a backup.
+    pub fn is_holder(&self, member: Member) -> bool {
+        self.holders().any(|holder| holder == member)
     }
 
-    /// Whether the entry names at least one backup, and no node twice (rule 1).
+    /// The members that have a kept copy, each once, the most recently replaced first.
+    pub fn kept(&self) -> impl Iterator<Item = Member> + Clone {
+        let named = self.past.iter().rev().flat_map(|past| past.holders.iter().copied());
+        let earlier = named.clone();
+        named.enumerate().filter_map(move |(at, member)| {
+            let is_repeat = earlier.clone().take(at).any(|other| other == member);
+            (!is_repeat && !self.is_holder(member)).then_some(member)
+        })
+    }
+
+    /// The holders, then the kept copies.
+    pub fn listed(&self) -> impl Iterator<Item = Member> + Clone {
+        self.holders().chain(self.kept())
+    }
+
+    /// Whether `member` is a holder or has a kept copy.
+    pub fn lists(&self, member: Member) -> bool {
+        self.is_holder(member) || self.past.iter().any(|past| past.holders.contains(&member))
+    }
+
+    /// The newest epoch in which packets may have left without waiting for `member`, or zero if there is none.
+    /// A complete copy that has a batch of a later epoch has every change that was ever released.
+    pub fn last_epoch_without(&self, member: Member) -> Epoch {
+        if !self.is_holder(member) {
+            return self.epoch;
+        }
+        self.past.iter().rfind(|past| !past.holders.contains(&member)).map_or(Epoch(0), |past| past.epoch)
+    }
+
+    /// The `past` of an entry that replaces this one and lets no kept copy go.
+    ///
+    /// A member that has ended will never answer, so it is left out. Of two epochs with the same holders only the later
+    /// stays, since whoever must ask about the earlier must ask about the later too.
+    pub fn past_with_this_epoch(&self, has_ended: impl Fn(Member) -> bool) -> Vec<PastEpoch> {
+        let this = PastEpoch { epoch: self.epoch, holders: self.holders().collect() };
+        let mut epochs: Vec<PastEpoch> = Vec::new();
+        for mut past in self.past.iter().cloned().chain([this]) {
+            past.holders.retain(|&holder| !has_ended(holder));
+            past.holders.sort_unstable();
+            epochs.retain(|earlier| earlier.holders != past.holders);
+            epochs.push(past);
+        }
+        epochs
+    }
+
+    /// Whether the entry names at least one backup and no node twice as a holder (rule 1), and its past is in order.
     pub fn is_well_formed(&self) -> bool {
-        let named_once = |holder: &Holder| {
-            self.holders().filter(|other| other.member.node == holder.member.node).count() == 1
-        };
+        let named_once =
+            |holder: Member| self.holders().filter(|other| other.node == holder.node).count() == 1;
+        let epochs = self.past.iter().map(|past| past.epoch).chain([self.epoch, Epoch(u32::MAX)]);
         (1..=MAX_BACKUPS).contains(&self.backups.len())
-            && self.epoch < Epoch(u32::MAX)
-            && self.holders().all(|holder| named_once(holder) && holder.since <= self.epoch)
+            && self.holders().all(named_once)
+            && epochs.is_sorted_by(|earlier, later| earlier < later)
+            && self.past.iter().all(|past| past.holders.len() <= 1 + MAX_BACKUPS)
+            && self.listed().nth(MAX_LISTED).is_none()
     }
 }

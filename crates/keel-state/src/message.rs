@@ -5,7 +5,7 @@ use std::time::Duration;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::{Channel, Epoch, Member, Output, Seq, ShardId, Side};
+use crate::{Channel, Epoch, LogPosition, Member, Output, Seq, ShardId, Side};
 
 const PADDING: u8 = 0;
 const BATCH: u8 = 1;
@@ -32,72 +32,111 @@ pub(crate) struct Term {
 pub(crate) enum Message<'a> {
     Batch(Batch<'a>),
     Ack(Ack),
-    /// A new owner, whose log ends here, asks where a backup's does, and for whatever comes after.
-    Probe(Seq),
+    /// The owner asks for an acknowledgement. One that is recovering may ask for the batches after some position too.
+    Probe {
+        fetch_after: Option<LogPosition>,
+    },
 }
 
 /// A piece of the log.
 pub(crate) struct Batch<'a> {
-    pub seq: Seq,
-    /// Every holder has the log up to here.
+    /// The batch before it.
+    pub previous: LogPosition,
+    /// It may be earlier than the epoch in which it is sent.
+    pub written_in: Epoch,
+    /// The sender has forgotten its log up to here, and the receiver may too.
+    pub forgotten: Seq,
+    /// Every backup has the log up to here.
     pub committed: Seq,
     /// The shard's age when the batch was sent.
     pub age: Duration,
     pub changes: &'a [u8],
+    /// Records for a backup that is filling. They are no part of the log.
+    pub fill: &'a [u8],
 }
 
-/// Where a backup stands.
+impl Batch<'_> {
+    pub fn position(&self) -> LogPosition {
+        LogPosition { epoch: self.written_in, seq: self.previous.seq.next() }
+    }
+
+    /// Whether the sender has nothing earlier.
+    pub fn is_oldest(&self) -> bool {
+        self.forgotten == self.previous.seq
+    }
+}
+
+/// Where a backup or a kept copy stands.
 #[derive(Clone, Copy)]
 pub(crate) struct Ack {
-    /// It has applied this batch and all before it (rule 3). `None` while it waits for a copy to begin.
-    pub applied: Option<Seq>,
+    /// It has this batch and all before it (rule 3). That is the end of its log, unless it has since been sent a batch
+    /// that shows the end not to be on the owner's log. Then it is the last batch that still might be.
+    pub position: LogPosition,
     /// It has every record.
     pub complete: bool,
-    /// It asks for everything after `applied` to be sent again.
+    /// It asks for everything after `position` to be sent again.
     pub gap: bool,
 }
 
+/// What every message begins with. Each kind has a position to tell.
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct Head<T> {
     kind: u8,
     shard: U16,
     epoch: U32,
-    seq: U64,
+    position_epoch: U32,
+    position_seq: U64,
     rest: T,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, zerocopy::Unaligned)]
 #[repr(C)]
 struct BatchFields {
+    written_in: U32,
+    /// These two count back: from the batch before this one, and from this one.
+    remembered: U32,
     uncommitted: U32,
     age_ms: U64,
-    len: U16,
+    changes_len: U16,
+    fill_len: U16,
 }
 
-/// The bytes of a batch that are not changes.
+/// The bytes of a batch that are neither changes nor fill.
 pub(crate) const BATCH_OVERHEAD: usize = size_of::<Head<BatchFields>>();
 
 impl<'a> Message<'a> {
     pub fn send(&self, to: Member, term: Term, output: &mut impl Output) {
-        fn head<T>(kind: u8, term: Term, seq: Seq, rest: T) -> Head<T> {
-            Head { kind, shard: term.shard.0.into(), epoch: term.epoch.0.into(), seq: seq.0.into(), rest }
+        fn head<T>(kind: u8, term: Term, position: LogPosition, rest: T) -> Head<T> {
+            let (shard, epoch) = (term.shard.0.into(), term.epoch.0.into());
+            let (position_epoch, position_seq) = (position.epoch.0.into(), position.seq.0.into());
+            Head { kind, shard, epoch, position_epoch, position_seq, rest }
         }
-        let mut send = |head: &[u8], body| output.send(to, term.shard, Channel::Log, head, body);
+        let mut send = |head: &[u8], body: &[u8]| output.send(to, term.shard, Channel::Log, head, body);
         match self {
             Self::Batch(batch) => {
                 let fields = BatchFields {
-                    uncommitted: ((batch.seq.0 - batch.committed.0) as u32).into(),
+                    written_in: batch.written_in.0.into(),
+                    remembered: ((batch.previous.seq.0 - batch.forgotten.0) as u32).into(),
+                    uncommitted: ((batch.position().seq.0 - batch.committed.0) as u32).into(),
                     age_ms: (batch.age.as_millis() as u64).into(),
-                    len: (batch.changes.len() as u16).into(),
+                    changes_len: (batch.changes.len() as u16).into(),
+                    fill_len: (batch.fill.len() as u16).into(),
                 };
-                send(head(BATCH, term, batch.seq, fields).as_bytes(), batch.changes);
+                let head = head(BATCH, term, batch.previous, fields);
+                match batch.fill {
+                    [] => send(head.as_bytes(), batch.changes),
+                    fill => send(&[head.as_bytes(), batch.changes].concat(), fill),
+                }
             }
             Self::Ack(ack) => {
                 let flags = u8::from(ack.complete) | u8::from(ack.gap) << 1;
-                send(head(ACK, term, ack.applied.unwrap_or_default(), flags).as_bytes(), &[]);
+                send(head(ACK, term, ack.position, flags).as_bytes(), &[]);
             }
-            Self::Probe(last) => send(head(PROBE, term, *last, ()).as_bytes(), &[]),
+            Self::Probe { fetch_after } => {
+                let flags = u8::from(fetch_after.is_some());
+                send(head(PROBE, term, fetch_after.unwrap_or_default(), flags).as_bytes(), &[]);
+            }
         }
     }
 
@@ -107,26 +146,37 @@ impl<'a> Message<'a> {
             return Ok(None);
         }
         let head: Head<()> = take(datagram)?;
-        let seq = Seq(head.seq.get());
+        let term = Term { shard: ShardId(head.shard.get()), epoch: Epoch(head.epoch.get()) };
+        let position =
+            LogPosition { epoch: Epoch(head.position_epoch.get()), seq: Seq(head.position_seq.get()) };
         let message = match head.kind {
-            BATCH if (1..1 << 63).contains(&seq.0) => {
+            _ if position.seq.0 >= 1 << 63 || position.epoch > term.epoch => return Err(Malformed),
+            BATCH => {
                 let fields: BatchFields = take(datagram)?;
+                let back =
+                    |from: Seq, count: U32| from.0.checked_sub(count.get().into()).map(Seq).ok_or(Malformed);
+                let written_in = Epoch(fields.written_in.get());
+                if !(position.epoch..=term.epoch).contains(&written_in) {
+                    return Err(Malformed);
+                }
                 Self::Batch(Batch {
-                    seq,
-                    committed: Seq(seq.0.checked_sub(fields.uncommitted.get().into()).ok_or(Malformed)?),
+                    previous: position,
+                    written_in,
+                    forgotten: back(position.seq, fields.remembered)?,
+                    committed: back(position.seq.next(), fields.uncommitted)?,
                     age: Duration::from_millis(fields.age_ms.get()),
-                    changes: datagram.split_off(..fields.len.get().into()).ok_or(Malformed)?,
+                    changes: datagram.split_off(..fields.changes_len.get().into()).ok_or(Malformed)?,
+                    fill: datagram.split_off(..fields.fill_len.get().into()).ok_or(Malformed)?,
                 })
             }
             ACK => {
                 let flags: u8 = take(datagram)?;
-                let applied = (seq > Seq(0)).then_some(seq);
-                Self::Ack(Ack { applied, complete: flags & 1 != 0, gap: flags & 2 != 0 })
+                Self::Ack(Ack { position, complete: flags & 1 != 0, gap: flags & 2 != 0 })
             }
-            PROBE => Self::Probe(seq),
+            PROBE => Self::Probe { fetch_after: (take::<u8>(datagram)? != 0).then_some(position) },
             _ => return Err(Malformed),
         };
-        Ok(Some((Term { shard: ShardId(head.shard.get()), epoch: Epoch(head.epoch.get()) }, message)))
+        Ok(Some((term, message)))
     }
 }
 

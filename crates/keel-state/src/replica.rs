@@ -1,99 +1,130 @@
-//! One node's copy of one shard. It outlives changes of role for as long as the map says that it may.
+//! A copy of a shard that follows another node's log: a backup, a kept copy, or a new owner that is catching up.
+//!
+//! All three take batches by one rule, which is Raft's (rule 7). A complete table is always exactly what the log says,
+//! up to its last batch, so nothing is ever merged.
 
 use std::hash::{Hash, Hasher};
-use std::time::Duration;
 
-use crate::changes::Change;
+use crate::changes::{Change, undo};
 use crate::comparison::Comparison;
-use crate::delta;
 use crate::log::Log;
-use crate::message::{Batch, Malformed, Message, Term};
-use crate::output::Context;
+use crate::message::{Batch, Malformed};
 use crate::time::ShardClock;
-use crate::{Derived, Epoch, Member, Output, Record, Seq, Slot, Store, Time};
+use crate::{
+    Derived, Epoch, Event, LogPosition, Record, ShardId, Slot, Store, Stores, Tally, Time, delta, fill,
+};
+
+/// What a copy has beside the log.
+pub(crate) enum Table<R: Record, D> {
+    /// Nothing. It stores batches without applying them, for a complete copy that may come to need them.
+    None,
+    /// The same, until the first batch of this epoch. Then it begins to fill.
+    Due(Epoch),
+    /// The records that have been sent or written since the epoch began.
+    Filling(Store<R, D>),
+    /// Every record. Only such a copy may lead (rule 5).
+    Complete(Store<R, D>),
+}
 
 pub(crate) struct Replica<R: Record, D> {
-    pub store: Store<R, D>,
+    pub table: Table<R, D>,
     pub log: Log,
-    pub clock: ShardClock,
-    /// The `since` of the entry under which this copy was begun.
-    pub since: Epoch,
-    /// Whether it has every record. Only a complete copy may lead (rule 5).
-    pub complete: bool,
     pub comparison: Comparison,
+    /// The last batch that may still be on the sender's log, once it is known that our newest is not.
+    pub agrees_up_to: Option<LogPosition>,
+}
+
+/// What taking a batch may need from the engine.
+pub(crate) struct Supplies<'a, R: Record, D> {
+    pub shard: ShardId,
+    pub stores: &'a mut dyn Stores<R, D>,
+}
+
+impl<R: Record, D: Derived<R>> Supplies<'_, R, D> {
+    pub fn empty_store(&mut self) -> Store<R, D> {
+        let mut store = self.stores.take();
+        store.assign(self.shard);
+        store
+    }
 }
 
 impl<R: Record, D: Derived<R>> Replica<R, D> {
-    pub fn empty(store: Store<R, D>, since: Epoch, now: Time) -> Self {
-        Self {
-            store,
-            log: Log::default(),
-            clock: ShardClock::new(now, Duration::ZERO),
-            since,
-            complete: false,
-            comparison: Comparison::default(),
+    pub fn new(table: Table<R, D>, log: Log, comparison: Comparison) -> Self {
+        Self { table, log, comparison, agrees_up_to: None }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        matches!(self.table, Table::Complete(_))
+    }
+
+    #[inline]
+    pub fn store(&self) -> Option<&Store<R, D>> {
+        match &self.table {
+            Table::Filling(store) | Table::Complete(store) => Some(store),
+            Table::None | Table::Due(_) => None,
         }
     }
 
-    /// Applies the batch that starts or continues this copy's log, whole or not at all (rule 3).
-    pub fn apply(&mut self, now: Time, batch: &Batch<'_>) -> Result<(), Malformed> {
-        self.check(batch.changes)?;
-        if self.log.last() == Seq(0) {
-            self.log = Log::starting_at(batch.seq);
+    /// Gives up the table, and keeps the log.
+    pub fn discard_table(&mut self, stores: &mut dyn Stores<R, D>) {
+        if let Table::Filling(store) | Table::Complete(store) =
+            std::mem::replace(&mut self.table, Table::None)
+        {
+            stores.retire(store);
         }
-        assert_eq!(batch.seq, self.log.last().next(), "batches apply in order");
-        let mut changes = self.log.buffer();
+    }
+
+    /// Where it asks the sender to go on from.
+    pub fn position(&self) -> LogPosition {
+        self.agrees_up_to.unwrap_or(self.log.end())
+    }
+
+    /// Takes a batch, whole or not at all (rule 3), and returns whether it was new. `fills_in` is the epoch in which
+    /// this node is a backup, if it is one.
+    pub fn accept(
+        &mut self,
+        now: Time,
+        batch: &Batch<'_>,
+        fills_in: Option<Epoch>,
+        supplies: &mut Supplies<'_, R, D>,
+        tally: &mut Tally<Event>,
+    ) -> Result<bool, Event> {
+        if self.log.end() != batch.previous {
+            if self.log.contains(batch.position()) {
+                return Ok(false);
+            }
+            self.make_room_for(batch, fills_in, supplies, tally)?;
+        }
+        if matches!(self.table, Table::Due(epoch) if batch.written_in == epoch && batch.previous.epoch < epoch)
+        {
+            let mut store = supplies.empty_store();
+            store.put_off_indexing();
+            self.table = Table::Filling(store);
+        }
+        // Deltas are read quickest with room after them.
+        let mut changes = self.log.buffer(batch.changes.len() + delta::ROOM);
         changes.extend_from_slice(batch.changes);
         changes.extend_from_slice(&[0; delta::ROOM]);
-        let mut rest = &changes[..];
-        while rest.len() > delta::ROOM
-            && let Ok(change) = Change::read(&mut rest)
-        {
-            match change {
-                Change::Put(slot, record) => self.store.put(slot, &record),
-                Change::Add(slot, delta) => {
-                    if let Some(record) = self.store.get(slot).map(|old| delta.added_to(old)) {
-                        self.store.put(slot, &record);
-                    }
-                }
-                Change::Remove(slot) => self.store.remove(slot),
-                Change::CopyBegins(_) if !self.complete => self.store.put_off_indexing(),
-                Change::CopyBegins(_) => {}
-                Change::CopyReaches(slot) => self.store.index_before(slot),
-                Change::Digest(digest) => self.comparison.compare(digest, &self.store, self.complete),
-                Change::CopyEnds => {
-                    self.store.index_before(Slot(u32::MAX));
-                    self.complete = true;
-                }
-            }
-        }
-        self.clock = ShardClock::new(now, batch.age);
+        self.apply(batch, &changes).map_err(|Malformed| Event::MessagesMalformed)?;
         changes.truncate(batch.changes.len());
-        self.log.push_buffer(changes);
-        Ok(())
-    }
-
-    /// Sends a batch from the log's tail, if it is still there.
-    pub fn send_batch(&self, seq: Seq, to: Member, term: Term, context: &mut Context<'_, impl Output>) {
-        if let Some(changes) = self.log.get(seq) {
-            let age = self.clock.age(context.now);
-            Message::Batch(Batch { seq, committed: self.log.committed(), age, changes }).send(
-                to,
-                term,
-                context.output,
-            );
-        }
+        self.log.push(batch.written_in, changes, Vec::new());
+        self.log.commit(batch.committed);
+        self.log.forget(batch.forgotten);
+        // A batch that is only stored sets the clock too: this node may be the one that passes the log on.
+        self.log.clock = ShardClock::new(now, batch.age);
+        self.agrees_up_to = None;
+        Ok(true)
     }
 
     /// Prefetches the records that a batch changes, and tells `weighty` where to find the changes that are worth
     /// [preparing](Self::prepare) for once those have come.
     #[inline]
-    pub fn look_ahead<'a>(&self, mut changes: &'a [u8], mut weighty: impl FnMut(&'a [u8])) {
+    pub fn look_ahead<'a>(&self, batch: &Batch<'a>, mut weighty: impl FnMut(&'a [u8])) {
+        let (Some(store), mut changes) = (self.store(), batch.changes) else { return };
+        fill::prefetch(batch.fill, store);
         while let (start, Ok(change)) = (changes, Change::<R>::read(&mut changes)) {
-            if let Change::Put(slot, _) | Change::Add(slot, _) | Change::Remove(slot) = change
-                && slot.index() < self.store.capacity()
-            {
-                self.store.prefetch_record(slot);
+            if let Some(slot) = change.slot().filter(|slot| slot.index() < store.capacity()) {
+                store.prefetch_record(slot);
                 if !matches!(change, Change::Add(_, delta) if !delta.is_wide()) {
                     weighty(start);
                 }
@@ -104,49 +135,110 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
     /// Prefetches what a change touches besides its record.
     #[inline]
     pub fn prepare(&self, change: &Change<'_, R>) {
+        let Some(store) = self.store() else { return };
         match *change {
             Change::Add(slot, delta) => {
-                if let Some(old) = self.store.get(slot) {
-                    self.store.prefetch_change(slot, Some(&delta.added_to(old)));
+                if let Some(old) = store.get(slot) {
+                    store.prefetch_change(slot, Some(&delta.added_to(old)));
                 }
             }
-            Change::Put(slot, record) => self.store.prefetch_change(slot, Some(&record)),
-            Change::Remove(slot) => self.store.prefetch_change(slot, None),
-            Change::CopyBegins(_) | Change::CopyReaches(_) | Change::CopyEnds | Change::Digest(_) => {}
+            Change::Insert(slot, record) => store.prefetch_change(slot, Some(&record)),
+            Change::Remove(slot, _) => store.prefetch_change(slot, None),
+            Change::Digest(_) => {}
         }
     }
 
-    /// Makes sure that every change can be applied.
-    fn check(&self, changes: &[u8]) -> Result<(), Malformed> {
-        let mut rest = changes;
-        while !rest.is_empty() {
-            match Change::<R>::read(&mut rest)? {
-                Change::Put(slot, _) | Change::Add(slot, _) | Change::Remove(slot)
-                    if slot.index() >= self.store.capacity() =>
-                {
-                    return Err(Malformed);
+    /// Makes the log end just before a new batch that does not follow our newest, or says why it cannot.
+    #[cold]
+    fn make_room_for(
+        &mut self,
+        batch: &Batch<'_>,
+        fills_in: Option<Epoch>,
+        supplies: &mut Supplies<'_, R, D>,
+        tally: &mut Tally<Event>,
+    ) -> Result<(), Event> {
+        let shared = self.log.best_match(batch.previous);
+        if shared == batch.previous {
+            // What we have after that was never committed, or the sender would have it too. Only now is that known:
+            // undoing it when this node was replaced could have lost a change that had been released.
+            while let Some(changes) = self.log.pop_after(shared.seq) {
+                tally.count(Event::BatchesUndone);
+                if let Table::Complete(store) = &mut self.table {
+                    undo(&changes, store);
                 }
-                // Adding to a record that is not here would mean that this copy has parted from the owner's.
-                Change::Add(slot, _) if self.store.get(slot).is_none() && !Self::puts(changes, slot) => {
-                    return Err(Malformed);
-                }
-                _ => {}
             }
+        } else if batch.is_oldest() {
+            // The sender has nothing that joins its log to ours, so this copy is new, or too far behind.
+            tally.add(Event::CopiesDiscarded, self.is_complete().into());
+            self.discard_table(supplies.stores);
+            self.table = fills_in.map_or(Table::None, Table::Due);
+            self.log = Log::after(batch.previous, self.log.clock);
+        } else {
+            self.agrees_up_to = Some(shared.min(self.position())).filter(|&last| last != self.log.end());
+            return Err(Event::BatchesOutOfOrder);
         }
         Ok(())
     }
 
-    #[cold]
-    fn puts(mut changes: &[u8], slot: Slot) -> bool {
-        std::iter::from_fn(|| Change::<R>::read(&mut changes).ok())
-            .any(|change| matches!(change, Change::Put(put, _) if put == slot))
+    /// `padded` is the batch's changes, with room after them.
+    fn apply(&mut self, batch: &Batch<'_>, mut padded: &[u8]) -> Result<(), Malformed> {
+        let (store, was_complete, fill_ends) = match &mut self.table {
+            Table::None | Table::Due(_) => return Ok(()),
+            Table::Complete(store) => (store, true, false),
+            Table::Filling(store) => {
+                let fill_ends = fill::apply(batch.fill, store)?;
+                (store, false, fill_ends)
+            }
+        };
+        check(batch.changes, store)?;
+        while padded.len() > delta::ROOM
+            && let Ok(change) = Change::read(&mut padded)
+        {
+            match change {
+                Change::Insert(slot, record) => store.put(slot, &record),
+                Change::Add(slot, delta) => {
+                    if let Some(record) = store.get(slot).map(|old| delta.added_to(old)) {
+                        store.put(slot, &record);
+                    }
+                }
+                Change::Remove(slot, _) => store.remove(slot),
+                Change::Digest(digest) => self.comparison.compare(digest, store, was_complete),
+            }
+        }
+        if fill_ends && let Table::Filling(store) = std::mem::replace(&mut self.table, Table::None) {
+            self.table = Table::Complete(store);
+        }
+        Ok(())
     }
+}
+
+/// Makes sure that every change can be applied.
+fn check<R: Record, D: Derived<R>>(changes: &[u8], store: &Store<R, D>) -> Result<(), Malformed> {
+    let mut rest = changes;
+    while !rest.is_empty() {
+        match Change::<R>::read(&mut rest)? {
+            change if change.slot().is_some_and(|slot| slot.index() >= store.capacity()) => {
+                return Err(Malformed);
+            }
+            // Adding to a record that is not here would mean that this copy has parted from the owner's.
+            Change::Add(slot, _) if store.get(slot).is_none() && !inserts::<R>(changes, slot) => {
+                return Err(Malformed);
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+#[cold]
+fn inserts<R: Record>(mut changes: &[u8], slot: Slot) -> bool {
+    std::iter::from_fn(|| Change::<R>::read(&mut changes).ok())
+        .any(|change| matches!(change, Change::Insert(inserted, _) if inserted == slot))
 }
 
 impl<R: Record, D: Derived<R>> Hash for Replica<R, D> {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let Self { store, log, clock: _, since, complete, comparison: _ } = self;
-        (log, since, complete).hash(hasher);
-        store.records_from(Slot(0)).for_each(|(slot, record)| (slot, record.as_bytes()).hash(hasher));
+        let Self { table, log, comparison: _, agrees_up_to } = self;
+        (std::mem::discriminant(table), log, agrees_up_to, self.store()).hash(hasher);
     }
 }

@@ -37,6 +37,12 @@ impl Settings {
     /// The least `message_bytes` that has room for any transaction of any function.
     pub const SAFE_MESSAGE_BYTES: usize = BATCH_OVERHEAD + LARGEST_TRANSACTION;
 
+    /// The bound on the log that a shard retains for kept copies (rule 13), if its table takes `table_bytes`. Beyond
+    /// the size of the table, a new copy is cheaper than the log.
+    pub fn retained_log_bytes(&self, table_bytes: usize) -> usize {
+        table_bytes.max(self.log_bytes)
+    }
+
     /// The usual bounds, for a node with one worker on a network with a 1500-byte MTU.
     pub fn new(shards: usize) -> Self {
         Self {

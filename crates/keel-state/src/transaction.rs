@@ -47,7 +47,7 @@ impl<R: Record, D: Derived<R>> Transaction<'_, R, D> {
     #[inline]
     pub fn get(&mut self, slot: Slot) -> R {
         let record = *self.store.get(slot).expect("the slot holds a record");
-        self.changes.read(slot, &record);
+        self.changes.fill.send_once(slot, &record);
         record
     }
 
@@ -79,7 +79,7 @@ impl<R: Record, D: Derived<R>> Transaction<'_, R, D> {
             "shard {}: a new record would replace another",
             self.shard
         );
-        self.changes.put(slot, record);
+        self.changes.insert(slot, record);
         self.store.put(slot, record);
         self.store.prefetch_vacancy();
         Some(slot)
@@ -94,9 +94,10 @@ impl<R: Record, D: Derived<R>> Transaction<'_, R, D> {
 
     /// Removes the record in a slot.
     pub fn remove(&mut self, slot: Slot) {
-        self.changes.keep_for_undo(|| self.store.get(slot));
-        self.changes.remove(slot);
-        self.store.remove(slot);
+        if let Some(record) = self.store.get(slot) {
+            self.changes.remove(slot, record);
+            self.store.remove(slot);
+        }
     }
 
     /// Replaces the record that was `found`. If none was, adds one, unless the table is full.

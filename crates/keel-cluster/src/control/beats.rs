@@ -5,8 +5,8 @@ use keel_state::Time;
 use super::{Action, Control, Readiness};
 use crate::heartbeat::{Grades, Heartbeat, View};
 
-/// So that a heartbeat fits in one datagram.
-const ENTRIES_IN_HEARTBEAT: usize = 8;
+/// How many members its entries may name, so that a heartbeat fits in one datagram.
+const MEMBERS_IN_HEARTBEAT: usize = 32;
 
 impl Control {
     /// Sends heartbeats: to close peers at each beat or when there is `news`, to the rest in turn, and to any who asked.
@@ -58,7 +58,7 @@ impl Control {
             heartbeat.sent = self.paths.sender_reports(node);
             // Its own watch is usually quicker, so it is given two heartbeats' start.
             heartbeat.entries =
-                lagging.checked_sub(2).map_or(Vec::new(), |page| self.map.page(page, ENTRIES_IN_HEARTBEAT));
+                lagging.checked_sub(2).map_or(Vec::new(), |page| self.map.page(page, MEMBERS_IN_HEARTBEAT));
             self.actions.push_back(Action::Send(peer.member, heartbeat.encode()));
         }
         self.answers_due.clear();

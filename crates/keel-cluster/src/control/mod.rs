@@ -373,17 +373,17 @@ impl Control {
     }
 
     fn adopt(&mut self, now: Time, shard: ShardId, entry: &Entry) {
-        let held = self.map.get(shard).is_some_and(|old| old.holder(self.me).is_some());
+        let held = self.map.get(shard).is_some_and(|old| old.is_holder(self.me));
         if !self.map.learn(now, shard, entry) {
             return;
         }
-        let holds = entry.holder(self.me).is_some();
-        let owner = self.members.name(entry.owner.member.node);
+        let holds = entry.is_holder(self.me);
+        let owner = self.members.name(entry.owner.node);
         match entry.cause {
             Cause::Afresh if holds => {
                 error!(%shard, owner, "every copy of the shard was lost; it starts empty")
             }
-            Cause::Takeover | Cause::BackupFailed if held && !holds => {
+            cause if cause.is_failover() && held && !holds => {
                 warn!(%shard, epoch = %entry.epoch, owner, "this node was replaced");
                 self.life += 1;
             }

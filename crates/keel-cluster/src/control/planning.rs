@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_state::{Cause, Entry, Member, ShardId, Time};
+use keel_state::{Entry, Member, ShardId, Time};
 
 use super::{Action, Control};
 use crate::steward::{Step, Steward};
@@ -105,15 +105,15 @@ impl Control {
     }
 
     fn evictions(&self, rewrite: &Rewrite) -> Vec<Failover> {
-        let evicts = matches!(rewrite.new.cause, Cause::Takeover | Cause::BackupFailed);
-        let holders = rewrite.old.iter().flat_map(Entry::holders).map(|holder| holder.member);
+        let evicts = rewrite.new.cause.is_failover();
+        let holders = rewrite.old.iter().flat_map(Entry::holders);
         let life = |member: Member| {
             self.detector
                 .peer(member.node)
                 .filter(|peer| peer.member == member)
                 .map_or(0, |peer| peer.view.life)
         };
-        let evicted = holders.filter(|&member| evicts && rewrite.new.holder(member).is_none());
+        let evicted = holders.filter(|&member| evicts && !rewrite.new.is_holder(member));
         evicted.map(|member| Failover { member, life: life(member) }).collect()
     }
 }

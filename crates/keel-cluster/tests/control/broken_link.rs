@@ -46,8 +46,8 @@ fn a_third_node_can_still_be_drained() {
         cluster.run(2000);
         cluster.register(&registration(1).with_duty(Duty::Drain));
         cluster.run(2000);
-        let mut movable = cluster.map.iter().flatten().filter(|entry| entry.owner.member != member(3));
-        assert!(movable.all(|entry| entry.holder(member(1)).is_none()), "{nodes} nodes, {copies} copies");
+        let mut movable = cluster.map.iter().flatten().filter(|entry| entry.owner != member(3));
+        assert!(movable.all(|entry| !entry.is_holder(member(1))), "{nodes} nodes, {copies} copies");
     }
 }
 
@@ -63,8 +63,8 @@ fn either_end_can_be_drained() {
             cluster.run(2000);
             let settled = cluster.map.clone();
             // As above, node 2 cannot give its own shards away.
-            let mut movable = settled.iter().flatten().filter(|entry| entry.owner.member != member(2));
-            assert!(movable.all(|entry| entry.holder(member(drained)).is_none()), "{case}");
+            let mut movable = settled.iter().flatten().filter(|entry| entry.owner != member(2));
+            assert!(movable.all(|entry| !entry.is_holder(member(drained))), "{case}");
             cluster.run(2000);
             assert!(cluster.map == settled, "the map still changes: {case}");
         }
@@ -79,6 +79,6 @@ fn an_owner_whose_backups_are_cut_from_each_other_can_still_hand_over() {
         cluster.run(2000);
         cluster.register(&registration(drained).with_duty(Duty::Drain));
         cluster.run(2000);
-        assert!(cluster.map.iter().flatten().all(|entry| entry.owner.member != member(drained)), "{link:?}");
+        assert!(cluster.map.iter().flatten().all(|entry| entry.owner != member(drained)), "{link:?}");
     }
 }

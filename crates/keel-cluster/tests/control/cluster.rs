@@ -80,12 +80,13 @@ impl Cluster {
 
     fn report(&mut self, node: usize, shard: ShardId, entry: &Entry) {
         let complete_backups = (1 << entry.backups.len()) - 1;
-        let standing = match entry.holder(member(node)) {
-            None => Standing::Bystander,
-            Some(me) if me == entry.owner => {
-                Standing::Owner { complete_backups, drained: true, resting: false }
+        let standing = match member(node) {
+            me if me == entry.owner => {
+                Standing::Owner { complete_backups, caught_up_kept: 0, drained: true, resting: false }
             }
-            Some(_) => Standing::Complete,
+            me if entry.is_holder(me) => Standing::Complete,
+            me if entry.lists(me) => Standing::Kept,
+            _ => Standing::Bystander,
         };
         self.nodes[node].handle_report(self.now, Report { shard, epoch: entry.epoch, standing });
     }

@@ -1,8 +1,8 @@
 //! Many nodes fail at once, as a zone of a large cluster does.
 
 use keel_cluster::Registration;
-use keel_state::ShardId;
-use keel_state::testing::{entry, member};
+use keel_state::testing::{first_entry, member};
+use keel_state::{Entry, Epoch, ShardId};
 
 use crate::cluster::{Cluster, registration};
 
@@ -10,11 +10,11 @@ use crate::cluster::{Cluster, registration};
 fn an_owner_replaces_a_different_backup_in_each_of_its_shards() {
     let mut cluster = Cluster::new(2, 2, 48);
     for (shard, backup) in (0..48).map(ShardId).zip(2..) {
-        let entry = entry(100, &[(0, 1), (backup, 1)]);
+        let entry = Entry { epoch: Epoch(100), ..first_entry(&[0, backup]) };
         cluster.register(&Registration { gone: true, ..registration(backup) });
         cluster.nodes.iter_mut().for_each(|node| node.handle_entry(cluster.now, shard, &entry));
         cluster.map[shard.index()] = Some(entry);
     }
     cluster.run(100);
-    assert!(cluster.map.iter().flatten().all(|entry| entry.holder(member(1)).is_some()));
+    assert!(cluster.map.iter().flatten().all(|entry| entry.is_holder(member(1))));
 }

@@ -13,7 +13,7 @@ fn they_take_the_copies_of_a_node_that_drains() {
         cluster.nodes[unrouted.clone()].iter_mut().for_each(|node| node.set_unrouted(true));
         cluster.register(&registration(2).with_duty(Duty::Drain));
         cluster.run(3000);
-        assert!(cluster.map.iter().flatten().all(|entry| entry.holder(member(2)).is_none()), "{unrouted:?}");
+        assert!(cluster.map.iter().flatten().all(|entry| !entry.is_holder(member(2))), "{unrouted:?}");
     }
 }
 
@@ -24,7 +24,7 @@ fn they_hand_every_shard_to_its_backup_before_any_copy_is_made() {
         let case = format!("{nodes} nodes, {copies} copies");
         let mut cluster = Cluster::new(nodes, copies, 24);
         let before = cluster.map.clone();
-        let is_its_own = |entry: &&Entry| entry.owner.member == member(1);
+        let is_its_own = |entry: &&Entry| entry.owner == member(1);
         assert!(before.iter().flatten().filter(is_its_own).count() > 2, "{case}");
         cluster.nodes[1].set_unrouted(true);
         for _ in 0..100 {
@@ -35,7 +35,7 @@ fn they_hand_every_shard_to_its_backup_before_any_copy_is_made() {
         assert_eq!(cluster.map.iter().flatten().filter(is_its_own).count(), 0, "{case}");
 
         cluster.run(2000);
-        assert!(cluster.map.iter().flatten().all(|entry| entry.holder(member(1)).is_none()), "{case}");
+        assert!(cluster.map.iter().flatten().all(|entry| !entry.is_holder(member(1))), "{case}");
         cluster.nodes[1].set_unrouted(false);
         cluster.run(3000);
         assert!(cluster.nodes.iter().all(|node| node.misplaced(cluster.now) == 0), "misplaced: {case}");

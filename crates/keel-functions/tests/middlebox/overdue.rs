@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_functions::{Middlebox, Occupancy, Plan};
-use keel_state::testing::{Network, entry};
+use keel_state::testing::{Network, first_entry};
 use keel_state::{HashKey, Settings, ShardId, Side, Slot, Store};
 
 use crate::rig::settings;
@@ -20,7 +20,7 @@ fn it_lets_nothing_in_and_its_own_ends_open_it_afresh() {
     let store =
         move || Store::new(shared.records_per_shard(), HashKey([1, 2]), Occupancy::new(shared.clone()));
     let mut network = Network::new(2, Settings::new(1), || Middlebox::new(plan.clone(), [1; 32]), store);
-    (0..2).for_each(|n| network.adopt(n, ShardId(0), &entry(1, &[(0, 1), (1, 1)])));
+    (0..2).for_each(|n| network.adopt(n, ShardId(0), &first_entry(&[0, 1])));
     network.finish_work();
     let flow = |network: &Network<Middlebox>| {
         let mut records = network.engines[0].store(ShardId(0)).unwrap().records_from(Slot(0));

@@ -1,7 +1,7 @@
 //! Heartbeats, with the entries that they carry, into a running cluster.
 
-use keel_state::ShardId;
-use keel_state::testing::{entry, member};
+use keel_state::testing::{first_entry, member};
+use keel_state::{Entry, Epoch, ShardId};
 
 use crate::rigs::cluster::Cluster;
 use crate::rigs::marker::NODES;
@@ -23,7 +23,11 @@ pub fn run(input: &[u8]) {
 /// The heartbeats of a cluster in which one node knows an entry that etcd has told no other.
 pub fn seeds() -> Vec<Vec<u8>> {
     let mut cluster = Cluster::new();
-    cluster.controls[0].handle_entry(cluster.network.now, ShardId(0), &entry(9, &[(0, 1), (1, 1)]));
+    cluster.controls[0].handle_entry(
+        cluster.network.now,
+        ShardId(0),
+        &Entry { epoch: Epoch(9), ..first_entry(&[0, 1]) },
+    );
     let round = |_| {
         cluster.round();
         script(cluster.heartbeats.iter().map(|(from, to, bytes)| ((from + to * NODES) as u8, bytes.clone())))

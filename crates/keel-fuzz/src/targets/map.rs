@@ -1,8 +1,8 @@
 //! Entries and registrations as etcd holds them, adopted by a running cluster that then plans around them.
 
 use keel_cluster::Registration;
-use keel_state::testing::entry;
-use keel_state::{Member, ShardId};
+use keel_state::testing::{first_entry, next_entry};
+use keel_state::{Entry, Epoch, Member, ShardId};
 
 use crate::rigs::cluster::{Cluster, registration};
 use crate::rigs::marker::NODES;
@@ -34,7 +34,8 @@ pub fn run(input: &[u8]) {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let entries = [entry(2, &[(1, 1), (0, 1)]), entry(u32::MAX - 1, &[(0, 1), (1, 1), (2, 2)])];
+    let second = next_entry(&first_entry(&[0, 2]), &[1, 0]);
+    let entries = [Entry { epoch: Epoch(u32::MAX - 1), ..next_entry(&second, &[0, 1, 2]) }, second];
     let old = registration(1);
     let restarted = Registration { member: Member { incarnation: 2, ..old.member }, ..old };
     let registrations = [restarted, registration(NODES), Registration { gone: true, ..registration(0) }];

@@ -70,7 +70,7 @@ impl Node {
     }
 
     pub fn believes_it_owns(&self) -> bool {
-        self.entry.is_some_and(|entry| entry.owner.member == self.me)
+        self.entry.is_some_and(|entry| entry.owner == self.me)
     }
 
     pub fn is_serving(&self) -> bool {

@@ -84,7 +84,7 @@ impl World {
     /// What each copy has derived from its records agrees with them.
     fn check_counts(&self, shard: ShardId) -> Verdict {
         let holders = self.etcd.contents.entries[shard.index()].iter().flat_map(|entry| entry.holders());
-        for store in holders.filter_map(|holder| self.process(holder.member)?.store(shard)) {
+        for store in holders.filter_map(|holder| self.process(holder)?.store(shard)) {
             let live = store.records_from(Slot(0)).filter(|(_, record)| is_live(record)).count();
             if store.flows() != live {
                 return broken(

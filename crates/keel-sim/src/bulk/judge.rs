@@ -281,9 +281,9 @@ fn may_be_on_a_backup(
     scene: &Scene<'_>,
 ) -> bool {
     let entry = &scene.adopted[&shard];
-    entry.backups.iter().any(|backup| {
-        let process = scene.process_on(backup.member).filter(|it| {
-            it.member == backup.member
+    entry.backups.iter().any(|&backup| {
+        let process = scene.process_on(backup).filter(|it| {
+            it.member == backup
                 && it.worker_of(shard).adopted.get(&shard).is_none_or(|it| it.epoch <= entry.epoch)
         });
         let has_it = |(at, record): (Slot, &Flow)| {
@@ -300,6 +300,6 @@ fn may_be_on_a_backup(
 
 fn is_being_copied(shard: ShardId, scene: &Scene<'_>) -> bool {
     let mut reports =
-        scene.adopted[&shard].backups.iter().filter_map(|it| scene.process_on(it.member)?.standing(shard));
+        scene.adopted[&shard].backups.iter().filter_map(|&it| scene.process_on(it)?.standing(shard));
     reports.all(|report| report.standing == Standing::Filling)
 }

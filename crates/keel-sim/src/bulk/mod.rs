@@ -72,7 +72,7 @@ impl World {
 
     /// Unless etcd has been restored from before there was one.
     fn owner_of(&self, shard: ShardId) -> Option<&Process> {
-        self.process(self.etcd.contents.entries[shard.index()].as_ref()?.owner.member)
+        self.process(self.etcd.contents.entries[shard.index()].as_ref()?.owner)
     }
 
     /// Leaps, and waits for the batch that sets each backup's clock. A takeover before it would undo the leap.
@@ -85,7 +85,7 @@ impl World {
         for _ in 0..2000 {
             self.run_for(MILLISECOND)?;
             if before.iter().all(|&(shard, before)| {
-                progress(self, shard).map(|now| now.forgotten) > before.map(|before| before.last)
+                progress(self, shard).map(|now| now.committed) > before.map(|before| before.end.seq)
             }) {
                 return Ok(());
             }

@@ -72,7 +72,7 @@ impl Copies {
         scene: &Scene<'_>,
     ) -> bool {
         let entry = &scene.adopted[&shard];
-        for process in entry.holders().filter_map(|it| scene.process_on(it.member)) {
+        for process in entry.holders().filter_map(|it| scene.process_on(it)) {
             self.look_at(process, shard, Some(subject));
         }
         let nodes = self.0.get(&(entry.losses, subject)).into_iter().flat_map(BTreeMap::values);
@@ -89,7 +89,7 @@ pub fn is_still_live(shard: ShardId, ends: Ends, scene: &Scene<'_>) -> bool {
 /// Whether one of that worker's backups has every record. One that is filling has only those that a packet touched.
 pub fn has_complete_backup(shard: ShardId, scene: &Scene<'_>) -> bool {
     let entry = &scene.adopted[&shard];
-    let processes = entry.backups.iter().filter_map(|it| scene.process_on(it.member));
+    let processes = entry.backups.iter().filter_map(|&it| scene.process_on(it));
     let mut reports = processes.filter_map(|process| process.standing(shard));
     reports.any(|report| report.epoch == entry.epoch && report.standing == Standing::Complete)
 }

@@ -12,9 +12,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 
 use keel_cluster::{Control, PathReport, Placement, Registration};
 use keel_functions::{BlockEvent, DropReason, Flow, Occupancy, Sinks};
-use keel_state::{
-    Channel, Entry, Event as Counted, Member, NodeId, Report, ShardId, Side, Standing, Store, Time,
-};
+use keel_state::{Channel, Entry, Event as Counted, Member, NodeId, Report, ShardId, Side, Store, Time};
 use keel_worker::Command;
 use rand::prelude::*;
 
@@ -125,14 +123,10 @@ impl World {
 
     /// How many of an entry's holders really have a complete copy under it.
     pub fn complete_copies(&self, shard: ShardId, entry: &Entry) -> usize {
-        let complete = |report: Report, since| {
-            report.epoch >= since && matches!(report.standing, Standing::Complete | Standing::Owner { .. })
-        };
         let standing = |member| self.process(member)?.standing(shard);
-        entry
-            .holders()
-            .filter(|holder| standing(holder.member).is_some_and(|report| complete(report, holder.since)))
-            .count()
+        let is_complete =
+            |&holder: &Member| standing(holder).is_some_and(|it| it.is_complete_under(entry, holder));
+        entry.holders().filter(is_complete).count()
     }
 
     /// Starts a process, as soon as it can register.

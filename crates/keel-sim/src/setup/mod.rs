@@ -129,8 +129,8 @@ impl Setup {
             plan: Arc::new(Plan::new(settings, shards as u16).expect("the settings are valid")),
             control: keel_cluster::Settings { shards, copies, heartbeat, timeout, rest },
             engine: bulk.map(|bulk| bulk.engine_settings()).unwrap_or(keel_state::Settings {
-                // With shared ports and a log, one transaction can put six records, and an old run adds a change.
-                message_bytes: pick(&[if is_mixed { 480 } else { 200 }, 1400]) as usize,
+                // Little more than the largest transaction. With shared ports and a log that has eight whole records in it.
+                message_bytes: pick(&[if is_mixed { 640 } else { 280 }, 1400]) as usize,
                 held_bytes: pick(&[600, 1 << 20, 1 << 20]) as usize,
                 log_bytes: pick(&[400, 1 << 20, 1 << 20]) as usize,
                 // Slow enough for a fault to land in the middle of a copy.

@@ -18,6 +18,8 @@ const COPY_STEP: Duration = Duration::from_millis(1);
 /// While a backup keeps up, each step of a copy counts as this much longer than it was. A worker with time to spare
 /// takes short steps and so copies at up to four times the set rate, and one that is busy at little more than it.
 const COPY_BONUS: Duration = Duration::from_micros(150);
+/// Records in one step of a copy that is racing the bound on the retained log. Otherwise only the window holds it back.
+const UNPACED_COPIES: usize = 4096;
 /// Alarms in one turn, so that a mass expiry does not hold packets up.
 const ALARMS_AT_ONCE: usize = 64;
 
@@ -67,14 +69,15 @@ impl<F: NetworkFunction> Engine<F> {
         for &shard in &self.active {
             if let Role::Owner(owner) = &mut self.shards[shard.index()].role
                 && owner.is_copying()
-                && owner.is_copying_urgently() == urgent
-                && owner.has_room(self.settings.log_bytes)
+                && (owner.is_copying_urgently() == urgent || owner.is_short_of_log())
+                && owner.is_serving()
             {
                 if owner.backups_keep_up() {
                     copies += std::mem::take(&mut bonus);
                 }
                 owner.set_time(now);
-                self.events.add(Event::RecordsCopied, owner.copy(&mut copies));
+                let most = if owner.is_short_of_log() { &mut { UNPACED_COPIES } } else { &mut copies };
+                self.events.add(Event::RecordsCopied, owner.copy(most));
             }
         }
     }
@@ -86,6 +89,7 @@ impl<F: NetworkFunction> Engine<F> {
             _ if self.verifier.is_hurried() => COPY_STEP,
             Role::Owner(owner) if owner.is_copying() => COPY_STEP,
             Role::Owner(owner) if !owner.is_idle() => self.settings.retransmit,
+            Role::Recovering(_) => self.settings.retransmit,
             _ => IDLE_TURN,
         };
         self.chores.done_at + self.active.iter().map(wait).min().unwrap_or(IDLE_TURN)
@@ -93,7 +97,7 @@ impl<F: NetworkFunction> Engine<F> {
 
     fn expire(&mut self, now: Time, shard: ShardId) {
         let more = match &mut self.shards[shard.index()].role {
-            Role::Owner(owner) if owner.has_room(self.settings.log_bytes) => {
+            Role::Owner(owner) if owner.has_room() => {
                 owner.set_time(now);
                 let expire = |state: &mut Transaction<'_, _, _>, slot| self.function.expire(state, slot);
                 let (expired, more) = owner.expire(ALARMS_AT_ONCE, &mut self.chores.due, expire);

@@ -1,17 +1,21 @@
-//! What a model checker needs to see of an engine. A node uses none of it.
+//! What a model checker needs to see of an engine, and what a node shows of its logs.
 
 use std::hash::{Hash, Hasher};
 
 use super::{Engine, Role, Shard};
-use crate::{NetworkFunction, Seq, ShardId, Time};
+use crate::{LogPosition, NetworkFunction, Seq, ShardId, Time};
 
 /// How far one copy of a shard has come.
 #[derive(Clone, Copy, Debug)]
 pub struct Progress {
     /// It has forgotten the batches up to this one, and cannot pass them on.
-    pub forgotten: Seq,
+    pub forgotten: LogPosition,
+    /// Every backup has the batches up to this one.
+    pub committed: Seq,
     /// The last batch in its log.
-    pub last: Seq,
+    pub end: LogPosition,
+    /// The memory of the committed batches that it retains for kept copies.
+    pub retained_bytes: usize,
     /// It has every record.
     pub complete: bool,
     /// It is an owner that takes packets.
@@ -23,13 +27,22 @@ pub struct Progress {
 impl<F: NetworkFunction> Engine<F> {
     /// How far this worker's copy of a shard has come, if it has one.
     pub fn progress(&self, shard: ShardId) -> Option<Progress> {
-        let (replica, serving, unsealed) = match &self.shards.get(shard.index())?.role {
-            Role::Bystander => return None,
-            Role::Owner(owner) => (&owner.replica, owner.is_serving(), owner.has_unsealed_changes()),
-            Role::Backup(backup) => (&backup.replica, false, false),
+        let role = &self.shards.get(shard.index())?.role;
+        let (complete, serving, unsealed) = match role {
+            Role::Owner(owner) => (true, owner.is_serving(), owner.has_unsealed_changes()),
+            _ => (role.replica()?.is_complete(), false, false),
         };
-        let (forgotten, last) = (replica.log.committed(), replica.log.last());
-        Some(Progress { forgotten, last, complete: replica.complete, serving, unsealed })
+        let log = role.log()?;
+        let (forgotten, end, retained_bytes) = (log.forgotten(), log.end(), log.retained_bytes());
+        Some(Progress {
+            forgotten,
+            committed: log.committed(),
+            end,
+            retained_bytes,
+            complete,
+            serving,
+            unsealed,
+        })
     }
 
     /// Hashes all that decides what the engine does next, as long as no record expires, no packet goes stale
@@ -38,12 +51,15 @@ impl<F: NetworkFunction> Engine<F> {
     /// Each part names all its fields here, so that a new one cannot be left out by accident.
     pub fn hash_state(&self, now: Time, hasher: &mut impl Hasher) {
         self.me.hash(hasher);
-        for Shard { epoch, owner, role, waiting, reported: _, runs_here: _, commits: _ } in &self.shards {
-            (epoch, owner, std::mem::discriminant(role), waiting.iter().count()).hash(hasher);
+        for Shard { epoch, owner, losses, role, waiting, reported: _, runs_here: _, commits: _ } in
+            &self.shards
+        {
+            (epoch, owner, losses, std::mem::discriminant(role), waiting.iter().count()).hash(hasher);
             waiting.iter().for_each(|waiting| waiting.hash(hasher));
             match role {
                 Role::Bystander => {}
                 Role::Owner(owner) => owner.hash_state(now, self.settings.retransmit, hasher),
+                Role::Recovering(recovery) => recovery.hash_state(now, self.settings.retransmit, hasher),
                 Role::Backup(backup) => backup.hash(hasher),
             }
         }

@@ -42,36 +42,32 @@ pub(super) struct CommitWatch {
 }
 
 impl<F: NetworkFunction> Engine<F> {
-    /// The state of every copy that this worker has.
+    /// The state of every shard that this worker owns or backs up.
     pub fn liveness(&self, now: Time) -> impl Iterator<Item = Liveness> {
         let limit = self.settings.hold.min(LONGEST_WAIT);
         self.active.iter().filter_map(move |&shard| {
             let Shard { role, commits, .. } = &self.shards[shard.index()];
-            let (replica, committing) = match role {
-                Role::Bystander => return None,
+            let committing = match role {
                 Role::Owner(owner) => {
-                    let caught_up = owner.is_serving() && owner.replica.log.uncommitted() == 0;
-                    (&owner.replica, caught_up || now.since(commits.timed.1).max(commits.last_wait) <= limit)
+                    let caught_up = owner.is_serving() && owner.log.uncommitted() == 0;
+                    caught_up || now.since(commits.timed.1).max(commits.last_wait) <= limit
                 }
-                Role::Backup(backup) => {
-                    let is_recent = |at| now.since(at) <= IDLE_BATCH + IDLE_TURN + limit;
-                    (&backup.replica, commits.advanced_at.is_some_and(is_recent))
+                Role::Recovering(_) => false,
+                Role::Backup(backup) if backup.is_backup() => {
+                    commits.advanced_at.is_some_and(|at| now.since(at) <= IDLE_BATCH + IDLE_TURN + limit)
                 }
+                Role::Backup(_) | Role::Bystander => return None,
             };
-            Some(Liveness {
-                shard,
-                owns: matches!(role, Role::Owner(_)),
-                committing,
-                age: replica.clock.age(now),
-            })
+            let owns = matches!(role, Role::Owner(_) | Role::Recovering(_));
+            Some(Liveness { shard, owns, committing, age: role.log()?.clock.age(now) })
         })
     }
 
     pub(super) fn sample_commits(&mut self, now: Time, shard: ShardId) {
         let Shard { role, commits, .. } = &mut self.shards[shard.index()];
         let (log, serving) = match role {
-            Role::Bystander => return,
-            Role::Owner(owner) => (&owner.replica.log, Some(owner.is_serving())),
+            Role::Bystander | Role::Recovering(_) => return,
+            Role::Owner(owner) => (&owner.log, Some(owner.is_serving())),
             Role::Backup(backup) => (&backup.replica.log, None),
         };
         if std::mem::replace(&mut commits.committed, log.committed()) < log.committed() {

@@ -17,7 +17,7 @@ impl<F: NetworkFunction> Engine<F> {
         let Shard { epoch, role: Role::Owner(owner), .. } = self.shards.get(shard.index())? else {
             return None;
         };
-        let last = owner.replica.log.last();
+        let last = owner.log.last();
         let batch = if owner.has_unsealed_changes() { last.next() } else { last };
         Some(Mark { shard, epoch: *epoch, batch })
     }
@@ -26,7 +26,7 @@ impl<F: NetworkFunction> Engine<F> {
     pub fn has_committed(&self, mark: Mark) -> Option<bool> {
         match &self.shards[mark.shard.index()] {
             Shard { epoch, role: Role::Owner(owner), .. } if *epoch == mark.epoch => {
-                Some(owner.replica.log.committed() >= mark.batch)
+                Some(owner.log.committed() >= mark.batch)
             }
             _ => None,
         }

@@ -21,12 +21,15 @@ pub use self::roles::{Report, Standing};
 use self::verify::Verifier;
 use crate::backup::Backup;
 use crate::detour::Detours;
+use crate::log::Log;
 use crate::output::Context;
 use crate::owner::Owner;
 use crate::queue::PacketQueue;
+use crate::recovery::Recovery;
+use crate::replica::Replica;
 use crate::{
-    Epoch, Event, Member, NetworkFunction, NodeId, Output, Record, Settings, ShardId, ShardTime, Store,
-    Tally, Time, Transaction,
+    Derived, Epoch, Event, Member, NetworkFunction, NodeId, Output, Record, Settings, ShardId, ShardTime,
+    Store, Tally, Time, Transaction,
 };
 
 /// Where an engine gets empty stores. Making and freeing one is slow, so a node has another thread do it.
@@ -47,7 +50,29 @@ impl<R: Record, D, Make: FnMut() -> Store<R, D> + Send> Stores<R, D> for Make {
 enum Role<R: Record, D> {
     Bystander,
     Owner(Box<Owner<R, D>>),
+    /// An owner that may not serve yet.
+    Recovering(Box<Recovery<R, D>>),
+    /// A backup or a kept copy.
     Backup(Box<Backup<R, D>>),
+}
+
+impl<R: Record, D: Derived<R>> Role<R, D> {
+    /// Its copy, if that follows another node's log.
+    #[inline]
+    fn replica(&self) -> Option<&Replica<R, D>> {
+        match self {
+            Self::Backup(backup) => Some(&backup.replica),
+            Self::Recovering(recovery) => Some(&recovery.replica),
+            Self::Bystander | Self::Owner(_) => None,
+        }
+    }
+
+    fn log(&self) -> Option<&Log> {
+        match self {
+            Self::Owner(owner) => Some(&owner.log),
+            _ => self.replica().map(|replica| &replica.log),
+        }
+    }
 }
 
 struct Shard<R: Record, D> {
@@ -56,6 +81,7 @@ struct Shard<R: Record, D> {
     /// Of the newest entry adopted; zero before the first.
     epoch: Epoch,
     owner: Option<Member>,
+    losses: u32,
     role: Role<R, D>,
     /// Packets that wait for a change of owner to finish.
     waiting: PacketQueue<Waiting>,
@@ -95,6 +121,7 @@ impl<F: NetworkFunction> Engine<F> {
             runs_here: ShardId(shard as u16).worker(settings.workers) == settings.worker,
             epoch: Epoch(0),
             owner: None,
+            losses: 0,
             role: Role::Bystander,
             waiting: PacketQueue::new(settings.held_bytes),
             reported: None,
@@ -157,9 +184,7 @@ impl<F: NetworkFunction> Engine<F> {
     ) -> Option<T> {
         let Role::Owner(owner) = &mut self.shards.get_mut(shard.index())?.role else { return None };
         owner.set_time(now);
-        owner
-            .has_room(self.settings.log_bytes)
-            .then(|| owner.transact(|state| run(&mut self.function, state)))
+        owner.has_room().then(|| owner.transact(|state| run(&mut self.function, state)))
     }
 
     /// The network function.
@@ -187,19 +212,18 @@ impl<F: NetworkFunction> Engine<F> {
         &self.settings
     }
 
-    /// This worker's copy of a shard, if it has one.
+    /// This worker's table of a shard, if it has one.
     pub fn store(&self, shard: ShardId) -> Option<&Store<F::Record, F::Derived>> {
         match &self.shards.get(shard.index())?.role {
-            Role::Bystander => None,
-            Role::Owner(owner) => Some(&owner.replica.store),
-            Role::Backup(backup) => Some(&backup.replica.store),
+            Role::Owner(owner) => Some(&owner.store),
+            role => role.replica()?.store(),
         }
     }
 
     /// The shard's own time, if this worker owns it.
     pub fn owned_time(&self, now: Time, shard: ShardId) -> Option<ShardTime> {
         match &self.shards.get(shard.index())?.role {
-            Role::Owner(owner) => Some(owner.replica.clock.time(now)),
+            Role::Owner(owner) => Some(owner.log.clock.time(now)),
             _ => None,
         }
     }
@@ -224,13 +248,14 @@ impl<F: NetworkFunction> Engine<F> {
     }
 
     fn flush_role(&mut self, now: Time, shard: ShardId, output: &mut impl Output) {
+        self.serve_if_recovered(now, shard);
         let output = &mut self.detours.around(output);
+        let mut context = Context { now, settings: &self.settings, tally: &mut self.events, output };
         match &mut self.shards[shard.index()].role {
             Role::Bystander => {}
-            Role::Owner(owner) => {
-                owner.flush(&mut Context { now, settings: &self.settings, tally: &mut self.events, output });
-            }
-            Role::Backup(backup) => backup.flush(output),
+            Role::Owner(owner) => owner.flush(&mut context),
+            Role::Recovering(recovery) => recovery.flush(&mut context),
+            Role::Backup(backup) => backup.flush(context.output),
         }
     }
 

@@ -84,6 +84,7 @@ impl<F: NetworkFunction> Engine<F> {
         });
         let over = match &shard.role {
             Role::Owner(owner) => owner.is_serving(),
+            Role::Recovering(_) => false,
             _ => shard.waiting.iter().next().is_some_and(|(waiting, _)| { waiting.epoch } != shard.epoch.0),
         };
         if over {
@@ -159,7 +160,7 @@ impl<F: NetworkFunction> Engine<F> {
     fn pass_on(&mut self, now: Time, arrival: Arrival, packet: &[u8], id: ShardId, output: &mut impl Output) {
         let shard = &self.shards[id.index()];
         match (&shard.role, shard.owner) {
-            (Role::Owner(_), _) => self.wait(now, arrival, packet, id),
+            (Role::Owner(_) | Role::Recovering(_), _) => self.wait(now, arrival, packet, id),
             _ if arrival.is_ahead_of(shard.epoch) && shard.runs_here => {
                 self.wait(now, arrival, packet, id);
             }
@@ -202,12 +203,12 @@ impl<F: NetworkFunction> Engine<F> {
         let guesses = self.guess(&burst);
         for (Staged { steered: Steered { packet, shard, .. }, class }, guess) in burst.iter().zip(&guesses) {
             let Role::Owner(owner) = &mut self.shards[shard.index()].role else { continue };
-            if let Err(event) = owner.admit(packet, self.settings.log_bytes) {
+            if let Err(event) = owner.admit(packet) {
                 self.events.count(event);
                 continue;
             }
             // Only now is the lookup for real: an earlier packet of this burst may have created the flow.
-            let store = &owner.replica.store;
+            let store = &owner.store;
             let is_right =
                 |slot: &Slot| store.get(*slot).is_some_and(|record| record.key(class.index) == class.key);
             let found =
@@ -258,7 +259,7 @@ impl<F: NetworkFunction> Engine<F> {
     #[inline(always)]
     fn store_of(&self, shard: ShardId) -> &Store<F::Record, F::Derived> {
         match &self.shards[shard.index()].role {
-            Role::Owner(owner) => &owner.replica.store,
+            Role::Owner(owner) => &owner.store,
             _ => unreachable!("no role changes in the middle of a burst"),
         }
     }

@@ -5,6 +5,7 @@ use crate::changes::Change;
 use crate::detour::Envelope;
 use crate::message::{Arrival, Malformed, Message, Term};
 use crate::output::Context;
+use crate::replica::Supplies;
 use crate::{Event, Member, NetworkFunction, Output, ShardId, Time};
 
 /// What is left of some datagrams once their acknowledgements have been taken out.
@@ -38,10 +39,10 @@ impl<F: NetworkFunction> Engine<F> {
             }
         }
         for (_, term, message) in &post.messages {
-            if let (Message::Batch(batch), Role::Backup(backup)) =
-                (message, &self.shards[term.shard.index()].role)
+            if let (Message::Batch(batch), Some(replica)) =
+                (message, self.shards[term.shard.index()].role.replica())
             {
-                backup.replica.look_ahead(batch.changes, |change| post.weighty.push((term.shard, change)));
+                replica.look_ahead(batch, |change| post.weighty.push((term.shard, change)));
             }
         }
         post
@@ -56,10 +57,10 @@ impl<F: NetworkFunction> Engine<F> {
     /// The second half. Each step's memory is fetched while the step before it runs.
     pub fn handle_post(&mut self, now: Time, post: Post<'_>, output: &mut impl Output) {
         for (shard, mut change) in post.weighty {
-            if let (Role::Backup(backup), Ok(change)) =
-                (&self.shards[shard.index()].role, Change::read(&mut change))
+            if let (Some(replica), Ok(change)) =
+                (self.shards[shard.index()].role.replica(), Change::read(&mut change))
             {
-                backup.replica.prepare(&change);
+                replica.prepare(&change);
             }
         }
         self.handle_arrivals(now, &post.packets, output);
@@ -120,10 +121,12 @@ impl<F: NetworkFunction> Engine<F> {
         }
         let output = &mut self.detours.around(output);
         let mut context = Context { now, settings: &self.settings, tally: &mut self.events, output };
+        let supplies = &mut Supplies { shard: term.shard, stores: &mut *self.stores };
         let handled = match &mut shard.role {
             Role::Bystander => Err(Event::MessagesFenced),
             Role::Owner(owner) => owner.handle(from, message, &mut context),
-            Role::Backup(backup) => backup.handle(from, message, &mut context),
+            Role::Recovering(recovery) => recovery.handle(from, message, supplies, &mut context),
+            Role::Backup(backup) => backup.handle(from, message, supplies, &mut context),
         };
         handled.unwrap_or_else(|event| self.events.count(event));
     }

@@ -1,33 +1,57 @@
 //! What a new entry in the map does to a shard here, and what the worker tells the node in return.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Engine, Role};
 use crate::backup::Backup;
+use crate::comparison::Comparison;
 use crate::log::Log;
 use crate::message::Term;
 use crate::owner::Owner;
-use crate::replica::Replica;
-use crate::{Entry, Epoch, Holder, NetworkFunction, ShardId, Time};
+use crate::recovery::Recovery;
+use crate::replica::{Replica, Supplies, Table};
+use crate::time::ShardClock;
+use crate::{Entry, Epoch, LogPosition, Member, NetworkFunction, Seq, ShardId, Time};
 
 /// What a node has of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Standing {
     /// Nothing.
     Bystander,
-    /// It is a backup whose copy is not complete yet.
+    /// It has some of the log, but no table, and will get none in this epoch.
+    LogOnly,
+    /// It is a backup whose table is not complete yet.
     Filling,
-    /// It is a backup with a complete copy, and could take over.
+    /// It has a complete table that may lack released changes: it is a kept copy, or a backup that was one and has yet
+    /// to catch up. It could take over, but would have to ask others before it served.
+    Kept,
+    /// It is a backup with a complete table and every released change, and could take over and serve at once.
     Complete,
+    /// It owns the shard, but may lack released changes, and does not serve yet (rule 14).
+    Recovering {
+        /// One bit for each member, in the order of [`Entry::listed`], that has not answered or has a later log.
+        awaited: u32,
+    },
     /// It owns the shard.
     Owner {
-        /// One bit for each backup, in the entry's order, whose copy is complete.
+        /// One bit for each backup, in the entry's order, that is complete and has a batch of this epoch.
         complete_backups: u8,
+        /// The same for each kept copy, in the order of [`Entry::kept`], that has also caught up.
+        caught_up_kept: u32,
         /// It has stopped, and every backup has its whole log.
         drained: bool,
         /// It lost its state, and forwards nothing until its ports have rested.
         resting: bool,
     },
+}
+
+impl Standing {
+    /// Whether it has every record, as of some point of the log.
+    pub fn has_complete_table(self) -> bool {
+        !matches!(self, Self::Bystander | Self::LogOnly | Self::Filling)
+    }
 }
 
 /// A shard's standing on this node in one epoch. Decisions about the map are made from these.
@@ -41,6 +65,16 @@ pub struct Report {
     pub standing: Standing,
 }
 
+impl Report {
+    /// Whether it shows that `member`, whose report it is, could serve under `entry` without asking any other node.
+    /// The report may be from an earlier epoch.
+    pub fn is_complete_under(&self, entry: &Entry, member: Member) -> bool {
+        let is_current = matches!(self.standing, Standing::Complete | Standing::Owner { .. });
+        let began = if entry.cause.starts_empty() { entry.epoch } else { Epoch(0) };
+        is_current && self.epoch > entry.last_epoch_without(member) && self.epoch >= began
+    }
+}
+
 impl<F: NetworkFunction> Engine<F> {
     /// Adopts an entry that the map's store has committed. One that is not newer than the last is ignored.
     pub fn adopt(&mut self, now: Time, id: ShardId, entry: &Entry) {
@@ -49,30 +83,33 @@ impl<F: NetworkFunction> Engine<F> {
             return;
         }
         let follows_on = entry.epoch == shard.epoch.next();
-        (shard.epoch, shard.owner) = (entry.epoch, Some(entry.owner.member));
-        let role = std::mem::replace(&mut shard.role, Role::Bystander);
+        // A copy from before a loss has nothing in common with the log that began after it.
+        let same_log = !entry.cause.starts_empty() && entry.losses == shard.losses;
+        (shard.epoch, shard.owner, shard.losses) = (entry.epoch, Some(entry.owner), entry.losses);
         if !shard.runs_here {
             return;
         }
-        let leads = entry.owner.member == self.me;
-        let role = match role {
-            Role::Owner(mut owner) if leads && follows_on && owner.replica.since == entry.owner.since => {
-                owner.change_backups(entry, &mut self.events);
-                Role::Owner(owner)
+        let mut old = match std::mem::replace(&mut shard.role, Role::Bystander) {
+            Role::Owner(mut owner) if entry.owner == self.me && follows_on && same_log => {
+                owner.change_backups(entry);
+                shard.role = Role::Owner(owner);
+                return;
             }
-            Role::Owner(owner) => {
-                let replica = owner.resign(&mut self.events);
-                self.take_role(now, id, entry, Some(replica))
-            }
-            Role::Backup(backup) => self.take_role(now, id, entry, Some(backup.replica)),
-            Role::Bystander => self.take_role(now, id, entry, None),
+            Role::Owner(owner) => Some(owner.resign(&mut self.events)),
+            Role::Recovering(recovery) => Some(recovery.replica),
+            Role::Backup(backup) => Some(backup.replica),
+            Role::Bystander => None,
         };
-        let shard = &mut self.shards[id.index()];
-        if leads && matches!(role, Role::Bystander) {
-            shard.owner = None;
+        // Rule 12. A partial table is of no use to a new owner, and one that always begins again leaves one case to get right.
+        let is_kept = same_log && entry.lists(self.me);
+        if let Some(replica) = old.as_mut().filter(|replica| !is_kept || !replica.is_complete()) {
+            replica.discard_table(&mut *self.stores);
         }
-        shard.role = role;
+        if entry.lists(self.me) {
+            self.shards[id.index()].role = self.take_role(now, id, entry, old.filter(|_| is_kept));
+        }
         self.activate(id);
+        self.serve_if_recovered(now, id);
     }
 
     /// Stops serving a shard that is still in `epoch`, so that it can be handed over once it has drained. If
@@ -86,15 +123,17 @@ impl<F: NetworkFunction> Engine<F> {
         }
     }
 
-    /// Throws away a copy that is still partial in `epoch`, because its owner has ended. Batches that were on
-    /// their way could otherwise complete it after the node has said that nothing will (rule 11).
+    /// Throws away a table that can never serve, if the shard is still in `epoch`: a backup's that is partial, or that
+    /// of an owner which is still recovering. Messages that were on their way could otherwise change that after the node
+    /// has said that nothing will (rule 11).
     pub fn abandon(&mut self, shard: ShardId, epoch: Epoch) {
         let shard = &mut self.shards[shard.index()];
-        if shard.epoch == epoch
-            && matches!(&shard.role, Role::Backup(backup) if !backup.replica.complete)
-            && let Role::Backup(backup) = std::mem::replace(&mut shard.role, Role::Bystander)
-        {
-            self.stores.retire(backup.replica.store);
+        match &mut shard.role {
+            Role::Backup(backup) if shard.epoch == epoch => backup.abandon(&mut *self.stores),
+            Role::Recovering(recovery) if shard.epoch == epoch => {
+                recovery.replica.discard_table(&mut *self.stores)
+            }
+            _ => {}
         }
     }
 
@@ -112,10 +151,11 @@ impl<F: NetworkFunction> Engine<F> {
         let shard = &mut self.shards[id.index()];
         let standing = match &shard.role {
             Role::Bystander => Standing::Bystander,
-            Role::Backup(backup) if backup.replica.complete => Standing::Complete,
-            Role::Backup(_) => Standing::Filling,
+            Role::Backup(backup) => backup.standing(),
+            Role::Recovering(recovery) => recovery.standing(),
             Role::Owner(owner) => Standing::Owner {
                 complete_backups: owner.complete_backups(),
+                caught_up_kept: owner.caught_up_kept(),
                 drained: owner.is_drained(),
                 resting: owner.is_resting(),
             },
@@ -126,43 +166,43 @@ impl<F: NetworkFunction> Engine<F> {
         }
     }
 
+    /// Has a new owner begin to serve, as soon as it may.
+    #[inline]
+    pub(super) fn serve_if_recovered(&mut self, now: Time, id: ShardId) {
+        let shard = &mut self.shards[id.index()];
+        if matches!(&shard.role, Role::Recovering(recovery) if recovery.may_serve())
+            && let Role::Recovering(recovery) = std::mem::replace(&mut shard.role, Role::Bystander)
+        {
+            let term = Term { shard: id, epoch: shard.epoch };
+            let owner = Owner::new(recovery.replica, term, &recovery.entry, &self.settings, now);
+            shard.role = Role::Owner(Box::new(owner));
+        }
+    }
+
+    /// For a node that `entry` lists, with whatever it has `kept`.
     fn take_role(
         &mut self,
         now: Time,
         shard: ShardId,
         entry: &Entry,
-        mut old: Option<Replica<F::Record, F::Derived>>,
+        kept: Option<Replica<F::Record, F::Derived>>,
     ) -> Role<F::Record, F::Derived> {
-        let place = entry.holder(self.me);
-        // Rule 7. A partial copy is not carried over either: it is of no use to a new owner, and a copy that
-        // always begins afresh leaves one case to get right.
-        let carried =
-            old.take_if(|replica| replica.complete && place.is_some_and(|me| me.since == replica.since));
-        if let Some(replica) = old {
-            self.stores.retire(replica.store);
-        }
-        let term = Term { shard, epoch: entry.epoch };
-        let Some(me) = place else { return Role::Bystander };
-        if me != entry.owner {
-            let replica = carried.unwrap_or_else(|| self.empty_replica(now, shard, me));
-            return Role::Backup(Box::new(Backup::new(replica, term, entry.owner.member)));
-        }
-        let replica = match carried {
-            Some(replica) => replica,
-            // The shard is new, or starts afresh: empty is all there is.
-            None if me.since == entry.epoch => {
-                let log = Log::starting_at(self.settings.first_batch);
-                Replica { complete: true, log, ..self.empty_replica(now, shard, me) }
+        let (term, leads) = (Term { shard, epoch: entry.epoch }, entry.owner == self.me);
+        let log_after =
+            |seq| Log::after(LogPosition { epoch: Epoch(0), seq }, ShardClock::new(now, Duration::ZERO));
+        let replica = match kept {
+            Some(Replica { table, log, comparison, .. }) => Replica::new(table, log, comparison),
+            // Under any other entry an owner with no copy stays closed, which is safe where empty is not (rule 11).
+            None if leads && entry.cause.starts_empty() => {
+                let store = Supplies { shard, stores: &mut *self.stores }.empty_store();
+                let log = log_after(Seq(self.settings.first_batch.0 - 1));
+                Replica::new(Table::Complete(store), log, Comparison::default())
             }
-            // No rule writes such an entry. Closed is safe, and empty is not (rule 11).
-            None => return Role::Bystander,
+            None => Replica::new(Table::None, log_after(Seq(0)), Comparison::default()),
         };
-        Role::Owner(Box::new(Owner::new(replica, term, entry, &self.settings, now)))
-    }
-
-    fn empty_replica(&mut self, now: Time, shard: ShardId, me: Holder) -> Replica<F::Record, F::Derived> {
-        let mut store = self.stores.take();
-        store.assign(shard);
-        Replica::empty(store, me.since, now)
+        match leads {
+            true => Role::Recovering(Box::new(Recovery::new(replica, term, entry.clone()))),
+            false => Role::Backup(Box::new(Backup::new(replica, self.me, term, entry))),
+        }
     }
 }

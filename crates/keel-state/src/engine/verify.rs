@@ -35,13 +35,13 @@ impl<F: NetworkFunction> Engine<F> {
     pub fn verify(&mut self, id: ShardId) -> Option<Pass> {
         let shard = self.shards.get_mut(id.index())?;
         let Role::Owner(owner) = &mut shard.role else { return None };
-        if !owner.is_serving() || !owner.all_backups_are_complete() {
+        if !owner.is_serving() || !owner.is_protected() {
             return None;
         }
         if !self.verifier.hurried.contains(&id) {
             self.verifier.hurried.push(id);
         }
-        let digests = owner.replica.comparison.hurry(&owner.replica.store);
+        let digests = owner.comparison.hurry(&owner.store);
         Some(Pass { shard: id, epoch: shard.epoch, digests })
     }
 
@@ -50,7 +50,7 @@ impl<F: NetworkFunction> Engine<F> {
         self.active.iter().filter_map(|&id| {
             let shard = &self.shards[id.index()];
             let Role::Backup(backup) = &shard.role else { return None };
-            Some(backup.replica.comparison.findings(id, shard.epoch))
+            backup.is_backup().then(|| backup.replica.comparison.findings(id, shard.epoch))
         })
     }
 
@@ -72,7 +72,7 @@ impl<F: NetworkFunction> Engine<F> {
 
     fn write_hurried_digest(&mut self, now: Time) -> bool {
         self.verifier.hurried.retain(|shard| {
-            matches!(&self.shards[shard.index()].role, Role::Owner(owner) if owner.replica.comparison.is_hurried())
+            matches!(&self.shards[shard.index()].role, Role::Owner(owner) if owner.comparison.is_hurried())
         });
         (0..self.verifier.hurried.len()).any(|at| self.write_digest(now, self.verifier.hurried[at]).is_some())
     }
@@ -89,7 +89,8 @@ impl<F: NetworkFunction> Engine<F> {
     fn write_digest(&mut self, now: Time, shard: ShardId) -> Option<bool> {
         let Role::Owner(owner) = &mut self.shards[shard.index()].role else { return None };
         // The log's room is for packets first.
-        (owner.has_room(self.settings.log_bytes / 2) && owner.complete_backups() != 0).then(|| {
+        let has_room = owner.has_room() && owner.log.uncommitted_bytes() < self.settings.log_bytes / 2;
+        (has_room && owner.complete_backups() != 0).then(|| {
             owner.set_time(now);
             owner.write_digest()
         })

@@ -13,41 +13,36 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         due: &mut Vec<Slot>,
         mut expire: impl FnMut(&mut Transaction<'_, R, D>, Slot),
     ) -> (usize, bool) {
-        let grace = if self.replica.store.short_of_room() { 0 } else { GRACE_MS };
+        let grace = if self.store.short_of_room() { 0 } else { GRACE_MS };
         let horizon = self.writer.time.minus_millis(grace);
-        let more = self.replica.store.ring(horizon, most, due);
+        let more = self.store.ring(horizon, most, due);
         let has_expired = |store: &Store<R, D>, slot| {
             store.get(slot).is_some_and(|record| horizon.millis_since(record.deadline()) >= 0)
         };
-        for &slot in due.iter().filter(|&&slot| has_expired(&self.replica.store, slot)) {
-            self.replica.store.prefetch_change(slot, None);
+        for &slot in due.iter().filter(|&&slot| has_expired(&self.store, slot)) {
+            self.store.prefetch_change(slot, None);
         }
         let mut expired = 0;
         for &slot in due.iter() {
-            if has_expired(&self.replica.store, slot) {
+            if has_expired(&self.store, slot) {
                 self.transact(|state| expire(state, slot));
                 expired += 1;
             }
-            self.replica.store.rearm(slot, ShardTime(horizon.0.wrapping_add(1)));
+            self.store.rearm(slot, ShardTime(horizon.0.wrapping_add(1)));
         }
         (expired, more)
     }
 
     /// Writes the next digest, and returns whether it reached the end of the table.
     pub fn write_digest(&mut self) -> bool {
-        let (digest, ends_table) = self.replica.comparison.next(&self.replica.store);
+        let (digest, ends_table) = self.comparison.next(&self.store);
         self.transact(|state| state.changes.digest(digest));
         ends_table
     }
 
-    /// Whether each backup would compare a digest that was written now.
-    pub fn all_backups_are_complete(&self) -> bool {
-        self.followers.iter().all(|follower| follower.complete)
-    }
-
-    /// Whether a backup is still being filled.
+    /// Whether a backup is still being filled. Records that no packet touches wait until one has said that it needs them.
     pub fn is_copying(&self) -> bool {
-        self.copy_from.is_some()
+        self.copy_from.is_some() && self.backups.iter().any(|backup| backup.complete == Some(false))
     }
 
     /// Whether the copy that is under way is the shard's only way back to two.
@@ -57,7 +52,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
 
     /// Whether no more batches are outstanding than a round trip explains.
     pub fn backups_keep_up(&self) -> bool {
-        self.replica.log.uncommitted() <= 3
+        self.log.uncommitted() <= 3
     }
 
     /// Passes up to `most` records for the background copy, and returns how many it had to send (rule 8).
@@ -65,24 +60,19 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         let (mut sent, began_at) = (0, self.copy_from);
         // Half the window is left to live traffic, whose packets wait behind whatever is written here.
         while *most > 0
-            && (self.replica.log.uncommitted() as u64) < WINDOW / 2
+            && (self.log.uncommitted() as u64) < WINDOW / 2
             && let Some(from) = self.copy_from
         {
             *most -= 1;
-            let next = self.replica.store.records_from(from).next().map(|(slot, record)| (slot, *record));
-            // A new backup has none of the log from before its copy. If it were complete while another backup
-            // still lacked some of that, the two could not level their logs after a takeover.
-            if next.is_none() && self.replica.log.committed() < self.copy_began {
-                break;
-            }
+            let next = self.store.records_from(from).next().map(|(slot, record)| (slot, *record));
             self.copy_from = next.map(|(slot, _)| Slot(slot.0 + 1));
             self.transact(|state| match next {
-                Some((slot, record)) => sent += usize::from(state.changes.read(slot, &record)),
-                None => state.changes.end_copy(),
+                Some((slot, record)) => sent += usize::from(state.changes.fill.send_once(slot, &record)),
+                None => state.changes.fill.end(),
             });
         }
         if let Some(reached) = self.copy_from.filter(|_| self.copy_from != began_at) {
-            self.transact(|state| state.changes.copy_reaches(reached));
+            self.transact(|state| state.changes.fill.reach(reached));
         }
         sent
     }

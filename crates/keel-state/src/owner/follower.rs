@@ -1,24 +1,24 @@
-//! What an owner knows of one backup, and what it sends to it next.
+//! What an owner knows of one backup or kept copy in this epoch, and what it sends to it next.
 
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use crate::log::WINDOW;
+use crate::log::Log;
 use crate::message::{Ack, Message, Term};
 use crate::output::Context;
-use crate::replica::Replica;
-use crate::{Derived, Event, Holder, Output, Record, Seq, Time};
+use crate::{Epoch, Event, Member, Output, Seq, Time};
 
 pub(super) struct Follower {
-    pub holder: Holder,
-    /// The last batch that it is known to have applied.
+    pub member: Member,
+    /// The last batch of our log that it is known to have.
     pub acked: Option<Seq>,
-    /// Whether it is known to have every record.
-    pub complete: bool,
-    /// Whether it has answered in this epoch, and so takes nothing more from an earlier owner.
-    pub answered: bool,
-    /// The batch after which it starts, if it turns out to be empty.
-    joins_after: Seq,
+    /// Whether it has every record. That is known only once it has a batch of this epoch, since until then it may
+    /// find that its table is too far behind, and discard it.
+    pub complete: Option<bool>,
+    /// It is a kept copy that the shard no longer needs. It is sent nothing, and nothing is retained for it.
+    pub is_let_go: bool,
+    /// The batch that it is to go on after, once it has answered. Until it has acknowledged one, this is a guess.
+    position: Option<Seq>,
     sent: Seq,
     /// When it last made progress or was last asked to. `None` means "ask now".
     waiting_since: Option<Time>,
@@ -27,84 +27,82 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    pub fn new(holder: Holder) -> Self {
+    pub fn new(member: Member) -> Self {
         Self {
-            holder,
+            member,
             acked: None,
-            complete: false,
-            answered: false,
-            joins_after: Seq(0),
+            complete: None,
+            is_let_go: false,
+            position: None,
             sent: Seq(0),
             waiting_since: None,
             rewound: None,
         }
     }
 
-    /// Starts sending in a new epoch, whose first batch comes after `last`.
-    pub fn start(&mut self, last: Seq) {
-        self.joins_after = last;
-        self.sent = self.position();
-        self.rewound = None;
+    pub fn is_complete(&self) -> bool {
+        self.complete == Some(true)
     }
 
-    pub fn handle_ack(&mut self, ack: Ack, context: &mut Context<'_, impl Output>) {
-        self.answered = true;
-        // Acknowledgements can overtake each other, so neither of these ever goes back.
-        self.complete |= ack.complete;
-        if ack.applied > self.acked {
-            self.acked = ack.applied;
-            self.sent = self.sent.max(self.position());
-            self.waiting_since = Some(context.now);
+    pub fn let_go(&mut self) {
+        *self = Self { is_let_go: true, ..Self::new(self.member) };
+    }
+
+    pub fn handle_ack(&mut self, ack: Ack, log: &Log, epoch: Epoch, context: &mut Context<'_, impl Output>) {
+        let shared = log.best_match(ack.position);
+        let is_on_our_log = shared == ack.position;
+        // Acknowledgements can overtake each other. What is known only moves forward, and a guess only back.
+        if is_on_our_log && ack.position.epoch == epoch {
+            self.complete = self.complete.max(Some(ack.complete));
         }
-        let position = self.position();
+        let moves_forward = is_on_our_log && Some(shared.seq) > self.acked;
+        let moves_back = self.acked.is_none() && self.position.is_none_or(|guess| shared.seq < guess);
+        if moves_forward || moves_back {
+            self.sent = if moves_back { shared.seq } else { self.sent.max(shared.seq) };
+            (self.position, self.waiting_since) = (Some(shared.seq), Some(context.now));
+            self.acked = is_on_our_log.then_some(shared.seq);
+        }
         let just_rewound = self
             .rewound
-            .is_some_and(|(to, at)| to == position && context.now.since(at) < context.settings.retransmit);
-        if ack.gap && ack.applied == self.acked && position < self.sent && !just_rewound {
-            context.tally.add(Event::BatchesResent, (self.sent.0 - position.0) as usize);
-            self.sent = position;
-            self.rewound = Some((position, context.now));
+            .is_some_and(|(to, at)| to == shared.seq && context.now.since(at) < context.settings.retransmit);
+        if ack.gap && self.position == Some(shared.seq) && shared.seq < self.sent && !just_rewound {
+            context.tally.add(Event::BatchesResent, (self.sent.0 - shared.seq.0) as usize);
+            self.sent = shared.seq;
+            self.rewound = Some((shared.seq, context.now));
         }
     }
 
-    /// Sends the batches that it lacks, as far as the window allows.
-    pub fn feed<R: Record, D: Derived<R>>(
-        &mut self,
-        replica: &Replica<R, D>,
-        term: Term,
-        context: &mut Context<'_, impl Output>,
-    ) {
-        if self.sent == self.position() {
+    /// Sends the batches that it lacks, as far as the window allows. `fills` says whether it is a backup.
+    pub fn feed(&mut self, log: &Log, fills: bool, term: Term, context: &mut Context<'_, impl Output>) {
+        let Some(position) = self.position else {
+            if self.is_late(context) {
+                Message::Probe { fetch_after: None }.send(self.member, term, context.output);
+            }
+            return;
+        };
+        let with_fill = fills && !self.is_complete();
+        if self.sent == position {
             self.waiting_since = Some(context.now);
         } else if self.is_late(context) {
             // It is more likely slow than deprived, and a whole window again would slow it further. The newest
             // batch alone draws either an acknowledgement or a complaint about what is missing.
             context.tally.count(Event::BatchesResent);
-            replica.send_batch(self.sent, self.holder.member, term, context);
+            log.send(self.sent, with_fill, self.member, term, context);
         }
-        while self.sent < replica.log.last() && self.sent.0 - self.position().0 < WINDOW {
+        while self.sent < log.last()
+            && log.window_is_open(position, self.sent, context.settings.message_bytes)
+        {
             self.sent = self.sent.next();
-            replica.send_batch(self.sent, self.holder.member, term, context);
-        }
-    }
-
-    /// Asks, now and then, where its log ends and for what lies beyond `last`.
-    pub fn probe(&mut self, last: Seq, term: Term, context: &mut Context<'_, impl Output>) {
-        if self.is_late(context) {
-            Message::Probe(last).send(self.holder.member, term, context.output);
+            log.send(self.sent, with_fill, self.member, term, context);
         }
     }
 
     pub fn hash_state(&self, now: Time, retransmit: Duration, hasher: &mut impl Hasher) {
-        let Self { holder, acked, complete, answered, joins_after, sent, waiting_since, rewound } = self;
+        let Self { member, acked, complete, is_let_go, position, sent, waiting_since, rewound } = self;
         let waited = |since: Time| now.since(since).min(retransmit);
-        (holder, acked, complete, answered, acked.unwrap_or(*joins_after), sent).hash(hasher);
+        (member, acked, complete, is_let_go, position, sent).hash(hasher);
         waiting_since.map_or(retransmit, waited).hash(hasher);
         rewound.map(|(to, at)| (to, waited(at))).filter(|&(_, waited)| waited < retransmit).hash(hasher);
-    }
-
-    fn position(&self) -> Seq {
-        self.acked.unwrap_or(self.joins_after)
     }
 
     /// Restarts the wait if it is over.

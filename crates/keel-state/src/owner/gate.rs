@@ -148,10 +148,13 @@ impl Gate {
         });
     }
 
-    /// Drops every packet, and returns how many there were.
-    pub fn clear(&mut self) -> usize {
-        let packets = self.packets();
-        self.held.pop_while(|_, _| true);
+    /// Drops the packets that wait for `last` or an earlier batch, and returns how many there were.
+    pub fn drop_through(&mut self, last: Seq) -> usize {
+        let mut packets = 0;
+        self.held.pop_while(|held, _| {
+            packets += usize::from(Seq(held.needs) <= last);
+            Seq(held.needs) <= last
+        });
         packets
     }
 }

@@ -3,6 +3,7 @@
 mod chores;
 mod follower;
 mod gate;
+mod retention;
 mod succession;
 mod writer;
 
@@ -13,46 +14,45 @@ use self::follower::Follower;
 use self::gate::Gate;
 pub use self::gate::Released;
 use self::writer::Writer;
+use crate::comparison::Comparison;
+use crate::log::Log;
 use crate::message::{Message, Term};
 use crate::output::Context;
 use crate::queue::PacketQueue;
-use crate::replica::Replica;
-use crate::{Derived, Event, Fate, Member, Output, Record, Seq, Slot, Time, Transaction, invariant};
+use crate::{Derived, Event, Fate, Member, Output, Record, Seq, Slot, Store, Time, Transaction, invariant};
 
 /// With this many batches unacknowledged, the next one waits until it is full.
 const SMALL_BATCHES_IN_FLIGHT: usize = 8;
 /// An idle shard sends an empty batch this often, to keep its backups' clocks in step.
 pub(crate) const IDLE_BATCH: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
-    /// New to the role, and finding out which surviving copy is furthest ahead (rule 7).
-    Levelling,
-    Serving,
-    /// About to hand over: takes no more packets, and lets the log drain so that none is lost (rule 5).
-    Stopped {
-        until: Time,
-    },
-}
-
 pub(crate) struct Owner<R: Record, D> {
-    pub replica: Replica<R, D>,
+    pub store: Store<R, D>,
+    pub log: Log,
+    pub comparison: Comparison,
     term: Term,
-    phase: Phase,
+    /// Set when it is about to hand over: it takes no packets, and lets the log drain so that none is lost (rule 5).
+    stopped_until: Option<Time>,
     opens_at: Duration,
-    followers: Vec<Follower>,
+    /// Packets wait for the backups, and never for the kept copies.
+    backups: Vec<Follower>,
+    kept: Vec<Follower>,
+    /// The first batch of this epoch.
+    first_batch: Seq,
+    /// The most that may be retained for kept copies.
+    retention_bound: usize,
+    /// How many bytes of changes may be unacknowledged. It is zero while the retained log is at its bound.
+    log_room: usize,
     writer: Writer,
     gate: Gate,
-    /// Where the background copy goes on, while there is one.
+    /// Where the background copy goes on, until it ends or no backup needs it.
     copy_from: Option<Slot>,
-    /// The batch that the last copy began with.
-    copy_began: Seq,
 }
 
 impl<R: Record, D: Derived<R>> Owner<R, D> {
     /// Whether packets can be processed now. If not, they had better wait: it is a matter of a round trip.
     pub fn is_serving(&self) -> bool {
-        self.phase == Phase::Serving
+        self.stopped_until.is_none()
     }
 
     /// Whether the shard lost its state not long ago, and forwards nothing yet (rule 11).
@@ -62,14 +62,13 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
 
     /// Whether every backup has acknowledged the whole log, and no more will be written.
     pub fn is_drained(&self) -> bool {
-        matches!(self.phase, Phase::Stopped { .. }) && self.is_idle()
+        !self.is_serving() && self.is_idle()
     }
 
     /// Whether nothing waits to be sent, acknowledged or released.
     pub fn is_idle(&self) -> bool {
-        self.phase != Phase::Levelling
-            && self.copy_from.is_none()
-            && self.replica.log.uncommitted() == 0
+        self.copy_from.is_none()
+            && self.log.uncommitted() == 0
             && !self.has_unsealed_changes()
             && self.gate.is_empty()
     }
@@ -81,34 +80,33 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
 
     /// Whether the store is ahead of the log.
     pub fn has_unsealed_changes(&self) -> bool {
-        !self.writer.changes.bytes().is_empty()
+        self.writer.changes.len() > 0
     }
 
-    /// One bit for each backup, in the entry's order, whose copy is known to be complete and level.
+    /// One bit for each backup, in the entry's order, that is complete and has a batch of this epoch.
     pub fn complete_backups(&self) -> u8 {
-        let level = self.phase != Phase::Levelling;
-        self.followers.iter().rev().fold(0, |bits, follower| bits << 1 | u8::from(level && follower.complete))
+        self.backups.iter().rev().fold(0, |bits, backup| bits << 1 | u8::from(backup.is_complete()))
     }
 
     /// Reads the shard's clock, for the transactions that follow.
     pub fn set_time(&mut self, now: Time) {
         self.writer.now = now;
-        self.writer.age = self.replica.clock.age(now);
-        self.writer.time = self.replica.clock.time(now);
+        self.writer.age = self.log.clock.age(now);
+        self.writer.time = self.log.clock.time(now);
     }
 
     /// Whether it may write to the log.
-    pub fn has_room(&self, log_bytes: usize) -> bool {
-        self.is_serving() && self.replica.log.bytes() < log_bytes
+    pub fn has_room(&self) -> bool {
+        self.is_serving() && self.log.uncommitted_bytes() < self.log_room
     }
 
     /// Checks that there is room to process a packet. Nothing may change for a packet that cannot be held.
     #[inline]
-    pub fn admit(&self, packet: &[u8], log_bytes: usize) -> Result<(), Event> {
+    pub fn admit(&self, packet: &[u8]) -> Result<(), Event> {
         if self.is_resting() {
             Err(Event::DropShardResting)
-        } else if self.replica.log.bytes() >= log_bytes {
-            Err(Event::DropLogFull)
+        } else if self.log.uncommitted_bytes() >= self.log_room {
+            Err(if self.log_room == 0 { Event::DropRetainedLogFull } else { Event::DropLogFull })
         } else if !self.gate.has_room_for(packet) {
             Err(Event::DropGateFull)
         } else {
@@ -128,7 +126,8 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         run: impl FnOnce(&mut Transaction<'_, R, D>, &mut [u8]) -> Result<Fate, E>,
     ) -> Result<(), E> {
         let held = self.gate.hold(now, packet, |copy| {
-            let (fate, needs) = self.writer.transact(&mut self.replica, self.term, |state| run(state, copy));
+            let (fate, needs) =
+                self.writer.transact(&mut self.store, &mut self.log, self.term, |state| run(state, copy));
             match fate {
                 Ok(Fate::Leaves(side)) => Ok((side, needs)),
                 not_held => Err(not_held),
@@ -140,8 +139,8 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
 
     /// Runs a transaction that no packet asked for.
     pub fn transact<T>(&mut self, run: impl FnOnce(&mut Transaction<'_, R, D>) -> T) -> T {
-        invariant!(self.is_serving(), "shard {}: an owner writes while it may not (rule 7)", self.term.shard);
-        let (result, _) = self.writer.transact(&mut self.replica, self.term, run);
+        invariant!(self.is_serving(), "shard {}: an owner writes while it may not (rule 5)", self.term.shard);
+        let (result, _) = self.writer.transact(&mut self.store, &mut self.log, self.term, run);
         self.hold_emitted();
         result
     }
@@ -155,7 +154,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
     #[inline(always)]
     fn hold_emitted(&mut self) {
         if !self.writer.emitted.is_empty() {
-            self.gate.hold_emitted(self.writer.now, &mut self.writer.emitted, self.replica.log.last().next());
+            self.gate.hold_emitted(self.writer.now, &mut self.writer.emitted, self.log.last().next());
         }
     }
 
@@ -166,74 +165,96 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         message: Message<'_>,
         context: &mut Context<'_, impl Output>,
     ) -> Result<(), Event> {
-        let follower = self.followers.iter_mut().find(|follower| follower.holder.member == from);
+        let follower = self.backups.iter_mut().chain(&mut self.kept).find(|follower| follower.member == from);
         let follower = follower.ok_or(Event::MessagesFenced)?;
-        let levelling = self.phase == Phase::Levelling;
         match message {
-            Message::Ack(ack) if levelling || ack.applied <= Some(self.replica.log.last()) => {
-                follower.handle_ack(ack, context);
-                Ok(())
+            Message::Ack(ack) if ack.position > self.log.end() => return Err(Event::MessagesMalformed),
+            Message::Ack(ack) if !follower.is_let_go => {
+                follower.handle_ack(ack, &self.log, self.term.epoch, context)
             }
-            Message::Batch(batch) => self.catch_up(&batch, context),
-            Message::Ack(_) | Message::Probe(_) => Err(Event::MessagesMalformed),
+            // A batch is the rest of what this node had asked for while it was recovering.
+            Message::Ack(_) | Message::Batch(_) => {}
+            Message::Probe { .. } => return Err(Event::MessagesMalformed),
         }
+        Ok(())
     }
 
     /// Releases what has been acknowledged.
     pub fn release(&mut self, context: &mut Context<'_, impl Output>) {
-        if self.phase == Phase::Levelling {
-            return;
-        }
-        let (shard, oldest) = (self.term.shard, self.gate.oldest_needs());
+        let shard = self.term.shard;
         invariant!(
-            oldest.is_none_or(|needs| needs > self.replica.log.committed()),
+            self.gate.oldest_needs().is_none_or(|needs| needs > self.log.committed()),
             "shard {shard}: a packet waits for a batch that was acknowledged before it was processed (rule 1)"
         );
-        let released_before = context.tally.get(Event::PacketsReleased);
         // `None` sorts first, so one backup that has acknowledged nothing holds everything back.
-        if let Some(everywhere) = self.followers.iter().map(|follower| follower.acked).min().flatten() {
-            self.replica.log.commit(everywhere);
+        let everywhere = self.backups.iter().map(|backup| backup.acked).min().flatten();
+        if let Some(everywhere) =
+            everywhere.filter(|&seq| seq >= self.first_batch && seq > self.log.committed())
+        {
+            if self.log.committed() < self.first_batch && self.complete_backups() == 0 {
+                // A backup that is filling has the changes of packets from earlier epochs, but not what they read.
+                context.tally.add(Event::DropUnacknowledged, self.gate.drop_through(self.first_batch));
+            }
+            self.log.commit(everywhere);
         }
-        self.gate.release(self.term.shard, self.replica.log.committed(), context);
+        let (oldest, released_before) = (self.gate.oldest_needs(), context.tally.get(Event::PacketsReleased));
+        self.gate.release(shard, self.log.committed(), context);
         // Packets leave in order, so if any has left, the oldest one's batch must be on every backup.
         invariant!(
             context.tally.get(Event::PacketsReleased) == released_before
-                || self.followers.iter().all(|follower| follower.acked >= oldest),
+                || self.backups.iter().all(|backup| backup.acked >= oldest),
             "shard {shard}: a packet was released before every backup had acknowledged its batch (rule 1)"
         );
     }
 
     /// Releases what has been acknowledged, and sends what has not.
     pub fn flush(&mut self, context: &mut Context<'_, impl Output>) {
-        if self.phase == Phase::Levelling && !self.level(context) {
-            return;
-        }
-        if matches!(self.phase, Phase::Stopped { until } if context.now >= until) {
-            // etcd may be down. If the handover lands after all, the heir levels its log as after a takeover.
+        if self.stopped_until.take_if(|until| context.now >= *until).is_some() {
+            // etcd may be down. If the handover lands after all, the heir has all that was released, as any backup does.
             context.tally.count(Event::HandoversOverdue);
-            self.phase = Phase::Serving;
         }
         self.release(context);
+        self.trim_log(context.settings.log_bytes);
+        if self.copy_from.is_some() && self.is_protected() {
+            self.copy_from = None;
+            self.writer.changes.fill.stop();
+        }
         if self.batch_is_due() {
-            self.writer.seal(&mut self.replica);
+            self.writer.seal(&mut self.log, self.term.epoch);
         }
         context.tally.add(Event::BatchesSealed, std::mem::take(&mut self.writer.sealed));
         context.tally.add(Event::DropGateFull, std::mem::take(&mut self.gate.turned_away));
-        for follower in &mut self.followers {
-            follower.feed(&self.replica, self.term, context);
+        for backup in &mut self.backups {
+            backup.feed(&self.log, true, self.term, context);
         }
+        self.feed_kept_copies(context);
     }
 
     pub fn hash_state(&self, now: Time, retransmit: Duration, hasher: &mut impl Hasher) {
-        let Self { replica, term: _, phase, opens_at, followers, writer, gate, copy_from, copy_began } = self;
-        let copy = copy_from.map(|from| (from, copy_began));
-        (replica, std::mem::discriminant(phase), opens_at, &writer.changes, gate, copy).hash(hasher);
-        gate.waits_beyond(replica.log.last()).hash(hasher);
-        followers.iter().for_each(|follower| follower.hash_state(now, retransmit, hasher));
+        let Self {
+            store,
+            log,
+            comparison: _,
+            term: _,
+            stopped_until,
+            opens_at,
+            backups,
+            kept,
+            first_batch,
+            retention_bound: _,
+            log_room,
+            writer,
+            gate,
+            copy_from,
+        } = self;
+        (store, log, stopped_until.is_some(), opens_at, log_room, &writer.changes, gate, copy_from)
+            .hash(hasher);
+        (first_batch.max(&log.committed()), gate.waits_beyond(log.last())).hash(hasher);
+        backups.iter().chain(kept).for_each(|follower| follower.hash_state(now, retransmit, hasher));
     }
 
     fn batch_is_due(&self) -> bool {
-        let log = &self.replica.log;
+        let log = &self.log;
         if self.has_unsealed_changes() || self.gate.waits_beyond(log.last()) {
             log.uncommitted() < SMALL_BATCHES_IN_FLIGHT
         } else {

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use crate::changes::Changes;
+use crate::log::Log;
 use crate::message::{BATCH_OVERHEAD, Term};
 use crate::queue::PacketQueue;
-use crate::replica::Replica;
-use crate::{Derived, Record, Seq, ShardTime, Time, Transaction};
+use crate::{Derived, Epoch, Record, Seq, ShardTime, Store, Time, Transaction};
 
 /// Room for what one transaction emits: the longest packet, in the shortest fragments.
 const EMITTED_BYTES: usize = 1 << 17;
@@ -15,7 +15,7 @@ pub(super) struct Writer {
     pub changes: Changes,
     /// What the last transaction emitted, each with its exit, until the gate takes it.
     pub emitted: PacketQueue<u8>,
-    /// The most bytes of changes in one batch.
+    /// The most bytes of changes and fill in one batch.
     batch_bytes: usize,
     /// The node's time, and the shard's age and time, as of the engine's current call.
     pub now: Time,
@@ -44,28 +44,36 @@ impl Writer {
     #[inline]
     pub fn transact<R: Record, D: Derived<R>, T>(
         &mut self,
-        replica: &mut Replica<R, D>,
+        store: &mut Store<R, D>,
+        log: &mut Log,
         term: Term,
         run: impl FnOnce(&mut Transaction<'_, R, D>) -> T,
     ) -> (T, Seq) {
-        let before = self.changes.bytes().len();
-        let (store, changes, emitted) = (&mut replica.store, &mut self.changes, &mut self.emitted);
+        let before = self.lengths();
+        let (changes, emitted) = (&mut self.changes, &mut self.emitted);
         let result = run(&mut Transaction { store, changes, emitted, shard: term.shard, now: self.time });
-        if self.changes.bytes().len() > self.batch_bytes {
+        if self.changes.len() > self.batch_bytes {
             // The batch ends before this transaction, never inside it.
-            self.seal_first(before, replica);
-            assert!(self.changes.bytes().len() <= self.batch_bytes, "a transaction is larger than a batch");
+            self.seal_first(before, log, term.epoch);
+            assert!(self.changes.len() <= self.batch_bytes, "a transaction is larger than a batch");
         }
-        (result, replica.log.last().next())
+        (result, log.last().next())
     }
 
-    pub fn seal<R: Record, D>(&mut self, replica: &mut Replica<R, D>) {
-        self.seal_first(self.changes.bytes().len(), replica);
+    pub fn seal(&mut self, log: &mut Log, epoch: Epoch) {
+        self.seal_first(self.lengths(), log, epoch);
     }
 
-    fn seal_first<R: Record, D>(&mut self, len: usize, replica: &mut Replica<R, D>) {
-        replica.log.push(&self.changes.bytes()[..len]);
-        self.changes.consume(len);
+    /// Of the changes, and of the fill.
+    #[inline]
+    fn lengths(&self) -> (usize, usize) {
+        (self.changes.bytes.len(), self.changes.fill.bytes.len())
+    }
+
+    fn seal_first(&mut self, (changes_len, fill_len): (usize, usize), log: &mut Log, epoch: Epoch) {
+        let mut changes = log.buffer(changes_len);
+        changes.extend_from_slice(self.changes.bytes.drain(..changes_len).as_slice());
+        log.push(epoch, changes, self.changes.fill.bytes.drain(..fill_len).as_slice().to_vec());
         self.sealed_at = self.age;
         self.sealed += 1;
     }

@@ -10,6 +10,7 @@ mod index;
 mod tests;
 mod timers;
 
+use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
@@ -316,5 +317,12 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
             old.into_iter().for_each(|old| self.indexes[index].remove(old, slot));
             self.indexes[index].insert(new, slot);
         }
+    }
+}
+
+/// Only the records count, since all else follows from them.
+impl<R: Record, D: Derived<R>> Hash for Store<R, D> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.records_from(Slot(0)).for_each(|(slot, record)| (slot, record.as_bytes()).hash(hasher));
     }
 }

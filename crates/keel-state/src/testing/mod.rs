@@ -9,8 +9,8 @@ use strum::{IntoStaticStr, VariantArray};
 
 pub use self::pair::Pair;
 use crate::{
-    Cause, Channel, Engine, Entry, Epoch, Holder, Member, NetworkFunction, NodeId, Output, Reason, Record,
-    Released, Settings, ShardId, Side, Store, Stores, Time, Transaction,
+    Cause, Channel, Engine, Entry, Epoch, Member, NetworkFunction, NodeId, Output, Reason, Record, Released,
+    Settings, ShardId, Side, Store, Stores, Time, Transaction,
 };
 
 /// Why a test's own network function drops a packet.
@@ -62,11 +62,24 @@ pub fn member(n: usize) -> Member {
     Member { node: NodeId(n as u16), incarnation: 1 }
 }
 
-/// An entry whose holders are given as `(engine, since)`, the owner first.
-pub fn entry(epoch: u32, holders: &[(usize, u32)]) -> Entry {
-    let holder = |&(n, since): &(usize, u32)| Holder { member: member(n), since: Epoch(since) };
-    let (owner, backups) = (holder(&holders[0]), holders[1..].iter().map(holder).collect());
-    Entry { epoch: Epoch(epoch), owner, backups, cause: Cause::Move, losses: 0, opens_at_ms: 0 }
+/// The first entry of a new shard, whose holders are these engines, the owner first.
+pub fn first_entry(holders: &[usize]) -> Entry {
+    let (owner, backups) = (member(holders[0]), holders[1..].iter().copied().map(member).collect());
+    Entry {
+        epoch: Epoch(1),
+        owner,
+        backups,
+        past: Vec::new(),
+        cause: Cause::Created,
+        losses: 0,
+        opens_at_ms: 0,
+    }
+}
+
+/// The entry that replaces `old` as a failover would, keeping every copy.
+pub fn next_entry(old: &Entry, holders: &[usize]) -> Entry {
+    let (epoch, past) = (old.epoch.next(), old.past_with_this_epoch(|_| false));
+    Entry { epoch, past, cause: Cause::Move, ..first_entry(holders) }
 }
 
 struct Port<'a> {

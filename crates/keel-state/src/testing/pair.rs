@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use super::{Network, entry};
-use crate::{Engine, NetworkFunction, Settings, ShardId, Side, Store, Time, Transaction};
+use super::{Network, first_entry, next_entry};
+use crate::{Engine, Entry, NetworkFunction, Settings, ShardId, Side, Store, Time, Transaction};
 
 /// One owner and one backup of every shard, for tests that care about a network function and not the protocol.
 pub struct Pair<F: NetworkFunction> {
     network: Network<F>,
     shards: u16,
-    epoch: u32,
+    entry: Entry,
 }
 
 impl<F: NetworkFunction> Pair<F> {
@@ -20,8 +20,8 @@ impl<F: NetworkFunction> Pair<F> {
         store: impl FnMut() -> Store<F::Record, F::Derived> + Clone + Send + 'static,
     ) -> Self {
         let network = Network::new(3, Settings::new(shards.into()), function, store);
-        let mut pair = Self { network, shards, epoch: 1 };
-        pair.publish(1);
+        let mut pair = Self { network, shards, entry: first_entry(&[1, 2]) };
+        pair.publish();
         pair
     }
 
@@ -55,8 +55,10 @@ impl<F: NetworkFunction> Pair<F> {
 
     /// The backup becomes the owner, and a node with no state becomes its backup and is filled.
     pub fn take_over(&mut self) {
-        self.epoch += 1;
-        self.publish(self.epoch - 1);
+        // The old owner is not listed, so that it forgets its copy as if it had crashed.
+        let holders = [1, 2].map(|place| self.holder(place));
+        self.entry = Entry { past: Vec::new(), ..next_entry(&self.entry, &holders) };
+        self.publish();
     }
 
     /// The time on every engine.
@@ -81,13 +83,12 @@ impl<F: NetworkFunction> Pair<F> {
     }
 
     fn holder(&self, place: usize) -> usize {
-        (self.epoch as usize + place) % 3
+        (self.entry.epoch.0 as usize + place) % 3
     }
 
-    fn publish(&mut self, owner_since: u32) {
-        let entry = entry(self.epoch, &[(self.holder(0), owner_since), (self.holder(1), self.epoch)]);
+    fn publish(&mut self) {
         for shard in (0..self.shards).map(ShardId) {
-            (0..3).for_each(|n| self.network.adopt(n, shard, &entry));
+            (0..3).for_each(|n| self.network.adopt(n, shard, &self.entry));
         }
         self.network.finish_work();
     }

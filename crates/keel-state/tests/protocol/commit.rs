@@ -64,7 +64,7 @@ fn an_acknowledgement_that_comes_too_late_releases_nothing() {
 #[test]
 fn an_owner_that_was_replaced_without_knowing_emits_nothing() {
     let mut story = Story::new(&[1]);
-    story.adopt(&[1, 2], 2, &[(1, 1), (2, 2)]);
+    story.adopt(&[1, 2], 2, &[1, 2]);
     story.count(0, 7);
     story.read(0, 8);
     story.run(100);

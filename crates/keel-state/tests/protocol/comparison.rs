@@ -34,7 +34,7 @@ fn copies_agree_while_records_change_batches_are_lost_and_owners_fail() {
     for millisecond in 0..1500 {
         if millisecond == 500 {
             story.0.down.push(0);
-            story.adopt(&[1, 2], 2, &[(1, 1), (2, 2)]);
+            story.adopt(&[1, 2], 2, &[1, 2]);
         }
         (0..5).for_each(|at| story.count(1, (millisecond * 37 + at * 1009) % 5000));
         story.0.settle_with(|_| {
@@ -58,7 +58,10 @@ fn the_backup_that_differs_names_the_slots_until_it_is_the_same_again() {
     assert_eq!(findings(&story, 2).differing, [256..=511]);
     assert!(story.events(2, Event::VerifyDifferences) > 0);
 
-    story.adopt(&[0, 1, 2], 2, &[(0, 1), (1, 1), (2, 2)]);
+    story.adopt(&[0, 1, 2], 2, &[0, 1]);
+    story.run(5);
+    story.let_kept_copies_go();
+    story.adopt(&[0, 1, 2], 4, &[0, 1, 2]);
     let passes = story.events(2, Event::VerifyPasses);
     story.run(300);
     assert!(story.events(2, Event::VerifyPasses) > passes);
@@ -69,10 +72,10 @@ fn the_backup_that_differs_names_the_slots_until_it_is_the_same_again() {
 fn a_record_that_only_the_owner_has_is_a_difference() {
     let mut story = story(&[1]);
     story.count(0, 7);
-    // The batch arrives with its number and no changes: its length is the last field before them.
+    // The batch arrives with its number and no changes: their length and that of the fill are the last fields before them.
     let batch = &mut story.0.in_flight.back_mut().unwrap().bytes;
-    batch.truncate(batch.len() - 16 - 2);
-    batch.extend([0, 0]);
+    batch.truncate(batch.len() - 16 - 4);
+    batch.extend([0; 4]);
     story.run(150);
     assert_eq!(story.records(1), []);
     assert_eq!(findings(&story, 1).differing, [0..=255]);
@@ -90,7 +93,7 @@ fn a_pass_that_is_asked_for_covers_the_whole_table_and_only_complete_copies() {
     assert!(findings(&story, 2).compared.covers(&pass));
     assert_eq!(findings(&story, 2).differing, [256..=511]);
 
-    story.adopt(&[0, 1, 3], 2, &[(0, 1), (1, 1), (3, 2)]);
+    story.adopt(&[0, 1, 3], 2, &[0, 1, 3]);
     assert!(!findings(&story, 1).compared.covers(&pass));
     assert_eq!(story.0.engines[0].verify(SHARD), None);
 }

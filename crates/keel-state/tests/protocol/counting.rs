@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_state::testing::{Network, Refused, entry};
+use keel_state::testing::{Network, Refused, first_entry, next_entry};
 use keel_state::*;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -64,8 +64,8 @@ impl NetworkFunction for Counting {
     }
 }
 
-/// Four nodes and one shard.
-pub struct Story(pub Network<Counting>);
+/// Four nodes and one shard, and the entries that it has had.
+pub struct Story(pub Network<Counting>, pub Vec<Entry>);
 
 impl Story {
     /// Node 0 owns the shard, and `backups` have complete copies.
@@ -74,17 +74,27 @@ impl Story {
     }
 
     pub fn with(settings: Settings, backups: &[usize]) -> Self {
-        let mut story =
-            Self(Network::new(4, settings, || Counting, || Store::new(10_000, HashKey([1, 2]), ())));
-        let holders: Vec<_> = [0].iter().chain(backups).map(|&node| (node, 1)).collect();
+        let network = Network::new(4, settings, || Counting, || Store::new(10_000, HashKey([1, 2]), ()));
+        let holders = [&[0], backups].concat();
+        let mut story = Self(network, vec![first_entry(&holders)]);
         story.adopt(&[0, 1, 2, 3], 1, &holders);
         story.0.finish_work();
         story
     }
 
-    /// Holders are `(node, since)`, the owner first.
-    pub fn adopt(&mut self, nodes: &[usize], epoch: u32, holders: &[(usize, u32)]) {
-        nodes.iter().for_each(|&node| self.0.adopt(node, SHARD, &entry(epoch, holders)));
+    /// The owner is the first of the `holders`. If the epoch is new, its entry keeps every copy, as a failover does.
+    pub fn adopt(&mut self, nodes: &[usize], epoch: usize, holders: &[usize]) {
+        if epoch > self.1.len() {
+            self.1.push(next_entry(&self.1[epoch - 2], holders));
+        }
+        nodes.iter().for_each(|&node| self.0.adopt(node, SHARD, &self.1[epoch - 1]));
+    }
+
+    /// Every node adopts an entry with the same holders and no past, as is written once the shard is protected.
+    pub fn let_kept_copies_go(&mut self) {
+        let last = self.1.last().unwrap();
+        self.1.push(Entry { epoch: last.epoch.next(), past: Vec::new(), ..last.clone() });
+        self.adopt(&[0, 1, 2, 3], self.1.len(), &[]);
     }
 
     pub fn count(&mut self, node: usize, flow: u32) {
@@ -101,7 +111,12 @@ impl Story {
     }
 
     pub fn records(&self, node: usize) -> Vec<Count> {
-        self.0.engines[node].store(SHARD).unwrap().records_from(Slot(0)).map(|(_, count)| *count).collect()
+        self.0.engines[node]
+            .store(SHARD)
+            .into_iter()
+            .flat_map(|store| store.records_from(Slot(0)))
+            .map(|(_, count)| *count)
+            .collect()
     }
 
     pub fn standing(&self, node: usize) -> Option<Standing> {

@@ -12,7 +12,7 @@ fn a_deadline_carries_across_a_takeover() {
     story.0.settle();
     story.0.down.push(0);
     story.0.advance(IDLE / 2);
-    story.adopt(&[1, 2], 2, &[(1, 1), (2, 2)]);
+    story.adopt(&[1, 2], 2, &[1, 2]);
     story.run(IDLE.as_millis() as u64 / 2);
     assert_eq!(story.records(1).len(), 1);
     story.run(1000);
@@ -40,7 +40,7 @@ fn a_jump_of_the_backups_clock_is_forgotten_at_the_next_batch() {
     story.0.now = story.0.now + 10 * IDLE;
     story.0.settle_with(|datagram| datagram.to == 1);
     story.0.down.push(0);
-    story.adopt(&[1, 2], 2, &[(1, 1), (2, 2)]);
+    story.adopt(&[1, 2], 2, &[1, 2]);
     story.run(IDLE.as_millis() as u64 / 2);
     assert_eq!(story.records(1).len(), 2);
 }

@@ -18,7 +18,7 @@ fn with_flows() -> Story {
 #[test]
 fn traffic_does_not_wait_for_the_copy_and_takes_its_own_state_along() {
     let mut story = with_flows();
-    story.adopt(&[0, 2], 2, &[(0, 1), (2, 2)]);
+    story.adopt(&[0, 2], 2, &[0, 2]);
     story.read(0, 4998);
     story.count(0, 4999);
     story.0.settle();
@@ -35,22 +35,22 @@ fn traffic_does_not_wait_for_the_copy_and_takes_its_own_state_along() {
 fn packets_that_waited_for_the_old_backup_are_not_released_by_the_new() {
     let mut story = with_flows();
     (0..100).for_each(|_| story.count(0, 4999));
-    story.adopt(&[0, 2], 2, &[(0, 1), (2, 2)]);
+    story.adopt(&[0, 2], 2, &[0, 2]);
     story.run(50);
     assert_eq!(story.emitted(), NOTHING);
     assert_eq!(story.records(0), story.records(2));
 }
 
 #[test]
-fn a_backup_that_missed_an_epoch_starts_empty() {
+fn a_backup_whose_missing_log_is_gone_starts_empty() {
     let mut story = with_flows();
-    story.adopt(&[0, 2], 2, &[(0, 1), (2, 2)]);
+    story.adopt(&[0, 2], 2, &[0, 2]);
     story.count(0, 7);
     story.0.finish_work();
     story.0.down.clear();
-    story.adopt(&[1], 3, &[(0, 1), (1, 3)]);
-    assert_eq!(story.records(1), []);
-    story.adopt(&[0], 3, &[(0, 1), (1, 3)]);
+    story.adopt(&[1, 0], 3, &[0, 1]);
+    story.0.settle();
+    assert_eq!((story.records(1), story.standing(1)), (vec![], Some(Standing::Filling)));
     story.0.finish_work();
     assert_eq!(story.records(0), story.records(1));
 }
@@ -58,9 +58,9 @@ fn a_backup_that_missed_an_epoch_starts_empty() {
 #[test]
 fn a_partial_copy_never_leads() {
     let mut story = with_flows();
-    story.adopt(&[0, 2], 2, &[(0, 1), (2, 2)]);
+    story.adopt(&[0, 2], 2, &[0, 2]);
     story.run(2);
-    story.adopt(&[2, 3], 3, &[(2, 2), (3, 3)]);
+    story.adopt(&[2, 3], 3, &[2, 3]);
     story.count(2, 4999);
     story.run(50);
     assert_eq!(story.emitted(), NOTHING);
@@ -69,10 +69,10 @@ fn a_partial_copy_never_leads() {
 #[test]
 fn a_copy_that_was_given_up_is_not_completed_by_late_batches() {
     let mut story = Story::new(&[1]);
-    story.adopt(&[0, 2], 2, &[(0, 1), (2, 2)]);
+    story.adopt(&[0, 2], 2, &[0, 2]);
     story.0.settle();
     story.0.advance(std::time::Duration::from_millis(1));
     story.0.engines[2].abandon(SHARD, Epoch(2));
     story.run(20);
-    assert_eq!(story.standing(2), None);
+    assert_eq!(story.standing(2), Some(Standing::LogOnly));
 }

@@ -10,23 +10,24 @@ fn a_new_owner_is_never_behind_a_packet_that_left() {
     story.count(0, 7);
     story.0.settle();
     story.0.down.push(0);
-    story.adopt(&[1, 2], 2, &[(1, 1), (2, 2)]);
+    story.adopt(&[1, 2], 2, &[1, 2]);
     story.count(1, 7);
     story.0.settle();
     assert_eq!(story.emitted(), [[7, 1], [7, 2]]);
 }
 
 #[test]
-fn survivors_level_their_logs_whichever_is_ahead() {
-    for ahead in [1, 2] {
+fn survivors_come_to_have_the_new_owners_log_whichever_is_ahead() {
+    // None of the three packets has left, so the new owner may have counted them or not.
+    for (ahead, count) in [(1, 2), (2, 1)] {
         let mut story = Story::new(&[1, 2]);
         (0..3).for_each(|flow| story.count(0, flow));
         story.0.settle_with(|message| message.to == ahead);
         story.0.down.push(0);
-        story.adopt(&[1, 2], 2, &[(1, 1), (2, 1)]);
+        story.adopt(&[1, 2], 2, &[1, 2]);
         story.count(1, 2);
         story.run(20);
-        assert_eq!(story.emitted(), [[2, 2]]);
+        assert_eq!(story.emitted(), [[2, count]]);
         assert_eq!(story.records(1), story.records(2));
     }
 }
@@ -43,10 +44,10 @@ fn a_planned_handover_loses_no_packet_and_keeps_both_copies() {
     assert_eq!(story.emitted(), [[7, 1]]);
 
     // The heir is the last to hear of it.
-    story.adopt(&[0], 2, &[(1, 1), (0, 1)]);
+    story.adopt(&[0], 2, &[1, 0]);
     story.0.settle();
     assert_eq!((story.emitted(), story.standing(0)), (NOTHING.into(), Some(Standing::Complete)));
-    story.adopt(&[1], 2, &[(1, 1), (0, 1)]);
+    story.adopt(&[1], 2, &[1, 0]);
     story.0.settle();
     assert_eq!(story.emitted(), [[7, 2]]);
     assert_eq!(story.records(0), story.records(1));
@@ -60,11 +61,12 @@ fn a_handover_that_is_overdue_neither_stalls_the_shard_nor_loses_state() {
     story.run(150);
     assert_eq!(story.emitted(), [[7, 1]]);
 
+    // This packet never leaves, and the old owner takes its change back.
     story.count(0, 7);
-    story.adopt(&[1, 0], 2, &[(1, 1), (0, 1)]);
+    story.adopt(&[1, 0], 2, &[1, 0]);
     story.count(1, 7);
     story.run(20);
-    assert_eq!(story.emitted(), [[7, 3]]);
+    assert_eq!(story.emitted(), [[7, 2]]);
     assert_eq!(story.records(0), story.records(1));
 }
 
@@ -73,11 +75,11 @@ fn a_backup_that_joined_later_never_leaves_a_gap_between_the_survivors() {
     let mut story = Story::new(&[1]);
     story.0.down.push(1);
     story.count(0, 7);
-    story.adopt(&[0, 2], 2, &[(0, 1), (1, 1), (2, 2)]);
+    story.adopt(&[0, 2], 2, &[0, 1, 2]);
     story.run(20);
 
     story.0.down = vec![0];
-    story.adopt(&[1, 2], 3, &[(1, 1), (2, 2)]);
+    story.adopt(&[1, 2], 3, &[1, 2]);
     story.count(1, 8);
     story.run(20);
     assert_eq!(story.emitted(), [[8, 1]]);

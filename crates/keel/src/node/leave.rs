@@ -51,7 +51,7 @@ async fn drain(etcd: &Etcd, survey: &Survey) -> Result<()> {
             (map, changed_at) = (view.map, Instant::now());
         }
         // A failure elsewhere can bring it shards again, up to the last moment.
-        if map.iter().flatten().any(|entry| entry.holder(me).is_some()) || view.me.duty == Duty::Serve {
+        if map.iter().flatten().any(|entry| entry.is_holder(me)) || view.me.duty == Duty::Serve {
             held_at = Instant::now();
         } else if held_at.elapsed() >= LINGER {
             return Ok(());

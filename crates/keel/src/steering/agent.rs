@@ -153,8 +153,7 @@ impl Owners {
     }
 
     fn marks(&self) -> Vec<u32> {
-        let table =
-            |entry: &Entry| self.tables.get(&self.members.get(entry.owner.member.node)?.name).copied();
+        let table = |entry: &Entry| self.tables.get(&self.members.get(entry.owner.node)?.name).copied();
         self.map
             .iter()
             .flat_map(Map::iter)

@@ -38,7 +38,7 @@ impl Announcer {
 
     /// Takes in a shard's newest entry.
     pub fn adopt(&self, shard: ShardId, entry: &Entry) {
-        let epoch = if entry.owner.member == self.me { entry.epoch.0 } else { NOT_OWNED };
+        let epoch = if entry.owner == self.me { entry.epoch.0 } else { NOT_OWNED };
         if self.epochs[shard.index()].swap(epoch, Ordering::Relaxed) != epoch {
             self.thread.unpark();
         }

@@ -7,8 +7,8 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use keel_packet::{Headers, ipv4};
-use keel_state::testing::{Network, entry};
-use keel_state::{HashKey, Settings, ShardId, Side, Store};
+use keel_state::testing::{Network, first_entry, next_entry};
+use keel_state::{Cause, Entry, HashKey, Settings, ShardId, Side, Store};
 use load_balancer::{Balancer, Load};
 use smoltcp::socket::tcp::{Socket, State};
 
@@ -17,6 +17,8 @@ use crate::host::Host;
 const SERVICE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(203, 0, 113, 1), 80);
 const BACKEND_PORT: u16 = 8080;
 const NODES: usize = 3;
+/// Each shard's owner and backup once node 0 has died.
+const AFTER_FAILOVER: [[usize; 2]; NODES] = [[1, 2], [1, 2], [2, 1]];
 const BACKLOG: usize = 16;
 const REQUEST_BYTES: usize = 64 << 10;
 /// Far longer than any retransmission takes.
@@ -90,7 +92,7 @@ impl Rig {
             chosen: BTreeMap::new(),
             millis: 0,
         };
-        rig.publish(1, |shard| [(shard, 1), ((shard + 1) % NODES, 1)]);
+        rig.publish(|_, first| first);
         rig.network.finish_work();
         rig
     }
@@ -118,12 +120,15 @@ impl Rig {
 
     /// The survivors keep the copies that they have, and each fills the other.
     pub fn take_over(&mut self) {
-        self.publish(2, |shard| [[(1, 1), (2, 2)], [(1, 1), (2, 1)], [(2, 1), (1, 2)]][shard]);
+        self.publish(|shard, first| next_entry(&first, &AFTER_FAILOVER[shard]));
     }
 
     /// The same, except that the dead node's shard starts empty, as it would with no replication.
     pub fn take_over_without_state(&mut self) {
-        self.publish(2, |shard| [[(1, 2), (2, 2)], [(1, 1), (2, 1)], [(2, 1), (1, 2)]][shard]);
+        self.publish(|shard, first| match (shard, next_entry(&first, &AFTER_FAILOVER[shard])) {
+            (0, next) => Entry { cause: Cause::Afresh, losses: 1, past: Vec::new(), ..next },
+            (_, next) => next,
+        });
     }
 
     /// How many connections each backend's own stack has established.
@@ -147,10 +152,10 @@ impl Rig {
         (0..self.clients.len()).filter(|&client| !done(&mut self.clients[client])).collect()
     }
 
-    /// `holders` gives a shard's owner and backup, each with the epoch in which its copy began.
-    fn publish(&mut self, epoch: u32, holders: impl Fn(usize) -> [(usize, u32); 2]) {
+    /// `entry` makes a shard's entry from its number and its first entry.
+    fn publish(&mut self, entry: impl Fn(usize, Entry) -> Entry) {
         for shard in (0..self.shards).map(ShardId) {
-            let entry = entry(epoch, &holders(shard.index()));
+            let entry = entry(shard.index(), first_entry(&[shard.index(), (shard.index() + 1) % NODES]));
             (0..NODES).for_each(|node| self.network.adopt(node, shard, &entry));
         }
     }

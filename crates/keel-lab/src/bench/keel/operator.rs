@@ -65,9 +65,7 @@ impl Operator {
                 for (shard, entry) in contents.entries {
                     let newest = epochs.entry(shard).or_insert(entry.epoch);
                     *newest = entry.epoch.max(*newest);
-                    if let Some(&node) =
-                        numbers.get(&entry.owner.member.node).filter(|_| *newest == entry.epoch)
-                    {
+                    if let Some(&node) = numbers.get(&entry.owner.node).filter(|_| *newest == entry.epoch) {
                         set_owner(shard.index(), node);
                     }
                 }

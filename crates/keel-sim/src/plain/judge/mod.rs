@@ -290,7 +290,7 @@ impl Judge {
     fn copies_of(&mut self, id: VersionId, scene: &Scene<'_>) -> usize {
         let Version { shard, flow, .. } = self.versions[id];
         let backups = scene.adopted[&shard].backups.iter();
-        for process in backups.filter_map(|backup| scene.process_on(backup.member)) {
+        for process in backups.filter_map(|&backup| scene.process_on(backup)) {
             self.look_at(process, shard, Some(flow.inside));
         }
         self.versions[id].applied_by.len()

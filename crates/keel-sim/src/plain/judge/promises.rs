@@ -32,12 +32,12 @@ impl Judge {
         let filling = scene.adopted[&shard]
             .backups
             .iter()
-            .all(|backup| standing(backup.member).is_some_and(|it| it.standing == Standing::Filling));
+            .all(|&backup| standing(backup).is_some_and(|it| it.standing == Standing::Filling));
         scene.coverage.reach(Situation::PacketsReleased);
         scene.coverage.add(Situation::ReleasedWhileCopying, filling.into());
         scene.coverage.add(
             Situation::OldOwnerReleasedAfterTakeover,
-            stored.is_some_and(|it| it.owner.member != scene.member).into(),
+            stored.is_some_and(|it| it.owner != scene.member).into(),
         );
         Ok(())
     }

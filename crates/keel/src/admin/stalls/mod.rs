@@ -11,7 +11,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_state::{Entry, Holder, Liveness, Member, ShardId, Side};
+use keel_state::{Entry, Liveness, Member, ShardId, Side};
 use serde::Serialize;
 
 use self::cause::Cause;
@@ -78,36 +78,36 @@ impl Witnesses<'_> {
         let entry = entries.max_by_key(|entry| entry.epoch).ok_or(Cause::NoOwner)?;
         self.check_holders(entry)?;
         self.check_log(shard, entry)?;
-        self.check_routers(entry.owner.member)
+        self.check_routers(entry.owner)
     }
 
     /// An idle shard's log takes most of a second to show that a holder has died. Heartbeats show it sooner.
     fn check_holders(&self, entry: &Entry) -> Result<(), Cause> {
-        let is_lost = |holder: &&Holder| !self.0.iter().any(|answer| answer.view.hears(holder.member));
+        let is_lost = |holder: &Member| !self.0.iter().any(|answer| answer.view.hears(*holder));
         match entry.holders().find(is_lost) {
-            Some(lost) if *lost == entry.owner => Err(Cause::OwnerLost(self.name(lost))),
+            Some(lost) if lost == entry.owner => Err(Cause::OwnerLost(self.name(lost))),
             Some(lost) => Err(Cause::BackupLost(self.name(lost))),
             None => Ok(()),
         }
     }
 
     fn check_log(&self, shard: ShardId, entry: &Entry) -> Result<(), Cause> {
-        let copy = |holder: &Holder| self.of(holder.member)?.copies.iter().find(|copy| copy.shard == shard);
+        let copy = |holder: Member| self.of(holder)?.copies.iter().find(|copy| copy.shard == shard);
         let copies = || entry.holders().filter_map(copy);
         let age = copies().map(|copy| copy.age).max();
         if age.is_some_and(|age| age < Duration::from_millis(entry.opens_at_ms)) {
             return Err(Cause::Resting);
         }
-        let owner = self.name(&entry.owner);
-        match copy(&entry.owner) {
+        let owner = self.name(entry.owner);
+        match copy(entry.owner) {
             Some(Liveness { owns: true, committing: true, .. }) => Ok(()),
             Some(Liveness { owns: true, .. }) => {
-                let backups: Vec<_> = entry.backups.iter().map(|backup| self.name(backup)).collect();
+                let backups: Vec<_> = entry.backups.iter().map(|&backup| self.name(backup)).collect();
                 Err(Cause::Unacknowledged { owner, backups: backups.join(" or ") })
             }
             // The owner cannot be asked, its worker is slow to answer, or it was asked in the middle of a handover.
             _ if copies().any(|copy| copy.committing) => Ok(()),
-            _ if self.of(entry.owner.member).is_some() => Err(Cause::WorkerStuck(owner)),
+            _ if self.of(entry.owner).is_some() => Err(Cause::WorkerStuck(owner)),
             _ if copies().next().is_some() => Err(Cause::LogStopped(owner)),
             _ => Ok(()),
         }
@@ -131,10 +131,10 @@ impl Witnesses<'_> {
         self.0.iter().find(|answer| answer.view.me.member == member)
     }
 
-    fn name(&self, holder: &Holder) -> String {
+    fn name(&self, holder: Member) -> String {
         let mut nodes = self.0.iter().flat_map(|answer| &answer.view.members);
-        let node = nodes.find(|node| node.member.node == holder.member.node);
-        node.map_or_else(|| format!("#{}", holder.member.node), |node| node.name.clone())
+        let node = nodes.find(|node| node.member.node == holder.node);
+        node.map_or_else(|| format!("#{}", holder.node), |node| node.name.clone())
     }
 }
 

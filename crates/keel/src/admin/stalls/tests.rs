@@ -1,5 +1,5 @@
 use keel_cluster::Health;
-use keel_state::testing::{entry, member};
+use keel_state::testing::{first_entry, member, next_entry};
 
 use super::*;
 use crate::admin::NodeView;
@@ -12,7 +12,7 @@ const BYSTANDER: usize = 2;
 fn healthy() -> Vec<Evidence> {
     let node = |n| {
         let mut view = NodeView::among(n, 3);
-        view.map = vec![Some(entry(1, &[(OWNER, 1), (BACKUP, 1)]))];
+        view.map = vec![Some(first_entry(&[OWNER, BACKUP]))];
         let copy =
             Liveness { shard: ShardId(0), owns: n == OWNER, committing: true, age: Duration::from_secs(5) };
         let copies = (n != BYSTANDER).then_some(copy).into_iter().collect();
@@ -49,7 +49,7 @@ fn each_cause_is_told_from_the_others() {
     check("no_owner", |all| all.iter_mut().for_each(|answer| answer.view.map[0] = None));
     check("owner_lost", |all| kill(all, OWNER));
     // The node has restarted, and the map names its last run.
-    check("owner_lost", |all| change_entry(all, |entry| entry.owner.member.incarnation += 1));
+    check("owner_lost", |all| change_entry(all, |entry| entry.owner.incarnation += 1));
     check("backup_lost", |all| kill(all, BACKUP));
     check("resting", |all| change_entry(all, |entry| entry.opens_at_ms = 6000));
     check("resting", |all| {
@@ -87,7 +87,7 @@ fn a_shard_that_forwards_is_not_counted_whatever_else_is_wrong() {
     // The two were asked on either side of a handover.
     check(|all| {
         all[OWNER].copies[0].owns = false;
-        all[OWNER].view.map[0] = Some(entry(2, &[(BACKUP, 1), (OWNER, 1)]));
+        all[OWNER].view.map[0] = Some(next_entry(&first_entry(&[OWNER, BACKUP]), &[BACKUP, OWNER]));
     });
     // The rest is over, and a new backup has yet to learn the shard's time.
     check(|all| {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use keel_cluster::{Duty, Registration};
-use keel_state::{Entry, Holder, Member, Report, ShardId, Standing};
+use keel_state::{Entry, Member, Report, ShardId, Standing};
 use serde::Serialize;
 
 use super::{NodeStatus, Stalls};
@@ -151,7 +151,7 @@ impl Answers<'_> {
     fn is_current(&self, member: Member, report: &Report) -> bool {
         let owns = matches!(report.standing, Standing::Owner { .. });
         let entry = self.map.get(report.shard.index()).copied().flatten();
-        entry.is_some_and(|entry| entry.holder(member).is_some() && owns == (entry.owner.member == member))
+        entry.is_some_and(|entry| entry.is_holder(member) && owns == (entry.owner == member))
     }
 
     fn standing(&self, shard: ShardId, member: Member) -> Option<Standing> {
@@ -169,7 +169,7 @@ impl Answers<'_> {
         let Some(answer) = self.answers.iter().find(|answer| answer.view.me.name == node.name) else {
             return summary;
         };
-        let holds = self.map.iter().flatten().any(|entry| entry.holder(answer.view.me.member).is_some());
+        let holds = self.map.iter().flatten().any(|entry| entry.is_holder(answer.view.me.member));
         summary.state = match answer.view.me.duty {
             Duty::Serve if answer.view.serving => "serving",
             Duty::Serve => "joining",
@@ -196,24 +196,21 @@ impl Answers<'_> {
             return ShardSummary { shard, ..ShardSummary::default() };
         };
         // A report from an earlier epoch will do if the copy was carried over, as it is throughout a planned move.
-        let complete = |holder: &&Holder| {
-            let mut reports = self.of(holder.member).into_iter().flat_map(|answer| &answer.shards);
-            reports.any(|(report, _)| {
-                report.shard == shard && report.epoch >= holder.since && report.standing != Standing::Filling
-            })
+        let complete = |holder: Member| {
+            let mut reports = self.of(holder).into_iter().flat_map(|answer| &answer.shards);
+            reports.any(|(report, _)| report.shard == shard && report.is_complete_under(entry, holder))
         };
-        let heard = |holder: &&Holder| {
-            let health =
-                self.of(entry.owner.member).and_then(|owner| owner.view.health.get(&holder.member.node));
+        let heard = |holder: &&Member| {
+            let health = self.of(entry.owner).and_then(|owner| owner.view.health.get(&holder.node));
             health.is_some_and(|health| health.in_contact())
         };
         ShardSummary {
             shard,
             epoch: entry.epoch.0,
-            owner: Some(self.name(entry.owner.member)),
-            backups: entry.backups.iter().map(|backup| self.name(backup.member)).collect(),
-            protected: complete(&&entry.owner)
-                && entry.backups.iter().filter(heard).any(|backup| complete(&backup)),
+            owner: Some(self.name(entry.owner)),
+            backups: entry.backups.iter().map(|&backup| self.name(backup)).collect(),
+            protected: complete(entry.owner)
+                && entry.backups.iter().filter(heard).any(|&backup| complete(backup)),
             losses: entry.losses,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use keel_state::{Entry, Holder, ShardId, Standing};
+use keel_state::{Entry, Member, ShardId, Standing};
 
 use super::Answers;
 use crate::admin::NodeStatus;
@@ -71,11 +71,10 @@ impl Answers<'_> {
             !cramped.is_empty(),
             format!("one more failure would not fit in the memory of {cramped}; add memory or nodes"),
         );
-        let zone = |holder: &Holder| {
-            self.members.iter().find(|node| node.member.node == holder.member.node)?.zone.as_ref()
-        };
+        let zone =
+            |holder: Member| self.members.iter().find(|node| node.member.node == holder.node)?.zone.as_ref();
         let together = shards(&|_, entry| {
-            zone(&entry.owner).is_some() && entry.backups.iter().all(|it| zone(it) == zone(&entry.owner))
+            zone(entry.owner).is_some() && entry.backups.iter().all(|&it| zone(it) == zone(entry.owner))
         });
         warn(
             together > 0,
@@ -102,7 +101,7 @@ impl Answers<'_> {
         let closed = shards(&|shard, entry| {
             !entry
                 .holders()
-                .any(|holder| self.standing(shard, holder.member).is_some_and(|it| it != Standing::Filling))
+                .any(|holder| self.standing(shard, holder).is_some_and(Standing::has_complete_table))
         });
         warn(
             closed > 0,
@@ -111,7 +110,7 @@ impl Answers<'_> {
             ),
         );
         let resting = shards(&|shard, entry| {
-            matches!(self.standing(shard, entry.owner.member), Some(Standing::Owner { resting: true, .. }))
+            matches!(self.standing(shard, entry.owner), Some(Standing::Owner { resting: true, .. }))
         });
         warn(
             resting > 0,

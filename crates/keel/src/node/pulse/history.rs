@@ -57,17 +57,17 @@ impl History {
     /// Only the owner of the new entry records it, so that each shard is counted once in the cluster.
     pub fn adopt(&mut self, now: Time, shard: ShardId, entry: &Entry) {
         let Some(old) = self.map.insert(shard, entry.clone()) else { return };
-        if entry.owner.member != self.me || matches!(entry.cause, Cause::Created | Cause::Move) {
+        if entry.owner != self.me || !(entry.cause.is_failover() || entry.cause == Cause::Afresh) {
             return;
         }
-        for peer in old.holders().map(|holder| holder.member).filter(|&peer| entry.holder(peer).is_none()) {
+        for peer in old.holders().filter(|&peer| !entry.is_holder(peer)) {
             let case = match self.cases.iter().rposition(|case| case.peer == peer) {
                 Some(at) => &mut self.cases[at],
                 None => self.open(peer, now, false),
             };
             *match entry.cause {
                 Cause::Afresh => &mut case.shards.lost,
-                _ if peer == old.owner.member => &mut case.shards.taken_over,
+                _ if peer == old.owner => &mut case.shards.taken_over,
                 _ => &mut case.shards.given_new_backup,
             } += 1;
             (case.steps.map_rewritten_ms, case.steps.two_copies_ms) = (case.after(now), None);
@@ -111,8 +111,7 @@ impl History {
 
 #[cfg(test)]
 mod tests {
-    use keel_state::Holder;
-    use keel_state::testing::member;
+    use keel_state::testing::{first_entry, member};
 
     use super::*;
 
@@ -121,9 +120,7 @@ mod tests {
     }
 
     fn entry(epoch: u32, [owner, backup]: [usize; 2], cause: Cause) -> Entry {
-        let holder = |node| Holder { member: member(node), since: Epoch(1) };
-        let (owner, backups) = (holder(owner), vec![holder(backup)]);
-        Entry { epoch: Epoch(epoch), owner, backups, cause, losses: 0, opens_at_ms: 0 }
+        Entry { epoch: Epoch(epoch), cause, ..first_entry(&[owner, backup]) }
     }
 
     fn judge(history: &mut History, ms: u64, was: Health, health: Health) {
@@ -143,7 +140,8 @@ mod tests {
         for (ms, shard, epoch, complete_backups) in
             [(1047, 1, 1, 1), (1048, 1, 2, 0), (1100, 0, 2, 1), (1200, 1, 2, 1)]
         {
-            let standing = Standing::Owner { complete_backups, drained: false, resting: false };
+            let standing =
+                Standing::Owner { complete_backups, caught_up_kept: 0, drained: false, resting: false };
             history.report(at(ms), Report { shard: ShardId(shard), epoch: Epoch(epoch), standing });
         }
         let [seen] = &history.sightings(at(2000), &Members::default())[..] else { panic!("one failure") };

@@ -11,7 +11,7 @@ use keel_cluster::Registration;
 use keel_functions::{Middlebox, Occupancy};
 use keel_io::{ArrivalClock, Bell, Socket, wait_readable};
 use keel_packet::ethernet;
-use keel_state::testing::{entry, member};
+use keel_state::testing::{first_entry, member};
 use keel_state::{Engine, HashKey, Member, ShardId, Store, Tally};
 use keel_worker::{Command, Worker};
 use prometheus::{Histogram, HistogramOpts};
@@ -112,7 +112,7 @@ impl Node {
         let engine = Engine::new(self.member, self.config.engine_settings(0), function, store);
         let mut worker = Worker::new(engine, self.config.control_settings().probe_interval());
         for shard in (0..SHARDS).map(ShardId) {
-            worker.obey(crate::now(), Command::Adopt(shard, entry(1, &[(0, 1), (1, 1)])));
+            worker.obey(crate::now(), Command::Adopt(shard, first_entry(&[0, 1])));
         }
         worker
     }

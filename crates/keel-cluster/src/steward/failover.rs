@@ -1,0 +1,134 @@
+//! What the steward does when a holder has failed: a takeover, a new backup, or as a last resort an empty shard.
+
+use keel_state::{Cause, Entry, Epoch, MAX_LISTED, Member, ShardId, Standing};
+
+use super::{Steward, is_in};
+use crate::Health;
+
+impl Steward<'_> {
+    /// For a backup or a kept copy that has a complete table.
+    pub(super) fn take_over(&self, shard: ShardId, entry: &Entry) -> Option<Entry> {
+        let is_vacant = self.cannot_lead(shard, entry, entry.owner);
+        if !is_vacant && self.health(entry.owner) != Health::Failed {
+            return None;
+        }
+        let cause = match entry.is_holder(self.me) {
+            true => Cause::Takeover,
+            false if self.may_recover(entry, is_vacant) => Cause::Recovery,
+            false => return None,
+        };
+        let survives = |&backup: &Member| backup != self.me && self.health(backup) != Health::Failed;
+        self.successor(shard, entry, entry.backups.iter().copied().filter(survives).collect(), cause)
+    }
+
+    /// Whether a kept copy should take over. It was replaced because it seemed to have failed, so the fault may well be
+    /// its own, and an owner that it deposed in vain could not go on without its answer.
+    fn may_recover(&self, entry: &Entry, is_vacant: bool) -> bool {
+        // It cannot serve until one of the present holders has answered. If all have ended, it takes over to find that out.
+        let in_contact = || entry.holders().filter(|&holder| self.health(holder).in_contact());
+        let can_ask =
+            in_contact().next().is_some() || entry.holders().all(|holder| self.members.has_ended(holder));
+        let backups_agree =
+            in_contact().all(|backup| self.detector.is_cut_from(backup.node, entry.owner.node));
+        // A complete backup would serve sooner, and has had one timeout to take over.
+        let lost_at = self.detector.peer(entry.owner.node).map(|owner| owner.since);
+        let has_waited = lost_at.is_some_and(|at| self.now.since(at) >= self.settings.timeout);
+        can_ask && (is_vacant || backups_agree && has_waited)
+    }
+
+    pub(super) fn replace_backups(&self, shard: ShardId, entry: &Entry, complete: u8) -> Option<Entry> {
+        let stays = |&(at, &backup): &(usize, &Member)| match self.health(backup) {
+            Health::Failed => false,
+            // It would take the shard from us, but cannot without a complete copy.
+            Health::Outranks => is_in(complete, at),
+            _ => true,
+        };
+        let staying: Vec<_> =
+            entry.backups.iter().enumerate().filter(stays).map(|(_, backup)| *backup).collect();
+        if staying.len() == entry.backups.len() {
+            return None;
+        }
+        self.successor(shard, entry, staying, Cause::BackupFailed)
+    }
+
+    /// Puts a kept copy that has caught up in the place of a backup that is still filling. That protects the shard at
+    /// once, so it does not wait for the node's probation, unless the node keeps failing.
+    pub(super) fn readmit(
+        &self,
+        shard: ShardId,
+        entry: &Entry,
+        complete: u8,
+        caught_up: u32,
+    ) -> Option<Entry> {
+        if 1 + complete.count_ones() as usize >= self.settings.copies {
+            return None;
+        }
+        let filling = (0..entry.backups.len()).rfind(|&at| !is_in(complete, at))?;
+        let staying = entry.holders().filter(|&holder| holder != entry.backups[filling]);
+        let is_fit = |member: Member| match self.health(member) {
+            Health::Settled => true,
+            Health::Returning => self.detector.peer(member.node).is_some_and(|peer| !peer.flaps),
+            _ => false,
+        };
+        let (_, returning) = entry.kept().enumerate().find(|&(at, member)| {
+            is_in(caught_up, at) && is_fit(member) && self.hears_all(member, staying.clone())
+        })?;
+        let mut backups = entry.backups.clone();
+        backups[filling] = returning;
+        Some(self.next_entry(shard, entry, self.me, backups, Cause::Readmitted))
+    }
+
+    /// Whether a recovering owner waits only for members that have ended, so that it will never serve.
+    pub(super) fn waits_in_vain(&self, entry: &Entry, awaited: u32) -> bool {
+        entry.listed().enumerate().all(|(at, member)| !is_in(awaited, at) || self.members.has_ended(member))
+    }
+
+    /// Whether this node should tell the others that it has no table and will get none. That is of use to them only
+    /// if the owner cannot lead either.
+    pub fn is_stranded(&self, shard: ShardId, entry: &Entry) -> bool {
+        self.cannot_lead(shard, entry, self.me) && self.cannot_lead(shard, entry, entry.owner)
+    }
+
+    /// Whether a member is known to have no complete table in this epoch, now or later. One that is merely out of
+    /// reach may have one, however long it takes to come back.
+    pub(super) fn cannot_lead(&self, shard: ShardId, entry: &Entry, member: Member) -> bool {
+        match self.detector.peer(member.node) {
+            _ if member == self.me => self.standing(shard, entry) == Some(Standing::LogOnly),
+            _ if self.members.has_ended(member) => true,
+            Some(peer) => peer.member == member && peer.stranded.contains(&(shard, entry.epoch)),
+            None => false,
+        }
+    }
+
+    /// Rule 11.
+    pub(super) fn is_lost(&self, shard: ShardId, entry: &Entry) -> bool {
+        entry.listed().all(|member| self.cannot_lead(shard, entry, member))
+    }
+
+    /// An empty shard, for a new cluster or in place of one that is `lost`.
+    pub(super) fn create(&self, shard: ShardId, lost: Option<&Entry>) -> Option<Entry> {
+        let epoch = lost.map_or(Epoch(1), |lost| lost.epoch.next());
+        let chosen = self.calm.then(|| self.choose(shard, Vec::new(), |_| true))?;
+        let (&owner, backups) =
+            chosen.split_first().filter(|&(&owner, backups)| owner == self.me && !backups.is_empty())?;
+        let (cause, losses, opens_at_ms) = match lost {
+            Some(lost) => {
+                (Cause::Afresh, lost.losses.saturating_add(1), self.settings.rest.as_millis() as u64)
+            }
+            None => (Cause::Created, 0, 0),
+        };
+        Some(Entry { epoch, owner, backups: backups.to_vec(), past: Vec::new(), cause, losses, opens_at_ms })
+    }
+
+    /// The entry after `old`, with this node as owner, the backups that are `staying`, and others to make up the
+    /// number. With no backup to be had there is no entry: the shard stalls rather than run on one copy.
+    fn successor(&self, shard: ShardId, old: &Entry, staying: Vec<Member>, cause: Cause) -> Option<Entry> {
+        let listed = old.listed().filter(|&member| !self.members.has_ended(member)).count();
+        let fits = |member| listed + self.settings.copies <= MAX_LISTED || old.lists(member);
+        let holders = std::iter::once(self.me).chain(staying).collect();
+        let holders =
+            self.choose(shard, holders, |member| fits(member) && self.health(member) == Health::Settled);
+        let backups = self.choose(shard, holders, fits).split_off(1);
+        (!backups.is_empty()).then(|| self.next_entry(shard, old, self.me, backups, cause))
+    }
+}

@@ -1,0 +1,170 @@
+//! Decides how this node rewrites the map.
+//!
+//! There is no elected controller. Each node looks only at the shards that it may rewrite (rule 5), and works
+//! out one next step for each from what it knows now. It remembers nothing, so a write that is lost, late or
+//! beaten by another needs no handling: the next look starts from whatever the map has become.
+
+mod failover;
+mod moves;
+
+use keel_state::{Cause, Entry, Epoch, Member, Report, ShardId, Standing, Time};
+
+use crate::invariants::check_rewrite;
+use crate::members::Willingness;
+use crate::{Health, Map, Members, Opinions, Placement, Settings};
+
+/// Planned copies that one owner makes at a time. Each takes a third copy's worth of memory somewhere.
+const MOVES_AT_ONCE: usize = 2;
+
+/// What to do next about one shard.
+pub enum Step {
+    /// Propose this in place of its entry.
+    Write(Entry),
+    /// Have the worker stop the shard and drain its log.
+    Stop(Epoch),
+    /// Have the worker throw away a table that can never serve.
+    Abandon(Epoch),
+}
+
+/// Everything that a decision rests on.
+pub struct Steward<'a> {
+    /// This node.
+    pub me: Member,
+    /// The cluster's settings.
+    pub settings: &'a Settings,
+    /// The nodes that have registered.
+    pub members: &'a Members,
+    /// Where shards should be.
+    pub placement: &'a Placement,
+    /// What this node thinks of the others.
+    pub detector: &'a dyn Opinions,
+    /// The newest entries known.
+    pub map: &'a Map,
+    /// The workers' newest report on each shard.
+    pub reports: &'a [Option<Report>],
+    /// The epoch in which each shard was last told to stop, and when.
+    pub stopped: &'a [(Epoch, Time)],
+    /// This node's clock.
+    pub now: Time,
+    /// Whether the members have been the same for long enough to plan with.
+    pub calm: bool,
+}
+
+impl Steward<'_> {
+    /// The next step for each shard that needs one from this node.
+    pub fn steps(&self) -> Vec<(ShardId, Step)> {
+        let growing = self
+            .map
+            .iter()
+            .filter(|&(shard, entry)| entry.is_some_and(|entry| self.is_growing(shard, entry)));
+        let mut moves = MOVES_AT_ONCE.saturating_sub(growing.count());
+        let step = |(shard, entry): (ShardId, Option<&Entry>)| {
+            let Some(entry) = entry else { return Some((shard, Step::Write(self.create(shard, None)?))) };
+            let step = match self.standing(shard, entry) {
+                Some(Standing::Owner { complete_backups: complete, caught_up_kept, drained, .. }) => self
+                    .replace_backups(shard, entry, complete)
+                    .or_else(|| self.readmit(shard, entry, complete, caught_up_kept))
+                    .map(Step::Write)
+                    .or_else(|| self.walk(shard, entry, complete, drained, &mut moves))
+                    .or_else(|| self.let_kept_copies_go(shard, entry, complete).map(Step::Write)),
+                Some(Standing::Complete | Standing::Kept) => self.take_over(shard, entry).map(Step::Write),
+                Some(Standing::Recovering { awaited }) => {
+                    self.waits_in_vain(entry, awaited).then_some(Step::Abandon(entry.epoch))
+                }
+                Some(Standing::Filling) => {
+                    self.cannot_lead(shard, entry, entry.owner).then_some(Step::Abandon(entry.epoch))
+                }
+                _ if self.is_lost(shard, entry) => self.create(shard, Some(entry)).map(Step::Write),
+                _ => None,
+            };
+            Some((shard, step?))
+        };
+        self.map.iter().filter_map(step).inspect(|(shard, step)| self.check(*shard, step)).collect()
+    }
+
+    fn check(&self, shard: ShardId, step: &Step) {
+        if let Step::Write(new) = step {
+            let old = self.map.get(shard);
+            let standing = old.and_then(|old| self.standing(shard, old));
+            check_rewrite(shard, self.me, standing, self.members, old, new);
+        }
+    }
+
+    /// A report from another epoch says nothing about this one.
+    fn standing(&self, shard: ShardId, entry: &Entry) -> Option<Standing> {
+        self.reports[shard.index()].filter(|report| report.epoch == entry.epoch).map(|report| report.standing)
+    }
+
+    fn health(&self, member: Member) -> Health {
+        match self.detector.peer(member.node) {
+            _ if member == self.me => Health::Settled,
+            _ if self.members.has_ended(member) => Health::Failed,
+            Some(peer) if peer.member == member => peer.health,
+            _ => Health::Suspected,
+        }
+    }
+
+    /// This node and those in contact with it, the best for `shard` first.
+    fn reachable(&self, shard: ShardId) -> impl Iterator<Item = Member> {
+        self.placement.ranking(shard).filter_map(|node| match self.detector.peer(node) {
+            Some(peer) => peer.health.in_contact().then_some(peer.member),
+            None => (node == self.me.node).then_some(self.me),
+        })
+    }
+
+    /// Makes up `chosen` to the number of copies, from the reachable nodes that are `fit`.
+    fn choose(&self, shard: ShardId, mut chosen: Vec<Member>, fit: impl Fn(Member) -> bool) -> Vec<Member> {
+        for willingness in Willingness::BEST_FIRST {
+            let candidates = self
+                .reachable(shard)
+                .filter(|&member| fit(member) && self.members.willingness(member.node) == willingness);
+            self.placement.fill(&mut chosen, self.settings.copies, candidates, |member| member.node);
+        }
+        chosen
+    }
+
+    fn hears_all(&self, member: Member, holders: impl Iterator<Item = Member>) -> bool {
+        let mut others = holders.filter(|&holder| holder != member);
+        !others.any(|holder| self.detector.is_cut_from(member.node, holder.node))
+    }
+
+    /// Once the shard is protected, an entry with the same holders and no past frees the kept copies' memory.
+    fn let_kept_copies_go(&self, shard: ShardId, entry: &Entry, complete: u8) -> Option<Entry> {
+        let is_handing_over = self.stopped[shard.index()].0 == entry.epoch;
+        (!entry.past.is_empty() && all_complete(entry, complete) && !is_handing_over)
+            .then(|| self.next_entry(shard, entry, self.me, entry.backups.clone(), Cause::Protected))
+    }
+
+    /// The entry after `old`. Its past is empty if this node owns the shard, and knows every new holder to be complete
+    /// and to have a batch of this epoch (rule 15). Otherwise every copy that `old` lists is kept.
+    fn next_entry(
+        &self,
+        shard: ShardId,
+        old: &Entry,
+        owner: Member,
+        backups: Vec<Member>,
+        cause: Cause,
+    ) -> Entry {
+        let is_up_to_date = |member: &Member| match self.standing(shard, old) {
+            Some(Standing::Owner { complete_backups, .. }) => {
+                let place = old.backups.iter().position(|backup| backup == member);
+                *member == self.me || place.is_some_and(|at| is_in(complete_backups, at))
+            }
+            _ => false,
+        };
+        let past = match is_up_to_date(&owner) && backups.iter().all(is_up_to_date) {
+            true => Vec::new(),
+            false => old.past_with_this_epoch(|member| self.members.has_ended(member)),
+        };
+        Entry { epoch: old.epoch.next(), owner, backups, past, cause, ..*old }
+    }
+}
+
+/// Whether a report's `set` of backups or members has the one at this place in the entry.
+fn is_in(set: impl Into<u32>, at: usize) -> bool {
+    set.into() >> at & 1 == 1
+}
+
+fn all_complete(entry: &Entry, complete: u8) -> bool {
+    complete.count_ones() as usize == entry.backups.len()
+}

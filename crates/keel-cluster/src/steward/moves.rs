@@ -1,0 +1,97 @@
+//! What the steward does when nothing has failed: it walks each shard to where it belongs, one rewrite at a time.
+
+use std::time::Duration;
+
+use keel_state::{Cause, Entry, MAX_BACKUPS, Member, ShardId, Standing};
+
+use super::{Step, Steward, all_complete};
+use crate::Health;
+use crate::members::Willingness;
+
+/// A shard that has not drained by now is handed over all the same, at the cost of the packets that it holds.
+const DRAIN_PATIENCE: Duration = Duration::from_millis(100);
+
+impl Steward<'_> {
+    /// Whether this node owns the shard, and it is not where it should be.
+    pub(crate) fn is_misplaced(&self, shard: ShardId, entry: &Entry) -> bool {
+        entry.owner == self.me && {
+            let wanted = self.choose(shard, Vec::new(), |_| true);
+            wanted.first() != Some(&self.me)
+                || entry.holders().count() != wanted.len()
+                || wanted.iter().any(|&member| !entry.is_holder(member))
+        }
+    }
+
+    /// Whether this node owns the shard, and a backup is being filled.
+    pub(super) fn is_growing(&self, shard: ShardId, entry: &Entry) -> bool {
+        entry.owner == self.me
+            && match self.standing(shard, entry) {
+                Some(Standing::Owner { complete_backups, .. }) => !all_complete(entry, complete_backups),
+                _ => true,
+            }
+    }
+
+    /// One step towards the placement: add a backup, hand over, or drop a backup. None of them leaves fewer
+    /// complete copies than are wanted (rule 8).
+    pub(super) fn walk(
+        &self,
+        shard: ShardId,
+        entry: &Entry,
+        complete: u8,
+        drained: bool,
+        moves: &mut usize,
+    ) -> Option<Step> {
+        let (stopped_in, stopped_at) = self.stopped[shard.index()];
+        let stopped = stopped_in == entry.epoch;
+        let drained = drained || self.now.since(stopped_at) >= DRAIN_PATIENCE;
+        let steady = entry.holders().all(|holder| self.health(holder).in_contact());
+        if !(stopped || self.calm && steady && all_complete(entry, complete)) {
+            return None;
+        }
+        let may_grow = !self.must_hand_over(entry);
+        let fit = |member| entry.is_holder(member) || may_grow && self.may_join(member, entry);
+        let wanted = self.choose(shard, Vec::new(), fit);
+        let (mut owner, mut backups) = (entry.owner, entry.backups.clone());
+        // A failover takes what backups it can get, so even one of those may be cut off from another.
+        let best = wanted.iter().find(|&&member| self.hears_all(member, entry.holders()));
+        let heir = entry.backups.iter().position(|backup| Some(backup) == best);
+        let heir = heir.filter(|&at| self.health(entry.backups[at]) == Health::Settled);
+        if stopped {
+            // If there is no heir after all, the same entry with a new epoch ends the stop.
+            if let Some(heir) = heir {
+                drained.then(|| std::mem::swap(&mut owner, &mut backups[heir]))?;
+            }
+        } else if let Some(&member) = wanted.iter().find(|&&member| !entry.is_holder(member))
+            && entry.backups.len() < MAX_BACKUPS
+        {
+            // Kept copies are let go first, or the log would be retained for them again while the new backup fills.
+            *moves = moves.checked_sub(1).filter(|_| entry.past.is_empty())?;
+            backups.push(member);
+        } else if heir.is_some() {
+            return Some(Step::Stop(entry.epoch));
+        } else {
+            let surplus = entry.backups.iter().position(|backup| !wanted.contains(backup))?;
+            (entry.holders().count() > self.settings.copies).then(|| backups.remove(surplus))?;
+        }
+        Some(Step::Write(self.next_entry(shard, entry, owner, backups, Cause::Move)))
+    }
+
+    /// Whether this node has lost its routers, and a backup could forward in its place. The shard's packets are lost
+    /// until one does, so the handover must not wait for a copy to a better node. The new owner makes that copy.
+    fn must_hand_over(&self, entry: &Entry) -> bool {
+        let can_lead = |&backup: &Member| {
+            self.members.willingness(backup.node) == Willingness::Ready
+                && self.health(backup) == Health::Settled
+                && self.hears_all(backup, entry.holders())
+        };
+        self.members.is_unrouted(self.me.node) && entry.backups.iter().any(can_lead)
+    }
+
+    /// Whether a planned move may give a node a copy. One that is cut off from a holder could be handed the shard,
+    /// lose it to that holder, and be given it again, for as long as the link is broken. A draining backup does not
+    /// count, or neither end of such a link could be drained.
+    fn may_join(&self, member: Member, entry: &Entry) -> bool {
+        let stays = |&holder: &Member| holder == entry.owner || !self.members.is_draining(holder.node);
+        self.health(member) == Health::Settled && self.hears_all(member, entry.holders().filter(stays))
+    }
+}

@@ -1,0 +1,56 @@
+//! What the owner does for kept copies: it retains the log that they lack, within a bound, and feeds it to them (rule 13).
+
+use super::{Follower, Owner};
+use crate::log::WINDOW;
+use crate::output::Context;
+use crate::{Derived, Output, Record, Seq};
+
+impl<R: Record, D: Derived<R>> Owner<R, D> {
+    /// Whether every backup is complete and has a batch of this epoch, so that the shard needs no kept copy.
+    pub fn is_protected(&self) -> bool {
+        self.backups.iter().all(Follower::is_complete)
+    }
+
+    /// One bit for each kept copy, in the entry's order, that has caught up and could be a backup at once.
+    pub fn caught_up_kept(&self) -> u32 {
+        self.kept
+            .iter()
+            .rev()
+            .fold(0, |bits, kept| bits << 1 | u32::from(has_caught_up(kept, self.log.committed())))
+    }
+
+    /// Whether the retained log is half way to its bound, so that the new copy must be finished as fast as it can be.
+    pub fn is_short_of_log(&self) -> bool {
+        self.log.retained_bytes() >= self.retention_bound / 2
+    }
+
+    /// Forgets the batches that nobody needs. At the bound, leaves no room for packets until the shard is protected.
+    ///
+    /// This needs no change of the map. If it did, the log would grow for as long as etcd was down.
+    pub(super) fn trim_log(&mut self, log_bytes: usize) {
+        if !self.kept.is_empty() && self.is_protected() {
+            // One that has caught up costs little, and may be about to be readmitted.
+            let committed = self.log.committed();
+            for kept in self.kept.iter_mut().filter(|kept| !has_caught_up(kept, committed)) {
+                kept.let_go();
+            }
+        }
+        let followers = self.backups.iter().chain(&self.kept).filter(|follower| !follower.is_let_go);
+        // `None` sorts first, so everything is retained for a copy whose place in the log is not known.
+        if let Some(everywhere) = followers.map(|follower| follower.acked).min().flatten() {
+            self.log.forget(everywhere);
+        }
+        self.log_room = if self.log.retained_bytes() < self.retention_bound { log_bytes } else { 0 };
+    }
+
+    pub(super) fn feed_kept_copies(&mut self, context: &mut Context<'_, impl Output>) {
+        for kept in self.kept.iter_mut().filter(|kept| !kept.is_let_go) {
+            kept.feed(&self.log, false, self.term, context);
+        }
+    }
+}
+
+/// Whether it is complete, and no further behind than a backup may be.
+fn has_caught_up(kept: &Follower, committed: Seq) -> bool {
+    !kept.is_let_go && kept.is_complete() && kept.acked.is_some_and(|acked| acked.0 + WINDOW >= committed.0)
+}

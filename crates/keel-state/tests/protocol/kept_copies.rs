@@ -1,0 +1,220 @@
+//! Rules 7 and 12 to 14: a holder that was replaced keeps its copy, catches up by difference, and can save the shard.
+
+use keel_state::{Epoch, Event, Settings, Standing};
+
+use crate::counting::{NOTHING, SHARD, Story};
+
+const FLOWS: u32 = 5000;
+
+/// Node 0 owns [`FLOWS`] flows of one packet each, and node 1 backs them up. A new copy takes seconds.
+fn with_flows() -> Story {
+    let mut story = Story::with(Settings { copy_rate: 1000, log_bytes: 10_000, ..Settings::new(1) }, &[1]);
+    send(&mut story, 0, 0..FLOWS);
+    story
+}
+
+/// Sends packets one by one, and checks that each leaves.
+fn send(story: &mut Story, owner: usize, flows: impl Iterator<Item = u32>) {
+    for flow in flows {
+        story.count(owner, flow);
+        story.0.settle();
+        assert_eq!(story.emitted().len(), 1, "flow {flow}");
+    }
+}
+
+/// Node 1 stalls, node 2 takes its place, and flows 0 to 99 have a second packet.
+fn with_stalled_backup() -> Story {
+    let mut story = with_flows();
+    story.0.down = vec![1];
+    story.adopt(&[0, 2], 2, &[0, 2]);
+    send(&mut story, 0, 0..100);
+    story
+}
+
+/// Checks that `owner` serves, and has both a flow that changed during the stall and one that did not.
+fn assert_recovered(story: &mut Story, owner: usize) {
+    story.run(20);
+    [99, FLOWS - 1].into_iter().for_each(|flow| story.count(owner, flow));
+    story.run(5);
+    assert_eq!(story.emitted(), [[99, 3], [FLOWS - 1, 2]]);
+    assert_eq!(story.records(owner).len(), FLOWS as usize);
+}
+
+#[test]
+fn a_stalled_backup_saves_the_shard_whether_it_returns_before_the_crash_or_after() {
+    for returns_first in [true, false] {
+        let mut story = with_stalled_backup();
+        if returns_first {
+            story.0.down.clear();
+            story.adopt(&[1], 2, &[0, 2]);
+            story.run(5);
+        }
+        story.0.down = vec![0];
+        story.adopt(&[1, 2], 3, &[1, 2]);
+        assert_recovered(&mut story, 1);
+    }
+}
+
+#[test]
+fn a_stalled_owner_takes_back_what_it_never_released_and_saves_the_shard() {
+    let mut story = with_flows();
+    [99, FLOWS - 1, FLOWS].into_iter().for_each(|flow| story.count(0, flow));
+    story.0.in_flight.clear();
+    story.0.down = vec![0];
+    story.adopt(&[1, 2], 2, &[1, 2]);
+    send(&mut story, 1, 0..100);
+    story.0.down = vec![1];
+    story.adopt(&[0, 2], 3, &[0, 2]);
+    assert_recovered(&mut story, 0);
+    assert_eq!(story.events(0, Event::BatchesUndone), 3);
+}
+
+#[test]
+fn an_expiry_that_was_never_committed_is_undone() {
+    let mut story = with_flows();
+    let before = story.records(0);
+    story.0.down = vec![1, 2, 3];
+    story.0.advance(crate::counting::IDLE * 2);
+    assert!(story.records(0).len() < before.len());
+    story.0.in_flight.clear();
+    story.0.down.clear();
+    story.adopt(&[1, 0], 2, &[1, 0]);
+    story.0.settle();
+    assert_eq!(story.records(0), before);
+}
+
+#[test]
+fn a_kept_copy_never_serves_on_its_own_word() {
+    let mut story = with_stalled_backup();
+    story.0.down = vec![0, 2];
+    story.adopt(&[1, 3], 3, &[1, 3]);
+    story.count(1, 99);
+    story.run(300);
+    assert_eq!(story.emitted(), NOTHING);
+    // The entry lists nodes 1, 3, 0 and 2, and the last two have not answered.
+    assert_eq!(story.standing(1), Some(Standing::Recovering { awaited: 0b1100 }));
+
+    story.0.down = vec![0];
+    story.adopt(&[2], 3, &[1, 3]);
+    assert_recovered(&mut story, 1);
+}
+
+#[test]
+fn the_log_passes_from_one_filling_backup_to_the_next() {
+    let mut story = with_stalled_backup();
+    story.0.down = vec![1, 2];
+    story.adopt(&[0, 3], 3, &[0, 3]);
+    send(&mut story, 0, 100..101);
+    story.0.down = vec![0, 2];
+    story.adopt(&[1, 3], 4, &[1, 3]);
+    assert_recovered(&mut story, 1);
+}
+
+#[test]
+fn a_backup_that_abandons_its_table_keeps_its_log() {
+    let mut story = with_stalled_backup();
+    story.0.down = vec![0];
+    story.0.engines[2].abandon(SHARD, Epoch(2));
+    story.adopt(&[1, 2], 3, &[1, 2]);
+    assert_recovered(&mut story, 1);
+}
+
+#[test]
+fn a_backup_that_was_readmitted_and_is_still_behind_asks_before_it_serves() {
+    let mut story = with_stalled_backup();
+    story.0.down = vec![0];
+    story.adopt(&[1, 2], 3, &[0, 1]);
+    assert_eq!(story.standing(1), Some(Standing::Kept));
+    story.adopt(&[1, 2], 4, &[1, 2]);
+    assert_recovered(&mut story, 1);
+}
+
+#[test]
+fn a_kept_copy_catches_up_with_only_what_changed_and_held_packets_survive_its_return() {
+    let mut story = with_stalled_backup();
+    story.0.down.clear();
+    story.adopt(&[1], 2, &[0, 2]);
+    let mut bytes = 0;
+    story.0.settle_with(|message| {
+        bytes += if message.to == 1 { message.bytes.len() } else { 0 };
+        true
+    });
+    assert!(bytes < 100 * 64, "100 changes took {bytes} bytes");
+    assert_eq!(story.records(1), story.records(0));
+    assert!(matches!(
+        story.standing(0),
+        Some(Standing::Owner { complete_backups: 0, caught_up_kept: 1, .. })
+    ));
+
+    story.count(0, 7);
+    story.adopt(&[0, 1, 2], 3, &[0, 1]);
+    story.0.settle();
+    assert_eq!(story.emitted(), [[7, 3]]);
+    assert!(matches!(story.standing(0), Some(Standing::Owner { complete_backups: 1, .. })));
+}
+
+#[test]
+fn a_table_that_is_about_to_be_discarded_does_not_count_as_complete() {
+    let mut story = with_stalled_backup();
+    story.run(6000);
+    story.0.down.clear();
+    story.adopt(&[1, 0], 3, &[0, 1]);
+    story.0.settle();
+    assert_eq!(story.events(1, Event::CopiesDiscarded), 1);
+    assert!(matches!(story.standing(0), Some(Standing::Owner { complete_backups: 0, .. })));
+}
+
+#[test]
+fn a_recovering_owner_takes_batches_from_one_source_at_a_time() {
+    // Node 0 has a long tail of epoch 1 that nobody else has. Node 2 has epoch 2, and node 3 fetches.
+    let mut story = Story::new(&[1, 3]);
+    story.0.down = vec![1, 2, 3];
+    (0..8).for_each(|flow| story.count(0, flow));
+    story.0.in_flight.clear();
+    story.0.down = vec![0, 3];
+    story.adopt(&[1, 2], 2, &[1, 2]);
+    send(&mut story, 1, 100..200);
+    story.0.down = vec![1];
+    story.adopt(&[0, 2, 3], 3, &[3, 2]);
+    // Node 0 answers first, and what it sends is held up until node 3 has begun to fetch from node 2.
+    let mut late = Vec::new();
+    story.0.settle_with(|message| {
+        let is_batch = message.bytes[0] == 1;
+        late.extend((message.from == 0 && is_batch).then(|| message.clone()));
+        message.from == 0 && !is_batch || message.to == 0
+    });
+    assert!(!late.is_empty());
+    for _ in 0..20 {
+        story.0.advance(std::time::Duration::from_millis(5));
+        for message in std::mem::take(&mut story.0.in_flight) {
+            story.0.deliver(&message);
+            late.iter().for_each(|batch| story.0.deliver(batch));
+        }
+    }
+    story.run(10);
+    story.count(3, 199);
+    story.run(5);
+    assert_eq!(story.emitted(), [[199, 2]]);
+}
+
+#[test]
+fn at_the_bound_packets_are_dropped_and_the_copy_hurries_until_the_shard_is_protected() {
+    let mut story = with_stalled_backup();
+    let retained = |story: &Story, node: usize| story.0.engines[node].progress(SHARD).unwrap().retained_bytes;
+    // No time passes, so the copy makes no progress.
+    for _ in 0..2000 {
+        story.count(0, 7);
+        story.0.settle();
+    }
+    let (released, dropped) = (story.emitted().len() as u64, story.events(0, Event::DropRetainedLogFull));
+    assert!(dropped > 0 && released + dropped == 2000, "{released} left and {dropped} were dropped");
+    let table_bytes = 10_000 * size_of::<crate::counting::Count>();
+    for node in [0, 2] {
+        assert!((table_bytes - 200..table_bytes + 200).contains(&retained(&story, node)));
+    }
+    // At its usual pace the copy would take five seconds. No change of the map is needed.
+    story.run(50);
+    assert_eq!(retained(&story, 0), 0);
+    send(&mut story, 0, (0..100).map(|_| 7));
+    assert!(retained(&story, 2) < 200);
+}
