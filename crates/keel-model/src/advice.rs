@@ -42,6 +42,7 @@ pub struct Adviser {
     settings: Settings,
     pub entries: Interner<Entry>,
     advice: HashMap<Situation, Advice>,
+    right_advice: HashMap<(Situation, Option<NodeId>), (Option<Step>, bool)>,
 }
 
 impl Adviser {
@@ -49,7 +50,20 @@ impl Adviser {
         // With no rest, the search goes on into a shard that has started afresh.
         let zero = Duration::ZERO;
         let settings = Settings { shards: 1, copies, heartbeat: zero, timeout: zero, rest: zero };
-        Self { settings, entries: Interner::default(), advice: HashMap::new() }
+        Self { settings, entries: Interner::default(), advice: HashMap::new(), right_advice: HashMap::new() }
+    }
+
+    /// The step of a steward that is right about everything, and whether it says that it is stranded.
+    pub fn advise_rightly(&mut self, situation: &Situation, dead: Option<usize>) -> (Option<Step>, bool) {
+        let dead = dead.map(|node| NodeId(node as u16));
+        let opinion = |&member: &Member| Peer {
+            member,
+            health: if Some(member.node) == dead { Health::Failed } else { Health::Settled },
+            stranded: situation.stranded.contains(&member).then_some((SHARD, situation.entry.epoch)),
+        };
+        let peers = situation.members.iter().filter(|&&peer| peer != situation.me).map(opinion);
+        let ask = || Guess(peers.collect(), dead).ask(situation, &self.settings);
+        self.right_advice.entry((situation.clone(), dead)).or_insert_with(ask).clone()
     }
 
     pub fn advise(&mut self, situation: Situation) -> &Advice {
@@ -72,9 +86,9 @@ impl Adviser {
     }
 }
 
-/// One opinion of each peer.
+/// One opinion of each peer, and the node, if any, that they all say they are cut off from.
 #[derive(Clone, Default)]
-struct Guess(Vec<Peer>);
+struct Guess(Vec<Peer>, Option<NodeId>);
 
 #[derive(Clone)]
 struct Peer {
@@ -86,7 +100,12 @@ struct Peer {
 impl Opinions for Guess {
     fn peer(&self, node: NodeId) -> Option<Opinion<'_>> {
         let peer = self.0.iter().find(|peer| peer.member.node == node)?;
-        Some(Opinion { member: peer.member, health: peer.health, stranded: peer.stranded.as_slice() })
+        let Peer { member, health, ref stranded } = *peer;
+        Some(Opinion { member, health, since: Time::default(), flaps: false, stranded: stranded.as_slice() })
+    }
+
+    fn is_cut_from(&self, _: NodeId, other: NodeId) -> bool {
+        self.1 == Some(other)
     }
 }
 
@@ -94,18 +113,22 @@ impl Guess {
     /// Any health for any run of each peer, the present one or an earlier.
     fn all(situation: &Situation) -> Vec<Self> {
         let peers = situation.members.iter().filter(|peer| peer.node != situation.me.node);
-        peers.fold(vec![Self::default()], |guesses, newest| {
-            let runs = (1..=newest.incarnation).map(|incarnation| Member { incarnation, ..*newest });
-            let opinions = runs.flat_map(|member| {
-                let stranded = situation.stranded.contains(&member).then_some((SHARD, situation.entry.epoch));
-                HEALTHS.map(|health| Peer { member, health, stranded })
-            });
-            opinions.flat_map(|peer| guesses.iter().map(move |guess| guess.with(peer.clone()))).collect()
-        })
+        peers.fold(
+            vec![Self::default(), Self(Vec::new(), Some(situation.entry.owner.node))],
+            |guesses, newest| {
+                let runs = (1..=newest.incarnation).map(|incarnation| Member { incarnation, ..*newest });
+                let opinions = runs.flat_map(|member| {
+                    let stranded =
+                        situation.stranded.contains(&member).then_some((SHARD, situation.entry.epoch));
+                    HEALTHS.map(|health| Peer { member, health, stranded })
+                });
+                opinions.flat_map(|peer| guesses.iter().map(move |guess| guess.with(peer.clone()))).collect()
+            },
+        )
     }
 
     fn with(&self, peer: Peer) -> Self {
-        Self(self.0.iter().cloned().chain([peer]).collect())
+        Self(self.0.iter().cloned().chain([peer]).collect(), self.1)
     }
 
     /// The steward's step, and whether it says that it is stranded.

@@ -9,6 +9,8 @@ pub struct Bounds {
     pub copies: usize,
     /// The nodes that start with a complete copy, the owner first.
     pub holders: &'static [usize],
+    /// The bound on the retained log, and on the unacknowledged log too.
+    pub log_bytes: usize,
     /// How often each thing may happen.
     pub budget: Budget,
     /// A broken assumption, to show that the search can fail.

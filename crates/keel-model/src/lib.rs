@@ -7,7 +7,7 @@
 //! | To learn | Read |
 //! |---|---|
 //! | what can happen | `world`, `bounds` |
-//! | what must hold, and what must be reached | `properties`, `history` |
+//! | what must hold, and what must be reached | `properties`, `history`, `world::recovery` |
 //! | how the real code is driven | `node`, `advice` |
 
 mod advice;

@@ -16,12 +16,12 @@ pub enum Violation {
     FlowWentBack,
     /// The map's owner serves without the state of a packet that has left.
     OwnerBehind,
-    /// The shard started afresh, though some holder had a complete copy all along.
+    /// The shard started afresh, though only one node had crashed, or a listed one had a complete table.
     NeedlesslyAfresh,
-    /// Two complete copies of one epoch differ at the same place in the log.
+    /// Two complete copies differ at the same place in the log.
     CopiesDiffer,
-    /// One complete copy has forgotten a batch that another of its epoch lacks.
-    CannotLevel,
+    /// After one crash, the shard would not come back with all its state.
+    CannotRecover,
     /// An engine panicked.
     Panic,
 }
@@ -35,10 +35,18 @@ pub enum Milestone {
     Handover,
     /// The swap of a handover landed while the old owner served again, ahead of its heir.
     OverdueHandover,
-    /// A new owner fetched a batch from a backup that had got further.
-    LevelledUp,
-    /// A new owner began to serve with a carried-over backup behind it.
-    LevelledDown,
+    /// A new owner fetched a batch from a copy that had got further.
+    Fetched,
+    /// A complete copy took back a change that the new owner did not have.
+    Undone,
+    /// A complete copy was too far behind to catch up, and was thrown away.
+    Discarded,
+    /// A kept copy took over, and began to serve.
+    Recovered,
+    /// A kept copy that had caught up became a backup again.
+    Readmitted,
+    /// An owner's retained log reached its bound.
+    AtTheBound,
     /// A backup that began empty became complete.
     Refilled,
     /// A packet left a shard that had started afresh.
@@ -51,9 +59,8 @@ impl World {
             || match violation {
                 Violation::OwnerBehind => self.owner().is_some_and(|owner| self.is_behind(owner)),
                 Violation::CopiesDiffer => self.any_complete_pair(|(a, at_a), (b, at_b)| {
-                    at_a.last == at_b.last && !at_a.unsealed && !at_b.unsealed && a.flows != b.flows
+                    at_a.end == at_b.end && !at_a.unsealed && !at_b.unsealed && a.flows != b.flows
                 }),
-                Violation::CannotLevel => self.any_complete_pair(|(_, a), (_, b)| a.forgotten > b.last),
                 _ => false,
             }
     }
@@ -69,33 +76,30 @@ impl World {
                             overdue && heir.me == self.entry().owner && old.trail() > heir.trail()
                         })
                 }
-                Milestone::Refilled => self.current().any(|node| {
-                    let is_new = self.entry().holder(node.me).is_some_and(|me| me.since == node.epoch());
-                    is_new && node.epoch().0 > 1 && !node.believes_it_owns() && node.complete().is_some()
-                }),
+                Milestone::Readmitted => self.entry().cause == Cause::Readmitted,
+                Milestone::AtTheBound => {
+                    self.owner().and_then(|owner| owner.progress).is_some_and(|it| it.at_bound)
+                }
                 _ => false,
             }
     }
 
     /// The milestone, if any, of a step that took a node from `before` to `after`.
     pub fn milestone_of(&self, before: &Node, after: &Node, released: bool) -> Option<Milestone> {
-        if !self.owner().is_some_and(|owner| owner == after) || before.epoch() != after.epoch() {
-            return None;
+        let (was, is) = (before.progress?, after.progress?);
+        let is_owner = self.owner().is_some_and(|owner| owner == after);
+        match self.entry().cause {
+            _ if before.epoch() != after.epoch() => None,
+            Cause::Takeover if is_owner && released => Some(Milestone::Takeover),
+            Cause::Afresh if is_owner && released => Some(Milestone::Afresh),
+            _ if is_owner && released => self.is_handover().then_some(Milestone::Handover),
+            Cause::Recovery if is_owner && is.serving && !was.serving => Some(Milestone::Recovered),
+            _ if is.complete && !was.complete => Some(Milestone::Refilled),
+            _ if was.complete && !is.complete => (is.end != was.end).then_some(Milestone::Discarded),
+            _ if is.complete && !after.trail().extends(before.trail()) => Some(Milestone::Undone),
+            _ => (is_owner && !was.serving && !before.stopped && after.trail() != before.trail())
+                .then_some(Milestone::Fetched),
         }
-        let inherited = before.progress?.last;
-        if released {
-            return match self.entry().cause {
-                Cause::Takeover => Some(Milestone::Takeover),
-                Cause::Afresh => Some(Milestone::Afresh),
-                _ => self.is_handover().then_some(Milestone::Handover),
-            };
-        }
-        let levelling = !before.is_serving() && !before.stopped;
-        let lags = |node: &Node| node.complete().is_some_and(|copy| copy.last < inherited);
-        if levelling && !after.is_serving() && after.progress?.last > inherited {
-            return Some(Milestone::LevelledUp);
-        }
-        (levelling && after.is_serving() && self.current().any(lags)).then_some(Milestone::LevelledDown)
     }
 
     /// The nodes that have adopted the newest entry.
@@ -122,8 +126,7 @@ impl World {
 
     fn any_complete_pair(&self, test: impl Fn((&Node, Progress), (&Node, Progress)) -> bool) -> bool {
         self.any_pair(|a, b| {
-            let copies = a.complete().zip(b.complete());
-            a.epoch() == b.epoch() && copies.is_some_and(|(at_a, at_b)| test((a, at_a), (b, at_b)))
+            a.complete().zip(b.complete()).is_some_and(|(at_a, at_b)| test((a, at_a), (b, at_b)))
         })
     }
 }

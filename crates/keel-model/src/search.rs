@@ -85,17 +85,24 @@ impl Model for Cluster {
                 [$(Property::sometimes(stringify!($name), |_, world: &World| world.reaches(Milestone::$name))),*]
             };
         }
-        let never: [_; Violation::VARIANTS.len()] = never!(
-            ReleasedFromOneCopy,
-            FlowWentBack,
-            OwnerBehind,
-            NeedlesslyAfresh,
-            CopiesDiffer,
-            CannotLevel,
-            Panic
+        let never: [_; Violation::VARIANTS.len() - 1] =
+            never!(ReleasedFromOneCopy, FlowWentBack, OwnerBehind, NeedlesslyAfresh, CopiesDiffer, Panic);
+        let sometimes: [_; Milestone::VARIANTS.len()] = sometimes!(
+            Takeover,
+            Handover,
+            OverdueHandover,
+            Fetched,
+            Undone,
+            Discarded,
+            Recovered,
+            Readmitted,
+            AtTheBound,
+            Refilled,
+            Afresh
         );
-        let sometimes: [_; Milestone::VARIANTS.len()] =
-            sometimes!(Takeover, Handover, OverdueHandover, LevelledUp, LevelledDown, Refilled, Afresh);
-        never.into_iter().chain(sometimes).collect()
+        let recovers = Property::always("CannotRecover", |cluster: &Self, world: &World| {
+            world.survives_one_crash(&mut cluster.machinery())
+        });
+        never.into_iter().chain([recovers]).chain(sometimes).collect()
     }
 }

@@ -6,7 +6,8 @@ use keel_model::Milestone::*;
 use keel_model::{Bounds, Budget, Milestone, Sabotage, Violation, search};
 
 /// The shard is where it belongs.
-const PAIR: Bounds = Bounds { nodes: 3, copies: 2, holders: &[0, 1], budget: ONE_EACH, sabotage: None };
+const PAIR: Bounds =
+    Bounds { nodes: 3, copies: 2, holders: &[0, 1], log_bytes: 1 << 20, budget: ONE_EACH, sabotage: None };
 /// The owner wants to hand over to its backup.
 const HANDOVER: Bounds = Bounds { holders: &[1, 0], ..PAIR };
 /// The owner wants to add a backup.
@@ -53,27 +54,41 @@ fn a_takeover_on_a_bad_network() {
 
 #[test]
 fn a_crash_at_any_point_of_two_rewrites() {
-    holds(PAIR, TWO_REWRITES_AND_CRASH, &[Takeover, Handover, Refilled, Afresh]);
+    holds(
+        PAIR,
+        TWO_REWRITES_AND_CRASH,
+        &[Takeover, Handover, Refilled, Recovered, Fetched, Readmitted, Discarded],
+    );
+}
+
+#[test]
+fn two_crashes_may_lose_the_shard() {
+    holds(PAIR, Budget { restarts: 2, ..ONE_EACH }, &[Takeover, Afresh]);
+}
+
+#[test]
+fn two_rewrites_at_the_bound_on_the_retained_log() {
+    holds(Bounds { log_bytes: 64, ..PAIR }, TWO_REWRITES, &[AtTheBound, Recovered, Readmitted, Refilled]);
 }
 
 #[test]
 fn three_rewrites_with_no_traffic() {
-    holds(PAIR, Budget { packets: 0, rewrites: 3, ..ONE_EACH }, &[LevelledUp, LevelledDown]);
+    holds(PAIR, Budget { packets: 0, rewrites: 3, ..ONE_EACH }, &[Recovered, Readmitted]);
 }
 
 #[test]
 fn a_handover_between_two_packets() {
-    holds(HANDOVER, TWO_PACKETS, &[Handover, OverdueHandover, LevelledUp]);
+    holds(HANDOVER, TWO_PACKETS, &[Handover, OverdueHandover, Undone]);
 }
 
 #[test]
 fn a_handover_on_a_bad_network() {
-    holds(HANDOVER, BAD_NETWORK, &[Handover, OverdueHandover, LevelledUp]);
+    holds(HANDOVER, BAD_NETWORK, &[Handover, OverdueHandover, Undone]);
 }
 
 #[test]
 fn a_handover_and_another_rewrite() {
-    holds(HANDOVER, TWO_REWRITES, &[Handover, OverdueHandover, Takeover, LevelledUp]);
+    holds(HANDOVER, TWO_REWRITES, &[Handover, OverdueHandover, Takeover, Undone, Fetched]);
 }
 
 #[test]
@@ -82,23 +97,28 @@ fn a_backup_joins_beside_one_that_lags() {
 }
 
 #[test]
-fn two_backups_level_on_a_bad_network() {
-    holds(TRIO, TWO_PACKETS_BAD_NETWORK, &[Takeover, LevelledUp, LevelledDown]);
+fn a_takeover_with_three_copies_between_two_packets() {
+    holds(TRIO, TWO_PACKETS, &[Takeover, Undone]);
+}
+
+#[test]
+fn a_takeover_with_three_copies_on_a_bad_network() {
+    holds(TRIO, BAD_NETWORK, &[Takeover, Undone]);
 }
 
 #[test]
 fn two_rewrites_with_three_copies() {
-    holds(TRIO, TWO_REWRITES, &[Takeover, Handover, LevelledUp, LevelledDown]);
+    holds(TRIO, TWO_REWRITES, &[Takeover, Handover, Undone]);
 }
 
 #[test]
 fn a_handover_with_three_copies() {
-    holds(TRIO_HANDOVER, BAD_NETWORK, &[Handover, OverdueHandover, LevelledUp, LevelledDown]);
+    holds(TRIO_HANDOVER, BAD_NETWORK, &[Handover, OverdueHandover, Undone]);
 }
 
 #[test]
-fn two_backups_level_while_a_third_joins() {
-    holds(TRIO_AND_SPARE, ONE_EACH, &[Takeover, LevelledUp, LevelledDown, Refilled]);
+fn a_takeover_with_three_copies_and_a_spare_node() {
+    holds(TRIO_AND_SPARE, ONE_EACH, &[Takeover, Undone, Refilled]);
 }
 
 #[test]
@@ -120,17 +140,41 @@ fn a_takeover_between_two_packets_on_a_bad_network() {
 #[test]
 #[ignore = "a larger search"]
 fn a_handover_between_two_packets_on_a_bad_network() {
-    holds(HANDOVER, TWO_PACKETS_BAD_NETWORK, &[Handover, OverdueHandover, LevelledUp]);
+    holds(HANDOVER, TWO_PACKETS_BAD_NETWORK, &[Handover, OverdueHandover, Undone]);
 }
 
 #[test]
 #[ignore = "a larger search"]
 fn a_handover_among_three_packets() {
-    holds(HANDOVER, Budget { packets: 3, ..ONE_EACH }, &[Handover, OverdueHandover, LevelledUp]);
+    holds(HANDOVER, Budget { packets: 3, ..ONE_EACH }, &[Handover, OverdueHandover, Undone]);
 }
 
 #[test]
 #[ignore = "a larger search"]
 fn a_crash_at_any_point_of_a_handover_and_another_rewrite() {
-    holds(HANDOVER, TWO_REWRITES_AND_CRASH, &[Handover, OverdueHandover, Takeover, Afresh]);
+    holds(HANDOVER, TWO_REWRITES_AND_CRASH, &[Handover, OverdueHandover, Takeover, Recovered]);
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn a_takeover_with_three_copies_between_two_packets_on_a_bad_network() {
+    holds(TRIO, TWO_PACKETS_BAD_NETWORK, &[Takeover, Undone]);
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn two_crashes_at_any_point_of_two_rewrites() {
+    holds(PAIR, Budget { restarts: 2, ..TWO_REWRITES }, &[Takeover, Recovered, Afresh]);
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn two_rewrites_on_four_nodes() {
+    holds(Bounds { nodes: 4, ..PAIR }, TWO_REWRITES, &[Takeover, Recovered, Fetched, Readmitted]);
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn three_rewrites_and_a_packet() {
+    holds(PAIR, Budget { rewrites: 3, ..ONE_EACH }, &[Takeover, Recovered, Fetched, Readmitted, Discarded]);
 }

@@ -17,6 +17,7 @@ use crate::{Health, Map, Members, Opinions, Placement, Settings};
 const MOVES_AT_ONCE: usize = 2;
 
 /// What to do next about one shard.
+#[derive(Clone)]
 pub enum Step {
     /// Propose this in place of its entry.
     Write(Entry),

@@ -27,13 +27,14 @@ struct Cast<'a> {
     nodes: usize,
     /// The last target, and its partner just before it last failed.
     last: Option<(usize, usize)>,
+    killed: Option<usize>,
     busiest: usize,
 }
 
 /// Returns when the last fault of the run has been injected.
 pub fn inject(scenario: &Scenario, subject: &dyn Subject, generator: &Generator) -> Result<Vec<Struck>> {
     let sleep_until = |time: Nanos| wait::sleep(Duration::from_nanos(time.saturating_sub(generator.now())));
-    let mut cast = Cast { subject, nodes: generator.emitted().len(), last: None, busiest: 0 };
+    let mut cast = Cast { subject, nodes: generator.emitted().len(), last: None, killed: None, busiest: 0 };
     let mut struck = Vec::new();
     for fault in &scenario.workload.faults {
         let at = scenario.start() + nanos(fault.at_s);
@@ -65,7 +66,10 @@ impl Cast<'_> {
             Action::Heal => Blow::Heal,
             Action::Restart => Blow::Restart(self.target(fault, false)?),
             Action::Resume => Blow::Resume(self.target(fault, false)?),
-            Action::Kill => Blow::Kill(self.target(fault, true)?),
+            Action::Kill => {
+                let target = self.target(fault, true)?;
+                Blow::Kill(*self.killed.insert(target))
+            }
             Action::Pause => Blow::Pause(self.target(fault, true)?),
             Action::Isolate => Blow::Isolate(self.target(fault, true)?, direction),
             Action::Lose => Blow::Lose(Loss {
@@ -99,6 +103,12 @@ impl Cast<'_> {
             Target::Role(Role::Leader) => self.subject.leader(),
             Target::Role(Role::Same) => Ok(last()?.0),
             Target::Role(Role::Partner) => Ok(last()?.1),
+            Target::Role(Role::Third) => {
+                let (target, partner) = last()?;
+                let mut others = (1..self.nodes).map(|step| (target + step) % self.nodes);
+                others.find(|&node| node != partner).context("there is no third node")
+            }
+            Target::Role(Role::Killed) => self.killed.context("no node has been killed"),
         }
     }
 

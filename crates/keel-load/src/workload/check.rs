@@ -119,7 +119,10 @@ fn faults(faults: &[Fault]) -> Result<()> {
             ensure!(target.is_none(), "{fault} takes no `target`");
             continue;
         }
-        let refers_back = matches!(target, None | Some(Target::Role(Role::Same | Role::Partner)));
+        let refers_back = matches!(
+            target,
+            None | Some(Target::Role(Role::Same | Role::Partner | Role::Third | Role::Killed))
+        );
         ensure!(
             targeted || !refers_back,
             "{fault} refers to an earlier target, and there is none; name a `target`"

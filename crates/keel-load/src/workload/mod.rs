@@ -208,6 +208,8 @@ pub enum Role {
     Leader,
     Same,
     Partner,
+    Third,
+    Killed,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]

@@ -40,7 +40,7 @@ pub enum Input {
     Adopt(Interned<Entry>),
     /// The steward stops the shard for a handover.
     Stop,
-    /// The steward has a partial copy thrown away.
+    /// The steward has a table thrown away that can never serve.
     Abandon,
     /// The stop has lasted too long.
     Overdue,
@@ -110,23 +110,28 @@ pub struct Effect {
 }
 
 /// Every node and step seen so far.
-#[derive(Default)]
 pub struct Nodes {
+    log_bytes: usize,
     nodes: Interner<Node>,
     messages: Interner<Message>,
     effects: HashMap<(Interned<Node>, Input), Option<Effect>>,
 }
 
 impl Nodes {
+    pub fn new(log_bytes: usize) -> Self {
+        Self { log_bytes, nodes: Interner::default(), messages: Interner::default(), effects: HashMap::new() }
+    }
+
     /// A node that has just started.
     pub fn start(&mut self, me: Member) -> Interned<Node> {
-        self.nodes.intern(Replay::new(me).into_node())
+        self.nodes.intern(Replay::new(me, self.log_bytes).into_node())
     }
 
     /// Returns `None` if the engine panics.
     pub fn step(&mut self, node: Interned<Node>, input: Input) -> Option<&Effect> {
+        let log_bytes = self.log_bytes;
         let run = || {
-            let mut replay = Replay::new(node.me);
+            let mut replay = Replay::new(node.me, log_bytes);
             node.inputs.iter().for_each(|&earlier| drop(replay.round(earlier)));
             (replay.round(input), replay.into_node())
         };

@@ -53,8 +53,8 @@ pub struct Replay {
 }
 
 impl Replay {
-    pub fn new(me: Member) -> Self {
-        let settings = Settings { retransmit: RETRANSMIT, hold: HOLD, ..Settings::new(1) };
+    pub fn new(me: Member, log_bytes: usize) -> Self {
+        let settings = Settings { retransmit: RETRANSMIT, hold: HOLD, log_bytes, ..Settings::new(1) };
         let engine = Engine::new(me, settings, Marking, || Store::new(4, HashKey([1, 2]), ()));
         let now = Time::default();
         Self { me, engine, entry: None, stopped: false, now, chores_now: now, inputs: Vec::new() }

@@ -30,7 +30,7 @@ impl World {
             let inputs = self.inputs(&node, machinery).into_iter();
             let heeded = inputs.filter(|&input| !machinery.nodes.ignores(node, input));
             actions.extend(heeded.map(|input| Action::Feed(at, input)));
-            if self.left.restarts > 0 && self.entries.iter().any(|entry| entry.is_holder(node.me)) {
+            if self.left.restarts > 0 && self.entries.iter().any(|entry| entry.lists(node.me)) {
                 actions.push(Action::Restart(at));
             }
         }
@@ -47,7 +47,7 @@ impl World {
 
     fn inputs(&self, node: &Node, machinery: &mut Machinery) -> Vec<Input> {
         // To a node without a copy, an entry that does not name it is only a route for packets.
-        let matters = |entry: &Entry| node.progress.is_some() || entry.is_holder(node.me);
+        let matters = |entry: &Entry| node.progress.is_some() || entry.lists(node.me);
         let newer = self.entries.iter().filter(|entry| entry.epoch > node.epoch() && matters(entry));
         let mut inputs: Vec<_> = newer.copied().map(Input::Adopt).collect();
         let Some(entry) = node.entry else { return inputs };

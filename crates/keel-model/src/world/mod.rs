@@ -1,9 +1,12 @@
 //! One state of the whole cluster.
 
 mod choices;
+mod recovery;
 mod steps;
 
-use keel_state::testing::{entry, member};
+use std::collections::HashMap;
+
+use keel_state::testing::{first_entry, member};
 use keel_state::{Entry, Member};
 
 pub use self::choices::Action;
@@ -19,11 +22,17 @@ pub struct Machinery {
     nodes: Nodes,
     adviser: Adviser,
     sabotage: Option<Sabotage>,
+    recoveries: HashMap<recovery::Start, bool>,
 }
 
 impl Machinery {
     pub fn new(bounds: &Bounds) -> Self {
-        Self { nodes: Nodes::default(), adviser: Adviser::new(bounds.copies), sabotage: bounds.sabotage }
+        Self {
+            nodes: Nodes::new(bounds.log_bytes),
+            adviser: Adviser::new(bounds.copies),
+            sabotage: bounds.sabotage,
+            recoveries: HashMap::new(),
+        }
     }
 }
 
@@ -49,8 +58,7 @@ pub struct World {
 impl World {
     /// A cluster at rest, whose holders have complete copies of two flows.
     pub fn new(bounds: &Bounds, machinery: &mut Machinery) -> Self {
-        let holders: Vec<_> = bounds.holders.iter().map(|&node| (node, 1)).collect();
-        let first = machinery.adviser.entries.intern(entry(1, &holders));
+        let first = machinery.adviser.entries.intern(first_entry(bounds.holders));
         let mut world = Self {
             nodes: (0..bounds.nodes).map(|node| machinery.nodes.start(member(node))).collect(),
             entries: vec![first],
@@ -63,15 +71,12 @@ impl World {
             milestone: None,
         };
         let sabotage = machinery.sabotage.take();
-        bounds.holders.iter().for_each(|&node| world.feed(node, Input::Adopt(first), machinery));
+        bounds.holders.iter().for_each(|&node| _ = world.feed(node, Input::Adopt(first), machinery));
         // A mark that no later packet has.
         let packet = |flow| Packet { flow, mark: 9, floor: Trail::default(), trail: Trail::default() };
         for input in [Input::Packet(packet(BUSY)), Input::Packet(packet(QUIET)), Input::Chores] {
             world.feed(bounds.holders[0], input, machinery);
-            while !world.in_flight.is_empty() {
-                let message = world.in_flight.remove(0);
-                world.deliver(message, machinery);
-            }
+            world.deliver_all(None, machinery);
         }
         machinery.sabotage = sabotage;
         (0..bounds.nodes).for_each(|node| world.consult(node, machinery));

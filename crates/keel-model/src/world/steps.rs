@@ -13,7 +13,7 @@ impl World {
         let mut world = Self { violation: None, milestone: None, ..self.clone() };
         world.spend(action);
         match action {
-            Action::Feed(node, input) => world.feed(node, input, machinery),
+            Action::Feed(node, input) => _ = world.feed(node, input, machinery),
             Action::Deliver(message) | Action::Overtake(message) => {
                 world.take(message);
                 world.deliver(message, machinery);
@@ -36,11 +36,12 @@ impl World {
         world
     }
 
-    pub(super) fn feed(&mut self, at: usize, input: Input, machinery: &mut Machinery) {
+    /// Returns how many packets left.
+    pub(super) fn feed(&mut self, at: usize, input: Input, machinery: &mut Machinery) -> usize {
         let before = self.nodes[at];
         let Some(effect) = machinery.nodes.step(before, input) else {
             self.violation = Some(Violation::Panic);
-            return;
+            return 0;
         };
         let node = effect.node;
         let lies = machinery.sabotage == Some(Sabotage::AcknowledgeEarly)
@@ -59,9 +60,10 @@ impl World {
             self.violation = self.violation.or(self.history.note_released(packet, &entry).err());
         }
         self.milestone = self.milestone_of(&before, &node, !effect.released.is_empty());
+        effect.released.len()
     }
 
-    pub(super) fn deliver(&mut self, message: Interned<Message>, machinery: &mut Machinery) {
+    fn deliver(&mut self, message: Interned<Message>, machinery: &mut Machinery) {
         self.feed(message.to.node.index(), Input::Message(message), machinery);
     }
 
@@ -101,11 +103,9 @@ impl World {
 
     fn commit(&mut self, entry: Interned<Entry>, machinery: &Machinery) {
         if entry.cause == Cause::Afresh {
-            self.violation = self
-                .nodes
-                .iter()
-                .any(|node| self.holds_complete_copy(node))
-                .then_some(Violation::NeedlesslyAfresh);
+            let has_table = |node: &Interned<Node>| node.complete().is_some() && self.entry().lists(node.me);
+            let is_needless = self.crashes() < 2 || self.nodes.iter().any(has_table);
+            self.violation = is_needless.then_some(Violation::NeedlesslyAfresh);
             self.history.note_afresh(entry.losses);
         }
         if machinery.sabotage != Some(Sabotage::IgnoreCompare) || self.left.rewrites == 0 {
@@ -123,13 +123,5 @@ impl World {
             node.me == message.to
                 && !(message.epoch < node.epoch() && machinery.nodes.ignores(node, Input::Message(message)))
         });
-    }
-
-    /// Whether the node has a complete copy that the newest entry carries over (rule 7).
-    fn holds_complete_copy(&self, node: &Node) -> bool {
-        let place = self.entry().holder(node.me);
-        node.complete().is_some()
-            && place.is_some()
-            && node.entry.and_then(|own| own.holder(node.me)) == place
     }
 }

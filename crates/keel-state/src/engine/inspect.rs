@@ -16,6 +16,8 @@ pub struct Progress {
     pub end: LogPosition,
     /// The memory of the committed batches that it retains for kept copies.
     pub retained_bytes: usize,
+    /// It is an owner whose retained log is at its bound, and drops packets until the shard is protected.
+    pub at_bound: bool,
     /// It has every record.
     pub complete: bool,
     /// It is an owner that takes packets.
@@ -32,6 +34,7 @@ impl<F: NetworkFunction> Engine<F> {
             Role::Owner(owner) => (true, owner.is_serving(), owner.has_unsealed_changes()),
             _ => (role.replica()?.is_complete(), false, false),
         };
+        let at_bound = matches!(role, Role::Owner(owner) if owner.is_at_bound());
         let log = role.log()?;
         let (forgotten, end, retained_bytes) = (log.forgotten(), log.end(), log.retained_bytes());
         Some(Progress {
@@ -39,6 +42,7 @@ impl<F: NetworkFunction> Engine<F> {
             committed: log.committed(),
             end,
             retained_bytes,
+            at_bound,
             complete,
             serving,
             unsealed,

@@ -91,6 +91,7 @@ impl<F: NetworkFunction> Engine<F> {
         }
         let mut old = match std::mem::replace(&mut shard.role, Role::Bystander) {
             Role::Owner(mut owner) if entry.owner == self.me && follows_on && same_log => {
+                owner.set_time(now);
                 owner.change_backups(entry);
                 shard.role = Role::Owner(owner);
                 return;

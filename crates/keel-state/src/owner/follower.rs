@@ -40,6 +40,11 @@ impl Follower {
         }
     }
 
+    /// A kept copy is probably stalled, and says where it stands when it wakes. It is not asked until a while after `now`.
+    pub fn kept(member: Member, now: Time) -> Self {
+        Self { waiting_since: Some(now), ..Self::new(member) }
+    }
+
     pub fn is_complete(&self) -> bool {
         self.complete == Some(true)
     }

@@ -106,7 +106,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         if self.is_resting() {
             Err(Event::DropShardResting)
         } else if self.log.uncommitted_bytes() >= self.log_room {
-            Err(if self.log_room == 0 { Event::DropRetainedLogFull } else { Event::DropLogFull })
+            Err(if self.is_at_bound() { Event::DropRetainedLogFull } else { Event::DropLogFull })
         } else if !self.gate.has_room_for(packet) {
             Err(Event::DropGateFull)
         } else {

@@ -24,6 +24,10 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         self.log.retained_bytes() >= self.retention_bound / 2
     }
 
+    pub fn is_at_bound(&self) -> bool {
+        self.log_room == 0
+    }
+
     /// Forgets the batches that nobody needs. At the bound, leaves no room for packets until the shard is protected.
     ///
     /// This needs no change of the map. If it did, the log would grow for as long as etcd was down.

@@ -73,7 +73,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             self.term.shard
         );
         self.backups = entry.backups.iter().copied().map(Follower::new).collect();
-        self.kept = entry.kept().map(Follower::new).collect();
+        self.kept = entry.kept().map(|member| Follower::kept(member, self.writer.now)).collect();
         (self.stopped_until, self.copy_from) = (None, Some(Slot(0)));
         self.writer.changes.fill.begin(self.store.capacity());
         self.writer.seal(&mut self.log, self.term.epoch);

@@ -111,6 +111,15 @@ fn the_log_passes_from_one_filling_backup_to_the_next() {
 }
 
 #[test]
+fn a_backup_that_became_complete_needs_none_of_the_earlier_holders() {
+    let mut story = with_stalled_backup();
+    story.run(6000);
+    story.0.down = vec![0, 1];
+    story.adopt(&[2, 3], 3, &[2, 3]);
+    assert_recovered(&mut story, 2);
+}
+
+#[test]
 fn a_backup_that_abandons_its_table_keeps_its_log() {
     let mut story = with_stalled_backup();
     story.0.down = vec![0];
