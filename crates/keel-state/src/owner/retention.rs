@@ -33,9 +33,9 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
     /// This needs no change of the map. If it did, the log would grow for as long as etcd was down.
     pub(super) fn trim_log(&mut self, log_bytes: usize) {
         if !self.kept.is_empty() && self.is_protected() {
-            // One that has caught up costs little, and may be about to be readmitted.
-            let committed = self.log.committed();
-            for kept in self.kept.iter_mut().filter(|kept| !has_caught_up(kept, committed)) {
+            // One that has caught up may be about to be readmitted, so it stays for as long as that costs little.
+            let (committed, is_short) = (self.log.committed(), self.is_short_of_log());
+            for kept in self.kept.iter_mut().filter(|kept| is_short || !has_caught_up(kept, committed)) {
                 kept.let_go();
             }
         }
