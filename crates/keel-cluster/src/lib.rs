@@ -17,7 +17,7 @@ mod settings;
 mod steward;
 pub mod testing;
 
-pub use control::{Action, Control, REWRITES_AT_ONCE, Readiness};
+pub use control::{Action, Control, REWRITES_AT_ONCE, Readiness, Routers};
 pub use detector::Verdict;
 pub use map::Map;
 pub use members::{Duty, MAX_WORKERS, Members, Registration};

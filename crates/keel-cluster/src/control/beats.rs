@@ -2,7 +2,7 @@
 
 use keel_state::Time;
 
-use super::{Action, Control, Readiness};
+use super::{Action, Control, Readiness, Routers};
 use crate::heartbeat::{Grades, Heartbeat, View};
 
 /// How many members its entries may name, so that a heartbeat fits in one datagram.
@@ -31,8 +31,8 @@ impl Control {
             partners: self.detector.partners().to_vec(),
             height: self.map.height(),
             store_is_behind: self.store_is_behind(),
-            ready: self.readiness() != Readiness::Withdrawn,
-            unrouted: self.unrouted,
+            ready: self.readiness() != Readiness::Withdrawn && self.routers != Routers::Awaited,
+            unrouted: self.routers == Routers::Lost,
             life: self.life,
             stranded: self.stranded.clone(),
         };

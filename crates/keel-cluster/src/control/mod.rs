@@ -54,6 +54,17 @@ pub enum Readiness {
     Withdrawn,
 }
 
+/// Whether the node can send to a router on each side.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Routers {
+    /// It can.
+    Up,
+    /// BFD is down on one side, but may be about to come up. The node keeps its shards, and is given no more.
+    Awaited,
+    /// BFD has stayed down. The node's backups take its shards, which come back with the routers.
+    Lost,
+}
+
 /// Feed it inputs, call [`tick`](Self::tick), carry out its [actions](Self::poll_action), and sleep until more
 /// input or the [`deadline`](Self::deadline).
 pub struct Control {
@@ -75,7 +86,7 @@ pub struct Control {
     reports: Vec<Option<Report>>,
     stopped: Vec<(Epoch, Time)>,
     working: bool,
-    unrouted: bool,
+    routers: Routers,
     life: u32,
     stranded: Vec<(ShardId, Epoch)>,
     detours: Vec<(NodeId, Member)>,
@@ -115,7 +126,7 @@ impl Control {
             reports: vec![None; settings.shards],
             stopped: vec![(Epoch(0), now); settings.shards],
             working: true,
-            unrouted: false,
+            routers: Routers::Up,
             life: 0,
             stranded: Vec::new(),
             detours: Vec::new(),
@@ -229,9 +240,9 @@ impl Control {
         }
     }
 
-    /// Says whether the node has lost its routers. Its backups then take its shards, which come back with the routers.
-    pub fn set_unrouted(&mut self, unrouted: bool) {
-        if std::mem::replace(&mut self.unrouted, unrouted) != unrouted && unrouted {
+    /// Takes in the state of BFD with the routers.
+    pub fn set_routers(&mut self, routers: Routers) {
+        if std::mem::replace(&mut self.routers, routers) != routers && routers == Routers::Lost {
             warn!("no router answers on one side, so this node's shards will move to nodes that have one");
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keel_state::{Entry, Member, ShardId, Time};
 
-use super::{Action, Control};
+use super::{Action, Control, Routers};
 use crate::steward::{Step, Steward};
 use crate::{Failover, Layout, Proposal, Rewrite};
 
@@ -53,7 +53,8 @@ impl Control {
         }
         let unrouted =
             self.detector.in_contact().filter(|peer| peer.view.unrouted).map(|peer| peer.member.node);
-        self.members.set_unrouted(unrouted.chain(self.unrouted.then_some(self.me.node)).collect());
+        let me = (self.routers == Routers::Lost).then_some(self.me.node);
+        self.members.set_unrouted(unrouted.chain(me).collect());
         self.detector.set_partners(self.map.partners_of(self.me));
         let steward = self.steward(now);
         let stranded = |(shard, entry): (ShardId, Option<&Entry>)| {

@@ -1,6 +1,6 @@
 //! Nodes that have lost their routers.
 
-use keel_cluster::Duty;
+use keel_cluster::{Duty, Routers};
 use keel_state::Entry;
 use keel_state::testing::member;
 
@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, registration};
 fn they_take_the_copies_of_a_node_that_drains() {
     for unrouted in [1..2, 0..3] {
         let mut cluster = Cluster::new(3, 2, 12);
-        cluster.nodes[unrouted.clone()].iter_mut().for_each(|node| node.set_unrouted(true));
+        cluster.nodes[unrouted.clone()].iter_mut().for_each(|node| node.set_routers(Routers::Lost));
         cluster.register(&registration(2).with_duty(Duty::Drain));
         cluster.run(3000);
         assert!(cluster.map.iter().flatten().all(|entry| !entry.is_holder(member(2))), "{unrouted:?}");
@@ -26,7 +26,7 @@ fn they_hand_every_shard_to_its_backup_before_any_copy_is_made() {
         let before = cluster.map.clone();
         let is_its_own = |entry: &&Entry| entry.owner == member(1);
         assert!(before.iter().flatten().filter(is_its_own).count() > 2, "{case}");
-        cluster.nodes[1].set_unrouted(true);
+        cluster.nodes[1].set_routers(Routers::Lost);
         for _ in 0..100 {
             cluster.run(1);
             let mut kept = cluster.map.iter().flatten().filter(is_its_own);
@@ -36,7 +36,7 @@ fn they_hand_every_shard_to_its_backup_before_any_copy_is_made() {
 
         cluster.run(2000);
         assert!(cluster.map.iter().flatten().all(|entry| !entry.is_holder(member(1))), "{case}");
-        cluster.nodes[1].set_unrouted(false);
+        cluster.nodes[1].set_routers(Routers::Up);
         cluster.run(3000);
         assert!(cluster.nodes.iter().all(|node| node.misplaced(cluster.now) == 0), "misplaced: {case}");
     }

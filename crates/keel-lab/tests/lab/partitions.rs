@@ -65,3 +65,28 @@ fn shards_leave_a_node_that_has_lost_a_router() -> Result<()> {
     expect_service(&traffic)?;
     expect_promises_kept(&lab, traffic)
 }
+
+/// Its shards' packets would be lost until it found out, seconds later.
+#[test]
+fn a_node_that_starts_without_a_router_is_given_no_shard() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let (cluster, traffic) = (lab.cluster(), start_load(&lab)?);
+    let (namespace, router) = (cluster.node_namespace(3), *router_tunnel(Side::Outside).ip());
+    cluster.stop(3)?;
+    namespace.ip(&format!("route add blackhole {router}"))?;
+    cluster.start_stopped(3)?;
+    lab.expect_logged(3, "no router answers on one side")?;
+    // A node logs each entry that names it, with the entry's cause.
+    let log = cluster.node_daemon(3).log();
+    let this_run = log.rsplit("registered with cluster").next().context("it has no log")?;
+    assert!(!this_run.contains("Move"), "{this_run}");
+    cluster.status()?.check_protected_without("n3")?;
+
+    namespace.ip(&format!("route delete blackhole {router}"))?;
+    wait::until("it to be given shards", || {
+        ensure!(lab.wait_until_settled()?.nodes[3].flows_owned > 0, "it has no flow");
+        Ok(())
+    })?;
+    expect_service(&traffic)?;
+    expect_promises_kept(&lab, traffic)
+}

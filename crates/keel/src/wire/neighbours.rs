@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
+use keel_cluster::Routers;
 use keel_io::Inbox;
 use keel_packet::arp::{Arp, Operation};
 use keel_packet::bfd::{Control, Permit, Session};
@@ -163,9 +164,7 @@ impl Neighbours {
                 neighbour.send_arp(&self.sockets.sessions, Operation::Request, ethernet::BROADCAST);
             }
         }
-        let has_router =
-            |side| self.neighbours.iter().any(|neighbour| neighbour.side == side && neighbour.hop.up);
-        if has_router(Side::Inside) && has_router(Side::Outside) {
+        if self.has_router_on_each_side() {
             self.routed_until = now + LOST_AFTER;
         } else if permit == Permit::Down {
             self.routed_until = now + NOT_FOUND_AFTER;
@@ -174,9 +173,21 @@ impl Neighbours {
             .then(|| self.neighbours.iter().map(|neighbour| neighbour.hop).collect())
     }
 
-    /// Whether either side has had no router for a while, through no wish of this node's.
-    pub fn is_unrouted(&self, now: Time) -> bool {
-        now > self.routed_until
+    /// The routers are lost once either side has had none for a while, through no wish of this node's.
+    pub fn routers(&self, now: Time) -> Routers {
+        if self.has_router_on_each_side() {
+            Routers::Up
+        } else if now <= self.routed_until {
+            Routers::Awaited
+        } else {
+            Routers::Lost
+        }
+    }
+
+    fn has_router_on_each_side(&self) -> bool {
+        let has_router =
+            |side| self.neighbours.iter().any(|neighbour| neighbour.side == side && neighbour.hop.up);
+        has_router(Side::Inside) && has_router(Side::Outside)
     }
 
     /// When [`run`](Self::run) next has something to do.

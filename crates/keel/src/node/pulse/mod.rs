@@ -290,7 +290,7 @@ impl Pulse {
     fn act(&mut self, now: Time) {
         let working =
             self.workers.iter().all(|(_, progress)| now.since(progress.last().max(self.woke_at)) < STUCK);
-        self.control.set_unrouted(self.neighbours.is_unrouted(now));
+        self.control.set_routers(self.neighbours.routers(now));
         self.control.tick(now, working);
         while let Some(action) = self.control.poll_action() {
             match action {
