@@ -2,6 +2,7 @@
 
 mod beats;
 mod planning;
+mod reach;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,6 +11,7 @@ use keel_state::{Cause, Entry, Epoch, Member, NodeId, Report, ShardId, Time};
 use tracing::{error, info, warn};
 
 pub use self::planning::REWRITES_AT_ONCE;
+use self::reach::Reach;
 use crate::detector::{Detector, Peer, Verdict};
 use crate::heartbeat::Heartbeat;
 use crate::paths::Paths;
@@ -87,6 +89,7 @@ pub struct Control {
     stopped: Vec<(Epoch, Time)>,
     working: bool,
     routers: Routers,
+    reach: Reach,
     life: u32,
     stranded: Vec<(ShardId, Epoch)>,
     detours: Vec<(NodeId, Member)>,
@@ -127,6 +130,7 @@ impl Control {
             stopped: vec![(Epoch(0), now); settings.shards],
             working: true,
             routers: Routers::Up,
+            reach: Reach::new(&settings, now),
             life: 0,
             stranded: Vec::new(),
             detours: Vec::new(),
@@ -299,7 +303,8 @@ impl Control {
 
     /// Whether routers should send packets here.
     pub fn readiness(&self) -> Readiness {
-        if !self.working || self.detector.is_alone() || !self.map.is_complete() || self.is_drained() {
+        let is_cut_off = self.detector.is_alone() || self.reach.is_lost();
+        if !self.working || is_cut_off || !self.map.is_complete() || self.is_drained() {
             Readiness::Withdrawn
         } else if self.is_current() && !self.detector.has_paths_to_test() {
             Readiness::Ready

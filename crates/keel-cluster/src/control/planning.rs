@@ -47,6 +47,7 @@ impl Control {
     pub(super) fn plan(&mut self, now: Time) {
         self.plan_at = now + RETRY;
         self.place();
+        self.review_reach(now);
         if self.is_calm(now) && !std::mem::replace(&mut self.provided, true) {
             let (held, more) = self.placement.burden(self.me.node, self.settings.copies, |_| true);
             self.actions.push_back(Action::Provide(held + more));

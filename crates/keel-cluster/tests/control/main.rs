@@ -4,4 +4,5 @@ mod bad_paths;
 mod broken_link;
 mod cluster;
 mod mass_failure;
+mod partition;
 mod unrouted;

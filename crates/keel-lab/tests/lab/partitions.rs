@@ -1,12 +1,12 @@
 //! Links between nodes fail while every node stays up.
 
 use anyhow::{Context, Result, ensure};
-use keel_lab::Cluster;
 use keel_lab::addresses::{Side, router_tunnel};
 use keel_lab::system::wait;
+use keel_lab::{Cluster, Spec};
 
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::{QUIET, TestLab};
+use crate::support::{QUIET, TestLab, spec};
 
 /// Each of the two owns shards that the other backs up, so this parts owners from their backups and no more.
 #[test]
@@ -40,7 +40,33 @@ fn flows_survive_a_split_down_the_middle() -> Result<()> {
     lab.cluster().split(&[0, 1], &[2, 3])?;
     traffic.wait_for_a_new_flow()?;
     wait::sleep(QUIET)?;
+    // Both sides have shards and stay in the routes, so every shard loses the flows that are sent to the other.
+    wait::until("every shard to be called stalled", || {
+        let status = lab.cluster().status()?;
+        ensure!(status.shards_stalled == status.map.len(), "{:?}", status.stalls);
+        ensure!(status.stalls.iter().all(|stall| stall.cause == "partitioned"), "{:?}", status.stalls);
+        Ok(())
+    })?;
     [0, 1].into_iter().try_for_each(|node| lab.cluster().heal(node))?;
+    lab.wait_until_settled()?;
+    expect_service(&traffic)?;
+    expect_promises_kept(&lab, traffic)
+}
+
+/// The zone of nodes 0 and 2 has etcd's majority, and takes every shard. The other must leave the routes.
+#[test]
+fn traffic_goes_on_when_two_zones_lose_each_other() -> Result<()> {
+    let lab = TestLab::of(&Spec { zones: Some(2), ..spec(4, &[])? })?;
+    let traffic = start_load(&lab)?;
+    lab.cluster().split(&[0, 2], &[1, 3])?;
+    [1, 3].into_iter().try_for_each(|node| lab.cluster().wait_until_protected_without(node).map(drop))?;
+    expect_service(&traffic)?;
+    wait::until("no shard to be called stalled", || {
+        let stalls = lab.cluster().status()?.stalls;
+        ensure!(stalls.is_empty(), "{stalls:?}");
+        Ok(())
+    })?;
+    lab.cluster().heal_all()?;
     lab.wait_until_settled()?;
     expect_service(&traffic)?;
     expect_promises_kept(&lab, traffic)

@@ -42,4 +42,9 @@ pub(super) enum Cause {
     NoRouter(String, &'static str),
     #[error("no node has BFD up with an {0} router, so none is sent any traffic; check BFD on the routers")]
     NotRouted(&'static str),
+    #[error(
+        "the routers send some of their flows to {0}, from where no node reaches their owners; \
+         mend the network between the nodes"
+    )]
+    Partitioned(String),
 }

@@ -1,10 +1,12 @@
 //! Which shards are forwarding nothing, and why.
 //!
 //! A shard forwards when its log is being committed, it is not resting, its owner can send to a router on each side,
-//! and the routers send to some node. Each of these is judged from what the nodes see on the data path. The map only
-//! says whose word counts. A shard with no evidence either way counts as stalled, unless all its holders are heard.
+//! and the routers send to some node, and to none that a partition has parted from the owner. Each of these is judged
+//! from what the nodes see on the data path. The map only says whose word counts. A shard with no evidence either way
+//! counts as stalled, unless all its holders are heard.
 
 mod cause;
+mod partitions;
 #[cfg(test)]
 mod tests;
 
@@ -15,6 +17,7 @@ use keel_state::{Entry, Liveness, Member, ShardId, Side};
 use serde::Serialize;
 
 use self::cause::Cause;
+use self::partitions::Partitions;
 use super::Evidence;
 
 const SIDES: [Side; 2] = [Side::Inside, Side::Outside];
@@ -42,8 +45,9 @@ pub struct Stall {
 impl Stalls {
     pub(super) fn new(shards: usize, answers: &[Evidence]) -> Self {
         let (witnesses, mut by_cause) = (Witnesses(answers), BTreeMap::<_, Vec<_>>::new());
+        let partitions = Partitions::new(answers);
         for shard in (0..shards as u16).map(ShardId) {
-            if let Err(cause) = witnesses.check(shard) {
+            if let Err(cause) = witnesses.check(shard, &partitions) {
                 by_cause.entry(cause).or_default().push(shard);
             }
         }
@@ -70,7 +74,7 @@ impl Stalls {
 struct Witnesses<'a>(&'a [Evidence]);
 
 impl Witnesses<'_> {
-    fn check(&self, shard: ShardId) -> Result<(), Cause> {
+    fn check(&self, shard: ShardId, partitions: &Partitions) -> Result<(), Cause> {
         if self.0.is_empty() {
             return Err(Cause::NoAnswer);
         }
@@ -78,7 +82,8 @@ impl Witnesses<'_> {
         let entry = entries.max_by_key(|entry| entry.epoch).ok_or(Cause::NoOwner)?;
         self.check_holders(entry)?;
         self.check_log(shard, entry)?;
-        self.check_routers(entry.owner)
+        self.check_routers(entry.owner)?;
+        partitions.check(entry)
     }
 
     /// An idle shard's log takes most of a second to show that a holder has died. Heartbeats show it sooner.

@@ -38,6 +38,13 @@ fn kill(answers: &mut Vec<Evidence>, node: usize) {
     silence(answers, node);
 }
 
+/// The two stop hearing each other.
+fn cut(answers: &mut [Evidence], one: usize, other: usize) {
+    for (node, peer) in [(one, other), (other, one)] {
+        answers[node].view.health.insert(member(peer).node, Health::Failed);
+    }
+}
+
 fn change_entry(answers: &mut [Evidence], change: fn(&mut Entry)) {
     answers.iter_mut().flat_map(|answer| answer.view.map.iter_mut().flatten()).for_each(change);
 }
@@ -67,6 +74,7 @@ fn each_cause_is_told_from_the_others() {
     });
     check("no_router", |all| all[OWNER].router_answers[1] = false);
     check("not_routed", |all| all.iter_mut().for_each(|answer| answer.bfd_up[0] = false));
+    check("partitioned", |all| [OWNER, BACKUP].into_iter().for_each(|node| cut(all, node, BYSTANDER)));
 }
 
 #[test]
@@ -84,6 +92,22 @@ fn a_shard_that_forwards_is_not_counted_whatever_else_is_wrong() {
     check(|all| all[OWNER].copies.clear());
     // It is out of the routes, and is handed its packets by the others.
     check(|all| all[OWNER].bfd_up = [false; 2]);
+    // The backup relays between the two, whether or not it can be asked.
+    check(|all| cut(all, OWNER, BYSTANDER));
+    check(|all| {
+        cut(all, OWNER, BYSTANDER);
+        all.remove(BACKUP);
+    });
+    // No heartbeat passes between the owner and the rest, but its log does.
+    check(|all| {
+        [BACKUP, BYSTANDER].into_iter().for_each(|node| cut(all, OWNER, node));
+        all[OWNER].bfd_up = [false; 2];
+    });
+    // A node that is cut off has left the routes.
+    check(|all| {
+        [OWNER, BACKUP].into_iter().for_each(|node| cut(all, node, BYSTANDER));
+        all[BYSTANDER].bfd_up = [false; 2];
+    });
     // The two were asked on either side of a handover.
     check(|all| {
         all[OWNER].copies[0].owns = false;
