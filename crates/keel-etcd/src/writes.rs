@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use etcd_client::{Compare, CompareOp, Txn, TxnOp, TxnOpResponse};
+use etcd_client::{Compare, CompareOp, KeyValue, Txn, TxnOp, TxnOpResponse};
 use keel_cluster::{Duty, Proposal, Registration};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::layout::encode;
 use crate::{Charter, Contents, Error, Etcd, Unreadable};
@@ -14,11 +15,23 @@ struct Swap {
     key: String,
     old: Option<Vec<u8>>,
     new: Vec<u8>,
+    /// Gives a stored value as Keel would have written it, if it can be read.
+    normalize: fn(&[u8]) -> Option<Vec<u8>>,
 }
 
 impl Swap {
-    fn new<T: Serialize>(key: String, old: Option<&T>, new: &T) -> Self {
-        Self { key, old: old.map(encode), new: encode(new) }
+    fn new<T: Serialize + DeserializeOwned>(key: String, old: Option<&T>, new: &T) -> Self {
+        let normalize = |stored: &[u8]| Some(encode(&serde_json::from_slice::<T>(stored).ok()?));
+        Self { key, old: old.map(encode), new: encode(new), normalize }
+    }
+
+    /// If the key holds the old value in other bytes, expects those from now on and returns true. etcd compares
+    /// bytes, and a value that was put back with `etcdctl` may have gained a newline, or been indented.
+    fn expect_as_stored(&mut self, stored: &[KeyValue]) -> bool {
+        let Some(old) = &mut self.old else { return false };
+        let value = stored.iter().find(|pair| pair.key() == self.key.as_bytes()).map(KeyValue::value);
+        let is_equivalent = |value: &&[u8]| value != old && (self.normalize)(value).as_ref() == Some(old);
+        value.filter(is_equivalent).map(|value| *old = value.into()).is_some()
     }
 
     /// Values are compared, not revisions, because a restored etcd gives old revisions new meanings.
@@ -33,26 +46,29 @@ impl Swap {
 impl Etcd {
     /// Stores `charter` if the cluster has none, and returns the one that it has.
     pub async fn establish(&self, charter: &Charter) -> Result<Charter, Error> {
-        let now = self.swap(&[Swap::new(self.layout.charter(), None, charter)], Vec::new()).await?;
+        let now = self.swap(&mut [Swap::new(self.layout.charter(), None, charter)], Vec::new()).await?;
         now.charter.ok_or_else(|| Error::Refused("the charter was not stored".to_owned()))
     }
 
     /// Replaces the charter if it is still `old`, and returns whether it is now `new`.
     pub async fn amend(&self, old: &Charter, new: &Charter) -> Result<bool, Error> {
-        let now = self.swap(&[Swap::new(self.layout.charter(), Some(old), new)], Vec::new()).await?;
+        let now = self.swap(&mut [Swap::new(self.layout.charter(), Some(old), new)], Vec::new()).await?;
         Ok(now.charter.as_ref() == Some(new))
     }
 
     /// Replaces a node's registration if it is still `old`, and returns whether it is now `new`.
     pub async fn register(&self, old: Option<&Registration>, new: &Registration) -> Result<bool, Error> {
-        let now = self.swap(&[Swap::new(self.layout.node(new.member.node), old, new)], Vec::new()).await?;
+        let now =
+            self.swap(&mut [Swap::new(self.layout.node(new.member.node), old, new)], Vec::new()).await?;
         Ok(now.registrations.contains(new))
     }
 
     /// Replaces the policy if it is still `old`, and returns whether it is now `new`.
     pub async fn set_policy(&self, old: Option<&[u8]>, new: &str) -> Result<bool, Error> {
-        let swap = Swap { key: self.layout.policy(), old: old.map(Vec::from), new: new.into() };
-        Ok(self.swap(&[swap], Vec::new()).await?.policy.as_deref() == Some(new.as_bytes()))
+        // `old` is the very bytes that were read.
+        let swap =
+            Swap { key: self.layout.policy(), old: old.map(Vec::from), new: new.into(), normalize: |_| None };
+        Ok(self.swap(&mut [swap], Vec::new()).await?.policy.as_deref() == Some(new.as_bytes()))
     }
 
     /// Deletes a key if it still holds what could not be read.
@@ -96,7 +112,7 @@ impl Etcd {
             .iter()
             .map(|&note| TxnOp::put(self.layout.failover(note), encode(&note), None));
         let once = Self { persistence: Duration::ZERO, ..self.clone() };
-        once.swap(&swaps.collect::<Vec<_>>(), notes.collect()).await
+        once.swap(&mut swaps.collect::<Vec<_>>(), notes.collect()).await
     }
 
     /// Makes everyone who [follows](Self::follow) read the whole again, as they do after any deletion.
@@ -109,23 +125,35 @@ impl Etcd {
         .await
     }
 
+    /// Makes all the swaps or none, and returns what the keys hold afterwards.
+    async fn swap(&self, swaps: &mut [Swap], also: Vec<TxnOp>) -> Result<Contents, Error> {
+        let mut stored = self.transact(swaps, also.clone()).await?;
+        let mut must_repeat = false;
+        swaps.iter_mut().for_each(|swap| must_repeat |= swap.expect_as_stored(&stored));
+        if must_repeat {
+            stored = self.transact(swaps, also).await?;
+        }
+        self.layout.decode(&stored)
+    }
+
     /// Reads the keys back in the same transaction. Whether it succeeded tells nothing: it may have failed
     /// because its own twin, sent to another member, came first.
-    async fn swap(&self, swaps: &[Swap], also: Vec<TxnOp>) -> Result<Contents, Error> {
+    async fn transact(&self, swaps: &[Swap], also: Vec<TxnOp>) -> Result<Vec<KeyValue>, Error> {
         let puts = swaps.iter().map(|swap| TxnOp::put(swap.key.as_str(), swap.new.as_slice(), None));
         let gets = || swaps.iter().map(|swap| TxnOp::get(swap.key.as_str(), None));
         let transaction = Txn::new()
             .when(swaps.iter().map(Swap::condition).collect::<Vec<_>>())
             .and_then(puts.chain(also).chain(gets()).collect::<Vec<_>>())
             .or_else(gets().collect::<Vec<_>>());
-        self.race(|mut client, layout| {
+        self.race(|mut client, _| {
             let transaction = transaction.clone();
             async move {
                 let answers = client.txn(transaction).await?.op_responses();
-                layout.decode(answers.iter().flat_map(|answer| match answer {
-                    TxnOpResponse::Get(answer) => answer.kvs(),
-                    _ => &[],
-                }))
+                let pairs = answers.into_iter().flat_map(|answer| match answer {
+                    TxnOpResponse::Get(mut answer) => answer.take_kvs(),
+                    _ => Vec::new(),
+                });
+                Ok(pairs.collect())
             }
         })
         .await

@@ -102,3 +102,29 @@ fn a_pool_with_a_nodes_address_or_an_unreadable_key_strands_no_node_that_restart
     lab.expect_no_warning()?;
     flow.expect_alive()
 }
+
+/// Saving a value with `etcdctl` and putting it back adds a newline. It means the same, so nothing needs mending.
+#[test]
+fn values_that_were_put_back_in_other_bytes_can_still_be_replaced() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let cluster = lab.cluster();
+    let traffic = start_load(&lab)?;
+    let map = cluster.status()?.map;
+    let its_shards = map.iter().filter(|it| it.is_held_by("n3")).map(|it| format!("shards/{}", it.shard));
+    for (at, key) in (0..4).map(|id| format!("nodes/{id}")).chain(its_shards.take(2)).enumerate() {
+        let value = cluster.get_from_etcd(&key)?.trim().to_owned();
+        let indented = format!("{:#}", value.parse::<serde_json::Value>()?);
+        cluster.put_in_etcd(&key, if at % 2 == 0 { value + "\n" } else { indented }.as_bytes())?;
+    }
+    lab.expect_no_warning()?;
+
+    // A failover replaces entries, a restart replaces a registration, and so does a drain.
+    lab.kill_and_wait(3)?;
+    expect_service(&traffic)?;
+    cluster.restart(3)?;
+    lab.wait_until_settled()?;
+    cluster.stop(2)?;
+    lab.expect_logged(2, "drained; stopping")?;
+    expect_service(&traffic)?;
+    expect_promises_kept(&lab, traffic)
+}
