@@ -91,7 +91,7 @@ fn the_agent_leaves_plain_ecmp_however_it_stops() -> Result<()> {
         signal(lab.agent(), how)?;
         wait::until("the agent and its table to go", || {
             let tables = router.run(command("nft").args(["list", "tables"]))?;
-            let has_only_filter = tables.trim() == "table ip keel_filter";
+            let has_only_filter = tables.trim() == "table inet keel_filter";
             ensure!(lab.agent().pid().is_none() && has_only_filter, "there is {tables:?}");
             Ok(())
         })?;

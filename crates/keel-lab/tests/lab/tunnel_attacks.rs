@@ -1,7 +1,7 @@
 //! Neither side can speak in a node's name, or reach a node, a tunnel or etcd.
 
 use std::fs;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 
 use anyhow::{Result, ensure};
 use keel::wire::mac_for;
@@ -14,7 +14,7 @@ use crate::support::intruder::{Edge, expect_routers_closed};
 use crate::support::packets::Sniffer;
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::{UdpFlow, expect_blocked, udp};
-use crate::support::{TestLab, server, spec, subscriber};
+use crate::support::{QUIET, TestLab, server, spec, subscriber};
 
 /// With `direct` steering the routers are on etcd's network too, so there is most to reach.
 #[test]
@@ -52,12 +52,49 @@ fn routers_let_nobody_into_the_tunnels_and_learn_nothing_from_them() -> Result<(
     expect_promises_kept(&lab, traffic)
 }
 
+/// BIRD reads all BFD on one thread, so a flood over IPv6 would end the nodes' sessions over IPv4.
+#[test]
+fn routers_take_no_bfd_or_vxlan_over_ipv6() -> Result<()> {
+    const WATCH: &str = "table ip6 test { chain input {
+        type filter hook input priority 100; udp dport { 3784, 4784, 4789 } udp dport set 9
+    }; }";
+    let lab = TestLab::up(3, &[])?;
+    let (router, host) = (lab.router(Side::Inside), lab.host(Side::Inside));
+    for (namespace, link, address) in [(&router, "host", "2001:db8::1"), (&host, "uplink", "2001:db8::2")] {
+        namespace.enter(|| Ok(fs::write(format!("/proc/sys/net/ipv6/conf/{link}/disable_ipv6"), "0")?))?;
+        namespace.ip(&format!("address add {address}/64 dev {link} nodad"))?;
+    }
+    // Whatever the filter lets by for those ports comes to the test's own socket.
+    router.run(command("nft").arg(WATCH))?;
+    let receiver = router.enter(|| Ok(UdpSocket::bind("[2001:db8::1]:9")?))?;
+    receiver.set_read_timeout(Some(QUIET))?;
+    let sender = host.enter(|| Ok(UdpSocket::bind("[2001:db8::2]:0")?))?;
+    let gets_in = |port: u16| -> Result<bool> {
+        sender.send_to(&port.to_be_bytes(), ("2001:db8::1", port))?;
+        let mut payload = [0; 2];
+        Ok(std::iter::from_fn(|| receiver.recv(&mut payload).ok().map(|_| payload))
+            .any(|it| it == port.to_be_bytes()))
+    };
+    let expect_open = |port| {
+        wait::until(&format!("port {port} to be reached"), || {
+            ensure!(gets_in(port)?, "it is not");
+            Ok(())
+        })
+    };
+    expect_open(9)?;
+    for port in [3784, 4784, 4789] {
+        assert!(!gets_in(port)?, "port {port} is open");
+    }
+    router.run(command("nft").arg("delete table inet keel_filter"))?;
+    [3784, 4784, 4789].into_iter().try_for_each(expect_open)
+}
+
 #[test]
 fn nodes_forward_nothing_to_the_addresses_in_any_nodes_file() -> Result<()> {
     let lab = TestLab::up(3, &[])?;
     let (cluster, traffic) = (lab.cluster(), start_load(&lab)?);
     // The inside router leaves it to the nodes.
-    lab.router(Side::Inside).run(command("nft").arg("delete table ip keel_filter"))?;
+    lab.router(Side::Inside).run(command("nft").arg("delete table inet keel_filter"))?;
     let sender = udp(&lab, Side::Inside, subscriber(99, 5000))?;
     let (etcd, bfd) = (Network::Cluster.node(1), Side::Outside.node(2));
     let targets = [

@@ -51,7 +51,7 @@ pub fn expect_routers_closed(edges: &[Edge; 2]) -> Result<()> {
     assert!(!is_narrowed(&edges[0])? && !is_narrowed(&edges[1])?, "a forged error lowered a tunnel's MTU");
 
     for edge in edges {
-        edge.router.run(command("nft").arg("delete table ip keel_filter"))?;
+        edge.router.run(command("nft").arg("delete table inet keel_filter"))?;
     }
     wait::until("the attack to work on routers with no filter", || {
         attack(edges)?;
