@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! /keel/CLUSTER/charter          what all nodes must agree on
-//! /keel/CLUSTER/policy           what `keel apply` last stored
+//! /keel/CLUSTER/policy           the first node's, or what `keel apply` last stored
 //! /keel/CLUSTER/nodes/ID         a node's newest registration
 //! /keel/CLUSTER/shards/ID        a shard's entry
 //! /keel/CLUSTER/failovers/NAME   one for each eviction
@@ -38,7 +38,7 @@ pub struct Charter {
 pub struct Contents {
     /// Absent until the first node has started.
     pub charter: Option<Charter>,
-    /// Absent until it is first changed. It means nothing to this crate.
+    /// Absent until the first node has started. It means nothing to this crate.
     pub policy: Option<Vec<u8>>,
     /// The nodes.
     pub registrations: Vec<Registration>,

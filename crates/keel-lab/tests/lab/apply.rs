@@ -1,11 +1,13 @@
 //! `keel apply` and `keel flows kill`, under load and through failures.
 
+use std::fs;
+
 use anyhow::{Result, ensure};
 use keel_lab::addresses::Side;
 use keel_lab::system::wait;
 
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::sockets::{UdpFlow, expect_blocked, udp};
+use crate::support::sockets::{UdpFlow, deliver, expect_blocked, udp};
 use crate::support::{TestLab, server, subscriber};
 
 const NEW_POOL: &str = "nat.pool=['198.18.1.0/26']";
@@ -79,4 +81,30 @@ fn rules_and_the_pool_change_without_a_restart_and_outlast_one() -> Result<()> {
     expect_blocked(&old.server, old.external, &old.client)?;
     assert_eq!(UdpFlow::open(&lab, subscriber(201, 3), server(204, 53))?.external.ip().octets()[2], 1);
     expect_promises_kept(&lab, traffic)
+}
+
+#[test]
+fn a_node_whose_file_has_other_rules_goes_by_the_clusters() -> Result<()> {
+    let lab = TestLab::up(3, &[NO_MAIL])?;
+    let cluster = lab.cluster();
+    cluster.stop(2)?;
+    fs::rename(lab.changed_config(2, &["firewall.rules=[]"], "new.toml")?, cluster.config_file(2))?;
+    cluster.start_stopped(2)?;
+    let (host, flow) = wait::until("a subscriber that the node owns", || {
+        lab.wait_until_settled()?;
+        let host = rand::random_range(1..200);
+        let flow = UdpFlow::open(&lab, subscriber(host, 1), server(host, 53))?;
+        ensure!(lab.owner_of(flow.inside)? == 2, "another node has {}", flow.inside);
+        Ok((host, flow))
+    })?;
+    let (client, mail) =
+        (udp(&lab, Side::Inside, subscriber(host, 2))?, udp(&lab, Side::Outside, server(host, 25))?);
+    expect_blocked(&client, server(host, 25), &mail)?;
+    lab.expect_warning("in the files of n2 are ignored")?;
+
+    // It was that file which was right.
+    lab.keel(&["apply", "--yes", &cluster.config_file(2).display().to_string()])?;
+    deliver(&client, server(host, 25), &mail)?;
+    lab.expect_no_warning()?;
+    flow.expect_alive()
 }

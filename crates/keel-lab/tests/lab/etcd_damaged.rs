@@ -35,7 +35,7 @@ fn an_unreadable_policy_is_reported_and_replaced_and_never_gives_way_to_a_file()
     flow.expect_alive()?;
     expect_no_mail(2)?;
     let said = apply()?;
-    assert!(said.contains("Version 2 is in force"), "{said}");
+    assert!(said.contains("Version 3 is in force"), "{said}");
     lab.expect_no_warning()?;
 
     // With no node left to ask, they wait.
@@ -84,7 +84,7 @@ fn a_pool_with_a_nodes_address_or_an_unreadable_key_strands_no_node_that_restart
     let flow = UdpFlow::open(&lab, subscriber(1, 1), server(1, 53))?;
     let file = lab.changed_config(0, &[NO_MAIL], "wanted.toml")?.display().to_string();
     lab.keel(&["apply", "--yes", &file])?;
-    let policy = cluster.get_from_etcd("policy")?.replace(r#""version":1"#, r#""version":2"#);
+    let policy = cluster.get_from_etcd("policy")?.replace(r#""version":2"#, r#""version":3"#);
     let with_node_2 = policy.replace(r#""added":[]"#, r#""added":[["198.51.100.12",0]]"#);
     cluster.put_in_etcd("policy", with_node_2.as_bytes())?;
     lab.expect_warning("`nat.pool` has 198.51.100.12")?;

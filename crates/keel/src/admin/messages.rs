@@ -96,6 +96,8 @@ pub struct NodeStatus {
     pub view: NodeView,
     /// The version of its policy.
     pub policy: u64,
+    /// Whether the file that it started with had another policy than the cluster.
+    pub file_differs: bool,
     /// A warning for each value in etcd that it cannot use.
     pub etcd_damage: BTreeSet<String>,
     /// How many more shards it has the memory for.

@@ -105,7 +105,7 @@ impl Recall {
             self.refuses_policy(stored)
                 || stored_version.is_ok_and(|stored_version| *version > stored_version)
         });
-        // Before the first `keel apply` each node has its own file's, so one may refuse what another has.
+        // One node may refuse what another goes by, and writing that again would mend nothing.
         let newer = newer.filter(|(_, text)| stored.policy.as_deref() != Some(text.as_bytes()));
         Ok(Repairs {
             policy: newer.map(|(_, text)| (stored.policy.clone(), text.clone())),

@@ -9,9 +9,18 @@ use keel_functions::{Plan, Policy};
 const POOL: &str = "nat.pool";
 /// More versions than a node can have missed, and few enough that the numbers never run out.
 const LONGEST_JUMP: u64 = 1 << 32;
+/// The version under which a cluster's first node stores its file's policy. `keel apply` makes the later ones.
+pub(crate) const FOUNDING: u64 = 1;
 
 pub(crate) fn text(policy: &Policy) -> String {
     serde_json::to_string(policy).expect("a policy has nothing that JSON cannot hold")
+}
+
+/// A file's policy, as it would be stored if that node created the cluster.
+pub(crate) fn founding(file: &Plan) -> Policy {
+    let mut policy = file.policy().clone();
+    policy.version = FOUNDING;
+    policy
 }
 
 pub(crate) fn parse(text: &[u8]) -> Result<Policy> {
@@ -72,7 +81,7 @@ pub(crate) fn first(file: &Plan, stored: &[u8], charter: Option<&Charter>) -> Re
 pub(crate) fn of_charter(file: &Plan, charter: &Charter) -> Result<Arc<Plan>> {
     let ranges = charter.settings.get(POOL).into_iter().flat_map(|pool| pool.split(", ")).map(str::parse);
     let pool = ranges.collect::<Result<_, _>>().map_err(anyhow::Error::msg)?;
-    Ok(file.with_policy(&file.policy().clone().founded_with(pool))?.into())
+    Ok(file.with_policy(&founding(file).founded_with(pool))?.into())
 }
 
 /// The fixed settings that no policy has a say in.

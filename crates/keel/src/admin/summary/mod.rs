@@ -55,7 +55,7 @@ pub struct NodeSummary {
     pub state: &'static str,
     /// Its zone, if it was given one.
     pub zone: Option<String>,
-    /// The version of its policy. It is 0 until `keel apply` has been used.
+    /// The version of its policy. It is 1 until `keel apply` has been used.
     pub policy: u64,
     /// Live flows in the shards that it owns.
     pub flows_owned: usize,

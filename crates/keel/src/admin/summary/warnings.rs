@@ -6,6 +6,7 @@ use keel_state::{Entry, Member, ShardId, Standing};
 
 use super::Answers;
 use crate::admin::NodeStatus;
+use crate::config::policy;
 
 impl Answers<'_> {
     pub(super) fn warnings(&self) -> Vec<String> {
@@ -64,6 +65,14 @@ impl Answers<'_> {
             !outdated.is_empty(),
             format!(
                 "the last `keel apply` has not reached {outdated}; see their logs, and whether they reach etcd"
+            ),
+        );
+        // After a `keel apply` the files are expected to be out of date.
+        let overruled = nodes(&|answer| answer.file_differs && answer.policy == policy::FOUNDING);
+        warn(
+            !overruled.is_empty(),
+            format!(
+                "the rules, timeouts or quotas in the files of {overruled} are ignored, since the cluster was created with others; run `keel apply` with the right file, or correct them and restart those nodes"
             ),
         );
         let cramped = nodes(&|answer| answer.room < answer.view.to_inherit);
@@ -137,6 +146,7 @@ mod tests {
                 view,
                 room,
                 policy: 0,
+                file_differs: false,
                 etcd_damage: BTreeSet::new(),
                 log_backlog: 0,
                 log_troubles: Vec::new(),

@@ -22,13 +22,16 @@ const WITNESSES: usize = 8;
 /// Every start waits this long if a node is down.
 const WITNESS_PATIENCE: Duration = Duration::from_millis(250);
 
-/// Puts the cluster's policy, if it has one, in place of the file's. The file's may let through what has been forbidden
-/// since. So if etcd's cannot be used the node takes that of the running nodes, and if none runs it waits.
-pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<()> {
+/// Puts the cluster's policy in place of the file's, which may let through what the other nodes forbid. So if etcd's
+/// cannot be used the node takes that of the running nodes, and if none runs it waits. Returns whether the file's differs.
+pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<bool> {
     let mut has_complained = false;
-    config.plan = loop {
+    let (plan, charter) = loop {
         let stored = persist(config, async || etcd.read().await).await?;
-        let Some(text) = &stored.policy else { return Ok(()) };
+        let Some(text) = &stored.policy else {
+            found_cluster(config, etcd).await?;
+            continue;
+        };
         stored
             .charter
             .iter()
@@ -42,15 +45,12 @@ pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<()> 
                 warn!(
                     "the policy in etcd cannot be used, so this node goes by version {version} as the others do"
                 );
-                if *version == 0 {
-                    return Ok(());
-                }
-                break policy::plan(&config.plan, kept.as_bytes())?;
+                break (policy::plan(&config.plan, kept.as_bytes())?, stored.charter);
             }
-            (Ok(plan), _) => break plan,
+            (Ok(plan), _) => break (plan, stored.charter),
             // Others run with it. If the fault is in this node's file, that shows here or when it registers.
             (Err(_), Some((_, theirs))) if theirs.as_bytes() == text => {
-                break policy::plan(&config.plan, text)?;
+                break (policy::plan(&config.plan, text)?, stored.charter);
             }
             (Err(error), _) if !std::mem::replace(&mut has_complained, true) => {
                 error!(
@@ -60,11 +60,33 @@ pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<()> 
             _ => sleep(WITNESS_PATIENCE).await,
         }
     };
-    info!(
-        version = config.plan.policy().version,
-        "rules, timeouts, quotas and pool are those of the last `keel apply`, not this file's"
-    );
-    Ok(())
+    let version = plan.policy().version;
+    let file_differs =
+        policy::text(&policy::founding(&config.plan)) != policy::text(&policy::founding(&plan));
+    if version != policy::FOUNDING {
+        info!(
+            version,
+            "rules, timeouts, quotas and pool are those of the last `keel apply`, not this file's"
+        );
+    } else if file_differs {
+        // Until the first `keel apply`, another pool is more likely another cluster's file than an old one.
+        charter.iter().try_for_each(|charter| config.check_fixed_settings(charter))?;
+        warn!(
+            "this file's rules, timeouts or quotas are ignored, since the cluster was created with others; \
+             `keel apply --dry-run` shows the difference"
+        );
+    }
+    config.plan = plan;
+    Ok(file_differs)
+}
+
+/// Stores this file's fixed settings and policy as the cluster's, unless another node is quicker.
+async fn found_cluster(config: &Config, etcd: &Etcd) -> Result<()> {
+    check_etcd_is_current(config, etcd).await?;
+    config.check_pool(&[])?;
+    let (charter, policy) = (config.charter(), policy::text(&policy::founding(&config.plan)));
+    config.check_fixed_settings(&persist(config, async || etcd.establish(&charter).await).await?)?;
+    persist(config, async || etcd.set_policy(None, &policy).await).await.map(drop)
 }
 
 /// Checks this node against the cluster's charter, and registers it. Also returns how many nodes there now are.

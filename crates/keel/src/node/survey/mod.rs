@@ -34,6 +34,8 @@ pub(super) struct Survey {
     pub cluster: String,
     pub charter: Charter,
     pub plan: CurrentPlan,
+    /// Whether the file that the node started with had another policy than the cluster.
+    pub file_differs: bool,
     pub etcd_damage: EtcdDamage,
     pub pulse: Sender<Input>,
     pub spares: Spares,
@@ -91,6 +93,7 @@ impl Survey {
             view,
             // Each worker has it by the time that it answers below.
             policy: self.plan.get().policy().version,
+            file_differs: self.file_differs,
             etcd_damage: self.etcd_damage.warnings(),
             room: self.spares.room(),
             log_backlog: 0,
