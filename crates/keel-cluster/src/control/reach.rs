@@ -34,7 +34,7 @@ impl Reach {
 }
 
 impl Control {
-    /// The owner of a shard that forwards is in contact with its backups, so this never withdraws such an owner.
+    /// One shard is enough, so an owner that is in contact with its backups always stays in the routes.
     pub(super) fn review_reach(&mut self, now: Time) {
         let reaches =
             |member: Member| member == self.me || self.health(member.node).is_some_and(Health::in_contact);

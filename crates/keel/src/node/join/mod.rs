@@ -23,7 +23,8 @@ const WITNESSES: usize = 8;
 const WITNESS_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Puts the cluster's policy in place of the file's, which may let through what the other nodes forbid. So if etcd's
-/// cannot be used the node takes that of the running nodes, and if none runs it waits. Returns whether the file's differs.
+/// cannot be used the node takes that of the running nodes, and if none runs it waits.
+/// Returns whether the file's differs.
 pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<bool> {
     let mut has_complained = false;
     let (plan, charter) = loop {
