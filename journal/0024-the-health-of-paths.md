@@ -5,7 +5,8 @@ A node judged its peers by heartbeats alone, which are small and have a port of 
 only the datagrams for one worker's port, and then only those over 1,000 bytes. A quarter of the flows stopped, for good,
 and `keel status` showed a healthy cluster. A node that came back behind such a firewall was even given copies.
 
-[docs/network.md](../docs/network.md) says what Keel does now. This is how it came to that.
+[docs/network.md](../docs/network.md) says what Keel does now. This is how it came to that. How a node is given up has changed since: see
+[0033](0033-a-ping-test-before-an-eviction.md).
 
 ## Who can tell that a path is bad?
 The hard part is not to notice silence but to know whose it is. A worker that stalls for 100 ms, or whose socket overflows,
@@ -39,13 +40,15 @@ That lets the threshold for loss be as low as 1%. The copy is moved only when no
 
 ## What we got wrong
 Our first version passed every lab test and 600 seeds of its own scenario. A review, and longer runs of the simulator, then found these.
+The remedies for the first three were not enough: 47 more seeds in 24,600 failed, and an idle lab that lost 30% on every path
+evicted healthy nodes. [0033](0033-a-ping-test-before-an-eviction.md) replaced them.
 
 - **A fault of the whole network was taken for one node's.** Paths are graded some milliseconds apart, so for a moment the first
-  node looked like the only bad one, and was evicted. The same happened in reverse when the fault was mended. The cause must now
-  last for three probes, and the peer that shows the network to be sound must have been spared by the fault.
+  node looked like the only bad one, and was evicted. The same happened in reverse when the fault was mended. We made the cause
+  last for three probes, and the peer that showed the network to be sound had to have been spared by the fault.
 - **A node that restarted after a storm of loss** had clean paths while all the others were still held down. One node took that as proof
-  against its live peers and evicted them, and the simulator lost a shard. A newcomer is now no such proof for 20 s.
-- **With 2% loss everywhere, a dead node was never given up**, since no peer was clean. It now needs only a peer that is clearly better.
+  against its live peers and evicted them, and the simulator lost a shard. We made a newcomer no such proof for 20 s.
+- **With 2% loss everywhere, a dead node was never given up**, since no peer was clean. We asked only for a peer that was clearly better.
 - **Corruption excused itself.** The kernel counts a bad checksum among a socket's drops, which we took for an overflow. Drops now excuse a path
   only if the worker has also seen a backlog.
 - **Loss that only load causes came back every 16 s**, because probes alone were clean. The hold-down for that kind now grows to 512 s.
@@ -71,4 +74,4 @@ dies or its MTU shrinks. For a share of loss it allows 2 s, because its traffic 
 Five planted bugs (`bad-path-*`, `daemon-small-probes`) check that these tests can fail.
 
 ## Not done
-The times for large clusters in docs/network.md are worked out from the timers, and were not measured. The links to the routers are not probed at full size.
+The times for large clusters were worked out from the timers, and with 24 nodes they missed the 300 ms (0033). The links to the routers are not probed at full size.

@@ -59,7 +59,6 @@ pub(crate) struct Detector {
     me: NodeId,
     heartbeat: Duration,
     timeout: Duration,
-    probe_interval: Duration,
     partners: Vec<NodeId>,
     peers: BTreeMap<NodeId, Peer>,
     last_run: Time,
@@ -92,7 +91,6 @@ impl Detector {
             me,
             heartbeat,
             timeout,
-            probe_interval: settings.probe_interval(),
             partners: Vec::new(),
             peers: BTreeMap::new(),
             last_run: now,
@@ -134,13 +132,18 @@ impl Detector {
         self.peers.entry(node).and_modify(|peer| peer.connection.inbound = grade);
     }
 
+    /// Does without a peer that has failed a ping test, for as long as its paths are graded unfit.
+    pub fn reject(&mut self, node: NodeId) {
+        self.peers.entry(node).and_modify(|peer| peer.connection.rejected = Some(Grade::Sound));
+    }
+
     pub fn routes(&self) -> Routes<'_> {
         Routes { me: self.me, detector: self }
     }
 
     /// Whether there is a peer that may be alive, and whose paths have yet to be tested.
     pub fn has_paths_to_test(&self) -> bool {
-        self.peers().any(|peer| peer.health == Health::Suspected && self.routes().is_untested(peer))
+        self.peers().any(|peer| peer.health == Health::Suspected && !peer.connection.tested)
     }
 
     pub fn peers(&self) -> impl Iterator<Item = &Peer> + Clone {
@@ -262,9 +265,9 @@ impl Detector {
         let routes = self.routes();
         let state = |peer| {
             let answers = self.answers_until(peer) > Some(now);
-            let connection = routes.review(now, 3 * self.probe_interval, peer);
+            let connection = routes.review(peer);
             let is_connected =
-                !(routes.is_untested(peer) || connection.rejected || peer.view.rejects.contains(self.me));
+                connection.tested && connection.rejected.is_none() && !peer.view.rejects.contains(self.me);
             (answers, connection, answers && is_connected, now < self.excused_until(peer))
         };
         let states: Vec<_> = self.peers().map(state).collect();
@@ -312,8 +315,7 @@ impl Detector {
         let jury = || self.in_contact().filter(|witness| anyone || watches(witness));
         let witnesses = || jury().filter(|witness| witness.echoed >= Some(since));
         let agreeing = witnesses().filter(|witness| !witness.view.hears.contains(peer.member.node)).count();
-        let is_too_soon =
-            now.since(self.woke_at) < self.timeout || peer.answers && self.routes().is_untested(peer);
+        let is_too_soon = now.since(self.woke_at) < self.timeout || peer.answers && !peer.connection.tested;
         if is_too_soon || witnesses().next().is_none() {
             Health::Suspected
         } else if 2 * agreeing > jury().count() {
@@ -321,11 +323,18 @@ impl Detector {
         } else if lasted < self.timeout {
             // The others may be about to agree.
             Health::Suspected
-        } else if self.me < peer.member.node || lasted >= LOSER_WAITS * self.timeout {
+        } else if self.outranks(peer) || lasted >= LOSER_WAITS * self.timeout {
             Health::Failed
         } else {
             Health::Outranks
         }
+    }
+
+    /// Whether this node wins if only the link between the two is broken. One that has rejected the other has found its
+    /// own paths to other nodes good, whereas the other may be about to be rejected by all.
+    fn outranks(&self, peer: &Peer) -> bool {
+        let is_rejected_by_peer = peer.view.rejects.contains(self.me);
+        (is_rejected_by_peer, self.me) < (peer.connection.rejected.is_some(), peer.member.node)
     }
 }
 

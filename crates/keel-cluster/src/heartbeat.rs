@@ -31,6 +31,8 @@ pub(crate) struct View {
     pub inbound: Grades,
     /// The nodes that it does without, because no path or detour joins its workers to theirs.
     pub rejects: NodeSet,
+    /// One of its workers is stalled or overloaded, so pings that go unanswered say nothing of its paths.
+    pub workers_lag: bool,
     /// The nodes with which it shares a shard. They watch it closely, and are asked if it is suspected.
     pub partners: Vec<NodeId>,
     /// The height of its map.

@@ -22,7 +22,9 @@ pub use detector::Verdict;
 pub use map::Map;
 pub use members::{Duty, MAX_WORKERS, Members, Registration};
 pub use opinion::{Health, Opinion, Opinions};
-pub use paths::{BadPath, PathCounts, PathFault, PathReport, Received, Sent, worker_pairs};
+pub use paths::{
+    BadPath, Grade, PathCounts, PathFault, PathReport, Received, Sent, Suspect, WITNESSES, worker_pairs,
+};
 pub use placement::{Layout, Placement};
 pub use proposal::{Failover, Proposal, Rewrite};
 pub use settings::Settings;

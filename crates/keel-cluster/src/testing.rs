@@ -9,5 +9,5 @@ pub fn prove_paths(control: &mut Control, now: Time) {
     let (sent, received) = (Sent::default(), Received { datagrams: 1, expected: 1, probe: 1 });
     let path = |peer| PathCounts { peer, peer_worker: 0, sent, received };
     let paths = control.members().iter().map(|node| path(node.member)).collect();
-    control.handle_path_report(now, &PathReport { worker: 0, read_up_to: now, socket_drops: 0, paths });
+    control.handle_path_report(now, &PathReport { read_up_to: now, paths, ..PathReport::default() });
 }

@@ -151,10 +151,10 @@ impl World {
         let is_lost =
             self.network.path_faults.iter().filter(is_hit).any(|it| self.random.random_bool(it.loss));
         if is_lost && datagram.is_some_and(|datagram| datagram.channel.is_some()) {
-            // Its workers may have yet to read the detour that made it ready. No router would be as quick.
             let process = self.process(from).expect("it has just sent");
             let readiness = match process.control.readiness() {
-                Readiness::Ready if process.has_mail_for_workers(self.now) => Readiness::Unsure,
+                // It is still in the routes.
+                Readiness::Unsure if process.was_ready => Readiness::Ready,
                 readiness => readiness,
             };
             self.network.senders_on_bad_paths.push((from.node, readiness));

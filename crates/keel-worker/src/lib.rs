@@ -8,9 +8,11 @@
 //! | what the sockets must provide | `io` |
 //! | the order of a round, and what is dropped | `round`, `freshness` |
 //! | how paths to other nodes are probed and counted | `probes` |
+//! | how a peer is tested before it is given up | `pings` |
 
 mod freshness;
 mod io;
+mod pings;
 mod probes;
 mod round;
 

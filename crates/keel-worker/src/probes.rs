@@ -5,18 +5,22 @@ use std::time::Duration;
 use keel_cluster::{PathCounts, PathReport, Received, Registration, Sent, worker_pairs};
 use keel_state::{NodeId, Settings, Time};
 
+use crate::pings::Pings;
 use crate::{Datagram, Io, Read};
 
 /// Paths that are probed at a time. In a large cluster they take turns, so that the cost does not grow with it.
-const PATHS_IN_TURN: usize = 8;
+const PATHS_IN_TURN: usize = 32;
 /// No socket is so small that it overflows before one read can take this much from it.
 const BACKLOG_BYTES: usize = 64 << 10;
-/// The first byte of a probe. To an engine it is padding, so no datagram of messages begins with it.
-const PROBE: u8 = 0;
+/// How each kind of probe begins. To an engine a zero is padding, so no datagram of messages begins with one.
+const PROBE: [u8; 2] = [0, 0];
+pub(crate) const PING: [u8; 2] = [0, 1];
+pub(crate) const ANSWER: [u8; 2] = [0, 2];
 
 pub(crate) struct Probes {
     interval: Duration,
-    pub due_at: Time,
+    due_at: Time,
+    pub pings: Pings,
     /// In the order of [`key`].
     paths: Vec<PathCounts>,
     turn: usize,
@@ -30,10 +34,11 @@ fn key(path: &PathCounts) -> (NodeId, usize) {
 }
 
 impl Probes {
-    pub fn new(interval: Duration) -> Self {
+    pub fn new(me: NodeId, interval: Duration) -> Self {
         Self {
             interval,
             due_at: Time::default(),
+            pings: Pings::new(me, interval),
             paths: Vec::new(),
             turn: 0,
             had_backlog: false,
@@ -43,6 +48,7 @@ impl Probes {
 
     /// Starts afresh with a new run of a peer, or forgets one that is gone.
     pub fn meet(&mut self, node: &Registration, settings: &Settings) {
+        self.pings.meet(node);
         self.paths.retain(|path| path.peer.node != node.member.node);
         let pairs = worker_pairs(settings.shards, settings.workers, node.usable_workers()).into_iter();
         let ours = pairs.filter(|&(worker, _)| worker == settings.worker && !node.gone);
@@ -55,8 +61,8 @@ impl Probes {
         self.paths.sort_by_key(key);
     }
 
-    /// Counts datagrams that have come.
-    pub fn count(&mut self, read: &Read<Datagram<'_>>) {
+    /// Counts datagrams that have come, and deals with the pings among them.
+    pub fn count(&mut self, read: &Read<Datagram<'_>>, io: &mut impl Io) {
         self.had_backlog |=
             read.more || read.items.iter().map(|it| it.payload.len()).sum::<usize>() >= BACKLOG_BYTES;
         for run in read.items.chunk_by(|one, next| (one.from, one.worker) == (next.from, next.worker)) {
@@ -66,17 +72,26 @@ impl Probes {
             for datagram in run {
                 received.datagrams += 1;
                 received.expected = received.expected.max(datagram.sequence.saturating_add(1));
-                if let Some(number) = datagram.payload.strip_prefix(&[PROBE]).and_then(<[u8]>::first_chunk) {
-                    received.probe = received.probe.max(u64::from_le_bytes(*number));
+                match datagram.payload.split_first_chunk() {
+                    Some((&PROBE, number)) => {
+                        let number = number.first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes));
+                        received.probe = received.probe.max(number);
+                    }
+                    Some((&PING | &ANSWER, _)) => self.pings.handle(datagram.payload, io),
+                    _ => {}
                 }
             }
         }
     }
 
-    /// If it is time to, sends the next probes and returns the counts.
+    pub fn deadline(&self) -> Time {
+        self.pings.deadline().map_or(self.due_at, |at| at.min(self.due_at))
+    }
+
+    /// If it is time to, sends the next probes and returns the counts. A failed ping test is reported at once.
     pub fn run(&mut self, worker: usize, read_up_to: Time, io: &mut impl Io) -> Option<PathReport> {
         let now = io.now();
-        if now < self.due_at {
+        if !self.pings.run(now, io) && now < self.due_at {
             return None;
         }
         // On a multiple of the interval, so that an idle worker's wake-ups do not drift later and later.
@@ -87,8 +102,8 @@ impl Probes {
             let PathCounts { peer, peer_worker, sent, .. } = &mut self.paths[self.turn];
             sent.probes += 1;
             // The small one tells a path that fails for large datagrams from one that fails for all.
-            io.send_probe(*peer, *peer_worker, &[PROBE], false);
-            io.send_probe(*peer, *peer_worker, &[&[PROBE][..], &sent.probes.to_le_bytes()].concat(), true);
+            io.send_probe(*peer, *peer_worker, &PROBE, false);
+            io.send_probe(*peer, *peer_worker, &[&PROBE[..], &sent.probes.to_le_bytes()].concat(), true);
         }
         for path in &mut self.paths {
             path.sent.datagrams = io.datagrams_sent(path.peer, path.peer_worker);
@@ -97,6 +112,13 @@ impl Probes {
         if std::mem::take(&mut self.had_backlog) {
             self.overflows = io.socket_drops();
         }
-        Some(PathReport { worker, read_up_to, socket_drops: self.overflows, paths: self.paths.clone() })
+        Some(PathReport {
+            worker,
+            read_up_to,
+            socket_drops: self.overflows,
+            paths: self.paths.clone(),
+            detours: self.pings.detours.clone(),
+            unreachable: self.pings.failed(),
+        })
     }
 }

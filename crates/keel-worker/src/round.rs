@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_cluster::{PathReport, Registration};
+use keel_cluster::{PathReport, Registration, Suspect};
 use keel_state::{Engine, Entry, Epoch, Member, NetworkFunction, NodeId, ShardId, Time};
 
 use crate::Io;
@@ -32,6 +32,8 @@ pub enum Command {
     Abandon(ShardId, Epoch),
     /// See [`Engine::set_detours`].
     Detour(Vec<(NodeId, Member)>),
+    /// Put these peers to the ping test, and no others.
+    Ping(Vec<Suspect>),
 }
 
 /// An engine, and the policy by which it is fed.
@@ -63,8 +65,8 @@ impl<F: NetworkFunction> Worker<F> {
     pub fn new(engine: Engine<F>, probe_interval: Duration) -> Self {
         Self {
             freshness: Freshness::new(engine.settings().hold),
+            probes: Probes::new(engine.me().node, probe_interval),
             engine,
-            probes: Probes::new(probe_interval),
             behind_since: None,
             peers_read_up_to: Time::default(),
             wire_read_at: Time::default(),
@@ -81,7 +83,11 @@ impl<F: NetworkFunction> Worker<F> {
             Command::Adopt(shard, entry) => self.engine.adopt(now, shard, &entry),
             Command::Stop(shard, epoch) => self.engine.stop(now, shard, epoch),
             Command::Abandon(shard, epoch) => self.engine.abandon(shard, epoch),
-            Command::Detour(detours) => self.engine.set_detours(detours),
+            Command::Detour(detours) => {
+                self.probes.pings.detours.clone_from(&detours);
+                self.engine.set_detours(detours);
+            }
+            Command::Ping(suspects) => self.probes.pings.set_suspects(now, &suspects, self.engine.settings()),
         }
     }
 
@@ -118,7 +124,7 @@ impl<F: NetworkFunction> Worker<F> {
     pub fn deadline(&self) -> Time {
         // A queue with no timestamps knows only that its input came after it was last empty. That must be recent,
         // or new input would be taken for stale.
-        self.engine.deadline().min(self.probes.due_at).min(self.began_at + self.hold() / 2)
+        self.engine.deadline().min(self.probes.deadline()).min(self.began_at + self.hold() / 2)
     }
 
     fn hold(&self) -> Duration {
@@ -135,7 +141,7 @@ impl<F: NetworkFunction> Worker<F> {
         if read.is_empty() {
             return Found::Nothing;
         }
-        self.probes.count(&read);
+        self.probes.count(&read, io);
         let mut post = self.engine.sort(now, read.items.iter().map(|it| (it.from, it.payload)), io);
         // These packets have waited longest, and need a send of their own in any case.
         self.engine.release(now, io);

@@ -25,9 +25,10 @@ impl Control {
             rejects: self
                 .detector
                 .peers()
-                .filter(|peer| peer.connection.rejected)
+                .filter(|peer| peer.connection.rejected.is_some())
                 .map(|peer| peer.member.node)
                 .collect(),
+            workers_lag: self.paths.workers_lag(now),
             partners: self.detector.partners().to_vec(),
             height: self.map.height(),
             store_is_behind: self.store_is_behind(),

@@ -17,6 +17,7 @@ use crate::heartbeat::Heartbeat;
 use crate::paths::Paths;
 use crate::{
     BadPath, Health, Layout, Map, Members, PathReport, Placement, Proposal, Registration, Rewrite, Settings,
+    Suspect,
 };
 
 /// Nodes are often started together. Planning waits this long after the last, so as to plan once.
@@ -35,6 +36,8 @@ pub enum Action {
     Abandon(ShardId, Epoch),
     /// Give every worker these [detours](keel_state::Engine::set_detours).
     Detour(Vec<(NodeId, Member)>),
+    /// Have every worker put these peers to the ping test, and no others.
+    Ping(Vec<Suspect>),
     /// Work out the placement for this layout, and [pass it back](Control::handle_placement).
     Place(Layout),
     /// Keep tables for this many shards: its own, and those that one failure would add.
@@ -50,7 +53,7 @@ pub enum Action {
 pub enum Readiness {
     /// The node is in contact and knows the map.
     Ready,
-    /// It may be out of date, or has paths to test. It need not leave the routes, but must not enter them.
+    /// It may be out of date, or has paths to test or detours to set up. It need not leave the routes, but must not enter them.
     Unsure,
     /// It can neither serve nor hand off.
     Withdrawn,
@@ -93,6 +96,7 @@ pub struct Control {
     life: u32,
     stranded: Vec<(ShardId, Epoch)>,
     detours: Vec<(NodeId, Member)>,
+    suspects: Vec<Suspect>,
     beat_at: Time,
     beats: usize,
     /// Whether the node has been told how many tables this placement needs.
@@ -134,6 +138,7 @@ impl Control {
             life: 0,
             stranded: Vec::new(),
             detours: Vec::new(),
+            suspects: Vec::new(),
             beat_at: now,
             beats: 0,
             provided: false,
@@ -242,6 +247,11 @@ impl Control {
             }
             (self.judge_at, self.regraded) = (now, true);
         }
+        for suspect in self.suspects.iter().filter(|suspect| report.unreachable.contains(&suspect.node)) {
+            warn!(peer = self.members.name(suspect.node), "it loses far more pings than other peers do");
+            self.detector.reject(suspect.node);
+            self.judge_at = now;
+        }
     }
 
     /// Takes in the state of BFD with the routers.
@@ -278,6 +288,11 @@ impl Control {
             self.detours.clone_from(&detours);
             self.actions.push_back(Action::Detour(detours));
         }
+        let suspects = self.detector.routes().suspects();
+        if suspects != self.suspects {
+            self.suspects.clone_from(&suspects);
+            self.actions.push_back(Action::Ping(suspects));
+        }
         let regraded = std::mem::take(&mut self.regraded);
         self.beat(now, contact_changed || regraded);
         self.judge_at = self.detector.deadline().unwrap_or(self.beat_at);
@@ -306,7 +321,10 @@ impl Control {
         let is_cut_off = self.detector.is_alone() || self.reach.is_lost();
         if !self.working || is_cut_off || !self.map.is_complete() || self.is_drained() {
             Readiness::Withdrawn
-        } else if self.is_current() && !self.detector.has_paths_to_test() {
+        } else if self.is_current()
+            && !self.detector.has_paths_to_test()
+            && self.paths.workers_use(&self.detours)
+        {
             Readiness::Ready
         } else {
             Readiness::Unsure
@@ -344,7 +362,7 @@ impl Control {
     /// The paths to this node that do not work well, from peers whose heartbeats still come.
     pub fn bad_paths(&self) -> Vec<BadPath> {
         let senders = self.detector.peers().filter(|peer| peer.answers).map(|peer| peer.member.node);
-        let relay = |from| self.detector.routes().relay(from, self.me.node).map(|relay| relay.node);
+        let relay = |from| self.detector.routes().route(from, self.me.node).relay.map(|relay| relay.node);
         senders.flat_map(|from| self.paths.bad(from, relay(from))).collect()
     }
 

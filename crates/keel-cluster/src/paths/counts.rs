@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use keel_state::{Member, ShardId, Time};
+use keel_state::{Member, NodeId, ShardId, Time};
 use serde::{Deserialize, Serialize};
 
 /// The pairs of workers, one on each of two nodes, that run a shard in common and so send to each other.
@@ -45,7 +45,7 @@ pub struct PathCounts {
 }
 
 /// One worker's counts.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct PathReport {
     /// The worker.
     pub worker: usize,
@@ -55,4 +55,8 @@ pub struct PathReport {
     pub socket_drops: u64,
     /// All its paths.
     pub paths: Vec<PathCounts>,
+    /// The detours that it is using.
+    pub detours: Vec<(NodeId, Member)>,
+    /// The [suspects](super::Suspect) that have failed its ping test.
+    pub unreachable: Vec<NodeId>,
 }

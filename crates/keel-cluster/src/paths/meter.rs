@@ -18,6 +18,10 @@ const WEIGHT_OF_REPORT: f64 = 2.0;
 const HYSTERESIS: f64 = 0.6;
 /// How many reports in a row must find that more was sent and none of it came.
 const MISSES: u32 = 4;
+/// The same for full-size probes alone. There are half as many of those, so a run of losses is more often chance.
+const MISSED_PROBES: u32 = 5;
+/// The same for either on a path that is down already, which at 30% loss would pass for dead every few seconds.
+const MISSES_IF_DOWN: u32 = 16;
 /// How long a bad path must work before it is used again. Each relapse soon afterwards doubles that.
 const HOLD_DOWN: Duration = Duration::from_secs(4);
 const LONGEST_HOLD_DOWN: Duration = Duration::from_secs(16);
@@ -30,7 +34,7 @@ const LEAST_SAMPLE: f64 = 300.0;
 
 /// How good a path is, from worst to best.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Grade {
+pub enum Grade {
     /// It has failed its first probes, and has never carried a full-size datagram.
     Blocked,
     /// No probe has come or been missed yet.
@@ -38,10 +42,11 @@ pub(crate) enum Grade {
     Untested,
     /// It loses everything, or all full-size datagrams.
     Dead,
-    /// It loses more than [`DOWN`].
+    /// It loses more than 4%, or was dead a moment ago.
     Down,
-    /// It loses more than [`LOSSY`].
+    /// It loses more than 1%.
     Lossy,
+    /// It loses less.
     Sound,
 }
 
@@ -121,10 +126,6 @@ impl Misses {
             (self.sent, self.in_a_row, self.last_at) = (sent, self.in_a_row.saturating_add(1), now);
         }
     }
-
-    fn are_too_many(&self) -> bool {
-        self.in_a_row >= MISSES
-    }
 }
 
 pub(super) struct Meter {
@@ -135,7 +136,9 @@ pub(super) struct Meter {
     probes: Misses,
     /// For [`LOSSY`] and for [`DOWN`].
     excess: [f64; 2],
-    /// `Dead` or better.
+    /// Whether it has been found dead, and no full-size probe has come since.
+    is_dead: bool,
+    /// The grade that it is held down to: `Dead` or better.
     grade: Grade,
     /// When the stretch began by which it will next be judged, and the counts then.
     trial: (Time, Received),
@@ -151,6 +154,7 @@ impl Meter {
             datagrams: Misses::default(),
             probes: Misses::default(),
             excess: [0.0; 2],
+            is_dead: false,
             grade: Grade::Sound,
             trial: Default::default(),
             hold_down: HOLD_DOWN,
@@ -159,10 +163,12 @@ impl Meter {
     }
 
     pub fn grade(&self) -> Grade {
-        match self.grade {
-            grade if self.received.probe > 0 => grade,
-            Grade::Dead => Grade::Blocked,
-            _ => Grade::Untested,
+        match (self.received.probe > 0, self.is_dead) {
+            (false, false) => Grade::Untested,
+            (false, true) => Grade::Blocked,
+            (true, true) => Grade::Dead,
+            // While it is held down it is avoided, but it is still better than a path that is dead now.
+            (true, false) => self.grade.max(Grade::Down),
         }
     }
 
@@ -170,8 +176,8 @@ impl Meter {
         let share = Loss::between(self.trial.1, self.received).share();
         Some(match self.grade() {
             Grade::Sound | Grade::Untested => return None,
-            _ if self.datagrams.are_too_many() => PathFault::Silent,
-            _ if self.probes.are_too_many() => PathFault::LargeDatagrams,
+            _ if self.datagrams.in_a_row >= MISSES => PathFault::Silent,
+            _ if self.is_dead => PathFault::LargeDatagrams,
             _ if share >= HYSTERESIS * LOSSY.share => PathFault::Loss(share),
             _ => PathFault::Recovering,
         })
@@ -185,21 +191,21 @@ impl Meter {
 
     /// Takes in new counts.
     pub fn update(&mut self, now: Time, read_up_to: Time, received: Received) {
-        let was_working = self.received.probe > 0 && !self.is_failing();
+        let was_working = self.received.probe > 0 && !self.is_dead;
+        self.is_dead &= received.probe == self.received.probe;
         let loss = Loss::between(std::mem::replace(&mut self.received, received), received);
         self.datagrams.update(now, read_up_to, self.sent.datagrams, received.expected);
         self.probes.update(now, read_up_to, self.sent.probes, received.probe);
-        if self.is_failing() {
+        if self.has_missed_too_many() {
+            self.is_dead = true;
             self.degrade(now, Grade::Dead);
         }
-        if self.is_failing() || !was_working {
+        if self.is_dead || !was_working {
             // What was lost before it worked says nothing about how it works.
             (self.trial, self.excess) = ((now, received), [0.0; 2]);
             return;
         }
-        // One that loses most of its datagrams must not pass for merely lossy while the second alarm builds up.
-        let is_hopeless = self.grade == Grade::Sound && Loss::between(self.trial.1, received).share() > 0.5;
-        let alarms = [(LOSSY, if is_hopeless { Grade::Down } else { Grade::Lossy }), (DOWN, Grade::Down)];
+        let alarms = [(LOSSY, Grade::Lossy), (DOWN, Grade::Down)];
         for (at, (threshold, grade)) in alarms.into_iter().enumerate() {
             if threshold.is_exceeded(&mut self.excess[at], loss) {
                 self.degrade(now, grade);
@@ -214,11 +220,18 @@ impl Meter {
 
     /// Whether something that was sent has yet to turn up.
     pub fn is_in_doubt(&self) -> bool {
-        self.grade > Grade::Dead && self.datagrams.in_a_row.max(self.probes.in_a_row) > 0
+        !self.is_dead && self.misses() > 0
     }
 
-    fn is_failing(&self) -> bool {
-        self.datagrams.are_too_many() || self.probes.are_too_many()
+    fn misses(&self) -> u32 {
+        self.datagrams.in_a_row.max(self.probes.in_a_row)
+    }
+
+    fn has_missed_too_many(&self) -> bool {
+        match self.grade > Grade::Down {
+            true => self.datagrams.in_a_row >= MISSES || self.probes.in_a_row >= MISSED_PROBES,
+            false => self.misses() >= MISSES_IF_DOWN,
+        }
     }
 
     fn degrade(&mut self, now: Time, grade: Grade) {

@@ -11,7 +11,7 @@
 //! |---|---|
 //! | `counts` | what the workers count |
 //! | `meter` | from counts to a grade for one path |
-//! | `routes` | from every node's grades to detours, and to peers that cannot be worked with |
+//! | `routes` | from every node's grades to detours, and to the peers that the workers are to put to a ping test |
 
 mod counts;
 mod meter;
@@ -26,10 +26,10 @@ use keel_state::{Member, NodeId, Time};
 use serde::{Deserialize, Serialize};
 
 pub use self::counts::{PathCounts, PathReport, Received, Sent, worker_pairs};
-pub(crate) use self::meter::Grade;
 use self::meter::Meter;
-pub use self::meter::PathFault;
+pub use self::meter::{Grade, PathFault};
 pub(crate) use self::routes::{Connection, Routes};
+pub use self::routes::{Suspect, WITNESSES};
 use crate::{Registration, Settings};
 
 /// So that a heartbeat fits in one datagram. Further paths take turns.
@@ -71,13 +71,23 @@ struct Peer {
     heartbeats: usize,
 }
 
+/// What one of this node's workers last reported of itself.
+#[derive(Clone, Default)]
+struct Worker {
+    read_up_to: Time,
+    socket_drops: u64,
+    /// Up to when the gaps that those drops left may still be turning up.
+    excused_until: Time,
+    detours: Vec<(NodeId, Member)>,
+}
+
 /// Every path to and from this node.
 pub(crate) struct Paths {
     shards: usize,
     peers: BTreeMap<NodeId, Peer>,
-    /// By worker: its socket's count of drops, and up to when the gaps that those left may still be turning up.
-    overflows: Vec<(u64, Time)>,
-    overflow_grace: Duration,
+    workers: Vec<Worker>,
+    /// Time for a worker's next report, even if it is late.
+    grace: Duration,
 }
 
 impl Paths {
@@ -85,8 +95,8 @@ impl Paths {
         Self {
             shards: settings.shards,
             peers: BTreeMap::new(),
-            overflows: vec![Default::default(); workers],
-            overflow_grace: 2 * settings.probe_interval(),
+            workers: vec![Worker::default(); workers],
+            grace: 2 * settings.probe_interval(),
         }
     }
 
@@ -94,7 +104,7 @@ impl Paths {
     pub fn meet(&mut self, node: &Registration) {
         self.peers.remove(&node.member.node);
         if !node.gone {
-            let pairs = worker_pairs(self.shards, self.overflows.len(), node.usable_workers()).into_iter();
+            let pairs = worker_pairs(self.shards, self.workers.len(), node.usable_workers()).into_iter();
             let pairs = pairs.map(|pair| (pair, Pair { outbound: Sent::default(), inbound: Meter::new() }));
             let peer = Peer { member: node.member, pairs: pairs.collect(), heartbeats: 0 };
             self.peers.insert(node.member.node, peer);
@@ -103,11 +113,12 @@ impl Paths {
 
     /// Takes in a worker's counts, and returns the peers whose [grade](Self::grade) may have changed, or may be about to.
     pub fn handle_report(&mut self, now: Time, report: &PathReport) -> Vec<NodeId> {
-        let (drops, excused_until) = &mut self.overflows[report.worker];
-        if std::mem::replace(drops, report.socket_drops) != report.socket_drops {
-            *excused_until = now + self.overflow_grace;
+        let worker = &mut self.workers[report.worker];
+        if std::mem::replace(&mut worker.socket_drops, report.socket_drops) != report.socket_drops {
+            worker.excused_until = now + self.grace;
         }
-        let (overflowed, mut changed) = (report.read_up_to < *excused_until, Vec::new());
+        (worker.read_up_to, worker.detours) = (report.read_up_to, report.detours.clone());
+        let (overflowed, mut changed) = (report.read_up_to < worker.excused_until, Vec::new());
         for counts in &report.paths {
             let Some(pair) = self.pair(counts.peer, (report.worker, counts.peer_worker)) else { continue };
             let before = pair.inbound.grade();
@@ -121,6 +132,16 @@ impl Paths {
             );
         }
         changed
+    }
+
+    /// Whether a worker is far behind with its socket, or has just let it overflow.
+    pub fn workers_lag(&self, now: Time) -> bool {
+        self.workers.iter().any(|it| now.since(it.read_up_to) > self.grace || now < it.excused_until)
+    }
+
+    /// Whether every worker has said that it uses these detours.
+    pub fn workers_use(&self, detours: &[(NodeId, Member)]) -> bool {
+        self.workers.iter().all(|worker| worker.detours == detours)
     }
 
     /// What the next heartbeat to a peer is to say.

@@ -1,30 +1,44 @@
 //! What to do about bad paths: go round them by a relay if possible, and otherwise do without the peer.
 //!
-//! A detour changes nothing in the map and costs no copy, so it is always tried first. Only a peer that cannot be
-//! reached even by a relay is *rejected*. The detector then treats it as if its heartbeats had stopped.
+//! A detour changes nothing in the map and costs no copy, so grades are enough to choose one. They are not enough to
+//! give up a peer: each is held down for seconds, may rest on a handful of probes, and was made at its own time. A peer
+//! that the grades show no good way to is therefore only a [`Suspect`], which the workers put to a ping test. If it
+//! fails that it is *rejected*, and the detector treats it as if its heartbeats had stopped.
 
-use std::time::Duration;
-
-use keel_state::{Member, NodeId, Time};
+use keel_state::{Member, NodeId};
 
 use super::Grade;
 use crate::detector::{Detector, Peer};
 
-/// A peer that was not there when a fault began, or was hit by it too, is no proof that the fault is another node's
-/// until its paths have worked for this long. Other paths may only be held down after a fault that is over.
-const RECOVERY: Duration = Duration::from_secs(20);
+/// How many other peers are pinged along with a suspect. One of them may be in trouble too.
+pub const WITNESSES: usize = 2;
 
 /// What a node remembers of its paths to and from one peer.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Connection {
     /// The grade of the paths from the peer.
     pub inbound: Grade,
-    /// Since when either direction has been down or dead, and since when both have been fit for use.
-    down_since: Option<Time>,
-    works_since: Option<Time>,
-    /// Since when there has been cause to reject the peer, and whether it is rejected.
-    cause_since: Option<Time>,
-    pub rejected: bool,
+    /// Whether both directions had a grade when the peer was last judged.
+    pub tested: bool,
+    /// If it is rejected, the grade of the worst way to it since then.
+    pub rejected: Option<Grade>,
+}
+
+/// A peer that the workers are to ping.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Suspect {
+    /// The peer.
+    pub node: NodeId,
+    /// The peers to compare it with.
+    pub witnesses: Vec<NodeId>,
+    /// That of the way to it or from it, whichever is worse.
+    pub grade: Grade,
+}
+
+/// The way that datagrams take from one node to another, and the grade of its worse leg.
+pub(crate) struct Route {
+    pub relay: Option<Member>,
+    grade: Grade,
 }
 
 /// Every node grades the paths that lead to it, and tells the others in its heartbeats. This joins their accounts.
@@ -34,88 +48,89 @@ pub(crate) struct Routes<'a> {
 }
 
 impl Routes<'_> {
-    /// Whether either direction has yet to be tested.
-    pub fn is_untested(&self, peer: &Peer) -> bool {
-        self.both_ways(peer).contains(&Grade::Untested)
+    /// Ends a rejection once the grades show a better way to the peer than they did. A new peer needs no ping test to
+    /// be rejected, since it has to prove its paths.
+    pub fn review(&self, peer: &Peer) -> Connection {
+        let Connection { inbound, rejected, .. } = peer.connection;
+        let tested = self.ends(peer).iter().all(|&(from, to)| self.grade(from, to) != Grade::Untested);
+        let rejected = self.worst_way(peer).and_then(|way| match rejected {
+            _ if way == Grade::Blocked => Some(way),
+            // A peer that loses a share of its datagrams is better than no peer at all.
+            Some(_) if way >= Grade::Down && self.detector.in_contact().next().is_none() => None,
+            Some(worst) if way <= worst.max(Grade::Down) => Some(worst.min(way)),
+            _ => None,
+        });
+        Connection { inbound, tested, rejected }
     }
 
-    /// Decides whether this node must do without a peer. The cause must have lasted for `patience`, because a fault of
-    /// the whole network is noticed on one path after another, and at first looks like the fault of one node.
-    pub fn review(&self, now: Time, patience: Duration, peer: &Peer) -> Connection {
-        let (old, grades) = (peer.connection, self.both_ways(peer));
-        let is_down = grades.iter().any(|grade| matches!(grade, Grade::Dead | Grade::Down));
-        let down_since = is_down.then(|| old.down_since.unwrap_or(now));
-        let works = grades.iter().all(|&grade| grade >= Grade::Lossy);
-        let works_since = works.then(|| old.works_since.unwrap_or(now));
-        let ends = [(self.me, peer.member.node), (peer.member.node, self.me)];
-        let has_no_way = |&((from, to), grade): &(_, Grade)| {
-            grade < Grade::Lossy && grade != Grade::Untested && self.relay(from, to).is_none()
+    /// The peers to ping. If no other peer's paths look better, the fault is this node's own or the whole network's.
+    /// A worker that has fallen behind answers late however good its paths are, so none that is on the way may have.
+    pub fn suspects(&self) -> Vec<Suspect> {
+        let keeps_up = |node| self.detector.peer(node).is_some_and(|peer| !peer.view.workers_lag);
+        let suspect = |peer: &Peer| {
+            let (node, grade) = (peer.member.node, self.worst_way(peer)?);
+            let witnesses = self.witnesses(grade);
+            let relays = self.ends(peer).into_iter().filter_map(|(from, to)| self.route(from, to).relay);
+            let mut on_the_way = relays.map(|relay| relay.node).chain([node]);
+            (!witnesses.is_empty() && on_the_way.all(keeps_up)).then_some(Suspect { node, witnesses, grade })
         };
-        let worst = ends.into_iter().zip(grades).filter(has_no_way).map(|(_, grade)| grade).min();
-        // If all this node's paths are about as bad, the fault is its own, and the others will reject it; or it is
-        // the whole network's, and rejecting every peer would stop what still gets through.
-        let has_cause = match worst {
-            Some(Grade::Dead) => old.rejected || self.has_peer_as_good_as(Grade::Lossy, now, down_since),
-            Some(Grade::Down) => self.has_peer_as_good_as(Grade::Sound, now, down_since),
-            worst => worst.is_some(),
-        };
-        let cause_since = has_cause.then(|| old.cause_since.unwrap_or(now));
-        let rejected =
-            worst == Some(Grade::Blocked) || cause_since.is_some_and(|since| now.since(since) >= patience);
-        Connection { inbound: old.inbound, down_since, works_since, cause_since, rejected }
+        self.detector.in_contact().filter_map(suspect).collect()
     }
 
     /// The relay for each peer that needs one.
     pub fn detours(&self) -> Vec<(NodeId, Member)> {
         let detour = |peer: &Peer| {
             let to = peer.member.node;
-            let relay = match peer.answers {
-                true => self.relay(self.me, to),
-                // Its own grades are out of date, but whoever still hears it can probably reach it.
-                false => self.next_on_ring(to, |relay| {
-                    relay.view.hears.contains(to) && self.grade(self.me, relay.member.node) >= Grade::Lossy
-                }),
+            let relay = match peer.health.in_contact() {
+                true => self.route(self.me, to).relay,
+                // Only hand-offs go to it, and they may make several hops. Whoever is in contact with it has a way.
+                false => self.best_relay(to, |relay| self.grade(self.me, relay), Grade::Dead).relay,
             };
             Some((to, relay?))
         };
         self.detector.peers().filter_map(detour).collect()
     }
 
-    /// A node that offers a better way than the direct path. One of `from` and `to` is this node.
-    pub fn relay(&self, from: NodeId, to: NodeId) -> Option<Member> {
-        let good_enough: &[Grade] = match self.grade(from, to) {
-            Grade::Sound | Grade::Untested => &[],
-            Grade::Lossy => &[Grade::Sound],
-            Grade::Down | Grade::Dead | Grade::Blocked => &[Grade::Sound, Grade::Lossy],
-        };
+    /// The direct path, unless a relay offers a better way. One of `from` and `to` is this node.
+    pub fn route(&self, from: NodeId, to: NodeId) -> Route {
+        let direct = Route { relay: None, grade: self.grade(from, to) };
+        if matches!(direct.grade, Grade::Sound | Grade::Untested) {
+            return direct;
+        }
         let far_end = if from == self.me { to } else { from };
-        good_enough.iter().find_map(|&least| {
-            self.next_on_ring(far_end, |relay| {
-                let node = relay.member.node;
-                relay.view.hears.contains(far_end)
-                    && self.grade(from, node).min(self.grade(node, to)) >= least
-            })
-        })
+        let worse_leg = |relay| self.grade(from, relay).min(self.grade(relay, to));
+        let detour = self.best_relay(far_end, worse_leg, direct.grade.max(Grade::Dead));
+        if detour.relay.is_some() { detour } else { direct }
     }
 
-    /// Starting from a different place for each node makes different bad paths load different relays.
-    fn next_on_ring(&self, after: NodeId, fits: impl Fn(&Peer) -> bool) -> Option<Member> {
-        let relays = self.detector.in_contact().filter(|relay| relay.member.node != after && fits(relay));
-        relays.map(|relay| relay.member).min_by_key(|relay| relay.node < after)
+    /// Of the peers that are in contact with `far_end`, the one with the highest `grade`, if that is above `to_beat`.
+    fn best_relay(&self, far_end: NodeId, grade: impl Fn(NodeId) -> Grade, to_beat: Grade) -> Route {
+        let relays = self.detector.in_contact().filter(|relay| relay.view.hears.contains(far_end));
+        let graded = relays.map(|relay| (relay.member, grade(relay.member.node))).filter(|it| it.1 > to_beat);
+        let best = graded.min_by_key(|&(relay, grade)| preference(relay.node, grade, far_end));
+        Route { relay: best.map(|(relay, _)| relay), grade: best.map_or(to_beat, |(_, grade)| grade) }
     }
 
-    /// It must have been spared by the fault that began at `fault_at`.
-    fn has_peer_as_good_as(&self, least: Grade, now: Time, fault_at: Option<Time>) -> bool {
-        self.detector.in_contact().any(|peer| {
-            let was_spared = |at: Time| Some(at) < fault_at || now.since(at) > RECOVERY;
-            self.both_ways(peer).iter().all(|&grade| grade >= least)
-                && peer.connection.works_since.is_some_and(was_spared)
-        })
+    /// If a path to or from the peer is unfit for use and has no sound detour, the grade of the way that is left.
+    fn worst_way(&self, peer: &Peer) -> Option<Grade> {
+        let is_unfit =
+            |&(from, to): &_| matches!(self.grade(from, to), Grade::Blocked | Grade::Dead | Grade::Down);
+        let ways = self.ends(peer).into_iter().filter(is_unfit).map(|(from, to)| self.route(from, to).grade);
+        ways.min().filter(|&grade| grade < Grade::Sound)
+    }
+
+    fn witnesses(&self, better_than: Grade) -> Vec<NodeId> {
+        let grade = |node| self.grade(self.me, node).min(self.grade(node, self.me));
+        let others = self.detector.in_contact().map(|peer| peer.member.node);
+        let mut others: Vec<_> = others.filter(|&node| grade(node) > better_than).collect();
+        others.sort_by_cached_key(|&node| preference(node, grade(node), self.me));
+        others.truncate(WITNESSES);
+        others
     }
 
     /// To the peer, and from it.
-    fn both_ways(&self, peer: &Peer) -> [Grade; 2] {
-        [peer.view.inbound.grade(self.me), peer.connection.inbound]
+    fn ends(&self, peer: &Peer) -> [(NodeId, NodeId); 2] {
+        [(self.me, peer.member.node), (peer.member.node, self.me)]
     }
 
     fn grade(&self, from: NodeId, to: NodeId) -> Grade {
@@ -125,4 +140,9 @@ impl Routes<'_> {
         };
         grade.unwrap_or_default()
     }
+}
+
+/// The best grade comes first, and among equals the next node on a ring, so that different paths load different nodes.
+fn preference(node: NodeId, grade: Grade, after: NodeId) -> impl Ord {
+    (std::cmp::Reverse(grade), node < after, node)
 }

@@ -56,8 +56,12 @@ impl Path {
                 received: self.received,
             };
             let read_up_to = Time::default() + self.now.since(Time::default() + self.lag);
-            let report =
-                PathReport { worker: 0, read_up_to, socket_drops: self.socket_drops, paths: vec![counts] };
+            let report = PathReport {
+                read_up_to,
+                socket_drops: self.socket_drops,
+                paths: vec![counts],
+                ..PathReport::default()
+            };
             let before = self.paths.grade(PEER);
             self.paths.handle_report(self.now, &report);
             self.changes += usize::from(self.paths.grade(PEER) != before);
@@ -83,6 +87,22 @@ fn a_dead_path_and_a_small_mtu_are_told_apart() {
 fn loss_is_graded_by_its_share() {
     let grade = |one_in| Path::new().run(500, 100, |sequence, _| sequence % one_in == 1);
     assert_eq!([1000, 50, 10].map(grade), [Grade::Sound, Grade::Lossy, Grade::Down]);
+}
+
+#[test]
+fn a_run_of_losses_on_a_lossy_path_is_not_taken_for_its_death() {
+    let mut path = Path::new();
+    assert_eq!(path.run(50, 2, |sequence, _| sequence % 3 == 0), Grade::Down);
+    assert_eq!(path.run(6, 2, |_, _| true), Grade::Down);
+    assert_eq!(path.run(12, 2, |_, _| true), Grade::Dead);
+}
+
+#[test]
+fn a_path_is_graded_dead_only_while_it_is() {
+    let mut path = Path::new();
+    assert_eq!(path.run(4, 2, |_, is_probe| is_probe), Grade::Sound, "2% loss does this now and then");
+    assert_eq!(path.run(5, 2, |_, _| true), Grade::Dead);
+    assert_eq!(path.run(1, 2, |_, _| false), Grade::Down);
 }
 
 #[test]

@@ -1,6 +1,6 @@
-//! Paths that are held down after a fault of the whole network are no reason to give up a node.
+//! What a node makes of its workers' reports on paths.
 
-use keel_cluster::{PathCounts, PathReport, Received, Sent};
+use keel_cluster::{PathCounts, PathReport, Readiness, Received, Sent};
 use keel_state::testing::member;
 
 use crate::cluster::Cluster;
@@ -11,7 +11,7 @@ fn storm(cluster: &mut Cluster) {
         let received = Received { datagrams: 10 * report, expected: 100 * report, probe: report };
         let path = |peer| PathCounts { peer: member(peer), peer_worker: 0, sent: Sent::default(), received };
         let paths = (0..cluster.nodes.len()).map(path).collect();
-        let report = PathReport { worker: 0, read_up_to: cluster.now, socket_drops: 0, paths };
+        let report = PathReport { read_up_to: cluster.now, paths, ..PathReport::default() };
         cluster.nodes.iter_mut().for_each(|node| node.handle_path_report(cluster.now, &report));
         cluster.run(20);
     }
@@ -27,4 +27,17 @@ fn a_node_that_starts_after_a_storm_is_no_witness_against_the_others() {
     cluster.run(2000);
     assert!(cluster.nodes[0].health(member(4).node).is_some_and(|health| health.in_contact()));
     assert!(cluster.nodes[0].health(member(1).node).is_some_and(|health| health.in_contact()));
+}
+
+#[test]
+fn a_node_that_joins_is_not_ready_until_its_workers_use_its_detours() {
+    let mut cluster = Cluster::new(2, 2, 12);
+    cluster.broken = vec![[1, 2]];
+    cluster.add_node();
+    cluster.run(2000);
+    assert_eq!(cluster.nodes[2].readiness(), Readiness::Unsure);
+
+    let detours = vec![(member(1).node, member(0))];
+    cluster.nodes[2].handle_path_report(cluster.now, &PathReport { detours, ..PathReport::default() });
+    assert_eq!(cluster.nodes[2].readiness(), Readiness::Ready);
 }

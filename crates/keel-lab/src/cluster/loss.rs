@@ -73,6 +73,16 @@ impl Cluster {
     /// Starts to lose these datagrams, besides any that are lost already. It ends when [`Self::heal`] or
     /// [`Self::restart`] is given a node that `loss` names.
     pub fn lose(&self, loss: Loss) -> Result<()> {
+        self.lose_at_once(&[loss])
+    }
+
+    /// The same for several losses, which all begin at one moment.
+    pub fn lose_at_once(&self, losses: &[Loss]) -> Result<()> {
+        let rules = losses.iter().map(|&loss| self.rules_for(loss)).collect::<Result<Vec<_>>>()?;
+        self.switch().change(|links| links.rules.extend(rules.into_iter().flatten()))
+    }
+
+    fn rules_for(&self, loss: Loss) -> Result<Vec<Rule>> {
         let Loss { to, from, both_ways, port, above, percent } = loss;
         let named: Vec<_> = from.into_iter().chain([to]).collect();
         named.iter().try_for_each(|&node| self.check_exists(node))?;
@@ -99,8 +109,7 @@ impl Cluster {
             let per_packet = above.is_some() || percent < 100.0;
             Ok(Rule { from, to, condition: condition.join(" "), per_packet, ended_by: named.clone() })
         };
-        let rules = paths.map(rule).collect::<Result<Vec<_>>>()?;
-        self.switch().change(|links| links.rules.extend(rules))
+        paths.map(rule).collect()
     }
 
     /// Gives the node's port on the switch too small an MTU. Longer packets between it and the other nodes are lost

@@ -1,5 +1,7 @@
 //! The workers' datagrams are lost while heartbeats pass: for one port, one direction, large sizes, or by chance.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use keel_lab::addresses::Side;
 use keel_lab::cluster::{Loss, Port};
@@ -8,7 +10,7 @@ use keel_lab::system::wait;
 use crate::support::nftables::Table;
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::UdpFlow;
-use crate::support::{QUIET, TestLab, server, subscriber};
+use crate::support::{QUIET, TestLab, server, spec, subscriber};
 
 /// Enough that every path between four nodes carries some.
 const FLOWS: u8 = 100;
@@ -74,6 +76,34 @@ fn a_node_that_no_detour_reaches_is_left_out_until_its_paths_work() -> Result<()
     assert_eq!(lab.cluster().status()?.failovers, failovers, "it was given a copy, and lost it");
     expect_service(&traffic)?;
     expect_promises_kept(&lab, traffic)
+}
+
+/// No one relay joins n0 to n1, but a handed-off packet can go by way of n3 and n2.
+#[test]
+fn every_flow_works_with_three_dead_paths() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let flows = open_flows(&lab)?;
+    let dead = |(from, to)| Loss { from: Some(from), port: Some(Port::Workers), ..Loss::to(to) };
+    lab.cluster().lose_at_once(&[(0, 1), (0, 2), (3, 1)].map(dead))?;
+    lab.expect_warning("no detour exists")?;
+    expect_nothing_lost(&flows)
+}
+
+#[test]
+#[ignore = "twelve nodes need a machine to themselves; docs/network.md says how to run it"]
+fn even_loss_among_twelve_nodes_causes_no_failover() -> Result<()> {
+    let lab = TestLab::exactly(&spec(12, &[])?)?;
+    let failovers = lab.wait_until_settled()?.failovers;
+    let lossy = |to| Loss { port: Some(Port::Workers), percent: 30.0, ..Loss::to(to) };
+    lab.cluster().lose_at_once(&(0..12).map(lossy).collect::<Vec<_>>())?;
+    lab.expect_warning("are lost at a rate of")?;
+    wait::sleep(Duration::from_secs(10))?;
+    assert_eq!(lab.cluster().status()?.failovers, failovers, "while the loss lasted");
+
+    lab.cluster().heal_all()?;
+    lab.expect_no_warning()?;
+    assert_eq!(lab.cluster().status()?.failovers, failovers, "after it had ended");
+    Ok(())
 }
 
 #[test]

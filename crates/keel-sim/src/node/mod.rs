@@ -68,6 +68,8 @@ pub struct Thread {
 pub struct Process {
     pub member: Member,
     pub control: Control,
+    /// Whether it has ever offered itself to the routers.
+    pub was_ready: bool,
     pub thread: Thread,
     pub workers: Vec<Worker>,
     notebook: Notebook,
@@ -94,10 +96,6 @@ impl Node {
 impl Process {
     pub fn worker_of(&self, shard: ShardId) -> &Worker {
         &self.workers[shard.worker(self.workers.len())]
-    }
-
-    pub fn has_mail_for_workers(&self, now: Nanos) -> bool {
-        self.workers.iter().any(|worker| worker.thread.mail_by >= now)
     }
 
     pub fn standing(&self, shard: ShardId) -> Option<Report> {
@@ -153,6 +151,7 @@ impl World {
         self.nodes[node].process = Some(Process {
             member,
             control,
+            was_ready: false,
             thread: Thread::default(),
             workers: threads,
             notebook,

@@ -1,6 +1,6 @@
 //! The thread that runs a node's `Control`, and carries out what it decides.
 
-use keel_cluster::{Action, Placement};
+use keel_cluster::{Action, Placement, Readiness};
 use keel_state::{Member, ShardId};
 use keel_worker::Command;
 
@@ -43,6 +43,7 @@ impl World {
             (worker.thread.paused.start + STUCK..worker.thread.paused.end).contains(&true_now)
         };
         process.control.tick(now, !process.workers.iter().any(stuck));
+        process.was_ready = process.was_ready || process.control.readiness() == Readiness::Ready;
         met.into_iter().for_each(|node| self.command(member, Command::Meet(node), None));
         while let Some(action) = self.running(member).control.poll_action() {
             self.coverage.add(
@@ -76,6 +77,7 @@ impl World {
             Action::Adopt(shard, entry) => (Command::Adopt(shard, entry), None),
             Action::Stop(shard, epoch) => (Command::Stop(shard, epoch), Some(shard)),
             Action::Abandon(shard, epoch) => (Command::Abandon(shard, epoch), Some(shard)),
+            Action::Ping(suspects) => (Command::Ping(suspects), None),
             Action::Detour(detours) => {
                 self.coverage.add(Situation::DetourUsed, detours.len() as u64);
                 (Command::Detour(detours), None)

@@ -16,7 +16,7 @@ use keel_io::{Inbox, wait_readable};
 use keel_packet::bfd::Permit;
 use keel_seal::Rejected;
 use keel_state::{Channel, ShardId, Tally, Time};
-use keel_worker::Command::{Abandon, Adopt, Detour, Meet, Stop};
+use keel_worker::Command::{Abandon, Adopt, Detour, Meet, Ping, Stop};
 use keel_worker::Datagram;
 use tracing::{info, warn};
 
@@ -310,6 +310,7 @@ impl Pulse {
                     self.worker_of(shard).send(Command::Control(Abandon(shard, epoch)))
                 }
                 Action::Detour(detours) => self.tell_workers(|| Command::Control(Detour(detours.clone()))),
+                Action::Ping(suspects) => self.tell_workers(|| Command::Control(Ping(suspects.clone()))),
                 Action::Place(layout) => self.layouts.send(layout).expect("that thread never ends"),
                 Action::Provide(tables) => self.spares.want(tables, self.control.members().iter().count()),
                 Action::Propose(proposal) => drop(self.proposals.try_send(proposal)),

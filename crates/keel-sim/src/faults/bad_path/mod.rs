@@ -1,6 +1,9 @@
 //! A scenario of its own: one partial fault of the network, which lasts. Keel must stop using the bad paths soon, say
 //! which they are, and leave things so until the fault has ended.
 
+#[cfg(test)]
+mod tests;
+
 use keel_cluster::{BadPath, Readiness};
 use keel_state::NodeId;
 use rand::prelude::*;
