@@ -371,3 +371,18 @@ tests:
             exp_annotations:
               summary: "n0 drops more than one packet in a thousand because it cannot keep up"
               runbook: docs/runbook.md#keeloverloaded
+
+  - interval: 30s
+    input_series:
+      - {series: 'keel_drops_total{job="keel",instance="n0",reason="retained_log_full"}', values: 0x10 900x30}
+      - {series: 'keel_drops_total{job="keel",instance="n1",reason="retained_log_full"}', values: 0x41}
+    alert_rule_test:
+      - {alertname: KeelRetainedLogFull, eval_time: 5m}
+      - alertname: KeelRetainedLogFull
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel, instance: n0, reason: retained_log_full}
+            exp_annotations:
+              summary: "n0 dropped packets because a new copy took too long after a failover"
+              runbook: docs/runbook.md#keelretainedlogfull
+      - {alertname: KeelRetainedLogFull, eval_time: 17m}

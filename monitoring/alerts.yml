@@ -47,6 +47,14 @@ groups:
           summary: "Some shards have one copy, and another failure would lose their flows"
           runbook: docs/runbook.md#keelflowswithonecopy
 
+      # The drops may be over between two scrapes, so they count for ten minutes.
+      - alert: KeelRetainedLogFull
+        expr: increase(keel_drops_total{reason="retained_log_full"}[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} dropped packets because a new copy took too long after a failover"
+          runbook: docs/runbook.md#keelretainedlogfull
+
       - alert: KeelCopiesDiffer
         expr: increase(keel_verify_differences_total[1h]) > 0
         labels: {severity: critical}

@@ -63,7 +63,7 @@ enum Command {
     Drain(commands::Drain),
     /// Let a drained node have shards again.
     Undrain(commands::Drain),
-    /// Remove a stopped node for good. Shards that waited for it start afresh.
+    /// Remove a stopped node for good. It first shows which flows that would give up, and asks.
     Forget(commands::Forget),
     /// After etcd was restored, wiped or damaged, write back the map that the running nodes remember. No flow is lost.
     RestoreMap(commands::RestoreMap),

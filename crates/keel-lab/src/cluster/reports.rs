@@ -37,6 +37,8 @@ pub struct Status {
 pub struct Stall {
     /// The kind of cause.
     pub cause: String,
+    /// The nodes without which they stay closed.
+    pub waits_for: Vec<String>,
     /// Their numbers.
     pub shards: Vec<u32>,
 }
@@ -52,6 +54,8 @@ pub struct NodeStatus {
     pub flows_owned: u64,
     /// Live flows in the shards that it backs up.
     pub flows_backed_up: u64,
+    /// Shards that list it as a kept copy.
+    pub shards_kept: usize,
     /// Events since it started, by name.
     pub counters: BTreeMap<String, u64>,
 }
@@ -81,6 +85,10 @@ pub struct ShardStatus {
     pub owner: String,
     /// The nodes that hold its other copies.
     pub backups: Vec<String>,
+    /// The nodes that were replaced as its holders, and still keep a copy.
+    pub kept: Vec<String>,
+    /// The log that is retained for those.
+    pub retained_log_bytes: usize,
     /// How many times it has lost all its state.
     pub losses: u32,
 }
@@ -145,12 +153,13 @@ impl Status {
         self.nodes.iter().filter_map(|node| node.counters.get(name)).sum()
     }
 
-    /// Fails unless this many nodes serve, and every shard is protected and in place.
+    /// Fails unless this many nodes serve, and every shard is protected and in place, with no kept copy.
     pub fn check_settled(&self, nodes: usize) -> Result<()> {
         let serving = self.nodes.iter().filter(|node| node.state == NodeState::Serving).count();
         ensure!(serving == nodes, "only {serving} of {nodes} nodes are serving");
         self.check_protected()?;
         ensure!(self.shards_moving == 0, "{} shards are still moving", self.shards_moving);
+        ensure!(self.map.iter().all(|shard| shard.kept.is_empty()), "some shards still have kept copies");
         Ok(())
     }
 

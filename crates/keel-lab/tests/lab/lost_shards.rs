@@ -26,7 +26,7 @@ fn when_both_holders_restart() -> Result<()> {
 
 #[test]
 fn when_both_holders_are_forgotten() -> Result<()> {
-    lose(&PAIR, |lab, node| lab.keel(&["forget", &node_name(node)]).map(drop))
+    lose(&PAIR, |lab, node| lab.keel(&["forget", &node_name(node), "--yes"]).map(drop))
 }
 
 #[test]
@@ -53,7 +53,9 @@ fn lose(victims: &[usize], end: fn(&TestLab, usize) -> Result<()>) -> Result<()>
     cluster.kill_together(victims)?;
     kept.iter().try_for_each(|flow| flow.expect_alive())?;
     if !survivors.is_empty() {
-        lab.expect_warning("shards are closed until a node with a complete copy returns")?;
+        lab.expect_warning(
+            "closed until a node returns that may have the copy or the log that they need: n2, n3.",
+        )?;
     }
     expect_blocked(&probe.client, probe.remote, &probe.server)?;
 

@@ -24,6 +24,7 @@ mod flow_listing;
 mod forged_tcp;
 mod functions_alone;
 mod hanging;
+mod kept_copies;
 mod kernel_drops;
 mod lab_lifecycle;
 mod lost_shards;

@@ -123,7 +123,10 @@ fn check_events(lab: &TestLab, owned: usize, backed_up: usize) -> Result<()> {
     assert_eq!(event["witnesses"].as_array().map(Vec::len), Some(3), "{event}");
     assert_eq!(
         event["shards"],
-        serde_json::json!({"taken_over": owned, "given_new_backup": backed_up, "lost": 0})
+        serde_json::json!({
+            "taken_over": owned, "given_new_backup": backed_up, "lost": 0,
+            "kept": owned + backed_up, "readmitted": 0, "recovered": 0,
+        })
     );
     let text = lab.keel(&["events"])?;
     println!("{text}");

@@ -76,7 +76,8 @@ fn a_node_is_removed_and_then_added() -> Result<()> {
     let lab = TestLab::up(4, &[])?;
     let traffic = start_load(&lab)?;
     lab.cluster().stop(3)?;
-    lab.keel(&["forget", "n3"])?;
+    let text = lab.keel(&["forget", "n3", "--yes"])?;
+    assert!(text.contains("gives up no flow"), "{text}");
     wait::until("three nodes to settle", || lab.cluster().status()?.check_settled(3))?;
     expect_service(&traffic)?;
     lab.cluster().start_stopped(3)?;

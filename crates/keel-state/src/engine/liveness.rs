@@ -26,6 +26,8 @@ pub struct Liveness {
     /// For an owner, whether batches are acknowledged before their packets go stale. For a backup, whether the
     /// owner has lately said that more of the log is committed.
     pub committing: bool,
+    /// It is an owner that drops every packet, because the log that it retains is at its bound (rule 13).
+    pub retained_log_full: bool,
     /// The shard's own clock, to compare with [`Entry::opens_at_ms`](crate::Entry::opens_at_ms).
     pub age: Duration,
 }
@@ -59,7 +61,8 @@ impl<F: NetworkFunction> Engine<F> {
                 Role::Backup(_) | Role::Bystander => return None,
             };
             let owns = matches!(role, Role::Owner(_) | Role::Recovering(_));
-            Some(Liveness { shard, owns, committing, age: role.log()?.clock.age(now) })
+            let retained_log_full = matches!(role, Role::Owner(owner) if owner.is_at_bound());
+            Some(Liveness { shard, owns, committing, retained_log_full, age: role.log()?.clock.age(now) })
         })
     }
 

@@ -221,8 +221,11 @@ fn at_the_bound_packets_are_dropped_and_the_copy_hurries_until_the_shard_is_prot
     for node in [0, 2] {
         assert!((table_bytes - 200..table_bytes + 200).contains(&retained(&story, node)));
     }
+    let says_so = |story: &Story| story.0.engines[0].liveness(story.0.now).any(|copy| copy.retained_log_full);
+    assert!(says_so(&story));
     // At its usual pace the copy would take five seconds. No change of the map is needed.
     story.run(50);
+    assert!(!says_so(&story));
     assert_eq!(retained(&story, 0), 0);
     send(&mut story, 0, (0..100).map(|_| 7));
     assert!(retained(&story, 2) < 200);

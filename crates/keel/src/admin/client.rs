@@ -18,7 +18,8 @@ use zerocopy::FromBytes;
 use super::connection::{Connection, Fault};
 use super::gather::{ROUND, ask_all, ask_one};
 use super::{
-    ClusterStatus, Filter, Incident, NodeStatus, NodeView, Request, Response, Stalls, Summary, discovery,
+    ClusterStatus, Evidence, Filter, Incident, NodeStatus, NodeView, Request, Response, Stalls, Summary,
+    discovery,
 };
 use crate::block_log::Excerpt;
 use crate::config::{Config, policy};
@@ -160,6 +161,11 @@ impl Client {
     /// `patience` is for a node that others can still hear.
     pub(crate) async fn stalls_within(&self, patience: Duration) -> Stalls {
         Stalls::new(self.shards, &ask_all(&self.members, &self.key, patience).await.0)
+    }
+
+    /// What each node that answers has of each shard.
+    pub(crate) async fn evidence(&self) -> Vec<Evidence> {
+        ask_all(&self.members, &self.key, PATIENCE).await.0
     }
 
     /// The plan of `config` with the cluster's policy, from the first node to answer. The file's own may have been edited.

@@ -19,12 +19,16 @@ pub struct Steps {
     pub suspected_ms: Option<f64>,
     /// Other nodes agreed, or it was known to have restarted.
     pub confirmed_ms: Option<f64>,
-    /// The last of its shards had a new entry, and could serve again.
+    /// The last of its shards had a new entry, and could serve again unless it had to recover.
     pub map_rewritten_ms: Option<f64>,
+    /// The last of those that recovered from a kept copy began to serve.
+    pub recovered_ms: Option<f64>,
     /// The last of them had two complete copies.
     pub two_copies_ms: Option<f64>,
     /// It was in contact again.
     pub back_ms: Option<f64>,
+    /// The last of its kept copies that caught up became a backup again.
+    pub readmitted_ms: Option<f64>,
 }
 
 /// What became of a failed node's shards.
@@ -34,8 +38,14 @@ pub struct Shards {
     pub taken_over: usize,
     /// It backed them up.
     pub given_new_backup: usize,
-    /// No complete copy was left, and they started empty.
+    /// No copy was left that could serve, and they started empty.
     pub lost: usize,
+    /// It was replaced in them, and stayed listed as a kept copy in case it had only stalled.
+    pub kept: usize,
+    /// Its kept copy caught up from the retained log, and became a backup again with no new copy.
+    pub readmitted: usize,
+    /// It owned them, and they serve again from another node's kept copy.
+    pub recovered: usize,
 }
 
 /// One node's account of losing contact with a peer.
@@ -137,6 +147,8 @@ impl Incident {
             suspected_ms: times(|it| it.suspected_ms).reduce(f64::min),
             confirmed_ms: times(|it| it.confirmed_ms).reduce(f64::min),
             map_rewritten_ms: times(|it| it.map_rewritten_ms).reduce(f64::max),
+            recovered_ms: times(|it| it.recovered_ms).reduce(f64::max),
+            readmitted_ms: times(|it| it.readmitted_ms).reduce(f64::max),
             two_copies_ms: times(|it| it.two_copies_ms).reduce(f64::max).filter(|_| !all().any(is_copying)),
             back_ms: times(|it| it.back_ms).reduce(f64::min),
         };
@@ -144,6 +156,9 @@ impl Incident {
             taken_over: all().map(|seen| seen.shards.taken_over).sum(),
             given_new_backup: all().map(|seen| seen.shards.given_new_backup).sum(),
             lost: all().map(|seen| seen.shards.lost).sum(),
+            kept: all().map(|seen| seen.shards.kept).sum(),
+            readmitted: all().map(|seen| seen.shards.readmitted).sum(),
+            recovered: all().map(|seen| seen.shards.recovered).sum(),
         };
         let outcome = match (steps.map_rewritten_ms, steps.confirmed_ms) {
             (None, _) if all().any(|seen| seen.planned) => Outcome::Stopped,

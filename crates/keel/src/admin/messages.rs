@@ -8,7 +8,7 @@ use ipnet::Ipv4Net;
 use keel_cluster::{Health, Registration};
 use keel_etcd::Charter;
 use keel_functions::{Explanation, Flow, LogEntry, Plan, Protocol};
-use keel_state::{Entry, Findings, Liveness, Member, NodeId, Pass, Report, ShardId, Side, Slot};
+use keel_state::{Entry, Epoch, Findings, Liveness, Member, NodeId, Pass, Report, ShardId, Side, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::block_log::Excerpt;
@@ -108,12 +108,50 @@ pub struct NodeStatus {
     pub log_troubles: Vec<String>,
     /// The shards that it backs up and has found to differ from their owners.
     pub differing: Vec<ShardId>,
-    /// The shards that it has a copy of, each with its flows.
-    pub shards: Vec<(Report, usize)>,
+    /// The shards that it has a copy of.
+    pub shards: Vec<ShardCopy>,
     /// Everything that it has counted since it started.
     pub counters: BTreeMap<String, u64>,
     /// What the kernel has lately dropped in front of it.
     pub recent_drops: Vec<(super::Queue, u64)>,
+}
+
+/// What one node has of one shard.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShardCopy {
+    /// The shard, and how far this copy can be relied on.
+    pub report: Report,
+    /// Live flows in its table.
+    pub flows: usize,
+    /// The epoch in which the last batch of its log was written.
+    pub log_epoch: Epoch,
+    /// The memory of the log that it retains for kept copies (rule 13).
+    pub retained_bytes: usize,
+}
+
+/// The part that an entry gives to a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// It may still be recovering.
+    Owner,
+    Backup,
+    Kept,
+}
+
+impl Role {
+    pub fn of(member: Member, entry: &Entry) -> Option<Self> {
+        match member {
+            _ if member == entry.owner => Some(Self::Owner),
+            _ if entry.is_holder(member) => Some(Self::Backup),
+            _ => entry.lists(member).then_some(Self::Kept),
+        }
+    }
+}
+
+/// Whether this run of a node is over, given the registrations of the nodes that have not been forgotten.
+pub(crate) fn has_ended<'a>(member: Member, nodes: impl IntoIterator<Item = &'a Registration>) -> bool {
+    let runs = nodes.into_iter().map(|node| node.member).filter(|run| run.node == member.node);
+    runs.map(|run| run.incarnation).max().is_none_or(|newest| newest > member.incarnation)
 }
 
 /// What one node can see of whether shards forward.
@@ -121,8 +159,10 @@ pub struct NodeStatus {
 pub struct Evidence {
     /// What it knows of the cluster.
     pub view: NodeView,
-    /// The state of each copy that it has. Those of a worker that did not answer are missing.
+    /// The progress of each shard that it owns or backs up. Those of a worker that did not answer are missing.
     pub copies: Vec<Liveness>,
+    /// What it has of each shard, kept copies included. The same are missing.
+    pub shards: Vec<ShardCopy>,
     /// For each side, whether BFD is up with any router, which then sends it traffic.
     pub bfd_up: [bool; 2],
     /// For each side, whether any router answers BFD or ARP, and so can be sent traffic.

@@ -105,10 +105,11 @@ impl Drain {
     }
 }
 
-/// A shard that nobody knows the holders of may be held by anyone.
+/// A kept copy counts, since the shard may yet need it. A shard that nobody knows the holders of may be held by anyone.
 fn holds_any(summary: &Summary, name: &String) -> bool {
-    summary
-        .map
-        .iter()
-        .any(|shard| shard.owner.as_ref().is_none_or(|owner| owner == name) || shard.backups.contains(name))
+    summary.map.iter().any(|shard| {
+        shard.owner.as_ref().is_none_or(|owner| owner == name)
+            || shard.backups.contains(name)
+            || shard.kept.contains(name)
+    })
 }

@@ -59,7 +59,9 @@ fn tell(out: &mut impl Write, incident: &Incident) -> io::Result<()> {
         writeln!(out, "  {step:<17}{:>10}  (+{})", interval(ms), interval((ms - before).max(0.0)))?;
         before = ms;
     }
-    writeln!(out, "  {}\n", consequence(*outcome, steps, shards))
+    writeln!(out, "  {}", consequence(*outcome, steps, shards))?;
+    kept_copies(shards).try_for_each(|sentence| writeln!(out, "  {sentence}"))?;
+    writeln!(out)
 }
 
 /// An incident in one line.
@@ -69,15 +71,40 @@ pub(super) fn headline(incident: &Incident) -> String {
     format!("{} {node} {outcome}: {}", last_heard.strftime("%H:%M:%S"), steps.join(", "))
 }
 
+/// The steps that were taken, in the order in which they were.
 fn named(steps: &Steps) -> impl Iterator<Item = (&'static str, f64)> {
-    let Steps { suspected_ms, confirmed_ms, map_rewritten_ms, two_copies_ms, back_ms } = *steps;
-    let names = ["suspected", "confirmed", "map rewritten", "two copies again", "back in contact"];
-    let times = [suspected_ms, confirmed_ms, map_rewritten_ms, two_copies_ms, back_ms];
-    names.into_iter().zip(times).filter_map(|(name, ms)| Some((name, ms?)))
+    let all = [
+        ("suspected", steps.suspected_ms),
+        ("confirmed", steps.confirmed_ms),
+        ("map rewritten", steps.map_rewritten_ms),
+        ("recovered", steps.recovered_ms),
+        ("two copies again", steps.two_copies_ms),
+        ("back in contact", steps.back_ms),
+        ("readmitted", steps.readmitted_ms),
+    ];
+    let mut taken: Vec<_> = all.into_iter().filter_map(|(name, ms)| Some((name, ms?))).collect();
+    taken.sort_by(|(_, one), (_, other)| one.total_cmp(other));
+    taken.into_iter()
+}
+
+/// A sentence for each part that kept copies played.
+fn kept_copies(&Shards { kept, readmitted, recovered, .. }: &Shards) -> impl Iterator<Item = String> {
+    let sentences = [
+        (
+            recovered,
+            format!("{recovered} shards recovered from another node's kept copy, with all their flows."),
+        ),
+        (kept, format!("Its copies of {kept} shards were kept, in case it had only stalled.")),
+        (
+            readmitted,
+            format!("{readmitted} of them caught up from the retained log, and were readmitted as backups."),
+        ),
+    ];
+    sentences.into_iter().filter(|(shards, _)| *shards > 0).map(|(_, sentence)| sentence)
 }
 
 fn consequence(outcome: Outcome, steps: &Steps, shards: &Shards) -> String {
-    let Shards { taken_over, given_new_backup, lost } = shards;
+    let Shards { taken_over, given_new_backup, lost, .. } = shards;
     let moved =
         format!("Shards: {taken_over} taken over, {given_new_backup} given a new backup, {lost} lost.");
     match (steps.map_rewritten_ms, steps.two_copies_ms) {

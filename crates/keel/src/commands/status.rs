@@ -42,6 +42,9 @@ impl Status {
             "{flows} flows in {shards} shards: {shards_unprotected} unprotected, {shards_moving} moving. Failovers: {failovers}.\n"
         )?;
         writeln!(out, "{}", nodes(&summary))?;
+        if summary.map.iter().any(|shard| !shard.kept.is_empty()) {
+            writeln!(out, "\n{}", kept_copies(&summary))?;
+        }
         if self.counters {
             writeln!(out, "\n{}", counters(&summary))?;
         }
@@ -55,13 +58,40 @@ impl Status {
 
 fn nodes(summary: &Summary) -> String {
     let header =
-        ["NODE", "STATE", "SHARDS OWNED", "BACKED UP", "FLOWS OWNED", "BACKED UP"].map(str::to_owned);
+        ["NODE", "STATE", "SHARDS OWNED", "BACKED UP", "KEPT", "FLOWS OWNED", "BACKED UP", "RETAINED LOG"];
     let rows = summary.nodes.iter().map(|node| {
-        let numbers = [node.shards_owned, node.shards_backed_up, node.flows_owned, node.flows_backed_up];
-        let numbers = numbers.map(|number| if node.answered() { number.to_string() } else { "-".to_owned() });
-        [node.name.clone(), node.state.to_owned()].into_iter().chain(numbers).collect()
+        let told = |figure: String| if node.answered() { figure } else { "-".to_owned() };
+        vec![
+            node.name.clone(),
+            node.state.to_owned(),
+            told(node.shards_owned.to_string()),
+            told(node.shards_backed_up.to_string()),
+            node.shards_kept.to_string(),
+            told(node.flows_owned.to_string()),
+            told(node.flows_backed_up.to_string()),
+            told(megabytes(node.retained_log_bytes)),
+        ]
     });
-    table(header.into(), rows, 2)
+    table(header.map(str::to_owned).into(), rows, 2)
+}
+
+/// The shards that have any.
+fn kept_copies(summary: &Summary) -> String {
+    let header = ["SHARD", "OWNER", "BACKUPS", "KEPT COPIES", "RETAINED LOG"];
+    let rows = summary.map.iter().filter(|shard| !shard.kept.is_empty()).map(|shard| {
+        vec![
+            shard.shard.to_string(),
+            shard.owner.clone().unwrap_or_default(),
+            shard.backups.join(", "),
+            shard.kept.join(", "),
+            megabytes(shard.retained_log_bytes),
+        ]
+    });
+    table(header.map(str::to_owned).into(), rows, 4)
+}
+
+fn megabytes(bytes: usize) -> String {
+    format!("{:.1} MB", bytes as f64 / 1e6)
 }
 
 /// Leaves out the counters that are zero everywhere.

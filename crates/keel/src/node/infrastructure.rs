@@ -71,8 +71,8 @@ async fn shards_with_flows(survey: &Survey) -> BTreeSet<ShardId> {
             return status
                 .shards
                 .iter()
-                .filter(|(_, flows)| *flows > 0)
-                .map(|(report, _)| report.shard)
+                .filter(|copy| copy.flows > 0)
+                .map(|copy| copy.report.shard)
                 .collect();
         }
         sleep(RETRY).await;

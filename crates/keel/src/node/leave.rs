@@ -50,8 +50,9 @@ async fn drain(etcd: &Etcd, survey: &Survey) -> Result<()> {
         if view.map != map {
             (map, changed_at) = (view.map, Instant::now());
         }
-        // A failure elsewhere can bring it shards again, up to the last moment.
-        if map.iter().flatten().any(|entry| entry.is_holder(me)) || view.me.duty == Duty::Serve {
+        // A failure elsewhere can bring it shards again, up to the last moment. A kept copy counts: until the shard is
+        // protected, it may be the only other complete one.
+        if map.iter().flatten().any(|entry| entry.lists(me)) || view.me.duty == Duty::Serve {
             held_at = Instant::now();
         } else if held_at.elapsed() >= LINGER {
             return Ok(());

@@ -9,6 +9,7 @@ use keel_functions::{Flow, Occupancy, Plan};
 use keel_state::{HashKey, Stores};
 use tracing::warn;
 
+use crate::admin::ShardCopy;
 use crate::config::Config;
 use crate::process::spawn;
 
@@ -33,6 +34,31 @@ pub(super) struct Spares {
     ready: Arc<Mutex<Vec<Store>>>,
     news: mpsc::Sender<News>,
     founding: Founding,
+    memory: CopyMemory,
+}
+
+/// The memory that one copy of a shard may take.
+#[derive(Clone, Copy)]
+struct CopyMemory {
+    table: usize,
+    /// The bound on the log that it retains for kept copies (rule 13). This is not touched in advance.
+    retained_log: usize,
+}
+
+impl CopyMemory {
+    fn new(config: &Config) -> Self {
+        let records = config.plan.records_per_shard();
+        let retained_log = config.engine_settings(0).retained_log_bytes(records * size_of::<Flow>());
+        Self { table: records * BYTES_PER_RECORD, retained_log }
+    }
+
+    /// How many more copies fit, with `spares` tables ready. The copies in use may all come to retain a full log, and
+    /// `retained` has what each does now.
+    fn room(self, available: usize, spares: usize, retained: impl Iterator<Item = usize>) -> usize {
+        let reserved: usize = retained.map(|bytes| self.retained_log.saturating_sub(bytes)).sum();
+        let free = available.saturating_add(spares * self.table).saturating_sub(reserved);
+        free / (self.table + self.retained_log)
+    }
 }
 
 /// The first nodes of a large cluster expect the rest, and do not prepare to hold every shard between them.
@@ -67,7 +93,8 @@ impl Spares {
         let founding = Founding::guess(shards, copies, config.node.workers);
         // Until placement says exactly.
         let wanted = founding.limit(share_after_failure(shards, copies, nodes), nodes);
-        let spares = Self { plan: config.plan.clone(), ready: Arc::default(), news, founding };
+        let memory = CopyMemory::new(config);
+        let spares = Self { plan: config.plan.clone(), ready: Arc::default(), news, founding, memory };
         let tables = (0..wanted).take_while(|_| spares.add()).count();
         let keeper = spares.clone();
         spawn("spares", move || keeper.keep(&inbox, tables, wanted))?;
@@ -79,10 +106,15 @@ impl Spares {
         self.tell(News::Wanted(self.founding.limit(tables, nodes)));
     }
 
-    /// How many more tables could be put to use: those that are ready, and those that there is memory for.
-    pub fn room(&self) -> usize {
-        let more = self.fit_in_memory();
-        self.ready().len().saturating_add(more)
+    /// How many more shards there is memory for, beside the copies `in_use`, if every one retained all the log it may.
+    pub fn room(&self, in_use: &[ShardCopy]) -> usize {
+        let (available, spares) = (available_memory(), self.ready().len());
+        self.memory.room(available, spares, in_use.iter().map(|copy| copy.retained_bytes))
+    }
+
+    /// The most log that one copy retains for kept copies.
+    pub fn retained_log_bound(&self) -> usize {
+        self.memory.retained_log
     }
 
     fn keep(&self, inbox: &mpsc::Receiver<News>, mut tables: usize, mut wanted: usize) {
@@ -110,7 +142,7 @@ impl Spares {
 
     /// Returns false if there is no memory for it. A spare is not worth being killed for.
     fn add(&self) -> bool {
-        if self.fit_in_memory() == 0 {
+        if self.memory.room(available_memory(), 0, std::iter::empty()) == 0 {
             warn!(
                 "there is no memory for the tables that a failure would need; add memory or nodes, or lower `flows.max`"
             );
@@ -120,16 +152,6 @@ impl Spares {
         store.touch();
         self.ready().push(store);
         true
-    }
-
-    fn fit_in_memory(&self) -> usize {
-        let available = std::fs::read_to_string("/proc/meminfo").ok().and_then(|figures| {
-            let line = figures.lines().find_map(|line| line.strip_prefix("MemAvailable:"))?;
-            line.trim().strip_suffix(" kB")?.parse::<usize>().ok()
-        });
-        available.map_or(usize::MAX, |kibibytes| {
-            kibibytes * 1024 / (self.plan.records_per_shard() * BYTES_PER_RECORD)
-        })
     }
 
     fn make(&self) -> Store {
@@ -143,6 +165,15 @@ impl Spares {
     fn tell(&self, news: News) {
         self.news.send(news).expect("the keeper runs for as long as the process");
     }
+}
+
+/// In bytes. If the kernel does not say, there is taken to be no limit.
+fn available_memory() -> usize {
+    let available = std::fs::read_to_string("/proc/meminfo").ok().and_then(|figures| {
+        let line = figures.lines().find_map(|line| line.strip_prefix("MemAvailable:"))?;
+        line.trim().strip_suffix(" kB")?.parse::<usize>().ok()
+    });
+    available.map_or(usize::MAX, |kibibytes| kibibytes * 1024)
 }
 
 impl Stores<Flow, Occupancy> for Spares {
@@ -172,6 +203,18 @@ mod tests {
     #[test]
     fn a_node_that_joins_a_whole_cluster_prepares_its_whole_share() {
         assert_eq!(tables_with(48), 25);
+    }
+
+    #[test]
+    fn room_is_left_for_the_log_that_every_copy_may_retain() {
+        let memory = CopyMemory { table: 100, retained_log: 50 };
+        let room =
+            |available, spares, retained: &[usize]| memory.room(available, spares, retained.iter().copied());
+        assert_eq!(room(600, 0, &[]), 4);
+        // A spare table is of use only with the memory for its log.
+        assert_eq!([room(0, 2, &[]), room(100, 2, &[])], [1, 2]);
+        // What is retained already is no longer among the available memory.
+        assert_eq!([room(600, 0, &[0, 0, 0]), room(450, 0, &[50, 50, 50])], [3, 3]);
     }
 
     #[test]

@@ -22,6 +22,30 @@ pub(super) enum Cause {
          that takes another node and a majority of etcd"
     )]
     BackupLost(String),
+    #[error(
+        "they are closed until a node returns that may have the copy or the log that they need: {}. \
+         If it is only cut off or frozen, restore it without restarting it. \
+         If it is dead, start it again or run `keel forget NODE`, either of which may give up their flows",
+        .0.join(", ")
+    )]
+    AwaitingCopy(Vec<String>),
+    #[error(
+        "their owner {owner} took over from a kept copy, and waits for the log of {}. \
+         If that is only cut off or frozen, restore it without restarting it. \
+         If it is dead, start it again or run `keel forget NODE`, either of which may give up their flows",
+        .awaited.join(", ")
+    )]
+    Recovering { owner: String, awaited: Vec<String> },
+    #[error(
+        "no copy of their flows is left that could serve, and they have yet to start empty; \
+         that takes two nodes and a majority of etcd"
+    )]
+    NoCopy,
+    #[error(
+        "their owner {owner} retains as much log for kept copies as it may, and drops packets until it has \
+         finished its copy to {backups}; check the load on both, and the network between them"
+    )]
+    RetainedLogFull { owner: String, backups: String },
     #[error("they lost every copy of their flows, and open by themselves after `nat.port_rest_s`")]
     Resting,
     #[error(
@@ -47,4 +71,14 @@ pub(super) enum Cause {
          mend the network between the nodes"
     )]
     Partitioned(String),
+}
+
+impl Cause {
+    /// The nodes without which the shards stay closed.
+    pub fn awaited(&self) -> &[String] {
+        match self {
+            Self::AwaitingCopy(awaited) | Self::Recovering { awaited, .. } => awaited,
+            _ => &[],
+        }
+    }
 }

@@ -18,7 +18,7 @@ use serde::Serialize;
 
 use self::cause::Cause;
 use self::partitions::Partitions;
-use super::Evidence;
+use super::{Copies, Evidence, Outlook, has_ended};
 
 const SIDES: [Side; 2] = [Side::Inside, Side::Outside];
 
@@ -38,6 +38,8 @@ pub struct Stall {
     pub cause: &'static str,
     /// The cause in full, naming the nodes.
     pub why: String,
+    /// If they are closed for want of a copy or a log, the nodes that may have it.
+    pub waits_for: Vec<String>,
     /// The shards, in order.
     pub shards: Vec<ShardId>,
 }
@@ -51,8 +53,12 @@ impl Stalls {
                 by_cause.entry(cause).or_default().push(shard);
             }
         }
-        let stall =
-            |(cause, shards): (Cause, _)| Stall { why: cause.to_string(), cause: cause.into(), shards };
+        let stall = |(cause, shards): (Cause, _)| Stall {
+            why: cause.to_string(),
+            waits_for: cause.awaited().to_vec(),
+            cause: cause.into(),
+            shards,
+        };
         Self {
             shards_stalled: by_cause.values().map(Vec::len).sum(),
             stalls: by_cause.into_iter().map(stall).collect(),
@@ -80,10 +86,28 @@ impl Witnesses<'_> {
         }
         let entries = self.0.iter().filter_map(|answer| answer.view.map.get(shard.index())?.as_ref());
         let entry = entries.max_by_key(|entry| entry.epoch).ok_or(Cause::NoOwner)?;
+        self.check_copies(shard, entry)?;
         self.check_holders(entry)?;
         self.check_log(shard, entry)?;
         self.check_routers(entry.owner)?;
         partitions.check(entry)
+    }
+
+    fn check_copies(&self, shard: ShardId, entry: &Entry) -> Result<(), Cause> {
+        let is_over = |member| has_ended(member, self.0.iter().flat_map(|answer| &answer.view.members));
+        let names = |members: Vec<Member>| {
+            let mut names: Vec<_> = members.into_iter().map(|member| self.name(member)).collect();
+            names.sort_unstable();
+            names
+        };
+        match Copies::new(shard, entry, self.0, is_over).outlook() {
+            Outlook::Safe | Outlook::Undecided => Ok(()),
+            Outlook::OwnerWaitsFor(awaited) => {
+                Err(Cause::Recovering { owner: self.name(entry.owner), awaited: names(awaited) })
+            }
+            Outlook::WaitsFor(awaited) => Err(Cause::AwaitingCopy(names(awaited))),
+            Outlook::Lost => Err(Cause::NoCopy),
+        }
     }
 
     /// An idle shard's log takes most of a second to show that a holder has died. Heartbeats show it sooner.
@@ -104,12 +128,15 @@ impl Witnesses<'_> {
             return Err(Cause::Resting);
         }
         let owner = self.name(entry.owner);
+        let backups =
+            || entry.backups.iter().map(|&backup| self.name(backup)).collect::<Vec<_>>().join(" or ");
         match copy(entry.owner) {
-            Some(Liveness { owns: true, committing: true, .. }) => Ok(()),
-            Some(Liveness { owns: true, .. }) => {
-                let backups: Vec<_> = entry.backups.iter().map(|&backup| self.name(backup)).collect();
-                Err(Cause::Unacknowledged { owner, backups: backups.join(" or ") })
+            // The log goes on being committed at the bound, since it carries the copy to the new backup.
+            Some(Liveness { committing: true, retained_log_full: true, .. }) => {
+                Err(Cause::RetainedLogFull { owner, backups: backups() })
             }
+            Some(Liveness { owns: true, committing: true, .. }) => Ok(()),
+            Some(Liveness { owns: true, .. }) => Err(Cause::Unacknowledged { owner, backups: backups() }),
             // The owner cannot be asked, its worker is slow to answer, or it was asked in the middle of a handover.
             _ if copies().any(|copy| copy.committing) => Ok(()),
             _ if self.of(entry.owner).is_some() => Err(Cause::WorkerStuck(owner)),

@@ -1,22 +1,37 @@
 use keel_cluster::Health;
 use keel_state::testing::{first_entry, member, next_entry};
+use keel_state::{Epoch, PastEpoch, Report, Standing};
 
 use super::*;
-use crate::admin::NodeView;
+use crate::admin::{NodeView, ShardCopy};
 
 const OWNER: usize = 0;
 const BACKUP: usize = 1;
 const BYSTANDER: usize = 2;
+const SERVING: Standing =
+    Standing::Owner { complete_backups: 1, caught_up_kept: 0, drained: false, resting: false };
+
+fn shard_copy(standing: Standing, epoch: u32, log_epoch: u32) -> ShardCopy {
+    let report = Report { shard: ShardId(0), epoch: Epoch(epoch), standing };
+    ShardCopy { report, flows: 0, log_epoch: Epoch(log_epoch), retained_bytes: 0 }
+}
 
 /// Three nodes that hear each other, and one shard that forwards.
 fn healthy() -> Vec<Evidence> {
     let node = |n| {
         let mut view = NodeView::among(n, 3);
         view.map = vec![Some(first_entry(&[OWNER, BACKUP]))];
-        let copy =
-            Liveness { shard: ShardId(0), owns: n == OWNER, committing: true, age: Duration::from_secs(5) };
+        let copy = Liveness {
+            shard: ShardId(0),
+            owns: n == OWNER,
+            committing: true,
+            retained_log_full: false,
+            age: Duration::from_secs(5),
+        };
         let copies = (n != BYSTANDER).then_some(copy).into_iter().collect();
-        Evidence { view, copies, bfd_up: [true; 2], router_answers: [true; 2] }
+        let shards =
+            [SERVING, Standing::Complete].get(n).map(|&it| shard_copy(it, 1, 1)).into_iter().collect();
+        Evidence { view, copies, shards, bfd_up: [true; 2], router_answers: [true; 2] }
     };
     (0..3).map(node).collect()
 }
@@ -64,6 +79,7 @@ fn each_cause_is_told_from_the_others() {
         all.remove(OWNER);
     });
     check("unacknowledged", |all| all[OWNER].copies[0].committing = false);
+    check("retained_log_full", |all| all[OWNER].copies[0].retained_log_full = true);
     check("worker_stuck", |all| {
         all[OWNER].copies.clear();
         all[BACKUP].copies[0].committing = false;
@@ -118,4 +134,73 @@ fn a_shard_that_forwards_is_not_counted_whatever_else_is_wrong() {
         change_entry(all, |entry| entry.opens_at_ms = 4000);
         all[BACKUP].copies[0].age = Duration::ZERO;
     });
+}
+
+/// A node of [`closed`].
+#[derive(Clone, Copy)]
+enum Node {
+    OutOfReach,
+    Restarted,
+    /// It answers, with this standing and a log that ends in this epoch.
+    Has(Standing, u32),
+}
+
+/// The cause and the awaited nodes, for a shard that has had these holders in epochs 1, 2 and so on.
+fn closed(epochs: &[[usize; 2]], nodes: &[Node]) -> (&'static str, String) {
+    let mut entry = epochs[1..].iter().fold(first_entry(&epochs[0]), |old, next| next_entry(&old, next));
+    let is_restarted = |member: &Member| matches!(nodes[usize::from(member.node.0)], Node::Restarted);
+    entry.past.iter_mut().for_each(|PastEpoch { holders, .. }| holders.retain(|it| !is_restarted(it)));
+    let answer = |(n, node): (usize, &Node)| {
+        let &Node::Has(standing, log_epoch) = node else { return None };
+        let mut view = NodeView { map: vec![Some(entry.clone())], ..NodeView::among(n, nodes.len()) };
+        for (other, node) in nodes.iter().enumerate() {
+            match node {
+                Node::OutOfReach => drop(view.health.insert(member(other).node, Health::Failed)),
+                Node::Restarted => view.members[other].member.incarnation += 1,
+                Node::Has(..) => {}
+            }
+        }
+        let shards = vec![shard_copy(standing, entry.epoch.0, log_epoch)];
+        Some(Evidence { view, copies: Vec::new(), shards, bfd_up: [true; 2], router_answers: [true; 2] })
+    };
+    let answers: Vec<_> = nodes.iter().enumerate().filter_map(answer).collect();
+    let stall = Stalls::new(1, &answers).stalls.remove(0);
+    (stall.cause, stall.waits_for.join(" "))
+}
+
+#[test]
+fn a_shard_with_no_owner_waits_for_the_nodes_that_may_have_a_copy_or_the_log() {
+    use Node::{Has, OutOfReach, Restarted};
+
+    // n0 replaced its backup n1 with n2, and then failed.
+    let check = |nodes: [Node; 3], cause, awaited: &str| {
+        assert_eq!(closed(&[[0, 1], [0, 2]], &nodes), (cause, awaited.to_owned()));
+    };
+    let (kept, filling) = (Has(Standing::Kept, 1), Has(Standing::Filling, 2));
+    check([OutOfReach, OutOfReach, filling], "awaiting_copy", "n0 n1");
+    check([Restarted, OutOfReach, filling], "awaiting_copy", "n1");
+    check([OutOfReach, kept, OutOfReach], "awaiting_copy", "n0 n2");
+    check([Restarted, kept, OutOfReach], "awaiting_copy", "n2");
+    check([Restarted, kept, Restarted], "no_copy", "");
+    check([Restarted, Restarted, filling], "no_copy", "");
+    // All that a recovery needs is in reach, so it is the takeover that is missing.
+    check([OutOfReach, kept, filling], "owner_lost", "");
+}
+
+#[test]
+fn a_recovering_owner_waits_only_for_the_holders_of_the_epochs_that_it_missed() {
+    use Node::{Has, OutOfReach, Restarted};
+
+    // n1 was a backup in epoch 2, and owns the shard in epoch 4. The entry lists n1, n4, n0, n2 and n3, in that order.
+    let check = |n0, n2, awaited, names: &str| {
+        let owner = Has(Standing::Recovering { awaited }, 2);
+        let nodes = [n0, owner, n2, OutOfReach, Has(Standing::Filling, 0)];
+        assert_eq!(closed(&[[0, 3], [0, 1], [0, 2], [1, 4]], &nodes), ("recovering", names.to_owned()));
+    };
+    check(OutOfReach, OutOfReach, 0b11100, "n0 n2");
+    // The command reaches n2, and the owner does not.
+    check(OutOfReach, Has(Standing::LogOnly, 3), 0b11100, "n0 n2");
+    // Nodes that have restarted are no longer listed.
+    check(Restarted, OutOfReach, 0b1100, "n2");
+    check(Restarted, Restarted, 0b100, "n3");
 }

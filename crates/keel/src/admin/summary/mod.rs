@@ -1,16 +1,18 @@
 //! The state of the cluster, put together from the nodes that answered.
 
 mod paths;
+#[cfg(test)]
+mod tests;
 mod warnings;
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use keel_cluster::{Duty, Registration};
-use keel_state::{Entry, Member, Report, ShardId, Standing};
+use keel_state::{Entry, Member, ShardId, Standing};
 use serde::Serialize;
 
-use super::{NodeStatus, Stalls};
+use super::{NodeStatus, Role, ShardCopy, Stalls, has_ended};
 
 /// What `keel status --json` prints.
 #[derive(Clone, Debug, Serialize)]
@@ -65,6 +67,10 @@ pub struct NodeSummary {
     pub shards_owned: usize,
     /// Shards that it backs up.
     pub shards_backed_up: usize,
+    /// Shards that list it as a kept copy. This comes from the map, so it is known even if the node does not answer.
+    pub shards_kept: usize,
+    /// The memory of the log that it retains for kept copies, as an owner, a backup or a kept copy.
+    pub retained_log_bytes: usize,
     /// Everything that it has counted since it started.
     pub counters: BTreeMap<String, u64>,
 }
@@ -80,6 +86,10 @@ pub struct ShardSummary {
     pub owner: Option<String>,
     /// The names of its backups.
     pub backups: Vec<String>,
+    /// The names of the nodes that were replaced as its holders and still keep a copy, the most recent first.
+    pub kept: Vec<String>,
+    /// The memory of the log that is retained for those, by its owner or else by another node that answered.
+    pub retained_log_bytes: usize,
     /// Whether it would survive a failure now.
     pub protected: bool,
     /// How many times it has lost all its state.
@@ -147,46 +157,50 @@ impl Answers<'_> {
         node.map_or_else(|| format!("#{}", member.node), |node| node.name.clone())
     }
 
-    /// Whether the newest entry still gives the node the copy that it reports.
-    fn is_current(&self, member: Member, report: &Report) -> bool {
-        let owns = matches!(report.standing, Standing::Owner { .. });
-        let entry = self.map.get(report.shard.index()).copied().flatten();
-        entry.is_some_and(|entry| entry.is_holder(member) && owns == (entry.owner == member))
+    /// By the newest entry. A node that was cut off may not have heard of that.
+    fn role(&self, shard: ShardId, member: Member) -> Option<Role> {
+        Role::of(member, (*self.map.get(shard.index())?)?)
+    }
+
+    fn copy(&self, shard: ShardId, member: Member) -> Option<&ShardCopy> {
+        self.of(member)?.shards.iter().find(|copy| copy.report.shard == shard)
     }
 
     fn standing(&self, shard: ShardId, member: Member) -> Option<Standing> {
-        let mut reports = self.of(member)?.shards.iter().map(|(report, _)| report);
-        reports.find(|report| report.shard == shard).map(|report| report.standing)
+        self.copy(shard, member).map(|copy| copy.report.standing)
     }
 
     fn node(&self, node: &Registration) -> NodeSummary {
+        let is_kept = |entry: &Entry| Role::of(node.member, entry) == Some(Role::Kept);
         let mut summary = NodeSummary {
             name: node.name.clone(),
             state: "unreachable",
             zone: node.zone.clone(),
+            shards_kept: self.map.iter().flatten().filter(|entry| is_kept(entry)).count(),
             ..NodeSummary::default()
         };
         let Some(answer) = self.answers.iter().find(|answer| answer.view.me.name == node.name) else {
             return summary;
         };
-        let holds = self.map.iter().flatten().any(|entry| entry.is_holder(answer.view.me.member));
+        // A kept copy may be a shard's only other complete one, so the node must not be stopped yet.
+        let is_listed = self.map.iter().flatten().any(|entry| entry.lists(answer.view.me.member));
         summary.state = match answer.view.me.duty {
             Duty::Serve if answer.view.serving => "serving",
             Duty::Serve => "joining",
-            _ if holds => "draining",
+            _ if is_listed => "draining",
             _ => "drained",
         };
         summary.policy = answer.policy;
         summary.counters.clone_from(&answer.counters);
-        for (report, flows) in
-            answer.shards.iter().filter(|(report, _)| self.is_current(answer.view.me.member, report))
-        {
-            let (shards, total) = match report.standing {
-                Standing::Owner { .. } => (&mut summary.shards_owned, &mut summary.flows_owned),
-                _ => (&mut summary.shards_backed_up, &mut summary.flows_backed_up),
+        for copy in &answer.shards {
+            summary.retained_log_bytes += copy.retained_bytes;
+            let (shards, flows) = match self.role(copy.report.shard, answer.view.me.member) {
+                Some(Role::Owner) => (&mut summary.shards_owned, &mut summary.flows_owned),
+                Some(Role::Backup) => (&mut summary.shards_backed_up, &mut summary.flows_backed_up),
+                Some(Role::Kept) | None => continue,
             };
             *shards += 1;
-            *total += flows;
+            *flows += copy.flows;
         }
         summary
     }
@@ -196,10 +210,11 @@ impl Answers<'_> {
             return ShardSummary { shard, ..ShardSummary::default() };
         };
         // A report from an earlier epoch will do if the copy was carried over, as it is throughout a planned move.
-        let complete = |holder: Member| {
-            let mut reports = self.of(holder).into_iter().flat_map(|answer| &answer.shards);
-            reports.any(|(report, _)| report.shard == shard && report.is_complete_under(entry, holder))
+        let complete = |holder| {
+            self.copy(shard, holder).is_some_and(|copy| copy.report.is_complete_under(entry, holder))
         };
+        let kept = entry.kept().filter(|&member| !has_ended(member, self.members));
+        let retained = entry.listed().find_map(|member| Some(self.copy(shard, member)?.retained_bytes));
         let heard = |holder: &&Member| {
             let health = self.of(entry.owner).and_then(|owner| owner.view.health.get(&holder.node));
             health.is_some_and(|health| health.in_contact())
@@ -209,6 +224,8 @@ impl Answers<'_> {
             epoch: entry.epoch.0,
             owner: Some(self.name(entry.owner)),
             backups: entry.backups.iter().map(|&backup| self.name(backup)).collect(),
+            kept: kept.map(|member| self.name(member)).collect(),
+            retained_log_bytes: retained.unwrap_or(0),
             protected: complete(entry.owner)
                 && entry.backups.iter().filter(heard).any(|&backup| complete(backup)),
             losses: entry.losses,

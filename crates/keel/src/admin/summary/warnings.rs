@@ -107,17 +107,6 @@ impl Answers<'_> {
         self.path_warnings().into_iter().for_each(|warning| warn(true, warning));
         let unrouted = nodes(&|answer| answer.view.serving && !answer.view.routers_down.is_empty());
         warn(!unrouted.is_empty(), format!("BFD is down between a router and {unrouted}"));
-        let closed = shards(&|shard, entry| {
-            !entry
-                .holders()
-                .any(|holder| self.standing(shard, holder).is_some_and(Standing::has_complete_table))
-        });
-        warn(
-            closed > 0,
-            format!(
-                "{closed} shards are closed until a node with a complete copy returns; if none will, run `keel forget NODE` for each of their holders"
-            ),
-        );
         let resting = shards(&|shard, entry| {
             matches!(self.standing(shard, entry.owner), Some(Standing::Owner { resting: true, .. }))
         });
@@ -133,28 +122,15 @@ impl Answers<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use super::*;
+    use crate::admin::summary::tests::answer;
     use crate::admin::{NodeView, Summary};
 
     #[test]
     fn warns_when_one_more_failure_would_not_fit() {
         let warns = |room, to_inherit| {
             let view = NodeView { to_inherit, ..NodeView::among(0, 1) };
-            let answer = NodeStatus {
-                view,
-                room,
-                policy: 0,
-                file_differs: false,
-                etcd_damage: BTreeSet::new(),
-                log_backlog: 0,
-                log_troubles: Vec::new(),
-                differing: Vec::new(),
-                shards: Vec::new(),
-                counters: BTreeMap::new(),
-                recent_drops: Vec::new(),
-            };
+            let answer = NodeStatus { room, ..answer(view) };
             Summary::new(0, &[], &[answer]).warnings.iter().any(|warning| warning.contains("memory of n0"))
         };
         assert_eq!([warns(3, 4), warns(4, 4)], [true, false]);

@@ -89,16 +89,17 @@ impl View {
         if nodes.len() > room {
             nodes.sort_by_key(|(_, node)| node.state == "serving");
         }
-        let header = ["", "NODE", "STATE", "OWNS", "BACKS UP", "FLOWS", "SENT/S", "DROPPED/S"];
+        let header = ["", "NODE", "STATE", "OWNS", "BACKS UP", "KEEPS", "FLOWS", "SENT/S", "DROPPED/S"];
         let longest = nodes.iter().map(|(_, node)| node.name.len()).fold(4, usize::max) as u16;
-        Table::new(nodes.into_iter().map(|(at, node)| self.row(at, node)), [1, longest, 11, 5, 8, 9, 9, 9])
+        Table::new(nodes.into_iter().map(|(at, node)| self.row(at, node)), [1, longest, 11, 5, 8, 5, 9, 9, 9])
             .header(Row::new(header.iter().enumerate().map(|(at, &name)| cell(name.into(), at > 2))).bold())
             .block(section("Nodes"))
     }
 
     fn row(&self, at: usize, node: &NodeSummary) -> Row<'_> {
-        let held = [node.shards_owned, node.shards_backed_up, node.flows_owned];
-        let held = held.map(|number| node.answered().then_some(number as u64));
+        let told = |number: usize| node.answered().then_some(number as u64);
+        let kept = Some(node.shards_kept as u64);
+        let held = [told(node.shards_owned), told(node.shards_backed_up), kept, told(node.flows_owned)];
         let rates = [0, 1].map(|which| self.rates.get(&node.name).map(|rates| rates[which]));
         let numbers = held.into_iter().chain(rates).map(|it| it.map_or("-".to_owned(), |it| it.to_string()));
         let words = [mark(at, true).into(), cell(node.name.clone(), false), cell(node.state.into(), false)];

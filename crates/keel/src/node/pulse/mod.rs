@@ -299,7 +299,7 @@ impl Pulse {
                     self.heartbeats.flush();
                 }
                 Action::Adopt(shard, entry) => {
-                    self.history.adopt(now, shard, &entry);
+                    self.history.adopt(now, shard, &entry, self.control.members());
                     self.tell_workers(|| Command::Control(Adopt(shard, entry.clone())));
                     self.announcer.iter().for_each(|announcer| announcer.adopt(shard, &entry));
                 }

@@ -6,7 +6,7 @@ use keel_state::Side;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
-use super::Survey;
+use super::{Survey, copies};
 use crate::admin::Evidence;
 use crate::wire::Bfd;
 
@@ -22,17 +22,21 @@ impl Survey {
         let ask = |worker| {
             let survey = self.clone();
             let asking = async move {
-                survey.drive(worker, |engine, now| engine.liveness(now).collect::<Vec<_>>()).await
+                survey
+                    .drive(worker, |engine, now| (engine.liveness(now).collect::<Vec<_>>(), copies(engine)))
+                    .await
             };
             timeout_at(give_up_at, asking)
         };
         let answers = (0..self.workers.len()).map(ask).collect::<JoinSet<_>>().join_all().await;
+        let (liveness, shards): (Vec<_>, Vec<_>) = answers.into_iter().flatten().flatten().unzip();
         let on_each_side = |test: fn(&Bfd) -> bool| {
             [Side::Inside, Side::Outside].map(|side| sessions.iter().any(|it| it.side == side && test(it)))
         };
         Some(Evidence {
             view,
-            copies: answers.into_iter().flatten().flatten().flatten().collect(),
+            copies: liveness.concat(),
+            shards: shards.concat(),
             bfd_up: on_each_side(|router| router.up),
             router_answers: on_each_side(|router| router.up || router.answers_arp),
         })

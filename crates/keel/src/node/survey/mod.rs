@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keel_etcd::Charter;
 use keel_functions::Middlebox;
-use keel_state::{Engine, Report, ShardId, Standing, Time};
+use keel_state::{Engine, ShardId, Standing, Time};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -20,7 +20,7 @@ use super::policy::CurrentPlan;
 use super::pulse::{Input, Pulse};
 use super::spares::Spares;
 use super::worker::{Command, Worker};
-use crate::admin::{NodeStatus, NodeView, Recollection, Request, Responder, Response};
+use crate::admin::{NodeStatus, NodeView, Recollection, Request, Responder, Response, ShardCopy};
 use crate::block_log::{Files, Troubles};
 use crate::config::policy;
 
@@ -95,7 +95,7 @@ impl Survey {
             policy: self.plan.get().policy().version,
             file_differs: self.file_differs,
             etcd_damage: self.etcd_damage.warnings(),
-            room: self.spares.room(),
+            room: 0,
             log_backlog: 0,
             log_troubles: self.log_troubles.list(),
             differing: self.differing().await?,
@@ -104,13 +104,15 @@ impl Survey {
             recent_drops: self.kernel_drops.recent(),
         };
         for worker in &self.workers {
-            let look =
-                |worker: &Worker| (copies(worker), backlog(worker), worker.counters().collect::<Vec<_>>());
+            let look = |worker: &Worker| {
+                (copies(worker.engine()), backlog(worker), worker.counters().collect::<Vec<_>>())
+            };
             let (shards, backlog, more) = inspect(worker, look).await?;
             status.log_backlog += backlog;
             status.shards.extend(shards);
             counters.extend(more);
         }
+        status.room = self.spares.room(&status.shards);
         counters.into_iter().for_each(|(name, count)| *status.counters.entry(name).or_default() += count);
         Some(status)
     }
@@ -156,10 +158,19 @@ impl Survey {
     }
 }
 
-fn copies(worker: &Worker) -> Vec<(Report, usize)> {
-    let held = worker.engine().standings().filter(|report| report.standing != Standing::Bystander);
-    held.map(|report| (report, worker.engine().store(report.shard).map_or(0, |store| store.flows())))
-        .collect()
+fn copies(engine: &Engine<Middlebox>) -> Vec<ShardCopy> {
+    let listed = engine.standings().filter(|report| report.standing != Standing::Bystander);
+    let copies = listed.filter_map(|report| {
+        let progress = engine.progress(report.shard)?;
+        let flows = engine.store(report.shard).map_or(0, |store| store.flows());
+        Some(ShardCopy {
+            report,
+            flows,
+            log_epoch: progress.end.epoch,
+            retained_bytes: progress.retained_bytes,
+        })
+    });
+    copies.collect()
 }
 
 fn backlog(worker: &Worker) -> usize {

@@ -1,0 +1,44 @@
+use std::collections::BTreeSet;
+
+use keel_state::testing::{first_entry, next_entry};
+use keel_state::{Epoch, Report};
+
+use super::*;
+use crate::admin::NodeView;
+
+/// The answer of a node that has no shard and no trouble.
+pub(super) fn answer(view: NodeView) -> NodeStatus {
+    NodeStatus {
+        view,
+        room: 0,
+        policy: 0,
+        file_differs: false,
+        etcd_damage: BTreeSet::new(),
+        log_backlog: 0,
+        log_troubles: Vec::new(),
+        differing: Vec::new(),
+        shards: Vec::new(),
+        counters: BTreeMap::new(),
+        recent_drops: Vec::new(),
+    }
+}
+
+/// n0 has taken the shard from n2, which is to drain, and n1 is its new backup.
+#[test]
+fn neither_a_kept_copy_nor_a_recovering_owner_is_a_backup() {
+    let entry = next_entry(&first_entry(&[2, 1]), &[0, 1]);
+    let standings = [Standing::Recovering { awaited: 0b110 }, Standing::Filling, Standing::Kept];
+    let answer_of = |(n, standing)| {
+        let report = Report { shard: ShardId(0), epoch: entry.epoch, standing };
+        let shards = vec![ShardCopy { report, flows: 7, log_epoch: Epoch(1), retained_bytes: 0 }];
+        NodeStatus { shards, ..answer(NodeView { map: vec![Some(entry.clone())], ..NodeView::among(n, 3) }) }
+    };
+    let mut answers: Vec<_> = standings.into_iter().enumerate().map(answer_of).collect();
+    answers[2].view.me.duty = Duty::Drain;
+    let summary = Summary::new(1, &answers[0].view.members, &answers);
+
+    let line = |node: &NodeSummary| (node.state, node.shards_owned, node.shards_backed_up, node.shards_kept);
+    let lines: Vec<_> = summary.nodes.iter().map(line).collect();
+    assert_eq!(lines, [("serving", 1, 0, 0), ("serving", 0, 1, 0), ("draining", 0, 0, 1)]);
+    assert_eq!((&summary.map[0].kept[..], summary.shards_unprotected), (&["n2".to_owned()][..], 1));
+}
