@@ -3,14 +3,13 @@
 //! The two differ only in that the owner does not wait for a kept copy, and does not fill it.
 
 use std::hash::{Hash, Hasher};
+use std::time::Duration;
 
+use crate::follower::Follower;
 use crate::message::{Ack, Message, Term};
 use crate::output::Context;
 use crate::replica::{Replica, Supplies, Table};
-use crate::{
-    Derived, Entry, Epoch, Event, LogPosition, Member, Output, Record, Slot, Standing, Stores, Time,
-    invariant,
-};
+use crate::{Derived, Entry, Epoch, Event, Member, Output, Record, Slot, Standing, Stores, Time, invariant};
 
 /// How long a backup leaves a due alarm alone. By then the owner has expired most such records.
 const ALARM_LAG_MS: u32 = 10_000;
@@ -23,13 +22,12 @@ pub(crate) struct Backup<R: Record, D> {
     fills: bool,
     /// See [`Entry::last_epoch_without`].
     missed: Epoch,
-    ack_due: bool,
-    gap: bool,
+    /// The owner, while it is recovering and fetches this log.
+    reader: Option<Follower>,
 }
 
 impl<R: Record, D: Derived<R>> Backup<R, D> {
-    /// `replica` has a complete table or none. The first acknowledgement goes unasked, because the owner may
-    /// have adopted this epoch first and sent messages that were fenced.
+    /// `replica` has a complete table or none.
     pub fn new(mut replica: Replica<R, D>, me: Member, term: Term, entry: &Entry) -> Self {
         invariant!(
             matches!(replica.table, Table::Complete(_) | Table::None),
@@ -43,7 +41,7 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
         }
         replica.comparison.forget_findings();
         let missed = entry.last_epoch_without(me);
-        Self { replica, term, owner: entry.owner, fills, missed, ack_due: true, gap: false }
+        Self { replica, term, owner: entry.owner, fills, missed, reader: None }
     }
 
     /// Whether it is a backup, and not a kept copy.
@@ -71,28 +69,28 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
         if from != self.owner {
             return Err(Event::MessagesFenced);
         }
-        self.ack_due = true;
         match message {
             Message::Batch(batch) => {
+                self.reader = None;
                 let fills_in = self.fills.then_some(self.term.epoch);
                 let accepted = self.replica.accept(context.now, &batch, fills_in, supplies, context.tally);
-                self.gap = accepted == Err(Event::BatchesOutOfOrder) || self.gap && accepted != Ok(true);
                 self.replica.comparison.tell(self.term.shard, context);
                 accepted.map(drop)
             }
-            Message::Probe { fetch_after } => {
-                fetch_after.into_iter().for_each(|theirs| self.send_log_after(theirs, context));
+            Message::Probe => {
+                self.replica.ack_due = true;
                 Ok(())
             }
-            Message::Ack(_) => Err(Event::MessagesMalformed),
+            Message::Ack(ack) => {
+                self.send_log(ack, context);
+                Ok(())
+            }
         }
     }
 
     /// Acknowledges, once, everything that came since the last call.
     pub fn flush(&mut self, output: &mut impl Output) {
-        if std::mem::take(&mut self.ack_due) {
-            let gap = std::mem::take(&mut self.gap);
-            let ack = Ack { position: self.replica.position(), complete: self.replica.is_complete(), gap };
+        if let Some(ack) = self.replica.take_ack() {
             Message::Ack(ack).send(self.owner, self.term, output);
         }
     }
@@ -116,21 +114,24 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
         more
     }
 
-    /// Sends a recovering owner one window of the log. It asks again for the next.
-    fn send_log_after(&self, theirs: LogPosition, context: &mut Context<'_, impl Output>) {
+    /// Feeds a recovering owner, just as an owner feeds a backup. Its acknowledgements drive this, so that nothing more
+    /// is sent once it has turned to another source.
+    fn send_log(&mut self, ack: Ack, context: &mut Context<'_, impl Output>) {
         let log = &self.replica.log;
-        let start = log.best_match(theirs).seq;
-        let mut sent = start;
-        while sent < log.last() && log.window_is_open(start, sent, context.settings.message_bytes) {
-            sent = sent.next();
-            log.send(sent, false, self.owner, self.term, context);
+        if log.end().epoch == self.term.epoch {
+            // It serves by now, and this message was held up.
+            return;
         }
+        // Meanwhile another source may have had it undo some of what it got from here.
+        self.reader.take_if(|reader| reader.acked > Some(log.best_match(ack.position).seq));
+        let reader = self.reader.get_or_insert_with(|| Follower::recovering_owner(self.owner));
+        reader.handle_ack(ack, log, self.term.epoch, context);
+        reader.feed(log, self.term, context);
     }
-}
 
-impl<R: Record, D: Derived<R>> Hash for Backup<R, D> {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let Self { replica, term: _, owner, fills, missed, ack_due, gap } = self;
-        (replica, owner, fills, missed, ack_due, gap).hash(hasher);
+    pub fn hash_state(&self, now: Time, retransmit: Duration, hasher: &mut impl Hasher) {
+        let Self { replica, term: _, owner, fills, missed, reader } = self;
+        (replica, owner, fills, missed, reader.is_some()).hash(hasher);
+        reader.iter().for_each(|reader| reader.hash_state(now, retransmit, hasher));
     }
 }

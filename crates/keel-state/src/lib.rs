@@ -8,7 +8,7 @@
 //! |---|---|
 //! | what a network function must provide | `function`, `record`, `transaction` |
 //! | how a packet travels | `engine::packets`, then `owner`, then `owner::gate` |
-//! | how state travels | `log`, `message`, `owner::follower`, `replica`, `backup`; round a bad path, `detour` |
+//! | how state travels | `log`, `message`, `follower`, `replica`, `backup`; round a bad path, `detour` |
 //! | how a new backup gets the table | `fill`, `owner::chores` |
 //! | what a change of the map does | `map`, `engine::roles`, `owner::succession`, `recovery` |
 //! | how copies are checked against each other | `comparison`, `engine::verify` |
@@ -24,6 +24,7 @@ mod detour;
 mod engine;
 mod event;
 mod fill;
+mod follower;
 mod function;
 mod ids;
 mod invariant;

@@ -99,12 +99,12 @@ impl Log {
 
     /// Whether the batch after `sent` may go to a node that is known to have the log up to `acked`.
     ///
-    /// Retained batches are mostly small, and a window of so few would make catching up slow. They are counted in bytes.
-    pub fn window_is_open(&self, acked: Seq, sent: Seq, message_bytes: usize) -> bool {
+    /// Retained batches are mostly small, and a window of so few would make catching up slow. So many `retained_bytes` of them may go.
+    pub fn window_is_open(&self, acked: Seq, sent: Seq, retained_bytes: usize) -> bool {
         let in_flight = (sent.0 - acked.0) as usize;
         let bytes = || self.offset_at(self.count_through(sent)) - self.offset_at(self.count_through(acked));
         in_flight < WINDOW as usize
-            || sent < self.committed && bytes() + in_flight * BATCH_MEMORY < WINDOW as usize * message_bytes
+            || sent < self.committed && bytes() + in_flight * BATCH_MEMORY < retained_bytes
     }
 
     /// Whether the log has this batch, or had it and has forgotten it.

@@ -32,10 +32,8 @@ pub(crate) struct Term {
 pub(crate) enum Message<'a> {
     Batch(Batch<'a>),
     Ack(Ack),
-    /// The owner asks for an acknowledgement. One that is recovering may ask for the batches after some position too.
-    Probe {
-        fetch_after: Option<LogPosition>,
-    },
+    /// The owner asks for an acknowledgement.
+    Probe,
 }
 
 /// A piece of the log.
@@ -66,7 +64,7 @@ impl Batch<'_> {
     }
 }
 
-/// Where a backup or a kept copy stands.
+/// Where a copy stands. From an owner that is recovering, it asks for the log after that.
 #[derive(Clone, Copy)]
 pub(crate) struct Ack {
     /// It has this batch and all before it (rule 3). That is the end of its log, unless it has since been sent a batch
@@ -78,7 +76,7 @@ pub(crate) struct Ack {
     pub gap: bool,
 }
 
-/// What every message begins with. Each kind has a position to tell.
+/// What every message begins with. A probe has no position to tell.
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct Head<T> {
@@ -133,10 +131,7 @@ impl<'a> Message<'a> {
                 let flags = u8::from(ack.complete) | u8::from(ack.gap) << 1;
                 send(head(ACK, term, ack.position, flags).as_bytes(), &[]);
             }
-            Self::Probe { fetch_after } => {
-                let flags = u8::from(fetch_after.is_some());
-                send(head(PROBE, term, fetch_after.unwrap_or_default(), flags).as_bytes(), &[]);
-            }
+            Self::Probe => send(head(PROBE, term, LogPosition::default(), ()).as_bytes(), &[]),
         }
     }
 
@@ -173,7 +168,7 @@ impl<'a> Message<'a> {
                 let flags: u8 = take(datagram)?;
                 Self::Ack(Ack { position, complete: flags & 1 != 0, gap: flags & 2 != 0 })
             }
-            PROBE => Self::Probe { fetch_after: (take::<u8>(datagram)? != 0).then_some(position) },
+            PROBE => Self::Probe,
             _ => return Err(Malformed),
         };
         Ok(Some((term, message)))

@@ -6,13 +6,14 @@
 //! fetches the latest log that it finds. A node that has answered takes nothing more from an earlier owner (rule 2).
 
 use std::hash::{Hash, Hasher};
+use std::time::Duration;
 
 use crate::message::{Message, Term};
 use crate::output::Context;
 use crate::replica::{Replica, Supplies};
 use crate::{Derived, Entry, Event, LogPosition, Member, Output, Record, Standing, Time};
 
-/// A source that has left this many requests in a row unanswered is passed over for another, if there is one.
+/// A source that has left this many probes in a row unanswered is passed over for another, if there is one.
 const SOURCE_PATIENCE: u8 = 4;
 
 pub(crate) struct Recovery<R: Record, D> {
@@ -23,8 +24,6 @@ pub(crate) struct Recovery<R: Record, D> {
     peers: Vec<Peer>,
     /// The only peer whose batches are taken. Two could undo each other's for ever.
     source: Option<Member>,
-    /// Where the last request to the source asked to go on from.
-    fetched_after: Option<LogPosition>,
     /// When all the peers were last asked.
     asked_at: Option<Time>,
 }
@@ -34,14 +33,14 @@ struct Peer {
     member: Member,
     /// The end of its log, once it has answered. That cannot change until this node serves.
     end: Option<LogPosition>,
-    /// Requests since its last answer.
+    /// Probes since its last answer.
     unanswered: u8,
 }
 
 impl<R: Record, D: Derived<R>> Recovery<R, D> {
     pub fn new(replica: Replica<R, D>, term: Term, entry: Entry) -> Self {
         let peers = entry.listed().skip(1).map(|member| Peer { member, end: None, unanswered: 0 }).collect();
-        Self { replica, entry, term, peers, source: None, fetched_after: None, asked_at: None }
+        Self { replica, entry, term, peers, source: None, asked_at: None }
     }
 
     /// Whether this copy is known to have every change that was ever released.
@@ -79,43 +78,39 @@ impl<R: Record, D: Derived<R>> Recovery<R, D> {
         match message {
             Message::Ack(ack) => (peer.end, peer.unanswered) = (Some(ack.position), 0),
             Message::Batch(batch) if self.source == Some(from) && self.replica.is_complete() => {
+                peer.unanswered = 0;
                 let is_new = self.replica.accept(context.now, &batch, None, supplies, context.tally)?;
                 context.tally.add(Event::BatchesCaughtUp, is_new.into());
             }
             Message::Batch(_) => {}
-            Message::Probe { .. } => return Err(Event::MessagesMalformed),
+            Message::Probe => return Err(Event::MessagesMalformed),
         }
         Ok(())
     }
 
-    /// Asks the peers that have not answered, and the source for its next window.
+    /// Probes the peers that it waits for, and acknowledges to the source, which asks it for more.
     pub fn flush(&mut self, context: &mut Context<'_, impl Output>) {
         if !self.replica.is_complete() {
             return;
         }
         self.choose_source();
-        let is_late = self.asked_at.is_none_or(|at| context.now.since(at) >= context.settings.retransmit);
-        let (ours, position) = (self.replica.log.end(), self.replica.position());
-        for peer in self.peers.iter_mut().filter(|peer| peer.may_be_later_than(ours)) {
-            let fetch_after = (self.source == Some(peer.member)).then_some(position);
-            // The source's answer comes after its batches, so it marks the end of a window.
-            let wants_more =
-                fetch_after.is_some() && fetch_after != self.fetched_after && peer.unanswered == 0;
-            if is_late || wants_more {
-                Message::Probe { fetch_after }.send(peer.member, self.term, context.output);
+        if self.asked_at.is_none_or(|at| context.now.since(at) >= context.settings.retransmit) {
+            (self.asked_at, self.replica.ack_due) = (Some(context.now), true);
+            let ours = self.replica.log.end();
+            for peer in self.peers.iter_mut().filter(|peer| peer.may_be_later_than(ours)) {
+                Message::Probe.send(peer.member, self.term, context.output);
                 peer.unanswered = SOURCE_PATIENCE.min(peer.unanswered + 1);
-                self.fetched_after = fetch_after.or(self.fetched_after);
             }
         }
-        if is_late {
-            self.asked_at = Some(context.now);
+        if let Some((ack, source)) = self.replica.take_ack().zip(self.source) {
+            Message::Ack(ack).send(source, self.term, context.output);
         }
     }
 
-    pub fn hash_state(&self, now: Time, retransmit: std::time::Duration, hasher: &mut impl Hasher) {
-        let Self { replica, entry: _, term: _, peers, source, fetched_after, asked_at } = self;
+    pub fn hash_state(&self, now: Time, retransmit: Duration, hasher: &mut impl Hasher) {
+        let Self { replica, entry: _, term: _, peers, source, asked_at } = self;
         let waited = asked_at.map_or(retransmit, |at| now.since(at).min(retransmit));
-        (replica, peers, source, fetched_after, waited).hash(hasher);
+        (replica, peers, source, waited).hash(hasher);
     }
 
     /// The latest log within reach, of those that are later than ours.
@@ -124,7 +119,8 @@ impl<R: Record, D: Derived<R>> Recovery<R, D> {
         let best =
             later.max_by_key(|peer| (peer.unanswered < SOURCE_PATIENCE, peer.end)).map(|peer| peer.member);
         if best != self.source {
-            (self.source, self.fetched_after, self.replica.agrees_up_to) = (best, None, None);
+            self.source = best;
+            self.replica.follow_anew();
         }
     }
 }

@@ -8,7 +8,7 @@ use std::hash::{Hash, Hasher};
 use crate::changes::{Change, undo};
 use crate::comparison::Comparison;
 use crate::log::Log;
-use crate::message::{Batch, Malformed};
+use crate::message::{Ack, Batch, Malformed};
 use crate::time::ShardClock;
 use crate::{
     Derived, Epoch, Event, LogPosition, Record, ShardId, Slot, Store, Stores, Tally, Time, delta, fill,
@@ -31,7 +31,10 @@ pub(crate) struct Replica<R: Record, D> {
     pub log: Log,
     pub comparison: Comparison,
     /// The last batch that may still be on the sender's log, once it is known that our newest is not.
-    pub agrees_up_to: Option<LogPosition>,
+    agrees_up_to: Option<LogPosition>,
+    /// Whether the sender is to be told where this copy stands, and that it should send again from there.
+    pub ack_due: bool,
+    gap: bool,
 }
 
 /// What taking a batch may need from the engine.
@@ -49,8 +52,14 @@ impl<R: Record, D: Derived<R>> Supplies<'_, R, D> {
 }
 
 impl<R: Record, D: Derived<R>> Replica<R, D> {
+    /// Its first acknowledgement goes unasked, because the sender's first messages may have come too early and been fenced.
     pub fn new(table: Table<R, D>, log: Log, comparison: Comparison) -> Self {
-        Self { table, log, comparison, agrees_up_to: None }
+        Self { table, log, comparison, agrees_up_to: None, ack_due: true, gap: false }
+    }
+
+    /// Forgets what was learnt about the last sender's log.
+    pub fn follow_anew(&mut self) {
+        (self.agrees_up_to, self.ack_due, self.gap) = (None, true, false);
     }
 
     pub fn is_complete(&self) -> bool {
@@ -74,8 +83,18 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
         }
     }
 
+    /// One acknowledgement for everything that came since the last call, if anything did.
+    pub fn take_ack(&mut self) -> Option<Ack> {
+        let gap = std::mem::take(&mut self.gap);
+        std::mem::take(&mut self.ack_due).then(|| Ack {
+            position: self.position(),
+            complete: self.is_complete(),
+            gap,
+        })
+    }
+
     /// Where it asks the sender to go on from.
-    pub fn position(&self) -> LogPosition {
+    fn position(&self) -> LogPosition {
         self.agrees_up_to.unwrap_or(self.log.end())
     }
 
@@ -89,6 +108,7 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
         supplies: &mut Supplies<'_, R, D>,
         tally: &mut Tally<Event>,
     ) -> Result<bool, Event> {
+        self.ack_due = true;
         if self.log.end() != batch.previous {
             if self.log.contains(batch.position()) {
                 return Ok(false);
@@ -112,7 +132,7 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
         self.log.forget(batch.forgotten);
         // A batch that is only stored sets the clock too: this node may be the one that passes the log on.
         self.log.clock = ShardClock::new(now, batch.age);
-        self.agrees_up_to = None;
+        (self.agrees_up_to, self.gap) = (None, false);
         Ok(true)
     }
 
@@ -175,6 +195,7 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
             self.log = Log::after(batch.previous, self.log.clock);
         } else {
             self.agrees_up_to = Some(shared.min(self.position())).filter(|&last| last != self.log.end());
+            self.gap = true;
             return Err(Event::BatchesOutOfOrder);
         }
         Ok(())
@@ -238,7 +259,7 @@ fn inserts<R: Record>(mut changes: &[u8], slot: Slot) -> bool {
 
 impl<R: Record, D: Derived<R>> Hash for Replica<R, D> {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let Self { table, log, comparison: _, agrees_up_to } = self;
-        (std::mem::discriminant(table), log, agrees_up_to, self.store()).hash(hasher);
+        let Self { table, log, comparison: _, agrees_up_to, ack_due, gap } = self;
+        (std::mem::discriminant(table), log, agrees_up_to, ack_due, gap, self.store()).hash(hasher);
     }
 }

@@ -97,7 +97,7 @@ impl<F: NetworkFunction> Engine<F> {
 
     fn expire(&mut self, now: Time, shard: ShardId) {
         let more = match &mut self.shards[shard.index()].role {
-            Role::Owner(owner) if owner.has_room() => {
+            Role::Owner(owner) if owner.may_expire(self.settings.log_bytes) => {
                 owner.set_time(now);
                 let expire = |state: &mut Transaction<'_, _, _>, slot| self.function.expire(state, slot);
                 let (expired, more) = owner.expire(ALARMS_AT_ONCE, &mut self.chores.due, expire);

@@ -64,7 +64,7 @@ impl<F: NetworkFunction> Engine<F> {
                 Role::Bystander => {}
                 Role::Owner(owner) => owner.hash_state(now, self.settings.retransmit, hasher),
                 Role::Recovering(recovery) => recovery.hash_state(now, self.settings.retransmit, hasher),
-                Role::Backup(backup) => backup.hash(hasher),
+                Role::Backup(backup) => backup.hash_state(now, self.settings.retransmit, hasher),
             }
         }
     }

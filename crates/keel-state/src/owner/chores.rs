@@ -6,6 +6,13 @@ use crate::transaction::GRACE_MS;
 use crate::{Derived, Record, ShardTime, Slot, Store, Transaction};
 
 impl<R: Record, D: Derived<R>> Owner<R, D> {
+    /// Whether records may expire now. Each removal is logged whole, so when many are due at once they could fill the log
+    /// and keep packets waiting behind them, or use up what may be retained. Expiring late does no such harm.
+    pub fn may_expire(&self, log_bytes: usize) -> bool {
+        let log_is_short = self.log.uncommitted_bytes() <= log_bytes / 8;
+        self.has_room() && (log_is_short || self.store.short_of_room()) && !self.is_short_of_log()
+    }
+
     /// Looks at up to `most` due alarms, and returns how many records expired and whether there is more to do.
     pub fn expire(
         &mut self,

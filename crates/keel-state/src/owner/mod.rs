@@ -1,7 +1,6 @@
 //! The owner of a shard: runs the network function, writes the log, and holds packets until it is safe.
 
 mod chores;
-mod follower;
 mod gate;
 mod retention;
 mod succession;
@@ -10,11 +9,11 @@ mod writer;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use self::follower::Follower;
 use self::gate::Gate;
 pub use self::gate::Released;
 use self::writer::Writer;
 use crate::comparison::Comparison;
+use crate::follower::Follower;
 use crate::log::Log;
 use crate::message::{Message, Term};
 use crate::output::Context;
@@ -174,7 +173,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             }
             // A batch is the rest of what this node had asked for while it was recovering.
             Message::Ack(_) | Message::Batch(_) => {}
-            Message::Probe { .. } => return Err(Event::MessagesMalformed),
+            Message::Probe => return Err(Event::MessagesMalformed),
         }
         Ok(())
     }
@@ -225,7 +224,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         context.tally.add(Event::BatchesSealed, std::mem::take(&mut self.writer.sealed));
         context.tally.add(Event::DropGateFull, std::mem::take(&mut self.gate.turned_away));
         for backup in &mut self.backups {
-            backup.feed(&self.log, true, self.term, context);
+            backup.feed(&self.log, self.term, context);
         }
         self.feed_kept_copies(context);
     }

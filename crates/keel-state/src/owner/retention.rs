@@ -49,7 +49,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
 
     pub(super) fn feed_kept_copies(&mut self, context: &mut Context<'_, impl Output>) {
         for kept in self.kept.iter_mut().filter(|kept| !kept.is_let_go) {
-            kept.feed(&self.log, false, self.term, context);
+            kept.feed(&self.log, self.term, context);
         }
     }
 }

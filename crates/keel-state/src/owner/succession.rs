@@ -72,7 +72,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             "shard {}: nobody may serve under {entry:?} (rule 1)",
             self.term.shard
         );
-        self.backups = entry.backups.iter().copied().map(Follower::new).collect();
+        self.backups = entry.backups.iter().copied().map(Follower::backup).collect();
         self.kept = entry.kept().map(|member| Follower::kept(member, self.writer.now)).collect();
         (self.stopped_until, self.copy_from) = (None, Some(Slot(0)));
         self.writer.changes.fill.begin(self.store.capacity());

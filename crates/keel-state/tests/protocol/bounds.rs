@@ -2,7 +2,7 @@
 
 use keel_state::{Event, Settings};
 
-use crate::counting::{NOTHING, Story};
+use crate::counting::{IDLE, NOTHING, Story};
 
 fn overfill(settings: Settings, full: Event) {
     let mut story = Story::with(settings, &[1]);
@@ -30,4 +30,21 @@ fn the_gate_is_bounded() {
 #[test]
 fn the_log_is_bounded() {
     overfill(Settings { log_bytes: 4000, ..Settings::new(1) }, Event::DropLogFull);
+}
+
+#[test]
+fn a_mass_expiry_leaves_room_in_the_log_for_packets() {
+    let mut story = Story::with(Settings { log_bytes: 40_000, ..Settings::new(1) }, &[1]);
+    for flow in 0..5000 {
+        story.count(0, flow);
+        story.0.settle();
+    }
+    story.emitted();
+    story.0.down.push(1);
+    story.0.advance(2 * IDLE);
+    story.run(100);
+    story.count(0, 5000);
+    story.0.down.clear();
+    story.run(100);
+    assert_eq!((story.emitted(), story.records(1).len()), (vec![[5000, 1]], 1));
 }

@@ -1,15 +1,25 @@
-//! What an owner knows of one backup or kept copy in this epoch, and what it sends to it next.
+//! What a node knows of one copy that takes its log in this epoch, and what it sends to it next.
+//!
+//! An owner has one for each backup and each kept copy. Any of those has one for a new owner that fetches from it.
 
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use crate::log::Log;
+use crate::log::{Log, WINDOW};
 use crate::message::{Ack, Message, Term};
 use crate::output::Context;
 use crate::{Epoch, Event, Member, Output, Seq, Time};
 
-pub(super) struct Follower {
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Kind {
+    Backup,
+    KeptCopy,
+    RecoveringOwner,
+}
+
+pub(crate) struct Follower {
     pub member: Member,
+    kind: Kind,
     /// The last batch of our log that it is known to have.
     pub acked: Option<Seq>,
     /// Whether it has every record. That is known only once it has a batch of this epoch, since until then it may
@@ -27,9 +37,10 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    pub fn new(member: Member) -> Self {
+    fn new(member: Member, kind: Kind) -> Self {
         Self {
             member,
+            kind,
             acked: None,
             complete: None,
             is_let_go: false,
@@ -40,9 +51,17 @@ impl Follower {
         }
     }
 
+    pub fn backup(member: Member) -> Self {
+        Self::new(member, Kind::Backup)
+    }
+
+    pub fn recovering_owner(member: Member) -> Self {
+        Self::new(member, Kind::RecoveringOwner)
+    }
+
     /// A kept copy is probably stalled, and says where it stands when it wakes. It is not asked until a while after `now`.
     pub fn kept(member: Member, now: Time) -> Self {
-        Self { waiting_since: Some(now), ..Self::new(member) }
+        Self { waiting_since: Some(now), ..Self::new(member, Kind::KeptCopy) }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -50,7 +69,7 @@ impl Follower {
     }
 
     pub fn let_go(&mut self) {
-        *self = Self { is_let_go: true, ..Self::new(self.member) };
+        *self = Self { is_let_go: true, ..Self::new(self.member, self.kind) };
     }
 
     pub fn handle_ack(&mut self, ack: Ack, log: &Log, epoch: Epoch, context: &mut Context<'_, impl Output>) {
@@ -77,15 +96,18 @@ impl Follower {
         }
     }
 
-    /// Sends the batches that it lacks, as far as the window allows. `fills` says whether it is a backup.
-    pub fn feed(&mut self, log: &Log, fills: bool, term: Term, context: &mut Context<'_, impl Output>) {
+    /// Sends the batches that it lacks, as far as the window allows.
+    pub fn feed(&mut self, log: &Log, term: Term, context: &mut Context<'_, impl Output>) {
         let Some(position) = self.position else {
             if self.is_late(context) {
-                Message::Probe { fetch_after: None }.send(self.member, term, context.output);
+                Message::Probe.send(self.member, term, context.output);
             }
             return;
         };
-        let with_fill = fills && !self.is_complete();
+        let with_fill = self.kind == Kind::Backup && !self.is_complete();
+        // Packets wait while a new backup or a new owner catches up. A kept copy must leave room for those.
+        let full_batches = if self.kind == Kind::KeptCopy { WINDOW / 2 } else { 2 * WINDOW };
+        let retained_window = full_batches as usize * context.settings.message_bytes;
         if self.sent == position {
             self.waiting_since = Some(context.now);
         } else if self.is_late(context) {
@@ -94,18 +116,16 @@ impl Follower {
             context.tally.count(Event::BatchesResent);
             log.send(self.sent, with_fill, self.member, term, context);
         }
-        while self.sent < log.last()
-            && log.window_is_open(position, self.sent, context.settings.message_bytes)
-        {
+        while self.sent < log.last() && log.window_is_open(position, self.sent, retained_window) {
             self.sent = self.sent.next();
             log.send(self.sent, with_fill, self.member, term, context);
         }
     }
 
     pub fn hash_state(&self, now: Time, retransmit: Duration, hasher: &mut impl Hasher) {
-        let Self { member, acked, complete, is_let_go, position, sent, waiting_since, rewound } = self;
+        let Self { member, kind, acked, complete, is_let_go, position, sent, waiting_since, rewound } = self;
         let waited = |since: Time| now.since(since).min(retransmit);
-        (member, acked, complete, is_let_go, position, sent).hash(hasher);
+        (member, kind, acked, complete, is_let_go, position, sent).hash(hasher);
         waiting_since.map_or(retransmit, waited).hash(hasher);
         rewound.map(|(to, at)| (to, waited(at))).filter(|&(_, waited)| waited < retransmit).hash(hasher);
     }
