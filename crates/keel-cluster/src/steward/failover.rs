@@ -120,14 +120,23 @@ impl Steward<'_> {
         Some(Entry { epoch, owner, backups: backups.to_vec(), past: Vec::new(), cause, losses, opens_at_ms })
     }
 
+    /// Whether a shard that is short of copies may have this node as a backup. That does not wait for its probation,
+    /// unless it keeps failing: a node that has only stalled has its tables ready, and the others may have run out.
+    fn may_be_called_on(&self, member: Member) -> bool {
+        match self.health(member) {
+            Health::Settled => true,
+            Health::Returning => self.detector.peer(member.node).is_some_and(|peer| !peer.flaps),
+            _ => false,
+        }
+    }
+
     /// The entry after `old`, with this node as owner, the backups that are `staying`, and others to make up the
     /// number. With no backup to be had there is no entry: the shard stalls rather than run on one copy.
     fn successor(&self, shard: ShardId, old: &Entry, staying: Vec<Member>, cause: Cause) -> Option<Entry> {
         let listed = old.listed().filter(|&member| !self.members.has_ended(member)).count();
         let fits = |member| listed + self.settings.copies <= MAX_LISTED || old.lists(member);
         let holders = std::iter::once(self.me).chain(staying).collect();
-        let holders =
-            self.choose(shard, holders, |member| fits(member) && self.health(member) == Health::Settled);
+        let holders = self.choose(shard, holders, |member| fits(member) && self.may_be_called_on(member));
         let backups = self.choose(shard, holders, fits).split_off(1);
         (!backups.is_empty()).then(|| self.next_entry(shard, old, self.me, backups, cause))
     }
