@@ -1,0 +1,59 @@
+# 0032: A replaced holder keeps its copy, and the owner retains the log for it
+
+## Problem
+A node that stalled for 150 ms was replaced. It woke with its memory whole, and threw its copy away, because a copy that had missed an
+epoch could not be brought up to date. If its partner then died in the seconds that the new copies take, the shards that the two had
+shared were gone: `workloads/pause-then-kill.toml` lost 705,000 flows at `f2f5b20`, though only one machine had lost its memory. Such
+stalls come with no fault at all on virtual machines, and each one also cost a full copy of the node's flows, twice.
+
+## The designs that were weighed
+Only the first was built. The costs of the others are estimates, and their faults were found in abstract models.
+
+| | **Retain the log** | Overlay, and merge | Layers of slots |
+|---|---|---|---|
+| The idea | As in Harp: the replaced holder is a backup that lags and is not waited for. The new backup stores the log that it lacks | The new backup holds the slots that changed, and they are merged into the old table | The same, with a layer for each epoch |
+| Writes to etcd before packets flow | 1 | 2 | 1 |
+| Catching up and recovering | Both are what a backup does anyway | Roll back, then merge | Two more mechanisms |
+| Memory while unprotected | The log, up to a bound | A bitmap, and a second table | A bitmap for each layer |
+| A second failover first sends | The whole retained log | The changed slots | The last few slots |
+| Soundness | Held in 325 million states of an abstract model | Two holes, sound once mended | Not modelled |
+
+Retaining the log won because nothing is merged. Every complete table is the state at some point of one log, so ports, keys, blocks
+and their events cannot disagree, whatever the network function. It also removed code: levelling, and `Holder::since`, are gone.
+Its price is the second failover, below. Rules 7 and 12 to 15 in ARCHITECTURE.md are the result.
+
+## Decisions that the design left open
+- **The records that fill a new backup are not in the log.** They travel beside a batch's changes (`fill.rs`). The plan was to give them a
+  kind of change and strip it out before retaining, which meant parsing every batch again. Apart, they also never go to a complete copy, and a
+  backup can put them all first: a record is sent that way only if it has not changed in this epoch.
+- **An owner carries nothing that it knew of its backups into the next epoch.** Each says where it stands, which takes one round trip. That
+  left one case in place of three, and a readmitted backup needs it anyway.
+- **Held packets outlive a change of backups.** They are dropped only once the new backups have all turned out to be filling. So a readmission loses no packet.
+- **A kept copy takes over only if it could serve:** it hears one of the present holders, and none of those hears the owner. On its own
+  suspicion alone, a node on the wrong side of a partition would depose a working owner, which could then not go on without its answer.
+- **The bound is the size of the shard's table**, or 2 MB if that is more. Beyond that a new copy is cheaper than the log. The memory is counted
+  but not touched in advance: touching it would have added a third to a node's resident memory, for something used a few seconds a month.
+- **Members that have ended leave `past`**, and an entry lists at most 32, so that it fits a heartbeat.
+- **Rejected: start afresh as soon as every present holder has ended**, without hearing from the kept copies. It is true that the shard is
+  then lost. But two kept copies that are cut off may still be running an old epoch between them, and only their answers fence it.
+
+## What the checks found
+`keel-model` now crashes each node in every state, drops every message in flight, and requires the real stewards and engines to bring the
+shard back with all that was released ([0006](0006-model-check.md)). One crash and two rewrites used to reach a fresh start, and no longer can.
+
+| Found by | What | Mended by |
+|---|---|---|
+| The model, at the bound | A protected shard went on retaining for a kept copy that had caught up and stalled again, and so stayed at its bound | Letting it go when the log is half way there |
+| The simulator's [checker of loss](0036-a-checker-of-loss.md) | A new shard released packets while its first backup was filling, with no kept copy. One crash lost it | A backup that has the log from its first batch is complete |
+| The same | Readmission left a shard with two holders of three | Filling a free place first |
+| The simulator, seed 5300000050 at `3d9cfee` | A removal now carries its record, so a mass expiry filled the log and then reached the bound. Packets were dropped for two seconds | Expiry takes an eighth of the log's room, and waits while the copy races the bound |
+
+## Wrong guesses
+- **"Fetching can be stateless."** A recovering owner first asked for a window at a time, and asked again after 5 ms. Just after a failure a round trip
+  takes longer than that, so each window was sent several times. The source now feeds it with the code that feeds a backup. That was simpler, and by itself no quicker: see the next point.
+- **"The fetch is what takes the time."** With a stall of 2.5 s and a crash as it ended, the outage was 0.6 to 1.3 s on 8-core virtual machines.
+  The woken node was on probation, so the other two took a copy of every shard. Letting a failover call on it brought seven runs of eight to 0.16 to 0.38 s.
+  The likely reason, not confirmed by a profile, is that the two had run out of touched tables.
+- **"The 2,800 duplicate ports are a second bug."** They were the first one seen from outside. The examples that the bench printed were given out only after the lost shard had
+  started afresh and rested, to new flows, while the hosts still believed in the lost ones. Nothing is left that says which ports those had. Staying closed
+  for the longest timeout would take two hours, so the claim in guarantees.md was mended instead.
