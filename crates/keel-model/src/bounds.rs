@@ -11,6 +11,9 @@ pub struct Bounds {
     pub holders: &'static [usize],
     /// The bound on the retained log, and on the unacknowledged log too.
     pub log_bytes: usize,
+    /// Whether a node that was replaced may learn of it, and catch up as a kept copy. If not, it does so only when the
+    /// search tries a recovery from each state. That leaves a tenth of the states, for a search with a larger budget.
+    pub kept_copies_wake: bool,
     /// How often each thing may happen.
     pub budget: Budget,
     /// A broken assumption, to show that the search can fail.

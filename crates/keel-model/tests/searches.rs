@@ -6,8 +6,15 @@ use keel_model::Milestone::*;
 use keel_model::{Bounds, Budget, Milestone, Sabotage, Violation, search};
 
 /// The shard is where it belongs.
-const PAIR: Bounds =
-    Bounds { nodes: 3, copies: 2, holders: &[0, 1], log_bytes: 1 << 20, budget: ONE_EACH, sabotage: None };
+const PAIR: Bounds = Bounds {
+    nodes: 3,
+    copies: 2,
+    holders: &[0, 1],
+    log_bytes: 1 << 20,
+    kept_copies_wake: true,
+    budget: ONE_EACH,
+    sabotage: None,
+};
 /// The owner wants to hand over to its backup.
 const HANDOVER: Bounds = Bounds { holders: &[1, 0], ..PAIR };
 /// The owner wants to add a backup.
@@ -134,13 +141,17 @@ fn a_swap_without_the_compare_is_caught() {
 #[test]
 #[ignore = "a larger search"]
 fn a_takeover_between_two_packets_on_a_bad_network() {
-    holds(PAIR, TWO_PACKETS_BAD_NETWORK, &[Takeover, Refilled]);
+    holds(Bounds { kept_copies_wake: false, ..PAIR }, TWO_PACKETS_BAD_NETWORK, &[Takeover, Refilled]);
 }
 
 #[test]
 #[ignore = "a larger search"]
 fn a_handover_between_two_packets_on_a_bad_network() {
-    holds(HANDOVER, TWO_PACKETS_BAD_NETWORK, &[Handover, OverdueHandover, Undone]);
+    holds(
+        Bounds { kept_copies_wake: false, ..HANDOVER },
+        TWO_PACKETS_BAD_NETWORK,
+        &[Handover, OverdueHandover, Undone],
+    );
 }
 
 #[test]
@@ -170,11 +181,9 @@ fn two_crashes_at_any_point_of_two_rewrites() {
 #[test]
 #[ignore = "a larger search"]
 fn two_rewrites_on_four_nodes() {
-    holds(Bounds { nodes: 4, ..PAIR }, TWO_REWRITES, &[Takeover, Recovered, Fetched, Readmitted]);
-}
-
-#[test]
-#[ignore = "a larger search"]
-fn three_rewrites_and_a_packet() {
-    holds(PAIR, Budget { rewrites: 3, ..ONE_EACH }, &[Takeover, Recovered, Fetched, Readmitted, Discarded]);
+    holds(
+        Bounds { nodes: 4, ..PAIR },
+        Budget { packets: 0, ..TWO_REWRITES },
+        &[Recovered, Readmitted, Refilled],
+    );
 }

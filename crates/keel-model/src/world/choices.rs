@@ -47,7 +47,10 @@ impl World {
 
     fn inputs(&self, node: &Node, machinery: &mut Machinery) -> Vec<Input> {
         // To a node without a copy, an entry that does not name it is only a route for packets.
-        let matters = |entry: &Entry| node.progress.is_some() || entry.lists(node.me);
+        let matters = |entry: &Entry| match entry.lists(node.me) {
+            true => entry.is_holder(node.me) || machinery.kept_copies_wake,
+            false => node.progress.is_some(),
+        };
         let newer = self.entries.iter().filter(|entry| entry.epoch > node.epoch() && matters(entry));
         let mut inputs: Vec<_> = newer.copied().map(Input::Adopt).collect();
         let Some(entry) = node.entry else { return inputs };

@@ -22,6 +22,7 @@ pub struct Machinery {
     nodes: Nodes,
     adviser: Adviser,
     sabotage: Option<Sabotage>,
+    kept_copies_wake: bool,
     recoveries: HashMap<recovery::Start, bool>,
 }
 
@@ -31,6 +32,7 @@ impl Machinery {
             nodes: Nodes::new(bounds.log_bytes),
             adviser: Adviser::new(bounds.copies),
             sabotage: bounds.sabotage,
+            kept_copies_wake: bounds.kept_copies_wake,
             recoveries: HashMap::new(),
         }
     }
