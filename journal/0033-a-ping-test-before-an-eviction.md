@@ -56,3 +56,19 @@ Four smaller changes go with it:
 `keel-sim --bad-path` excused a joining node for packets that it lost before its workers had read of their detours. The check was right and the
 node was wrong: it offered itself to the routers on the strength of a message that a stalled worker might not have read. Workers now report the
 detours that they use, and the node is not ready until they all have the current ones. The excuse is gone, and a node that has once been ready is never excused again.
+
+## Measured
+All seeds are fresh, and begin at 2515092743. The code was that of `0ff030b`, on top of `afd4b87`.
+
+| Run | Failed |
+|---|---|
+| `keel-sim --bad-path`, 25,000 seeds | 0 |
+| The same with `--nodes 12`, and with `--nodes 24`, 500 seeds each | 0 and 0 |
+| An idle lab of twelve nodes that loses 30% on every path for 10 s, ten times ([how](../docs/network.md#what-you-see)) | 0 |
+| `keel-sim`, 25,000 seeds | 7 |
+
+Those seven are not explained here. Seeds 2515093195 and 2515112786 lost a flow, and 2515113231 released a packet early, all under overlapping faults.
+No suspicion, right or wrong, may cause that, so the cause must lie elsewhere. Seeds 2515097550, 2515101650, 2515105650 and 2515106050 did not
+recover with bulk traffic, after leaps of the clocks.
+
+`make count` gives 2,896 instructions for the average packet, both before and after.
