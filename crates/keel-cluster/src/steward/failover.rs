@@ -63,8 +63,12 @@ impl Steward<'_> {
         if 1 + complete.count_ones() as usize >= self.settings.copies {
             return None;
         }
-        let filling = (0..entry.backups.len()).rfind(|&at| !is_in(complete, at))?;
-        let staying = entry.holders().filter(|&holder| holder != entry.backups[filling]);
+        let mut backups = entry.backups.clone();
+        // A failover that found too few nodes has left a place free.
+        if entry.holders().count() >= self.settings.copies {
+            backups.remove((0..backups.len()).rfind(|&at| !is_in(complete, at))?);
+        }
+        let staying = std::iter::once(self.me).chain(backups.iter().copied());
         let is_fit = |member: Member| match self.health(member) {
             Health::Settled => true,
             Health::Returning => self.detector.peer(member.node).is_some_and(|peer| !peer.flaps),
@@ -73,8 +77,7 @@ impl Steward<'_> {
         let (_, returning) = entry.kept().enumerate().find(|&(at, member)| {
             is_in(caught_up, at) && is_fit(member) && self.hears_all(member, staying.clone())
         })?;
-        let mut backups = entry.backups.clone();
-        backups[filling] = returning;
+        backups.push(returning);
         Some(self.next_entry(shard, entry, self.me, backups, Cause::Readmitted))
     }
 

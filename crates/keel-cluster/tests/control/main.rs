@@ -5,4 +5,5 @@ mod broken_link;
 mod cluster;
 mod mass_failure;
 mod partition;
+mod readmission;
 mod unrouted;
