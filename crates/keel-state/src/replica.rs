@@ -115,11 +115,18 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
             }
             self.make_room_for(batch, fills_in, supplies, tally)?;
         }
-        if matches!(self.table, Table::Due(epoch) if batch.written_in == epoch && batch.previous.epoch < epoch)
-        {
-            let mut store = supplies.empty_store();
-            store.put_off_indexing();
-            self.table = Table::Filling(store);
+        match self.table {
+            // Before its first batch a shard was empty, so the log alone makes a complete table. Were that left to a
+            // fill, a new shard would release packets while it had only one complete copy, and no kept one.
+            Table::Due(_) if batch.previous.epoch == Epoch(0) => {
+                self.table = Table::Complete(supplies.empty_store());
+            }
+            Table::Due(epoch) if batch.written_in == epoch && batch.previous.epoch < epoch => {
+                let mut store = supplies.empty_store();
+                store.put_off_indexing();
+                self.table = Table::Filling(store);
+            }
+            _ => {}
         }
         // Deltas are read quickest with room after them.
         let mut changes = self.log.buffer(batch.changes.len() + delta::ROOM);

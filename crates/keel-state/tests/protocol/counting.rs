@@ -74,12 +74,17 @@ impl Story {
     }
 
     pub fn with(settings: Settings, backups: &[usize]) -> Self {
-        let network = Network::new(4, settings, || Counting, || Store::new(10_000, HashKey([1, 2]), ()));
         let holders = [&[0], backups].concat();
-        let mut story = Self(network, vec![first_entry(&holders)]);
+        let mut story = Self::unadopted(settings, &holders);
         story.adopt(&[0, 1, 2, 3], 1, &holders);
         story.0.finish_work();
         story
+    }
+
+    /// The first entry has been written, and no node has heard of it.
+    pub fn unadopted(settings: Settings, holders: &[usize]) -> Self {
+        let network = Network::new(4, settings, || Counting, || Store::new(10_000, HashKey([1, 2]), ()));
+        Self(network, vec![first_entry(holders)])
     }
 
     /// The owner is the first of the `holders`. If the epoch is new, its entry keeps every copy, as a failover does.
@@ -95,6 +100,11 @@ impl Story {
         let last = self.1.last().unwrap();
         self.1.push(Entry { epoch: last.epoch.next(), past: Vec::new(), ..last.clone() });
         self.adopt(&[0, 1, 2, 3], self.1.len(), &[]);
+    }
+
+    /// Lets idle batches pass. Until then a new backup would get the whole log, and need no fill.
+    pub fn forget_first_batch(&mut self) {
+        self.run(1100);
     }
 
     pub fn count(&mut self, node: usize, flow: u32) {

@@ -177,6 +177,7 @@ fn a_table_that_is_about_to_be_discarded_does_not_count_as_complete() {
 fn a_recovering_owner_takes_batches_from_one_source_at_a_time() {
     // Node 0 has a long tail of epoch 1 that nobody else has. Node 2 has epoch 2, and node 3 fetches.
     let mut story = Story::new(&[1, 3]);
+    story.forget_first_batch();
     story.0.down = vec![1, 2, 3];
     (0..8).for_each(|flow| story.count(0, flow));
     story.0.in_flight.clear();
@@ -229,4 +230,23 @@ fn at_the_bound_packets_are_dropped_and_the_copy_hurries_until_the_shard_is_prot
     assert_eq!(retained(&story, 0), 0);
     send(&mut story, 0, (0..100).map(|_| 7));
     assert!(retained(&story, 2) < 200);
+}
+
+/// There was no complete backup to keep, so the one crash would lose whatever had left.
+#[test]
+fn a_new_shard_releases_nothing_before_a_backup_is_complete() {
+    for is_replaced in [false, true] {
+        let settings = Settings { copy_rate: 1, ..Settings::new(1) };
+        let mut story = Story::unadopted(settings, &[0, 1]);
+        story.0.down = if is_replaced { vec![1] } else { Vec::new() };
+        story.adopt(&[0, 1 + usize::from(is_replaced)], 1, &[0, 1]);
+        (0..10).for_each(|flow| story.count(0, flow));
+        if is_replaced {
+            story.adopt(&[0, 2], 2, &[0, 2]);
+        }
+        story.count(0, 0);
+        story.0.settle();
+        assert_eq!(story.emitted().last(), Some(&[0, 2]));
+        assert_eq!(story.standing(1 + usize::from(is_replaced)), Some(Standing::Complete));
+    }
 }

@@ -69,6 +69,7 @@ fn a_partial_copy_never_leads() {
 #[test]
 fn a_copy_that_was_given_up_is_not_completed_by_late_batches() {
     let mut story = Story::new(&[1]);
+    story.forget_first_batch();
     story.adopt(&[0, 2], 2, &[0, 2]);
     story.0.settle();
     story.0.advance(std::time::Duration::from_millis(1));
