@@ -79,6 +79,9 @@ impl World {
         self.etcd.evictions_in_flight +=
             usize::from(matches!(&request, Request::Propose(_, it) if !it.failovers.is_empty()));
         self.etcd.writes += u64::from(matches!(request, Request::Propose(..)));
+        if let Request::Propose(_, proposal) = &request {
+            self.note_proposal(proposal);
+        }
         let delay = self.etcd_delay();
         self.schedule(delay, Event::Etcd(request));
     }

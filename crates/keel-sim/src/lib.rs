@@ -9,7 +9,7 @@
 //! | what is simulated | `world`, `setup`, `old`, `network`, `node`, `etcd` |
 //! | what is done to it | `faults`, `upkeep`, `traffic` |
 //! | what the judges see | `spy`, `scene`, `timeline` |
-//! | what must hold, and what must be reached | `plain`, `mixed`, `bulk`, `limits`, `rewrites`, `recovery`, `coverage` |
+//! | what must hold, and what must be reached | `plain`, `mixed`, `bulk`, `limits`, `loss`, `rewrites`, `recovery`, `coverage` |
 
 mod bulk;
 mod census;
@@ -17,6 +17,7 @@ mod coverage;
 mod etcd;
 mod faults;
 mod limits;
+mod loss;
 mod mixed;
 mod network;
 mod node;

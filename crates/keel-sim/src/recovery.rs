@@ -1,9 +1,9 @@
 //! Once the faults stop, the cluster must come back. Dropping everything for ever would keep every other promise.
 
-use keel_state::{Member, ShardId, Slot, Time};
+use keel_state::{Entry, Member, ShardId, Slot, Time};
 
 use crate::world::World;
-use crate::{MILLISECOND, Nanos, Promise, SECOND, Verdict, broken};
+use crate::{MILLISECOND, Nanos, Promise, SECOND, Situation, Verdict, broken};
 
 /// More than the longest fault and the longest probation together.
 const PATIENCE: Nanos = 40 * SECOND;
@@ -33,6 +33,43 @@ impl World {
             self.run_for(100 * MILLISECOND)?;
         }
         Ok(())
+    }
+
+    /// Recovery must not wait for a dead node to restart: the nodes that are left make the copies again, and forward.
+    pub fn forward_without_the_dead(&mut self) -> Verdict {
+        if !self.faults.keeps_down {
+            return Ok(());
+        }
+        let give_up_at = self.now + PATIENCE;
+        while !self.is_protected_by_the_living() {
+            if self.now >= give_up_at {
+                self.note_standings();
+                let down = &self.faults.kept_down;
+                return broken(
+                    Promise::Recovery,
+                    format!("shards lack copies while nodes {down:?} are down"),
+                );
+            }
+            self.run_for(100 * MILLISECOND)?;
+        }
+        self.faults.keeps_down = false;
+        if !self.faults.kept_down.is_empty() {
+            self.run_for(self.timeline.closed_until().saturating_sub(self.now))?;
+            self.compare_copies()?;
+            if self.mixed.is_none() {
+                self.conclude_plain()?;
+                self.coverage.reach(Situation::ForwardedWithNodeStillDown);
+            }
+        }
+        std::mem::take(&mut self.faults.kept_down).into_iter().for_each(|node| self.start(node));
+        Ok(())
+    }
+
+    fn is_protected_by_the_living(&self) -> bool {
+        let running = self.nodes.iter().filter(|node| node.process.is_some()).count();
+        let mut holders = self.etcd.contents.entries.iter().flatten().flat_map(Entry::holders);
+        self.has_copies(self.setup.control.copies.min(running))
+            && holders.all(|it| self.process(it).is_some())
     }
 
     pub fn recover(&mut self) -> Verdict {

@@ -4,12 +4,14 @@ use keel_cluster::Rewrite;
 use keel_state::{Cause, Member};
 use rand::prelude::*;
 
+use crate::faults::Blow;
 use crate::world::{Event, World};
 use crate::{MILLISECOND, Promise, Situation, Verdict, broken};
 
 impl World {
     /// Holds a change of the map against what its holders really have.
-    pub fn examine(&mut self, writer: Member, Rewrite { shard, old, new }: &Rewrite) -> Verdict {
+    pub fn examine(&mut self, writer: Member, rewrite: &Rewrite) -> Verdict {
+        let Rewrite { shard, old, new } = rewrite;
         let nodes = |members: &[Member]| members.iter().map(|member| member.node.0).collect::<Vec<_>>();
         let past: Vec<_> = new.past.iter().map(|past| (past.epoch.0, nodes(&past.holders))).collect();
         self.note(format!(
@@ -21,20 +23,18 @@ impl World {
             nodes(&new.backups)
         ));
         let is_first = self.timeline.is_unwritten(*shard);
+        self.check_for_loss(rewrite)?;
         self.timeline.note_entry(*shard, new);
-        let Some(old) = old else { return Ok(()) };
-        if is_first {
-            // An old run finds the map of a cluster whose processes have all ended.
-            self.timeline.note_loss(self.now, *shard);
-            return Ok(());
-        }
+        self.judge.note_entry(*shard, new, &self.lineages[shard.index()]);
+        self.follow_failover(rewrite);
+        let Some(old) = old.as_ref().filter(|_| !is_first) else { return Ok(()) };
         let (had, has) = (self.complete_copies(*shard, old), self.complete_copies(*shard, new));
         // The writer may not have noticed yet, and those copies are the crash's loss and not the move's.
         let dead = new.holders().filter(|&holder| self.process(holder).is_none()).count();
         let (situation, ambush) = match new.cause {
             Cause::Takeover | Cause::Recovery => (Some(Situation::Takeover), Situation::FaultDuringTakeover),
             Cause::BackupFailed => (Some(Situation::BackupReplaced), Situation::FaultDuringNewCopy),
-            Cause::Readmitted => (None, Situation::FaultDuringNewCopy),
+            Cause::Readmitted => (Some(Situation::KeptCopyReadmitted), Situation::FaultDuringNewCopy),
             Cause::Move | Cause::Protected if has + dead < had.min(self.setup.control.copies) => {
                 return broken(
                     Promise::Survival,
@@ -43,12 +43,6 @@ impl World {
             }
             Cause::Move | Cause::Protected => {
                 ((new.owner != old.owner).then_some(Situation::Handover), Situation::FaultDuringPlannedMove)
-            }
-            Cause::Afresh | Cause::Created if !self.setup.chaos => {
-                return broken(
-                    Promise::Survival,
-                    format!("shard {shard} lost its flows to faults that it must survive"),
-                );
             }
             Cause::Afresh | Cause::Created if had > 0 => {
                 return broken(
@@ -59,7 +53,6 @@ impl World {
             Cause::Afresh | Cause::Created => {
                 let partial = old.holders().any(|holder| self.process(holder).is_some());
                 self.coverage.add(Situation::StartedAfreshWithPartialCopy, partial.into());
-                self.timeline.note_loss(self.now, *shard);
                 (Some(Situation::StartedAfresh), Situation::FaultDuringNewCopy)
             }
         };
@@ -74,7 +67,7 @@ impl World {
             let victim =
                 old.holders().chain(new.holders()).choose(&mut self.random).expect("an entry has holders");
             let delay = self.spread(MILLISECOND / 16, 16 * MILLISECOND);
-            self.schedule(delay, Event::Ambush(victim.node.index(), ambush));
+            self.schedule(delay, Event::Ambush(victim.node.index(), Blow::Any, ambush));
         }
         Ok(())
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use keel_functions::Plan;
 use keel_state::{Entry, Member, ShardId};
 
+use crate::loss::Lineage;
 use crate::node::{Node, Process};
 use crate::timeline::Timeline;
 use crate::{Coverage, Nanos};
@@ -21,6 +22,8 @@ pub struct Scene<'a> {
     pub nodes: &'a [Node],
     pub plan: &'a Plan,
     pub timeline: &'a Timeline,
+    /// By shard.
+    pub lineages: &'a mut [Lineage],
     pub coverage: &'a mut Coverage,
 }
 
@@ -28,6 +31,12 @@ impl Scene<'_> {
     /// Whatever now runs on a member's node, which may be a later run.
     pub fn process_on(&self, member: Member) -> Option<&Process> {
         self.nodes[member.node.index()].process.as_ref()
+    }
+
+    /// Something of this shard has left a gate, so it now has state to lose.
+    pub fn note_release(&mut self, shard: ShardId) {
+        let released_in = &mut self.lineages[shard.index()].released_in;
+        *released_in = Some(self.adopted[&shard].epoch).max(*released_in);
     }
 
     /// Whether the shard has had another owner since the entry that the worker has.

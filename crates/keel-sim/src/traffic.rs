@@ -5,6 +5,7 @@ use keel_state::{Member, Side};
 use rand::prelude::*;
 
 use crate::node::Input;
+use crate::setup::Traffic;
 use crate::world::{Event, World};
 use crate::{MICROSECOND, MILLISECOND};
 
@@ -22,12 +23,20 @@ impl World {
         if self.now >= self.faults.until {
             return;
         }
-        match self.mixed {
-            Some(_) => self.send_letter(),
-            None => self.send_plain(),
-        }
+        self.send_burst(1);
         let delay = self.spread(100 * MICROSECOND, 20 * MILLISECOND);
         self.schedule(delay, Event::Traffic);
+    }
+
+    /// Bulk traffic keeps its own pace.
+    pub fn send_burst(&mut self, times: usize) {
+        for _ in 0..if self.now < self.faults.until { times } else { 0 } {
+            match self.setup.traffic {
+                Traffic::Plain => self.send_plain(),
+                Traffic::Mixed => self.send_letter(),
+                Traffic::Bulk(_) => {}
+            }
+        }
     }
 
     /// In an old run, a few segments short of where the numbers wrap or change sign.

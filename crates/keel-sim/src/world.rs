@@ -8,7 +8,8 @@ use rand::prelude::*;
 
 use crate::bulk::Bulk;
 use crate::etcd::{self, Etcd};
-use crate::faults::{Faults, Remedy};
+use crate::faults::{Blow, Faults, Remedy};
+use crate::loss::{Ledger, Lineage};
 use crate::mixed::Mixed;
 use crate::network::Network;
 use crate::node::{Input, Node};
@@ -29,9 +30,11 @@ pub enum Event {
     Etcd(etcd::Request),
     Start(usize),
     Traffic,
+    /// The hosts send this many times at once.
+    Burst(usize),
     Fault,
     /// A fault for this node, timed to land in the middle of something.
-    Ambush(usize, Situation),
+    Ambush(usize, Blow, Situation),
     Remedy(Remedy),
     /// The operator's next step with this node.
     Upkeep(usize),
@@ -45,6 +48,9 @@ pub struct World {
     pub network: Network,
     pub etcd: Etcd,
     pub faults: Faults,
+    pub ledger: Ledger,
+    /// By shard.
+    pub lineages: Vec<Lineage>,
     pub timeline: Timeline,
     pub hosts: Hosts,
     pub judge: Judge,
@@ -72,6 +78,8 @@ impl World {
             network: Network::new(&mut random),
             etcd: Etcd::new(&setup),
             faults: Faults::new(&mut random),
+            ledger: Ledger::new(setup.control.copies, setup.nodes),
+            lineages: vec![Lineage::default(); setup.control.shards],
             timeline: Timeline::new(&setup),
             hosts: Hosts::default(),
             judge: Judge::new(&setup),
@@ -108,6 +116,8 @@ impl World {
                 self.schedule(delay, Event::Upkeep(node));
             }
         }
+        // With any number of crashes, a shard may rightly wait for a dead node to say that it has lost its copy.
+        self.faults.keeps_down = !self.setup.chaos && self.random.random_ratio(1, 3);
         self.schedule(SECOND, Event::Fault);
         if let Some(old) = self.setup.old {
             // Until the backups have heard of the leap, their clocks and the owner's disagree.
@@ -119,6 +129,7 @@ impl World {
             self.schedule(SECOND / 2, Event::Traffic);
             self.run_for(self.faults.until)?;
         }
+        self.forward_without_the_dead()?;
         self.recover()?;
         self.coverage.add(Situation::SimulatedSeconds, self.now / SECOND);
         Ok(())
@@ -134,8 +145,9 @@ impl World {
                 Event::Etcd(request) => self.serve(request)?,
                 Event::Start(node) => self.start(node),
                 Event::Traffic => self.send_traffic(),
+                Event::Burst(times) => self.send_burst(times),
                 Event::Fault => self.next_fault(),
-                Event::Ambush(node, situation) => self.ambush(node, situation),
+                Event::Ambush(node, blow, situation) => self.ambush(node, blow, situation),
                 Event::Upkeep(node) => self.tend(node),
                 Event::Remedy(remedy) => self.remedy(remedy),
             }
@@ -163,7 +175,7 @@ impl World {
 
     pub fn history(&mut self) -> Vec<String> {
         let Setup { nodes, chaos, control, bulk, features, old, .. } = &self.setup;
-        let mode = if *chaos { "overlapping faults" } else { "no more faults at once than it must survive" };
+        let mode = if *chaos { "any number of crashes" } else { "no more crashes than it must survive" };
         let heading = format!("{nodes} nodes, {} shards, {} copies, {mode}", control.shards, control.copies);
         let heading = heading + &bulk.map(|it| format!(", bulk traffic of {it:?}")).unwrap_or_default();
         let heading = heading + &features.map(|it| format!(", with {it:?}")).unwrap_or_default();

@@ -195,6 +195,7 @@ impl Bulk {
             return wrong(self, Promise::Survival, "wrongly translated");
         };
         self.check_uniqueness(flow, external, &accepted, scene)?;
+        scene.note_release(accepted.shard);
 
         let is_inherited = is_live && known.owner != Some(scene.member);
         let (live_since, packets) = if is_live { (known.live_since, known.packets) } else { (self.round, 0) };

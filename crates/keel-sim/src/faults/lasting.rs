@@ -45,8 +45,8 @@ impl World {
         let mut blows = vec![Blow::Cut; self.random.random_range(1..=3)];
         blows.extend([None, None, Some(Blow::Drain), Some(Blow::Crash)][self.random.random_range(0..4)]);
         blows.shuffle(&mut self.random);
-        // No number of cuts may lose a flow. A crash may take the only complete copy that a cut has left.
-        self.setup.chaos = blows.contains(&Blow::Crash);
+        // No number of cuts may lose a flow, even with a crash.
+        self.setup.chaos = false;
 
         (0..self.nodes.len()).for_each(|node| self.start(node));
         self.schedule(SECOND / 2, Event::Traffic);

@@ -3,15 +3,22 @@
 mod bad_path;
 mod lasting;
 mod remedy;
+mod unprotected;
 
-use keel_state::{Member, ShardId};
+use keel_state::{Entry, Member, ShardId};
 use rand::prelude::*;
 
 pub use self::remedy::Remedy;
+pub use self::unprotected::Blow;
 use crate::network::Weather;
 use crate::node::Flood;
 use crate::world::{Event, World};
 use crate::{MILLISECOND, Nanos, SECOND, Situation};
+
+/// An ambush of a chosen kind may come with this many more remedies pending than another fault may.
+const AIMED_BEYOND_LIMIT: usize = 4;
+/// A node that is due to restart this soon before the faults end, or later, may be kept down.
+const KEPT_DOWN_FROM: Nanos = 2 * SECOND;
 
 pub struct Faults {
     /// No fault begins after this.
@@ -20,9 +27,11 @@ pub struct Faults {
     ambushes: bool,
     /// Remedies that are still to come.
     pending: usize,
-    /// Faults since the cluster was last whole.
-    since_whole: usize,
-    crashes_since_whole: usize,
+    /// No fault begins while there are more than this.
+    most_pending: usize,
+    /// Whether the last nodes to crash stay down until every shard has forwarded without them, and those that have.
+    pub keeps_down: bool,
+    pub kept_down: Vec<usize>,
     /// A node that is to be paused at a chosen step, and whether that is the release rather than the acknowledgement.
     trap: Option<(usize, bool)>,
     restoring: bool,
@@ -37,8 +46,9 @@ impl Faults {
             until,
             ambushes: true,
             pending: 0,
-            since_whole: 0,
-            crashes_since_whole: 0,
+            most_pending: [0, 2, 5, 5][random.random_range(0..4)],
+            keeps_down: false,
+            kept_down: Vec::new(),
             trap: None,
             restoring: false,
             newcomer: None,
@@ -62,14 +72,14 @@ impl World {
     pub fn next_fault(&mut self) {
         if self.now < self.faults.until {
             let node = self.random.random_range(0..self.nodes.len());
-            self.strike(node);
+            self.strike(node, Blow::Any);
             let delay = self.spread(10 * MILLISECOND, SECOND);
             self.schedule(delay, Event::Fault);
         }
     }
 
-    pub fn ambush(&mut self, node: usize, situation: Situation) {
-        if self.faults.ambushes && self.now < self.faults.until && self.strike(node) {
+    pub fn ambush(&mut self, node: usize, blow: Blow, situation: Situation) {
+        if self.faults.ambushes && self.now < self.faults.until && self.strike(node, blow) {
             self.coverage.reach(situation);
         }
     }
@@ -77,8 +87,7 @@ impl World {
     /// Ends a node, unless the cluster has faults to get over. Shards may have gone back to it that it has not heard
     /// of yet, so this counts as one.
     pub fn stop_on_purpose(&mut self, node: usize) -> bool {
-        self.is_whole() && {
-            (self.faults.since_whole, self.faults.crashes_since_whole) = (1, 0);
+        self.begin_anew_if_whole() && {
             self.crash(node);
             true
         }
@@ -86,6 +95,11 @@ impl World {
 
     /// Whether every node is up and hears every other, and every shard has all its copies.
     pub fn is_whole(&self) -> bool {
+        self.nodes.iter().all(|node| node.process.is_some()) && self.has_copies(self.setup.control.copies)
+    }
+
+    /// Whether the faults are over, the nodes that are up hear each other, and every shard has this many copies.
+    pub fn has_copies(&self, copies: usize) -> bool {
         let hears_all = |process: &crate::node::Process| {
             let others = self
                 .nodes
@@ -96,14 +110,14 @@ impl World {
                 process.control.health(other.member.node).is_some_and(|health| health.in_contact())
             })
         };
-        let copies = self.setup.control.copies.min(self.nodes.len());
+        let copies = copies.min(self.nodes.len());
         let mut entries = (0..).map(ShardId).zip(&self.etcd.contents.entries);
         self.faults.is_quiet()
             && self.etcd.evictions_in_flight == 0
             && entries.all(|(shard, entry)| {
                 entry.as_ref().is_some_and(|entry| self.complete_copies(shard, entry) >= copies)
             })
-            && self.nodes.iter().all(|node| node.process.as_ref().is_some_and(hears_all))
+            && self.nodes.iter().flat_map(|node| &node.process).all(hears_all)
     }
 
     /// Pauses a worker's process if it has just taken the step that a trap was set for.
@@ -119,24 +133,58 @@ impl World {
         }
     }
 
-    /// Returns false if the cluster has had all the faults that it has to survive at once.
-    fn strike(&mut self, node: usize) -> bool {
-        if self.is_whole() {
-            let survived = self.faults.crashes_since_whole == 2 && !self.setup.chaos;
+    /// Returns false if no more faults can be had at once, or none of that kind.
+    fn strike(&mut self, node: usize, blow: Blow) -> bool {
+        let is_first = self.begin_anew_if_whole();
+        let limit = self.faults.most_pending + if matches!(blow, Blow::Any) { 0 } else { AIMED_BEYOND_LIMIT };
+        if self.faults.pending > limit || self.faults.restoring {
+            return false;
+        }
+        match blow {
+            Blow::Any => self.strike_at_random(node, is_first),
+            Blow::Crash if self.may_crash(node) => self.crash(node),
+            Blow::Crash => return false,
+            Blow::Stall => self.stall(node),
+        }
+        true
+    }
+
+    /// Clears the ledger if the cluster is whole, and returns whether it is.
+    fn begin_anew_if_whole(&mut self) -> bool {
+        // A planned move may be about to drop a copy, and keep one whose process has ended.
+        let mut holders = self.etcd.contents.entries.iter().flatten().flat_map(Entry::holders);
+        let is_whole = self.is_whole() && holders.all(|holder| self.process(holder).is_some());
+        if is_whole {
+            let survived = self.ledger.ended().len() == 2 && !self.setup.chaos && self.setup.zones.is_none();
             self.coverage.add(Situation::TwoCrashesSurvivedWithThreeCopies, survived.into());
-            (self.faults.since_whole, self.faults.crashes_since_whole) = (0, 0);
-        } else if self.faults.since_whole == 0 && !self.setup.chaos {
-            return false;
+            self.ledger.clear();
+            if self.nodes.iter().flat_map(|node| &node.process).all(|it| it.control.bad_paths().is_empty()) {
+                self.ledger.mend_links();
+            }
         }
-        let allowed = if self.setup.chaos { usize::MAX } else { self.setup.control.copies - 1 };
-        if self.faults.since_whole >= allowed || self.faults.pending > 5 || self.faults.restoring {
-            return false;
-        }
-        self.faults.since_whole += 1;
+        is_whole
+    }
+
+    /// Without chaos, only if no shard would then have an excuse to lose its flows.
+    fn may_crash(&self, node: usize) -> bool {
+        let member = self.nodes[node].process.as_ref().map(|process| process.member);
+        self.setup.chaos || !self.ledger.permits_loss(member)
+    }
+
+    /// Whether a node that is due to restart must wait until every shard has forwarded without it.
+    fn stays_down(&self) -> bool {
+        let running = self.nodes.iter().filter(|node| node.process.is_some()).count();
+        self.faults.keeps_down && self.now + KEPT_DOWN_FROM >= self.faults.until && running >= 2
+    }
+
+    fn strike_at_random(&mut self, node: usize, is_first: bool) {
         let lasts = self.spread(10 * MILLISECOND, 2 * SECOND);
+        // The few crashes that a run without chaos may have are mostly saved for ambushes.
+        let crashes = self.may_crash(node) && (self.setup.chaos || self.random.random_ratio(1, 3));
         match self.random.random_range(0..29) {
-            0..=1 if self.can_lose_a_zone() => self.lose_zone(node),
-            0..=6 => self.crash(node),
+            0..=1 if is_first && self.can_lose_a_zone() => self.lose_zone(node),
+            0..=6 if crashes => self.crash(node),
+            0..=6 => self.stall(node),
             7..=8 => self.pause(node, Situation::Pause),
             9 => self.pause(node, Situation::PauseOfOneWorker),
             10 => self.pause(node, Situation::PauseWithClockStopped),
@@ -146,7 +194,7 @@ impl World {
             }
             13..=18 => self.cut(node, lasts),
             19..=20 => self.disturb(node, lasts),
-            21..=23 => self.trouble_etcd(lasts),
+            21..=23 => self.trouble_etcd(lasts, is_first),
             24..=27 => {
                 let fault = self.draw_path_fault(node);
                 self.network.path_faults.push(fault);
@@ -154,7 +202,6 @@ impl World {
             }
             _ => self.flood(node, lasts),
         }
-        true
     }
 
     /// It judges by the nodes' own word that their shards are in place, and not by where the copies are.
@@ -166,25 +213,18 @@ impl World {
             .iter()
             .flatten()
             .all(|entry| entry.backups.len() + 1 == self.setup.control.copies);
-        self.setup.zones.is_some()
-            && self.faults.since_whole == 1
-            && !self.is_draining()
-            && has_rested
-            && self.is_placed()
+        self.setup.zones.is_some() && !self.is_draining() && has_rested && self.is_placed()
     }
 
     fn lose_zone(&mut self, node: usize) {
         let zones = self.setup.zones.expect("there are zones");
         self.reach(Situation::ZoneLost, node % zones);
         (node % zones..self.nodes.len()).step_by(zones).for_each(|node| self.crash(node));
-        // It is all that the cluster has to survive at once.
-        (self.faults.since_whole, self.faults.crashes_since_whole) = (self.setup.control.copies, 0);
     }
 
     fn crash(&mut self, node: usize) {
         let down = self.spread(MILLISECOND, 2 * SECOND);
         self.reach(Situation::Crash, node);
-        self.faults.crashes_since_whole += 1;
         self.coverage.add(
             Situation::RestartBeforeDetection,
             (down < self.setup.control.timeout.as_nanos() as Nanos).into(),
@@ -203,7 +243,12 @@ impl World {
     }
 
     fn pause(&mut self, node: usize, kind: Situation) {
-        let (now, lasts) = (self.now, self.spread(MILLISECOND, 3 * SECOND));
+        let lasts = self.spread(MILLISECOND, 3 * SECOND);
+        self.pause_for(node, kind, lasts);
+    }
+
+    fn pause_for(&mut self, node: usize, kind: Situation, lasts: Nanos) {
+        let now = self.now;
         // After a shorter one, nothing could tell how long input had waited outside the machine.
         let is_long = lasts > 2 * self.setup.engine.hold.as_nanos() as Nanos;
         let kernel_too = kind == Situation::Pause && is_long && self.random.random();
@@ -275,8 +320,6 @@ impl World {
                     5 => (Situation::DeafNode, &half[..1], [false, true]),
                     _ => (Situation::MuteNode, &half[..1], [true, false]),
                 };
-                // To the other side, every node on this one has failed.
-                self.faults.since_whole += side.len() - 1;
                 self.reach(situation, node);
                 self.partition(side, ways, from_etcd, lasts);
             }
@@ -310,14 +353,12 @@ impl World {
         self.reach(Situation::BadNetwork, storm);
         self.network.storms.push(storm);
         self.timeline.note_delay(longest);
-        // It may make any number of nodes look dead, so it is not one fault among two.
-        self.faults.since_whole += 1;
         self.later(lasts, Remedy::Calm);
         self.later(lasts + longest, Remedy::Nothing);
     }
 
-    fn trouble_etcd(&mut self, lasts: Nanos) {
-        let at_rest = self.faults.since_whole == 1 && self.faults.is_quiet() && self.is_placed();
+    fn trouble_etcd(&mut self, lasts: Nanos, is_first: bool) {
+        let at_rest = is_first && self.is_placed();
         match self.random.random_range(0..3) {
             0 if at_rest => {
                 self.reach(Situation::EtcdRestored, "from its last backup");

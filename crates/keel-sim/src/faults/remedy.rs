@@ -32,8 +32,10 @@ impl World {
     }
 
     pub fn remedy(&mut self, remedy: Remedy) {
+        self.note_impairments();
         self.faults.pending -= 1;
         match remedy {
+            Remedy::Restart(node) if self.stays_down() => self.faults.kept_down.push(node),
             Remedy::Restart(node) => self.start(node),
             Remedy::Forget(node) => {
                 let registration = self.etcd.contents.registrations[node]

@@ -1,5 +1,6 @@
 //! What must be true of mixed traffic once it and the faults have stopped.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 
 use keel_state::{Side, Slot};
@@ -67,7 +68,13 @@ impl World {
     /// Nothing else asks that fragments be put together, or errors be made: either may be dropped while faults last.
     fn open_flows(&mut self, is_roomy: bool) -> Verdict {
         let plain = Letter::new(SocketAddrV4::new(FIRST_SUBSCRIBER, 2000), SERVER, None);
-        self.expect_answer("cannot open a flow in an empty table", &plain, None)?;
+        let subscribers = (0..self.setup.subscribers).map(|at| (FIRST_SUBSCRIBER.to_bits() + at).into());
+        let one_of_each_shard: BTreeMap<_, _> =
+            subscribers.rev().map(|it| (self.setup.plan.shard_of_subscriber(it), it)).collect();
+        for subscriber in one_of_each_shard.into_values() {
+            let letter = Letter::new(SocketAddrV4::new(subscriber, 2000), SERVER, None);
+            self.expect_answer("cannot open a flow in an empty table", &letter, None)?;
+        }
         self.expect_answer("is not told that a TTL ran out", &Letter { ttl: 1, ..plain.clone() }, None)?;
         match is_roomy {
             true => self.expect_answer("cannot send fragments", &Letter { len: 1000, ..plain }, Some(400)),

@@ -253,6 +253,7 @@ impl Mixed {
         };
         let leg = &mut legs[number];
         let (moment, decision) = leg.judged.expect("it was just found");
+        scene.note_release(moment.shard);
         if scene.heard_at < moment.at || moment.owner != scene.member {
             return wrong(
                 Promise::OutputCommit,

@@ -146,6 +146,7 @@ impl Mixed {
             let what = format!("node {} reported {event:?}, which no other node has", scene.member.node);
             return broken(Promise::OutputCommit, what);
         }
+        scene.note_release(shard);
         let earlier = self.log.reporters.insert(event, scene.member);
         scene.coverage.add(Situation::EventReportedAgain, earlier.is_some().into());
         scene

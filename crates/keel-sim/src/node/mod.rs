@@ -98,6 +98,11 @@ impl Process {
         &self.workers[shard.worker(self.workers.len())]
     }
 
+    /// Whether a thread is paused or flooded, or was until this moment.
+    pub fn is_hindered(&self, now: Nanos) -> bool {
+        self.workers.iter().any(|worker| worker.thread.paused.end >= now || worker.sockets.flood.is_some())
+    }
+
     pub fn standing(&self, shard: ShardId) -> Option<Report> {
         self.worker_of(shard).core.engine.standings().find(|report| report.shard == shard)
     }
@@ -166,6 +171,8 @@ impl World {
     pub fn end(&mut self, node: usize) {
         self.setup.shards().for_each(|shard| self.show_copy(node, shard));
         let Some(process) = self.nodes[node].process.take() else { return };
+        self.ledger.note_end(process.member);
+        self.note_shards_at_stake(process.member);
         for engine in process.workers.iter().map(|worker| &worker.core.engine) {
             for (event, situation) in [
                 (Counted::HandoversOverdue, Situation::HandoverOverdue),
@@ -177,6 +184,9 @@ impl World {
                 (Counted::DropStale, Situation::StalePacketDropped),
                 (Counted::DropGateFull, Situation::GateFull),
                 (Counted::DropLogFull, Situation::LogFull),
+                (Counted::DropRetainedLogFull, Situation::RetainedLogFull),
+                (Counted::BatchesUndone, Situation::BatchUndone),
+                (Counted::CopiesDiscarded, Situation::CopyTooFarBehind),
                 (Counted::DropShardResting, Situation::ClosedWhileResting),
                 (Counted::RecordsExpired, Situation::FlowExpired),
                 (Counted::VerifyPasses, Situation::CopyVerified),

@@ -79,6 +79,11 @@ impl World {
         let now = self.nodes[member.node.index()].clock(self.now);
         if let Input::Command(Command::Adopt(shard, _) | Command::Abandon(shard, _)) = input {
             self.show_copy(member.node.index(), shard);
+            // A hairpin that has passed the gate is judged at the next flush, when the entry may name other backups.
+            let entry = self.running(member).workers[number].adopted.get(&shard).cloned();
+            if let Some(entry) = entry.filter(|entry| entry.owner == member && self.mixed.is_some()) {
+                entry.backups.iter().for_each(|backup| self.show_copy(backup.node.index(), shard));
+            }
         }
         // Every node's calendar is right, since a log can be no better than that.
         let calendar = self.timeline.calendar_ms(self.now);
@@ -124,11 +129,12 @@ impl World {
     fn flush(&mut self, member: Member, number: usize) -> Verdict {
         let Worker { core, sockets, is_awake, .. } = &mut self.running(member).workers[number];
         let paths = core.flush(sockets).map(Input::Paths);
-        let news: Vec<_> = core.engine.poll_report().map(Input::Report).chain(paths).collect();
+        let reports: Vec<_> = core.engine.poll_report().collect();
         *is_awake = sockets.has_input();
         let (is_awake, deadline) = (*is_awake, core.deadline());
         self.end_step(member, number, true)?;
-        news.into_iter().for_each(|news| self.post(member, None, news));
+        reports.iter().for_each(|&report| self.note_report(member, report));
+        reports.into_iter().map(Input::Report).chain(paths).for_each(|news| self.post(member, None, news));
         match is_awake {
             true => self.schedule(MICROSECOND, Event::Input(member, Some(number), Input::Receive)),
             false => self.wake_at(member, Some(number), deadline),
@@ -184,6 +190,7 @@ impl World {
             nodes: &self.nodes,
             plan: &self.setup.plan,
             timeline: &self.timeline,
+            lineages: &mut self.lineages,
             coverage: &mut self.coverage,
         };
         for deed in deeds {

@@ -55,7 +55,7 @@ pub struct Setup {
     /// Nodes take turns among this many.
     pub zones: Option<usize>,
     pub subscribers: u32,
-    /// Faults come at any time, so flows may be lost. Otherwise no more come at once than the copies allow for.
+    /// Nodes crash at any time, so flows may be lost. Otherwise only other faults do, and no flow may be.
     pub chaos: bool,
     pub timeouts: Timeouts,
     /// Only with bulk traffic.

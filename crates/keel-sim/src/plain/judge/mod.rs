@@ -11,11 +11,12 @@ use std::collections::HashMap;
 use std::net::SocketAddrV4;
 
 use keel_functions::{DropReason, Flow};
-use keel_state::{Epoch, Fate, Member, NodeId, ShardId, Side, Slot};
+use keel_state::{Entry, Epoch, Fate, Member, NodeId, ShardId, Side, Slot};
 use zerocopy::transmute;
 
 use self::reference::Due;
 use super::packet::Packet;
+use crate::loss::Lineage;
 use crate::node::Process;
 use crate::scene::Scene;
 use crate::setup::{Setup, Timeouts};
@@ -66,6 +67,8 @@ pub struct Judge {
     /// The newest version that a released packet wrote: by inside end, and by protocol and external end.
     released: HashMap<SocketAddrV4, VersionId>,
     ports: HashMap<(bool, SocketAddrV4), VersionId>,
+    /// Versions that ran out their timeout only on an owner that had been replaced, each with that owner and its epoch.
+    timed_out_on_deposed: Vec<(VersionId, Member, Epoch)>,
     /// New flows for which there was no room.
     pub refusals: usize,
     /// What each flow's packets and bytes count from.
@@ -82,6 +85,7 @@ impl Judge {
             by_record: HashMap::new(),
             released: HashMap::new(),
             ports: HashMap::new(),
+            timed_out_on_deposed: Vec::new(),
             refusals: 0,
             head_start: [0; 2],
         }
@@ -89,6 +93,17 @@ impl Judge {
 
     pub fn note_sent(&mut self, from: Side, packet: Packet) {
         self.sent.push(Sent { from, packet, arrival: 0, version: None });
+    }
+
+    /// The log of an owner that was replaced can become the shard's after all: if that node leads again, or a kept copy
+    /// has to fetch from it, before any packet has left in a later epoch. Then what timed out there has really done so.
+    pub fn note_entry(&mut self, shard: ShardId, entry: &Entry, lineage: &Lineage) {
+        for &(id, deposed, epoch) in &self.timed_out_on_deposed {
+            let may_lead = entry.owner == deposed
+                || entry.lists(deposed) && entry.last_epoch_without(entry.owner) >= epoch;
+            let version = &mut self.versions[id];
+            version.timed_out |= version.shard == shard && may_lead && lineage.released_in <= Some(epoch);
+        }
     }
 
     /// Whether a flow must still be there at `at`, with that mapping.
@@ -144,7 +159,9 @@ impl Judge {
             }
             Deed::Ran { shard, packet, before, after } => {
                 let basis = before
-                    .map(|record| self.version_of(&record, scene.adopted[&shard].epoch).ok_or(record))
+                    .map(|record| {
+                        self.basis_of(&record, scene.member, scene.adopted[&shard].epoch).ok_or(record)
+                    })
                     .transpose();
                 let Ok(basis) = basis else {
                     return broken(
@@ -157,6 +174,10 @@ impl Judge {
                 {
                     let counts = self.copies_of(basis, scene) > 1 || !scene.is_deposed(shard);
                     self.versions[basis].timed_out |= counts;
+                    if let Some(stored) = scene.stored[shard.index()].as_ref().filter(|_| !counts) {
+                        self.timed_out_on_deposed.push((basis, scene.member, scene.adopted[&shard].epoch));
+                        self.note_entry(shard, stored, &scene.lineages[shard.index()]);
+                    }
                 }
                 match packet {
                     Some((id, verdict)) => self.witness_packet(shard, id, verdict, basis, after, scene),
@@ -307,6 +328,16 @@ impl Judge {
     fn version_of(&self, record: &Flow, epoch: Epoch) -> Option<VersionId> {
         let alike = self.by_record.get::<[u8; 64]>(&transmute!(*record))?.iter().copied();
         alike.filter(|&id| self.versions[id].writer.2 <= epoch).max_by_key(|&id| self.versions[id].writer.2)
+    }
+
+    /// The same for an owner. One that was replaced and leads again may still have the record that it wrote itself,
+    /// unless a packet has left that rests on its successor's.
+    fn basis_of(&self, record: &Flow, owner: Member, epoch: Epoch) -> Option<VersionId> {
+        let latest = self.version_of(record, epoch)?;
+        let is_settled = self.released.get(&record.inside()).is_some_and(|&last| self.descends(last, latest));
+        let mut alike = self.by_record.get::<[u8; 64]>(&transmute!(*record))?.iter().copied();
+        let own = alike.rfind(|&id| id <= latest && self.versions[id].writer.0 == owner);
+        own.filter(|_| !is_settled).or(Some(latest))
     }
 
     fn note_applied(&mut self, node: NodeId, epoch: Epoch, record: &Flow) {

@@ -27,6 +27,7 @@ impl Judge {
 
         self.versions[version].released = true;
         let shard = self.versions[version].shard;
+        scene.note_release(shard);
         let stored = scene.stored[shard.index()].as_ref();
         let standing = |member| scene.process_on(member)?.standing(shard);
         let filling = scene.adopted[&shard]

@@ -1,0 +1,46 @@
+# 0036: A checker of loss
+
+## Problem
+The simulator never saw that [a stall and one crash lost flows](0032-kept-copies.md). Half its seeds allowed one fault at a time. In the
+other half any shard might start afresh, and the judges then excused its flows on the word of the map.
+
+## The checker
+`keel-sim/src/loss/` decides whether a shard may start afresh, and the judges of all three kinds of traffic excuse nothing else.
+
+**The ledger** holds only injected faults. A loss needs N processes to have ended, by a crash or a planned stop. Stalls, cuts, floods,
+bad networks and trouble with etcd count for nothing. With three copies there is one exception: two holders, if faults lay between them
+and every other node when they were named. An entry with two holders and no such faults is itself a violation.
+
+**Keel's own word is only ever held against it.** Runs are short and crashes many, so a count of them alone would soon permit everything.
+So a loss also needs an epoch of that shard whose holders have all ended, later than any in which a running process was said to be
+complete. A shard that gives up a copy which is only out of reach fails this.
+
+**When the count goes back to zero.** A fixed quiet time would have to cover a probation and a path's hold-down, 16 s each, and a run's faults
+last 3 to 7 s. It would never pass. Instead the count is cleared whenever no fault is in effect and Keel claims all its copies. A Keel that
+never claimed them would gain nothing: half the runs stop at N − 1 crashes, and every run must end with N equal tables and packets forwarded
+in every shard. A third of those runs must do so with the crashed nodes still down.
+
+A shard whose first owner ends before any packet has left has no flows to lose, and may start afresh.
+
+## The faults
+Faults now overlap in every seed. In half, and in all bulk runs, a crash is withheld if the ledger would then permit a loss. After a failover
+that replaces a running node, `faults/unprotected.rs` crashes or stalls the new owner, stalls the filling backup, or sends a burst that takes the
+retained log to its bound. After a recovery it strikes the recovering owner or its source. A case counts as covered only when the replaced
+node then serves.
+
+## What it found
+Before copies were kept, 624 of 1,000 seeds failed. Afterwards:
+
+| Seeds | Bug | Regression test |
+|---|---|---|
+| 3 in 3,000 | A shard that had just started empty released packets while its first backup was filling, so one crash lost them. A backup that gets the log from its first batch is now complete at once | `a_new_shard_releases_nothing_before_a_backup_is_complete` |
+| 2 in 1,000 | With two holders of three, a readmitted copy displaced the backup and left the third place empty | `it_joins_a_shard_that_is_short_of_holders_and_displaces_nobody` |
+
+## Where the checker was wrong
+- A link was taken to work once its fault had ended. Keel holds it down for seconds, and is whole meanwhile only by a detour.
+- A third node must be within reach of both holders, not only of the owner.
+- A FIN that ran out its timeout on a replaced owner was never believed. That owner's log can now become the shard's again, so it is believed
+  if that node leads or is fetched from before any packet has left in a later epoch.
+- When a replaced owner and its successor wrote the same 64 bytes, every node was taken to have the successor's. The replaced owner
+  may lead again with its own, if no packet has left that rests on the other.
+- A hairpin that passed the gate just before a rewrite was looked for on the new backups.
