@@ -2,6 +2,8 @@
 
 use keel_state::{Member, Output, Side, Time};
 
+use crate::Progress;
+
 /// What one read of a queue brought.
 pub struct Read<T> {
     /// The input that passed the queue's own checks, oldest first.
@@ -40,6 +42,9 @@ pub trait Io: Output {
     /// Reads the node's clock.
     fn now(&self) -> Time;
 
+    /// Lets the node's [`Watchdog`](crate::Watchdog) see how far the worker has got.
+    fn show_progress(&mut self, progress: Progress);
+
     /// Reads some of what other nodes have sent.
     fn read_peers<'a>(&mut self, inbox: &'a mut Self::Inbox) -> Read<Datagram<'a>>;
 
@@ -53,6 +58,7 @@ pub trait Io: Output {
     fn discard_wire<'a>(&mut self, inbox: &'a mut Self::Inbox) -> Read<(Side, &'a [u8])>;
 
     /// From now on, messages to other workers are dropped rather than sent once the clock has passed `deadline`.
+    /// What was late already is not [counted as sent](Self::datagrams_sent), or the path would be blamed for it.
     fn set_send_deadline(&mut self, deadline: Time);
 
     /// Sends the messages that wait for other workers, on this node and on others.

@@ -9,12 +9,15 @@
 //! | the order of a round, and what is dropped | `round`, `freshness` |
 //! | how paths to other nodes are probed and counted | `probes` |
 //! | how a peer is tested before it is given up | `pings` |
+//! | when a worker counts as slow, and when as hung | `watchdog` |
 
 mod freshness;
 mod io;
 mod pings;
 mod probes;
 mod round;
+mod watchdog;
 
 pub use io::{Datagram, Io, Read};
 pub use round::{Command, Worker};
+pub use watchdog::{Progress, Watchdog};

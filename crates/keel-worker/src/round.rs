@@ -5,9 +5,9 @@ use std::time::Duration;
 use keel_cluster::{PathReport, Registration, Suspect};
 use keel_state::{Engine, Entry, Epoch, Member, NetworkFunction, NodeId, ShardId, Time};
 
-use crate::Io;
 use crate::freshness::Freshness;
 use crate::probes::Probes;
+use crate::{Io, Progress};
 
 /// A worker that has been behind with its peers for this long is overloaded, and not merely late. It is longer
 /// than the stalls of a virtual machine, after which a worker catches up without dropping anything.
@@ -18,6 +18,9 @@ const WIRE_WAITS_AT_MOST: Duration = Duration::from_millis(150);
 /// Reads of one socket in a round. With only one, a worker that gets many short trains would spend its time on what
 /// each round costs, and get less done the more it was offered.
 const READS_IN_ROUND: usize = 4;
+/// A round that has lasted for one part in this many of the hold sends what it has so far. A worker that is short of
+/// CPU would otherwise find all of it too late to send, acknowledgements included, round after round.
+const SENDS_IN_HOLD: u32 = 8;
 
 /// What the node's control thread tells a worker.
 #[derive(Clone, Debug)]
@@ -52,6 +55,8 @@ pub struct Worker<F: NetworkFunction> {
     /// Whether the wire's queue is so long that what is next in it is stale, or is about to be.
     wire_is_overdue: bool,
     began_at: Time,
+    /// When nothing last waited to be sent to other workers.
+    sent_at: Time,
 }
 
 /// What one read of a socket brought.
@@ -72,6 +77,7 @@ impl<F: NetworkFunction> Worker<F> {
             wire_read_at: Time::default(),
             wire_is_overdue: false,
             began_at: Time::default(),
+            sent_at: Time::default(),
         }
     }
 
@@ -96,27 +102,24 @@ impl<F: NetworkFunction> Worker<F> {
         let now = io.now();
         self.began_at = now;
         self.freshness.note_running(now);
-        // Rule 10. If the node stalls in this round, the packets that it was about to hand off must not reach their
-        // owner as if they were new. Anything else that is dropped with them will be sent again.
-        io.set_send_deadline(now + self.hold());
+        self.renew_send_deadline(now, io);
         self.engine.tick(now);
         let overloaded = self.behind_since.is_some_and(|since| now.since(since) > OVERLOADED_AFTER);
-        let mut busy = read_on(|| self.read_peers(overloaded, io, inbox)) | self.read_siblings(io, inbox);
+        let mut busy = self.read_on(io, |worker, io| worker.read_peers(overloaded, io, inbox));
+        busy |= self.read_on(io, |worker, io| worker.read_siblings(io, inbox));
         // Packets that other nodes have already spent time on come before new ones, but may not starve them.
         // With a short hold, their turn must come before they are stale.
         let patience = WIRE_WAITS_AT_MOST.min(self.hold() * 3 / 4);
         if self.behind_since.is_none() || now.since(self.wire_read_at) >= patience {
             self.wire_read_at = now;
-            busy |= read_on(|| self.read_wire(io, inbox));
+            busy |= self.read_on(io, |worker, io| worker.read_wire(io, inbox));
         }
         busy
     }
 
     /// The second half: sends all that is due. Now and then it returns counts for the control thread.
     pub fn flush(&mut self, io: &mut impl Io) -> Option<PathReport> {
-        self.engine.flush(io.now(), io);
-        io.flush_messages();
-        io.flush_wire();
+        self.send(io);
         self.probes.run(self.engine.settings().worker, self.peers_read_up_to, io)
     }
 
@@ -129,6 +132,44 @@ impl<F: NetworkFunction> Worker<F> {
 
     fn hold(&self) -> Duration {
         self.engine.settings().hold
+    }
+
+    fn send(&mut self, io: &mut impl Io) {
+        self.engine.flush(io.now(), io);
+        io.flush_messages();
+        io.flush_wire();
+        self.renew_send_deadline(io.now(), io);
+    }
+
+    /// Rule 10. If the node stalls, the packets that it was about to hand off must not reach their owner as if they
+    /// were new. Anything else that is dropped with them will be sent again. Call this only when nothing waits.
+    fn renew_send_deadline(&mut self, now: Time, io: &mut impl Io) {
+        self.sent_at = now;
+        io.set_send_deadline(now + self.hold());
+        io.show_progress(Progress { round_began: self.began_at, step_ended: now });
+    }
+
+    /// Reads until the queue is empty or has had its share of the round, and returns whether there was any input.
+    fn read_on<I: Io>(&mut self, io: &mut I, mut read: impl FnMut(&mut Self, &mut I) -> Found) -> bool {
+        for reads in 0..READS_IN_ROUND {
+            let found = read(self, io);
+            self.end_step(io);
+            match found {
+                Found::Nothing => return reads > 0,
+                Found::Input { more: false } => break,
+                Found::Input { more: true } => {}
+            }
+        }
+        true
+    }
+
+    /// A round has a fixed number of steps at most, so a worker that loops for ever shows no progress.
+    fn end_step(&mut self, io: &mut impl Io) {
+        let now = io.now();
+        io.show_progress(Progress { round_began: self.began_at, step_ended: now });
+        if now.since(self.sent_at) > self.hold() / SENDS_IN_HOLD {
+            self.send(io);
+        }
     }
 
     fn read_peers<I: Io>(&mut self, overloaded: bool, io: &mut I, inbox: &mut I::Inbox) -> Found {
@@ -146,6 +187,8 @@ impl<F: NetworkFunction> Worker<F> {
         // These packets have waited longest, and need a send of their own in any case.
         self.engine.release(now, io);
         io.flush_wire();
+        // This is the longest step of a round, and about half of it is done.
+        io.show_progress(Progress { round_began: self.began_at, step_ended: io.now() });
         if self.freshness.is_stale(now, read.arrived) || overloaded {
             self.engine.shed(&mut post);
         }
@@ -153,10 +196,10 @@ impl<F: NetworkFunction> Worker<F> {
         Found::Input { more }
     }
 
-    fn read_siblings<I: Io>(&mut self, io: &mut I, inbox: &mut I::Inbox) -> bool {
+    fn read_siblings<I: Io>(&mut self, io: &mut I, inbox: &mut I::Inbox) -> Found {
         let read = io.read_siblings(inbox);
         if read.is_empty() {
-            return false;
+            return Found::Nothing;
         }
         let (now, me) = (io.now(), self.engine.me());
         let mut post = self.engine.sort(now, read.items.into_iter().map(|messages| (me, messages)), io);
@@ -164,7 +207,7 @@ impl<F: NetworkFunction> Worker<F> {
             self.engine.shed(&mut post);
         }
         self.engine.handle_post(now, post, io);
-        true
+        Found::Input { more: false }
     }
 
     fn read_wire<I: Io>(&mut self, io: &mut I, inbox: &mut I::Inbox) -> Found {
@@ -183,16 +226,4 @@ impl<F: NetworkFunction> Worker<F> {
         }
         Found::Input { more: read.more }
     }
-}
-
-/// Reads until the socket is empty or has had its share of the round, and returns whether there was any input.
-fn read_on(mut read: impl FnMut() -> Found) -> bool {
-    for reads in 0..READS_IN_ROUND {
-        match read() {
-            Found::Nothing => return reads > 0,
-            Found::Input { more: false } => break,
-            Found::Input { more: true } => {}
-        }
-    }
-    true
 }

@@ -258,9 +258,13 @@ impl Sender {
         stream.train.resize(stream.train.len() + OVERHEAD - HEADER_LEN, 0);
         let stride = if stream.open == 0 { stream.train.len() } else { self.stride };
         let datagrams = stream.train.len().div_ceil(stride);
-        stream.train.chunks_mut(stride).for_each(|datagram| stream.sealer.seal(datagram));
-        let is_in_time = self.deadline.is_none_or(|deadline| crate::now() <= deadline);
-        if is_in_time && self.socket.send(stream.address, &stream.train, stride).is_ok() {
+        let is_in_time = || self.deadline.is_none_or(|deadline| crate::now() <= deadline);
+        // Sealing numbers the datagrams, and the receiver would take a gap in the numbers for loss on the path.
+        let is_sealed = is_in_time();
+        if is_sealed {
+            stream.train.chunks_mut(stride).for_each(|datagram| stream.sealer.seal(datagram));
+        }
+        if is_sealed && is_in_time() && self.socket.send(stream.address, &stream.train, stride).is_ok() {
             self.tally.add(Counter::HandOffBytes, stream.handed_off);
             self.tally.add(stream.purpose, stream.train.len() + datagrams * HEADERS - stream.handed_off);
         } else {

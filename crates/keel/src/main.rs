@@ -7,6 +7,11 @@ use clap::{CommandFactory, Parser, Subcommand};
 use keel::commands;
 use keel::config::Config;
 
+/// The C library's allocator locks an arena to free what another thread allocated. The thread that sends heartbeats
+/// would then wait for any worker that lost its CPU while it held that lock, and the node would be taken for dead.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A carrier-grade NAT and stateful firewall whose connections survive the death of a node.
 #[derive(Parser)]
 #[command(version)]

@@ -3,7 +3,6 @@
 //! etcd has no quorum throughout, so no shard can move away from a fault.
 
 use std::collections::BTreeSet;
-use std::fs;
 
 use anyhow::{Context, Result, ensure};
 use keel_lab::addresses::{Side, router_tunnel};
@@ -11,7 +10,6 @@ use keel_lab::cluster::{Loss, Port, ShardStatus};
 use keel_lab::system::{Daemon, Namespace, command, wait};
 use nix::sys::ptrace;
 use nix::sys::signal::Signal;
-use nix::unistd::Pid;
 use serde_json::Value;
 
 use crate::support::nftables::Table;
@@ -48,7 +46,7 @@ fn the_stalled_shards_are_those_that_forward_nothing() -> Result<()> {
     cluster.heal(VICTIM)?;
     scene.expect(&[], |_| false)?;
 
-    let worker = scene.thread("worker-0")?;
+    let worker = scene.lab.thread(VICTIM, "worker-0")?;
     ptrace::seize(worker, ptrace::Options::empty())?;
     ptrace::interrupt(worker)?;
     let outcome = scene
@@ -150,14 +148,5 @@ impl Scene {
             ensure!(arrived.is_none(), "the shard of {} is called stalled, and forwards", flow.inside);
         }
         Ok(())
-    }
-
-    /// A thread of the victim, by its name.
-    fn thread(&self, name: &str) -> Result<Pid> {
-        let pid = self.lab.cluster().node_daemon(VICTIM).pid().context("the node is not running")?;
-        let mut threads = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
-        let thread =
-            threads.find(|it| fs::read_to_string(it.path().join("comm")).is_ok_and(|it| it.trim() == name));
-        Ok(Pid::from_raw(thread.context("no such thread")?.file_name().to_string_lossy().parse()?))
     }
 }

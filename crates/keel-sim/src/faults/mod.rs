@@ -3,6 +3,8 @@
 mod bad_path;
 mod lasting;
 mod remedy;
+#[cfg(test)]
+mod slow_worker;
 mod unprotected;
 
 use keel_state::{Entry, Member, ShardId};

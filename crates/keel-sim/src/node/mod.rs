@@ -13,7 +13,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use keel_cluster::{Control, PathReport, Placement, Registration};
 use keel_functions::{BlockEvent, DropReason, Flow, Occupancy, Sinks};
 use keel_state::{Channel, Entry, Event as Counted, Member, NodeId, Report, ShardId, Side, Store, Time};
-use keel_worker::Command;
+use keel_worker::{Command, Watchdog};
 use rand::prelude::*;
 
 use self::sockets::Arrival;
@@ -68,6 +68,7 @@ pub struct Thread {
 pub struct Process {
     pub member: Member,
     pub control: Control,
+    pub watchdog: Watchdog,
     /// Whether it has ever offered itself to the routers.
     pub was_ready: bool,
     pub thread: Thread,
@@ -156,6 +157,7 @@ impl World {
         self.nodes[node].process = Some(Process {
             member,
             control,
+            watchdog: Watchdog::new(self.nodes[node].clock(self.now), self.setup.control.timeout / 2),
             was_ready: false,
             thread: Thread::default(),
             workers: threads,

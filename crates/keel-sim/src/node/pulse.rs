@@ -4,13 +4,12 @@ use keel_cluster::{Action, Placement, Readiness};
 use keel_state::{Member, ShardId};
 use keel_worker::Command;
 
-use super::{Input, Worker};
+use super::Input;
 use crate::etcd::{News, Request};
 use crate::world::{Event, World};
 use crate::{MILLISECOND, Nanos, Situation};
 
 /// As in the real node.
-const STUCK: Nanos = 250 * MILLISECOND;
 const RECONNECT: Nanos = 200 * MILLISECOND;
 
 impl World {
@@ -39,10 +38,8 @@ impl World {
             }
             _ => {}
         }
-        let stuck = |worker: &Worker| {
-            (worker.thread.paused.start + STUCK..worker.thread.paused.end).contains(&true_now)
-        };
-        process.control.tick(now, !process.workers.iter().any(stuck));
+        let working = process.watchdog.are_working(now, process.workers.iter().map(|it| it.sockets.progress));
+        process.control.tick(now, working);
         process.was_ready = process.was_ready || process.control.readiness() == Readiness::Ready;
         met.into_iter().for_each(|node| self.command(member, Command::Meet(node), None));
         while let Some(action) = self.running(member).control.poll_action() {

@@ -41,14 +41,21 @@ pub fn check_sends(member: Member, sockets: &Sockets, step: &Step, hold: Duratio
 
 #[cfg(test)]
 mod tests {
-    use keel_state::testing::member;
+    use std::net::SocketAddrV4;
+
+    use keel_cluster::Registration;
+    use keel_state::testing::{first_entry, member};
     use keel_state::{Side, Time};
+    use keel_worker::Command;
 
     use super::super::sockets::{Arrival, Inbox};
     use super::*;
     use crate::Overrides;
-    use crate::setup::Traffic;
+    use crate::node::Worker;
+    use crate::plain::{Kind, Packet};
+    use crate::setup::{FIRST_SUBSCRIBER, Traffic};
     use crate::spy::Notebook;
+    use crate::traffic::TTL;
     use crate::world::World;
 
     #[test]
@@ -73,5 +80,31 @@ mod tests {
             }
             assert_eq!(notebook.take().len(), 20, "with a hold of {hold_ms} ms");
         }
+    }
+
+    #[test]
+    fn a_round_that_outlasts_the_hold_sends_what_it_took_in_while_that_is_fresh() {
+        let mut world = World::new(0, Overrides::default(), Traffic::Plain);
+        let Worker { mut core, .. } = world.new_worker(member(0), 0, 1, &Notebook::default());
+        let (settings, start) = (*core.engine.settings(), Time::default());
+        let mut sockets = Sockets::new(member(0), &settings, 1);
+        sockets.meet(&Registration::new(member(1), "owner", "192.0.2.1:7400".parse().unwrap(), 1));
+        for shard in world.setup.shards() {
+            core.obey(start, Command::Adopt(shard, first_entry(&[1, 2])));
+        }
+        // The third read is the last that is in time.
+        sockets.wire_read_takes = settings.hold * 3 / 10;
+        let (source, destination) = (SocketAddrV4::new(FIRST_SUBSCRIBER, 1), "198.19.0.1:1".parse().unwrap());
+        let packet = Packet { source, destination, kind: Kind::Datagram, sequence: 0, acknowledgement: 0 };
+        for id in 0..4 {
+            sockets.queue_packet(
+                Arrival { came: start, stamped: start },
+                Side::Inside,
+                packet.build(id, TTL),
+            );
+        }
+        core.receive(&mut sockets, &mut Inbox::default());
+        core.flush(&mut sockets);
+        assert_eq!(sockets.step.sent.iter().map(|datagram| datagram.messages).sum::<usize>(), 3);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use keel_cluster::Registration;
 use keel_state::{Channel, Member, NodeId, Output, Released, ShardId, Side, Time};
-use keel_worker::{Io, Read};
+use keel_worker::{Io, Progress, Read};
 
 use crate::Nanos;
 
@@ -100,9 +100,11 @@ pub struct Sockets {
     hold: std::time::Duration,
     /// The most that one read takes.
     read_size: usize,
-    /// The node's clock. It stands still during a step.
+    /// The node's clock. It stands still during a step, unless a test makes each read of the wire take time.
     pub now: Time,
+    pub wire_read_takes: std::time::Duration,
     pub flood: Option<Flood>,
+    pub progress: Progress,
     pub step: Step,
     /// When the newest message of the log that it has read from another node was sent.
     pub heard_at: Nanos,
@@ -131,7 +133,9 @@ impl Sockets {
             first_sequence: settings.first_batch.0 - 1,
             read_size,
             now: Time::default(),
+            wire_read_takes: std::time::Duration::ZERO,
             flood: None,
+            progress: Progress::default(),
             step: Step::default(),
             heard_at: 0,
             wire_read_at: Time::default(),
@@ -211,10 +215,9 @@ impl Sockets {
         else {
             return;
         };
-        let sequence = sent[datagram.to_worker];
-        sent[datagram.to_worker] += 1;
         if self.deadline.is_none_or(|deadline| self.now <= deadline) {
-            self.step.sent.push(Datagram { sequence, ..datagram });
+            self.step.sent.push(Datagram { sequence: sent[datagram.to_worker], ..datagram });
+            sent[datagram.to_worker] += 1;
         }
     }
 
@@ -228,6 +231,10 @@ impl Io for Sockets {
 
     fn now(&self) -> Time {
         self.now
+    }
+
+    fn show_progress(&mut self, progress: Progress) {
+        self.progress = progress;
     }
 
     fn read_peers<'a>(&mut self, inbox: &'a mut Inbox) -> Read<keel_worker::Datagram<'a>> {
@@ -263,6 +270,7 @@ impl Io for Sockets {
     }
 
     fn read_wire<'a>(&mut self, inbox: &'a mut Inbox) -> Read<(Side, &'a [u8])> {
+        self.now = self.now + self.wire_read_takes;
         self.wire_read_at = self.now;
         let input = self.wire.take(self.read_size);
         let (arrived, more) = (self.note_ages(&input, |_| 1), input.len() == self.read_size);

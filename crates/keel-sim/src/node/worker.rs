@@ -14,13 +14,15 @@ use crate::scene::Scene;
 use crate::setup::Traffic;
 use crate::spy::{Deed, Notebook, Spy};
 use crate::world::{Event, World};
-use crate::{MICROSECOND, MILLISECOND, Situation, Verdict};
+use crate::{MICROSECOND, MILLISECOND, Nanos, Situation, Verdict};
 
 pub struct Worker {
     pub core: keel_worker::Worker<Spy>,
     pub sockets: Sockets,
     pub thread: Thread,
     pub adopted: BTreeMap<ShardId, Entry>,
+    /// What each half of a round takes, while the worker is short of CPU.
+    pub slow: Option<Nanos>,
     /// Whether a half of a round is on the agenda, so that input need not wake it.
     is_awake: bool,
 }
@@ -63,6 +65,7 @@ impl World {
             sockets: Sockets::new(member, &settings, read_size),
             thread: Thread::default(),
             adopted: BTreeMap::new(),
+            slow: None,
             is_awake: false,
         }
     }
@@ -114,29 +117,29 @@ impl World {
     }
 
     fn receive(&mut self, member: Member, number: usize) -> Verdict {
-        let Worker { core, sockets, .. } = &mut self.running(member).workers[number];
+        let Worker { core, sockets, slow, .. } = &mut self.running(member).workers[number];
         core.receive(sockets, &mut Inbox::default());
-        let is_flooded = sockets.flood.is_some();
+        let (is_flooded, slow) = (sockets.flood.is_some(), *slow);
         self.end_step(member, number, false)?;
         let takes = match is_flooded {
             true => self.spread(MILLISECOND, 4 * MILLISECOND),
             false => self.spread(MICROSECOND, 200 * MICROSECOND),
         };
-        self.schedule(takes, Event::Input(member, Some(number), Input::Flush));
+        self.schedule(slow.unwrap_or(takes), Event::Input(member, Some(number), Input::Flush));
         Ok(())
     }
 
     fn flush(&mut self, member: Member, number: usize) -> Verdict {
-        let Worker { core, sockets, is_awake, .. } = &mut self.running(member).workers[number];
+        let Worker { core, sockets, slow, is_awake, .. } = &mut self.running(member).workers[number];
         let paths = core.flush(sockets).map(Input::Paths);
         let reports: Vec<_> = core.engine.poll_report().collect();
-        *is_awake = sockets.has_input();
-        let (is_awake, deadline) = (*is_awake, core.deadline());
+        *is_awake = sockets.has_input() || slow.is_some();
+        let (is_awake, takes, deadline) = (*is_awake, slow.unwrap_or(MICROSECOND), core.deadline());
         self.end_step(member, number, true)?;
         reports.iter().for_each(|&report| self.note_report(member, report));
         reports.into_iter().map(Input::Report).chain(paths).for_each(|news| self.post(member, None, news));
         match is_awake {
-            true => self.schedule(MICROSECOND, Event::Input(member, Some(number), Input::Receive)),
+            true => self.schedule(takes, Event::Input(member, Some(number), Input::Receive)),
             false => self.wake_at(member, Some(number), deadline),
         }
         Ok(())

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use ipnet::Ipv4Net;
 use keel_cluster::{Health, Registration};
@@ -198,6 +199,8 @@ pub struct NodeView {
     pub routers_down: Vec<SocketAddrV4>,
     /// The paths from other nodes' workers to its own that do not work well.
     pub bad_paths: Vec<keel_cluster::BadPath>,
+    /// If one of its workers has lately been slow, its longest round.
+    pub slow_round: Option<Duration>,
 }
 
 impl NodeView {
@@ -228,6 +231,7 @@ impl NodeView {
             etcd_is_behind: false,
             routers_down: Vec::new(),
             bad_paths: Vec::new(),
+            slow_round: None,
         }
     }
 }

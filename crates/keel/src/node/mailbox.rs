@@ -4,6 +4,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::{Arc, mpsc};
 
 use keel_io::Bell;
+use rtrb::{Consumer, Producer, RingBuffer};
 
 pub(super) fn mailbox<T>(capacity: usize) -> std::io::Result<(Sender<T>, Mailbox<T>)> {
     let (sender, receiver) = mpsc::sync_channel(capacity);
@@ -35,6 +36,20 @@ impl<T> Sender<T> {
     }
 }
 
+/// The only sender of a queue that shares a mailbox's bell. The mailbox's own channel makes its receiver spin until a
+/// sender has finished, which takes long if that has just lost its CPU. Here neither end ever waits for the other.
+pub(super) struct SoleSender<T> {
+    queue: Producer<T>,
+    bell: Arc<Bell>,
+}
+
+impl<T> SoleSender<T> {
+    /// Returns false if there is no room.
+    pub fn try_send(&mut self, letter: T) -> bool {
+        self.queue.push(letter).inspect(|()| self.bell.ring()).is_ok()
+    }
+}
+
 pub(super) struct Mailbox<T> {
     receiver: mpsc::Receiver<T>,
     bell: Arc<Bell>,
@@ -49,6 +64,12 @@ impl<T> Mailbox<T> {
     /// The next letter, if one has come. It costs no system call.
     pub fn take(&self) -> Option<T> {
         self.receiver.try_recv().ok()
+    }
+
+    /// A further queue, whose letters wake the same thread.
+    pub fn add_queue<U>(&self, capacity: usize) -> (SoleSender<U>, Consumer<U>) {
+        let (queue, letters) = RingBuffer::new(capacity);
+        (SoleSender { queue, bell: self.bell() }, letters)
     }
 
     /// What wakes its thread.

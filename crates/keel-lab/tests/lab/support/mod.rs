@@ -24,6 +24,7 @@ use keel_lab::addresses::Side;
 use keel_lab::cluster::{Setting, node_name};
 use keel_lab::system::wait;
 use keel_lab::{Lab, Spec};
+use nix::unistd::Pid;
 
 pub use self::turn::Turn;
 
@@ -122,6 +123,15 @@ impl TestLab {
                 Ok(())
             })
         })
+    }
+
+    /// One of a node's threads, by its name.
+    pub fn thread(&self, node: usize, name: &str) -> Result<Pid> {
+        let pid = self.cluster().node_daemon(node).pid().context("the node is not running")?;
+        let mut threads = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
+        let thread =
+            threads.find(|it| fs::read_to_string(it.path().join("comm")).is_ok_and(|it| it.trim() == name));
+        Ok(Pid::from_raw(thread.context("no such thread")?.file_name().to_string_lossy().parse()?))
     }
 
     pub fn counter(&self, name: &str) -> Result<u64> {

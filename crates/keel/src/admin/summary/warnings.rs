@@ -95,6 +95,15 @@ impl Answers<'_> {
             if let Some(warning) = &answer.view.other_format {
                 warn(true, format!("on {}, {warning}", answer.view.me.name));
             }
+            if let Some(round) = answer.view.slow_round {
+                let (node, millis) = (&answer.view.me.name, round.as_millis());
+                warn(
+                    true,
+                    format!(
+                        "a worker on {node} is slow, and took {millis} ms over one round; give it a CPU that nothing else uses, or run `keel drain {node}` if the other nodes have room"
+                    ),
+                );
+            }
             let drops = answer
                 .recent_drops
                 .iter()

@@ -1,6 +1,7 @@
 //! The pulse thread: everything that tells the world that this node is alive, and what follows when another is not.
 //!
 //! It runs ahead of all ordinary threads and never touches a subscriber's packet, so load does not look like death.
+//! Nor may it wait for anything that a worker holds, since a worker can be without a CPU for a long time.
 
 mod history;
 mod other_format;
@@ -17,7 +18,8 @@ use keel_packet::bfd::Permit;
 use keel_seal::Rejected;
 use keel_state::{Channel, ShardId, Tally, Time};
 use keel_worker::Command::{Abandon, Adopt, Detour, Meet, Ping, Stop};
-use keel_worker::Datagram;
+use keel_worker::{Datagram, Watchdog};
+use rtrb::Consumer;
 use tracing::{info, warn};
 
 use self::history::History;
@@ -25,17 +27,13 @@ use self::other_format::OtherFormat;
 use super::mailbox::{Mailbox, Sender};
 use super::spares::Spares;
 use super::strangers::Strangers;
-use super::worker::{Command, News, Progress};
+use super::worker::{Command, News, SharedProgress};
 use crate::Counter;
 use crate::admin::{NodeView, Sighting};
 use crate::config::Config;
 use crate::link::Link;
 use crate::steering::Announcer;
 use crate::wire::{Bfd, Ingress, NeighbourSockets, Neighbours};
-
-/// A worker that has begun no round for this long is stuck. An idle one begins a round at least every 50 ms, and a busy
-/// one was seen to wait 40 ms for a processor.
-const STUCK: Duration = Duration::from_millis(250);
 
 /// Of the heartbeats' socket: enough for all that gather between two beats, and a limit under a flood.
 const READS_IN_ROUND: usize = 8;
@@ -45,7 +43,6 @@ const SAMPLE_STRANGERS_EVERY: Duration = Duration::from_millis(100);
 pub(super) enum Input {
     /// From this member of etcd, or in answer to a proposal.
     Etcd(Option<usize>, Update),
-    Worker(News),
     Placement(Placement),
     Inspect(Box<dyn FnOnce(&Pulse) + Send>),
 }
@@ -56,7 +53,8 @@ pub(super) struct Ends {
     pub strangers: Strangers,
     pub neighbours: NeighbourSockets,
     pub mail: Mailbox<Input>,
-    pub workers: Vec<(Sender<Command>, Arc<Progress>)>,
+    pub from_workers: Vec<Consumer<News>>,
+    pub workers: Vec<(Sender<Command>, Arc<SharedProgress>)>,
     pub proposals: tokio::sync::mpsc::Sender<Proposal>,
     pub spares: Spares,
     pub layouts: mpsc::Sender<Layout>,
@@ -74,7 +72,8 @@ pub(super) struct Pulse {
     neighbours: Neighbours,
     inbox: Inbox,
     mail: Mailbox<Input>,
-    workers: Vec<(Sender<Command>, Arc<Progress>)>,
+    from_workers: Vec<Consumer<News>>,
+    workers: Vec<(Sender<Command>, Arc<SharedProgress>)>,
     proposals: tokio::sync::mpsc::Sender<Proposal>,
     spares: Spares,
     layouts: mpsc::Sender<Layout>,
@@ -85,15 +84,28 @@ pub(super) struct Pulse {
     etcd: BTreeSet<usize>,
     /// A longer gap between two rounds means that the whole node was stalled.
     stall: Duration,
-    woke_at: Time,
+    watchdog: Watchdog,
+    /// Whether no worker had hung at the last look.
+    working: bool,
     tally: Tally<Counter>,
 }
 
 impl Pulse {
     pub fn new(config: &Config, me: &Registration, ends: Ends) -> Self {
-        let Ends { heartbeats, strangers, neighbours, mail, workers, proposals, spares, layouts, announcer } =
-            ends;
+        let Ends {
+            heartbeats,
+            strangers,
+            neighbours,
+            mail,
+            from_workers,
+            workers,
+            proposals,
+            spares,
+            layouts,
+            announcer,
+        } = ends;
         let (settings, now) = (config.control_settings(), crate::now());
+        let stall = settings.timeout / 2;
         Self {
             me: me.clone(),
             control: Control::new(me, settings, now),
@@ -105,6 +117,7 @@ impl Pulse {
             neighbours: Neighbours::new(&config.wire, neighbours),
             inbox: Inbox::default(),
             mail,
+            from_workers,
             workers,
             proposals,
             spares,
@@ -113,8 +126,9 @@ impl Pulse {
             failovers: BTreeSet::new(),
             history: History::new(me.member),
             etcd: BTreeSet::new(),
-            stall: settings.timeout / 2,
-            woke_at: now,
+            stall,
+            watchdog: Watchdog::new(now, stall),
+            working: true,
             tally: Tally::default(),
         }
     }
@@ -136,13 +150,17 @@ impl Pulse {
             let [mail, heartbeats, frames] = wait_readable(sources, deadline.since(crate::now()));
             let now = crate::now();
             if now.since(std::mem::replace(&mut last, now)) > self.stall {
-                self.woke_at = now;
                 self.neighbours.excuse(now);
             }
             if mail {
                 self.mail.silence();
                 while let Some(input) = self.mail.take() {
                     self.handle(now, input);
+                }
+                for worker in 0..self.from_workers.len() {
+                    while let Ok(news) = self.from_workers[worker].pop() {
+                        self.handle_news(now, news);
+                    }
                 }
             }
             if heartbeats || can_wait || behind {
@@ -178,6 +196,7 @@ impl Pulse {
             etcd_is_behind: control.store_is_behind(),
             routers_down: self.neighbours.down(),
             bad_paths: control.bad_paths(),
+            slow_round: self.watchdog.slow_round(),
         }
     }
 
@@ -229,14 +248,19 @@ impl Pulse {
                     );
                 }
             }
-            Input::Worker(News::Report(report)) => {
+            Input::Placement(placement) => self.control.handle_placement(now, placement),
+            Input::Inspect(look) => look(self),
+        }
+    }
+
+    fn handle_news(&mut self, now: Time, news: News) {
+        match news {
+            News::Report(report) => {
                 self.history.report(now, report);
                 self.control.handle_report(now, report);
             }
-            Input::Worker(News::Paths(report)) => self.control.handle_path_report(now, &report),
-            Input::Placement(placement) => self.control.handle_placement(now, placement),
-            Input::Worker(News::Frame(frame)) => self.neighbours.handle(now, &frame),
-            Input::Inspect(look) => look(self),
+            News::Paths(report) => self.control.handle_path_report(now, &report),
+            News::Frame(frame) => self.neighbours.handle(now, &frame),
         }
     }
 
@@ -287,9 +311,21 @@ impl Pulse {
         self.tally.add(Counter::DropMisdirected, strays);
     }
 
+    /// Returns false if one has hung.
+    fn watch_workers(&mut self, now: Time) -> bool {
+        let was_slow = self.watchdog.slow_round().is_some();
+        let working = self.watchdog.are_working(now, self.workers.iter().map(|(_, progress)| progress.get()));
+        if !was_slow && self.watchdog.slow_round().is_some() {
+            warn!("a worker is slow; give it a CPU that nothing else uses");
+        }
+        if std::mem::replace(&mut self.working, working) && !working {
+            warn!("a worker has hung, so this node falls silent until it runs again, and may be replaced");
+        }
+        working
+    }
+
     fn act(&mut self, now: Time) {
-        let working =
-            self.workers.iter().all(|(_, progress)| now.since(progress.last().max(self.woke_at)) < STUCK);
+        let working = self.watch_workers(now);
         self.control.set_routers(self.neighbours.routers(now));
         self.control.tick(now, working);
         while let Some(action) = self.control.poll_action() {

@@ -1,15 +1,16 @@
 //! A worker's sockets and queues, as its round uses them.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use keel_io::ArrivalClock;
 use keel_state::{Channel, Member, Output, Released, ShardId, Side, Tally, Time};
-use keel_worker::{Datagram, Io, Read};
+use keel_worker::{Datagram, Io, Progress, Read};
 use prometheus::local::LocalHistogram;
 use tracing::error;
 
-use super::{News, Siblings, Tell};
+use super::{News, SharedProgress, Siblings, Tell};
 use crate::Counter;
 use crate::block_log::Reports;
 use crate::link::Link;
@@ -22,6 +23,7 @@ pub(super) struct Sockets {
     pub ingress: Ingress,
     pub egress: Egress,
     pub tell_pulse: Tell,
+    pub progress: Arc<SharedProgress>,
     pub log: Reports,
     pub commit_latency: LocalHistogram,
     pub tally: Tally<Counter>,
@@ -49,6 +51,11 @@ impl Io for Sockets {
     #[inline]
     fn now(&self) -> Time {
         crate::now()
+    }
+
+    #[inline]
+    fn show_progress(&mut self, progress: Progress) {
+        self.progress.set(progress);
     }
 
     fn read_peers<'a>(&mut self, inbox: &'a mut Inbox) -> Read<Datagram<'a>> {

@@ -41,6 +41,7 @@ fn nothing_goes_to_a_peer_after_the_deadline() {
     io.send(peer.member, ShardId(0), Channel::HandOff, b"next round", &[]);
     io.flush_messages();
     assert!(payloads(&mut peer.workers[0]) == [b"next round"]);
+    assert_eq!(io.datagrams_sent(peer.member, 0), 1, "the peer would take the rest for loss on the path");
 }
 
 #[test]

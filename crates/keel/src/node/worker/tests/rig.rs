@@ -84,6 +84,7 @@ impl Node {
                 ingress: Ingress::new(&config.wire),
                 egress: Egress::new(&config.wire, outlet),
                 tell_pulse: Box::new(|_| true),
+                progress: Arc::default(),
                 log: Reports::default(),
                 commit_latency: Histogram::with_opts(HistogramOpts::new("unused", "unused")).unwrap().local(),
                 tally: Tally::default(),

@@ -1,0 +1,75 @@
+//! A worker that is slow is warned of, and keeps its shards. One that has hung loses them.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use std::{fs, thread};
+
+use anyhow::Result;
+use keel_lab::system::wait;
+use nix::sys::ptrace;
+use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
+use nix::unistd::Pid;
+
+use crate::support::TestLab;
+use crate::support::promises::{expect_promises_kept, expect_service, start_load};
+
+const VICTIM: usize = 2;
+/// A round reads two sockets at least, so it then takes longer than a hung worker is given, or `cluster.hold_ms`.
+const EACH_READ_TAKES: Duration = Duration::from_millis(160);
+
+#[test]
+fn a_slow_worker_is_warned_of_and_not_replaced() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let traffic = start_load(&lab)?;
+    let (failovers, worker) = (lab.cluster().status()?.failovers, lab.thread(VICTIM, "worker-0")?);
+    let is_over = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let brake = scope.spawn(|| slow_down(worker, &is_over));
+        let warned = wait::sleep(Duration::from_secs(4)).and_then(|()| lab.expect_warning("on n2 is slow"));
+        is_over.store(true, Ordering::Relaxed);
+        brake.join().expect("it does not panic").and(warned)
+    })?;
+    expect_service(&traffic)?;
+    assert_eq!(lab.wait_until_settled()?.failovers, failovers, "slowness was taken for a failure");
+    for node in 0..3 {
+        let log = lab.cluster().node_daemon(node).log();
+        assert!(!log.contains("are lost at a rate"), "slowness was taken for a bad path");
+    }
+    expect_promises_kept(&lab, traffic)
+}
+
+#[test]
+fn a_node_with_a_hung_worker_is_replaced() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let (traffic, worker) = (start_load(&lab)?, lab.thread(VICTIM, "worker-0")?);
+    ptrace::seize(worker, ptrace::Options::empty())?;
+    ptrace::interrupt(worker)?;
+    let outcome = lab.cluster().wait_until_protected_without(VICTIM).and_then(|_| expect_service(&traffic));
+    ptrace::detach(worker, None)?;
+    outcome?;
+    lab.expect_logged(VICTIM, "a worker has hung")?;
+    lab.wait_until_settled()?;
+    expect_promises_kept(&lab, traffic)
+}
+
+/// Holds a thread up before each of its reads.
+fn slow_down(thread: Pid, is_over: &AtomicBool) -> Result<()> {
+    ptrace::seize(thread, ptrace::Options::PTRACE_O_TRACESYSGOOD)?;
+    ptrace::interrupt(thread)?;
+    let mut is_in_read = false;
+    loop {
+        let stop = waitpid(thread, Some(WaitPidFlag::__WALL))?;
+        if is_over.load(Ordering::Relaxed) {
+            return Ok(ptrace::detach(thread, None)?);
+        }
+        let call = fs::read_to_string(format!("/proc/{thread}/syscall"))?;
+        // It stops on the way into a system call, and again on the way out.
+        if matches!(stop, WaitStatus::PtraceSyscall(_))
+            && call.starts_with(&format!("{} ", nix::libc::SYS_recvmmsg))
+        {
+            is_in_read = !is_in_read;
+            thread::sleep(if is_in_read { EACH_READ_TAKES } else { Duration::ZERO });
+        }
+        ptrace::syscall(thread, None)?;
+    }
+}

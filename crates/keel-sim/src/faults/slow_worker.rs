@@ -1,0 +1,81 @@
+//! A worker that is slow keeps its node's shards, and one that has hung loses them.
+
+use rand::prelude::*;
+use rayon::prelude::*;
+
+use crate::world::{Event, World};
+use crate::{MILLISECOND, Nanos, Overrides, Promise, SECOND, Verdict, broken, play};
+
+/// Plays the scenario on a settled cluster with each seed, and then requires it to recover with every flow.
+fn check(scenario: fn(&mut World) -> Verdict) {
+    (0..24).into_par_iter().for_each(|seed| {
+        let mut world = World::for_bad_path(seed, Overrides { nodes: Some(4), ..Overrides::default() });
+        world.network.calm_down();
+        (0..4).for_each(|node| world.start(node));
+        world.schedule(SECOND / 2, Event::Traffic);
+        world.run_for(3 * SECOND / 2).unwrap();
+        play(world, scenario).unwrap_or_else(|violation| panic!("with seed {seed}, {violation}"));
+    });
+}
+
+impl World {
+    /// Sets what each half of a round takes on every worker of these nodes.
+    fn set_slow(&mut self, nodes: usize, slow: Option<Nanos>) {
+        let processes = self.nodes.iter_mut().take(nodes).flat_map(|node| &mut node.process);
+        processes.flat_map(|process| &mut process.workers).for_each(|worker| worker.slow = slow);
+        self.timeline.note_delay(2 * slow.unwrap_or(0));
+    }
+
+    fn nodes_called_slow(&self) -> usize {
+        self.nodes
+            .iter()
+            .flat_map(|node| &node.process)
+            .filter(|it| it.watchdog.slow_round().is_some())
+            .count()
+    }
+
+    fn end_and_recover(&mut self) -> Verdict {
+        self.faults.until = self.now;
+        self.run_for(SECOND)?;
+        self.recover()
+    }
+}
+
+#[test]
+fn slow_workers_are_reported_and_not_replaced() {
+    check(|world| {
+        let (before, nodes) = (world.etcd.contents.entries.clone(), world.random.random_range(1..=4));
+        // A round takes longer than a hung worker is given, and sometimes each half takes longer than the hold.
+        let takes = world.random.random_range(150..240) * MILLISECOND;
+        world.set_slow(nodes, Some(takes));
+        world.run_for(5 * SECOND)?;
+        assert_eq!(world.nodes_called_slow(), nodes);
+        world.set_slow(nodes, None);
+        world.faults.until = world.now + SECOND;
+        world.run_for(11 * SECOND)?;
+        assert_eq!(world.nodes_called_slow(), 0);
+        if before != world.etcd.contents.entries {
+            return broken(Promise::Recovery, format!("a node was evicted with {nodes} slow, at {takes} ns"));
+        }
+        world.end_and_recover()
+    });
+}
+
+#[test]
+fn a_node_with_a_hung_worker_is_given_up_in_250_ms_and_a_failure_timeout() {
+    check(|world| {
+        let process = world.nodes[0].process.as_mut().expect("it has started");
+        process.workers[0].thread.paused = world.now..world.now + SECOND;
+        let (hung, before) = (process.member, world.etcd.contents.entries.clone());
+        world.timeline.note_delay(SECOND);
+        world.run_for(255 * MILLISECOND + world.setup.control.timeout.as_nanos() as Nanos)?;
+        let mut others = world.nodes[1..].iter().flat_map(|node| &node.process);
+        if others.any(|other| other.control.health(hung.node).is_some_and(|it| it.in_contact())) {
+            return broken(Promise::Recovery, "the node is still taken to be alive".to_owned());
+        }
+        world.run_for(SECOND / 2)?;
+        assert_ne!(before, world.etcd.contents.entries);
+        assert!(world.etcd.contents.entries.iter().flatten().all(|entry| !entry.is_holder(hung)));
+        world.end_and_recover()
+    });
+}
