@@ -43,7 +43,7 @@ shard back with all that was released ([0006](0006-model-check.md)). One crash a
 
 | Found by | What | Mended by |
 |---|---|---|
-| The model, at the bound | A protected shard went on retaining for a kept copy that had caught up and stalled again, and so stayed at its bound | Letting it go when the log is half way there |
+| The model, at the bound | A protected shard went on retaining for a kept copy that had caught up and stalled again, and so stayed at its bound | Letting it go when the log nears the bound |
 | The simulator's [checker of loss](0036-a-checker-of-loss.md) | A new shard released packets while its first backup was filling, with no kept copy. One crash lost it | A backup that has the log from its first batch is complete |
 | The same | Readmission left a shard with two holders of three | Filling a free place first |
 | The simulator, seed 5300000050 at `3d9cfee` | A removal now carries its record, so a mass expiry filled the log and then reached the bound. Packets were dropped for two seconds | Expiry takes an eighth of the log's room, and waits while the copy races the bound |

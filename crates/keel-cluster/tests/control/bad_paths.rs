@@ -31,13 +31,14 @@ fn a_node_that_starts_after_a_storm_is_no_witness_against_the_others() {
 
 #[test]
 fn a_node_that_joins_is_not_ready_until_its_workers_use_its_detours() {
-    let mut cluster = Cluster::new(2, 2, 12);
-    cluster.broken = vec![[1, 2]];
+    // With only two others, it could reach the holders of no shard, and would leave the routes for that reason.
+    let mut cluster = Cluster::new(3, 2, 12);
+    cluster.broken = vec![[1, 3]];
     cluster.add_node();
     cluster.run(2000);
-    assert_eq!(cluster.nodes[2].readiness(), Readiness::Unsure);
+    assert_eq!(cluster.nodes[3].readiness(), Readiness::Unsure);
 
-    let detours = vec![(member(1).node, member(0))];
-    cluster.nodes[2].handle_path_report(cluster.now, &PathReport { detours, ..PathReport::default() });
-    assert_eq!(cluster.nodes[2].readiness(), Readiness::Ready);
+    let detours = vec![(member(1).node, member(2))];
+    cluster.nodes[3].handle_path_report(cluster.now, &PathReport { detours, ..PathReport::default() });
+    assert_eq!(cluster.nodes[3].readiness(), Readiness::Ready);
 }

@@ -71,7 +71,7 @@ impl World {
                     false => &[Input::Adopt(entry)],
                     true if node.stopped && !node.is_serving() => &[Input::Overdue],
                     true if node.believes_it_owns() => &[Input::Timeout, Input::Chores],
-                    true => &[],
+                    true => &[Input::Timeout],
                 };
                 inputs.iter().for_each(|&input| _ = self.feed(at, input, machinery));
                 self.deliver_all(dead, machinery);

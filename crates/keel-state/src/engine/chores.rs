@@ -18,8 +18,8 @@ const COPY_STEP: Duration = Duration::from_millis(1);
 /// While a backup keeps up, each step of a copy counts as this much longer than it was. A worker with time to spare
 /// takes short steps and so copies at up to four times the set rate, and one that is busy at little more than it.
 const COPY_BONUS: Duration = Duration::from_micros(150);
-/// Records in one step of a copy that is racing the bound on the retained log. Otherwise only the window holds it back.
-const UNPACED_COPIES: usize = 4096;
+/// The most records in one step of a copy that has fallen behind the retained log, beyond those of its usual pace.
+const OVERDUE_COPIES: usize = 1024;
 /// Alarms in one turn, so that a mass expiry does not hold packets up.
 const ALARMS_AT_ONCE: usize = 64;
 
@@ -69,15 +69,17 @@ impl<F: NetworkFunction> Engine<F> {
         for &shard in &self.active {
             if let Role::Owner(owner) = &mut self.shards[shard.index()].role
                 && owner.is_copying()
-                && (owner.is_copying_urgently() == urgent || owner.is_short_of_log())
                 && owner.is_serving()
             {
-                if owner.backups_keep_up() {
-                    copies += std::mem::take(&mut bonus);
-                }
                 owner.set_time(now);
-                let most = if owner.is_short_of_log() { &mut { UNPACED_COPIES } } else { &mut copies };
-                self.events.add(Event::RecordsCopied, owner.copy(most));
+                if owner.is_copying_urgently() == urgent {
+                    if owner.backups_keep_up() {
+                        copies += std::mem::take(&mut bonus);
+                    }
+                    self.events.add(Event::RecordsCopied, owner.copy(&mut copies, Slot(u32::MAX)));
+                }
+                let due = if owner.is_short_of_log() { Slot(u32::MAX) } else { owner.copy_is_due_at() };
+                self.events.add(Event::RecordsCopied, owner.copy(&mut { OVERDUE_COPIES }, due));
             }
         }
     }

@@ -62,13 +62,14 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         self.log.uncommitted() <= 3
     }
 
-    /// Passes up to `most` records for the background copy, and returns how many it had to send (rule 8).
-    pub fn copy(&mut self, most: &mut usize) -> usize {
+    /// Passes up to `most` records for the background copy, starting none at or beyond `end`, and returns how many it had
+    /// to send (rule 8).
+    pub fn copy(&mut self, most: &mut usize, end: Slot) -> usize {
         let (mut sent, began_at) = (0, self.copy_from);
         // Half the window is left to live traffic, whose packets wait behind whatever is written here.
         while *most > 0
             && (self.log.uncommitted() as u64) < WINDOW / 2
-            && let Some(from) = self.copy_from
+            && let Some(from) = self.copy_from.filter(|&from| from < end)
         {
             *most -= 1;
             let next = self.store.records_from(from).next().map(|(slot, record)| (slot, *record));
