@@ -7,10 +7,14 @@ use crate::{Derived, Record, ShardTime, Slot, Store, Transaction};
 
 impl<R: Record, D: Derived<R>> Owner<R, D> {
     /// Whether records may expire now. Each removal is logged whole, so when many are due at once they could fill the log
-    /// and keep packets waiting behind them, or use up what may be retained. Expiring late does no such harm.
+    /// and keep packets waiting behind them, or crowd out the new copy until the retained log is at its bound. Expiring
+    /// late does less harm than either, though more in a table that is short of room.
     pub fn may_expire(&self, log_bytes: usize) -> bool {
-        let log_is_short = self.log.uncommitted_bytes() <= log_bytes / 8;
-        self.has_room() && (log_is_short || self.store.short_of_room()) && !self.is_short_of_log()
+        let share = log_bytes / if self.store.short_of_room() { 4 } else { 8 };
+        let lag =
+            self.copy_from.map_or(0, |reached| self.copy_is_due_at().index().saturating_sub(reached.index()));
+        let copy_is_behind = lag > self.store.capacity() / 16 || self.is_short_of_log();
+        self.has_room() && self.log.uncommitted_bytes() <= share && !copy_is_behind
     }
 
     /// Looks at up to `most` due alarms, and returns how many records expired and whether there is more to do.
