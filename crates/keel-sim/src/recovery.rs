@@ -107,8 +107,12 @@ impl World {
     /// Expiry keeps changing them, so they get a few chances to be caught equal.
     pub fn compare_copies(&mut self) -> Verdict {
         for shard in self.setup.shards() {
-            let give_up_at = self.now + 2 * SECOND;
+            let (mut give_up_at, mut least_backlog) = (self.now + 2 * SECOND, self.backlog_of(shard));
             while !self.copies_agree(shard) {
+                // So does a backlog of block events without a pause, for as long as the sinks are working it off.
+                if self.backlog_of(shard) < least_backlog {
+                    (give_up_at, least_backlog) = (self.now + 2 * SECOND, self.backlog_of(shard));
+                }
                 if self.now >= give_up_at {
                     return broken(Promise::OutputCommit, format!("the copies of shard {shard} differ"));
                 }
@@ -116,6 +120,12 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    fn backlog_of(&self, shard: ShardId) -> usize {
+        let owner =
+            self.etcd.contents.entries[shard.index()].as_ref().and_then(|entry| self.process(entry.owner));
+        owner.and_then(|owner| owner.store(shard)).map_or(0, |store| store.derived().backlog())
     }
 
     fn copies_agree(&self, shard: ShardId) -> bool {

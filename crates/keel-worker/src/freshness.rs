@@ -9,20 +9,20 @@ const RESUMES_IN: Duration = Duration::from_millis(5);
 
 pub(crate) struct Freshness {
     hold: Duration,
-    /// When the worker was last seen to run.
-    ran_at: Option<Time>,
+    /// When the worker was last seen to run, or else when it was made. A stall may come before its first round.
+    ran_at: Time,
     /// What reached the machine before this time may have waited outside it, through a stall.
     trusted_from: Time,
 }
 
 impl Freshness {
-    pub fn new(hold: Duration) -> Self {
-        Self { hold, ran_at: None, trusted_from: Time::default() }
+    pub fn new(hold: Duration, now: Time) -> Self {
+        Self { hold, ran_at: now, trusted_from: Time::default() }
     }
 
     /// If the whole machine stalled, its kernel did too, and gives old input the time at which it resumed.
     pub fn note_running(&mut self, now: Time) {
-        if self.ran_at.replace(now).is_some_and(|ran_at| now.since(ran_at) > self.hold) {
+        if now.since(std::mem::replace(&mut self.ran_at, now)) > self.hold {
             self.trusted_from = now + RESUMES_IN;
         }
     }

@@ -67,9 +67,9 @@ enum Found {
 
 impl<F: NetworkFunction> Worker<F> {
     /// `probe_interval` is [the cluster's](keel_cluster::Settings::probe_interval).
-    pub fn new(engine: Engine<F>, probe_interval: Duration) -> Self {
+    pub fn new(engine: Engine<F>, probe_interval: Duration, now: Time) -> Self {
         Self {
-            freshness: Freshness::new(engine.settings().hold),
+            freshness: Freshness::new(engine.settings().hold, now),
             probes: Probes::new(engine.me().node, probe_interval),
             engine,
             behind_since: None,

@@ -151,9 +151,10 @@ impl World {
             zone: self.setup.zones.map(|zones| (node % zones).to_string()),
             ..Registration::new(member, &node.to_string(), address, workers)
         };
+        let now = self.nodes[node].clock(self.now);
         let threads =
-            (0..workers).map(|worker| self.new_worker(member, worker, workers, &notebook)).collect();
-        let control = Control::new(&me, self.setup.control, self.nodes[node].clock(self.now));
+            (0..workers).map(|worker| self.new_worker(member, worker, workers, &notebook, now)).collect();
+        let control = Control::new(&me, self.setup.control, now);
         self.nodes[node].process = Some(Process {
             member,
             control,

@@ -64,7 +64,7 @@ mod tests {
             let (mut world, notebook) =
                 (World::new(0, Overrides::default(), Traffic::Plain), Notebook::default());
             world.setup.engine.hold = Duration::from_millis(hold_ms);
-            let mut worker = world.new_worker(member(0), 0, 1, &notebook);
+            let mut worker = world.new_worker(member(0), 0, 1, &notebook, Time::default());
             worker.sockets.flood = Some(Flood::Overload);
             for millis in 1..=3000 {
                 let now = Time::default() + Duration::from_millis(millis);
@@ -83,9 +83,22 @@ mod tests {
     }
 
     #[test]
+    fn a_machine_that_stalls_before_its_first_round_takes_nothing_that_waited_for_new() {
+        let (mut world, notebook) =
+            (World::new(0, Overrides::default(), Traffic::Plain), Notebook::default());
+        let (start, resumed) = (Time::default(), Time::default() + 2 * world.setup.engine.hold);
+        let mut worker = world.new_worker(member(0), 0, 1, &notebook, start);
+        worker.sockets.now = resumed;
+        worker.sockets.queue_packet(Arrival { came: start, stamped: resumed }, Side::Inside, vec![0; 20]);
+        worker.core.receive(&mut worker.sockets, &mut Inbox::default());
+        assert!(notebook.take().is_empty());
+    }
+
+    #[test]
     fn a_round_that_outlasts_the_hold_sends_what_it_took_in_while_that_is_fresh() {
         let mut world = World::new(0, Overrides::default(), Traffic::Plain);
-        let Worker { mut core, .. } = world.new_worker(member(0), 0, 1, &Notebook::default());
+        let Worker { mut core, .. } =
+            world.new_worker(member(0), 0, 1, &Notebook::default(), Time::default());
         let (settings, start) = (*core.engine.settings(), Time::default());
         let mut sockets = Sockets::new(member(0), &settings, 1);
         sockets.meet(&Registration::new(member(1), "owner", "192.0.2.1:7400".parse().unwrap(), 1));

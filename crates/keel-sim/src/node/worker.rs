@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keel_functions::{Flow, Occupancy, Plan};
-use keel_state::{Engine, Entry, HashKey, Member, ShardId, Store, Stores};
+use keel_state::{Engine, Entry, HashKey, Member, ShardId, Store, Stores, Time};
 use keel_worker::Command;
 use rand::prelude::*;
 
@@ -53,6 +53,7 @@ impl World {
         worker: usize,
         workers: usize,
         notebook: &Notebook,
+        now: Time,
     ) -> Worker {
         let (plan, key) = (self.setup.plan.clone(), HashKey(self.random.random()));
         let spy = Spy::new(&self.setup, self.random.random(), notebook);
@@ -61,7 +62,7 @@ impl World {
         let engine = Engine::new(member, settings, spy, stores);
         let read_size = if self.bulk.is_some() { 1024 } else { 1 << self.random.random_range(0..=5) };
         Worker {
-            core: keel_worker::Worker::new(engine, self.setup.control.probe_interval()),
+            core: keel_worker::Worker::new(engine, self.setup.control.probe_interval(), now),
             sockets: Sockets::new(member, &settings, read_size),
             thread: Thread::default(),
             adopted: BTreeMap::new(),

@@ -111,7 +111,7 @@ impl Node {
         let store =
             move || Store::new(plan.records_per_shard(), HashKey([1, 3]), Occupancy::new(plan.clone()));
         let engine = Engine::new(self.member, self.config.engine_settings(0), function, store);
-        let mut worker = Worker::new(engine, self.config.control_settings().probe_interval());
+        let mut worker = Worker::new(engine, self.config.control_settings().probe_interval(), crate::now());
         for shard in (0..SHARDS).map(ShardId) {
             worker.obey(crate::now(), Command::Adopt(shard, first_entry(&[0, 1])));
         }
