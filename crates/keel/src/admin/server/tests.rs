@@ -111,5 +111,11 @@ async fn idle_strangers_push_out_only_each_other() {
     Connection::connect(address, &key("a")).await.unwrap().ask(&Request::Status).await.unwrap();
     let is_open =
         |it: &&std::net::TcpStream| it.peek(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock);
+    // A process that another test is just starting holds a copy of each socket for a moment. If none were pushed out,
+    // they would all be closed after `FIRST_REQUEST`, which is longer than this waits.
+    let began = std::time::Instant::now();
+    while strangers.iter().filter(is_open).count() > lobby::ROOM && began.elapsed() < FIRST_REQUEST / 4 {
+        sleep(Duration::from_millis(10)).await;
+    }
     assert!((1..=lobby::ROOM).contains(&strangers.iter().filter(is_open).count()));
 }
