@@ -46,7 +46,11 @@ shard back with all that was released ([0006](0006-model-check.md)). One crash a
 | The model, at the bound | A protected shard went on retaining for a kept copy that had caught up and stalled again, and so stayed at its bound | Letting it go when the log nears the bound |
 | The simulator's [checker of loss](0036-a-checker-of-loss.md) | A new shard released packets while its first backup was filling, with no kept copy. One crash lost it | A backup that has the log from its first batch is complete |
 | The same | Readmission left a shard with two holders of three | Filling a free place first |
-| The simulator, seed 5300000050 at `3d9cfee` | A removal now carries its record, so a mass expiry filled the log and then reached the bound. Packets were dropped for two seconds | Expiry takes an eighth of the log's room, and waits while the copy races the bound |
+| The simulator, seed 5300000050 at `3d9cfee` | A removal now carries its record, so a mass expiry filled the log and then reached the bound. Packets were dropped for two seconds | Expiry takes an eighth of the log's room |
+| The simulator, 4 seeds in 100,000 | The same in a table that is short of room, where expiry had no such limit, and crowded out the new copy | Expiry takes a quarter there, and waits whenever the copy has fallen behind the log |
+| The simulator, 2 in 100,000 | A recovering owner turned to a second source and then back. The first still went by what the owner's log had been, and never sent the right batches | The source starts again when an acknowledgement does not fit what it knew |
+| The simulator, 2 in 100,000 | A node that had just started took over before it had worked out the placement, and so found no third holder | Nodes that the placement does not know yet come last, but count |
+| The simulator, 1 in 100,000 | A machine that stalled before its worker's first round took old input for new. This was older than kept copies | Counting from when the worker was made |
 
 ## Wrong guesses
 - **"Fetching can be stateless."** A recovering owner first asked for a window at a time, and asked again after 5 ms. Just after a failure a round trip
@@ -54,6 +58,9 @@ shard back with all that was released ([0006](0006-model-check.md)). One crash a
 - **"The fetch is what takes the time."** With a stall of 2.5 s and a crash as it ended, the outage was 0.6 to 1.3 s on 8-core virtual machines.
   The woken node was on probation, so the other two took a copy of every shard. Letting a failover call on it brought seven runs of eight to 0.16 to 0.38 s.
   The likely reason, not confirmed by a profile, is that the two had run out of touched tables.
+- **"From half of the bound, copy unpaced."** That was the plan. At 625,000 packets/s a node, a shard's log gets there after about four seconds, which is just when the
+  last copies of an ordinary failover are being made. On an EPYC that could barely carry the load, the later kills of a series then cost up to 5 s, against 0.8 s before
+  kept copies (three alternating runs of each, at `eaf3181` and `f2f5b20`; both varied widely). The copy now speeds up only as much as it must to end at seven eighths of the bound.
 - **"The 2,800 duplicate ports are a second bug."** They were the first one seen from outside. The examples that the bench printed were given out only after the lost shard had
   started afresh and rested, to new flows, while the hosts still believed in the lost ones. Nothing is left that says which ports those had. Staying closed
   for the longest timeout would take two hours, so the claim in guarantees.md was mended instead.

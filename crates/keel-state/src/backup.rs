@@ -122,8 +122,9 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
             // It serves by now, and this message was held up.
             return;
         }
-        // Meanwhile another source may have had it undo some of what it got from here.
-        self.reader.take_if(|reader| reader.acked > Some(log.best_match(ack.position).seq));
+        // Meanwhile another source may have had it undo some of what it got from here, or given it batches that we lack.
+        let shared = log.best_match(ack.position);
+        self.reader.take_if(|reader| reader.acked > Some(shared.seq) || ack.gap && shared != ack.position);
         let reader = self.reader.get_or_insert_with(|| Follower::recovering_owner(self.owner));
         reader.handle_ack(ack, log, self.term.epoch, context);
         reader.feed(log, self.term, context);

@@ -7,7 +7,7 @@
 mod failover;
 mod moves;
 
-use keel_state::{Cause, Entry, Epoch, Member, Report, ShardId, Standing, Time};
+use keel_state::{Cause, Entry, Epoch, Member, NodeId, Report, ShardId, Standing, Time};
 
 use crate::invariants::check_rewrite;
 use crate::members::Willingness;
@@ -107,7 +107,11 @@ impl Steward<'_> {
 
     /// This node and those in contact with it, the best for `shard` first.
     fn reachable(&self, shard: ShardId) -> impl Iterator<Item = Member> {
-        self.placement.ranking(shard).filter_map(|node| match self.detector.peer(node) {
+        // The placement takes a moment to catch up with the members, and a failover cannot wait for it.
+        let is_unranked =
+            move |&node: &NodeId| !self.calm && !self.placement.ranking(shard).any(|it| it == node);
+        let unranked = self.members.all().map(|node| node.member.node).filter(is_unranked);
+        self.placement.ranking(shard).chain(unranked).filter_map(|node| match self.detector.peer(node) {
             Some(peer) => peer.health.in_contact().then_some(peer.member),
             None => (node == self.me.node).then_some(self.me),
         })

@@ -208,6 +208,32 @@ fn a_recovering_owner_takes_batches_from_one_source_at_a_time() {
 }
 
 #[test]
+fn a_recovering_owner_can_go_back_to_a_source_after_another_has_changed_its_log() {
+    // Node 0 has eight batches that node 3 lacks. Node 1 got half of them, and went on in epoch 2 with node 2.
+    let mut story = Story::new(&[1, 3]);
+    story.forget_first_batch();
+    for flow in 0..8 {
+        story.count(0, flow);
+        story.0.settle_with(|message| message.to == 1 && flow < 4);
+    }
+    story.0.down = vec![0, 3];
+    story.adopt(&[1, 2], 2, &[1, 2]);
+    send(&mut story, 1, 100..101);
+    story.0.down = vec![1];
+    story.adopt(&[0, 2, 3], 3, &[3, 2]);
+    // Node 2 is asked first, but its batches are lost. Then it falls silent, and node 3 turns to node 0.
+    story.0.settle_with(|message| !(message.from == 2 && message.bytes[0] == 1));
+    story.0.down = vec![1, 2];
+    story.run(50);
+    assert_eq!(story.records(3), story.records(0));
+    story.0.down = vec![1];
+    story.run(50);
+    story.count(3, 100);
+    story.run(5);
+    assert_eq!(story.emitted(), [[100, 2]]);
+}
+
+#[test]
 fn at_the_bound_packets_are_dropped_and_the_copy_hurries_until_the_shard_is_protected() {
     let mut story = with_stalled_backup();
     let retained = |story: &Story, node: usize| story.0.engines[node].progress(SHARD).unwrap().retained_bytes;
