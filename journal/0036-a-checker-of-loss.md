@@ -22,6 +22,10 @@ in every shard. A third of those runs must do so with the crashed nodes still do
 
 A shard whose first owner ends before any packet has left has no flows to lose, and may start afresh.
 
+**Where it is weak.** The check that a shard has two holders of three only when it must is lenient: links start as impaired and are mended late, so an
+independent review found that it would excuse a needless pair in 88% of failovers, and always under `--lasting-cuts` and `--bad-path`. Only nodes that are
+really dead are ever declared gone.
+
 ## The faults
 Faults now overlap in every seed. In half, and in all bulk runs, a crash is withheld if the ledger would then permit a loss. After a failover
 that replaces a running node, `faults/unprotected.rs` crashes or stalls the new owner, stalls the filling backup, or sends a burst that takes the

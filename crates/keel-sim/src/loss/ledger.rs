@@ -1,5 +1,6 @@
 //! The faults that were injected since the cluster was last whole, and whether they could have destroyed every copy of
-//! a shard. Nothing that Keel says or does can add to the ledger.
+//! a shard. The processes that have ended are known without Keel's word. With three copies, Keel's proposals say which
+//! pairs of holders to consider, and the faults say whether each had to be alone.
 
 use std::collections::BTreeSet;
 

@@ -1,7 +1,7 @@
 //! Who has held one shard since it last started empty, and which of them have had all of it.
 //!
-//! This is taken from the map and from the workers' reports, so it is only ever held against Keel: it forbids losses
-//! of flows that the ledger would permit, and permits none.
+//! This is taken from the map and from the workers' reports, so it is held against Keel: it forbids losses of flows that
+//! the ledger would permit. The only fresh start that it permits is of a shard from which no packet has left.
 
 use std::collections::BTreeMap;
 

@@ -12,7 +12,9 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 
 use keel_cluster::{Control, PathReport, Placement, Registration};
 use keel_functions::{BlockEvent, DropReason, Flow, Occupancy, Sinks};
-use keel_state::{Channel, Entry, Event as Counted, Member, NodeId, Report, ShardId, Side, Store, Time};
+use keel_state::{
+    Cause, Channel, Entry, Event as Counted, Member, NodeId, Report, ShardId, Side, Standing, Store, Time,
+};
 use keel_worker::{Command, Watchdog};
 use rand::prelude::*;
 
@@ -127,9 +129,15 @@ impl World {
 
     /// How many of an entry's holders really have a complete copy under it.
     pub fn complete_copies(&self, shard: ShardId, entry: &Entry) -> usize {
-        let standing = |member| self.process(member)?.standing(shard);
-        let is_complete =
-            |&holder: &Member| standing(holder).is_some_and(|it| it.is_complete_under(entry, holder));
+        // The report must be of this shard's present life, and its node a holder in every epoch since.
+        let is_complete = |&holder: &Member| {
+            self.process(holder).and_then(|process| process.standing(shard)).is_some_and(|report| {
+                let mut since = entry.past.iter().filter(|past| past.epoch >= report.epoch);
+                matches!(report.standing, Standing::Complete | Standing::Owner { .. })
+                    && since.all(|past| past.holders.contains(&holder))
+                    && (report.epoch >= entry.epoch || !matches!(entry.cause, Cause::Created | Cause::Afresh))
+            })
+        };
         entry.holders().filter(is_complete).count()
     }
 

@@ -121,12 +121,7 @@ impl Story {
     }
 
     pub fn records(&self, node: usize) -> Vec<Count> {
-        self.0.engines[node]
-            .store(SHARD)
-            .into_iter()
-            .flat_map(|store| store.records_from(Slot(0)))
-            .map(|(_, count)| *count)
-            .collect()
+        self.0.engines[node].store(SHARD).unwrap().records_from(Slot(0)).map(|(_, count)| *count).collect()
     }
 
     pub fn standing(&self, node: usize) -> Option<Standing> {
