@@ -47,4 +47,8 @@ Before copies were kept, 624 of 1,000 seeds failed. Afterwards:
   if that node leads or is fetched from before any packet has left in a later epoch.
 - When a replaced owner and its successor wrote the same 64 bytes, every node was taken to have the successor's. The replaced owner
   may lead again with its own, if no packet has left that rests on the other.
+- Both of those mends fell short, each in one seed of 100,000. In 8200018976 a recovering owner fetched an expiry from an epoch that it had
+  held itself, which the guess from the entry left out. Such a timeout is now believed only when an owner serves with that very batch in its log.
+  In 8200100446 a replaced owner undid its record and was sent the same bytes by its successor, so the successor's now also counts when it
+  alone descends from the last packet released.
 - A hairpin that passed the gate just before a rewrite was looked for on the new backups.

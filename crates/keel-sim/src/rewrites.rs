@@ -25,7 +25,6 @@ impl World {
         let is_first = self.timeline.is_unwritten(*shard);
         self.check_for_loss(rewrite)?;
         self.timeline.note_entry(*shard, new);
-        self.judge.note_entry(*shard, new, &self.lineages[shard.index()]);
         self.follow_failover(rewrite);
         let Some(old) = old.as_ref().filter(|_| !is_first) else { return Ok(()) };
         let (had, has) = (self.complete_copies(*shard, old), self.complete_copies(*shard, new));

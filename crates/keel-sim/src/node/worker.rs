@@ -197,6 +197,7 @@ impl World {
             lineages: &mut self.lineages,
             coverage: &mut self.coverage,
         };
+        self.judge.note_revived_batches(&scene);
         for deed in deeds {
             match (&mut self.mixed, &mut self.bulk) {
                 (Some(mixed), _) => mixed.witness(deed, &mut scene)?,

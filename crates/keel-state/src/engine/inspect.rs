@@ -49,6 +49,13 @@ impl<F: NetworkFunction> Engine<F> {
         })
     }
 
+    /// Whether this worker's log is known to include a batch. Of those it has forgotten, it knows only the last epoch's.
+    pub fn has_batch(&self, shard: ShardId, batch: LogPosition) -> bool {
+        self.shards[shard.index()].role.log().is_some_and(|log| {
+            log.contains(batch) && (batch.seq > log.forgotten().seq || batch.epoch == log.forgotten().epoch)
+        })
+    }
+
     /// Hashes all that decides what the engine does next, as long as no record expires, no packet goes stale
     /// and no shard idles or is verified. Counters and clock readings are left out, so that different pasts can meet.
     ///

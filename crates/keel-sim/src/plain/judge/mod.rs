@@ -11,12 +11,11 @@ use std::collections::HashMap;
 use std::net::SocketAddrV4;
 
 use keel_functions::{DropReason, Flow};
-use keel_state::{Entry, Epoch, Fate, Member, NodeId, ShardId, Side, Slot};
+use keel_state::{Epoch, Fate, LogPosition, Member, NodeId, ShardId, Side, Slot};
 use zerocopy::transmute;
 
 use self::reference::Due;
 use super::packet::Packet;
-use crate::loss::Lineage;
 use crate::node::Process;
 use crate::scene::Scene;
 use crate::setup::{Setup, Timeouts};
@@ -67,8 +66,8 @@ pub struct Judge {
     /// The newest version that a released packet wrote: by inside end, and by protocol and external end.
     released: HashMap<SocketAddrV4, VersionId>,
     ports: HashMap<(bool, SocketAddrV4), VersionId>,
-    /// Versions that ran out their timeout only on an owner that had been replaced, each with that owner and its epoch.
-    timed_out_on_deposed: Vec<(VersionId, Member, Epoch)>,
+    /// Versions that ran out their timeout only on an owner that had been replaced, each with that owner and its batch.
+    timed_out_on_deposed: Vec<(VersionId, Member, LogPosition)>,
     /// New flows for which there was no room.
     pub refusals: usize,
     /// What each flow's packets and bytes count from.
@@ -95,14 +94,19 @@ impl Judge {
         self.sent.push(Sent { from, packet, arrival: 0, version: None });
     }
 
-    /// The log of an owner that was replaced can become the shard's after all: if that node leads again, or a kept copy
-    /// has to fetch from it, before any packet has left in a later epoch. Then what timed out there has really done so.
-    pub fn note_entry(&mut self, shard: ShardId, entry: &Entry, lineage: &Lineage) {
-        for &(id, deposed, epoch) in &self.timed_out_on_deposed {
-            let may_lead = entry.owner == deposed
-                || entry.lists(deposed) && entry.last_epoch_without(entry.owner) >= epoch;
+    /// The log of an owner that was replaced can become the shard's after all, if that node leads again or its successor
+    /// fetches from it before any packet has left in a later epoch. What timed out in a batch has really done so once
+    /// such an owner serves with that batch in its log.
+    pub fn note_revived_batches(&mut self, scene: &Scene<'_>) {
+        let Some(process) = scene.process_on(scene.member) else { return };
+        let engine = &process.workers[scene.worker].core.engine;
+        for &(id, deposed, batch) in &self.timed_out_on_deposed {
             let version = &mut self.versions[id];
-            version.timed_out |= version.shard == shard && may_lead && lineage.released_in <= Some(epoch);
+            let shard = version.shard;
+            version.timed_out |= scene.lineages[shard.index()].released_in <= Some(batch.epoch)
+                && engine.progress(shard).is_some_and(|progress| progress.serving)
+                && engine.has_batch(shard, batch)
+                && (scene.member != deposed || !scene.is_deposed(shard));
         }
     }
 
@@ -174,9 +178,8 @@ impl Judge {
                 {
                     let counts = self.copies_of(basis, scene) > 1 || !scene.is_deposed(shard);
                     self.versions[basis].timed_out |= counts;
-                    if let Some(stored) = scene.stored[shard.index()].as_ref().filter(|_| !counts) {
-                        self.timed_out_on_deposed.push((basis, scene.member, scene.adopted[&shard].epoch));
-                        self.note_entry(shard, stored, &scene.lineages[shard.index()]);
+                    if !counts {
+                        self.timed_out_on_deposed.push((basis, scene.member, newest_batch(shard, scene)));
                     }
                 }
                 match packet {
@@ -331,13 +334,15 @@ impl Judge {
     }
 
     /// The same for an owner. One that was replaced and leads again may still have the record that it wrote itself,
-    /// unless a packet has left that rests on its successor's.
+    /// unless the last packet to leave lies on its successor's line and not on its own. The bytes are the same either way.
     fn basis_of(&self, record: &Flow, owner: Member, epoch: Epoch) -> Option<VersionId> {
         let latest = self.version_of(record, epoch)?;
-        let is_settled = self.released.get(&record.inside()).is_some_and(|&last| self.descends(last, latest));
         let mut alike = self.by_record.get::<[u8; 64]>(&transmute!(*record))?.iter().copied();
-        let own = alike.rfind(|&id| id <= latest && self.versions[id].writer.0 == owner);
-        own.filter(|_| !is_settled).or(Some(latest))
+        let own = alike.rfind(|&id| id <= latest && self.versions[id].writer.0 == owner).unwrap_or(latest);
+        let is_settled = self.released.get(&record.inside()).is_some_and(|&last| {
+            self.descends(last, latest) || self.descends(latest, last) && !self.descends(own, last)
+        });
+        Some(if is_settled { latest } else { own })
     }
 
     fn note_applied(&mut self, node: NodeId, epoch: Epoch, record: &Flow) {
@@ -365,5 +370,15 @@ impl Judge {
 
     fn gone_by(&self, version: &Version, timeline: &Timeline) -> Nanos {
         version.at + version.flow.timeout(&self.timeouts).1 + SECOND + timeline.delayed()
+    }
+}
+
+/// The batch that has an owner's latest changes, or will have when it is sealed.
+fn newest_batch(shard: ShardId, scene: &Scene<'_>) -> LogPosition {
+    let process = scene.process_on(scene.member).expect("it has just run");
+    let progress = process.worker_of(shard).core.engine.progress(shard).expect("an owner has a log");
+    match progress.unsealed {
+        true => LogPosition { epoch: progress.end.epoch, seq: progress.end.seq.next() },
+        false => progress.end,
     }
 }
