@@ -52,3 +52,6 @@ Before copies were kept, 624 of 1,000 seeds failed. Afterwards:
   In 8200100446 a replaced owner undid its record and was sent the same bytes by its successor, so the successor's now also counts when it
   alone descends from the last packet released.
 - A hairpin that passed the gate just before a rewrite was looked for on the new backups.
+- An ICMP error was taken to hold its port for a whole timeout, though it does not prolong its flow. In seeds 8200044984 and 8200099188 a hairpinned
+  error waited in the gate while its flow ran out and, with no rest configured, the port went to a new flow, whose packet the judge saw first.
+  `mixed/claims.rs` now compares each released packet with every other of its port or holder, in the order judged: a datagram claims the timeout and the rest, and an error the rest.

@@ -158,7 +158,15 @@ impl Mixed {
     fn witness_decision(&mut self, decision: Decision, records: &[Flow], scene: &mut Scene<'_>) -> Verdict {
         let Decision { shard, verdict, .. } = decision;
         let (owner, era) = (scene.member, scene.adopted[&shard].losses);
-        let now = Moment { owner, shard, era, at: scene.now, jumped: scene.timeline.jumped() };
+        self.decisions += 1;
+        let now = Moment {
+            owner,
+            shard,
+            era,
+            number: self.decisions,
+            at: scene.now,
+            jumped: scene.timeline.jumped(),
+        };
         let legs = &mut self.journeys[usize::from(decision.id)].legs;
         let is_looped = legs.len() > 1;
         let leg = legs.last_mut().expect("there is always one");
@@ -336,7 +344,7 @@ impl Mixed {
         let wrote_at = came.error.is_none().then_some(decision.time);
         self.check_output_commit(ends, &moment, wrote_at, scene)?;
         let ports = &mut self.ports[usize::from(is_tcp)];
-        ports.check(&ends, &moment)?;
+        ports.check(ends, moment, came.error.is_some())?;
         if wrote_at.is_some() {
             ports.note_use(ends, from, came.segment, moment, scene.coverage);
         }

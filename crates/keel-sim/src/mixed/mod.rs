@@ -4,6 +4,7 @@
 //! That judge knows less than the other. It sees the verdicts but not the writes, and holds an owner only to what the
 //! packets that were released have shown.
 
+mod claims;
 mod copies;
 mod ending;
 mod hosts;
@@ -26,6 +27,8 @@ use crate::setup::{FIRST_EXTERNAL, Features, Setup, Timeouts};
 pub struct Mixed {
     /// By id.
     journeys: Vec<Journey>,
+    /// How many packets have been judged.
+    decisions: u64,
     pub copies: Copies,
     /// For UDP, and for TCP.
     ports: [Ports; 2],
@@ -39,6 +42,7 @@ impl Mixed {
         let Timeouts { udp, transitory, rest, .. } = setup.timeouts;
         Self {
             journeys: Vec::new(),
+            decisions: 0,
             copies: Copies::default(),
             ports: [udp, transitory].map(|idle| Ports::new(features, idle, rest)),
             first_number: None,

@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use keel_functions::Filtering;
 use keel_state::{Member, ShardId, Side};
 
+use super::claims::{Claim, Claims};
 use super::is_in_pool;
 use super::segment::{Handshake, Segment};
 use crate::setup::{BYPASSED, Features};
@@ -28,6 +29,8 @@ pub struct Moment {
     pub shard: ShardId,
     /// How many times the shard had lost its state.
     pub era: u32,
+    /// Its place among all verdicts, of which one step may give many at the same time.
+    pub number: u64,
     pub at: Nanos,
     /// How far clocks had jumped by then.
     pub jumped: Nanos,
@@ -36,14 +39,14 @@ pub struct Moment {
 impl Moment {
     /// Whether a wait that began at the earlier of the two cannot be over at the later. Clocks drift by less than a
     /// thousandth.
-    fn is_within(&self, wait: Nanos, other: &Self) -> bool {
+    pub fn is_within(&self, wait: Nanos, other: &Self) -> bool {
         let apart = self.at.abs_diff(other.at) + self.jumped.abs_diff(other.jumped);
         (self.shard, self.era) == (other.shard, other.era) && apart < wait - wait / 1000
     }
 }
 
 /// Whose a port is: an inside endpoint's, with its remote end unless flows share ports.
-type Holder = (SocketAddrV4, SocketAddrV4);
+pub type Holder = (SocketAddrV4, SocketAddrV4);
 
 /// Of one protocol.
 pub struct Ports {
@@ -51,6 +54,7 @@ pub struct Ports {
     /// The least that a flow may be idle for.
     pub idle: Nanos,
     rest: Nanos,
+    claims: Claims,
     /// The flow of each datagram that was released, for the hosts to use again.
     pub known: Vec<Ends>,
     /// The last such datagram: of each holder, and on each external port from each remote end.
@@ -64,8 +68,8 @@ pub struct Ports {
 
 impl Ports {
     pub fn new(features: Features, idle: Nanos, rest: Nanos) -> Self {
-        let (known, by_holder, by_port, handshakes, invited) = Default::default();
-        Self { features, idle, rest, known, by_holder, by_port, handshakes, invited }
+        let (claims, known, by_holder, by_port, handshakes, invited) = Default::default();
+        Self { features, idle, rest, claims, known, by_holder, by_port, handshakes, invited }
     }
 
     /// An owner has accepted a datagram from inside, which may never be released.
@@ -114,25 +118,13 @@ impl Ports {
         flows.find(invites).map(|(_, last)| *last)
     }
 
-    /// Promises 2 and 3: a holder keeps its port while it must be live, and nobody else has that until it has rested.
-    pub fn check(&self, ends: &Ends, now: &Moment) -> Verdict {
-        let holder = self.holder(ends.inside, ends.remote);
+    /// Holds a released packet's port to those of all the others.
+    pub fn check(&mut self, ends: Ends, judged: Moment, is_error: bool) -> Verdict {
         if (*ends.remote.ip() == BYPASSED) != (ends.external == ends.inside) {
             return broken(Promise::Survival, format!("{ends:?} is wrong about the bypass"));
         }
-        if let Some((old, last)) = self.by_holder.get(&holder)
-            && old.external != ends.external
-            && last.is_within(self.idle, now)
-        {
-            return broken(Promise::Survival, format!("{old:?} became {ends:?}"));
-        }
-        let mut others = self.by_port.get(&ends.external).into_iter().flat_map(BTreeMap::values);
-        match others.find(|(it, last)| {
-            self.holder(it.inside, it.remote) != holder && last.is_within(self.idle + self.rest, now)
-        }) {
-            Some((other, _)) => broken(Promise::Uniqueness, format!("{ends:?} has the port of {other:?}")),
-            None => Ok(()),
-        }
+        let (holder, lasts) = (self.holder(ends.inside, ends.remote), if is_error { 0 } else { self.idle });
+        self.claims.add(Claim { ends, holder, judged, lasts }, self.rest)
     }
 
     /// A datagram was released, and has kept its flow alive.
