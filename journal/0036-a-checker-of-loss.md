@@ -55,3 +55,5 @@ Before copies were kept, 624 of 1,000 seeds failed. Afterwards:
 - An ICMP error was taken to hold its port for a whole timeout, though it does not prolong its flow. In seeds 8200044984 and 8200099188 a hairpinned
   error waited in the gate while its flow ran out and, with no rest configured, the port went to a new flow, whose packet the judge saw first.
   `mixed/claims.rs` now compares each released packet with every other of its port or holder, in the order judged: a datagram claims the timeout and the rest, and an error the rest.
+- Two owners whose clocks differed wrote the same first record of a flow 158 ms apart, and neither released a packet. The one that survived expired on time, and was
+  taken for the other. That is the third case of identical bytes. Naming each version by its batch, and not by its bytes, would end them all, and has not been done.

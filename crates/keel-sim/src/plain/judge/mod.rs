@@ -184,11 +184,25 @@ impl Judge {
                 }
                 match packet {
                     Some((id, verdict)) => self.witness_packet(shard, id, verdict, basis, after, scene),
-                    None => self.witness_expiry(basis.expect("only a record expires"), after, scene),
+                    None => {
+                        let (basis, record) = basis.zip(before).expect("only a record expires");
+                        self.witness_expiry(self.first_writing(basis, &record), after, scene)
+                    }
                 }
             }
             _ => unreachable!("other traffic has its own judge"),
         }
+    }
+
+    /// Two owners whose clocks differ can write the same bytes at different times, and nothing tells the two apart. Until a
+    /// packet of the flow has left, the record may be the first one's, and may expire when that is due to.
+    fn first_writing(&self, basis: VersionId, record: &Flow) -> VersionId {
+        let mut alike = self.by_record.get::<[u8; 64]>(&transmute!(*record)).into_iter().flatten().copied();
+        let is_rival = |&id: &VersionId| {
+            let (ours, theirs) = (&self.versions[basis], &self.versions[id]);
+            id < basis && theirs.era == ours.era && theirs.writer.2 != ours.writer.2
+        };
+        alike.find(is_rival).filter(|_| !self.released.contains_key(&record.inside())).unwrap_or(basis)
     }
 
     fn witness_expiry(&mut self, basis: VersionId, after: Option<Flow>, scene: &Scene<'_>) -> Verdict {
