@@ -14,6 +14,8 @@ pub struct Cluster {
     settings: Settings,
     /// Pairs that do not hear each other. The second's writes are lost too, so it never wins a race with the first.
     pub broken: Vec<[usize; 2]>,
+    /// Whether nodes that ask for a placement are still waiting for it.
+    pub placement_is_slow: bool,
 }
 
 pub fn registration(node: usize) -> Registration {
@@ -25,8 +27,14 @@ impl Cluster {
         let [heartbeat, timeout, rest] = [10, 40, 0].map(Duration::from_millis);
         let (settings, now) = (Settings { shards, copies, heartbeat, timeout, rest }, Time::default());
         let controls = (0..nodes).map(|node| Control::new(&registration(node), settings, now));
-        let mut cluster =
-            Self { nodes: controls.collect(), map: vec![None; shards], now, settings, broken: Vec::new() };
+        let mut cluster = Self {
+            nodes: controls.collect(),
+            map: vec![None; shards],
+            now,
+            settings,
+            broken: Vec::new(),
+            placement_is_slow: false,
+        };
         (0..nodes).for_each(|node| cluster.register(&registration(node)));
         cluster.nodes.iter_mut().for_each(|node| node.handle_snapshot(now, now, &[]));
         cluster.run(2000);
@@ -68,7 +76,7 @@ impl Cluster {
                 }
             }
             Action::Adopt(shard, entry) => self.report(node, shard, &entry),
-            Action::Place(layout) => {
+            Action::Place(layout) if !self.placement_is_slow => {
                 self.nodes[node].handle_placement(self.now, Placement::new(layout, self.map.len()))
             }
             Action::Propose(proposal) if self.broken.iter().all(|&[_, slow]| node != slow) => {

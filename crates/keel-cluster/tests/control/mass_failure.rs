@@ -18,3 +18,16 @@ fn an_owner_replaces_a_different_backup_in_each_of_its_shards() {
     cluster.run(100);
     assert!(cluster.map.iter().flatten().all(|entry| entry.is_holder(member(1))));
 }
+
+#[test]
+fn a_failover_finds_a_backup_that_the_placement_does_not_know_yet() {
+    let mut cluster = Cluster::new(2, 2, 4);
+    cluster.placement_is_slow = true;
+    cluster.add_node();
+    cluster.run(2000);
+    cluster.register(&Registration { gone: true, ..registration(1) });
+    cluster.run(100);
+    assert!(
+        cluster.map.iter().flatten().all(|entry| entry.owner == member(0) && entry.backups == [member(2)])
+    );
+}

@@ -68,6 +68,8 @@ pub struct Judge {
     ports: HashMap<(bool, SocketAddrV4), VersionId>,
     /// Versions that ran out their timeout only on an owner that had been replaced, each with that owner and its batch.
     timed_out_on_deposed: Vec<(VersionId, Member, LogPosition)>,
+    /// Versions that were taken to be an earlier one with the same bytes when they expired. None may be released afterwards.
+    taken_for_twin: Vec<VersionId>,
     /// New flows for which there was no room.
     pub refusals: usize,
     /// What each flow's packets and bytes count from.
@@ -85,6 +87,7 @@ impl Judge {
             released: HashMap::new(),
             ports: HashMap::new(),
             timed_out_on_deposed: Vec::new(),
+            taken_for_twin: Vec::new(),
             refusals: 0,
             head_start: [0; 2],
         }
@@ -186,7 +189,9 @@ impl Judge {
                     Some((id, verdict)) => self.witness_packet(shard, id, verdict, basis, after, scene),
                     None => {
                         let (basis, record) = basis.zip(before).expect("only a record expires");
-                        self.witness_expiry(self.first_writing(basis, &record), after, scene)
+                        let first = self.first_writing(basis, &record, scene);
+                        self.taken_for_twin.extend((first != basis).then_some(basis));
+                        self.witness_expiry(first, after, scene)
                     }
                 }
             }
@@ -196,7 +201,11 @@ impl Judge {
 
     /// Two owners whose clocks differ can write the same bytes at different times, and nothing tells the two apart. Until a
     /// packet of the flow has left, the record may be the first one's, and may expire when that is due to.
-    fn first_writing(&self, basis: VersionId, record: &Flow) -> VersionId {
+    fn first_writing(&self, basis: VersionId, record: &Flow, scene: &Scene<'_>) -> VersionId {
+        let Version { writer: (writer, _, epoch), shard, .. } = self.versions[basis];
+        if (writer, epoch) == (scene.member, scene.adopted[&shard].epoch) {
+            return basis;
+        }
         let mut alike = self.by_record.get::<[u8; 64]>(&transmute!(*record)).into_iter().flatten().copied();
         let is_rival = |&id: &VersionId| {
             let (ours, theirs) = (&self.versions[basis], &self.versions[id]);

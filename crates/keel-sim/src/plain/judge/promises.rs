@@ -19,6 +19,9 @@ impl Judge {
                 format!("{packet:?} left without having been accepted, or left twice"),
             );
         };
+        if self.taken_for_twin.contains(&version) {
+            return broken(Promise::Survival, format!("{packet:?} left after its flow had expired early"));
+        }
         self.check_output_commit(version, scene)?;
         self.check_fail_closed(version, processed_at, scene)?;
         self.check_survival(version, from, &packet, side, bytes, scene.timeline)?;
