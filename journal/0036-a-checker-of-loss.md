@@ -57,3 +57,6 @@ Before copies were kept, 624 of 1,000 seeds failed. Afterwards:
   `mixed/claims.rs` now compares each released packet with every other of its port or holder, in the order judged: a datagram claims the timeout and the rest, and an error the rest.
 - Two owners whose clocks differed wrote the same first record of a flow 158 ms apart, and neither released a packet. The one that survived expired on time, and was
   taken for the other. That is the third case of identical bytes. Naming each version by its batch, and not by its bytes, would end them all, and has not been done.
+- The copies of a shard had to be caught equal at one instant. In seed 8400018382, after a leap in time, the port-block log spent three seconds on the hourly events that it had missed,
+  and the backup was never less than a batch behind. If two seconds show no such instant, each backup must now be seen within 100 ms with exactly what the owner has by then.
+  Accepting any match with the owner's last 10 ms was tried first. An independent review showed that it would pass a backup that loses the last batch of a burst.

@@ -107,25 +107,37 @@ impl World {
     /// Expiry keeps changing them, so they get a few chances to be caught equal.
     pub fn compare_copies(&mut self) -> Verdict {
         for shard in self.setup.shards() {
-            let (mut give_up_at, mut least_backlog) = (self.now + 2 * SECOND, self.backlog_of(shard));
-            while !self.copies_agree(shard) {
-                // So does a backlog of block events without a pause, for as long as the sinks are working it off.
-                if self.backlog_of(shard) < least_backlog {
-                    (give_up_at, least_backlog) = (self.now + 2 * SECOND, self.backlog_of(shard));
-                }
-                if self.now >= give_up_at {
-                    return broken(Promise::OutputCommit, format!("the copies of shard {shard} differ"));
-                }
+            let give_up_at = self.now + 2 * SECOND;
+            while !self.copies_agree(shard) && self.now < give_up_at {
                 self.run_for(MILLISECOND)?;
+            }
+            if !self.copies_agree(shard) {
+                self.compare_moving_copies(shard)?;
             }
         }
         Ok(())
     }
 
-    fn backlog_of(&self, shard: ShardId) -> usize {
-        let owner =
-            self.etcd.contents.entries[shard.index()].as_ref().and_then(|entry| self.process(entry.owner));
-        owner.and_then(|owner| owner.store(shard)).map_or(0, |store| store.derived().backlog())
+    /// After a leap in time, the port-block log may keep a shard's log moving for many seconds, and a backup is then always
+    /// a few batches behind. Each must soon be seen with exactly the records that the owner has now, or at some later time.
+    fn compare_moving_copies(&mut self, shard: ShardId) -> Verdict {
+        let differ = || broken(Promise::OutputCommit, format!("the copies of shard {shard} differ"));
+        let Some(entry) = self.etcd.contents.entries[shard.index()].clone() else { return differ() };
+        let (mut behind, mut owner_had) = (entry.backups.to_vec(), Vec::new());
+        let give_up_at = self.now + 100 * MILLISECOND;
+        while self.now < give_up_at {
+            let records = |member| -> Option<Vec<_>> {
+                let store = self.process(member)?.store(shard)?;
+                Some(store.records_from(Slot(0)).map(|(slot, &record)| (slot, record)).collect())
+            };
+            owner_had.extend(records(entry.owner));
+            behind.retain(|&backup| records(backup).is_none_or(|copy| !owner_had.contains(&copy)));
+            if behind.is_empty() {
+                return Ok(());
+            }
+            self.run_for(MILLISECOND)?;
+        }
+        differ()
     }
 
     fn copies_agree(&self, shard: ShardId) -> bool {
