@@ -1,6 +1,7 @@
 //! What the lanes saw. Records from any number of threads and machines merge into one.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +85,8 @@ pub struct Record {
     /// Probes that came through only after three tries had not.
     pub(crate) answered_late: u64,
     pub(crate) drops: Drops,
+    /// When a lane did not run. It read nothing then, and so not the answers to the other lanes' probes either.
+    pub(crate) stalls: Vec<Range<Nanos>>,
     pub(crate) hostile: BTreeMap<String, u64>,
     pub(crate) subscribers_on_several_addresses: u64,
     /// How much of the schedule had not been reached when the run ended, in each lane that fell short.
@@ -145,6 +148,7 @@ impl Record {
         self.unanswered.extend(other.unanswered);
         self.answered_late += other.answered_late;
         self.drops.merge(other.drops);
+        self.stalls.extend(other.stalls);
         other.hostile.into_iter().for_each(|(kind, count)| *self.hostile.entry(kind).or_default() += count);
         self.subscribers_on_several_addresses += other.subscribers_on_several_addresses;
         self.unreached = self.unreached.max(other.unreached);

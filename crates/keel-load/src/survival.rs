@@ -68,6 +68,12 @@ impl Unanswered {
         self.tries.iter().filter(|&&sent_at| drops.around(sent_at).dropped == 0).count()
     }
 
+    /// Those of them that were sent while every lane was reading.
+    fn witnessed_tries(&self, drops: &Drops, stalls: &[Range<Nanos>]) -> usize {
+        let is_witnessed = |sent_at: &&Nanos| !stalls.iter().any(|stall| stall.contains(sent_at));
+        self.tries.iter().filter(is_witnessed).filter(|&&sent_at| drops.around(sent_at).dropped == 0).count()
+    }
+
     /// The tries at which nothing else was dropped, or too little to explain them.
     fn tries_without_overload(&self, drops: &Drops) -> usize {
         self.tries.iter().filter(|&&sent_at| !drops.around(sent_at).is_overload()).count()
@@ -130,7 +136,7 @@ pub struct Survival {
     pub flows_listed: usize,
     /// Flows that should have been live, and whose survival could not be decided: their shard could not be listed in
     /// time, packets were still being dropped after many tries of their probes, or three tries went unanswered with only
-    /// stray drops to excuse them. A run with any does not pass.
+    /// stray drops or a stall of the generator to excuse them. A run with any does not pass.
     pub flows_unjudged: usize,
     /// The first of them, in words.
     pub unjudged_example: Option<String>,
@@ -258,7 +264,7 @@ impl Survival {
             return record
                 .breach(|all| &mut all.lost_flows, || format!("{key} is live, but {}", listed_as(entry)));
         }
-        if probe.calm_tries(&record.drops) >= TRIES {
+        if probe.witnessed_tries(&record.drops, &record.stalls) >= TRIES {
             self.lost.push(key);
             self.lost_flows_still_listed += usize::from(entries.contains(&Entry::Intact));
             return record.breach(
@@ -274,6 +280,11 @@ impl Survival {
             None if matches!(entries, [_, Entry::Unread] | [Entry::Unread, Entry::NotDue]) => {
                 self.leave_unjudged(key, || format!("{key} is in a shard that could not be listed in time"));
             }
+            None if probe.calm_tries(&record.drops) >= TRIES => self.leave_unjudged(key, || {
+                format!(
+                    "{key} answered none of {tries} probes from {from:?}, but a thread of the generator had stalled"
+                )
+            }),
             None if probe.given_up_live => self.leave_unjudged(key, || {
                 format!(
                     "{key} answered none of {tries} probes from {from:?}, but others were being dropped too"

@@ -38,6 +38,8 @@ use crate::{Nanos, Record, SECOND, Scenario, Side};
 const STEP: usize = 512;
 /// How far ahead flows are fetched into the cache.
 const AHEAD: usize = 12;
+/// A gap of this length between two steps is noted. A shorter one cannot use up the second that a probe is given.
+const STALL: Nanos = SECOND / 2;
 
 /// Where a lane's packets go.
 pub trait Wire {
@@ -66,6 +68,7 @@ pub struct Lane {
     random: SmallRng,
     /// As of the call in progress.
     now: Nanos,
+    stepped_at: Nanos,
     subscribers: Subscribers,
     flows: Flows,
     tickets: Tickets,
@@ -102,6 +105,7 @@ impl Lane {
             servers: Scenario::share(&crate::SERVERS, place.part, place.parts),
             random,
             now: 0,
+            stepped_at: 0,
             wheel: Wheel::new(expected, flows.table.len()),
             flows,
             tickets: Tickets::new(peak),
@@ -124,6 +128,7 @@ impl Lane {
     /// Sends what is due by `now`. Everything that had arrived by then must have been [observed](Self::observe).
     pub fn step(&mut self, now: Nanos, wire: &mut impl Wire) {
         self.now = now;
+        self.note_stall(now);
         self.settle(wire);
         if self.sweep.is_some() {
             return self.sweep(wire);
@@ -141,6 +146,14 @@ impl Lane {
             self.record.unreached = unreached;
             self.begin_sweep();
         }
+    }
+
+    /// Records a stall, if the lane has not run for a while. Each step does this, and so must the caller after the last.
+    pub fn note_stall(&mut self, now: Nanos) {
+        if now >= self.stepped_at + STALL {
+            self.record.stalls.push(self.stepped_at..now);
+        }
+        self.stepped_at = now;
     }
 
     /// Whether the load has stopped and left the middlebox's queues. The lane has then noted how its flows stand, and

@@ -120,6 +120,7 @@ impl Runner {
             }
         }
         self.lane.record.dropped_by_generator += self.trains.unsent + self.input.dropped();
+        self.lane.note_stall(self.shared.now());
         self.lane.finish()
     }
 

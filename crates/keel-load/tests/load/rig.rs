@@ -70,6 +70,8 @@ pub struct Rig {
     pub lanes: usize,
     /// Seconds in which the generator does not run.
     pub stall: Range<f64>,
+    /// Seconds in which its last lane alone does not.
+    pub lane_stall: Range<f64>,
 }
 
 pub struct Outcome {
@@ -88,6 +90,7 @@ impl Rig {
             parameters,
             lanes: 2,
             stall: 0.0..0.0,
+            lane_stall: 0.0..0.0,
         }
     }
 
@@ -135,7 +138,9 @@ impl Rig {
                     }
                 }
             }
-            lanes.iter_mut().for_each(|lane| lane.step(wire.now, &mut wire));
+            let is_stalled = (nanos(self.lane_stall.start)..nanos(self.lane_stall.end)).contains(&wire.now);
+            let running = self.lanes - usize::from(is_stalled);
+            lanes[..running].iter_mut().for_each(|lane| lane.step(wire.now, &mut wire));
             for frame in wire.frames.drain(..).flat_map(|frame| middlebox(&mut nat, frame)) {
                 on_the_way.entry(frame.at).or_default().push(frame);
             }

@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
+use keel_load::{Side, nanos};
+
 use crate::nat::Nat;
-use crate::rig::{Rig, assert_passes};
+use crate::rig::{Frame, Rig, assert_passes};
 
 fn stalled(changes: &str, seconds: Range<f64>) -> keel_load::Findings {
     let mut rig = Rig::new(changes);
@@ -36,4 +38,27 @@ fn when_its_own_queues_explain_the_loss() {
 #[test]
 fn a_stall_in_the_sweep_loses_no_flow() {
     assert_passes(&stalled("timeouts.udp_s = 30", 6.12..9.5));
+}
+
+/// Each lane reads what some of the nodes emit, for all the lanes. So while one stalls, the others' probes go unanswered.
+#[test]
+fn a_lane_that_stalls_alone_leaves_flows_unjudged() {
+    let unread = 6.05..14.0;
+    let judge = |lane_stall| {
+        let mut rig = Rig::new("timeouts = { udp_s = 30, tcp_s = 30, tcp_transitory_s = 1 }");
+        rig.lane_stall = lane_stall;
+        rig.judge(|nat, frame| {
+            let out = nat.forward(frame)?;
+            let is_for_odd_subscriber = out.side == Side::Inside && out.bytes[19] % 2 == 1;
+            let waits = is_for_odd_subscriber && out.is_in(unread.clone());
+            Some(if waits { Frame { at: nanos(unread.end), ..out } } else { out })
+        })
+    };
+    let stalled = judge(unread.clone());
+    assert_eq!(stalled.breaches, Default::default(), "{:#?}", stalled.breach_examples);
+    assert!(stalled.survival.unjudged_example.unwrap().contains("generator had stalled"));
+    // If every lane was running at the time, the same delay is the middlebox's.
+    for lane_stall in [0.0..0.0, 2.0..2.6] {
+        assert!(judge(lane_stall).breaches.lost_flows > 0);
+    }
 }
