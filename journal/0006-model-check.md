@@ -1,5 +1,7 @@
 # 0006: A model check of the real engine and steward
 
+Most of this entry describes the check before [kept copies](0032-kept-copies.md), which did away with levelling. [The last section](#with-kept-copies) says what has changed.
+
 ## Problem
 Rule 5 at first let an owner hand over only once its log had drained. With etcd down, that stalls the shard. Now the
 owner stops for a bounded time and serves again, the swap may land at any time, drained or not, and the heir levels its
@@ -86,3 +88,18 @@ Anything beyond the bounds, such as a lost message together with two rewrites, o
 or workers. Expiry, stale packets, the rest after a loss, full queues and windows, several inputs in one round, and a
 copy whose records take more than one batch. Packets enter only at a node that believes it is the owner. The detector,
 `Control`, nodes declared gone, an etcd that goes backwards, and the NAT itself. States are told apart by 64-bit hashes.
+
+## With kept copies
+Logs that cannot be levelled are no longer a failure to look for. In their place, a node is crashed in each state, every message in flight is dropped, and the
+real stewards and engines must bring the shard back with all that was released. The searches must also reach a fetch, an undo, a recovery, a readmission
+and a discarded copy. The small ones are in `make test`. `make model` runs these seven, which took 149 s together on 8 cores at `3821af1`, with no violation:
+
+| Holders | Packets | Rewrites | Restarts | Mishaps | Timeouts | States |
+|---|---|---|---|---|---|---|
+| 0, 1 | 2 | 1 | 0 | 1 | 1 | 891,632 |
+| 1, 0 | 2 | 1 | 0 | 1 | 1 | 2,639,423 |
+| 1, 0 | 3 | 1 | 0 | 0 | 0 | 8,342,351 |
+| 1, 0 | 1 | 2 | 1 | 0 | 0 | 7,148,532 |
+| 0, 1 | 1 | 2 | 2 | 0 | 0 | 9,652,645 |
+| 0, 1, 2 | 2 | 1 | 0 | 1 | 1 | 13,189,218 |
+| 0, 1 of four | 0 | 2 | 0 | 0 | 0 | 938,777 |
