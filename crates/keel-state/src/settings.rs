@@ -37,12 +37,10 @@ impl Settings {
     /// The least `message_bytes` that has room for any transaction of any function.
     pub const SAFE_MESSAGE_BYTES: usize = BATCH_OVERHEAD + LARGEST_TRANSACTION;
 
-    /// The bound on the log that a shard retains for kept copies (rule 13), if its records take `table_bytes`.
-    ///
-    /// A busy shard writes about that much while a new copy is made at the usual pace. The copy is hurried from half of the
-    /// bound, which delays packets, so the bound leaves room for twice that.
+    /// The bound on the log that a shard retains for kept copies (rule 13), if its table takes `table_bytes`. Beyond
+    /// the size of the table, a new copy is cheaper than the log.
     pub fn retained_log_bytes(&self, table_bytes: usize) -> usize {
-        (4 * table_bytes).max(self.log_bytes)
+        table_bytes.max(self.log_bytes)
     }
 
     /// The usual bounds, for a node with one worker on a network with a 1500-byte MTU.
