@@ -19,6 +19,9 @@ type Store = keel_state::Store<Flow, Occupancy>;
 const SHARDS_PER_WORKER: usize = 8;
 /// A record, and generously for its indexes, its alarm and its ports.
 const BYTES_PER_RECORD: usize = 128;
+/// One failure affects half of a node's shards at most, once there are four nodes, and an ordinary failover takes their logs
+/// to about half of the bound. So a quarter of all the bounds is touched in advance.
+const TOUCHED_LOG_DIVISOR: usize = 4;
 
 /// Never more than one for each table, or for each registration.
 enum News {
@@ -41,7 +44,7 @@ pub(super) struct Spares {
 #[derive(Clone, Copy)]
 struct CopyMemory {
     table: usize,
-    /// The bound on the log that it retains for kept copies (rule 13). This is not touched in advance.
+    /// The bound on the log that it retains for kept copies (rule 13). Only part of it is touched in advance.
     retained_log: usize,
 }
 
@@ -96,6 +99,9 @@ impl Spares {
         let memory = CopyMemory::new(config);
         let spares = Self { plan: config.plan.clone(), ready: Arc::default(), news, founding, memory };
         let tables = (0..wanted).take_while(|_| spares.add()).count();
+        // The thread ends at once, which leaves what it freed to any worker.
+        let bytes = tables * memory.retained_log / TOUCHED_LOG_DIVISOR;
+        std::thread::spawn(move || super::heap::touch(bytes)).join().expect("touching memory does not panic");
         let keeper = spares.clone();
         spawn("spares", move || keeper.keep(&inbox, tables, wanted))?;
         Ok(spares)
