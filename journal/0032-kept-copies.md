@@ -31,8 +31,8 @@ Its price is the second failover, below. Rules 7 and 12 to 15 in ARCHITECTURE.md
 - **Held packets outlive a change of backups.** They are dropped only once the new backups have all turned out to be filling. So a readmission loses no packet.
 - **A kept copy takes over only if it could serve:** it hears one of the present holders, and none of those hears the owner. On its own
   suspicion alone, a node on the wrong side of a partition would depose a working owner, which could then not go on without its answer.
-- **The bound is the size of the shard's table**, or 2 MB if that is more. Beyond that a new copy is cheaper than the log. The memory is counted
-  but not touched in advance: touching it would have added a third to a node's resident memory, for something used a few seconds a month.
+- **The bound is the size of the shard's table**, or 2 MB if that is more. Beyond that a new copy is cheaper than the log. All of that memory is counted,
+  and a quarter is touched in advance: see the first wrong guess.
 - **Members that have ended leave `past`**, and an entry lists at most 32, so that it fits a heartbeat.
 - **Rejected: start afresh as soon as every present holder has ended**, without hearing from the kept copies. It is true that the shard is
   then lost. But two kept copies that are cut off may still be running an old epoch between them, and only their answers fence it.
@@ -53,6 +53,12 @@ shard back with all that was released ([0006](0006-model-check.md)). One crash a
 | The simulator, 1 in 100,000 | A machine that stalled before its worker's first round took old input for new. This was older than kept copies | Counting from when the worker was made |
 
 ## Wrong guesses
+- **"The retained log need not be in touched memory."** The design said that it must. That step was left out, to save a third of a node's resident memory. Then `make number`
+  failed at `3821af1`: its three failover runs had a p99 of 2.7 to 6.0 ms, against 0.4 before, and outages of 74 to 167 ms. A test program touched a huge page in 0.3 ms, which seemed
+  to clear the page faults, so the hurried copy was blamed. A bound four times as large was written (`d31e149`, "Retain four times a shard's records, so that an ordinary failover does not
+  hurry its copies"), but tables four times as large, which have that bound, still gave 4.7 ms. A profile then showed each worker clearing single huge pages for 5 to 6 ms, probably
+  memory that the hypervisor had to supply first. Without huge pages p99 was 1.5 ms. Touching small pieces of the heap and freeing them gave 1.7 and 2.1 ms on a workload of one pause,
+  against 7 to 10, and left eight faults on most nodes. `node/heap.rs` now touches the allocator's whole chunks. It costs about 40 bytes for each copy of a flow.
 - **"Fetching can be stateless."** A recovering owner first asked for a window at a time, and asked again after 5 ms. Just after a failure a round trip
   takes longer than that, so each window was sent several times. The source now feeds it with the code that feeds a backup. That was simpler, and by itself no quicker: see the next point.
 - **"The fetch is what takes the time."** With a stall of 2.5 s and a crash as it ended, the outage was 0.6 to 1.3 s on 8-core virtual machines.

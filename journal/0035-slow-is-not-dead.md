@@ -53,14 +53,26 @@ The rule is `keel-worker/src/watchdog.rs`, which the node and the simulator both
 | All | 0, 0 and 0 | never |
 
 On an idle lab of 4 nodes, a worker that was stopped with `ptrace` had all its node's shards rewritten in 269 to 289 ms, in eight tries. `make count` fell from 2,893 to 2,879.
-`slow_worker` has the tests, in the lab and in the simulator. `workloads/overload.toml` is the ten minutes at three times the load, which takes a larger machine than these runs had.
+`slow_worker` has the tests, in the lab and in the simulator. `workloads/overload.toml` is the ten minutes at three times the load.
+Three such runs at `3821af1`, on separate virtual machines with four workers on one CPU, lost 72 to 77% of their packets and had **no failover** and no breach ([reports](../reports)).
 
 ## What is left
 - **A worker with too little CPU to finish one step in 250 ms still counts as hung.** The longest step, a read of the peers' socket, took up to 20 ms of CPU time before it
   was split in two. At a fifteenth of a CPU a node still fell silent for a moment now and then.
+  The table's three zeros were luck: on separate virtual machines, 21 of 39 such runs had one to five failovers. None had a breach.
 - **The pulse thread still shares channels with the main thread**, for etcd's news and the operator's questions. They are used far less often.
 - **No test holds the choice of allocator.** The wait needs a preemption within a few instructions.
-- **One of those runs reported 678 lost flows**, by unanswered probes, with no failover and no change of the map. Two of the generator's threads shared the starved CPUs and were
-  90 s behind. None of those flows had been found intact in a listing, which suggests that the listing waited for a thread that had stalled. A stalled thread also reads none of the probes
-  that one of the nodes emits. Stopping one thread for 14 s, on a light load and the earlier build, gave 2,987 such convictions in the same words. So the judge is the
-  likely cause, but that was not proved, and it has not been mended.
+
+## The 678 flows that were not lost
+One of the starved runs reported 678 lost flows, by unanswered probes, with no failover and no change of the map. Two of the generator's threads shared the starved CPUs.
+Each thread reads what some of the nodes emit, for all the threads. So while one stalls, the others' probes go unanswered, and the judge excused only the last second of that.
+
+A thread now records its own stalls. Tries that fall in one cannot convict a flow, which is left unjudged, and the run fails all the same. With that in place:
+
+| | Lost | Unjudged |
+|---|---|---|
+| One thread stopped for 14 s on a light load, old judge, two runs | 24,696 and 24,762 | 7,419 and 7,147 |
+| The same, new judge | 0 and 0 | 33,114 and 32,149 |
+| The starved run, 39 times, new judge | 0 in all | In 26 runs, 1 to 1,301 flows, the first of them because a thread had stalled. In two, 60 and 68, because of drops |
+
+The first run's record is gone, so this is the same recipe giving the same symptom, and not a replay. Some further runs never finished their sweep, and were ended after 300 s.
