@@ -70,3 +70,18 @@ shard back with all that was released ([0006](0006-model-check.md)). One crash a
 - **"The 2,800 duplicate ports are a second bug."** They were the first one seen from outside. The examples that the bench printed were given out only after the lost shard had
   started afresh and rested, to new flows, while the hosts still believed in the lost ones. Nothing is left that says which ports those had. Staying closed
   for the longest timeout would take two hours, so the claim in guarantees.md was mended instead.
+
+## Measured
+On the Xeon at `3821af1`, with 4 nodes at scale 1 and pace 0.5. Each is a single run, whose [report](../reports) is kept. None had a breach.
+
+| Workload | Result |
+|---|---|
+| `pause-then-kill.toml` | Passed. The kill stopped traffic for 40 ms |
+| `short-stalls.toml` | Two copies again 0.19 to 0.20 s after each of four stalls, with about 150,000 records copied for each |
+| `long-stall-then-kill.toml` | The kill stopped traffic for 402 ms, **which misses the 300 that was asked for**. It misses the limits on loss and p99 too |
+
+**`make number` has not passed with kept copies.** At `3821af1` its runs without faults passed, with 552,000 to 570,000 packets/s a core, and the others missed p99 because of page faults.
+At `9e38ce8`, with the memory touched, the first run passed. Then the machine slowed: with no fault, the median latency rose from 0.23 to 0.35 ms, and the generator was later too.
+The first failover run had an outage of 10 s, and the series was stopped. Run side by side on that machine straight afterwards, `f2f5b20` had an outage of 9.9 s, and `9e38ce8` of 2.3 and 7.4 s
+(the last was void). Six runs of `9e38ce8` on virtual machines with only 8 vCPUs all missed p99, with outages from 47 ms to 38 s, and had no run of the old code beside them.
+So whether touching the memory is enough is not known.
