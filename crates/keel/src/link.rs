@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use keel_cluster::Registration;
 use keel_io::{DropCounter, MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket};
 use keel_seal::{Endpoint, HEADER_LEN, KeyRing, OVERHEAD, Opener, Rejected, Sealer};
+use keel_stages::Stage;
 use keel_state::{Channel, Member, ShardId, Tally, Time, invariant};
 use keel_worker::Datagram;
 
@@ -255,6 +256,7 @@ impl Sender {
         if stream.train.is_empty() {
             return;
         }
+        let _stage = Stage::KernelToPeers.enter();
         stream.train.resize(stream.train.len() + OVERHEAD - HEADER_LEN, 0);
         let stride = if stream.open == 0 { stream.train.len() } else { self.stride };
         let datagrams = stream.train.len().div_ceil(stride);
@@ -262,6 +264,7 @@ impl Sender {
         // Sealing numbers the datagrams, and the receiver would take a gap in the numbers for loss on the path.
         let is_sealed = is_in_time();
         if is_sealed {
+            let _stage = Stage::Cipher.enter();
             stream.train.chunks_mut(stride).for_each(|datagram| stream.sealer.seal(datagram));
         }
         if is_sealed && is_in_time() && self.socket.send(stream.address, &stream.train, stride).is_ok() {

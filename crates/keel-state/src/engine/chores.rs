@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use keel_stages::Stage;
+
 use super::{Engine, Role};
 use crate::{Event, NetworkFunction, ShardId, Slot, Time, Transaction};
 
@@ -56,7 +58,7 @@ impl<F: NetworkFunction> Engine<F> {
             self.sample_commits(now, self.active[self.chores.turn]);
             self.expire(now, self.active[self.chores.turn]);
         }
-        self.copy(now, elapsed);
+        Stage::Copy.time(|| self.copy(now, elapsed));
     }
 
     fn copy(&mut self, now: Time, elapsed: Duration) {
@@ -98,6 +100,7 @@ impl<F: NetworkFunction> Engine<F> {
     }
 
     fn expire(&mut self, now: Time, shard: ShardId) {
+        let _stage = Stage::Expire.enter();
         let more = match &mut self.shards[shard.index()].role {
             Role::Owner(owner) if owner.may_expire(self.settings.log_bytes) => {
                 owner.set_time(now);

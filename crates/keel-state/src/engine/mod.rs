@@ -10,6 +10,8 @@ mod rehearsal;
 mod roles;
 mod verify;
 
+use keel_stages::Stage;
+
 use self::chores::Chores;
 pub use self::inspect::Progress;
 use self::liveness::CommitWatch;
@@ -145,6 +147,7 @@ impl<F: NetworkFunction> Engine<F> {
 
     /// Releases the packets that have been acknowledged, sooner than [`flush`](Self::flush) would.
     pub fn release(&mut self, now: Time, output: &mut impl Output) {
+        let _stage = Stage::Release.enter();
         let mut context = Context { now, settings: &self.settings, tally: &mut self.events, output };
         for shard in &self.active {
             if let Role::Owner(owner) = &mut self.shards[shard.index()].role {
@@ -155,6 +158,7 @@ impl<F: NetworkFunction> Engine<F> {
 
     /// Releases packets, and sends batches and acknowledgements. `now` must be a fresh reading (rule 10).
     pub fn flush(&mut self, now: Time, output: &mut impl Output) {
+        let _stage = Stage::Batch.enter();
         let (mut at, mut looped) = (0, false);
         while let Some(&shard) = self.active.get(at) {
             at += 1;

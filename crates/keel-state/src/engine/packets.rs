@@ -3,6 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use arrayvec::ArrayVec;
+use keel_stages::Stage;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{Engine, Role};
@@ -119,6 +120,7 @@ impl<F: NetworkFunction> Engine<F> {
         if arrivals.is_empty() {
             return;
         }
+        let _stage = Stage::Steer.enter();
         for &shard in &self.active {
             if let Role::Owner(owner) = &mut self.shards[shard.index()].role {
                 owner.set_time(now);
@@ -189,6 +191,7 @@ impl<F: NetworkFunction> Engine<F> {
 
     #[inline(never)]
     fn process(&mut self, now: Time, steered: &[Steered<'_>]) {
+        let _stage = Stage::Lookup.enter();
         let mut burst = ArrayVec::<_, BURST>::new();
         for steered in steered {
             let class = match steered.arrival.is_looped() {
@@ -201,6 +204,7 @@ impl<F: NetworkFunction> Engine<F> {
             }
         }
         let guesses = self.guess(&burst);
+        let _stage = Stage::Process.enter();
         for (Staged { steered: Steered { packet, shard, .. }, class }, guess) in burst.iter().zip(&guesses) {
             let Role::Owner(owner) = &mut self.shards[shard.index()].role else { continue };
             if let Err(event) = owner.admit(packet) {

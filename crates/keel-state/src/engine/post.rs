@@ -1,5 +1,7 @@
 //! What other workers send, taken in two steps so that the caller can act on the urgent part first.
 
+use keel_stages::Stage;
+
 use super::{Engine, Role};
 use crate::changes::Change;
 use crate::detour::Envelope;
@@ -32,12 +34,14 @@ impl<F: NetworkFunction> Engine<F> {
         datagrams: impl IntoIterator<Item = (Member, &'a [u8])>,
         output: &mut impl Output,
     ) -> Post<'a> {
+        let _stage = Stage::Sort.enter();
         let mut post = Post { packets: Vec::new(), messages: Vec::new(), weighty: Vec::new() };
         for (from, datagram) in datagrams {
             if self.sort_one(now, from, datagram, &mut post, output).is_err() {
                 self.events.count(Event::MessagesMalformed);
             }
         }
+        let _stage = Stage::Backup.enter();
         for (_, term, message) in &post.messages {
             if let (Message::Batch(batch), Some(replica)) =
                 (message, self.shards[term.shard.index()].role.replica())
@@ -56,6 +60,7 @@ impl<F: NetworkFunction> Engine<F> {
 
     /// The second half. Each step's memory is fetched while the step before it runs.
     pub fn handle_post(&mut self, now: Time, post: Post<'_>, output: &mut impl Output) {
+        let _stage = Stage::Backup.enter();
         for (shard, mut change) in post.weighty {
             if let (Some(replica), Ok(change)) =
                 (self.shards[shard.index()].role.replica(), Change::read(&mut change))

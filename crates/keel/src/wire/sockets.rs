@@ -8,6 +8,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use keel_io::xdp::Sender;
 use keel_io::{ArrivalClock, Inbox, Outbox, Socket};
 use keel_packet::vxlan;
+use keel_stages::Stage;
 use keel_state::{Side, Tally, Time};
 
 use super::ingress::{Ingress, LinkFrame};
@@ -120,6 +121,7 @@ pub enum Outlet {
 impl Outlet {
     /// Empties `outbox`, and counts what became of its frames. Rule 10: none is sent after `stale_at`.
     pub fn send(&mut self, outbox: &mut Outbox, to: Exit, stale_at: Time, tally: &mut Tally<Counter>) {
+        let _stage = Stage::KernelToRouters.enter();
         match (self, to) {
             (Self::Vxlan(socket), Exit::Tunnel(to)) => {
                 let frames = outbox.frames();

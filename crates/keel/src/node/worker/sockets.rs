@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_io::ArrivalClock;
+use keel_stages::Stage;
 use keel_state::{Channel, Member, Output, Released, ShardId, Side, Tally, Time};
 use keel_worker::{Datagram, Io, Progress, Read};
 use prometheus::local::LocalHistogram;
@@ -59,10 +60,12 @@ impl Io for Sockets {
     }
 
     fn read_peers<'a>(&mut self, inbox: &'a mut Inbox) -> Read<Datagram<'a>> {
+        let _stage = Stage::KernelFromPeers.enter();
         let (arrived, more) =
             inbox.peers_clock.receive(&mut inbox.trains, |into| self.link.socket().receive(into));
         let items = Vec::with_capacity(inbox.trains.trains().map(|train| train.datagrams.len()).sum());
         let mut read = Read { items, rejected: 0, arrived: Time::default() + arrived, more };
+        let _stage = Stage::Cipher.enter();
         for datagram in inbox.trains.trains().flat_map(|train| train.datagrams) {
             match self.link.open(datagram) {
                 Some(datagram) => read.items.push(datagram),
@@ -79,12 +82,14 @@ impl Io for Sockets {
     }
 
     fn read_wire<'a>(&mut self, inbox: &'a mut Inbox) -> Read<(Side, &'a [u8])> {
+        let _stage = Stage::KernelFromRouters.enter();
         let Inbox { inlet, trains, wire_clock, .. } = inbox;
         let (arrived, more) = inlet.receive_timed(trains, wire_clock, true);
         let frames = inlet.count(trains);
         if frames == 0 {
             return Read { items: Vec::new(), rejected: 0, arrived, more };
         }
+        let _stage = Stage::Steer.enter();
         let items = inlet.packets(trains, &mut self.ingress, |frame| {
             let passed_on = (self.tell_pulse)(News::Frame(frame));
             self.tally.add(Counter::DropMisdirected, usize::from(!passed_on));
