@@ -5,11 +5,15 @@
 //! for that, so here making an array and faulting it in are separate steps.
 #![allow(unsafe_code)]
 
+mod chunk;
+
 use std::alloc::{Layout, alloc_zeroed, dealloc, handle_alloc_error};
 use std::ops::{Deref, DerefMut};
 use std::ptr::{self, NonNull};
 
 use zerocopy::FromZeros;
+
+pub use self::chunk::{CHUNK_BYTES, Chunk};
 
 const PAGE: usize = 4096;
 /// Smaller arrays come from the heap, where they cost no system call.

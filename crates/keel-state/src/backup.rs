@@ -9,7 +9,10 @@ use crate::follower::Follower;
 use crate::message::{Ack, Message, Term};
 use crate::output::Context;
 use crate::replica::{Replica, Supplies, Table};
-use crate::{Derived, Entry, Epoch, Event, Member, Output, Record, Slot, Standing, Stores, Time, invariant};
+use crate::{
+    Derived, Entry, Epoch, Event, Member, Output, Record, Settings, Slot, Standing, Store, Stores, Time,
+    fill, invariant,
+};
 
 /// How long a backup leaves a due alarm alone. By then the owner has expired most such records.
 const ALARM_LAG_MS: u32 = 10_000;
@@ -52,7 +55,7 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
     pub fn standing(&self) -> Standing {
         match self.replica.table {
             Table::None => Standing::LogOnly,
-            Table::Due(_) | Table::Filling(_) => Standing::Filling,
+            Table::Due(_) | Table::Filling(..) => Standing::Filling,
             Table::Complete(_) if self.replica.log.end().epoch > self.missed => Standing::Complete,
             Table::Complete(_) => Standing::Kept,
         }
@@ -104,10 +107,19 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
         }
     }
 
+    /// The slot that a table which is filling must be indexed up to by now. Its log is retained as the owner's is.
+    pub fn index_is_due_at(&self, settings: &Settings) -> Slot {
+        let slots = self.replica.store().map_or(0, Store::capacity);
+        let bound = settings.retained_log_bytes(slots * size_of::<R>());
+        fill::due_at(slots, self.replica.log.retained_bytes(), bound)
+    }
+
     /// Sets early alarms again, so that a takeover finds few to deal with. Only the owner expires (rule 9).
     /// Returns whether there is more to do.
     pub fn tend_timers(&mut self, now: Time, most: usize, due: &mut Vec<Slot>) -> bool {
-        let (Table::Filling(store) | Table::Complete(store)) = &mut self.replica.table else { return false };
+        let (Table::Filling(store, _) | Table::Complete(store)) = &mut self.replica.table else {
+            return false;
+        };
         let now = self.replica.log.clock.time(now);
         let more = store.ring(now.minus_millis(ALARM_LAG_MS), most, due);
         due.iter().for_each(|&slot| store.rearm(slot, now));

@@ -13,6 +13,22 @@ use crate::{Derived, Record, Slot, Store};
 const REACHES: u32 = 1 << 31;
 /// Every record has been sent.
 const END: u32 = u32::MAX;
+/// How far that reaches. It is beyond every table.
+pub(crate) const ALL: Slot = Slot(END & !REACHES);
+
+/// How many records fit in `bytes` of fill, beside one word that says how far it reaches.
+pub(crate) fn records_in<R: Record>(bytes: usize) -> usize {
+    (bytes - size_of::<u32>()) / (size_of::<u32>() + size_of::<R>())
+}
+
+/// The slot that a new copy must have reached, if it is to end before a log that is `retained` so far reaches its `bound`.
+///
+/// That is none until half of the bound is used, and all of them at seven eighths. Going at full speed from the half
+/// would be sooner, but would overload nodes that have just taken on a failed one's packets.
+pub(crate) fn due_at(slots: usize, retained: usize, bound: usize) -> Slot {
+    let slot = slots * retained.saturating_sub(bound / 2) / (bound * 3 / 8).max(1);
+    Slot(slot.min(slots) as u32)
+}
 
 /// The owner's side.
 #[derive(Default, Hash)]
@@ -72,26 +88,25 @@ impl Fill {
     }
 }
 
-/// Puts a batch's fill in a backup's store, and returns whether it was the last.
+/// Puts a batch's fill in a backup's store, and returns how far it reaches, if it says.
 ///
 /// If it is malformed, part of it may have been put. That does no harm, since the same records will be sent again.
 pub(crate) fn apply<R: Record, D: Derived<R>>(
     mut fill: &[u8],
     store: &mut Store<R, D>,
-) -> Result<bool, Malformed> {
-    let mut is_last = false;
+) -> Result<Option<Slot>, Malformed> {
+    let mut reaches = None;
     while !fill.is_empty() {
         let word: u32 = take(&mut fill)?;
         if word & REACHES != 0 {
-            store.index_before(Slot(word & !REACHES));
-            is_last |= word == END;
+            reaches = Some(Slot(word & !REACHES));
         } else if Slot(word).index() < store.capacity() {
-            store.put(Slot(word), &take(&mut fill)?);
+            store.put_filled(Slot(word), &take(&mut fill)?);
         } else {
             return Err(Malformed);
         }
     }
-    Ok(is_last)
+    Ok(reaches)
 }
 
 /// Prefetches the slots that [`apply`] will write.

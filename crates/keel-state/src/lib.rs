@@ -9,7 +9,7 @@
 //! | what a network function must provide | `function`, `record`, `transaction` |
 //! | how a packet travels | `engine::packets`, then `owner`, then `owner::gate` |
 //! | how state travels | `log`, `message`, `follower`, `replica`, `backup`; round a bad path, `detour` |
-//! | how a new backup gets the table | `fill`, `owner::chores` |
+//! | how a new backup gets the table | `fill`, `owner::chores`, `engine::copying` |
 //! | what a change of the map does | `map`, `engine::roles`, `owner::succession`, `recovery` |
 //! | how copies are checked against each other | `comparison`, `engine::verify` |
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::log::MOST_CHANGES;
 use crate::{Channel, Epoch, LogPosition, Member, Output, Seq, ShardId, Side};
 
 const PADDING: u8 = 0;
@@ -48,12 +49,23 @@ pub(crate) struct Batch<'a> {
     pub committed: Seq,
     /// The shard's age when the batch was sent.
     pub age: Duration,
-    pub changes: &'a [u8],
-    /// Records for a backup that is filling. They are no part of the log.
-    pub fill: &'a [u8],
+    /// Its changes, and then its fill.
+    pub body: &'a [u8],
+    pub changes_len: usize,
 }
 
-impl Batch<'_> {
+impl<'a> Batch<'a> {
+    #[inline]
+    pub fn changes(&self) -> &'a [u8] {
+        &self.body[..self.changes_len]
+    }
+
+    /// Records for a backup that is filling. They are no part of the log.
+    #[inline]
+    pub fn fill(&self) -> &'a [u8] {
+        &self.body[self.changes_len..]
+    }
+
     pub fn position(&self) -> LogPosition {
         LogPosition { epoch: self.written_in, seq: self.previous.seq.next() }
     }
@@ -118,14 +130,10 @@ impl<'a> Message<'a> {
                     remembered: ((batch.previous.seq.0 - batch.forgotten.0) as u32).into(),
                     uncommitted: ((batch.position().seq.0 - batch.committed.0) as u32).into(),
                     age_ms: (batch.age.as_millis() as u64).into(),
-                    changes_len: (batch.changes.len() as u16).into(),
-                    fill_len: (batch.fill.len() as u16).into(),
+                    changes_len: (batch.changes_len as u16).into(),
+                    fill_len: (batch.fill().len() as u16).into(),
                 };
-                let head = head(BATCH, term, batch.previous, fields);
-                match batch.fill {
-                    [] => send(head.as_bytes(), batch.changes),
-                    fill => send(&[head.as_bytes(), batch.changes].concat(), fill),
-                }
+                send(head(BATCH, term, batch.previous, fields).as_bytes(), batch.body);
             }
             Self::Ack(ack) => {
                 let flags = u8::from(ack.complete) | u8::from(ack.gap) << 1;
@@ -151,7 +159,8 @@ impl<'a> Message<'a> {
                 let back =
                     |from: Seq, count: U32| from.0.checked_sub(count.get().into()).map(Seq).ok_or(Malformed);
                 let written_in = Epoch(fields.written_in.get());
-                if !(position.epoch..=term.epoch).contains(&written_in) {
+                let changes_len = usize::from(fields.changes_len.get());
+                if !(position.epoch..=term.epoch).contains(&written_in) || changes_len > MOST_CHANGES {
                     return Err(Malformed);
                 }
                 Self::Batch(Batch {
@@ -160,8 +169,10 @@ impl<'a> Message<'a> {
                     forgotten: back(position.seq, fields.remembered)?,
                     committed: back(position.seq.next(), fields.uncommitted)?,
                     age: Duration::from_millis(fields.age_ms.get()),
-                    changes: datagram.split_off(..fields.changes_len.get().into()).ok_or(Malformed)?,
-                    fill: datagram.split_off(..fields.fill_len.get().into()).ok_or(Malformed)?,
+                    body: datagram
+                        .split_off(..changes_len + usize::from(fields.fill_len.get()))
+                        .ok_or(Malformed)?,
+                    changes_len,
                 })
             }
             ACK => {

@@ -20,8 +20,9 @@ pub(crate) enum Table<R: Record, D> {
     None,
     /// The same, until the first batch of this epoch. Then it begins to fill.
     Due(Epoch),
-    /// The records that have been sent or written since the epoch began.
-    Filling(Store<R, D>),
+    /// The records that have been sent or written since the epoch began, some of them not indexed yet. With them, the
+    /// slot before which every record has come.
+    Filling(Store<R, D>, Slot),
     /// Every record. Only such a copy may lead (rule 5).
     Complete(Store<R, D>),
 }
@@ -69,14 +70,14 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
     #[inline]
     pub fn store(&self) -> Option<&Store<R, D>> {
         match &self.table {
-            Table::Filling(store) | Table::Complete(store) => Some(store),
+            Table::Filling(store, _) | Table::Complete(store) => Some(store),
             Table::None | Table::Due(_) => None,
         }
     }
 
     /// Gives up the table, and keeps the log.
     pub fn discard_table(&mut self, stores: &mut dyn Stores<R, D>) {
-        if let Table::Filling(store) | Table::Complete(store) =
+        if let Table::Filling(store, _) | Table::Complete(store) =
             std::mem::replace(&mut self.table, Table::None)
         {
             stores.retire(store);
@@ -124,17 +125,15 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
             Table::Due(epoch) if batch.written_in == epoch && batch.previous.epoch < epoch => {
                 let mut store = supplies.empty_store();
                 store.put_off_indexing();
-                self.table = Table::Filling(store);
+                self.table = Table::Filling(store, Slot(0));
             }
             _ => {}
         }
-        // Deltas are read quickest with room after them.
-        let mut changes = self.log.buffer(batch.changes.len() + delta::ROOM);
-        changes.extend_from_slice(batch.changes);
-        changes.extend_from_slice(&[0; delta::ROOM]);
-        self.apply(batch, &changes).map_err(|Malformed| Event::MessagesMalformed)?;
-        changes.truncate(batch.changes.len());
-        self.log.push(batch.written_in, changes, Vec::new());
+        self.log.push(batch.written_in, batch.changes(), &[]);
+        if self.apply(batch).is_err() {
+            self.log.pop_after(batch.previous.seq);
+            return Err(Event::MessagesMalformed);
+        }
         self.log.commit(batch.committed);
         self.log.forget(batch.forgotten);
         // A batch that is only stored sets the clock too: this node may be the one that passes the log on.
@@ -143,12 +142,30 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
         Ok(true)
     }
 
+    /// Whether [`index`](Self::index) has work to do.
+    pub fn has_records_to_index(&self) -> bool {
+        matches!(&self.table, Table::Filling(store, reached) if store.indexed_before() < *reached)
+    }
+
+    /// Indexes up to `most` of the records that have come, all before `end`. Once every record has come and is indexed, the
+    /// table is complete: only then could it serve (rule 5).
+    pub fn index(&mut self, most: &mut usize, end: Slot) {
+        let Table::Filling(store, reached) = &mut self.table else { return };
+        store.index_before(end.min(*reached), most);
+        if *reached == fill::ALL
+            && store.is_indexed()
+            && let Table::Filling(store, _) = std::mem::replace(&mut self.table, Table::None)
+        {
+            (self.table, self.ack_due) = (Table::Complete(store), true);
+        }
+    }
+
     /// Prefetches the records that a batch changes, and tells `weighty` where to find the changes that are worth
     /// [preparing](Self::prepare) for once those have come.
     #[inline]
     pub fn look_ahead<'a>(&self, batch: &Batch<'a>, mut weighty: impl FnMut(&'a [u8])) {
-        let (Some(store), mut changes) = (self.store(), batch.changes) else { return };
-        fill::prefetch(batch.fill, store);
+        let (Some(store), mut changes) = (self.store(), batch.changes()) else { return };
+        fill::prefetch(batch.fill(), store);
         while let (start, Ok(change)) = (changes, Change::<R>::read(&mut changes)) {
             if let Some(slot) = change.slot().filter(|slot| slot.index() < store.capacity()) {
                 store.prefetch_record(slot);
@@ -208,17 +225,18 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
         Ok(())
     }
 
-    /// `padded` is the batch's changes, with room after them.
-    fn apply(&mut self, batch: &Batch<'_>, mut padded: &[u8]) -> Result<(), Malformed> {
-        let (store, was_complete, fill_ends) = match &mut self.table {
+    /// The batch has just been added to the log.
+    fn apply(&mut self, batch: &Batch<'_>) -> Result<(), Malformed> {
+        let (store, was_complete, reached) = match &mut self.table {
             Table::None | Table::Due(_) => return Ok(()),
-            Table::Complete(store) => (store, true, false),
-            Table::Filling(store) => {
-                let fill_ends = fill::apply(batch.fill, store)?;
-                (store, false, fill_ends)
+            Table::Complete(store) => (store, true, None),
+            Table::Filling(store, reached) => {
+                let reaches = fill::apply(batch.fill(), store)?;
+                (store, false, reaches.map(|reaches| (reached, reaches)))
             }
         };
-        check(batch.changes, store)?;
+        check(batch.changes(), store)?;
+        let mut padded = self.log.newest_with_room();
         while padded.len() > delta::ROOM
             && let Ok(change) = Change::read(&mut padded)
         {
@@ -233,8 +251,8 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
                 Change::Digest(digest) => self.comparison.compare(digest, store, was_complete),
             }
         }
-        if fill_ends && let Table::Filling(store) = std::mem::replace(&mut self.table, Table::None) {
-            self.table = Table::Complete(store);
+        if let Some((reached, reaches)) = reached {
+            *reached = reaches;
         }
         Ok(())
     }
@@ -268,5 +286,8 @@ impl<R: Record, D: Derived<R>> Hash for Replica<R, D> {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let Self { table, log, comparison: _, agrees_up_to, ack_due, gap } = self;
         (std::mem::discriminant(table), log, agrees_up_to, ack_due, gap, self.store()).hash(hasher);
+        if let Table::Filling(store, reached) = table {
+            (store.indexed_before(), reached).hash(hasher);
+        }
     }
 }

@@ -25,7 +25,8 @@ pub struct Settings {
     pub log_bytes: usize,
     /// How long to wait for an acknowledgement before asking again.
     pub retransmit: Duration,
-    /// Records a second that the worker copies to new backups however busy it is, beside those that packets touch.
+    /// Records a second that the worker copies to new backups however busy it is, beside those that packets touch. It
+    /// indexes as many of those that it is sent. In spare time it does far more of both.
     pub copy_rate: u32,
     /// Slots a second that the worker has compared with their backups unasked. Zero is for none.
     pub verify_rate: u32,
@@ -54,7 +55,7 @@ impl Settings {
             held_bytes: 4 << 20,
             log_bytes: 2 << 20,
             retransmit: Duration::from_millis(5),
-            copy_rate: 130_000,
+            copy_rate: 200_000,
             verify_rate: 0,
             first_batch: Seq(1),
         }

@@ -22,6 +22,9 @@ const READS_IN_ROUND: usize = 4;
 /// CPU would otherwise find all of it too late to send, acknowledgements included, round after round.
 const SENDS_IN_HOLD: u32 = 8;
 
+/// A round that is shorter than this has time to spare for new copies. A packet waits for about four rounds.
+const ROUND_WITH_SPARE_TIME: Duration = Duration::from_micros(130);
+
 /// What the node's control thread tells a worker.
 #[derive(Clone, Debug)]
 pub enum Command {
@@ -119,6 +122,8 @@ impl<F: NetworkFunction> Worker<F> {
 
     /// The second half: sends all that is due. Now and then it returns counts for the control thread.
     pub fn flush(&mut self, io: &mut impl Io) -> Option<PathReport> {
+        let now = io.now();
+        self.engine.copy_in_spare_time(now, ROUND_WITH_SPARE_TIME.saturating_sub(now.since(self.began_at)));
         self.send(io);
         self.probes.run(self.engine.settings().worker, self.peers_read_up_to, io)
     }

@@ -46,7 +46,7 @@ pub enum Input {
     Overdue,
     /// The retransmission timer runs out.
     Timeout,
-    /// The background copy gets a turn.
+    /// The background copy gets a turn: an owner sends records, and a backup indexes those that it has been sent.
     Chores,
 }
 

@@ -57,10 +57,10 @@ impl World {
         let advice = machinery.adviser.advise(self.situation(node, entry));
         inputs.extend(advice.abandons.then_some(Input::Abandon));
         inputs.extend(advice.stops.then_some(Input::Stop));
+        inputs.push(Input::Chores);
         if !node.believes_it_owns() {
             return inputs;
         }
-        inputs.push(Input::Chores);
         if self.left.packets > 0 {
             let packet =
                 |mark| Packet { flow: BUSY, mark, floor: self.history.released, trail: Trail::default() };

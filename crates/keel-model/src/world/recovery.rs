@@ -70,8 +70,7 @@ impl World {
                 let inputs: &[Input] = match node.entry == Some(entry) {
                     false => &[Input::Adopt(entry)],
                     true if node.stopped && !node.is_serving() => &[Input::Overdue],
-                    true if node.believes_it_owns() => &[Input::Timeout, Input::Chores],
-                    true => &[Input::Timeout],
+                    true => &[Input::Timeout, Input::Chores],
                 };
                 inputs.iter().for_each(|&input| _ = self.feed(at, input, machinery));
                 self.deliver_all(dead, machinery);

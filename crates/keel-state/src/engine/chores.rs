@@ -17,11 +17,6 @@ const CATCH_UP: Duration = Duration::from_micros(100);
 /// Between two pieces of work: the least, and the most while a copy is being made.
 const SHORTEST_STEP: Duration = Duration::from_micros(50);
 const COPY_STEP: Duration = Duration::from_millis(1);
-/// While a backup keeps up, each step of a copy counts as this much longer than it was. A worker with time to spare
-/// takes short steps and so copies at up to four times the set rate, and one that is busy at little more than it.
-const COPY_BONUS: Duration = Duration::from_micros(150);
-/// The most records in one step of a copy that has fallen behind the retained log, beyond those of its usual pace.
-const OVERDUE_COPIES: usize = 1024;
 /// Alarms in one turn, so that a mass expiry does not hold packets up.
 const ALARMS_AT_ONCE: usize = 64;
 
@@ -34,10 +29,12 @@ pub(super) struct Chores {
     /// Shards whose last turn left due alarms undone.
     behind: Vec<ShardId>,
     due: Vec<Slot>,
+    /// Whether the last step found a copy to advance.
+    pub is_copying: bool,
 }
 
 impl<F: NetworkFunction> Engine<F> {
-    /// Expires records, writes digests and advances background copies, if it is time to.
+    /// Expires records, writes digests and advances new copies, if it is time to.
     pub fn tick(&mut self, now: Time) {
         let elapsed = now.since(self.chores.done_at);
         if elapsed < SHORTEST_STEP {
@@ -58,32 +55,7 @@ impl<F: NetworkFunction> Engine<F> {
             self.sample_commits(now, self.active[self.chores.turn]);
             self.expire(now, self.active[self.chores.turn]);
         }
-        Stage::Copy.time(|| self.copy(now, elapsed));
-    }
-
-    fn copy(&mut self, now: Time, elapsed: Duration) {
-        // A planned move waits for the shards that have one copy.
-        let urgent = self.active.iter().any(
-            |shard| matches!(&self.shards[shard.index()].role, Role::Owner(owner) if owner.is_copying_urgently()),
-        );
-        let records = |time: Duration| (time * self.settings.copy_rate).as_secs() as usize;
-        let (mut copies, mut bonus) = (records(elapsed).max(1), records(COPY_BONUS));
-        for &shard in &self.active {
-            if let Role::Owner(owner) = &mut self.shards[shard.index()].role
-                && owner.is_copying()
-                && owner.is_serving()
-            {
-                owner.set_time(now);
-                if owner.is_copying_urgently() == urgent {
-                    if owner.backups_keep_up() {
-                        copies += std::mem::take(&mut bonus);
-                    }
-                    self.events.add(Event::RecordsCopied, owner.copy(&mut copies, Slot(u32::MAX)));
-                }
-                let due = if owner.is_short_of_log() { Slot(u32::MAX) } else { owner.copy_is_due_at() };
-                self.events.add(Event::RecordsCopied, owner.copy(&mut { OVERDUE_COPIES }, due));
-            }
-        }
+        self.copy_at_least(now, elapsed);
     }
 
     /// When the engine needs another round even if nothing arrives.
@@ -92,6 +64,7 @@ impl<F: NetworkFunction> Engine<F> {
             _ if !self.chores.behind.is_empty() => SHORTEST_STEP,
             _ if self.verifier.is_hurried() => COPY_STEP,
             Role::Owner(owner) if owner.is_copying() => COPY_STEP,
+            Role::Backup(backup) if backup.replica.has_records_to_index() => SHORTEST_STEP,
             Role::Owner(owner) if !owner.is_idle() => self.settings.retransmit,
             Role::Recovering(_) => self.settings.retransmit,
             _ => IDLE_TURN,

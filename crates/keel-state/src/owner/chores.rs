@@ -3,7 +3,10 @@
 use super::Owner;
 use crate::log::WINDOW;
 use crate::transaction::GRACE_MS;
-use crate::{Derived, Record, ShardTime, Slot, Store, Transaction};
+use crate::{Derived, Record, ShardTime, Slot, Store, Transaction, fill};
+
+/// Records that the background copy passes in one transaction. Two such runs about fill a batch.
+const LONGEST_RUN: usize = 14;
 
 impl<R: Record, D: Derived<R>> Owner<R, D> {
     /// Whether records may expire now. Each removal is logged whole, so when many are due at once they could fill the log
@@ -69,22 +72,27 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
     /// Passes up to `most` records for the background copy, starting none at or beyond `end`, and returns how many it had
     /// to send (rule 8).
     pub fn copy(&mut self, most: &mut usize, end: Slot) -> usize {
-        let (mut sent, began_at) = (0, self.copy_from);
+        let (mut sent, longest_run) = (0, fill::records_in::<R>(self.writer.batch_bytes).min(LONGEST_RUN));
         // Half the window is left to live traffic, whose packets wait behind whatever is written here.
         while *most > 0
             && (self.log.uncommitted() as u64) < WINDOW / 2
             && let Some(from) = self.copy_from.filter(|&from| from < end)
         {
-            *most -= 1;
-            let next = self.store.records_from(from).next().map(|(slot, record)| (slot, *record));
-            self.copy_from = next.map(|(slot, _)| Slot(slot.0 + 1));
-            self.transact(|state| match next {
-                Some((slot, record)) => sent += usize::from(state.changes.fill.send_once(slot, &record)),
-                None => state.changes.fill.end(),
+            let run = longest_run.min(*most);
+            *most -= run;
+            self.copy_from = self.transact(|state| {
+                let (mut records, fill) = (state.store.records_from(from), &mut state.changes.fill);
+                for (slot, record) in records.by_ref().take(run) {
+                    state.store.prefetch_ahead_of(slot);
+                    sent += usize::from(fill.send_once(slot, record));
+                }
+                let next = records.next().map(|(slot, _)| slot);
+                match next {
+                    Some(next) => fill.reach(next),
+                    None => fill.end(),
+                }
+                next
             });
-        }
-        if let Some(reached) = self.copy_from.filter(|_| self.copy_from != began_at) {
-            self.transact(|state| state.changes.fill.reach(reached));
         }
         sent
     }

@@ -3,7 +3,7 @@
 use super::{Follower, Owner};
 use crate::log::WINDOW;
 use crate::output::Context;
-use crate::{Derived, Output, Record, Seq, Slot};
+use crate::{Derived, Output, Record, Seq, Slot, fill};
 
 impl<R: Record, D: Derived<R>> Owner<R, D> {
     /// Whether every backup is complete and has a batch of this epoch, so that the shard needs no kept copy.
@@ -19,14 +19,9 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             .fold(0, |bits, kept| bits << 1 | u32::from(has_caught_up(kept, self.log.committed())))
     }
 
-    /// The slot that the new copy must have reached by now, if it is to end before the retained log reaches its bound.
-    ///
-    /// That is none until half of the bound is used, and all of them at seven eighths. Going at full speed from the half
-    /// would be sooner, but would overload nodes that have just taken on a failed one's packets.
+    /// The slot that the new copy must have reached by now.
     pub fn copy_is_due_at(&self) -> Slot {
-        let past_half = self.log.retained_bytes().saturating_sub(self.retention_bound / 2);
-        let slot = self.store.capacity() * past_half / (self.retention_bound * 3 / 8).max(1);
-        Slot(slot.min(self.store.capacity()) as u32)
+        fill::due_at(self.store.capacity(), self.log.retained_bytes(), self.retention_bound)
     }
 
     /// Whether the retained log is so near its bound that the rest is kept for packets.

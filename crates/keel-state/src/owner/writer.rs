@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::changes::Changes;
-use crate::log::Log;
+use crate::log::{Log, MOST_CHANGES};
 use crate::message::{BATCH_OVERHEAD, Term};
 use crate::queue::PacketQueue;
 use crate::{Derived, Epoch, Record, Seq, ShardTime, Store, Time, Transaction};
@@ -16,7 +16,7 @@ pub(super) struct Writer {
     /// What the last transaction emitted, each with its exit, until the gate takes it.
     pub emitted: PacketQueue<u8>,
     /// The most bytes of changes and fill in one batch.
-    batch_bytes: usize,
+    pub batch_bytes: usize,
     /// The node's time, and the shard's age and time, as of the engine's current call.
     pub now: Time,
     pub age: Duration,
@@ -30,7 +30,7 @@ impl Writer {
     pub fn new(message_bytes: usize) -> Self {
         Self {
             changes: Changes::default(),
-            batch_bytes: message_bytes - BATCH_OVERHEAD,
+            batch_bytes: (message_bytes - BATCH_OVERHEAD).min(MOST_CHANGES),
             emitted: PacketQueue::new(EMITTED_BYTES),
             now: Time::default(),
             age: Duration::ZERO,
@@ -71,9 +71,9 @@ impl Writer {
     }
 
     fn seal_first(&mut self, (changes_len, fill_len): (usize, usize), log: &mut Log, epoch: Epoch) {
-        let mut changes = log.buffer(changes_len);
-        changes.extend_from_slice(self.changes.bytes.drain(..changes_len).as_slice());
-        log.push(epoch, changes, self.changes.fill.bytes.drain(..fill_len).as_slice().to_vec());
+        log.push(epoch, &self.changes.bytes[..changes_len], &self.changes.fill.bytes[..fill_len]);
+        self.changes.bytes.drain(..changes_len);
+        self.changes.fill.bytes.drain(..fill_len);
         self.sealed_at = self.age;
         self.sealed += 1;
     }

@@ -40,6 +40,22 @@ impl Bitmap {
         &self.words[bits.start / 64..bits.end.div_ceil(64)]
     }
 
+    /// The bits that are set, from `first` on.
+    #[inline]
+    pub fn ones_from(&self, first: usize) -> impl Iterator<Item = usize> {
+        let mut index = first / 64;
+        let mut word = self.words.get(index).map_or(0, |word| word & u64::MAX << (first % 64));
+        std::iter::from_fn(move || {
+            while word == 0 {
+                index += 1;
+                word = *self.words.get(index)?;
+            }
+            let bit = word.trailing_zeros() as usize;
+            word &= word - 1;
+            Some(index * 64 + bit)
+        })
+    }
+
     /// The first bit at or after `from` that has `value`.
     pub fn next(&self, from: usize, value: bool) -> Option<usize> {
         let invert = if value { 0 } else { u64::MAX };

@@ -44,6 +44,10 @@ pub struct Store<R: Record, D> {
 
 /// The most records that one shard can hold. An index entry needs its other bits for a tag.
 pub const MAX_RECORDS: usize = 1 << 26;
+/// How many slots ahead a walk through the table prefetches.
+const WALK_AHEAD: usize = 32;
+/// Records that are indexed together, so that their cache misses overlap.
+const INDEXED_AT_ONCE: usize = 32;
 
 impl<R: Record, D: Derived<R>> Store<R, D> {
     /// An empty store with room for `capacity` records, which every copy of a shard must agree on.
@@ -90,14 +94,17 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
 
     /// The records in slot order, from `first` on.
     pub fn records_from(&self, first: Slot) -> impl Iterator<Item = (Slot, &R)> {
-        let next = |from| self.occupied.next(from, true);
-        std::iter::successors(next(first.index()), move |at| next(at + 1))
-            .map(|at| (Slot(at as u32), &self.records[at]))
+        self.occupied.ones_from(first.index()).map(|at| (Slot(at as u32), &self.records[at]))
     }
 
     /// Whether every record can be looked up, and is known to the derived state.
     pub(crate) fn is_indexed(&self) -> bool {
         self.indexed == self.capacity()
+    }
+
+    /// The first slot that is not [indexed](Self::is_indexed).
+    pub(crate) fn indexed_before(&self) -> Slot {
+        Slot(self.indexed as u32)
     }
 
     pub(crate) fn assign(&mut self, shard: ShardId) {
@@ -198,6 +205,12 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         prefetch(&self.records[slot.index()]);
     }
 
+    /// Prefetches a record that a walk through the table will soon reach. The processor stops doing so at each page.
+    #[inline]
+    pub(crate) fn prefetch_ahead_of(&self, slot: Slot) {
+        self.records.get(slot.index() + WALK_AHEAD).into_iter().for_each(prefetch);
+    }
+
     pub(crate) fn vacant_slot(&self) -> Option<Slot> {
         if self.len == self.capacity() {
             return None;
@@ -223,6 +236,17 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
             }
             _ => self.put_anew(slot, new),
         }
+    }
+
+    /// The same for a record that fills a backup. Nearly always it is new and not to be indexed yet, and is then only written.
+    #[inline]
+    pub(crate) fn put_filled(&mut self, slot: Slot, new: &R) {
+        if slot.index() < self.indexed || self.occupied.get(slot.index()) {
+            return self.put_anew(slot, new);
+        }
+        self.occupied.set(slot.index(), true);
+        self.len += 1;
+        self.records[slot.index()] = *new;
     }
 
     #[inline(never)]
@@ -265,18 +289,24 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         }
     }
 
-    /// Indexes the records before `end` that are not indexed yet.
-    pub(crate) fn index_before(&mut self, end: Slot) {
+    /// Indexes the records before `end` that are not indexed yet, up to `most` of them.
+    pub(crate) fn index_before(&mut self, end: Slot, most: &mut usize) {
         let end = end.index().min(self.capacity());
-        while self.indexed < end {
-            let slots = self.records_from(Slot(self.indexed as u32)).map(|(slot, _)| slot);
-            let slots: ArrayVec<_, 16> = slots.take_while(|slot| slot.index() < end).take(16).collect();
-            self.indexed = slots.last().map_or(end, |last| last.index() + 1);
-            for record in slots.iter().map(|slot| &self.records[slot.index()]) {
+        while self.indexed < end && *most > 0 {
+            let mut slots = self.occupied.ones_from(self.indexed).take_while(|&at| at < end);
+            let run: ArrayVec<_, INDEXED_AT_ONCE> =
+                slots.by_ref().take(INDEXED_AT_ONCE.min(*most)).map(|at| Slot(at as u32)).collect();
+            let next = slots.next();
+            drop(slots);
+            self.indexed = next.unwrap_or(end);
+            *most -= run.len();
+            for &slot in &run {
+                let record = &self.records[slot.index()];
                 (0..R::INDEXES).for_each(|index| self.prefetch_bucket(index, self.hash_of(record, index)));
                 self.derived.prepare(None, Some(record));
+                self.prefetch_ahead_of(slot);
             }
-            slots.into_iter().for_each(|slot| self.index(slot, None, &{ self.records[slot.index()] }));
+            run.into_iter().for_each(|slot| self.index_new(slot, &{ self.records[slot.index()] }));
         }
     }
 
@@ -301,20 +331,32 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         self.hash(record.key(index))
     }
 
+    /// Adds a record to all that follows from the records.
+    #[inline]
+    fn index_new(&mut self, slot: Slot, new: &R) {
+        self.derived.observe(None, Some(new));
+        self.timers.set(slot, new.deadline());
+        for index in 0..R::INDEXES {
+            let hash = self.hash_of(new, index);
+            self.indexes[index].insert(hash, slot);
+        }
+    }
+
     /// Brings all that follows from a record up to date.
     #[inline]
     fn index(&mut self, slot: Slot, old: Option<&R>, new: &R) {
-        // The indexes come last, since on an owner nothing has prefetched their buckets before now.
-        if old.is_none() {
+        let Some(old) = old else {
+            // The indexes come last, since on an owner nothing has prefetched their buckets before now.
             (0..R::INDEXES).for_each(|index| self.prefetch_bucket(index, self.hash_of(new, index)));
-        }
-        self.derived.observe(old, Some(new));
-        if old.is_none_or(|old| new.deadline().millis_since(old.deadline()) < 0) {
+            return self.index_new(slot, new);
+        };
+        self.derived.observe(Some(old), Some(new));
+        if new.deadline().millis_since(old.deadline()) < 0 {
             self.timers.set(slot, new.deadline());
         }
-        for index in (0..R::INDEXES).filter(|&index| old.is_none_or(|old| old.key(index) != new.key(index))) {
-            let (old, new) = (old.map(|old| self.hash_of(old, index)), self.hash_of(new, index));
-            old.into_iter().for_each(|old| self.indexes[index].remove(old, slot));
+        for index in (0..R::INDEXES).filter(|&index| old.key(index) != new.key(index)) {
+            let (old, new) = (self.hash_of(old, index), self.hash_of(new, index));
+            self.indexes[index].remove(old, slot);
             self.indexes[index].insert(new, slot);
         }
     }

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, mpsc};
 
 use anyhow::Result;
 use keel_functions::{Flow, Occupancy, Plan};
+use keel_memory::Chunk;
 use keel_state::{HashKey, Stores};
 use tracing::warn;
 
@@ -20,8 +21,8 @@ const SHARDS_PER_WORKER: usize = 8;
 /// A record, and generously for its indexes, its alarm and its ports.
 const BYTES_PER_RECORD: usize = 128;
 /// One failure affects half of a node's shards at most, once there are four nodes, and an ordinary failover takes their logs
-/// to about half of the bound. So a quarter of all the bounds is touched in advance.
-const TOUCHED_LOG_DIVISOR: usize = 4;
+/// to about an eighth of the bound. So a sixteenth of all the bounds is touched in advance.
+const TOUCHED_LOG_DIVISOR: usize = 16;
 
 /// Never more than one for each table, or for each registration.
 enum News {
@@ -99,9 +100,7 @@ impl Spares {
         let memory = CopyMemory::new(config);
         let spares = Self { plan: config.plan.clone(), ready: Arc::default(), news, founding, memory };
         let tables = (0..wanted).take_while(|_| spares.add()).count();
-        // The thread ends at once, which leaves what it freed to any worker.
-        let bytes = tables * memory.retained_log / TOUCHED_LOG_DIVISOR;
-        std::thread::spawn(move || super::heap::touch(bytes)).join().expect("touching memory does not panic");
+        Chunk::prepare(tables * memory.retained_log / TOUCHED_LOG_DIVISOR);
         let keeper = spares.clone();
         spawn("spares", move || keeper.keep(&inbox, tables, wanted))?;
         Ok(spares)

@@ -3,20 +3,24 @@
 //! Normally that is only the last few. After a failover it is everything since the kept copies were replaced, until
 //! the shard is protected without them (rule 13). Every copy has the log, since any of them may be the last that does.
 
+mod bytes;
+
 use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 
+use self::bytes::Bytes;
+pub(crate) use self::bytes::MOST_CHANGES;
 use crate::message::{Batch, Message, Term};
 use crate::output::Context;
 use crate::time::ShardClock;
-use crate::{Epoch, Member, Output, Seq};
+use crate::{Epoch, Member, Output, Seq, delta};
 
 /// How many full batches may be on their way to one node. It keeps a burst within the receiver's socket buffer.
 pub(crate) const WINDOW: u64 = 32;
-/// The memory that a batch takes beside its changes: its place in the queue, and the allocator's header.
-const BATCH_MEMORY: usize = size_of::<Stored>() + 16;
-/// Batches that are freed in one step. A log that was retained for seconds would otherwise hold packets up as it goes.
-const FORGOTTEN_AT_ONCE: usize = 256;
+/// The memory that a batch takes beside its changes: its place in a queue that may be half empty.
+const BATCH_MEMORY: usize = 2 * size_of::<Stored>();
+/// The places that the queue goes back to, once a log that was retained has been forgotten.
+const USUAL_BATCHES: usize = 256;
 
 /// Names one batch. Only one owner writes in an epoch, so two logs that have the same position are the same up to there.
 ///
@@ -31,11 +35,11 @@ pub struct LogPosition {
 
 struct Stored {
     written_in: Epoch,
+    /// The bytes of its changes, and where they are.
+    len: u32,
+    address: usize,
     /// The bytes of changes in all the batches before it, from an arbitrary start.
     offset: usize,
-    changes: Vec<u8>,
-    /// For backups that are filling. Only the owner has it, and only until they have acknowledged the batch.
-    fill: Vec<u8>,
 }
 
 pub(crate) struct Log {
@@ -47,8 +51,10 @@ pub(crate) struct Log {
     /// The offsets of the first batch that is not committed, and of the next to be added.
     committed_offset: usize,
     end_offset: usize,
-    /// Buffers of forgotten batches, to use again.
-    spare: Vec<Vec<u8>>,
+    bytes: Bytes,
+    /// The batches that have a fill, each with its changes and then that. Only the owner has these, and only until they
+    /// are committed.
+    fills: VecDeque<(Seq, Vec<u8>)>,
     /// The shard's time, which travels with its batches.
     pub clock: ShardClock,
 }
@@ -62,7 +68,8 @@ impl Log {
             batches: VecDeque::new(),
             committed_offset: 0,
             end_offset: 0,
-            spare: Vec::new(),
+            bytes: Bytes::default(),
+            fills: VecDeque::new(),
             clock,
         }
     }
@@ -136,67 +143,81 @@ impl Log {
         context: &mut Context<'_, impl Output>,
     ) {
         let Some(stored) = self.get(seq) else { return };
+        let filled = (with_fill && stored.written_in == term.epoch).then(|| self.with_fill(seq)).flatten();
         let batch = Batch {
             previous: self.position_at(self.count_through(seq) - 1),
             written_in: stored.written_in,
             forgotten: self.forgotten.seq,
             committed: self.committed.min(seq),
             age: self.clock.age(context.now),
-            changes: &stored.changes,
-            fill: if with_fill && stored.written_in == term.epoch { &stored.fill } else { &[] },
+            body: filled.unwrap_or_else(|| self.changes_of(stored)),
+            changes_len: stored.len as usize,
         };
         Message::Batch(batch).send(to, term, context.output);
     }
 
-    /// An empty buffer with room for `len` bytes, for [`push`](Self::push).
-    pub fn buffer(&mut self, len: usize) -> Vec<u8> {
-        let mut buffer = self.spare.pop().unwrap_or_default();
-        buffer.clear();
-        buffer.reserve_exact(len);
-        buffer
+    /// Adds a batch. There may be at most [`MOST_CHANGES`].
+    #[inline]
+    pub fn push(&mut self, written_in: Epoch, changes: &[u8], fill: &[u8]) {
+        let (address, offset) = (self.bytes.append(changes), self.end_offset);
+        self.end_offset += changes.len();
+        self.batches.push_back(Stored { written_in, len: changes.len() as u32, address, offset });
+        if !fill.is_empty() {
+            self.fills.push_back((self.last(), [changes, fill].concat()));
+        }
     }
 
-    pub fn push(&mut self, written_in: Epoch, changes: Vec<u8>, fill: Vec<u8>) {
-        let offset = self.end_offset;
-        self.end_offset += changes.len();
-        self.batches.push_back(Stored { written_in, offset, changes, fill });
+    /// The changes of the newest batch, followed by room enough to read a delta quickly.
+    #[inline]
+    pub fn newest_with_room(&self) -> &[u8] {
+        let newest = self.batches.back().expect("a batch has just been added");
+        &self.bytes.starting_at(newest.address)[..newest.len as usize + delta::ROOM]
     }
 
     /// Takes the newest batch off again if it comes after `seq`, and returns its changes.
     pub fn pop_after(&mut self, seq: Seq) -> Option<Vec<u8>> {
         let batch = (self.last() > seq).then(|| self.batches.pop_back())??;
+        let (changes, last) = (self.changes_of(&batch).to_vec(), self.last());
+        self.bytes.truncate(batch.address);
+        self.fills.pop_back_if(|(seq, _)| *seq > last);
         self.end_offset = batch.offset;
         (self.committed, self.committed_offset) =
-            (self.committed.min(self.last()), self.committed_offset.min(batch.offset));
-        Some(batch.changes)
+            (self.committed.min(last), self.committed_offset.min(batch.offset));
+        Some(changes)
     }
 
+    #[inline]
     pub fn commit(&mut self, seq: Seq) {
-        let mut at = self.count_through(self.committed);
-        while self.committed < seq
-            && let Some(batch) = self.batches.get_mut(at)
-        {
-            (self.committed, at) = (self.committed.next(), at + 1);
-            self.committed_offset += batch.changes.len();
-            batch.fill = Vec::new();
-        }
+        self.committed = self.committed.max(seq.min(self.last()));
+        self.committed_offset = self.offset_at(self.count_through(self.committed));
+        while self.fills.pop_front_if(|(seq, _)| *seq <= self.committed).is_some() {}
     }
 
-    /// Forgets committed batches up to `seq`, or some of them if they are many.
+    /// Forgets committed batches up to `seq`.
     ///
     /// The newest always stays. A copy that is too far behind finds that out from the oldest batch that it is sent.
+    #[inline]
     pub fn forget(&mut self, seq: Seq) {
         let count = self.count_through(seq.min(self.committed)).min(self.batches.len().saturating_sub(1));
-        for _ in 0..count.min(FORGOTTEN_AT_ONCE) {
-            let batch = self.batches.pop_front().expect("they were counted");
-            self.forgotten = LogPosition { epoch: batch.written_in, seq: self.forgotten.seq.next() };
-            if self.spare.len() < WINDOW as usize {
-                self.spare.push(batch.changes);
-            }
+        if count == 0 {
+            return;
         }
-        if self.batches.capacity() > 4 * FORGOTTEN_AT_ONCE && self.batches.len() < WINDOW as usize {
-            self.batches.shrink_to(FORGOTTEN_AT_ONCE);
+        self.forgotten = self.position_at(count);
+        self.bytes.free_before(self.batches[count].address);
+        (0..count).for_each(|_| _ = self.batches.pop_front());
+        if self.batches.capacity() > 4 * USUAL_BATCHES && self.batches.len() < WINDOW as usize {
+            self.batches.shrink_to(USUAL_BATCHES);
         }
+    }
+
+    #[inline]
+    fn changes_of(&self, batch: &Stored) -> &[u8] {
+        &self.bytes.starting_at(batch.address)[..batch.len as usize]
+    }
+
+    fn with_fill(&self, seq: Seq) -> Option<&[u8]> {
+        let at = self.fills.binary_search_by_key(&seq, |(seq, _)| *seq).ok()?;
+        Some(&self.fills[at].1)
     }
 
     fn get(&self, seq: Seq) -> Option<&Stored> {
@@ -225,11 +246,17 @@ impl Log {
 
 impl Hash for Log {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let Self { forgotten, committed, batches, committed_offset: _, end_offset: _, spare: _, clock: _ } =
-            self;
-        (forgotten, committed, batches.len()).hash(hasher);
-        for Stored { written_in, offset: _, changes, fill } in batches {
-            (written_in, changes, fill).hash(hasher);
-        }
+        let Self {
+            forgotten,
+            committed,
+            batches,
+            committed_offset: _,
+            end_offset: _,
+            bytes: _,
+            fills,
+            clock: _,
+        } = self;
+        (forgotten, committed, batches.len(), fills).hash(hasher);
+        batches.iter().for_each(|batch| (batch.written_in, self.changes_of(batch)).hash(hasher));
     }
 }
