@@ -177,6 +177,15 @@ impl Flow {
         SocketAddrV4::new(Ipv4Addr::from_bits(self.external_address), self.external_port)
     }
 
+    /// The subscriber's end as `side` sees it. Packets come from the two sides at random, so this does not branch.
+    #[inline(always)]
+    pub(crate) fn local_end_on(&self, side: Side) -> SocketAddrV4 {
+        let address =
+            select_unpredictable(side == Side::Inside, &self.inside_address, &self.external_address);
+        let port = select_unpredictable(side == Side::Inside, &self.inside_port, &self.external_port);
+        SocketAddrV4::new(Ipv4Addr::from_bits(*address), *port)
+    }
+
     /// The other end.
     #[inline]
     pub fn remote(&self) -> SocketAddrV4 {
@@ -267,11 +276,10 @@ impl Record for Flow {
 
     #[inline(always)]
     fn key(&self, index: usize) -> Key {
-        let local = match index == index_for(Side::Inside) {
-            true => (self.inside_address, self.inside_port),
-            false => (self.external_address, self.external_port),
-        };
-        let inbound_ping = self.is(Protocol::Icmp) && self.opener() == Side::Outside;
+        let local =
+            self.local_end_on(if index == index_for(Side::Inside) { Side::Inside } else { Side::Outside });
+        let local = (local.ip().to_bits(), local.port());
+        let inbound_ping = self.is(Protocol::Icmp) & (self.opener() == Side::Outside);
         let Key(key) = pack(self.protocol, local, (self.remote_address, self.remote_port), inbound_ping);
         Key(key | u128::from(self.flags >> CLASS_SHIFT) << 41)
     }

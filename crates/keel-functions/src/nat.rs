@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use keel_packet::{Protocol, Rewrite};
+use keel_packet::{End, Protocol, Rewrite};
 use keel_state::{ShardId, Side};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -72,10 +72,8 @@ fn first_address(
 }
 
 /// Rewrites a packet of `flow` that came from `side`.
-#[inline]
+#[inline(always)]
 pub(crate) fn translate(flow: &Flow, side: Side, packet: &mut Rewrite<'_>) {
-    match side {
-        Side::Inside => packet.set_source(flow.external()),
-        Side::Outside => packet.set_destination(flow.inside()),
-    }
+    let end = if side == Side::Inside { End::Source } else { End::Destination };
+    packet.set(end, flow.local_end_on(side.opposite()));
 }

@@ -3,6 +3,8 @@
 use std::io;
 use std::net::SocketAddrV4;
 
+use keel_memory::append;
+
 use crate::{MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket};
 
 /// This much padding is cheaper than another send.
@@ -15,6 +17,8 @@ pub struct Outbox {
     frames: usize,
     pub(crate) stride: usize,
     shortest: usize,
+    /// How many frames of this stride make a whole train. It is zero while none waits.
+    most_frames: usize,
 }
 
 impl Outbox {
@@ -48,15 +52,32 @@ impl Outbox {
             self.widen(len);
         }
         self.shortest = self.shortest.min(len);
+        self.most_frames = MAX_TRAIN_SEGMENTS.min(MAX_TRAIN_BYTES / self.stride.max(1));
+        self.append(head, body);
+    }
+
+    /// The same if there is room, and it is neither the longest nor the shortest so far. Returns whether it was added.
+    #[inline(always)]
+    pub(crate) fn push_if_alike(&mut self, head: &[u8], body: &[u8]) -> bool {
+        let is_alike = self.frames < self.most_frames
+            && (self.shortest..=self.stride).contains(&(head.len() + body.len()));
+        if is_alike {
+            self.append(head, body);
+        }
+        is_alike
+    }
+
+    #[inline(always)]
+    fn append(&mut self, head: &[u8], body: &[u8]) {
         // The frame before is padded only now, since the last of a train need not be.
-        match self.frames * self.stride - self.bytes.len() {
+        let start = self.frames * self.stride;
+        match start - self.bytes.len() {
             // A fixed number of zeros needs no call, and no branch that is hard to predict.
             ..=32 => self.bytes.extend_from_slice(&[0; 32]),
             _ => self.bytes.extend_from_slice(&[0; MAX_PADDING]),
         }
-        self.bytes.truncate(self.frames * self.stride);
-        self.bytes.extend_from_slice(head);
-        self.bytes.extend_from_slice(body);
+        self.bytes.truncate(start);
+        append(&mut self.bytes, head, body);
         self.frames += 1;
     }
 
@@ -70,7 +91,7 @@ impl Outbox {
     /// Drops the frames.
     pub fn clear(&mut self) {
         self.bytes.clear();
-        self.frames = 0;
+        (self.frames, self.most_frames) = (0, 0);
     }
 
     /// Moves the frames apart. The gaps are zeroed, or they would show one receiver another's bytes.

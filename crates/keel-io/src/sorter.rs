@@ -34,7 +34,15 @@ impl Sorter {
     /// Adds the frame that is `head` followed by `body`. Frames with equal `flow` keep their order. If some must
     /// leave first, they are given to `send`, which must empty what it is given.
     #[inline(always)]
-    pub fn push(&mut self, flow: u32, head: &[u8], body: &[u8], mut send: impl FnMut(&mut Outbox)) {
+    pub fn push(&mut self, flow: u32, head: &[u8], body: &[u8], send: impl FnMut(&mut Outbox)) {
+        // While all are short, no flow's order is in question.
+        if self.highest > 0 || !self.classes[0].push_if_alike(head, body) {
+            self.sort(flow, head, body, send);
+        }
+    }
+
+    #[inline(never)]
+    fn sort(&mut self, flow: u32, head: &[u8], body: &[u8], mut send: impl FnMut(&mut Outbox)) {
         let len = head.len() + body.len();
         let (class, flow) = (
             (len / MAX_PADDING).min(CLASSES - 1),
@@ -48,7 +56,9 @@ impl Sorter {
         if class > 0 {
             (self.newest[flow], self.highest) = (class as u8, self.highest.max(class));
         }
-        self.classes[class].push(head, body);
+        if !self.classes[class].push_if_alike(head, body) {
+            self.classes[class].push(head, body);
+        }
     }
 
     /// Gives `send` every train.

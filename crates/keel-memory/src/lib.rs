@@ -5,6 +5,7 @@
 //! for that, so here making an array and faulting it in are separate steps.
 #![allow(unsafe_code)]
 
+mod append;
 mod chunk;
 
 use std::alloc::{Layout, alloc_zeroed, dealloc, handle_alloc_error};
@@ -13,6 +14,7 @@ use std::ptr::{self, NonNull};
 
 use zerocopy::FromZeros;
 
+pub use self::append::append;
 pub use self::chunk::{CHUNK_BYTES, Chunk};
 
 const PAGE: usize = 4096;

@@ -27,17 +27,16 @@ impl Sum {
     /// The same for data whose length varies from packet to packet, and is often short.
     #[inline(always)]
     pub fn of_payload(bytes: &[u8]) -> Self {
-        let (Some(&last), ..=64) = (bytes.last_chunk::<8>(), bytes.len()) else {
-            return Self::of_long(bytes);
-        };
-        let (words, rest) = bytes.as_chunks::<8>();
-        // The odd bytes at the end, moved to the front of a word.
-        let rest = (u64::from_le_bytes(last) >> 8 >> (56 - 8 * rest.len())).to_le_bytes();
-        let (sum, carries) = words.iter().fold((u64::from_ne_bytes(rest), 0), |(sum, carries), word| {
-            let (sum, carry) = sum.overflowing_add(u64::from_ne_bytes(*word));
-            (sum, carries + u64::from(carry))
-        });
-        Self((sum >> 32) + u64::from(sum as u32) + carries)
+        /// From any place in here, 32 bytes are a mask that keeps as many of the last as there are bytes before that place.
+        static KEEP_LAST: [[u8; 32]; 2] = [[0; 32], [0xff; 32]];
+        match (bytes.first_chunk::<32>(), bytes.last_chunk::<32>()) {
+            (Some(first), Some(last)) if bytes.len() <= 64 && bytes.len().is_multiple_of(2) => {
+                let mask = &KEEP_LAST.as_flattened()[bytes.len() - 32..][..32];
+                let rest: [u8; 32] = std::array::from_fn(|at| last[at] & mask[at]);
+                Self::of(first) + Self::of(&rest)
+            }
+            _ => Self::of_long(bytes),
+        }
     }
 
     #[inline(never)]
@@ -64,7 +63,8 @@ impl Sum {
     /// Whether the data, summed together with its checksum, is intact.
     #[inline]
     pub fn is_valid(self) -> bool {
-        self.checksum() == [0; 2]
+        // The sum is then a multiple of 0xffff, and only data that is all zeros sums to zero.
+        self.0.is_multiple_of(0xffff) && self.0 != 0
     }
 
     /// The checksum after this [change](Self::change), by equation 3 of RFC 1624. A wrong one stays wrong.

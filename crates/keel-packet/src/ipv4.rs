@@ -99,6 +99,15 @@ impl Header {
         if sum.is_valid() { Ok((header, payload)) } else { Err(Refusal::IpChecksum) }
     }
 
+    /// Whether it is sound, has no options, and begins a whole packet of `len` bytes.
+    #[inline(always)]
+    pub fn is_ordinary(&self, len: usize) -> bool {
+        self.version_and_words == VERSION << 4 | (size_of::<Self>() / 4) as u8
+            && usize::from(self.total_len.get()) == len
+            && self.fragment.get() & (MORE_FRAGMENTS | OFFSET) == 0
+            && Sum::of(self.as_bytes()).is_valid()
+    }
+
     #[inline(always)]
     fn has_version(&self) -> bool {
         self.version_and_words >> 4 == VERSION

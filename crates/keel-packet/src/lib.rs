@@ -11,6 +11,7 @@ mod headers;
 mod icmp;
 pub mod icmp_error;
 pub mod ipv4;
+mod ordinary;
 mod refusal;
 mod rewrite;
 pub mod tcp;
@@ -18,8 +19,9 @@ mod udp;
 pub mod vxlan;
 
 pub use headers::{Headers, Protocol, Transport, UnknownProtocol};
+pub use ordinary::Ordinary;
 pub use refusal::Refusal;
-pub use rewrite::Rewrite;
+pub use rewrite::{End, Rewrite};
 
 /// An Ethernet address.
 pub type Mac = [u8; 6];

@@ -1,5 +1,6 @@
 //! Changes to a packet in place, which keep its checksums right without reading its payload.
 
+use std::hint::select_unpredictable;
 use std::net::SocketAddrV4;
 
 use zerocopy::network_endian::U16;
@@ -15,19 +16,19 @@ pub struct Rewrite<'a> {
     transport: &'a mut [u8],
 }
 
-#[derive(Clone, Copy)]
-enum End {
+/// One of a packet's two addresses, with its port.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum End {
+    /// Where it comes from.
     Source,
+    /// Where it goes.
     Destination,
 }
 
 impl End {
     #[inline]
     fn pick<T>(self, source: T, destination: T) -> T {
-        match self {
-            Self::Source => source,
-            Self::Destination => destination,
-        }
+        select_unpredictable(self == Self::Source, source, destination)
     }
 }
 
@@ -36,7 +37,7 @@ impl<'a> Rewrite<'a> {
     ///
     /// # Panics
     /// This and the other methods may panic if `headers` were read from some other packet.
-    #[inline]
+    #[inline(always)]
     pub fn new(headers: &Headers, packet: &'a mut [u8]) -> Self {
         let (ip, transport) = packet.split_at_mut(headers.transport_offset.into());
         Self { ip: view(ip), protocol: headers.protocol(), transport }
@@ -68,8 +69,9 @@ impl<'a> Rewrite<'a> {
         self.set(End::Destination, destination);
     }
 
-    #[inline]
-    fn set(&mut self, end: End, new: SocketAddrV4) {
+    /// Either of those, with no branch on which.
+    #[inline(always)]
+    pub fn set(&mut self, end: End, new: SocketAddrV4) {
         let field = end.pick(&mut self.ip.source, &mut self.ip.destination);
         let address = Sum::change(std::mem::replace(field, new.ip().octets()), new.ip().octets());
         self.ip.checksum = address.applied_to(self.ip.checksum);

@@ -87,12 +87,35 @@ impl Segment {
 }
 
 impl Header {
+    /// Whether it begins a sound segment of `len` bytes that is [`Kind::Plain`]. The checksum is not verified.
+    #[inline(always)]
+    pub fn is_plain(&self, len: usize) -> bool {
+        self.flags & (SYN | FIN | RST | ACK) == ACK && (size_of::<Self>()..=len).contains(&self.len())
+    }
+
+    /// What such a segment says.
+    #[inline(always)]
+    pub fn plain_segment(&self, len: usize) -> Segment {
+        Segment {
+            kind: Kind::Plain,
+            sequence: self.sequence.get(),
+            acknowledgement: Some(self.acknowledgement.get()),
+            window: self.window.get(),
+            payload_len: (len - self.len()) as u16,
+        }
+    }
+
+    /// With the options.
+    #[inline(always)]
+    fn len(&self) -> usize {
+        usize::from(self.data_offset >> 4) * 4
+    }
+
     /// Reads the payload of an IP packet. The checksum is not verified.
     #[inline]
     pub fn parse(bytes: &[u8]) -> Result<(&Self, Segment), Refusal> {
         let (header, rest) = Self::ref_from_prefix(bytes).map_err(|_| Refusal::Truncated)?;
-        let header_len = usize::from(header.data_offset >> 4) * 4;
-        let options_len = header_len.checked_sub(size_of::<Self>()).ok_or(Refusal::Length)?;
+        let options_len = header.len().checked_sub(size_of::<Self>()).ok_or(Refusal::Length)?;
         let (options, payload) = rest.split_at_checked(options_len).ok_or(Refusal::Truncated)?;
         let acknowledges = header.flags & ACK != 0;
         let kind = match header.flags & (SYN | FIN | RST | ACK) {
@@ -121,7 +144,7 @@ fn window_scale(options: &[u8]) -> Option<u8> {
 /// Lowers the segment size that a sound SYN offers, if that is over `most`. An endpoint believes the last offer.
 pub(crate) fn clamp_mss(segment: &mut [u8], most: u16) {
     let Ok((header, rest)) = Header::mut_from_prefix(segment) else { return };
-    let options_len = (usize::from(header.data_offset >> 4) * 4).saturating_sub(size_of::<Header>());
+    let options_len = header.len().saturating_sub(size_of::<Header>());
     let Some(options) = rest.get_mut(..options_len) else { return };
     let offers = ipv4::each_option(options).flatten().filter_map(|option| match option {
         (MAXIMUM_SEGMENT_SIZE, &[ref high, low]) => Some((options.element_offset(high)?, [*high, low])),

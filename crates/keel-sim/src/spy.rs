@@ -5,7 +5,9 @@ use std::rc::Rc;
 
 use keel_functions::{DropReason, Flow, Middlebox, Note, Occupancy, Parsed};
 use keel_state::testing::table_of;
-use keel_state::{Classified, Fate, NetworkFunction, Record, ShardId, ShardTime, Side, Slot, Transaction};
+use keel_state::{
+    Classified, Fate, InPlace, NetworkFunction, Record, ShardId, ShardTime, Side, Slot, Transaction,
+};
 
 use crate::limits::{LARGEST_OPENING, TableReserve};
 use crate::old::{self, Boundaries};
@@ -163,6 +165,44 @@ impl NetworkFunction for Spy {
 
     fn classify_looped(&self, side: Side, packet: &[u8]) -> Result<Classified<Self::Parsed>, DropReason> {
         self.middlebox.classify_looped(side, packet).map(with_key)
+    }
+
+    fn is_ordinary(&self, class: &Self::Parsed) -> bool {
+        self.middlebox.is_ordinary(&class.parsed)
+    }
+
+    fn process_in_place(
+        &mut self,
+        found: InPlace<'_, Flow>,
+        class: &Self::Parsed,
+        packet: &mut [u8],
+    ) -> Option<Side> {
+        let (InPlace { slot, shard, now, .. }, before) = (&found, *found.record);
+        let (slot, shard, time) = (*slot, *shard, *now);
+        let lent = InPlace { record: &mut *found.record, slot, shard, now: time };
+        let mixed_id = (self.traffic == Traffic::Mixed).then(|| mixed::id_of(packet));
+        let side = self.middlebox.process_in_place(lent, &class.parsed, packet)?;
+        let after = *found.record;
+        self.notebook.borrow_mut().push(match (mixed_id, self.traffic) {
+            (Some(id), _) => Deed::Decided(Decision { id, shard, time, verdict: Ok(()) }, Vec::new()),
+            // The room in the table only matters to a packet that is refused.
+            (_, Traffic::Bulk(_)) => Deed::Processed(Outcome {
+                flow: bulk::flow_of(packet),
+                id: plain::id_of(packet),
+                shard,
+                verdict: Ok((slot, after)),
+                vacancies: usize::MAX,
+                backlog: 0,
+                is_kept_from_reserve: false,
+            }),
+            _ => Deed::Ran {
+                shard,
+                packet: Some((plain::id_of(packet), Ok(Fate::Leaves(side)))),
+                before: Some(before),
+                after: Some(after),
+            },
+        });
+        Some(side)
     }
 
     fn process(

@@ -19,7 +19,9 @@ const ADD: u32 = 2;
 const DIGEST: u32 = 3;
 
 /// The most that one transaction adds. While a backup is being filled, a record goes whole and then its change does.
-pub(crate) const LARGEST_TRANSACTION: usize = RECORDS_TOUCHED * (4 + delta::RECORD_BYTES + 4 + delta::ROOM);
+pub(crate) const LARGEST_TRANSACTION: usize = RECORDS_TOUCHED * LARGEST_CHANGE;
+/// The same for one record.
+pub(crate) const LARGEST_CHANGE: usize = 4 + delta::RECORD_BYTES + 4 + delta::ROOM;
 
 /// One step of the log.
 pub(crate) enum Change<'a, R> {
@@ -99,7 +101,7 @@ impl Changes {
         self.fill.note_sent(slot);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn replace<R: Record>(&mut self, slot: Slot, old: &R, new: &R) {
         self.fill.send_once(slot, old);
         // Making room for the most that there could be is quicker than making just enough.

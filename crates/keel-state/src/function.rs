@@ -1,7 +1,7 @@
 //! What a network function gives the state layer. A function knows nothing of replication: it reads and
 //! writes records through a [`Transaction`], and the packets it forwards are held until those are safe.
 
-use crate::{Derived, Key, Reason, Record, ShardId, Side, Slot, Transaction};
+use crate::{Derived, InPlace, Key, Reason, Record, ShardId, Side, Slot, Transaction};
 
 /// What becomes of a packet that is not dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +54,24 @@ pub trait NetworkFunction {
     /// state, which are then prefetched too.
     fn may_close(&self, _parsed: &Self::Parsed) -> bool {
         false
+    }
+
+    /// Whether [`process_in_place`](Self::process_in_place) is worth trying for a packet.
+    fn is_ordinary(&self, _parsed: &Self::Parsed) -> bool {
+        false
+    }
+
+    /// The fast path, for a packet that reads and changes nothing but the record that has its key. Rewrites the packet, and
+    /// returns the side that it leaves by. Or else changes neither, and returns `None` to leave it to [`process`](Self::process).
+    ///
+    /// It must do just what `process` would have done, since the engine may use either.
+    fn process_in_place(
+        &mut self,
+        _found: InPlace<'_, Self::Record>,
+        _parsed: &Self::Parsed,
+        _packet: &mut [u8],
+    ) -> Option<Side> {
+        None
     }
 
     /// Judges and rewrites a packet. `found` is the record that has the key from `classify`, if there is one.

@@ -7,7 +7,7 @@
 //! | To learn | Read |
 //! |---|---|
 //! | what a network function must provide | `function`, `record`, `transaction` |
-//! | how a packet travels | `engine::packets`, then `owner`, then `owner::gate` |
+//! | how a packet travels | `engine::packets`, then `engine::burst`, then `owner`, then `owner::gate` |
 //! | how state travels | `log`, `message`, `follower`, `replica`, `backup`; round a bad path, `detour` |
 //! | how a new backup gets the table | `fill`, `owner::chores`, `engine::copying` |
 //! | what a change of the map does | `map`, `engine::roles`, `owner::succession`, `recovery` |
@@ -62,5 +62,5 @@ pub use settings::Settings;
 pub use side::{Exit, Side};
 pub use store::{HashKey, MAX_RECORDS, Store};
 pub use tally::{Reason, Tally};
-pub use time::{ShardTime, Time};
-pub use transaction::Transaction;
+pub use time::{ShardTime, Time, Timeout};
+pub use transaction::{InPlace, Transaction};

@@ -224,7 +224,7 @@ impl Arrival {
     }
 
     /// Sends the packet one hop further, unless it has gone too far already.
-    #[inline]
+    #[inline(always)]
     pub fn hand_off(self, packet: &[u8], to: Member, term: Term, output: &mut impl Output) -> bool {
         let allowed = self.hops() < Self::MAX_HOPS;
         if allowed {

@@ -1,5 +1,6 @@
 //! A bounded queue of packets, in one buffer.
 
+use keel_memory::append;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// Packets in the order they came, each with a label of type `L`.
@@ -23,22 +24,21 @@ impl<L: FromBytes + IntoBytes + Immutable> PacketQueue<L> {
         self.bytes.is_empty()
     }
 
+    #[inline]
     pub fn has_room_for(&self, packet: &[u8]) -> bool {
         packet.len() <= u16::MAX.into()
             && self.bytes.len() - self.head + Self::OVERHEAD + packet.len() <= self.limit
     }
 
     /// Queues a copy of `packet`. `label` may change the copy, and withdraws it by returning an error.
-    #[inline]
+    #[inline(always)]
     pub fn push<E>(&mut self, packet: &[u8], label: impl FnOnce(&mut [u8]) -> Result<L, E>) -> Result<(), E> {
         // A length that was cut short would have the rest of this packet taken for others, labels and all.
         let len = u16::try_from(packet.len()).expect("the caller has checked for room");
         let start = self.bytes.len();
-        self.bytes.reserve(Self::OVERHEAD + packet.len());
-        self.bytes.extend_from_slice(&len.to_le_bytes());
-        self.bytes.extend_from_slice(L::new_zeroed().as_bytes());
-        self.bytes.extend_from_slice(packet);
-        let (overhead, copy) = self.bytes[start..].split_at_mut(Self::OVERHEAD);
+        let entry = append(&mut self.bytes, &[0; 32][..Self::OVERHEAD], packet);
+        let (overhead, copy) = entry.split_at_mut(Self::OVERHEAD);
+        overhead[..size_of::<u16>()].copy_from_slice(&len.to_le_bytes());
         match label(copy) {
             Ok(label) => overhead[size_of::<u16>()..].copy_from_slice(label.as_bytes()),
             Err(error) => {

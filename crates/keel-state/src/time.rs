@@ -43,15 +43,26 @@ impl Add<Duration> for Time {
 #[repr(transparent)]
 pub struct ShardTime(pub u32);
 
+/// A duration that has been worked out beforehand, for a function that sets a deadline with every packet.
+#[derive(Clone, Copy, Debug)]
+pub struct Timeout(u32);
+
+impl From<Duration> for Timeout {
+    #[inline]
+    fn from(duration: Duration) -> Self {
+        // The time that it is added to was rounded down, by up to a millisecond.
+        Self(duration.as_secs() as u32 * 1000 + duration.subsec_nanos().div_ceil(1_000_000) + 1)
+    }
+}
+
 impl ShardTime {
     /// The furthest ahead that a deadline may lie: 12 days.
     pub const MAX_SPAN: Duration = Duration::from_millis(1 << 30);
 
     /// A deadline that is reached no sooner than `duration` from now.
-    pub fn after(self, duration: Duration) -> Self {
-        // `self` was rounded down, by up to a millisecond.
-        let millis = duration.as_secs() as u32 * 1000 + duration.subsec_nanos().div_ceil(1_000_000) + 1;
-        Self(self.0.wrapping_add(millis))
+    #[inline]
+    pub fn after(self, duration: impl Into<Timeout>) -> Self {
+        Self(self.0.wrapping_add(duration.into().0))
     }
 
     /// Milliseconds from `earlier` to this time; negative if `earlier` is in fact later.

@@ -10,6 +10,31 @@ pub(crate) const GRACE_MS: u32 = 100;
 /// [`Transaction::MAX_RECORDS`], whatever the type of record.
 pub(crate) const RECORDS_TOUCHED: usize = 7;
 
+/// The one record that a packet may read and change on the [fast path](crate::NetworkFunction::process_in_place).
+pub struct InPlace<'a, R> {
+    /// The record in the table itself.
+    pub record: &'a mut R,
+    /// Where it is.
+    pub slot: Slot,
+    /// The shard that has it.
+    pub shard: ShardId,
+    /// The shard's own time.
+    pub now: ShardTime,
+}
+
+impl<R: Record> InPlace<'_, R> {
+    /// See [`Transaction::is_overdue`].
+    #[inline]
+    pub fn is_overdue(&self) -> bool {
+        is_overdue(self.record, self.now)
+    }
+}
+
+#[inline]
+fn is_overdue(record: &impl Record, now: ShardTime) -> bool {
+    now.millis_since(record.deadline()) > GRACE_MS as i32
+}
+
 /// The reads and writes of one packet, or of one expiry. They reach a backup together or not at all.
 pub struct Transaction<'a, R: Record, D> {
     pub(crate) store: &'a mut Store<R, D>,
@@ -53,7 +78,7 @@ impl<R: Record, D: Derived<R>> Transaction<'_, R, D> {
 
     /// Whether a record is past its deadline and its grace, and only waits for its turn to expire.
     pub fn is_overdue(&self, record: &R) -> bool {
-        self.now.millis_since(record.deadline()) > GRACE_MS as i32
+        is_overdue(record, self.now)
     }
 
     /// How many more records the table can take.

@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use anyhow::{Context, Result};
 use keel_cluster::Registration;
 use keel_io::{DropCounter, MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket};
+use keel_memory::append;
 use keel_seal::{Endpoint, HEADER_LEN, KeyRing, OVERHEAD, Opener, Rejected, Sealer};
 use keel_stages::Stage;
 use keel_state::{Channel, Member, ShardId, Tally, Time, invariant};
@@ -105,8 +106,9 @@ struct Stream {
     opener: Opener,
     /// Datagrams not yet sealed. The last is still open, and has no room for its tag yet.
     train: Vec<u8>,
-    /// Where the last starts.
+    /// Where the last starts, and where its tag would if it were full. Both are zero while there is none.
     open: usize,
+    full_at: usize,
     /// How many of the train's bytes are handed-off packets.
     handed_off: usize,
     /// What the rest of its bytes count as.
@@ -129,6 +131,7 @@ impl Link {
                 opener: Opener::new(key, endpoint(member, lane), self.me),
                 train: Vec::new(),
                 open: 0,
+                full_at: 0,
                 handed_off: 0,
                 purpose: Counter::HandOffBytes,
             }
@@ -146,23 +149,24 @@ impl Link {
     }
 
     /// Queues a message for the worker of `to` that runs `shard`.
-    #[inline]
+    #[inline(always)]
     pub fn send(&mut self, to: Member, shard: ShardId, channel: Channel, head: &[u8], body: &[u8]) {
         let peer =
             self.peers.get_mut(to.node.index()).and_then(Option::as_mut).filter(|peer| peer.member == to);
         let Some(peer) = peer else { return self.sender.tally.count(Counter::MessagesUnsent) };
-        let worker = shard.worker(peer.streams.len());
+        let (worker, len) = (shard.worker(peer.streams.len()), head.len() + body.len());
         let stream = &mut peer.streams[worker];
-        if stream.train.is_empty() {
-            self.unsent.push((to.node.index(), worker));
+        if stream.train.len() + len > stream.full_at {
+            if stream.train.is_empty() {
+                self.unsent.push((to.node.index(), worker));
+            }
+            self.sender.begin_datagram(stream, len);
         }
-        self.sender.make_room(stream, head.len() + body.len());
         match channel {
-            Channel::HandOff => stream.handed_off += head.len() + body.len(),
+            Channel::HandOff => stream.handed_off += len,
             Channel::Log => stream.purpose = self.sender.log_counter(),
         }
-        stream.train.extend_from_slice(head);
-        stream.train.extend_from_slice(body);
+        append(&mut stream.train, head, body);
     }
 
     /// Sends `payload` to one worker of `to` at once, in a datagram of its own that is padded if it is to be `full_size`.
@@ -171,7 +175,7 @@ impl Link {
             self.peers.get_mut(to.node.index()).and_then(Option::as_mut).filter(|peer| peer.member == to);
         let Some(stream) = peer.and_then(|peer| peer.streams.get_mut(worker)) else { return };
         self.sender.send(stream);
-        self.sender.make_room(stream, payload.len());
+        self.sender.begin_datagram(stream, payload.len());
         stream.train.extend_from_slice(payload);
         if full_size {
             stream.train.resize(self.sender.stride - (OVERHEAD - HEADER_LEN), 0);
@@ -228,17 +232,13 @@ impl AsFd for Link {
 }
 
 impl Sender {
-    /// Leaves the stream with an open datagram that can take `len` more bytes. A message that no datagram can
-    /// take, a full-size packet on a network without jumbo frames, travels alone and is fragmented.
-    #[inline]
-    fn make_room(&mut self, stream: &mut Stream, len: usize) {
-        let used = stream.train.len() - stream.open + (OVERHEAD - HEADER_LEN);
+    /// For a message of `len` bytes, which the open datagram has no room for. One that no datagram can take, a full-size
+    /// packet on a network without jumbo frames, travels alone and is fragmented.
+    #[inline(never)]
+    fn begin_datagram(&mut self, stream: &mut Stream, len: usize) {
         if !stream.train.is_empty() {
-            if used + len <= self.stride {
-                return;
-            }
             let datagrams = stream.open / self.stride + 2;
-            let oversize = used.max(OVERHEAD + len) > self.stride;
+            let oversize = stream.train.len() > stream.full_at || OVERHEAD + len > self.stride;
             if oversize || datagrams > MAX_TRAIN_SEGMENTS || datagrams * self.stride > MAX_TRAIN_BYTES {
                 self.send(stream);
             } else {
@@ -246,6 +246,7 @@ impl Sender {
             }
         }
         stream.train.resize(stream.open + HEADER_LEN, 0);
+        stream.full_at = stream.open + self.stride - (OVERHEAD - HEADER_LEN);
     }
 
     fn log_counter(&self) -> Counter {
@@ -274,6 +275,7 @@ impl Sender {
             self.tally.add(Counter::MessagesUnsent, datagrams);
         }
         stream.train.clear();
-        (stream.open, stream.handed_off, stream.purpose) = (0, 0, Counter::HandOffBytes);
+        (stream.open, stream.full_at) = (0, 0);
+        (stream.handed_off, stream.purpose) = (0, Counter::HandOffBytes);
     }
 }

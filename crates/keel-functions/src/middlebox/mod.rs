@@ -9,13 +9,14 @@ mod lifetime;
 mod unusual;
 
 use std::hint::select_unpredictable;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keel_packet::icmp_error::IcmpError;
 use keel_packet::tcp::{Kind, Segment};
-use keel_packet::{Headers, Protocol, Refusal, Rewrite, Transport, ipv4};
-use keel_state::{Classified, Fate, Key, NetworkFunction, ShardId, Side, Slot, Tally};
+use keel_packet::{Headers, Ordinary, Protocol, Refusal, Rewrite, Transport, ipv4};
+use keel_state::{Classified, Fate, InPlace, Key, NetworkFunction, ShardId, ShardTime, Side, Slot, Tally};
 use zerocopy::FromZeros;
 
 use crate::block_log::{self, BlockEvent};
@@ -46,8 +47,23 @@ pub struct Parsed {
     side: Side,
     /// It has been translated once already, and is on its way from one subscriber to another.
     looped: bool,
-    /// Only a usual packet has them yet, and it has passed the checks that need no state.
-    headers: Option<Headers>,
+    path: Path,
+    /// For prefetching. They mean nothing for an unusual packet.
+    source: Ipv4Addr,
+    protocol: Protocol,
+}
+
+/// The way that a packet takes. All but the unusual ones have passed the checks that need no state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Path {
+    /// It can be dealt with in place, if it has a live flow and fits that.
+    Ordinary(Ordinary),
+    /// A FIN or an RST.
+    Closing,
+    /// Any other that leaves as it came, such as a SYN or a ping.
+    Other,
+    /// See the module of that name.
+    Unusual,
 }
 
 impl Middlebox {
@@ -115,23 +131,84 @@ impl Middlebox {
         if !goes_on {
             (flow, found) = self.open(state, side, headers, found.map(|slot| (slot, flow)), packet)?;
         }
-        flow.count(side, packet.len());
-        flow.deadline = state.now().after(self.plan.idle_timeout(&flow));
+        self.count(&mut flow, state.now(), side, packet);
         if let Some(slot) = found {
             state.update(slot, &flow);
         } else {
             state.insert(&flow).ok_or(DropReason::TableFull)?;
         }
+        self.rewrite(&flow, side, headers, packet);
+        Ok(())
+    }
 
+    /// The same steps for a packet that fits a live flow. For any other it changes nothing, and returns `None`.
+    #[inline(always)]
+    fn forward_in_place(
+        &self,
+        found: InPlace<'_, Flow>,
+        side: Side,
+        headers: &Headers,
+        packet: &mut [u8],
+    ) -> Option<Side> {
+        if found.record.is_resting() || found.is_overdue() {
+            return None;
+        }
+        if let Transport::Tcp(segment) = &headers.transport
+            && found.record.tcp.track(side, segment) != Verdict::Fits
+        {
+            return None;
+        }
+        self.count(found.record, found.now, side, packet);
+        self.rewrite(found.record, side, headers, packet);
+        Some(side.opposite())
+    }
+
+    /// Counts an accepted packet in its flow, and puts off the flow's deadline.
+    #[inline(always)]
+    fn count(&self, flow: &mut Flow, now: ShardTime, side: Side, packet: &[u8]) {
+        flow.count(side, packet.len());
+        flow.deadline = now.after(self.plan.idle_timeout(flow));
+    }
+
+    #[inline(always)]
+    fn rewrite(&self, flow: &Flow, side: Side, headers: &Headers, packet: &mut [u8]) {
         let mut packet = Rewrite::new(headers, packet);
         packet.decrement_ttl();
         if let Transport::Tcp(Segment { kind: Kind::Syn { .. }, .. }) = headers.transport {
             packet.clamp_mss(self.plan.path.mss);
         }
         if flow.is_translated() {
-            nat::translate(&flow, side, &mut packet);
+            nat::translate(flow, side, &mut packet);
         }
-        Ok(())
+    }
+
+    /// For a packet that is not [`Ordinary`].
+    #[inline(never)]
+    fn classify_other(&self, side: Side, packet: &[u8]) -> Result<Classified<Parsed>, DropReason> {
+        let headers = match Headers::parse(packet) {
+            Err(Refusal::Fragment | Refusal::IcmpError | Refusal::Protocol) => {
+                return Ok(unusual(side, false));
+            }
+            headers => headers?,
+        };
+        check_checksum(&headers, packet)?;
+        let is_closing =
+            matches!(headers.transport, Transport::Tcp(Segment { kind: Kind::Fin | Kind::Rst, .. }));
+        Ok(self.classify_sound(side, &headers, packet, if is_closing { Path::Closing } else { Path::Other }))
+    }
+
+    #[inline(always)]
+    fn classify_sound(&self, side: Side, headers: &Headers, packet: &[u8], path: Path) -> Classified<Parsed> {
+        let (_, remote) = flow::local_and_remote(side, headers);
+        if headers.ttl <= 1 || packet.len() > self.plan.path.mtu || !self.plan.is_stranger(*remote.ip()) {
+            return unusual(side, false);
+        }
+        let (source, protocol) = (*headers.source.ip(), headers.protocol());
+        Classified {
+            index: flow::index_for(side),
+            key: flow::key_for(side, headers),
+            parsed: Parsed { side, looped: false, path, source, protocol },
+        }
     }
 
     /// Judges a packet of a live flow, and updates the flow for it. Returns false if it opens a new connection instead.
@@ -171,22 +248,10 @@ impl NetworkFunction for Middlebox {
 
     #[inline(always)]
     fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Parsed>, DropReason> {
-        let headers = match Headers::parse(packet) {
-            Err(Refusal::Fragment | Refusal::IcmpError | Refusal::Protocol) => {
-                return Ok(unusual(side, false));
-            }
-            headers => headers?,
-        };
-        check_checksum(&headers, packet)?;
-        let (_, remote) = flow::local_and_remote(side, &headers);
-        if headers.ttl <= 1 || packet.len() > self.plan.path.mtu || !self.plan.is_stranger(*remote.ip()) {
-            return Ok(unusual(side, false));
+        match Ordinary::of(packet) {
+            Some(kind) => Ok(self.classify_sound(side, &kind.headers(packet), packet, Path::Ordinary(kind))),
+            None => self.classify_other(side, packet),
         }
-        Ok(Classified {
-            index: flow::index_for(side),
-            key: flow::key_for(side, &headers),
-            parsed: Parsed { side, looped: false, headers: Some(headers) },
-        })
     }
 
     #[inline(always)]
@@ -196,17 +261,40 @@ impl NetworkFunction for Middlebox {
 
     #[inline]
     fn prepare(&self, occupancy: &Occupancy, parsed: &Parsed, step: usize) {
-        match (parsed.side, &parsed.headers, step) {
-            (Side::Outside, ..) | (_, None, _) => {}
-            (_, Some(headers), 0) => occupancy.prepare_for(*headers.source.ip()),
-            (_, Some(headers), _) => occupancy.prepare_port_for(*headers.source.ip(), headers.protocol()),
+        match (parsed.side, parsed.path, step) {
+            (Side::Outside, ..) | (_, Path::Unusual, _) => {}
+            (.., 0) => occupancy.prepare_for(parsed.source),
+            _ => occupancy.prepare_port_for(parsed.source, parsed.protocol),
         }
     }
 
     #[inline]
     fn may_close(&self, parsed: &Parsed) -> bool {
-        let transport = parsed.headers.as_ref().map(|headers| &headers.transport);
-        matches!(transport, Some(Transport::Tcp(Segment { kind: Kind::Fin | Kind::Rst, .. })))
+        parsed.path == Path::Closing
+    }
+
+    #[inline]
+    fn is_ordinary(&self, parsed: &Parsed) -> bool {
+        matches!(parsed.path, Path::Ordinary(_))
+    }
+
+    #[inline(always)]
+    fn process_in_place(
+        &mut self,
+        found: InPlace<'_, Flow>,
+        parsed: &Parsed,
+        packet: &mut [u8],
+    ) -> Option<Side> {
+        // The arms are alike so that each is compiled for its own protocol.
+        match parsed.path {
+            Path::Ordinary(kind @ Ordinary::Segment) => {
+                self.forward_in_place(found, parsed.side, &kind.headers(packet), packet)
+            }
+            Path::Ordinary(kind @ Ordinary::Datagram) => {
+                self.forward_in_place(found, parsed.side, &kind.headers(packet), packet)
+            }
+            _ => None,
+        }
     }
 
     #[inline]
@@ -217,10 +305,12 @@ impl NetworkFunction for Middlebox {
         found: Option<Slot>,
         packet: &mut [u8],
     ) -> Result<Fate, DropReason> {
-        let Some(headers) = &parsed.headers else {
-            return self.process_unusual(state, parsed, packet).map(|()| Fate::Taken);
+        let headers = match parsed.path {
+            Path::Ordinary(kind) => kind.headers(packet),
+            Path::Closing | Path::Other => Headers::parse(packet)?,
+            Path::Unusual => return self.process_unusual(state, parsed, packet).map(|()| Fate::Taken),
         };
-        self.forward(state, parsed.side, headers, found, packet)?;
+        self.forward(state, parsed.side, &headers, found, packet)?;
         Ok(Fate::Leaves(parsed.side.opposite()))
     }
 
@@ -232,7 +322,9 @@ impl NetworkFunction for Middlebox {
 /// With a key that no record has.
 #[inline(always)]
 fn unusual(side: Side, looped: bool) -> Classified<Parsed> {
-    Classified { index: 0, key: Key(u128::MAX), parsed: Parsed { side, looped, headers: None } }
+    let parsed =
+        Parsed { side, looped, path: Path::Unusual, source: Ipv4Addr::UNSPECIFIED, protocol: Protocol::Icmp };
+    Classified { index: 0, key: Key(u128::MAX), parsed }
 }
 
 /// An endpoint would ignore a damaged segment, so the tracker must not believe it.

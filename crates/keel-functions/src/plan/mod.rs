@@ -16,7 +16,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use keel_packet::{Headers, Protocol, ipv4};
-use keel_state::{MAX_RECORDS, ShardId, Side};
+use keel_state::{MAX_RECORDS, ShardId, Side, Timeout};
 
 use self::addresses::Addresses;
 pub use self::check::SettingsError;
@@ -55,10 +55,10 @@ pub struct Plan {
 
 #[derive(Debug)]
 struct IdleTimeouts {
-    udp: Duration,
-    tcp: Duration,
-    tcp_transitory: Duration,
-    icmp: Duration,
+    udp: Timeout,
+    tcp: Timeout,
+    tcp_transitory: Timeout,
+    icmp: Timeout,
 }
 
 impl Plan {
@@ -300,7 +300,7 @@ impl Plan {
     }
 
     #[inline]
-    pub(crate) fn idle_timeout(&self, flow: &Flow) -> Duration {
+    pub(crate) fn idle_timeout(&self, flow: &Flow) -> Timeout {
         let IdleTimeouts { udp, tcp, tcp_transitory, icmp } = &self.timeouts;
         let for_tcp = select_unpredictable(flow.tcp.is_established(), tcp, tcp_transitory);
         let for_others = select_unpredictable(flow.is(Protocol::Udp), udp, icmp);
@@ -317,7 +317,7 @@ impl Plan {
 
 impl IdleTimeouts {
     fn new(settings: &Timeouts) -> Result<Self, SettingsError> {
-        let check = |setting, value| check::seconds(setting, value, SHORTEST_TIMEOUT_S);
+        let check = |setting, value| check::seconds(setting, value, SHORTEST_TIMEOUT_S).map(Timeout::from);
         Ok(Self {
             udp: check("timeouts.udp_s", settings.udp_s)?,
             tcp: check("timeouts.tcp_s", settings.tcp_s)?,

@@ -93,7 +93,7 @@ impl Connection {
     }
 
     /// Judges a segment that came from `side`, and learns from it if it fits.
-    #[inline]
+    #[inline(always)]
     pub fn track(&mut self, side: Side, segment: &Segment) -> Verdict {
         match (segment.kind, segment.acknowledgement) {
             (Kind::Plain, Some(acknowledgement)) => self.track_data(side, segment, acknowledgement),

@@ -1,5 +1,6 @@
 //! One worker's share of the protocol: its shards, and the routes to all the others.
 
+mod burst;
 mod chores;
 mod copying;
 mod inspect;

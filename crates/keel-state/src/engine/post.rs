@@ -68,7 +68,7 @@ impl<F: NetworkFunction> Engine<F> {
                 replica.prepare(&change);
             }
         }
-        self.handle_arrivals(now, &post.packets, output);
+        self.handle_arrivals(now, post.packets.into_iter(), output);
         for (from, term, message) in post.messages {
             self.handle_message(now, from, term, message, output);
         }

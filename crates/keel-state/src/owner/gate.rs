@@ -73,6 +73,7 @@ impl Gate {
         self.held.iter().count()
     }
 
+    #[inline]
     pub fn has_room_for(&self, packet: &[u8]) -> bool {
         self.held.has_room_for(packet)
     }
@@ -88,7 +89,7 @@ impl Gate {
     }
 
     /// Has `process` rewrite a copy of the packet in place, and holds it for the batch that `process` names.
-    #[inline]
+    #[inline(always)]
     pub fn hold<E>(
         &mut self,
         now: Time,

@@ -2,6 +2,7 @@
 
 mod chores;
 mod gate;
+mod in_place;
 mod retention;
 mod succession;
 mod writer;
@@ -92,6 +93,12 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         self.writer.now = now;
         self.writer.age = self.log.clock.age(now);
         self.writer.time = self.log.clock.time(now);
+    }
+
+    /// The node's time that was last given to [`set_time`](Self::set_time).
+    #[inline]
+    pub fn time_was_set_at(&self) -> Time {
+        self.writer.now
     }
 
     /// Whether it may write to the log.

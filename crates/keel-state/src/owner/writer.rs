@@ -60,6 +60,7 @@ impl Writer {
         (result, log.last().next())
     }
 
+    #[inline(never)]
     pub fn seal(&mut self, log: &mut Log, epoch: Epoch) {
         self.seal_first(self.lengths(), log, epoch);
     }

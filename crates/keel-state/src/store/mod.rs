@@ -142,6 +142,27 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         (record.as_bytes()[..4] != [0; 4] || self.occupied.get(slot.index())).then_some(record)
     }
 
+    /// The same for changing it in place. [`note_change`](Self::note_change) must follow.
+    #[inline(always)]
+    pub(crate) fn get_mut(&mut self, slot: Slot) -> Option<&mut R> {
+        self.get(slot).is_some().then(|| &mut self.records[slot.index()])
+    }
+
+    /// Brings all that follows from a record up to date, now that it is no longer `old`.
+    #[inline(always)]
+    pub(crate) fn note_change(&mut self, slot: Slot, old: &R) {
+        if !changes_nothing_else(old, &self.records[slot.index()]) {
+            self.index_again(slot, old);
+        }
+    }
+
+    #[inline(never)]
+    fn index_again(&mut self, slot: Slot, old: &R) {
+        if slot.index() < self.indexed {
+            self.index(slot, Some(old), &{ self.records[slot.index()] });
+        }
+    }
+
     #[inline]
     pub(crate) fn hash(&self, key: Key) -> u64 {
         let fold = |one: u64, other: u64| {
@@ -231,9 +252,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
     #[inline(always)]
     pub(crate) fn put(&mut self, slot: Slot, new: &R) {
         match self.get(slot) {
-            Some(old) if old.is_alike(new) && new.deadline().millis_since(old.deadline()) >= 0 => {
-                self.records[slot.index()] = *new
-            }
+            Some(old) if changes_nothing_else(old, new) => self.records[slot.index()] = *new,
             _ => self.put_anew(slot, new),
         }
     }
@@ -360,6 +379,12 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
             self.indexes[index].insert(new, slot);
         }
     }
+}
+
+/// Whether replacing a record leaves the indexes, its alarm and the derived state as they are.
+#[inline(always)]
+fn changes_nothing_else<R: Record>(old: &R, new: &R) -> bool {
+    old.is_alike(new) && new.deadline().millis_since(old.deadline()) >= 0
 }
 
 /// Only the records count, since all else follows from them.

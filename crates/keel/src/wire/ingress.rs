@@ -1,5 +1,6 @@
 //! Unwraps what the routers send.
 
+use std::hint::select_unpredictable;
 use std::net::Ipv4Addr;
 
 use keel_io::Train;
@@ -65,7 +66,7 @@ impl Ingress {
     }
 
     /// The packets to be forwarded, each with the side it came from. Frames for the node itself go to `link`.
-    #[inline]
+    #[inline(never)]
     pub fn packets<'a>(
         &mut self,
         trains: impl Iterator<Item = Train<'a>>,
@@ -76,9 +77,9 @@ impl Ingress {
             let trusted = self.networks.each_ref().map(|network| network.routers.contains(from.ip()));
             packets.reserve(datagrams.len());
             for datagram in datagrams {
-                match self.unwrap(trusted, datagram, &mut link) {
-                    Ok(packet) => packets.extend(packet),
-                    Err(reason) => self.tally.count(reason),
+                match self.packet_to_forward(trusted, datagram) {
+                    Some(packet) => packets.push(packet),
+                    None => self.take_other(trusted, datagram, &mut link),
                 }
             }
         }
@@ -94,10 +95,13 @@ impl Ingress {
     ) -> Vec<(Side, &'a [u8])> {
         let mut packets = Vec::with_capacity(256);
         for (interface, frame) in frames {
-            match self.place(interface, frame).and_then(|(network, frame)| network.admit(frame, &mut link)) {
-                Ok(packet) => packets.extend(packet),
-                Err(reason) => self.tally.count(reason),
-            }
+            let taken = self.place(interface, frame).and_then(|(network, frame)| {
+                match network.packet_to_forward(&frame) {
+                    Some(packet) => Ok(packets.push(packet)),
+                    None => network.take_other(frame, &mut link),
+                }
+            });
+            taken.unwrap_or_else(|reason| self.tally.count(reason));
         }
         self.tally.add(Counter::PacketsIn, packets.len());
         packets
@@ -108,18 +112,32 @@ impl Ingress {
         &self.tally
     }
 
-    #[inline]
-    fn unwrap<'a>(
-        &self,
-        trusted: [bool; 2],
-        datagram: &'a [u8],
-        link: &mut impl FnMut(LinkFrame),
-    ) -> Result<Option<(Side, &'a [u8])>, Counter> {
+    #[inline(always)]
+    fn packet_to_forward<'a>(&self, trusted: [bool; 2], datagram: &'a [u8]) -> Option<(Side, &'a [u8])> {
+        let (network, frame) = self.unwrap(trusted, datagram).ok()?;
+        network.packet_to_forward(&frame)
+    }
+
+    /// Counts a datagram that has no packet to forward, or passes it on.
+    #[cold]
+    #[inline(never)]
+    fn take_other(&mut self, trusted: [bool; 2], datagram: &[u8], link: &mut impl FnMut(LinkFrame)) {
+        let taken =
+            self.unwrap(trusted, datagram).and_then(|(network, frame)| network.take_other(frame, link));
+        taken.unwrap_or_else(|reason| self.tally.count(reason));
+    }
+
+    #[inline(always)]
+    fn unwrap<'a>(&self, trusted: [bool; 2], datagram: &'a [u8]) -> Result<(&Network, Frame<'a>), Counter> {
         let (vni, frame) = vxlan::parse(datagram).ok_or(Counter::DropBadFrame)?;
-        let matches = |at: usize| (self.networks[at].vni == vni) & trusted[at];
-        let at = usize::from(!matches(0));
-        let network = matches(at).then_some(&self.networks[at]).ok_or(Counter::DropUnknownRouter)?;
-        network.admit(ethernet::parse(frame).ok_or(Counter::DropBadFrame)?, link)
+        // Frames come from the two networks at random.
+        let [first, second] = &self.networks;
+        let is_first = (first.vni == vni) & trusted[0];
+        let network = select_unpredictable(is_first, first, second);
+        if network.vni != vni || !(is_first | trusted[1]) {
+            return Err(Counter::DropUnknownRouter);
+        }
+        Ok((network, ethernet::parse(frame).ok_or(Counter::DropBadFrame)?))
     }
 
     /// Finds the network of a bare frame.
@@ -144,17 +162,18 @@ impl Ingress {
 
 impl Network {
     #[inline(always)]
-    fn admit<'a>(
-        &self,
-        frame: Frame<'a>,
-        link: &mut impl FnMut(LinkFrame),
-    ) -> Result<Option<(Side, &'a [u8])>, Counter> {
+    fn packet_to_forward<'a>(&self, frame: &Frame<'a>) -> Option<(Side, &'a [u8])> {
         // A router floods frames for a node that it has not located. Every node would forward its own copy.
+        let is_in_transit = frame.ether_type == ethernet::IPV4
+            && frame.destination == self.mac
+            && ipv4::destination(frame.payload) != Some(self.address);
+        is_in_transit.then(|| (self.side, ipv4::trim(frame.payload)))
+    }
+
+    /// Gives any other frame to `link`, if it is ARP or BFD.
+    fn take_other(&self, frame: Frame<'_>, link: &mut impl FnMut(LinkFrame)) -> Result<(), Counter> {
         let ours = frame.destination == self.mac;
         match frame.ether_type {
-            ethernet::IPV4 if ours && ipv4::destination(frame.payload) != Some(self.address) => {
-                return Ok(Some((self.side, ipv4::trim(frame.payload))));
-            }
             ethernet::IPV4 if ours && Control::parse_ip(frame.payload).is_some() => {}
             // The kernel sees only the first frame of a train, so the rest must not be able to flood the pulse thread.
             ethernet::IPV4 if ours => return Err(Counter::FramesIgnored),
@@ -164,6 +183,6 @@ impl Network {
         }
         let (source, ether_type, payload) = (frame.source, frame.ether_type, frame.payload.to_vec());
         link(LinkFrame { side: self.side, source, ether_type, payload });
-        Ok(None)
+        Ok(())
     }
 }

@@ -131,7 +131,7 @@ impl Io for Sockets {
 }
 
 impl Output for Sockets {
-    #[inline]
+    #[inline(always)]
     fn send(&mut self, to: Member, shard: ShardId, channel: Channel, head: &[u8], body: &[u8]) {
         match to == self.me {
             true => self.siblings.send(shard, head, body),

@@ -1,0 +1,68 @@
+//! The two kinds of packet that nearly all traffic is made of, told from the rest in a few comparisons.
+//!
+//! This only ever accepts. Whatever it does not, sound or not, is left to [`Headers::parse`], and a test holds the two equal.
+
+use std::net::SocketAddrV4;
+
+use zerocopy::FromBytes;
+
+use crate::checksum::Sum;
+use crate::{Headers, Protocol, Transport, ipv4, tcp, udp};
+
+const IP_HEADER_LEN: usize = size_of::<ipv4::Header>();
+
+/// A sound packet that has no IP options and is not a fragment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ordinary {
+    /// TCP with the right checksum, which acknowledges and is not a SYN, a FIN or an RST.
+    Segment,
+    /// UDP.
+    Datagram,
+}
+
+impl Ordinary {
+    /// Which of the two a [trimmed](ipv4::trim) packet is, if either.
+    #[inline(always)]
+    pub fn of(packet: &[u8]) -> Option<Self> {
+        let (ip, payload) = ipv4::Header::ref_from_prefix(packet).ok()?;
+        if !ip.is_ordinary(packet.len()) {
+            None
+        } else if ip.protocol == Protocol::Tcp as u8 {
+            let (header, _) = tcp::Header::ref_from_prefix(payload).ok()?;
+            let pseudo_header =
+                ipv4::pseudo_header(ip.source.into(), ip.destination.into(), Protocol::Tcp, payload.len());
+            // A sound IP header adds nothing to a sum, and with it a bare acknowledgement is long enough to be summed quickly.
+            (header.is_plain(payload.len()) && (pseudo_header + Sum::of_payload(packet)).is_valid())
+                .then_some(Self::Segment)
+        } else {
+            (ip.protocol == Protocol::Udp as u8 && udp::Header::parse(payload).is_ok())
+                .then_some(Self::Datagram)
+        }
+    }
+
+    /// The headers of a packet that was found to be of this kind. Nothing is checked again.
+    ///
+    /// # Panics
+    /// It may if the packet is of another kind.
+    #[inline(always)]
+    pub fn headers(self, packet: &[u8]) -> Headers {
+        let (ip, payload) =
+            ipv4::Header::ref_from_prefix(packet).ok().expect("an ordinary packet has headers");
+        // Both protocols begin with the ports.
+        let (ports, _) = udp::Header::ref_from_prefix(payload).ok().expect("an ordinary packet has ports");
+        let transport = match self {
+            Self::Segment => {
+                let (header, _) = tcp::Header::ref_from_prefix(payload).ok().expect("a segment has a header");
+                Transport::Tcp(header.plain_segment(payload.len()))
+            }
+            Self::Datagram => Transport::Udp,
+        };
+        Headers {
+            source: SocketAddrV4::new(ip.source.into(), ports.source_port.get()),
+            destination: SocketAddrV4::new(ip.destination.into(), ports.destination_port.get()),
+            transport,
+            ttl: ip.ttl,
+            transport_offset: IP_HEADER_LEN as u8,
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! What an owner does with packets, a burst at a time: classify, look up, process, hold.
+
+use arrayvec::ArrayVec;
+use keel_stages::Stage;
+
+use super::{Engine, Role};
+use crate::message::Arrival;
+use crate::{Classified, InPlace, NetworkFunction, Record, ShardId, Slot, Store, Time};
+
+/// Packets whose lookups overlap. A lookup is two cache misses, and one at a time they would be most of a
+/// packet's cost.
+pub(super) const BURST: usize = 64;
+
+/// A packet for a shard that this worker serves.
+#[derive(Clone, Copy)]
+pub(super) struct Steered<'a> {
+    pub packet: &'a [u8],
+    pub arrival: Arrival,
+    pub shard: ShardId,
+}
+
+/// The same, once it has passed the checks that need no state.
+struct Staged<'a, P> {
+    packet: &'a [u8],
+    shard: ShardId,
+    class: Classified<P>,
+    hash: u64,
+    /// The slot that its record is probably in. An earlier packet of the burst may yet create or remove the record.
+    guess: Option<Slot>,
+}
+
+type Burst<'a, P> = ArrayVec<Staged<'a, P>, BURST>;
+
+impl<F: NetworkFunction> Engine<F> {
+    #[inline(never)]
+    pub(super) fn process_burst(&mut self, now: Time, steered: &[Steered<'_>]) {
+        let _stage = Stage::Lookup.enter();
+        let mut burst = Burst::new();
+        self.classify(steered, &mut burst);
+        self.guess(&mut burst);
+        let _stage = Stage::Process.enter();
+        for &shard in &self.active {
+            if let Role::Owner(owner) = &mut self.shards[shard.index()].role
+                && owner.time_was_set_at() != now
+            {
+                owner.set_time(now);
+            }
+        }
+        let mut rest = &burst[..];
+        while let Some(first) = rest.first() {
+            match self.process_in_place(rest) {
+                0 => {
+                    self.process(now, first);
+                    rest = &rest[1..];
+                }
+                count => rest = &rest[count..],
+            }
+        }
+    }
+
+    /// Also prefetches each packet's bucket in the index.
+    #[inline(never)]
+    fn classify<'a>(&mut self, steered: &[Steered<'a>], burst: &mut Burst<'a, F::Parsed>) {
+        for &Steered { packet, arrival, shard } in steered {
+            let class = match arrival.is_looped() {
+                false => self.function.classify(arrival.side(), packet),
+                true => self.function.classify_looped(arrival.side(), packet),
+            };
+            match class {
+                Ok(class) => {
+                    let store = self.store_of(shard);
+                    let hash = store.hash(class.key);
+                    store.prefetch_bucket(class.index, hash);
+                    burst.push(Staged { packet, shard, class, hash, guess: None });
+                }
+                Err(reason) => self.drops.count(reason),
+            }
+        }
+    }
+
+    /// Guesses each packet's slot, and prefetches its record. For the few that open or close a flow, it prefetches more.
+    #[inline(never)]
+    fn guess(&self, burst: &mut [Staged<'_, F::Parsed>]) {
+        // Which they are cannot be predicted, and a wrong prediction would hold up the next packets' cache misses.
+        let mut costly = 0u64;
+        for (at, staged) in burst.iter_mut().enumerate() {
+            staged.guess = self.store_of(staged.shard).guess(staged.class.index, staged.hash);
+            costly |= u64::from(staged.guess.is_none() | self.function.may_close(&staged.class.parsed)) << at;
+        }
+        for Staged { shard, class, guess, .. } in places(costly).map(|at| &burst[at]) {
+            if guess.is_none() {
+                self.function.prepare(self.store_of(*shard).derived(), &class.parsed, 0);
+            }
+        }
+        for at in places(costly) {
+            let Staged { shard, class, hash, guess, .. } = &mut burst[at];
+            let store = self.store_of(*shard);
+            match *guess {
+                Some(slot) => store.prefetch_closing(slot),
+                // It is in a bucket that has overflowed, or has no record.
+                None => *guess = store.guess_again(class.index, *hash),
+            }
+            if guess.is_none() {
+                self.function.prepare(store.derived(), &class.parsed, 1);
+            }
+        }
+    }
+
+    /// Tries the fast path for the first packet, and for those of the same flow that follow it. Returns how many took it.
+    #[inline(always)]
+    fn process_in_place(&mut self, burst: &[Staged<'_, F::Parsed>]) -> usize {
+        let Staged { shard, guess, ref class, .. } = burst[0];
+        let (Some(slot), true, Role::Owner(owner)) =
+            (guess, self.function.is_ordinary(&class.parsed), &mut self.shards[shard.index()].role)
+        else {
+            return 0;
+        };
+        let same_flow = burst.iter().take_while(|next| (next.guess == guess) & (next.shard == shard));
+        let run = |found: InPlace<'_, F::Record>, class: &Classified<_>, copy: &mut [u8]| {
+            let is_right = found.record.key(class.index) == class.key;
+            is_right.then(|| self.function.process_in_place(found, &class.parsed, copy)).flatten()
+        };
+        owner.process_in_place(slot, same_flow.map(|staged| (staged.packet, &staged.class)), run)
+    }
+
+    #[inline(never)]
+    fn process(&mut self, now: Time, staged: &Staged<'_, F::Parsed>) {
+        let Staged { packet, shard, class, hash, guess } = staged;
+        let Role::Owner(owner) = &mut self.shards[shard.index()].role else { return };
+        if let Err(event) = owner.admit(packet) {
+            return self.events.count(event);
+        }
+        let store = &owner.store;
+        let is_right =
+            |slot: &Slot| store.get(*slot).is_some_and(|record| record.key(class.index) == class.key);
+        let found = guess.filter(is_right).or_else(|| store.find(class.index, class.key, *hash));
+        let held = owner
+            .process(now, packet, |state, copy| self.function.process(state, &class.parsed, found, copy));
+        held.unwrap_or_else(|reason| self.drops.count(reason));
+    }
+
+    #[inline(always)]
+    fn store_of(&self, shard: ShardId) -> &Store<F::Record, F::Derived> {
+        match &self.shards[shard.index()].role {
+            Role::Owner(owner) => &owner.store,
+            _ => unreachable!("no role changes in the middle of a burst"),
+        }
+    }
+}
+
+/// The places of the bits that are set.
+#[inline(always)]
+fn places(bits: u64) -> impl Iterator<Item = usize> {
+    const { assert!(BURST <= u64::BITS as usize) };
+    let nonzero = |bits: u64| (bits != 0).then_some(bits);
+    std::iter::successors(nonzero(bits), move |bits| nonzero(bits & (bits - 1)))
+        .map(|bits| bits.trailing_zeros() as usize)
+}

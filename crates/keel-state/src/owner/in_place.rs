@@ -1,0 +1,46 @@
+//! The fast path: packets that change only their own flow's record, which is nearly all of them.
+//!
+//! The record is changed where it lies. Packets of one flow often come back to back, and then they share one change in the
+//! log. No copy could have told the difference, since they would have been in the same batch.
+
+use super::Owner;
+use crate::changes::LARGEST_CHANGE;
+use crate::{Derived, InPlace, Record, Side, Slot};
+
+impl<R: Record, D: Derived<R>> Owner<R, D> {
+    /// Has `run` deal with `packets`, which are all for the record in `slot`, and holds them as [`process`](Self::process)
+    /// would (rule 1). Stops at the first that `run` declines or that cannot be admitted, and returns how many came before it.
+    #[inline(always)]
+    pub fn process_in_place<'a, T>(
+        &mut self,
+        slot: Slot,
+        packets: impl Iterator<Item = (&'a [u8], T)>,
+        mut run: impl FnMut(InPlace<'_, R>, T, &mut [u8]) -> Option<Side>,
+    ) -> usize {
+        if self.is_resting() || self.log.uncommitted_bytes() >= self.log_room {
+            return 0;
+        }
+        // The packets are labelled before their change is written, so it must be sure to fit in their batch.
+        if self.writer.changes.len() + LARGEST_CHANGE > self.writer.batch_bytes && self.has_unsealed_changes()
+        {
+            self.writer.seal(&mut self.log, self.term.epoch);
+        }
+        let (needs, shard, now) = (self.log.last().next(), self.term.shard, self.writer.time);
+        let Some(record) = self.store.get_mut(slot) else { return 0 };
+        let (old, mut count) = (*record, 0);
+        for (packet, parsed) in packets {
+            let process = |copy: &mut [u8]| {
+                run(InPlace { record, slot, shard, now }, parsed, copy).map(|side| (side, needs)).ok_or(())
+            };
+            if !self.gate.has_room_for(packet) || self.gate.hold(self.writer.now, packet, process).is_err() {
+                break;
+            }
+            count += 1;
+        }
+        if count > 0 {
+            self.writer.changes.replace(slot, &old, record);
+            self.store.note_change(slot, &old);
+        }
+        count
+    }
+}
