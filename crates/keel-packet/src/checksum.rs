@@ -2,6 +2,8 @@
 
 use std::ops::Add;
 
+use wide::{bytemuck::cast, i32x8, u32x8};
+
 /// A one's complement sum.
 ///
 /// Such a sum comes out the same in either byte order (RFC 1071, section 2), so words are added as they lie in
@@ -31,9 +33,10 @@ impl Sum {
         static KEEP_LAST: [[u8; 32]; 2] = [[0; 32], [0xff; 32]];
         match (bytes.first_chunk::<32>(), bytes.last_chunk::<32>()) {
             (Some(first), Some(last)) if bytes.len() <= 64 && bytes.len().is_multiple_of(2) => {
-                let mask = &KEEP_LAST.as_flattened()[bytes.len() - 32..][..32];
-                let rest: [u8; 32] = std::array::from_fn(|at| last[at] & mask[at]);
-                Self::of(first) + Self::of(&rest)
+                let mask = KEEP_LAST.as_flattened()[bytes.len() - 32..].first_chunk().expect("there are 64");
+                let [first, last, mask] = [first, last, mask].map(|bytes| cast::<[u8; 32], u32x8>(*bytes));
+                let halves = |words: u32x8| (words & u32x8::splat(0xffff)) + (words >> 16);
+                Self(cast::<_, i32x8>(halves(first) + halves(last & mask)).reduce_add() as u64)
             }
             _ => Self::of_long(bytes),
         }

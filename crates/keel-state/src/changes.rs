@@ -43,6 +43,7 @@ impl<'a, R: Record> Change<'a, R> {
         if word >> KIND_SHIFT == ADD {
             return Ok(Self::Add(slot, Delta::read::<R>(bytes)?));
         }
+        std::hint::cold_path();
         Ok(match word >> KIND_SHIFT {
             INSERT => Self::Insert(slot, take(bytes)?),
             REMOVE => Self::Remove(slot, bytes.split_off(..size_of::<R>()).ok_or(Malformed)?),

@@ -138,7 +138,8 @@ impl Connection {
             receiver.move_to(acknowledgement);
         }
         if follows_rst {
-            reset::note_segment(sender, receiver, segment);
+            // A copy, so that the segment itself can stay in registers.
+            reset::note_segment(sender, receiver, &{ *segment });
         }
         sender.sent(segment);
         sender.advertised(receiver, acknowledgement, segment.window);

@@ -1,5 +1,7 @@
 //! What is known of one end of a connection, and the arithmetic on its sequence numbers.
 
+use std::hint::select_unpredictable;
+
 use keel_packet::tcp::{Kind, Segment};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
@@ -124,9 +126,7 @@ impl Peer {
     #[inline]
     pub fn sent(&mut self, segment: &Segment) {
         let end = later(self.end, segment.end());
-        if end != self.end || segment.payload_len > 0 {
-            self.set(PAST_SYN);
-        }
+        self.set(select_unpredictable((end != self.end) | (segment.payload_len > 0), PAST_SYN, 0));
         self.end = end;
         self.clear(STARTING_OVER);
         if segment.kind == Kind::Fin {
@@ -148,7 +148,7 @@ impl Peer {
     pub fn may_send(&self, receiver: &Self, segment: &Segment) -> bool {
         // A segment need only begin at the limit, as a probe of a zero window does. It then carries `end` past
         // the limit, and later segments without data have that number.
-        let highest = if segment.payload_len == 0 { later(self.limit, self.end) } else { self.limit };
+        let highest = select_unpredictable(segment.payload_len == 0, later(self.limit, self.end), self.limit);
         // Repeated SYNs with data can carry `end` so far that `oldest` passes the limit. Counted from `end`, the
         // range is then empty. Counted round from `oldest`, it would hold nearly every number.
         (self.ahead(self.oldest(receiver))..=self.ahead(highest)).contains(&self.ahead(segment.sequence))
@@ -180,14 +180,14 @@ impl Peer {
     /// that ran past the limit, and for keep-alives, which use an old number.
     #[inline]
     fn oldest(&self, receiver: &Self) -> u32 {
-        let window = receiver.scaled(self, receiver.largest_window).max(UNSCALED);
-        self.end.wrapping_sub(window + UNSCALED)
+        let window = receiver.scaled(self, receiver.largest_window);
+        self.end.wrapping_sub(select_unpredictable(window > UNSCALED, window, UNSCALED) + UNSCALED)
     }
 
     /// This end's `window` in bytes. Scaling needs an offer from both ends (RFC 7323, section 2.2).
     #[inline]
     fn scaled(&self, other: &Self, window: u16) -> u32 {
-        u32::from(window) << if self.has(SCALES) && other.has(SCALES) { self.scale() } else { 0 }
+        u32::from(window) << select_unpredictable(self.flags & other.flags & SCALES != 0, self.scale(), 0)
     }
 
     #[inline]
@@ -198,7 +198,7 @@ impl Peer {
 
 #[inline]
 fn later(a: u32, b: u32) -> u32 {
-    if b.wrapping_sub(a) as i32 > 0 { b } else { a }
+    select_unpredictable(b.wrapping_sub(a) as i32 > 0, b, a)
 }
 
 #[inline]

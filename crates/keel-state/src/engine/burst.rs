@@ -11,6 +11,9 @@ use crate::{Classified, InPlace, NetworkFunction, Record, ShardId, Slot, Store, 
 /// packet's cost.
 pub(super) const BURST: usize = 64;
 
+/// How many packets are classified while one's bucket is being fetched.
+const BUCKET_WAIT: usize = 8;
+
 /// A packet for a shard that this worker serves.
 #[derive(Clone, Copy)]
 pub(super) struct Steered<'a> {
@@ -36,8 +39,8 @@ impl<F: NetworkFunction> Engine<F> {
     pub(super) fn process_burst(&mut self, now: Time, steered: &[Steered<'_>]) {
         let _stage = Stage::Lookup.enter();
         let mut burst = Burst::new();
-        self.classify(steered, &mut burst);
-        self.guess(&mut burst);
+        let costly = self.look_up(steered, &mut burst);
+        self.prepare(&mut burst, costly);
         let _stage = Stage::Process.enter();
         for &shard in &self.active {
             if let Role::Owner(owner) = &mut self.shards[shard.index()].role
@@ -58,35 +61,50 @@ impl<F: NetworkFunction> Engine<F> {
         }
     }
 
-    /// Also prefetches each packet's bucket in the index.
+    /// Classifies each packet, prefetches its bucket in the index, and a little later its record. Returns a bit for each
+    /// packet that may open or close a flow.
+    ///
+    /// A prefetch that misses the TLB holds up what follows it, unless that is work which needs no memory. So the two
+    /// prefetches are mixed in with the parsing.
     #[inline(never)]
-    fn classify<'a>(&mut self, steered: &[Steered<'a>], burst: &mut Burst<'a, F::Parsed>) {
+    fn look_up<'a>(&mut self, steered: &[Steered<'a>], burst: &mut Burst<'a, F::Parsed>) -> u64 {
+        let mut costly = 0;
         for &Steered { packet, arrival, shard } in steered {
             let class = match arrival.is_looped() {
                 false => self.function.classify(arrival.side(), packet),
                 true => self.function.classify_looped(arrival.side(), packet),
             };
-            match class {
-                Ok(class) => {
-                    let store = self.store_of(shard);
-                    let hash = store.hash(class.key);
-                    store.prefetch_bucket(class.index, hash);
-                    burst.push(Staged { packet, shard, class, hash, guess: None });
+            let class = match class {
+                Ok(class) => class,
+                Err(reason) => {
+                    self.drops.count(reason);
+                    continue;
                 }
-                Err(reason) => self.drops.count(reason),
+            };
+            let store = self.store_of(shard);
+            let hash = store.hash(class.key);
+            store.prefetch_bucket(class.index, hash);
+            burst.push(Staged { packet, shard, class, hash, guess: None });
+            if let Some(at) = burst.len().checked_sub(1 + BUCKET_WAIT) {
+                costly |= u64::from(self.guess(&mut burst[at])) << at;
             }
         }
+        for at in burst.len().saturating_sub(BUCKET_WAIT)..burst.len() {
+            costly |= u64::from(self.guess(&mut burst[at])) << at;
+        }
+        costly
     }
 
-    /// Guesses each packet's slot, and prefetches its record. For the few that open or close a flow, it prefetches more.
+    /// Guesses a packet's slot and prefetches its record. Returns whether it may open or close a flow.
+    #[inline(always)]
+    fn guess(&self, staged: &mut Staged<'_, F::Parsed>) -> bool {
+        staged.guess = self.store_of(staged.shard).guess(staged.class.index, staged.hash);
+        staged.guess.is_none() | self.function.may_close(&staged.class.parsed)
+    }
+
+    /// Prefetches what else the `costly` packets will need.
     #[inline(never)]
-    fn guess(&self, burst: &mut [Staged<'_, F::Parsed>]) {
-        // Which they are cannot be predicted, and a wrong prediction would hold up the next packets' cache misses.
-        let mut costly = 0u64;
-        for (at, staged) in burst.iter_mut().enumerate() {
-            staged.guess = self.store_of(staged.shard).guess(staged.class.index, staged.hash);
-            costly |= u64::from(staged.guess.is_none() | self.function.may_close(&staged.class.parsed)) << at;
-        }
+    fn prepare(&self, burst: &mut [Staged<'_, F::Parsed>], costly: u64) {
         for Staged { shard, class, guess, .. } in places(costly).map(|at| &burst[at]) {
             if guess.is_none() {
                 self.function.prepare(self.store_of(*shard).derived(), &class.parsed, 0);
