@@ -7,6 +7,7 @@
 
 mod append;
 mod chunk;
+mod pages;
 
 use std::alloc::{Layout, alloc_zeroed, dealloc, handle_alloc_error};
 use std::ops::{Deref, DerefMut};
@@ -16,8 +17,8 @@ use zerocopy::FromZeros;
 
 pub use self::append::append;
 pub use self::chunk::{CHUNK_BYTES, Chunk};
+use self::pages::PAGE;
 
-const PAGE: usize = 4096;
 /// Smaller arrays come from the heap, where they cost no system call.
 const MAPPED_FROM: usize = 64 * 1024;
 
@@ -35,31 +36,21 @@ unsafe impl<T: FromZeros + Copy + Send> Send for Flat<T> {}
 impl<T: FromZeros + Copy> Flat<T> {
     /// Reserves `len` elements. A large array takes no memory until it is written or [touched](Self::touch).
     pub fn zeroed(len: usize) -> Self {
-        Self::advised(len, libc::MADV_HUGEPAGE)
+        Self::with_reserve(len, 0)
     }
 
-    /// The same, followed by `reserve` elements that take memory only as they are used.
+    /// The same, followed by `reserve` elements that take memory only as they are used, a small page at a time.
     pub fn with_reserve(len: usize, reserve: usize) -> Self {
-        let mut flat = Self::advised(len + reserve, libc::MADV_NOHUGEPAGE);
-        flat.expected = len;
-        if Self::layout(flat.len).size() >= MAPPED_FROM {
-            // SAFETY: advice on the first part of this array's own mapping.
-            unsafe { libc::madvise(flat.start.as_ptr().cast(), len * size_of::<T>(), libc::MADV_HUGEPAGE) };
-        }
-        flat
-    }
-
-    fn advised(len: usize, advice: libc::c_int) -> Self {
-        let layout = Self::layout(len);
+        let layout = Self::layout(len + reserve);
         let start = if layout.size() < MAPPED_FROM {
             // SAFETY: `layout` never has size zero.
             unsafe { alloc_zeroed(layout) }
         } else {
-            map(layout.size(), advice)
+            pages::map(len * size_of::<T>(), reserve * size_of::<T>())
         };
         Self {
             start: NonNull::new(start.cast()).unwrap_or_else(|| handle_alloc_error(layout)),
-            len,
+            len: len + reserve,
             expected: len,
         }
     }
@@ -79,27 +70,14 @@ impl<T: FromZeros + Copy> Flat<T> {
     }
 }
 
-/// Returns null on failure.
-fn map(bytes: usize, advice: libc::c_int) -> *mut u8 {
-    let (protection, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
-    // SAFETY: a new anonymous mapping overlaps nothing.
-    let start = unsafe { libc::mmap(ptr::null_mut(), bytes, protection, flags, -1, 0) };
-    if start == libc::MAP_FAILED {
-        return ptr::null_mut();
-    }
-    // SAFETY: advice on the mapping just made. If it is refused, the pages are merely small.
-    unsafe { libc::madvise(start, bytes, advice) };
-    start.cast()
-}
-
 impl<T: FromZeros + Copy> Drop for Flat<T> {
     fn drop(&mut self) {
         let layout = Self::layout(self.len);
         if layout.size() < MAPPED_FROM {
-            // SAFETY: `advised` took this block from the heap with the same layout.
+            // SAFETY: `with_reserve` took this block from the heap with the same layout.
             unsafe { dealloc(self.start.as_ptr().cast(), layout) };
         } else {
-            // SAFETY: `advised` mapped exactly this range, and no borrow of it outlives `self`.
+            // SAFETY: `with_reserve` was given exactly these pages, and no borrow of it outlives `self`.
             unsafe { libc::munmap(self.start.as_ptr().cast(), layout.size()) };
         }
     }
@@ -137,6 +115,22 @@ pub fn prefetch<T>(value: &T) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn arrays_that_share_huge_pages_never_overlap_and_outlive_each_other() {
+        let sizes =
+            [(70_000, 0), (1 << 20, 3 << 20), (0, 1 << 20), (3 << 20, 100), (65 << 20, 0), (5, 2 << 20)];
+        let filled = |(number, &(len, reserve))| {
+            let mut array = Flat::<u8>::with_reserve(len, reserve);
+            assert!(array.iter().all(|&byte| byte == 0));
+            array.fill(number);
+            (number, array)
+        };
+        let mut arrays: Vec<_> = (1..).zip(&sizes).map(filled).collect();
+        arrays.retain(|(number, _)| number % 2 == 0);
+        arrays.extend((7..).zip(&sizes).map(filled));
+        assert!(arrays.iter().all(|(number, array)| array.iter().all(|byte| byte == number)));
+    }
 
     #[test]
     fn starts_zeroed_and_touching_keeps_what_was_written() {

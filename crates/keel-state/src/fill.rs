@@ -42,7 +42,7 @@ pub(crate) struct Fill {
 impl Fill {
     /// Begins again, for a table of so many `slots`.
     pub fn begin(&mut self, slots: usize) {
-        self.sent = Some(Bitmap::new(slots));
+        self.sent = Some(Bitmap::on_small_pages(slots));
     }
 
     /// Sends a record unless the backups have it already, and returns whether it did. What a packet reads must be on

@@ -15,6 +15,11 @@ impl Bitmap {
         Self { words: Flat::zeroed(len.div_ceil(64)), len }
     }
 
+    /// For one that is made on the packet path, where a huge page would take too long to fault in.
+    pub fn on_small_pages(len: usize) -> Self {
+        Self { words: Flat::with_reserve(0, len.div_ceil(64)), len }
+    }
+
     pub fn touch(&mut self) {
         self.words.touch();
     }
