@@ -16,6 +16,8 @@ use crate::{
 
 /// How long a backup leaves a due alarm alone. By then the owner has expired most such records.
 const ALARM_LAG_MS: u32 = 10_000;
+/// How long it takes to look at all its alarms.
+const SWEEP_LAP_MS: usize = 2000;
 
 pub(crate) struct Backup<R: Record, D> {
     pub replica: Replica<R, D>,
@@ -121,7 +123,7 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
             return false;
         };
         let now = self.replica.log.clock.time(now);
-        let more = store.ring(now.minus_millis(ALARM_LAG_MS), most, due);
+        let more = store.sweep(now.minus_millis(ALARM_LAG_MS), SWEEP_LAP_MS, most, due);
         due.iter().for_each(|&slot| store.rearm(slot, now));
         more
     }

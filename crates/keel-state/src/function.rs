@@ -84,6 +84,11 @@ pub trait NetworkFunction {
         packet: &mut [u8],
     ) -> Result<Fate, Self::Drop>;
 
+    /// Whether [`expire`](Self::expire) is likely to leave a record in the table. It only decides what is prefetched.
+    fn outlives_expiry(&self, _record: &Self::Record) -> bool {
+        false
+    }
+
     /// The deadline of the record in `slot` has passed: remove it, or give it a later one.
     fn expire(&mut self, state: &mut Transaction<'_, Self::Record, Self::Derived>, slot: Slot) {
         state.remove(slot);

@@ -19,6 +19,27 @@ impl Lanes {
         Self([i32x8::splat(word as i32); 2])
     }
 
+    #[inline(always)]
+    pub fn words(self) -> [u32; LANES] {
+        zerocopy::transmute!(self.0.map(i32x8::to_array))
+    }
+
+    /// With zero in each place where `signs` is negative.
+    #[inline(always)]
+    pub fn zeroed_where_negative(self, signs: Self) -> Self {
+        Self([0, 1].map(|half: usize| self.0[half] & !signs.0[half].is_negative()))
+    }
+
+    /// The least as signed numbers, of those in whose places `present` is not zero. It is `i32::MAX` if there are none.
+    #[inline(always)]
+    pub fn least_where_nonzero(self, present: Self) -> i32 {
+        let [first, second] = [0, 1].map(|half| {
+            let absent = present.0[half].simd_eq(i32x8::ZERO);
+            self.0[half] & !absent | i32x8::splat(i32::MAX) & absent
+        });
+        first.min(second).reduce_min()
+    }
+
     /// Wraps.
     #[inline(always)]
     pub fn minus(self, other: Self) -> Self {

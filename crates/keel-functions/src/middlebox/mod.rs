@@ -314,6 +314,11 @@ impl NetworkFunction for Middlebox {
         Ok(Fate::Leaves(parsed.side.opposite()))
     }
 
+    #[inline]
+    fn outlives_expiry(&self, record: &Flow) -> bool {
+        record.holds_port() && !record.is_resting()
+    }
+
     fn expire(&mut self, state: &mut State<'_>, slot: Slot) {
         self.time_out(state, slot);
     }

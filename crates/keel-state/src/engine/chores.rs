@@ -5,7 +5,7 @@ use std::time::Duration;
 use keel_stages::Stage;
 
 use super::{Engine, Role};
-use crate::{Event, NetworkFunction, ShardId, Slot, Time, Transaction};
+use crate::{Event, NetworkFunction, ShardId, Slot, Time};
 
 /// Each shard has its turn at expiry this often while the engine is busy.
 const TURN: Duration = Duration::from_millis(3);
@@ -77,8 +77,7 @@ impl<F: NetworkFunction> Engine<F> {
         let more = match &mut self.shards[shard.index()].role {
             Role::Owner(owner) if owner.may_expire(self.settings.log_bytes) => {
                 owner.set_time(now);
-                let expire = |state: &mut Transaction<'_, _, _>, slot| self.function.expire(state, slot);
-                let (expired, more) = owner.expire(ALARMS_AT_ONCE, &mut self.chores.due, expire);
+                let (expired, more) = owner.expire(ALARMS_AT_ONCE, &mut self.chores.due, &mut self.function);
                 self.events.add(Event::RecordsExpired, expired);
                 more
             }

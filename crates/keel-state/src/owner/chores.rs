@@ -3,7 +3,12 @@
 use super::Owner;
 use crate::log::WINDOW;
 use crate::transaction::GRACE_MS;
-use crate::{Derived, Record, ShardTime, Slot, Store, Transaction, fill};
+use crate::{Derived, NetworkFunction, Record, ShardTime, Slot, fill};
+
+/// How long it takes to look at every alarm, while there is room. With the grace, it is how late a record may expire (rule 9).
+const SWEEP_LAP_MS: usize = 250;
+/// How many records expire while the memory that one needs is being fetched.
+const EXPIRY_AHEAD: usize = 3;
 
 /// Records that the background copy passes in one transaction. Two such runs about fill a batch.
 const LONGEST_RUN: usize = 14;
@@ -20,29 +25,44 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         self.has_room() && self.log.uncommitted_bytes() <= share && !copy_is_behind
     }
 
-    /// Looks at up to `most` due alarms, and returns how many records expired and whether there is more to do.
-    pub fn expire(
+    /// Looks at about `most` due alarms, and returns how many records expired and whether there is more to do.
+    pub fn expire<F: NetworkFunction<Record = R, Derived = D>>(
         &mut self,
         most: usize,
         due: &mut Vec<Slot>,
-        mut expire: impl FnMut(&mut Transaction<'_, R, D>, Slot),
+        function: &mut F,
     ) -> (usize, bool) {
-        let grace = if self.store.short_of_room() { 0 } else { GRACE_MS };
-        let horizon = self.writer.time.minus_millis(grace);
-        let more = self.store.ring(horizon, most, due);
-        let has_expired = |store: &Store<R, D>, slot| {
-            store.get(slot).is_some_and(|record| horizon.millis_since(record.deadline()) >= 0)
+        // While room is short, a record that waited for the sweep might cost a subscriber a new flow.
+        let is_exact = self.store.short_of_room();
+        let horizon = self.writer.time.minus_millis(if is_exact { 0 } else { GRACE_MS });
+        let more = match is_exact {
+            true => self.store.ring(horizon, most, due),
+            false => self.store.sweep(horizon, SWEEP_LAP_MS, most, due),
         };
-        for &slot in due.iter().filter(|&&slot| has_expired(&self.store, slot)) {
-            self.store.prefetch_change(slot, None);
-        }
+        let soonest = ShardTime(horizon.0.wrapping_add(1));
+        let has_expired = |record: &&R| horizon.millis_since(record.deadline()) >= 0;
+        due.retain(|&slot| {
+            let is_early = self.store.get(slot).filter(has_expired).is_none();
+            if is_early {
+                self.store.rearm(slot, soonest);
+            }
+            !is_early
+        });
         let mut expired = 0;
-        for &slot in due.iter() {
-            if has_expired(&self.store, slot) {
-                self.transact(|state| expire(state, slot));
+        for step in 0..due.len() + EXPIRY_AHEAD {
+            if let Some(&slot) = due.get(step) {
+                match self.store.get(slot).is_some_and(|record| function.outlives_expiry(record)) {
+                    true => self.store.prefetch_closing(slot),
+                    false => self.store.prefetch_change(slot, None),
+                }
+            }
+            let Some(slot) = step.checked_sub(EXPIRY_AHEAD).map(|at| due[at]) else { continue };
+            // An expiry before it may have changed it.
+            if self.store.get(slot).filter(has_expired).is_some() {
+                self.transact(|state| function.expire(state, slot));
                 expired += 1;
             }
-            self.store.rearm(slot, ShardTime(horizon.0.wrapping_add(1)));
+            self.store.rearm(slot, soonest);
         }
         (expired, more)
     }

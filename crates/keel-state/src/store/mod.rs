@@ -338,6 +338,14 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         self.timers.is_ringing(now)
     }
 
+    /// The same, but it may find each up to `lap_ms` late, and list a few more than `most`. This is far cheaper.
+    pub(crate) fn sweep(&mut self, now: ShardTime, lap_ms: usize, most: usize, due: &mut Vec<Slot>) -> bool {
+        due.clear();
+        let is_behind = self.timers.sweep(now, lap_ms, most, due);
+        due.iter().for_each(|&slot| self.prefetch_record(slot));
+        is_behind
+    }
+
     /// Sets the slot's alarm for its record's deadline, or for `earliest` if that is later.
     pub(crate) fn rearm(&mut self, slot: Slot, earliest: ShardTime) {
         if let Some(deadline) = self.get(slot).map(R::deadline) {

@@ -3,6 +3,9 @@
 //! Each slot has an alarm, set no later than its record's deadline. Above the alarms stands a tree in which a
 //! node is no later than any of its sixteen children. A packet that only postpones its flow's deadline, as
 //! nearly all do, touches none of this: the alarm goes off early, and is set again then.
+//!
+//! There are two ways to find the alarms that are due. A [ring](Timers::ring) goes down the tree, and finds them all at once.
+//! A [sweep](Timers::sweep) goes round the table in order, and finds each up to a lap late, for a fraction of the cost.
 
 use keel_memory::{Flat, prefetch};
 
@@ -14,6 +17,8 @@ use crate::{ShardTime, Slot};
 /// One cache line of alarms.
 const FAN: usize = LANES;
 const OFF: u32 = 0;
+/// The sweep moves by one group of this level at a time, which is a *span* of 256 slots.
+const SPAN_LEVEL: usize = 1;
 
 #[derive(Clone, Copy, FromZeros)]
 #[repr(C, align(64))]
@@ -24,15 +29,27 @@ pub(super) struct Timers {
     levels: Vec<Flat<Group>>,
     /// The level and number of each group that a ring has looked at.
     visited: Vec<(usize, usize)>,
+    sweep: Sweep,
+}
+
+/// Where the sweep stands.
+#[derive(Default)]
+struct Sweep {
+    next_span: usize,
+    /// When it was last asked to go on.
+    asked_at: ShardTime,
+    /// How far it is behind its pace, in spans times the milliseconds of a lap.
+    owed: usize,
 }
 
 impl Timers {
     pub fn new(capacity: usize) -> Self {
-        let mut levels = vec![Flat::zeroed(capacity.div_ceil(FAN))];
+        let mut levels =
+            vec![Flat::zeroed(capacity.div_ceil(FAN)), Flat::zeroed(capacity.div_ceil(FAN * FAN))];
         while let Some(groups @ 2..) = levels.last().map(|level| level.len()) {
             levels.push(Flat::zeroed(groups.div_ceil(FAN)));
         }
-        Self { levels, visited: Vec::new() }
+        Self { levels, visited: Vec::new(), sweep: Sweep::default() }
     }
 
     pub fn touch(&mut self) {
@@ -97,6 +114,48 @@ impl Timers {
         }
     }
 
+    /// Moves the sweep on, at a pace of one lap in `lap_ms`. Turns off the alarms on its way that are due at `now` and lists their
+    /// slots, until `due` holds about `most`. Returns whether it is still behind.
+    pub fn sweep(&mut self, now: ShardTime, lap_ms: usize, most: usize, due: &mut Vec<Slot>) -> bool {
+        let spans = self.levels[SPAN_LEVEL].len();
+        // If time has gone back or has wrapped, this asks for a whole lap, which does no harm.
+        let elapsed = now.0.wrapping_sub(std::mem::replace(&mut self.sweep.asked_at, now).0) as usize;
+        self.sweep.owed = (self.sweep.owed + elapsed.min(lap_ms) * spans).min(lap_ms * spans);
+        while self.sweep.owed >= lap_ms && self.ring_span(self.sweep.next_span, now, most, due) {
+            self.sweep.owed -= lap_ms;
+            self.sweep.next_span =
+                if self.sweep.next_span + 1 == spans { 0 } else { self.sweep.next_span + 1 };
+        }
+        self.sweep.owed >= lap_ms
+    }
+
+    /// Returns whether it got through the whole span.
+    #[inline]
+    fn ring_span(&mut self, span: usize, now: ShardTime, most: usize, due: &mut Vec<Slot>) -> bool {
+        let mut groups = self.levels[SPAN_LEVEL][span].ringing(now);
+        if groups == 0 {
+            return true;
+        }
+        while groups != 0 && due.len() < most {
+            let child = groups.trailing_zeros() as usize;
+            groups &= groups - 1;
+            let (first, alarms) = ((span * FAN + child) * FAN, &mut self.levels[0][span * FAN + child]);
+            let (mut ringing, earliest) = alarms.turn_off_due(now);
+            while ringing != 0 {
+                due.push(Slot(first as u32 + ringing.trailing_zeros()));
+                ringing &= ringing - 1;
+            }
+            self.levels[SPAN_LEVEL][span].0[child] = earliest;
+        }
+        // The tree above is kept true, so that a ring can take over at any moment.
+        let mut group = span;
+        for level in SPAN_LEVEL..self.levels.len() - 1 {
+            self.levels[level + 1][group / FAN].0[group % FAN] = self.levels[level][group].earliest(now);
+            group /= FAN;
+        }
+        groups == 0
+    }
+
     /// Whether any alarm may be due.
     pub fn is_ringing(&self, now: ShardTime) -> bool {
         self.levels[self.levels.len() - 1][0].ringing(now) != 0
@@ -112,9 +171,19 @@ impl Group {
             .into()
     }
 
+    /// Returns a bit for each, and the earliest of the rest.
+    #[inline]
+    fn turn_off_due(&mut self, now: ShardTime) -> (u32, u32) {
+        let (ringing, alarms) = (self.ringing(now), Lanes::new(self.0));
+        // Those that are off already stay so, whichever way the comparison goes.
+        self.0 = alarms.zeroed_where_negative(alarms.minus(Lanes::splat(now.0.wrapping_add(1)))).words();
+        (ringing, self.earliest(now))
+    }
+
     #[inline]
     fn earliest(&self, now: ShardTime) -> u32 {
-        match self.0.iter().fold(i32::MAX, |least, &alarm| least.min(wait(alarm, now))) {
+        let alarms = Lanes::new(self.0);
+        match alarms.minus(Lanes::splat(now.0)).least_where_nonzero(alarms) {
             i32::MAX => OFF,
             wait => now.0.wrapping_add_signed(wait),
         }
