@@ -61,12 +61,6 @@ impl<'a> Delta<'a> {
         if u64::from(mask) >> (size_of::<R>() / 2) == 0 { Ok(Self { mask, added }) } else { Err(Malformed) }
     }
 
-    /// Whether it changes the high half of any word. If so it may do more than advance counters.
-    #[inline]
-    pub fn is_wide(self) -> bool {
-        self.mask & 0xaaaa_aaaa != 0
-    }
-
     /// The record that `old` became. This is quickest if the delta was read from at least [`ROOM`] bytes.
     #[inline(always)]
     pub fn added_to<R: Record>(self, old: &R) -> R {

@@ -101,7 +101,7 @@ pub(crate) fn apply<R: Record, D: Derived<R>>(
         if word & REACHES != 0 {
             reaches = Some(Slot(word & !REACHES));
         } else if Slot(word).index() < store.capacity() {
-            store.put_filled(Slot(word), &take(&mut fill)?);
+            store.follow(Slot(word), Some(&take(&mut fill)?));
         } else {
             return Err(Malformed);
         }

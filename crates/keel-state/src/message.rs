@@ -30,6 +30,7 @@ pub(crate) struct Term {
     pub epoch: Epoch,
 }
 
+#[derive(Clone, Copy)]
 pub(crate) enum Message<'a> {
     Batch(Batch<'a>),
     Ack(Ack),
@@ -38,6 +39,7 @@ pub(crate) enum Message<'a> {
 }
 
 /// A piece of the log.
+#[derive(Clone, Copy)]
 pub(crate) struct Batch<'a> {
     /// The batch before it.
     pub previous: LogPosition,

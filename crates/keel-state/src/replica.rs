@@ -160,35 +160,23 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
         }
     }
 
-    /// Prefetches the records that a batch changes, and tells `weighty` where to find the changes that are worth
-    /// [preparing](Self::prepare) for once those have come.
+    /// Prefetches the records that a batch changes.
     #[inline]
-    pub fn look_ahead<'a>(&self, batch: &Batch<'a>, mut weighty: impl FnMut(&'a [u8])) {
+    pub fn look_ahead(&self, batch: &Batch<'_>) {
         let (Some(store), mut changes) = (self.store(), batch.changes()) else { return };
         fill::prefetch(batch.fill(), store);
-        while let (start, Ok(change)) = (changes, Change::<R>::read(&mut changes)) {
+        while let Ok(change) = Change::<R>::read(&mut changes) {
             if let Some(slot) = change.slot().filter(|slot| slot.index() < store.capacity()) {
                 store.prefetch_record(slot);
-                if !matches!(change, Change::Add(_, delta) if !delta.is_wide()) {
-                    weighty(start);
-                }
             }
         }
     }
 
-    /// Prefetches what a change touches besides its record.
+    /// Call this after some batches have been [accepted](Self::accept), before anything else is done with the table.
     #[inline]
-    pub fn prepare(&self, change: &Change<'_, R>) {
-        let Some(store) = self.store() else { return };
-        match *change {
-            Change::Add(slot, delta) => {
-                if let Some(old) = store.get(slot) {
-                    store.prefetch_change(slot, Some(&delta.added_to(old)));
-                }
-            }
-            Change::Insert(slot, record) => store.prefetch_change(slot, Some(&record)),
-            Change::Remove(slot, _) => store.prefetch_change(slot, None),
-            Change::Digest(_) => {}
+    pub fn settle(&mut self) {
+        if let Table::Filling(store, _) | Table::Complete(store) = &mut self.table {
+            store.settle();
         }
     }
 
@@ -201,6 +189,7 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
         supplies: &mut Supplies<'_, R, D>,
         tally: &mut Tally<Event>,
     ) -> Result<(), Event> {
+        self.settle();
         let shared = self.log.best_match(batch.previous);
         if shared == batch.previous {
             // What we have after that was never committed, or the sender would have it too. Only now is that known:
@@ -241,13 +230,9 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
             && let Ok(change) = Change::read(&mut padded)
         {
             match change {
-                Change::Insert(slot, record) => store.put(slot, &record),
-                Change::Add(slot, delta) => {
-                    if let Some(record) = store.get(slot).map(|old| delta.added_to(old)) {
-                        store.put(slot, &record);
-                    }
-                }
-                Change::Remove(slot, _) => store.remove(slot),
+                Change::Add(slot, delta) => store.follow_change(slot, |old| delta.added_to(old)),
+                Change::Insert(slot, record) => store.follow(slot, Some(&record)),
+                Change::Remove(slot, _) => store.follow(slot, None),
                 Change::Digest(digest) => self.comparison.compare(digest, store, was_complete),
             }
         }

@@ -3,20 +3,18 @@
 use keel_stages::Stage;
 
 use super::{Engine, Role};
-use crate::changes::Change;
+
 use crate::detour::Envelope;
 use crate::message::{Arrival, Malformed, Message, Term};
 use crate::output::Context;
 use crate::replica::Supplies;
-use crate::{Event, Member, NetworkFunction, Output, ShardId, Time};
+use crate::{Event, Member, NetworkFunction, Output, Time};
 
 /// What is left of some datagrams once their acknowledgements have been taken out.
 #[must_use = "its packets and batches are lost unless it goes to `Engine::handle_post`"]
 pub struct Post<'a> {
     packets: Vec<(Arrival, &'a [u8])>,
     messages: Vec<(Member, Term, Message<'a>)>,
-    /// Changes of those batches that will touch more than their record.
-    weighty: Vec<(ShardId, &'a [u8])>,
 }
 
 impl<F: NetworkFunction> Engine<F> {
@@ -35,7 +33,7 @@ impl<F: NetworkFunction> Engine<F> {
         output: &mut impl Output,
     ) -> Post<'a> {
         let _stage = Stage::Sort.enter();
-        let mut post = Post { packets: Vec::new(), messages: Vec::new(), weighty: Vec::new() };
+        let mut post = Post { packets: Vec::new(), messages: Vec::new() };
         for (from, datagram) in datagrams {
             if self.sort_one(now, from, datagram, &mut post, output).is_err() {
                 self.events.count(Event::MessagesMalformed);
@@ -46,7 +44,7 @@ impl<F: NetworkFunction> Engine<F> {
             if let (Message::Batch(batch), Some(replica)) =
                 (message, self.shards[term.shard.index()].role.replica())
             {
-                replica.look_ahead(batch, |change| post.weighty.push((term.shard, change)));
+                replica.look_ahead(batch);
             }
         }
         post
@@ -58,19 +56,19 @@ impl<F: NetworkFunction> Engine<F> {
         self.events.add(Event::DropShed, post.packets.drain(..).len());
     }
 
-    /// The second half. Each step's memory is fetched while the step before it runs.
+    /// The second half. The batches' records are fetched while the packets are processed.
     pub fn handle_post(&mut self, now: Time, post: Post<'_>, output: &mut impl Output) {
-        let _stage = Stage::Backup.enter();
-        for (shard, mut change) in post.weighty {
-            if let (Some(replica), Ok(change)) =
-                (self.shards[shard.index()].role.replica(), Change::read(&mut change))
-            {
-                replica.prepare(&change);
-            }
-        }
         self.handle_arrivals(now, post.packets.into_iter(), output);
-        for (from, term, message) in post.messages {
+        let _stage = Stage::Backup.enter();
+        for &(from, term, message) in &post.messages {
             self.handle_message(now, from, term, message, output);
+        }
+        for (_, term, _) in post.messages {
+            match &mut self.shards[term.shard.index()].role {
+                Role::Backup(backup) => backup.replica.settle(),
+                Role::Recovering(recovery) => recovery.replica.settle(),
+                Role::Bystander | Role::Owner(_) => {}
+            }
         }
     }
 

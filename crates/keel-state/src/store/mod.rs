@@ -1,10 +1,11 @@
 //! One copy of one shard's state: a flat table of records, and everything that follows from them.
 //!
-//! The owner and its backups change a store through the same two calls, [`Store::put`] and [`Store::remove`].
+//! The owner and its backups make the same changes to their stores, and the same code works out what follows from each.
 //! A backup therefore has its indexes, timers and derived state ready at all times, and a takeover has nothing
 //! to rebuild.
 
 mod bitmap;
+mod following;
 mod index;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use twox_hash::XxHash3_64;
 use zerocopy::IntoBytes;
 
 pub(crate) use self::bitmap::Bitmap;
+use self::following::Unsettled;
 use self::index::Index;
 use self::timers::Timers;
 use crate::{Derived, Key, Record, ShardId, ShardTime, Slot, invariant};
@@ -39,6 +41,8 @@ pub struct Store<R: Record, D> {
     hash_key: HashKey,
     /// Records from here on are in no index, have no alarm, and have not been shown to `derived`.
     indexed: usize,
+    /// Changes that a backup has made to the records, and not yet to what follows from them. See `following`.
+    unsettled: Vec<Unsettled<R>>,
     derived: D,
 }
 
@@ -62,6 +66,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
             timers: Timers::new(capacity),
             hash_key,
             indexed: capacity,
+            unsettled: Vec::new(),
             derived,
         }
     }
@@ -99,7 +104,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
 
     /// Whether every record can be looked up, and is known to the derived state.
     pub(crate) fn is_indexed(&self) -> bool {
-        self.indexed == self.capacity()
+        self.indexed == self.capacity() && self.unsettled.is_empty()
     }
 
     /// The first slot that is not [indexed](Self::is_indexed).
@@ -159,7 +164,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
     #[inline(never)]
     fn index_again(&mut self, slot: Slot, old: &R) {
         if slot.index() < self.indexed {
-            self.index(slot, Some(old), &{ self.records[slot.index()] });
+            self.index(slot, Some(old), Some(&{ self.records[slot.index()] }));
         }
     }
 
@@ -200,13 +205,16 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
     /// the cache half a dozen times, and one after the other those misses cost more than twenty packets.
     #[inline]
     pub(crate) fn prefetch_change(&self, slot: Slot, new: Option<&R>) {
-        if slot.index() >= self.indexed {
-            return;
+        if slot.index() < self.indexed {
+            self.occupied.prefetch(slot.index());
+            self.prefetch_indexing(slot, self.get(slot), new);
         }
-        let old = self.get(slot);
+    }
+
+    #[inline(always)]
+    fn prefetch_indexing(&self, slot: Slot, old: Option<&R>, new: Option<&R>) {
         if let Some(record) = old.xor(new) {
             (0..R::INDEXES).for_each(|index| self.prefetch_bucket(index, self.hash_of(record, index)));
-            self.occupied.prefetch(slot.index());
         }
         if old.zip(new).is_none_or(|(old, new)| new.deadline().millis_since(old.deadline()) < 0) {
             self.timers.prefetch(slot);
@@ -257,45 +265,40 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         }
     }
 
-    /// The same for a record that fills a backup. Nearly always it is new and not to be indexed yet, and is then only written.
-    #[inline]
-    pub(crate) fn put_filled(&mut self, slot: Slot, new: &R) {
-        if slot.index() < self.indexed || self.occupied.get(slot.index()) {
-            return self.put_anew(slot, new);
-        }
-        self.occupied.set(slot.index(), true);
-        self.len += 1;
-        self.records[slot.index()] = *new;
-    }
-
     #[inline(never)]
     fn put_anew(&mut self, slot: Slot, new: &R) {
-        let old = self.get(slot).copied();
-        if old.is_none() {
-            self.occupied.set(slot.index(), true);
-            self.len += 1;
-            self.last_filled = slot.index();
-        }
-        self.records[slot.index()] = *new;
+        let old = self.write(slot, Some(new));
         if slot.index() < self.indexed {
-            self.index(slot, old.as_ref(), new);
+            if old.is_none() {
+                // Nothing has prefetched the buckets on an owner. They are the last thing that is needed.
+                (0..R::INDEXES).for_each(|index| self.prefetch_bucket(index, self.hash_of(new, index)));
+            }
+            self.index(slot, old.as_ref(), Some(new));
         }
     }
 
-    /// A backup that is still filling may be told to remove a record that it never had.
+    /// Removes the record in `slot`, if there is one.
     pub(crate) fn remove(&mut self, slot: Slot) {
-        let Some(old) = self.get(slot).copied() else { return };
-        self.records[slot.index()].zero();
-        self.occupied.set(slot.index(), false);
-        self.len -= 1;
-        if slot.index() < self.indexed {
-            for index in 0..R::INDEXES {
-                let hash = self.hash_of(&old, index);
-                self.indexes[index].remove(hash, slot);
-            }
-            self.timers.clear(slot);
-            self.derived.observe(Some(&old), None);
+        if let Some(old) = self.write(slot, None).filter(|_| slot.index() < self.indexed) {
+            self.index(slot, Some(&old), None);
         }
+    }
+
+    /// Changes only the table of records itself, and returns what the slot held.
+    #[inline(always)]
+    fn write(&mut self, slot: Slot, new: Option<&R>) -> Option<R> {
+        let old = self.get(slot).copied();
+        match (old, new) {
+            (None, None) => return None,
+            (None, Some(_)) => (self.len, self.last_filled) = (self.len + 1, slot.index()),
+            (Some(_), None) => self.len -= 1,
+            (Some(_), Some(_)) => {}
+        }
+        if old.is_some() != new.is_some() {
+            self.occupied.set(slot.index(), new.is_some());
+        }
+        self.records[slot.index()] = new.copied().unwrap_or_else(R::new_zeroed);
+        old
     }
 
     /// Makes an empty store keep records and nothing else, until [`index_before`](Self::index_before).
@@ -359,7 +362,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
     }
 
     /// Adds a record to all that follows from the records.
-    #[inline]
+    #[inline(never)]
     fn index_new(&mut self, slot: Slot, new: &R) {
         self.derived.observe(None, Some(new));
         self.timers.set(slot, new.deadline());
@@ -370,13 +373,28 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
     }
 
     /// Brings all that follows from a record up to date.
-    #[inline]
-    fn index(&mut self, slot: Slot, old: Option<&R>, new: &R) {
-        let Some(old) = old else {
-            // The indexes come last, since on an owner nothing has prefetched their buckets before now.
-            (0..R::INDEXES).for_each(|index| self.prefetch_bucket(index, self.hash_of(new, index)));
-            return self.index_new(slot, new);
-        };
+    #[inline(always)]
+    fn index(&mut self, slot: Slot, old: Option<&R>, new: Option<&R>) {
+        match (old, new) {
+            (None, Some(new)) => self.index_new(slot, new),
+            (Some(old), Some(new)) => self.index_changed(slot, old, new),
+            (Some(old), None) => self.index_removed(slot, old),
+            (None, None) => {}
+        }
+    }
+
+    #[inline(never)]
+    fn index_removed(&mut self, slot: Slot, old: &R) {
+        for index in 0..R::INDEXES {
+            let hash = self.hash_of(old, index);
+            self.indexes[index].remove(hash, slot);
+        }
+        self.timers.clear(slot);
+        self.derived.observe(Some(old), None);
+    }
+
+    #[inline(never)]
+    fn index_changed(&mut self, slot: Slot, old: &R, new: &R) {
         self.derived.observe(Some(old), Some(new));
         if new.deadline().millis_since(old.deadline()) < 0 {
             self.timers.set(slot, new.deadline());
