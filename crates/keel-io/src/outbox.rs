@@ -1,11 +1,8 @@
 //! Gathers frames of about the same size into a train, padding them with zeros to make them equal.
 
-use std::io;
-use std::net::SocketAddrV4;
-
 use keel_memory::append;
 
-use crate::{MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket};
+use crate::{MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS};
 
 /// This much padding is cheaper than another send.
 pub(crate) const MAX_PADDING: usize = 128;
@@ -81,11 +78,9 @@ impl Outbox {
         self.frames += 1;
     }
 
-    /// Sends the frames, if there are any. They are gone even if that fails.
-    pub fn send(&mut self, socket: &Socket, to: SocketAddrV4) -> io::Result<()> {
-        let sent = if self.frames > 0 { socket.send(to, &self.bytes, self.stride) } else { Ok(()) };
-        self.clear();
-        sent
+    /// The frames as one train, and its stride. The caller may take the bytes, and must then [`clear`](Self::clear) it.
+    pub fn train(&mut self) -> (&mut Vec<u8>, usize) {
+        (&mut self.bytes, self.stride)
     }
 
     /// Drops the frames.

@@ -10,6 +10,7 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::Duration;
 
+use keel_memory::{Flat, prefetch};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, Type};
 
@@ -24,6 +25,8 @@ pub const MAX_TRAIN_SEGMENTS: usize = 128;
 const SLOTS: usize = 32;
 /// A little over 64 KiB, so that the first lines of the slots do not all compete for the same cache set.
 const SLOT_BYTES: usize = 65_536 + 192;
+/// Of each train. The processor finds the rest by itself.
+const PREFETCHED_BYTES: usize = 1024;
 
 /// A control message that carries one small integer, laid out as the kernel wants it.
 #[derive(Clone, Copy)]
@@ -171,6 +174,7 @@ impl Socket {
         ) = unsafe { zeroed() };
         let parts = buffers.iter_mut().zip(&mut sources).zip(&mut controls);
         let slots = inbox.bytes.chunks_exact_mut(SLOT_BYTES);
+        let room = slots.len();
         for ((message, slot), ((buffer, source), control)) in messages.iter_mut().zip(slots).zip(parts) {
             *buffer = libc::iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot[..train_bytes].len() };
             let header = &mut message.msg_hdr;
@@ -181,7 +185,7 @@ impl Socket {
         let (socket, no_timeout) = (self.socket.as_raw_fd(), std::ptr::null_mut());
         // SAFETY: each message points at its own buffer, address and control space, of the lengths it states.
         let count = unsafe {
-            libc::recvmmsg(socket, messages.as_mut_ptr(), SLOTS as u32, libc::MSG_TRUNC, no_timeout)
+            libc::recvmmsg(socket, messages.as_mut_ptr(), room as u32, libc::MSG_TRUNC, no_timeout)
         };
 
         inbox.arrivals.clear();
@@ -205,7 +209,7 @@ impl Socket {
                 stamp: stamp.unwrap_or_default(),
             });
         }
-        inbox.arrivals.len() == SLOTS
+        inbox.arrivals.len() == room
     }
 }
 
@@ -243,7 +247,7 @@ struct Arrival {
 
 /// Room for what one call of [`Socket::receive`] returns.
 pub struct Inbox {
-    bytes: Vec<u8>,
+    bytes: Flat<u8>,
     arrivals: Vec<Arrival>,
 }
 
@@ -257,11 +261,36 @@ pub struct Train<'a> {
 
 impl Default for Inbox {
     fn default() -> Self {
-        Self { bytes: vec![0; SLOTS * SLOT_BYTES], arrivals: Vec::with_capacity(SLOTS) }
+        Self { bytes: Flat::zeroed(SLOTS * SLOT_BYTES), arrivals: Vec::with_capacity(SLOTS) }
     }
 }
 
 impl Inbox {
+    /// A smaller one. It takes memory only as far as trains reach into it.
+    pub fn with_room_for(trains: usize) -> Self {
+        Self {
+            bytes: Flat::with_reserve(0, trains.min(SLOTS) * SLOT_BYTES),
+            arrivals: Vec::with_capacity(trains),
+        }
+    }
+
+    /// How many trains the last call found.
+    pub fn len(&self) -> usize {
+        self.arrivals.len()
+    }
+
+    /// Forgets them.
+    pub fn clear(&mut self) {
+        self.arrivals.clear();
+    }
+
+    /// Starts fetching the first of each train into the cache, for a thread other than the one that received them.
+    pub fn prefetch(&self) {
+        for (arrival, slot) in self.arrivals.iter().zip(self.bytes.chunks_exact(SLOT_BYTES)) {
+            slot[..arrival.len.min(PREFETCHED_BYTES)].iter().step_by(64).for_each(prefetch);
+        }
+    }
+
     /// Whether the last call found nothing.
     pub fn is_empty(&self) -> bool {
         self.arrivals.is_empty()

@@ -38,6 +38,8 @@ pub enum Counter {
     HeartbeatBytes,
     /// Bytes of the workers' probes sent, with all their headers.
     ProbeBytes,
+    /// A worker under pressure left a send to its I/O thread.
+    SendsOffloaded,
     /// A message was for a node that has since restarted or gone, or its datagram could not be sent, or not in time.
     MessagesUnsent,
     /// A datagram was in another version of the format.

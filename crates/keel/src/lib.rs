@@ -8,6 +8,7 @@
 //! | `block_log` · `steering` | Who held each block of ports · routes to the shards' owners |
 //! | `admin` · `wire` | Commands to nodes · frames to and from the routers |
 //! | `link` · `router_filter` | Sealed datagrams between nodes · nftables rules for the routers |
+//! | `send_queue` | The last step of a send, on either of a worker's threads |
 //! | `config` · `counters` · `process` | The configuration · what the sockets count · clocks, threads and signals |
 
 pub mod admin;
@@ -19,8 +20,10 @@ mod link;
 pub mod node;
 mod process;
 pub mod router_filter;
+mod send_queue;
 pub mod steering;
 pub mod wire;
 
 pub use self::counters::Counter;
 pub use self::process::now;
+pub use self::send_queue::SendQueue;

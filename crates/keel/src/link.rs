@@ -14,6 +14,7 @@ use keel_worker::Datagram;
 
 use crate::Counter;
 use crate::config::Config;
+use crate::send_queue::{Contents, Departure, SendQueue};
 
 /// Room for every window of batches that peers may have in flight, and for a few milliseconds of packets.
 pub(crate) const SOCKET_BUFFER: usize = 16 << 20;
@@ -61,10 +62,10 @@ impl Bound {
     pub fn into_link(self, config: &Config, me: Member) -> Link {
         Link {
             sender: Sender {
-                socket: self.socket,
+                queue: SendQueue::new(self.socket),
                 heartbeats: self.lane == lane_of(None),
                 stride: config.datagram_bytes(),
-                deadline: None,
+                deadline: Time::from_nanos(u64::MAX),
                 tally: Tally::default(),
             },
             key: config.key.clone(),
@@ -86,11 +87,11 @@ pub(crate) struct Link {
 }
 
 struct Sender {
-    socket: Socket,
+    queue: SendQueue,
     heartbeats: bool,
     /// The length of every datagram of a train but the last.
     stride: usize,
-    deadline: Option<Time>,
+    deadline: Time,
     tally: Tally<Counter>,
 }
 
@@ -192,7 +193,7 @@ impl Link {
 
     /// Messages are dropped rather than sent after this time.
     pub fn set_deadline(&mut self, deadline: Time) {
-        self.sender.deadline = Some(deadline);
+        self.sender.deadline = deadline;
     }
 
     /// Sends all that is queued.
@@ -217,7 +218,12 @@ impl Link {
     }
 
     pub fn socket(&self) -> &Socket {
-        &self.sender.socket
+        self.sender.queue.socket()
+    }
+
+    /// Its socket's queue, and where to count what becomes of the trains in that.
+    pub fn send_queue(&mut self) -> (&mut SendQueue, &mut Tally<Counter>) {
+        (&mut self.sender.queue, &mut self.sender.tally)
     }
 
     pub fn tally(&self) -> &Tally<Counter> {
@@ -261,16 +267,17 @@ impl Sender {
         stream.train.resize(stream.train.len() + OVERHEAD - HEADER_LEN, 0);
         let stride = if stream.open == 0 { stream.train.len() } else { self.stride };
         let datagrams = stream.train.len().div_ceil(stride);
-        let is_in_time = || self.deadline.is_none_or(|deadline| crate::now() <= deadline);
         // Sealing numbers the datagrams, and the receiver would take a gap in the numbers for loss on the path.
-        let is_sealed = is_in_time();
-        if is_sealed {
-            let _stage = Stage::Cipher.enter();
-            stream.train.chunks_mut(stride).for_each(|datagram| stream.sealer.seal(datagram));
-        }
-        if is_sealed && is_in_time() && self.socket.send(stream.address, &stream.train, stride).is_ok() {
-            self.tally.add(Counter::HandOffBytes, stream.handed_off);
-            self.tally.add(stream.purpose, stream.train.len() + datagrams * HEADERS - stream.handed_off);
+        if crate::now() <= self.deadline {
+            Stage::Cipher
+                .time(|| stream.train.chunks_mut(stride).for_each(|datagram| stream.sealer.seal(datagram)));
+            let others = stream.train.len() + datagrams * HEADERS - stream.handed_off;
+            let contents = Contents::Datagrams(
+                datagrams,
+                [(Counter::HandOffBytes, stream.handed_off), (stream.purpose, others)],
+            );
+            let departure = Departure { to: stream.address, stride, stale_at: self.deadline, contents };
+            self.queue.send(departure, &mut stream.train, &mut self.tally);
         } else {
             self.tally.add(Counter::MessagesUnsent, datagrams);
         }

@@ -5,7 +5,7 @@ use keel_load::net::Demand;
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
-use super::options::Options;
+use super::options::{Options, SubjectKind};
 
 /// For etcd, heartbeats and the bench itself.
 const SPARE: usize = 2;
@@ -19,6 +19,8 @@ pub struct Cores {
     pub for_lanes: Vec<usize>,
     /// One for each worker of each node, or none.
     pub for_workers: Vec<usize>,
+    /// Likewise for their I/O threads, if there are CPUs left for those.
+    pub for_io_threads: Vec<usize>,
     before: CpuSet,
 }
 
@@ -38,10 +40,12 @@ impl Cores {
             if heavy && free.len() >= count + SPARE { free.split_off(free.len() - count) } else { Vec::new() }
         };
         let (for_lanes, for_workers) = (reserve(lanes), reserve(workers));
+        let has_io_threads = options.subject != SubjectKind::Peer && !options.no_io_threads;
+        let for_io_threads = reserve(if has_io_threads { for_workers.len() } else { 0 });
         let mut rest = CpuSet::new();
         free.iter().try_for_each(|&cpu| rest.set(cpu))?;
         sched_setaffinity(this_thread, &rest)?;
-        Ok(Self { all, lanes, for_lanes, for_workers, before })
+        Ok(Self { all, lanes, for_lanes, for_workers, for_io_threads, before })
     }
 }
 

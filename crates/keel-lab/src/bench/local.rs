@@ -71,7 +71,8 @@ fn build(
         return peer::build(scenario, site, cores);
     }
     let (nodes, workers) = (usize::from(options.nodes), usize::from(options.workers));
-    let mut spec = Spec { cpus: cores.for_workers.clone(), ..Spec::new(nodes)? };
+    let mut spec =
+        Spec { cpus: cores.for_workers.clone(), io_cpus: cores.for_io_threads.clone(), ..Spec::new(nodes)? };
     if options.subject != SubjectKind::Bare {
         let crowded = nodes * workers > cores.all.max(CROWD);
         let shards = match crowded {

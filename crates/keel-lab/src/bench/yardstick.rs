@@ -90,7 +90,7 @@ fn work(config: &Config, number: usize, Port { mut inlet, mut outlet }: Port, ne
         exits.iter_mut().for_each(|(router, _, sorter)| {
             sorter.flush(|outbox| outlet.send(outbox, *router, never, &mut tally))
         });
-        if inlet.is_empty(&inbox) {
+        if inlet.count(&mut inbox) == 0 {
             wait_readable([inlet.as_fd()], Duration::from_secs(1));
         } else if !more {
             std::thread::sleep(GATHER);

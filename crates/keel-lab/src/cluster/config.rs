@@ -72,13 +72,17 @@ pub(crate) fn write_configs(directory: &Path, spec: &Spec, hosts: &[Host], route
 
 fn base_config(directory: &Path, node: usize, spec: &Spec, hosts: &[Host], routers: &[Router]) -> Table {
     let addresses = 1 << (spec.pool.max_prefix_len() - spec.pool.prefix_len());
-    let cpus = spec.cpus.chunks((spec.cpus.len() / spec.nodes).max(1)).nth(node).unwrap_or_default();
+    let share = |cpus: &[usize]| -> Vec<i64> {
+        let share = cpus.chunks((cpus.len() / spec.nodes).max(1)).nth(node).unwrap_or_default();
+        share.iter().map(|&cpu| cpu as i64).collect()
+    };
     toml! {
         [node]
         name = (node_name(node))
         address = (hosts[node].address.to_string())
         http = (format!("{}:9740", hosts[node].address))
-        cpus = (cpus.iter().map(|&cpu| cpu as i64).collect::<Vec<_>>())
+        cpus = (share(&spec.cpus))
+        io_cpus = (share(&spec.io_cpus))
 
         [cluster]
         etcd = (etcd::endpoints(hosts.iter().map(|host| host.address)))

@@ -51,6 +51,8 @@ pub struct Spec {
     pub node_settings: Vec<(usize, Setting)>,
     /// A CPU for each worker, node by node, or none.
     pub cpus: Vec<usize>,
+    /// Likewise for their I/O threads.
+    pub io_cpus: Vec<usize>,
     /// Nodes take turns among this many zones.
     pub zones: Option<usize>,
     /// The `keel` program.
@@ -72,6 +74,7 @@ impl Spec {
             settings: Vec::new(),
             node_settings: Vec::new(),
             cpus: Vec::new(),
+            io_cpus: Vec::new(),
             zones: None,
             keel,
             direct: false,

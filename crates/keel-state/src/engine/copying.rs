@@ -17,6 +17,11 @@ const SPARE_TIME_FACTOR: u32 = 16;
 const OVERDUE_RECORDS: usize = 1024;
 
 impl<F: NetworkFunction> Engine<F> {
+    /// Whether records are being sent to a new backup, or indexed here.
+    pub fn is_copying(&self) -> bool {
+        self.chores.is_copying
+    }
+
     /// Advances new copies by as much as a worker can afford whose round has left it so much time to `spare`.
     pub fn copy_in_spare_time(&mut self, now: Time, spare: Duration) {
         if self.chores.is_copying {

@@ -36,6 +36,19 @@ pub(super) fn node(node: &Node) -> Result<()> {
             "`node.cpus` has {cpu} twice; give each worker its own, or list none"
         );
     }
+    ensure!(
+        node.io_cpus.is_empty() || node.io_cpus.len() == node.cpus.len(),
+        "`node.io_cpus` lists {} CPUs but `node.cpus` lists {}; list one of each for every worker, or leave `node.io_cpus` out",
+        node.io_cpus.len(),
+        node.cpus.len()
+    );
+    for (at, &cpu) in node.io_cpus.iter().enumerate() {
+        within("node.io_cpus", cpu, 0..=MAX_CPU)?;
+        ensure!(
+            !node.cpus.contains(&cpu) && !node.io_cpus[..at].contains(&cpu),
+            "`node.io_cpus` has {cpu}, which another thread has too; give each its own, or list none"
+        );
+    }
     // It names the node's folder of the log.
     ensure!(
         ![".", ".."].contains(&node.name.as_str()),

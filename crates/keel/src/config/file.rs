@@ -57,6 +57,9 @@ pub struct Node {
     /// A CPU for each worker, or none.
     #[serde(default)]
     pub cpus: Vec<usize>,
+    /// A second CPU for each worker, which makes its system calls while it is under pressure; or none.
+    #[serde(default)]
+    pub io_cpus: Vec<usize>,
     /// The least time between the starts of two rounds of a busy worker.
     pub round_us: Option<u64>,
     /// Whether datagrams are sent and received in trains.

@@ -13,13 +13,16 @@ use crate::wire;
 
 /// Checks the CPUs and the folders, and names all that are wrong.
 pub(crate) fn check_resources(config: &Config) -> Result<()> {
-    let cpus = config.node.cpus.iter().map(|&cpu| {
-        // Only the kernel knows which CPUs are online, and within this process's cpuset.
-        let pinned = thread::spawn(move || keel_io::pin(cpu)).join().expect("pinning does not panic");
-        pinned.ok().with_context(|| {
-            format!("`node.cpus` has {cpu}, which this machine lacks or does not let Keel use; see `lscpu`")
-        })
-    });
+    let lists = [("node.cpus", &config.node.cpus), ("node.io_cpus", &config.node.io_cpus)];
+    let cpus = lists.into_iter().flat_map(|(name, cpus)| cpus.iter().map(move |&cpu| (name, cpu))).map(
+        |(name, cpu)| {
+            // Only the kernel knows which CPUs are online, and within this process's cpuset.
+            let pinned = thread::spawn(move || keel_io::pin(cpu)).join().expect("pinning does not panic");
+            pinned.ok().with_context(|| {
+                format!("`{name}` has {cpu}, which this machine lacks or does not let Keel use; see `lscpu`")
+            })
+        },
+    );
     let log = config.log.directory.iter().map(|directory| {
         try_to_write_in(&directory.join(&config.node.name)).with_context(|| {
             format!(

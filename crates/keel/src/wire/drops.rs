@@ -11,6 +11,7 @@ impl Inlet {
     pub(crate) fn drop_counters(&self) -> io::Result<Vec<DropCounter>> {
         match self {
             Self::Vxlan(socket) => Ok(vec![socket.drop_counter()?]),
+            Self::ReadAhead(ahead) => Ok(vec![ahead.socket().drop_counter()?]),
             Self::Xdp(queues) => queues.receivers.iter().map(Receiver::drop_counter).collect(),
         }
     }

@@ -10,6 +10,7 @@ use super::frames::{FRAMING, NextHop, framing};
 use super::sockets::{Exit, Outlet};
 use crate::Counter;
 use crate::config::Wire;
+use crate::send_queue::SendQueue;
 
 /// The frames that wait to leave by one exit. A router on both networks gets both in the same trains.
 struct Platform {
@@ -96,6 +97,14 @@ impl Egress {
     pub fn flush(&mut self) {
         for Platform { exit, sorter, stale_at, .. } in &mut self.platforms {
             sorter.flush(|outbox| self.outlet.send(outbox, *exit, *stale_at, &mut self.tally));
+        }
+    }
+
+    /// Its socket's queue, if it has one, and where to count what becomes of the trains in that.
+    pub(crate) fn send_queue(&mut self) -> Option<(&mut SendQueue, &mut Tally<Counter>)> {
+        match &mut self.outlet {
+            Outlet::Vxlan(queue) => Some((queue, &mut self.tally)),
+            Outlet::Xdp(_) => None,
         }
     }
 

@@ -10,6 +10,7 @@ mod frames;
 mod ingress;
 mod neighbour_sockets;
 mod neighbours;
+mod read_ahead;
 mod sockets;
 mod xdp;
 
@@ -20,4 +21,6 @@ pub use self::frames::{FRAMING, NextHop, framing, mac_for};
 pub use self::ingress::{Ingress, LinkFrame};
 pub use self::neighbour_sockets::NeighbourSockets;
 pub use self::neighbours::{Bfd, Neighbours};
+pub use self::read_ahead::ReadAhead;
+pub(crate) use self::read_ahead::Reader;
 pub use self::sockets::{Exit, Inlet, LinkSocket, Outlet, Port};

@@ -12,9 +12,11 @@ use keel_stages::Stage;
 use keel_state::{Side, Tally, Time};
 
 use super::ingress::{Ingress, LinkFrame};
+use super::read_ahead::{ReadAhead, Reader};
 use super::xdp::{self, Queues, Taps};
 use crate::Counter;
 use crate::config::{Router, Wire};
+use crate::send_queue::{Contents, Departure, SendQueue};
 
 /// The way to a router.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,15 +46,31 @@ pub struct Port {
 pub enum Inlet {
     /// One of the sockets that share `wire.listen`.
     Vxlan(Socket),
+    /// The same, for a worker that has an I/O thread.
+    ReadAhead(Box<ReadAhead>),
     /// Some of each interface's queues. They have buffers of their own, and leave the inbox alone.
     Xdp(Queues),
 }
 
 impl Inlet {
+    /// Lets another thread do the reading at times, if reading is a system call.
+    pub(crate) fn read_ahead(&mut self) -> io::Result<Option<Reader>> {
+        let Self::Vxlan(socket) = self else { return Ok(None) };
+        let (ahead, reader) = ReadAhead::new(socket)?;
+        *self = Self::ReadAhead(Box::new(ahead));
+        Ok(Some(reader))
+    }
+
+    /// Whether frames wait that would not wake a sleeping worker.
+    pub(crate) fn has_read_ahead(&self) -> bool {
+        matches!(self, Self::ReadAhead(ahead) if ahead.has_frames())
+    }
+
     /// Replaces what was last received with what is waiting, and returns whether more may be.
     pub fn receive(&mut self, inbox: &mut Inbox) -> bool {
         match self {
             Self::Vxlan(socket) => socket.receive(inbox),
+            Self::ReadAhead(ahead) => ahead.receive(inbox, true).1,
             Self::Xdp(queues) => queues.receive(),
         }
     }
@@ -66,22 +84,16 @@ impl Inlet {
                     .receive(inbox, |inbox| if keep { socket.receive(inbox) } else { socket.discard(inbox) });
                 (Time::default() + arrived, more)
             }
+            Self::ReadAhead(ahead) => ahead.receive(inbox, keep),
             Self::Xdp(queues) => queues.receive_timed(),
         }
     }
 
-    /// Whether nothing was received.
-    pub fn is_empty(&self, inbox: &Inbox) -> bool {
-        match self {
-            Self::Vxlan(_) => inbox.is_empty(),
-            Self::Xdp(queues) => queues.frames().next().is_none(),
-        }
-    }
-
     /// How many frames were received.
-    pub fn count(&self, inbox: &mut Inbox) -> usize {
+    pub fn count(&mut self, inbox: &mut Inbox) -> usize {
         match self {
             Self::Vxlan(_) => inbox.trains().map(|train| train.datagrams.len()).sum(),
+            Self::ReadAhead(ahead) => ahead.trains(inbox).map(|train| train.datagrams.len()).sum(),
             Self::Xdp(queues) => queues.frames().count(),
         }
     }
@@ -89,13 +101,14 @@ impl Inlet {
     /// What [`Ingress::packets`] makes of them.
     #[inline]
     pub fn packets<'a>(
-        &'a self,
+        &'a mut self,
         inbox: &'a mut Inbox,
         ingress: &mut Ingress,
         link: impl FnMut(LinkFrame),
     ) -> Vec<(Side, &'a [u8])> {
         match self {
             Self::Vxlan(_) => ingress.packets(inbox.trains(), link),
+            Self::ReadAhead(ahead) => ingress.packets(ahead.trains(inbox), link),
             Self::Xdp(queues) => ingress.packets_in_frames(queues.frames(), link),
         }
     }
@@ -105,6 +118,7 @@ impl AsFd for Inlet {
     fn as_fd(&self) -> BorrowedFd<'_> {
         match self {
             Self::Vxlan(socket) => socket.as_fd(),
+            Self::ReadAhead(ahead) => ahead.socket().as_fd(),
             Self::Xdp(queues) => queues.as_fd(),
         }
     }
@@ -113,7 +127,7 @@ impl AsFd for Inlet {
 /// Where a worker sends its frames.
 pub enum Outlet {
     /// The inlet's socket.
-    Vxlan(Socket),
+    Vxlan(SendQueue),
     /// One queue of each interface.
     Xdp(Vec<Sender>),
 }
@@ -123,16 +137,9 @@ impl Outlet {
     pub fn send(&mut self, outbox: &mut Outbox, to: Exit, stale_at: Time, tally: &mut Tally<Counter>) {
         let _stage = Stage::KernelToRouters.enter();
         match (self, to) {
-            (Self::Vxlan(socket), Exit::Tunnel(to)) => {
-                let frames = outbox.frames();
-                let outcome = if crate::now() > stale_at {
-                    Counter::DropStaleAtWire
-                } else if outbox.send(socket, to).is_err() {
-                    Counter::DropSendFailed
-                } else {
-                    Counter::PacketsOut
-                };
-                tally.add(outcome, frames);
+            (Self::Vxlan(queue), Exit::Tunnel(to)) => {
+                let (contents, (bytes, stride)) = (Contents::Frames(outbox.frames()), outbox.train());
+                queue.send(Departure { to, stride, stale_at, contents }, bytes, tally);
             }
             (Self::Xdp(senders), Exit::Interface(at)) => xdp::send(&mut senders[at], outbox, stale_at, tally),
             _ => unreachable!("a checked configuration has one kind of wire"),

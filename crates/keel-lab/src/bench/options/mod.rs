@@ -67,6 +67,9 @@ pub struct Options {
     /// Give each worker and each of the generator's threads a CPU of its own even if the load is light
     #[arg(long)]
     pub pin: bool,
+    /// Give no worker an I/O thread, even if there are CPUs to spare
+    #[arg(long)]
+    pub no_io_threads: bool,
     /// For nodes on other machines
     #[command(flatten)]
     pub remote: Remote,

@@ -15,6 +15,7 @@ use super::{News, SharedProgress, Siblings, Tell};
 use crate::Counter;
 use crate::block_log::Reports;
 use crate::link::Link;
+use crate::send_queue::SendQueue;
 use crate::wire::{Egress, Ingress, Inlet};
 
 pub(super) struct Sockets {
@@ -43,6 +44,13 @@ impl Inbox {
     pub fn new(inlet: Inlet) -> Self {
         let (trains, from_siblings, peers_clock, wire_clock) = Default::default();
         Self { inlet, trains, from_siblings, peers_clock, wire_clock }
+    }
+}
+
+impl Sockets {
+    /// The queues whose sends an I/O thread can make, each with the tally of its owner.
+    pub fn send_queues(&mut self) -> impl Iterator<Item = (&mut SendQueue, &mut Tally<Counter>)> {
+        std::iter::once(self.link.send_queue()).chain(self.egress.send_queue())
     }
 }
 

@@ -10,6 +10,7 @@ use tracing::warn;
 use super::classify::Classifier;
 use crate::config::Config;
 use crate::link::{SMALL_SOCKET_BUFFER, SOCKET_BUFFER};
+use crate::send_queue::SendQueue;
 use crate::wire::NeighbourSockets;
 use crate::wire::frames::FRAMING;
 use crate::wire::sockets::{Inlet, LinkSocket, Outlet, Port};
@@ -25,7 +26,7 @@ pub(super) fn bind(config: &Config, listen: SocketAddrV4) -> Result<(Vec<Port>, 
     };
     let port = |socket: Socket| {
         Ok(Port {
-            outlet: Outlet::Vxlan(socket.try_clone()?),
+            outlet: Outlet::Vxlan(SendQueue::new(socket.try_clone()?)),
             inlet: Inlet::Vxlan(socket.with_timestamps()?),
         })
     };

@@ -60,7 +60,7 @@ const WIRE: Queue = Queue {
     take: |End { io, inbox }| numbers(io.read_wire(inbox), |(_, packet)| vec![number_in(packet)]),
     drops: |[node, _]| match &node.workers[0].inbox.inlet {
         Inlet::Vxlan(socket) => socket.dropped(),
-        Inlet::Xdp(_) => unreachable!("the rig has VXLAN"),
+        _ => unreachable!("the rig has plain VXLAN"),
     },
 };
 

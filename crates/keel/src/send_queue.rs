@@ -1,0 +1,167 @@
+//! The last step of every send on a UDP socket. A worker takes it itself, or under pressure leaves it to its I/O thread.
+
+use std::io;
+use std::net::SocketAddrV4;
+
+use keel_io::Socket;
+use keel_state::{Tally, Time};
+use rtrb::{Consumer, Producer, RingBuffer};
+
+use crate::Counter;
+
+/// Trains that may be with the I/O thread, which is some rounds' worth. With so many the worker waits, and so is seen
+/// to have hung if that thread has.
+const IN_FLIGHT: usize = 64;
+
+/// All but the bytes of a train of datagrams.
+#[derive(Clone, Copy)]
+pub(crate) struct Departure {
+    pub to: SocketAddrV4,
+    /// The length of every datagram but the last.
+    pub stride: usize,
+    /// It is dropped rather than sent after this time (rule 10).
+    pub stale_at: Time,
+    pub contents: Contents,
+}
+
+/// What a train counts as.
+#[derive(Clone, Copy)]
+pub(crate) enum Contents {
+    /// So many frames for a router.
+    Frames(usize),
+    /// So many datagrams for a node, and what their bytes are for.
+    Datagrams(usize, [(Counter, usize); 2]),
+}
+
+#[derive(Clone, Copy)]
+enum Outcome {
+    Sent,
+    Stale,
+    Failed,
+}
+
+impl Departure {
+    /// The clock is read here, so that whichever thread makes the system call has only just looked at it.
+    fn send(&self, socket: &Socket, bytes: &[u8]) -> Outcome {
+        if crate::now() > self.stale_at {
+            Outcome::Stale
+        } else {
+            socket.send(self.to, bytes, self.stride).map_or(Outcome::Failed, |()| Outcome::Sent)
+        }
+    }
+}
+
+impl Contents {
+    fn count(self, outcome: Outcome, tally: &mut Tally<Counter>) {
+        match (self, outcome) {
+            (Self::Frames(frames), Outcome::Sent) => tally.add(Counter::PacketsOut, frames),
+            (Self::Frames(frames), Outcome::Stale) => tally.add(Counter::DropStaleAtWire, frames),
+            (Self::Frames(frames), Outcome::Failed) => tally.add(Counter::DropSendFailed, frames),
+            (Self::Datagrams(_, bytes), Outcome::Sent) => {
+                bytes.into_iter().for_each(|(purpose, bytes)| tally.add(purpose, bytes));
+            }
+            (Self::Datagrams(datagrams, _), _) => tally.add(Counter::MessagesUnsent, datagrams),
+        }
+    }
+}
+
+/// A socket's way out. Trains leave in the order that they are given to it, whichever thread sends them.
+pub struct SendQueue {
+    socket: Socket,
+    /// Only if the worker has an I/O thread.
+    rings: Option<Rings>,
+    is_offloaded: bool,
+}
+
+struct Rings {
+    unsent: Producer<(Departure, Vec<u8>)>,
+    done: Consumer<(Contents, Outcome, Vec<u8>)>,
+    in_flight: usize,
+    /// Buffers that have come back.
+    spare: Vec<Vec<u8>>,
+}
+
+/// The I/O thread's end of a [`SendQueue`].
+pub(crate) struct Drain {
+    socket: Socket,
+    unsent: Consumer<(Departure, Vec<u8>)>,
+    done: Producer<(Contents, Outcome, Vec<u8>)>,
+}
+
+impl SendQueue {
+    pub(crate) fn new(socket: Socket) -> Self {
+        Self { socket, rings: None, is_offloaded: false }
+    }
+
+    pub(crate) fn socket(&self) -> &Socket {
+        &self.socket
+    }
+
+    /// Makes the end for an I/O thread. Nothing is left to that until [`offload`](Self::offload).
+    pub(crate) fn drain(&mut self) -> io::Result<Drain> {
+        let ((to_thread, unsent), (to_worker, done)) =
+            (RingBuffer::new(IN_FLIGHT), RingBuffer::new(IN_FLIGHT));
+        self.rings = Some(Rings { unsent: to_thread, done, in_flight: 0, spare: Vec::new() });
+        Ok(Drain { socket: self.socket.try_clone()?, unsent, done: to_worker })
+    }
+
+    /// Leaves sends to the I/O thread, which must stay awake until [`take_back`](Self::take_back) has returned.
+    pub(crate) fn offload(&mut self) {
+        self.is_offloaded = true;
+    }
+
+    /// Waits until the I/O thread has sent all that it was left.
+    pub(crate) fn take_back(&mut self, tally: &mut Tally<Counter>) {
+        self.is_offloaded = false;
+        self.rings.iter_mut().for_each(|rings| rings.collect_until(0, tally));
+    }
+
+    /// Takes the train out of `bytes`. What became of it is counted now, or at a later call.
+    pub(crate) fn send(&mut self, departure: Departure, bytes: &mut Vec<u8>, tally: &mut Tally<Counter>) {
+        match &mut self.rings {
+            Some(rings) if self.is_offloaded => {
+                rings.collect_until(IN_FLIGHT - 1, tally);
+                let bytes = std::mem::replace(bytes, rings.spare.pop().unwrap_or_default());
+                assert!(
+                    rings.unsent.push((departure, bytes)).is_ok(),
+                    "the ring has room for all that are in flight"
+                );
+                rings.in_flight += 1;
+                tally.count(Counter::SendsOffloaded);
+            }
+            _ => departure.contents.count(departure.send(&self.socket, bytes), tally),
+        }
+        bytes.clear();
+    }
+}
+
+impl Rings {
+    /// Counts the trains that are done, and waits until at most `in_flight` are not.
+    fn collect_until(&mut self, in_flight: usize, tally: &mut Tally<Counter>) {
+        loop {
+            match self.done.pop() {
+                Ok((contents, outcome, bytes)) => {
+                    contents.count(outcome, tally);
+                    self.spare.push(bytes);
+                    self.in_flight -= 1;
+                }
+                Err(_) if self.in_flight <= in_flight => return,
+                Err(_) => std::thread::yield_now(),
+            }
+        }
+    }
+}
+
+impl Drain {
+    /// Sends the trains that are waiting now.
+    pub fn send_waiting(&mut self) {
+        for _ in 0..self.unsent.slots() {
+            let Ok((departure, bytes)) = self.unsent.pop() else { return };
+            let outcome = departure.send(&self.socket, &bytes);
+            assert!(
+                self.done.push((departure.contents, outcome, bytes)).is_ok(),
+                "no more are done than were in flight"
+            );
+        }
+    }
+}

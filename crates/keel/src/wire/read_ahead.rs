@@ -1,0 +1,135 @@
+//! A worker's socket for the routers' frames, which its I/O thread reads for it while it is under pressure.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use keel_io::{ArrivalClock, Inbox, Socket, Train};
+use keel_state::Time;
+use rtrb::{Consumer, Producer, RingBuffer};
+
+/// The I/O thread reads so often that it finds few trains at a time. When all its inboxes are full, frames wait in the socket.
+const INBOXES: usize = 64;
+const TRAINS_IN_INBOX: usize = 8;
+/// The worker takes about as many at a time as it would read from the socket itself.
+const TRAINS_IN_READ: usize = 32;
+
+/// What the I/O thread got from one read.
+struct Filled {
+    inbox: Inbox,
+    /// None of it reached the socket before this time.
+    arrived: Time,
+}
+
+/// The worker's end. Frames come out in the order that they reached the socket, whichever thread read them.
+pub struct ReadAhead {
+    socket: Socket,
+    /// Whoever holds this may read the socket.
+    clock: Arc<Mutex<ArrivalClock>>,
+    filled: Consumer<Filled>,
+    emptied: Producer<Inbox>,
+    /// What was last received, if it came from the I/O thread. Otherwise it is in the worker's own inbox.
+    taken: Vec<Inbox>,
+}
+
+/// The I/O thread's end.
+pub(crate) struct Reader {
+    socket: Socket,
+    clock: Arc<Mutex<ArrivalClock>>,
+    filled: Producer<Filled>,
+    emptied: Consumer<Inbox>,
+    next: Option<Inbox>,
+}
+
+/// While this exists, the worker leaves the socket alone.
+pub(crate) struct Reading<'a> {
+    socket: &'a Socket,
+    clock: MutexGuard<'a, ArrivalClock>,
+    filled: &'a mut Producer<Filled>,
+    emptied: &'a mut Consumer<Inbox>,
+    next: &'a mut Option<Inbox>,
+}
+
+impl ReadAhead {
+    pub(crate) fn new(socket: &Socket) -> io::Result<(Self, Reader)> {
+        let ((to_worker, filled), (mut emptied, from_worker)) =
+            (RingBuffer::new(INBOXES), RingBuffer::new(INBOXES));
+        while !emptied.is_full() {
+            _ = emptied.push(Inbox::with_room_for(TRAINS_IN_INBOX));
+        }
+        let clock = Arc::<Mutex<ArrivalClock>>::default();
+        let reader = Reader {
+            socket: socket.try_clone()?,
+            clock: clock.clone(),
+            filled: to_worker,
+            emptied: from_worker,
+            next: None,
+        };
+        Ok((Self { socket: socket.try_clone()?, clock, filled, emptied, taken: Vec::new() }, reader))
+    }
+
+    pub(super) fn socket(&self) -> &Socket {
+        &self.socket
+    }
+
+    /// Whether frames wait that the socket no longer shows.
+    pub(super) fn has_frames(&self) -> bool {
+        !self.filled.is_empty()
+    }
+
+    /// See [`Inlet::receive_timed`](super::Inlet::receive_timed).
+    pub(super) fn receive(&mut self, inbox: &mut Inbox, keep: bool) -> (Time, bool) {
+        self.taken.drain(..).for_each(|inbox| _ = self.emptied.push(inbox));
+        inbox.clear();
+        // The lock comes first. Once it is held, nothing more can join the ring.
+        if let Ok(mut clock) = self.clock.try_lock()
+            && self.filled.is_empty()
+        {
+            let read = |inbox: &mut Inbox| {
+                if keep { self.socket.receive(inbox) } else { self.socket.discard(inbox) }
+            };
+            let (arrived, more) = clock.receive(inbox, read);
+            return (Time::default() + arrived, more);
+        }
+        let (arrived, mut trains) =
+            (self.filled.peek().map_or_else(|_| crate::now(), |oldest| oldest.arrived), 0);
+        while trains < TRAINS_IN_READ
+            && let Ok(Filled { inbox, .. }) = self.filled.pop()
+        {
+            inbox.prefetch();
+            trains += inbox.len();
+            self.taken.push(inbox);
+        }
+        (arrived, trains >= TRAINS_IN_READ)
+    }
+
+    pub(super) fn trains<'a>(&'a mut self, inbox: &'a mut Inbox) -> impl Iterator<Item = Train<'a>> {
+        self.taken.iter_mut().chain([inbox]).flat_map(Inbox::trains)
+    }
+}
+
+impl Reader {
+    pub fn begin(&mut self) -> Reading<'_> {
+        let Self { socket, clock, filled, emptied, next } = self;
+        Reading {
+            socket,
+            clock: clock.lock().expect("nothing panics under this lock"),
+            filled,
+            emptied,
+            next,
+        }
+    }
+}
+
+impl Reading<'_> {
+    /// Reads the socket once, unless the worker has all the inboxes.
+    pub fn read(&mut self) {
+        let Some(mut inbox) = self.next.take().or_else(|| self.emptied.pop().ok()) else { return };
+        let (arrived, _) = self.clock.receive(&mut inbox, |inbox| self.socket.receive(inbox));
+        if inbox.is_empty() {
+            *self.next = Some(inbox);
+        } else {
+            let filled = Filled { inbox, arrived: Time::default() + arrived };
+            assert!(self.filled.push(filled).is_ok(), "the ring has room for every inbox");
+        }
+    }
+}
