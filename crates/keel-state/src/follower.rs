@@ -108,7 +108,12 @@ impl Follower {
         // Packets wait while a new backup or a new owner catches up. A kept copy must leave room for those.
         let full_batches = if self.kind == Kind::KeptCopy { WINDOW / 2 } else { 2 * WINDOW };
         let retained_window = full_batches as usize * context.settings.message_bytes;
-        if self.sent == position {
+        if self.sent == log.last() && self.sent == position && with_fill {
+            // It becomes complete in its own time, and the one acknowledgement that says so may be lost.
+            if self.is_late(context) {
+                Message::Probe.send(self.member, term, context.output);
+            }
+        } else if self.sent == position {
             self.waiting_since = Some(context.now);
         } else if self.is_late(context) {
             // It is more likely slow than deprived, and a whole window again would slow it further. The newest
