@@ -1,6 +1,6 @@
 //! Gathers frames of about the same size into a train, padding them with zeros to make them equal.
 
-use keel_memory::append;
+use keel_memory::{append, append_with};
 
 use crate::{MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS};
 
@@ -67,13 +67,11 @@ impl Outbox {
     #[inline(always)]
     fn append(&mut self, head: &[u8], body: &[u8]) {
         // The frame before is padded only now, since the last of a train need not be.
-        let start = self.frames * self.stride;
-        match start - self.bytes.len() {
+        match self.frames * self.stride - self.bytes.len() {
             // A fixed number of zeros needs no call, and no branch that is hard to predict.
-            ..=32 => self.bytes.extend_from_slice(&[0; 32]),
-            _ => self.bytes.extend_from_slice(&[0; MAX_PADDING]),
+            padding @ ..=32 => append_with::<32>(&mut self.bytes, |_| padding),
+            padding => append_with::<MAX_PADDING>(&mut self.bytes, |_| padding),
         }
-        self.bytes.truncate(start);
         append(&mut self.bytes, head, body);
         self.frames += 1;
     }

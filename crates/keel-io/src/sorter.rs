@@ -26,23 +26,16 @@ impl Default for Sorter {
 }
 
 impl Sorter {
-    /// Whether no frame waits.
-    pub fn is_empty(&self) -> bool {
-        self.highest == 0 && self.classes[0].frames() == 0
+    /// The same as [`push`](Self::push), if all that wait are short and this one is like them. Returns whether it was added.
+    #[inline(always)]
+    pub fn push_if_alike(&mut self, head: &[u8], body: &[u8]) -> bool {
+        self.highest == 0 && self.classes[0].push_if_alike(head, body)
     }
 
     /// Adds the frame that is `head` followed by `body`. Frames with equal `flow` keep their order. If some must
     /// leave first, they are given to `send`, which must empty what it is given.
-    #[inline(always)]
-    pub fn push(&mut self, flow: u32, head: &[u8], body: &[u8], send: impl FnMut(&mut Outbox)) {
-        // While all are short, no flow's order is in question.
-        if self.highest > 0 || !self.classes[0].push_if_alike(head, body) {
-            self.sort(flow, head, body, send);
-        }
-    }
-
     #[inline(never)]
-    fn sort(&mut self, flow: u32, head: &[u8], body: &[u8], mut send: impl FnMut(&mut Outbox)) {
+    pub fn push(&mut self, flow: u32, head: &[u8], body: &[u8], mut send: impl FnMut(&mut Outbox)) {
         let len = head.len() + body.len();
         let (class, flow) = (
             (len / MAX_PADDING).min(CLASSES - 1),

@@ -21,6 +21,20 @@ pub fn append<'a>(buffer: &'a mut Vec<u8>, head: &[u8], body: &[u8]) -> &'a mut 
     }
 }
 
+/// Lets `write` fill in the first of `N` zeros, and appends as many of them as it returns.
+#[inline(always)]
+pub fn append_with<const N: usize>(buffer: &mut Vec<u8>, write: impl FnOnce(&mut [u8; N]) -> usize) {
+    let start = buffer.len();
+    buffer.reserve(N);
+    // SAFETY: there is room for `N` bytes after `start`, and they are zeroed before any of them is lent or counted.
+    unsafe {
+        let room = buffer.as_mut_ptr().add(start).cast::<[u8; N]>();
+        room.write([0; N]);
+        let written = write(&mut *room).min(N);
+        buffer.set_len(start + written);
+    }
+}
+
 /// The two have the same length.
 #[inline(always)]
 fn copy(to: &mut [MaybeUninit<u8>], from: &[u8]) {

@@ -3,6 +3,7 @@
 //! Each change starts with a 32-bit word, whose top bits give its kind and whose rest gives a slot. A new record
 //! goes whole, and a changed one as a [`Delta`]. A removed one goes whole too, so that every change can be undone.
 
+use keel_memory::append_with;
 use zerocopy::IntoBytes;
 
 use crate::comparison::Digest;
@@ -105,13 +106,11 @@ impl Changes {
     #[inline(always)]
     pub fn replace<R: Record>(&mut self, slot: Slot, old: &R, new: &R) {
         self.fill.send_once(slot, old);
-        // Making room for the most that there could be is quicker than making just enough.
-        let start = self.bytes.len();
-        self.bytes.extend_from_slice(&[0; 4 + delta::ROOM]);
-        let (word, room) = self.bytes[start..].split_first_chunk_mut().expect("room was made");
-        *word = (ADD << KIND_SHIFT | slot.0).to_le_bytes();
-        let len = Delta::write(old, new, room.first_chunk_mut().expect("room was made"));
-        self.bytes.truncate(start + 4 + len);
+        append_with(&mut self.bytes, |room: &mut [u8; 4 + delta::ROOM]| {
+            let (word, room) = room.split_first_chunk_mut().expect("it is longer than a word");
+            *word = (ADD << KIND_SHIFT | slot.0).to_le_bytes();
+            4 + Delta::write(old, new, room.first_chunk_mut().expect("a delta fits"))
+        });
     }
 
     pub fn remove<R: Record>(&mut self, slot: Slot, record: &R) {

@@ -4,7 +4,7 @@
 //! of those. Counters, deadlines and sequence numbers nearly always change in one half only, so the state layer
 //! needs to know nothing of the fields.
 
-use wide::{bytemuck::cast, i16x8, u8x16};
+use wide::{bytemuck::cast, i16x8, i16x16, u8x16};
 
 use crate::Record;
 use crate::message::Malformed;
@@ -15,7 +15,7 @@ pub(crate) const RECORD_BYTES: usize = 64;
 pub(crate) const ROOM: usize = MASK_BYTES + RECORD_BYTES;
 
 /// For each byte of a mask: the shuffle that packs the halves it names together, and the one that spreads them out.
-static SHUFFLES: [[[u8; 16]; 256]; 2] = {
+const SHUFFLES: &[[[u8; 16]; 256]; 2] = &{
     const ZERO: u8 = 0x80;
     let [mut pack, mut spread] = [[[ZERO; 16]; 256]; 2];
     let mut case = 0;
@@ -41,15 +41,16 @@ impl<'a> Delta<'a> {
     /// Writes the delta from `old` to `new`, and returns its length.
     #[inline(always)]
     pub fn write<R: Record>(old: &R, new: &R, into: &mut [u8; ROOM]) -> usize {
-        let (mut mask, mut len) = (0, MASK_BYTES);
-        for (at, (old, new)) in halves(old).into_iter().zip(halves(new)).enumerate() {
-            let changed = !old.simd_eq(new).to_bitmask() as u8;
-            into[len..len + 16].copy_from_slice(&cast::<_, [u8; 16]>(shuffle(new - old, 0, changed)));
-            mask |= u32::from(changed) << (8 * at);
-            len += 2 * changed.count_ones() as usize;
-        }
+        let [old, new] = [halves(old), halves(new)];
+        let wide = |halves| cast::<_, [i16x16; 2]>(halves);
+        let [low, high] = [0, 1].map(|at: usize| wide(old)[at].simd_eq(wide(new)[at]).to_bitmask());
+        let mask = !(low | high << 16);
         into[..MASK_BYTES].copy_from_slice(&mask.to_le_bytes());
-        len
+        for at in 0..4 {
+            let packed = shuffle(new[at] - old[at], 0, mask, at);
+            into[MASK_BYTES + offset_of(mask, at)..][..16].copy_from_slice(&cast::<_, [u8; 16]>(packed));
+        }
+        MASK_BYTES + 2 * mask.count_ones() as usize
     }
 
     /// Takes one delta off the front of `bytes`.
@@ -72,11 +73,11 @@ impl<'a> Delta<'a> {
                 &padded
             }
         };
-        let (mut halves, mut at) = (halves(old), 0);
-        for (halves, changed) in halves.iter_mut().zip(self.mask.to_le_bytes()) {
-            let packed: [u8; 16] = *added[at..].first_chunk().expect("eight halves are 16 bytes");
-            *halves += shuffle(cast(packed), 1, changed);
-            at += 2 * changed.count_ones() as usize;
+        let mut halves = halves(old);
+        for (at, halves) in halves.iter_mut().enumerate() {
+            let packed: [u8; 16] =
+                *added[offset_of(self.mask, at)..].first_chunk().expect("eight halves are 16 bytes");
+            *halves += shuffle(cast(packed), 1, self.mask, at);
         }
         R::read_from_prefix(&cast::<_, [u8; RECORD_BYTES]>(halves)).expect("a record fits").0
     }
@@ -89,9 +90,17 @@ impl<'a> Delta<'a> {
     }
 }
 
+/// Packs or spreads one `quarter` of a record.
 #[inline(always)]
-fn shuffle(halves: i16x8, direction: usize, mask: u8) -> i16x8 {
-    cast(cast::<_, u8x16>(halves).shuffle_zeroing(cast(SHUFFLES[direction][usize::from(mask)])))
+fn shuffle(halves: i16x8, direction: usize, mask: u32, quarter: usize) -> i16x8 {
+    // An index with its top bit set gives zero.
+    cast(cast::<_, u8x16>(halves).shuffle(cast(SHUFFLES[direction][(mask >> (8 * quarter)) as usize % 256])))
+}
+
+/// Where a quarter of a record begins, among the halves that were added.
+#[inline(always)]
+fn offset_of(mask: u32, quarter: usize) -> usize {
+    2 * (mask & ((1 << (8 * quarter)) - 1)).count_ones() as usize
 }
 
 #[inline(always)]

@@ -11,6 +11,9 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 pub struct Time(u64);
 
 impl Time {
+    /// Later than any reading.
+    pub const NEVER: Self = Self(u64::MAX);
+
     /// The time `nanos` after the clock's arbitrary start.
     pub const fn from_nanos(nanos: u64) -> Self {
         Self(nanos)

@@ -65,7 +65,7 @@ impl Bound {
                 queue: SendQueue::new(self.socket),
                 heartbeats: self.lane == lane_of(None),
                 stride: config.datagram_bytes(),
-                deadline: Time::from_nanos(u64::MAX),
+                deadline: Time::NEVER,
                 tally: Tally::default(),
             },
             key: config.key.clone(),

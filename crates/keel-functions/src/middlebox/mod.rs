@@ -182,6 +182,15 @@ impl Middlebox {
         }
     }
 
+    #[cold]
+    #[inline(never)]
+    fn steer_icmp(&self, side: Side, packet: &[u8]) -> Result<ShardId, DropReason> {
+        let (source, destination) = ipv4::addresses(packet)?;
+        // A router on the way to a subscriber complains from its own address.
+        let source = IcmpError::parse(packet).map_or(source, |error| *error.quoted_destination.ip());
+        self.plan.steer(side, if side == Side::Inside { source } else { destination })
+    }
+
     /// For a packet that is not [`Ordinary`].
     #[inline(never)]
     fn classify_other(&self, side: Side, packet: &[u8]) -> Result<Classified<Parsed>, DropReason> {
@@ -233,12 +242,9 @@ impl NetworkFunction for Middlebox {
 
     #[inline(always)]
     fn steer(&self, side: Side, packet: &[u8]) -> Result<ShardId, DropReason> {
-        let (mut source, destination) = ipv4::addresses(packet)?;
-        // A router on the way to a subscriber complains from its own address.
-        if ipv4::protocol(packet) == Some(Protocol::Icmp as u8)
-            && let Ok(error) = IcmpError::parse(packet)
-        {
-            source = *error.quoted_destination.ip();
+        let (source, destination) = ipv4::addresses(packet)?;
+        if ipv4::protocol(packet) == Some(Protocol::Icmp as u8) {
+            return self.steer_icmp(side, packet);
         }
         self.plan.steer(
             side,

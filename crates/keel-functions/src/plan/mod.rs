@@ -8,6 +8,7 @@ mod nat;
 mod path;
 mod prefixes;
 mod sharding;
+mod steering_table;
 mod steps;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ pub use self::log::Sinks;
 pub(crate) use self::nat::NatPlan;
 use self::path::Path;
 use self::sharding::Sharding;
+use self::steering_table::SteeringTable;
 use crate::firewall::Firewall;
 use crate::{
     AddressRange, DropReason, FirewallSettings, Flow, Policy, Settings, Timeouts, block_log, flow, mapping,
@@ -44,6 +46,9 @@ pub struct Plan {
     timeouts: IdleTimeouts,
     pub(crate) limits: Limits,
     pub(crate) sharding: Sharding,
+    steering: SteeringTable,
+    /// Whether this is a NAT, and that table has all its subscribers and all its pool.
+    steering_has_all: bool,
     pub(crate) nat: Option<NatPlan>,
     pub(crate) firewall: Option<Firewall>,
     pub(crate) path: Path,
@@ -99,7 +104,16 @@ impl Plan {
         nat.iter().try_for_each(|nat| nat.check_shares(&sharding))?;
         let log = LogPlan::new(&log, nat.is_some(), shards)?;
         let log_records = log.as_ref().map_or(0, LogPlan::records);
+        let pool = nat.as_ref().map(|nat| &nat.pool);
+        let of_external =
+            |address| sharding.of_address(pool.and_then(|pool| pool.number_of(address)).unwrap_or(0));
+        let steering =
+            SteeringTable::new(&prefixes, pool, |address| sharding.of_subscriber(address), of_external);
         Ok(Self {
+            steering_has_all: nat
+                .as_ref()
+                .is_some_and(|nat| !nat.has_added() && steering.len() == prefixes.len() + nat.pool.len()),
+            steering,
             subscribers: prefixes,
             max_subscribers: check::count("subscribers.max", subscribers.max, u32::MAX as usize)?,
             max_flows: check_max_flows(flows.max, log_records, shards)?,
@@ -190,30 +204,23 @@ impl Plan {
     /// The shard for a packet from `side`, if the address at its subscriber's end belongs on that side.
     #[inline(always)]
     pub(crate) fn steer(&self, side: Side, local: Ipv4Addr) -> Result<ShardId, DropReason> {
-        // Packets come from the two sides at random, so this works out both answers rather than branch.
-        let (pool, by_pool) = match &self.nat {
-            Some(nat) => (&nat.pool, side == Side::Outside),
-            None => (&self.subscribers, false),
-        };
-        let Some(number) = select_unpredictable(by_pool, pool, &self.subscribers).number_of(local) else {
-            return if by_pool { self.steer_beyond_pool(local) } else { Err(DropReason::NotASubscriber) };
-        };
-        let subscriber = select_unpredictable(by_pool, 0, local.to_bits());
-        Ok(select_unpredictable(
-            by_pool,
-            self.sharding.of_address(number),
-            self.shard_of_subscriber(subscriber.into()),
-        ))
+        self.steering.shard_of(side, local).map_or_else(|| self.steer_by_search(side, local), Ok)
     }
 
-    /// For an address that was added later, or a subscriber's own. A flow that bypassed translation outlives the rule
-    /// that let it, so only the subscriber's shard can tell whether there is one.
     #[inline(never)]
-    fn steer_beyond_pool(&self, local: Ipv4Addr) -> Result<ShardId, DropReason> {
-        if let Some(shard) = self.nat.as_ref().and_then(|nat| nat.shard_of_added(local)) {
-            return Ok(shard);
+    fn steer_by_search(&self, side: Side, local: Ipv4Addr) -> Result<ShardId, DropReason> {
+        let of_subscriber = || self.is_subscriber(local).then(|| self.shard_of_subscriber(local));
+        match (side, &self.nat) {
+            // A flow that bypassed translation outlives the rule that let it, so only the subscriber's shard can tell
+            // whether there is one.
+            (Side::Outside, Some(nat)) => {
+                (nat.pool.number_of(local).map(|number| self.sharding.of_address(number)))
+                    .or_else(|| nat.shard_of_added(local))
+                    .or_else(of_subscriber)
+                    .ok_or(DropReason::NotInPool)
+            }
+            _ => of_subscriber().ok_or(DropReason::NotASubscriber),
         }
-        self.is_subscriber(local).then(|| self.shard_of_subscriber(local)).ok_or(DropReason::NotInPool)
     }
 
     pub(crate) fn is_subscriber(&self, address: Ipv4Addr) -> bool {
@@ -232,8 +239,14 @@ impl Plan {
     /// and each is judged by the rules for its own direction.
     #[inline(always)]
     pub(crate) fn is_stranger(&self, address: Ipv4Addr) -> bool {
-        ipv4::is_unicast(address)
-            && self.nat.as_ref().is_none_or(|nat| !(nat.has(address) || self.subscribers.contains(address)))
+        let is_ours =
+            if self.steering_has_all { self.steering.has(address) } else { self.is_translated_end(address) };
+        ipv4::is_unicast(address) && !is_ours
+    }
+
+    #[inline(never)]
+    fn is_translated_end(&self, address: Ipv4Addr) -> bool {
+        self.nat.as_ref().is_some_and(|nat| nat.has(address) || self.subscribers.contains(address))
     }
 
     #[inline]

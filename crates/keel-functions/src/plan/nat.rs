@@ -141,6 +141,10 @@ impl NatPlan {
         self.pool.contains(address) || !self.added.is_empty() && self.shard_of_added(address).is_some()
     }
 
+    pub fn has_added(&self) -> bool {
+        !self.added.is_empty()
+    }
+
     #[inline]
     pub fn is_retired(&self, address: Ipv4Addr) -> bool {
         self.retired.len() > 0 && self.retired.contains(address)

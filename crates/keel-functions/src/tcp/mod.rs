@@ -141,8 +141,8 @@ impl Connection {
             // A copy, so that the segment itself can stay in registers.
             reset::note_segment(sender, receiver, &{ *segment });
         }
-        sender.sent(segment);
         sender.advertised(receiver, acknowledgement, segment.window);
+        sender.sent(segment);
         Verdict::Fits
     }
 

@@ -62,8 +62,17 @@ impl<F: NetworkFunction> Engine<F> {
     /// Each part names all its fields here, so that a new one cannot be left out by accident.
     pub fn hash_state(&self, now: Time, hasher: &mut impl Hasher) {
         self.me.hash(hasher);
-        for Shard { epoch, owner, losses, role, waiting, reported: _, runs_here: _, commits: _ } in
-            &self.shards
+        for Shard {
+            epoch,
+            owner,
+            next_hop: _,
+            losses,
+            role,
+            waiting,
+            reported: _,
+            runs_here: _,
+            commits: _,
+        } in &self.shards
         {
             (epoch, owner, losses, std::mem::discriminant(role), waiting.iter().count()).hash(hasher);
             waiting.iter().for_each(|waiting| waiting.hash(hasher));

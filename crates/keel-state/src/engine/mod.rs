@@ -85,6 +85,8 @@ struct Shard<R: Record, D> {
     /// Of the newest entry adopted; zero before the first.
     epoch: Epoch,
     owner: Option<Member>,
+    /// Where its packets are handed off to, unless this worker has the owner's role. See `route`.
+    next_hop: Option<Member>,
     losses: u32,
     role: Role<R, D>,
     /// Packets that wait for a change of owner to finish.
@@ -125,6 +127,7 @@ impl<F: NetworkFunction> Engine<F> {
             runs_here: ShardId(shard as u16).worker(settings.workers) == settings.worker,
             epoch: Epoch(0),
             owner: None,
+            next_hop: None,
             losses: 0,
             role: Role::Bystander,
             waiting: PacketQueue::new(settings.held_bytes),
@@ -206,6 +209,7 @@ impl<F: NetworkFunction> Engine<F> {
     /// Says by way of which member to send to each node whose direct path is bad.
     pub fn set_detours(&mut self, detours: Vec<(NodeId, Member)>) {
         self.detours.relays = detours;
+        (0..self.shards.len()).for_each(|shard| self.route(ShardId(shard as u16)));
     }
 
     /// The run of the node that this engine belongs to.

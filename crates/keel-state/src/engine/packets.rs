@@ -128,20 +128,29 @@ impl<F: NetworkFunction> Engine<F> {
     #[inline(always)]
     fn pass_on(&mut self, now: Time, arrival: Arrival, packet: &[u8], id: ShardId, output: &mut impl Output) {
         let shard = &self.shards[id.index()];
-        match (&shard.role, shard.owner) {
-            (Role::Owner(_) | Role::Recovering(_), _) => self.wait(now, arrival, packet, id),
-            _ if arrival.is_ahead_of(shard.epoch) && shard.runs_here => {
-                self.wait(now, arrival, packet, id);
-            }
-            (_, None) => self.events.count(Event::DropNoOwner),
-            (_, Some(owner)) => {
-                // By way of the worker here that runs the shard, whose trains to the owner are the full ones.
-                let to =
-                    if shard.runs_here { self.detours.relay_for(owner).unwrap_or(owner) } else { self.me };
+        let awaits_entry = arrival.is_ahead_of(shard.epoch) && shard.runs_here;
+        match shard.next_hop {
+            Some(to) if !awaits_entry => {
                 let sent = arrival.hand_off(packet, to, Term { shard: id, epoch: shard.epoch }, output);
                 self.events.count(if sent { Event::PacketsHandedOff } else { Event::DropTooManyHops });
             }
+            None if shard.owner.is_none() && !awaits_entry => {
+                self.events.count(Event::DropNoOwner);
+            }
+            _ => self.wait(now, arrival, packet, id),
         }
+    }
+
+    /// Works out a shard's next hop, whenever its owner or the detours have changed.
+    pub(super) fn route(&mut self, id: ShardId) {
+        let shard = &mut self.shards[id.index()];
+        shard.next_hop = match shard.owner {
+            None => None,
+            // By way of the worker here that runs the shard, whose trains to the owner are the full ones.
+            Some(_) if !shard.runs_here => Some(self.me),
+            Some(owner) if owner == self.me => None,
+            Some(owner) => Some(self.detours.relay_for(owner).unwrap_or(owner)),
+        };
     }
 
     #[cold]

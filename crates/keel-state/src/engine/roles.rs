@@ -86,6 +86,8 @@ impl<F: NetworkFunction> Engine<F> {
         // A copy from before a loss has nothing in common with the log that began after it.
         let same_log = !entry.cause.starts_empty() && entry.losses == shard.losses;
         (shard.epoch, shard.owner, shard.losses) = (entry.epoch, Some(entry.owner), entry.losses);
+        self.route(id);
+        let shard = &mut self.shards[id.index()];
         if !shard.runs_here {
             return;
         }

@@ -44,7 +44,8 @@ struct Held {
 
 pub(super) struct Gate {
     held: PacketQueue<Held>,
-    hold: Duration,
+    /// In nanoseconds.
+    hold: u64,
     /// The batch that the newest packet waits for.
     needs: Seq,
     /// Released packets that are to come in again, each with its side.
@@ -57,7 +58,7 @@ impl Gate {
     pub fn new(bytes: usize, hold: Duration) -> Self {
         Self {
             held: PacketQueue::new(bytes),
-            hold,
+            hold: hold.as_nanos() as u64,
             needs: Seq(0),
             looped: PacketQueue::new(bytes),
             turned_away: 0,
@@ -101,7 +102,7 @@ impl Gate {
             self.needs = needs;
             Ok(Held {
                 needs: needs.0,
-                stale_at: (now + self.hold).as_nanos(),
+                stale_at: now.as_nanos() + self.hold,
                 exit: Exit::Wire(side).to_byte(),
             })
         })
@@ -112,7 +113,7 @@ impl Gate {
     pub fn hold_emitted(&mut self, now: Time, emitted: &mut PacketQueue<u8>, needs: Seq) {
         self.needs = needs;
         emitted.pop_while(|exit, bytes| {
-            let label = Held { needs: needs.0, stale_at: (now + self.hold).as_nanos(), exit };
+            let label = Held { needs: needs.0, stale_at: now.as_nanos() + self.hold, exit };
             self.turned_away += usize::from(!self.held.offer(bytes, label));
             true
         });
@@ -123,7 +124,7 @@ impl Gate {
         if let Some((oldest, _)) = self.held.iter().next()
             && Seq(oldest.needs) <= committed
         {
-            let wait = (context.now + self.hold).since(Time::from_nanos(oldest.stale_at));
+            let wait = context.now.since(Time::from_nanos(oldest.stale_at - self.hold));
             context.output.committed_after(wait);
         }
         self.held.pop_while(|held, bytes| {

@@ -34,6 +34,8 @@ pub(crate) struct Owner<R: Record, D> {
     /// Set when it is about to hand over: it takes no packets, and lets the log drain so that none is lost (rule 5).
     stopped_until: Option<Time>,
     opens_at: Duration,
+    /// Whether that time had not come when the clock was last read.
+    is_resting: bool,
     /// Packets wait for the backups, and never for the kept copies.
     backups: Vec<Follower>,
     kept: Vec<Follower>,
@@ -57,7 +59,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
 
     /// Whether the shard lost its state not long ago, and forwards nothing yet (rule 11).
     pub fn is_resting(&self) -> bool {
-        self.writer.age < self.opens_at
+        self.is_resting
     }
 
     /// Whether every backup has acknowledged the whole log, and no more will be written.
@@ -93,6 +95,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         self.writer.now = now;
         self.writer.age = self.log.clock.age(now);
         self.writer.time = self.log.clock.time(now);
+        self.is_resting = self.writer.age < self.opens_at;
     }
 
     /// The node's time that was last given to [`set_time`](Self::set_time).
@@ -244,6 +247,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             term: _,
             stopped_until,
             opens_at,
+            is_resting: _,
             backups,
             kept,
             first_batch,

@@ -26,6 +26,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             term,
             stopped_until: None,
             opens_at: Duration::from_millis(entry.opens_at_ms),
+            is_resting: true,
             backups: Vec::new(),
             kept: Vec::new(),
             first_batch: Seq(0),

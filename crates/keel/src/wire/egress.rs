@@ -42,7 +42,7 @@ impl Egress {
     pub fn new(wire: &Wire, outlet: Outlet) -> Self {
         let exits: BTreeSet<_> =
             wire.routers().map(|(side, _, router)| Exit::to(wire, side, router)).collect();
-        let platform = |exit| Platform { exit, sorter: Sorter::default(), stale_at: Time::default() };
+        let platform = |exit| Platform { exit, sorter: Sorter::default(), stale_at: Time::NEVER };
         let platforms = exits.into_iter().map(platform).collect();
         Self { wire: wire.clone(), outlet, platforms, routes: Default::default(), tally: Tally::default() }
     }
@@ -87,16 +87,19 @@ impl Egress {
         });
         let Some((flow, (platform, framing))) = routed else { return self.tally.count(Counter::DropNoRoute) };
         let Platform { exit, sorter, stale_at } = &mut self.platforms[*platform];
-        *stale_at = if sorter.is_empty() { packet.stale_at() } else { packet.stale_at().min(*stale_at) };
-        sorter.push(flow, framing, packet.bytes(), |outbox| {
-            self.outlet.send(outbox, *exit, *stale_at, &mut self.tally)
-        });
+        *stale_at = packet.stale_at().min(*stale_at);
+        if !sorter.push_if_alike(framing, packet.bytes()) {
+            sorter.push(flow, framing, packet.bytes(), |outbox| {
+                self.outlet.send(outbox, *exit, *stale_at, &mut self.tally)
+            });
+        }
     }
 
     /// Sends all that is queued.
     pub fn flush(&mut self) {
         for Platform { exit, sorter, stale_at, .. } in &mut self.platforms {
-            sorter.flush(|outbox| self.outlet.send(outbox, *exit, *stale_at, &mut self.tally));
+            let stale_at = std::mem::replace(stale_at, Time::NEVER);
+            sorter.flush(|outbox| self.outlet.send(outbox, *exit, stale_at, &mut self.tally));
         }
     }
 
