@@ -104,6 +104,23 @@ mod tests {
     }
 
     #[test]
+    fn a_sum_is_valid_just_when_its_checksum_is_zero() {
+        let sums = [
+            0,
+            1,
+            0xfffe,
+            0xffff,
+            0x1_0000,
+            0x1_fffe,
+            0xffff_ffff,
+            0x1_ffff_fffe,
+            0x1_0000_fffe,
+            0x2_0000_fffe,
+        ];
+        assert!(sums.map(Sum).iter().all(|sum| sum.is_valid() == (sum.checksum() == [0; 2])));
+    }
+
+    #[test]
     fn the_example_of_rfc_1624() {
         assert_eq!(Sum::change([0x55, 0x55], [0x32, 0x85]).applied_to([0xdd, 0x2f]), [0, 0]);
     }

@@ -4,7 +4,7 @@
 
 use std::net::SocketAddrV4;
 
-use zerocopy::FromBytes;
+use zerocopy::{FromBytes, Immutable, KnownLayout};
 
 use crate::checksum::Sum;
 use crate::{Headers, Protocol, Transport, ipv4, tcp, udp};
@@ -46,15 +46,11 @@ impl Ordinary {
     /// It may if the packet is of another kind.
     #[inline(always)]
     pub fn headers(self, packet: &[u8]) -> Headers {
-        let (ip, payload) =
-            ipv4::Header::ref_from_prefix(packet).ok().expect("an ordinary packet has headers");
+        let (ip, payload) = view::<ipv4::Header>(packet);
         // Both protocols begin with the ports.
-        let (ports, _) = udp::Header::ref_from_prefix(payload).ok().expect("an ordinary packet has ports");
+        let (ports, _) = view::<udp::Header>(payload);
         let transport = match self {
-            Self::Segment => {
-                let (header, _) = tcp::Header::ref_from_prefix(payload).ok().expect("a segment has a header");
-                Transport::Tcp(header.plain_segment(payload.len()))
-            }
+            Self::Segment => Transport::Tcp(view::<tcp::Header>(payload).0.plain_segment(payload.len())),
             Self::Datagram => Transport::Udp,
         };
         Headers {
@@ -65,4 +61,10 @@ impl Ordinary {
             transport_offset: IP_HEADER_LEN as u8,
         }
     }
+}
+
+#[inline(always)]
+fn view<H: FromBytes + Immutable + KnownLayout>(bytes: &[u8]) -> (&H, &[u8]) {
+    let Ok(view) = H::ref_from_prefix(bytes) else { panic!("the packet is not of that kind") };
+    view
 }

@@ -69,6 +69,8 @@ fn what_no_machine_could_run_is_refused() {
         ("# port = 7400", "port = 2379", "node.port"),
         ("# cpus = []", "cpus = [5000]", "node.cpus"),
         ("# workers = 1", "workers = 2\ncpus = [0, 0]", "0 twice"),
+        ("# io_cpus = []", "io_cpus = [1]", "`node.cpus` lists 0"),
+        ("# io_cpus = []", "cpus = [1]\nio_cpus = [1]", "another thread has too"),
         (r#"name = "n0""#, "name = '..'", "node.name"),
         ("http://192.0.2.11:2379", "http://:2379", "cluster.etcd"),
         ("http://192.0.2.11:2379", "https://192.0.2.11:2379", "cluster.etcd_tls.ca_file"),

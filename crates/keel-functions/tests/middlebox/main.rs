@@ -5,6 +5,7 @@ mod block_log;
 mod blocks;
 mod explain;
 mod fairness;
+mod fast_path;
 mod fragments;
 mod hostile;
 mod icmp_errors;

@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use keel_functions::{Flow, Middlebox, Note, Occupancy, Plan};
 use keel_packet::icmp_error::IcmpError;
+use keel_packet::{Headers, Ordinary};
 use keel_state::testing::Pair;
 use keel_state::{Engine, Event, HashKey, Record, ShardId, Side, Slot, Store};
 
@@ -108,6 +109,14 @@ pub fn send(
             pair.owner().function().notes().get(Note::IcmpErrorsSent),
         ]
     };
+    if let Some(kind) = Ordinary::of(packet) {
+        let headers = kind.headers(packet);
+        assert_eq!(Headers::parse(packet), Ok(headers), "the two parsers differ");
+        assert!(
+            kind == Ordinary::Datagram || headers.tcp_checksum_is_valid(packet),
+            "a damaged segment is ordinary"
+        );
+    }
     let (before, counted) = (records(pair), counts(pair));
     let pieces = pair.send(side, packet);
     let (after, [is_hairpin, is_refused]) = (records(pair), [0, 1].map(|at| counts(pair)[at] > counted[at]));

@@ -63,3 +63,66 @@ proptest! {
         }
     }
 }
+
+proptest! {
+    #[test]
+    fn a_sweep_is_never_over_a_lap_late_and_a_ring_can_take_over_from_it(
+        capacity in prop_oneof![1..600usize, 4000..9000usize],
+        before_wrap in 0..3000u32,
+        steps in prop::collection::vec((prop::collection::vec((0..9000u32, 1..900u32), 0..30), 1..40u32, 0..10u8), 1..200),
+    ) {
+        const LAP_MS: usize = 100;
+        let mut store = Store::<Item, ()>::new(capacity, HashKey([1, 2]), ());
+        let (mut now, mut due) = (ShardTime(u32::MAX - before_wrap), Vec::new());
+        for (puts, step, way) in steps {
+            for (name, life) in puts {
+                let name = name % capacity as u32;
+                store.put(Slot(name), &Item { name, deadline: ShardTime(now.0.wrapping_add(life).max(1)) });
+            }
+            now = ShardTime(now.0.wrapping_add(step));
+            let (is_exact, mut more) = (way == 0, true);
+            while more {
+                more = if is_exact { store.ring(now, 3, &mut due) } else { store.sweep(now, LAP_MS, 3, &mut due) };
+                for &slot in &due {
+                    if now.millis_since(store.get(slot).unwrap().deadline) >= 0 {
+                        store.remove(slot);
+                    }
+                    store.rearm(slot, ShardTime(now.0.wrapping_add(1)));
+                }
+            }
+            let latest = store.records_from(Slot(0)).map(|(_, item)| now.millis_since(item.deadline)).max();
+            prop_assert!(latest < Some(if is_exact { 0 } else { LAP_MS as i32 + 1 }), "{latest:?} ms late");
+        }
+    }
+
+    #[test]
+    fn a_store_that_follows_and_then_settles_is_as_one_that_was_changed_directly(
+        batches in prop::collection::vec(prop::collection::vec((0..30u32, 0..60u32, 1..400u32, 0..3u8), 1..80), 1..10),
+    ) {
+        let [mut owner, mut backup] = [(); 2].map(|()| Store::<Item, ()>::new(30, HashKey([1, 2]), ()));
+        for changes in batches {
+            for (slot, name, life, kind) in changes {
+                let (slot, item) = (Slot(slot), Item { name, deadline: ShardTime(life) });
+                if kind == 0 {
+                    owner.remove(slot);
+                    backup.follow(slot, None);
+                } else if find(&owner, name).is_none_or(|holder| holder == slot) {
+                    match owner.get(slot) {
+                        Some(_) => backup.follow_change(slot, |_| item),
+                        None => backup.follow(slot, Some(&item)),
+                    }
+                    owner.put(slot, &item);
+                }
+            }
+            backup.settle();
+            prop_assert!(backup.is_indexed() && backup.flows() == owner.flows());
+            prop_assert!((0..60).all(|name| find(&backup, name) == find(&owner, name)));
+        }
+        let (mut due, mut also_due) = (Vec::new(), Vec::new());
+        for now in (0..=400).step_by(20).map(ShardTime) {
+            owner.ring(now, 30, &mut due);
+            backup.ring(now, 30, &mut also_due);
+            prop_assert_eq!(&due, &also_due);
+        }
+    }
+}

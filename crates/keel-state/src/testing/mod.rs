@@ -134,6 +134,11 @@ impl<F: NetworkFunction> Network<F> {
         self.round(n, |engine, now, port| engine.handle_packets(now, [(side, packet)], port));
     }
 
+    /// The same for several in one round.
+    pub fn inject_burst<'a>(&mut self, n: usize, packets: impl IntoIterator<Item = (Side, &'a [u8])>) {
+        self.round(n, |engine, now, port| engine.handle_packets(now, packets, port));
+    }
+
     /// Delivers one message, which need not be in flight.
     pub fn deliver(&mut self, Datagram { from, to, bytes, .. }: &Datagram) {
         self.round(*to, |engine, now, port| engine.handle_datagram(now, member(*from), bytes, port));

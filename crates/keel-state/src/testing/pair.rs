@@ -27,7 +27,15 @@ impl<F: NetworkFunction> Pair<F> {
 
     /// Sends a packet through, and returns all that left and by which side.
     pub fn send(&mut self, side: Side, packet: &[u8]) -> Vec<(Side, Vec<u8>)> {
-        self.network.inject(self.holder(0), side, packet);
+        self.send_burst([(side, packet)])
+    }
+
+    /// The same for several that arrive together.
+    pub fn send_burst<'a>(
+        &mut self,
+        packets: impl IntoIterator<Item = (Side, &'a [u8])>,
+    ) -> Vec<(Side, Vec<u8>)> {
+        self.network.inject_burst(self.holder(0), packets);
         self.network.settle();
         self.network.emitted.drain(..).map(|(_, side, packet)| (side, packet)).collect()
     }

@@ -1,6 +1,8 @@
 //! Rule 8: the second copy.
 
-use keel_state::{Epoch, Standing};
+use std::time::Duration;
+
+use keel_state::{Epoch, Event, Standing};
 
 use crate::counting::{NOTHING, SHARD, Story};
 
@@ -72,8 +74,46 @@ fn a_copy_that_was_given_up_is_not_completed_by_late_batches() {
     story.forget_first_batch();
     story.adopt(&[0, 2], 2, &[0, 2]);
     story.0.settle();
-    story.0.advance(std::time::Duration::from_millis(1));
+    story.0.advance(Duration::from_millis(1));
     story.0.engines[2].abandon(SHARD, Epoch(2));
     story.run(20);
     assert_eq!(story.standing(2), Some(Standing::LogOnly));
+}
+
+#[test]
+fn a_backup_that_has_every_record_is_not_complete_until_it_could_find_them() {
+    let mut story = with_flows();
+    story.adopt(&[0, 2], 2, &[0, 2]);
+    story.0.settle();
+    // The clock stands still, so only the owner's spare time moves the copy on.
+    story.0.advance(Duration::from_millis(1));
+    for _ in 0..100 {
+        story.0.engines[0].copy_in_spare_time(story.0.now, Duration::from_micros(100));
+        story.0.advance(Duration::ZERO);
+        story.0.settle();
+    }
+    assert_eq!(story.records(0), story.records(2));
+    assert_eq!(story.standing(2), Some(Standing::Filling));
+
+    story.0.finish_work();
+    story.adopt(&[2, 3], 3, &[2, 3]);
+    story.0.settle();
+    story.count(2, 4999);
+    story.0.settle();
+    assert_eq!(story.emitted(), [[4999, 2]]);
+}
+
+#[test]
+fn the_owner_learns_that_a_backup_is_complete_even_if_its_word_is_lost() {
+    let mut story = with_flows();
+    story.adopt(&[0, 2], 2, &[0, 2]);
+    while story.standing(2) != Some(Standing::Complete) {
+        story.0.settle();
+        story.0.advance(Duration::from_millis(1));
+    }
+    story.0.in_flight.clear();
+    let sealed = story.events(0, Event::BatchesSealed);
+    story.run(20);
+    assert!(matches!(story.standing(0), Some(Standing::Owner { complete_backups: 1, .. })));
+    assert_eq!(story.events(0, Event::BatchesSealed), sealed, "it took another batch to find out");
 }

@@ -96,10 +96,9 @@ impl Ingress {
         let mut packets = Vec::with_capacity(256);
         for (interface, frame) in frames {
             let taken = self.place(interface, frame).and_then(|(network, frame)| {
-                match network.packet_to_forward(&frame) {
-                    Some(packet) => Ok(packets.push(packet)),
-                    None => network.take_other(frame, &mut link),
-                }
+                let packet = network.packet_to_forward(&frame);
+                packets.extend(packet);
+                if packet.is_some() { Ok(()) } else { network.take_other(frame, &mut link) }
             });
             taken.unwrap_or_else(|reason| self.tally.count(reason));
         }

@@ -11,6 +11,7 @@ use keel_lab::system::{command, wait};
 use nix::sched::{CpuSet, sched_getaffinity};
 use nix::unistd::Pid;
 
+use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::{UdpFlow, receive, udp};
 use crate::support::{QUIET, TestLab, server, spec, subscriber};
 
@@ -53,6 +54,33 @@ fn ports_threads_and_tables_are_as_configured() -> Result<()> {
     // At the default pace these small tables would be compared many times a second.
     assert_eq!(lab.counter("verify_passes")?, 0);
     Ok(())
+}
+
+/// An I/O thread works while copies are made, so each fault brings it in.
+#[test]
+fn an_io_thread_has_its_cpu_and_flows_survive_faults_that_wake_it() -> Result<()> {
+    let allowed = allowed_cpus(Pid::from_raw(0))?;
+    let (worker, io) = (allowed[allowed.len() / 2], allowed[allowed.len() / 2 - 1]);
+    let mut spec = spec(3, &[])?;
+    for setting in [format!("node.cpus=[{worker}]"), format!("node.io_cpus=[{io}]")] {
+        spec.node_settings.push((0, setting.parse()?));
+    }
+    let lab = TestLab::exactly(&spec)?;
+    assert_eq!(allowed_cpus(lab.thread(0, "io-0")?)?, [io]);
+    let (cluster, traffic) = (lab.cluster(), start_load(&lab)?);
+    let at_start = lab.counter("sends_offloaded")?;
+    // On a busy machine the thread may not get its CPU before so small a copy has ended.
+    for attempt in 0.. {
+        ensure!(attempt < 10, "the I/O thread has sent nothing");
+        lab.kill_and_wait(1)?;
+        expect_service(&traffic)?;
+        cluster.restart(1)?;
+        lab.wait_until_settled()?;
+        if lab.counter("sends_offloaded")? > at_start {
+            break;
+        }
+    }
+    expect_promises_kept(&lab, traffic)
 }
 
 #[test]

@@ -60,6 +60,11 @@ impl IoThread {
         self.phase == Phase::Asleep
     }
 
+    #[cfg(test)]
+    pub fn is_waking(&self) -> bool {
+        self.phase == Phase::Waking
+    }
+
     /// Call this between every two rounds. Before it sleeps again, the thread finishes all that it was given.
     pub fn set_wanted(&mut self, is_wanted: bool, sockets: &mut Sockets) {
         match self.phase {

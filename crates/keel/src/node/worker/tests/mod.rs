@@ -5,5 +5,6 @@
 //! The lab's `xdp_queues` does the same for AF_XDP, which needs root.
 
 mod input;
+mod io_thread;
 mod output;
 mod rig;

@@ -1,0 +1,161 @@
+//! The fast path against the general one: the same bursts go through a middlebox with it, and through one without.
+
+use std::net::SocketAddrV4;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_functions::{DropReason, Flow, Middlebox, Occupancy, Parsed, Plan, State};
+use keel_state::testing::Pair;
+use keel_state::{Classified, Engine, Fate, HashKey, NetworkFunction, ShardId, Side, Slot, Store};
+use proptest::prelude::*;
+
+use crate::rig::settings;
+use crate::wire::{self, SERVER, Tcp, subscriber};
+
+/// A middlebox that never says that a packet is ordinary.
+struct General(Middlebox);
+
+impl NetworkFunction for General {
+    type Record = Flow;
+    type Derived = Occupancy;
+    type Parsed = Parsed;
+    type Drop = DropReason;
+
+    fn steer(&self, side: Side, packet: &[u8]) -> Result<ShardId, DropReason> {
+        self.0.steer(side, packet)
+    }
+
+    fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Parsed>, DropReason> {
+        self.0.classify(side, packet)
+    }
+
+    fn process(
+        &mut self,
+        state: &mut State<'_>,
+        parsed: &Parsed,
+        found: Option<Slot>,
+        packet: &mut [u8],
+    ) -> Result<Fate, DropReason> {
+        self.0.process(state, parsed, found, packet)
+    }
+
+    fn expire(&mut self, state: &mut State<'_>, slot: Slot) {
+        self.0.expire(state, slot);
+    }
+}
+
+const FLOWS: usize = 4;
+const SHARDS: u16 = 2;
+
+/// A packet of one flow. Even flows are TCP, and odd ones UDP.
+#[derive(Clone, Debug)]
+struct Step {
+    flow: usize,
+    side: Side,
+    /// Most values make a plain segment.
+    flag: u8,
+    /// From where the flow has got to.
+    skip: i32,
+    len: usize,
+    window: u16,
+    /// How often it is sent, back to back.
+    times: usize,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let skip = prop_oneof![12 => Just(0), 1 => -200..200, 1 => any::<i32>()];
+    (0..FLOWS, any::<bool>(), 0..24u8, skip, 0..40usize, any::<u16>(), 1..4usize).prop_map(
+        |(flow, is_inside, flag, skip, len, window, times)| {
+            let side = if is_inside { Side::Inside } else { Side::Outside };
+            Step { flow, side, flag, skip, len, window, times }
+        },
+    )
+}
+
+/// The two ends of one flow.
+struct Ends {
+    inside: SocketAddrV4,
+    external: SocketAddrV4,
+    /// By side.
+    next: [u32; 2],
+}
+
+impl Ends {
+    fn packet(&mut self, step: &Step) -> Vec<u8> {
+        let (from, to) =
+            if step.side == Side::Inside { (self.inside, SERVER) } else { (SERVER, self.external) };
+        if step.flow % 2 == 1 {
+            return wire::udp_with(from, to, &vec![7; step.len]);
+        }
+        let (sequence, acknowledged) = (
+            self.next[step.side as usize].wrapping_add_signed(step.skip),
+            self.next[step.side.opposite() as usize],
+        );
+        let segment = match step.flag {
+            0..3 if step.side == Side::Inside => Tcp::syn(sequence.wrapping_sub(1)).scale(3),
+            0..3 => Tcp::syn(sequence.wrapping_sub(1)).scale(2).ack(acknowledged),
+            3 => Tcp::fin(sequence).ack(acknowledged),
+            4 => Tcp::rst(sequence),
+            _ => Tcp::at(sequence).ack(acknowledged).window(step.window).data(step.len),
+        };
+        if step.skip == 0 {
+            self.next[step.side as usize] = sequence.wrapping_add(segment.len as u32);
+        }
+        segment.between(from, to)
+    }
+}
+
+fn pair<F: NetworkFunction<Record = Flow, Derived = Occupancy>>(
+    plan: &Arc<Plan>,
+    wrap: fn(Middlebox) -> F,
+) -> Pair<F> {
+    let for_stores = plan.clone();
+    let store = move || {
+        Store::new(for_stores.records_per_shard(), HashKey([1, 2]), Occupancy::new(for_stores.clone()))
+    };
+    Pair::new(SHARDS, || wrap(Middlebox::new(plan.clone(), [1; 32])), store)
+}
+
+/// For each shard, its records and the number of flows that it reports.
+fn state(
+    engine: &Engine<impl NetworkFunction<Record = Flow, Derived = Occupancy>>,
+) -> Vec<(Vec<(Slot, Flow)>, usize)> {
+    let stores = (0..SHARDS).map(|shard| engine.store(ShardId(shard)).unwrap());
+    stores
+        .map(|store| (store.records_from(Slot(0)).map(|(slot, flow)| (slot, *flow)).collect(), store.flows()))
+        .collect()
+}
+
+proptest! {
+    #[test]
+    fn the_fast_path_sends_the_same_packets_and_leaves_the_same_records(
+        functions in prop::sample::select(&["", "nat.enabled = false", "firewall.enabled = false"]),
+        bursts in prop::collection::vec((prop::collection::vec(step(), 1..12), 0..700u64), 1..40),
+    ) {
+        let pool = if functions.contains("nat") { "" } else { "nat.pool = ['198.18.0.1-198.18.0.2']" };
+        let changes = format!("flows.max = 40\n timeouts = {{ udp_s = 1, tcp_s = 3, tcp_transitory_s = 1 }}\n {pool}\n {functions}");
+        let plan = Arc::new(Plan::new(settings(&changes), SHARDS).unwrap());
+        let (mut fast, mut general) = (pair(&plan, |it| it), pair(&plan, General));
+        let ends = |flow| {
+            let inside = subscriber(flow as u32 / 2, 5000 + flow as u16);
+            Ends { inside, external: inside, next: [u32::MAX - 100, 5_000_000] }
+        };
+        let mut flows: [Ends; FLOWS] = std::array::from_fn(ends);
+        for (steps, wait_ms) in bursts {
+            let steps = steps.iter().flat_map(|step| std::iter::repeat_n(step, step.times));
+            let packets: Vec<_> = steps.map(|step| (step.side, flows[step.flow].packet(step))).collect();
+            let burst = || packets.iter().map(|(side, packet)| (*side, &packet[..]));
+            prop_assert_eq!(fast.send_burst(burst()), general.send_burst(burst()));
+            let expected = state(general.owner());
+            prop_assert_eq!(&state(fast.owner()), &expected);
+            prop_assert_eq!(&state(fast.backup()), &expected);
+            prop_assert!(fast.owner().drops().iter().eq(general.owner().drops().iter()));
+            for (_, flow) in expected.iter().flat_map(|(records, _)| records) {
+                flows.iter_mut().filter(|ends| ends.inside == flow.inside()).for_each(|ends| ends.external = flow.external());
+            }
+            // Long enough, now and then, for a flow to be overdue or to rest.
+            fast.advance(Duration::from_millis(wait_ms));
+            general.advance(Duration::from_millis(wait_ms));
+        }
+    }
+}

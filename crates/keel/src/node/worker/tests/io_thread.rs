@@ -1,0 +1,89 @@
+//! What must hold whichever of a worker's two threads makes its system calls, and as they pass from one to the other.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use keel_state::{Channel, Output, ShardId};
+use keel_worker::Io;
+
+use super::super::io_thread::IoThread;
+use super::rig::{End, HOLD, PATIENCE, packet, pair};
+use crate::{Counter, now};
+
+const MOMENT: Duration = Duration::from_millis(10);
+
+fn start(End { io, inbox }: &mut End) -> IoThread {
+    IoThread::start("io".to_owned(), None, io, inbox).unwrap()
+}
+
+#[test]
+fn nothing_is_lost_or_reordered_while_it_comes_and_goes() {
+    const COUNT: u32 = 3000;
+    let [mut node, mut peer] = pair(1);
+    let (mut thread, give_up_at) = (start(&mut node.workers[0]), now() + PATIENCE);
+    let (mut sent, mut from_wire, mut at_peer) = (0u32, Vec::new(), Vec::new());
+    let number = |bytes: &[u8]| u32::from_le_bytes(*bytes.last_chunk().unwrap());
+    while from_wire.len().min(at_peer.len()) < COUNT as usize {
+        assert!(now() < give_up_at, "{} and {} of {COUNT} came", from_wire.len(), at_peer.len());
+        // Only a little is ever on its way, so that no socket overflows while the I/O thread is kept off its CPU.
+        while sent < COUNT && (sent as usize) < from_wire.len().min(at_peer.len()) + 20 {
+            node.route(&packet(&sent.to_le_bytes()));
+            node.workers[0].io.send(peer.member, ShardId(0), Channel::HandOff, &sent.to_le_bytes(), &[]);
+            node.workers[0].io.flush_messages();
+            sent += 1;
+        }
+        let End { io, inbox } = &mut node.workers[0];
+        thread.set_wanted((sent / 200).is_multiple_of(2), io);
+        while thread.is_waking() && sent % 400 > 100 {
+            thread.set_wanted(true, io);
+        }
+        from_wire.extend(io.read_wire(inbox).items.iter().map(|(_, packet)| number(packet)));
+        let End { io, inbox } = &mut peer.workers[0];
+        at_peer.extend(io.read_peers(inbox).items.iter().map(|datagram| number(datagram.payload)));
+    }
+    assert!(from_wire.into_iter().eq(0..COUNT) && at_peer.into_iter().eq(0..COUNT));
+    let io = &mut node.workers[0].io;
+    thread.set_wanted(false, io);
+    let offloaded = io.link.tally().get(Counter::SendsOffloaded);
+    assert!((1..COUNT.into()).contains(&offloaded), "{offloaded} sends were offloaded");
+    assert_eq!(io.link.tally().get(Counter::HandOffBytes), u64::from(COUNT) * (4 + 32 + 42));
+}
+
+#[test]
+fn packets_that_were_read_ahead_keep_their_age() {
+    let [mut node, _] = pair(1);
+    let mut reader = node.workers[0].inbox.inlet.read_ahead().unwrap().unwrap();
+    node.route(&packet(b"first"));
+    let sent_by = now() + MOMENT / 2;
+    sleep(MOMENT);
+    reader.begin().read();
+    node.route(&packet(b"second"));
+    sleep(MOMENT);
+    let End { io, inbox } = &mut node.workers[0];
+    assert!(inbox.inlet.has_read_ahead());
+    let read = io.read_wire(inbox);
+    assert!(read.arrived <= sent_by && read.items.len() == 1 && read.items[0].1.ends_with(b"first"));
+    assert!(io.read_wire(inbox).items[0].1.ends_with(b"second"));
+}
+
+/// Rule 10. The worker hands the train over in time, and the I/O thread then stalls.
+#[test]
+fn a_train_that_goes_stale_in_the_queue_is_not_sent() {
+    let [mut node, mut peer] = pair(1);
+    let io = &mut node.workers[0].io;
+    let (queue, _) = io.link.send_queue();
+    let mut drain = queue.drain().unwrap();
+    queue.offload();
+    for (patience, message) in [(HOLD, b"stale"), (PATIENCE, b"fresh")] {
+        io.set_send_deadline(now() + patience);
+        io.send(peer.member, ShardId(0), Channel::HandOff, message, &[]);
+        io.flush_messages();
+    }
+    sleep(HOLD + MOMENT);
+    drain.send_waiting();
+    let (queue, tally) = io.link.send_queue();
+    queue.take_back(tally);
+    assert_eq!(tally.get(Counter::MessagesUnsent), 1);
+    let End { io, inbox } = &mut peer.workers[0];
+    assert!(io.read_peers(inbox).items.iter().map(|datagram| datagram.payload).eq([b"fresh"]));
+}
