@@ -7,7 +7,8 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use keel_packet::icmp_error::IcmpError;
 use keel_packet::{Headers, Protocol, Transport};
 use keel_state::{Key, Record, ShardTime, Side};
-use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
+use wide::{bytemuck::cast, u64x4};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, transmute};
 
 use crate::tcp::Connection;
 
@@ -63,7 +64,19 @@ pub struct Flow {
     flags: u8,
 }
 
-const _: () = assert!(size_of::<Flow>() == 64);
+const _: () = assert!(size_of::<Flow>() == 64 && offset_of!(Flow, inside_port) == 56);
+
+/// A key is two addresses, and these bits of a record's last eight bytes just as they lie: the port of the index's own side,
+const INSIDE_PORT_BITS: u64 = 0xffff;
+const EXTERNAL_PORT_BITS: u64 = 0xffff << 16;
+/// the remote port, the protocol and the class,
+const SHARED_KEY_BITS: u64 =
+    0xffff << REMOTE_PORT_SHIFT | 0xff << PROTOCOL_SHIFT | u64::MAX << (FLAGS_SHIFT + CLASS_SHIFT as u32);
+/// and who pings whom, so that a subscriber's ping lets in replies and never requests.
+const INBOUND_PING_BIT: u64 = (OPENED_FROM_OUTSIDE as u64) << FLAGS_SHIFT;
+const REMOTE_PORT_SHIFT: u32 = 8 * (offset_of!(Flow, remote_port) as u32 - 56);
+const PROTOCOL_SHIFT: u32 = 8 * (offset_of!(Flow, protocol) as u32 - 56);
+const FLAGS_SHIFT: u32 = 8 * (offset_of!(Flow, flags) as u32 - 56);
 
 impl Flow {
     /// The flow that a packet from `side` opens, before that packet is counted.
@@ -263,6 +276,11 @@ impl Flow {
         mapping(self) == mapping(other)
     }
 
+    #[inline(always)]
+    fn words(&self) -> [u64; 8] {
+        transmute!(*self)
+    }
+
     /// The side that the flow's first packet came from.
     #[inline]
     pub fn opener(&self) -> Side {
@@ -276,25 +294,32 @@ impl Record for Flow {
 
     #[inline(always)]
     fn key(&self, index: usize) -> Key {
-        let local =
-            self.local_end_on(if index == index_for(Side::Inside) { Side::Inside } else { Side::Outside });
-        let local = (local.ip().to_bits(), local.port());
-        let inbound_ping = self.is(Protocol::Icmp) & (self.opener() == Side::Outside);
-        let Key(key) = pack(self.protocol, local, (self.remote_address, self.remote_port), inbound_ping);
-        Key(key | u128::from(self.flags >> CLASS_SHIFT) << 41)
+        let (is_inside, [.., rest]) = (index == index_for(Side::Inside), self.words());
+        let local = select_unpredictable(is_inside, &self.inside_address, &self.external_address);
+        let own_port = select_unpredictable(is_inside, INSIDE_PORT_BITS, EXTERNAL_PORT_BITS);
+        let opener = u64::from(self.is(Protocol::Icmp)) * INBOUND_PING_BIT;
+        join(*local, self.remote_address, rest & (own_port | SHARED_KEY_BITS | opener))
     }
 
     #[inline(always)]
     fn is_alike(&self, other: &Self) -> bool {
-        // In pieces that lie within those that a record is copied in, which the processor can read back at once.
-        let rest = |flow: &Self| {
-            let rest = flow.as_bytes().last_chunk().expect("a flow is longer than this");
-            u128::from_le_bytes(*rest) & !(u128::from(ANSWERED) << 120)
+        /// The bits that the keys and the derived state depend on.
+        const MATTER: Flow = Flow {
+            tally: 0,
+            bytes: 0,
+            deadline: ShardTime(0),
+            tcp: Connection::ENDINGS,
+            inside_address: !0,
+            external_address: !0,
+            remote_address: !0,
+            inside_port: !0,
+            external_port: !0,
+            remote_port: !0,
+            protocol: !0,
+            flags: !ANSWERED,
         };
-        const { assert!(offset_of!(Flow, external_address) == 48 && offset_of!(Flow, flags) == 63) };
-        (self.inside_address == other.inside_address)
-            & (rest(self) == rest(other))
-            & self.tcp.has_endings_of(&other.tcp)
+        let [ours, theirs, matter] = [self, other, &MATTER].map(|flow| cast::<_, [u64x4; 2]>(flow.words()));
+        (ours[0] ^ theirs[0]) & matter[0] | (ours[1] ^ theirs[1]) & matter[1] == u64x4::ZERO
     }
 
     #[inline]
@@ -318,7 +343,7 @@ pub(crate) fn key_for(side: Side, headers: &Headers) -> Key {
         (side, headers.transport),
         (Side::Outside, Transport::EchoRequest) | (Side::Inside, Transport::EchoReply)
     );
-    pack(headers.protocol() as u8, local, remote, inbound_ping)
+    pack(side, headers.protocol() as u8, local, remote, inbound_ping)
 }
 
 /// The key and the remote address of the flow that an error from `side` is about.
@@ -329,7 +354,7 @@ pub(crate) fn key_and_remote_for_error(side: Side, error: &IcmpError) -> (Key, I
     };
     let inbound_ping = error.protocol == Protocol::Icmp && error.is_about_request == (side == Side::Inside);
     let bits = |end: SocketAddrV4| (end.ip().to_bits(), end.port());
-    (pack(error.protocol as u8, bits(local), bits(remote), inbound_ping), *remote.ip())
+    (pack(side, error.protocol as u8, bits(local), bits(remote), inbound_ping), *remote.ip())
 }
 
 /// The two ends of a packet from `side`: the subscriber's, as that side knows it, and the other.
@@ -346,13 +371,17 @@ pub(crate) fn local_and_remote(side: Side, headers: &Headers) -> (SocketAddrV4, 
     (pick(headers.source, headers.destination), pick(headers.destination, headers.source))
 }
 
-/// Who pings whom is part of the key, so that a subscriber's ping lets in replies and never requests.
+/// The key that a flow with these ends has in the index for `side`.
 #[inline(always)]
-fn pack(protocol: u8, local: (u32, u16), remote: (u32, u16), inbound_ping: bool) -> Key {
-    let addresses = u64::from(local.0) << 32 | u64::from(remote.0);
-    let rest = u64::from(inbound_ping) << 40
-        | u64::from(protocol) << 32
-        | u64::from(local.1) << 16
-        | u64::from(remote.1);
-    Key(u128::from(addresses) << 64 | u128::from(rest))
+fn pack(side: Side, protocol: u8, local: (u32, u16), remote: (u32, u16), inbound_ping: bool) -> Key {
+    let rest = u64::from(local.1) << (16 * index_for(side))
+        | u64::from(remote.1) << REMOTE_PORT_SHIFT
+        | u64::from(protocol) << PROTOCOL_SHIFT
+        | (u64::from(inbound_ping) * INBOUND_PING_BIT);
+    join(local.0, remote.0, rest)
+}
+
+#[inline(always)]
+fn join(local: u32, remote: u32, rest: u64) -> Key {
+    Key(u128::from(u64::from(local) << 32 | u64::from(remote)) << 64 | u128::from(rest))
 }

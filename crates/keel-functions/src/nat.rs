@@ -71,9 +71,9 @@ fn first_address(
     occupancy.places_in_use(nat, shard).max_by_key(|&(place, _)| free.count(place))
 }
 
-/// Rewrites a packet of `flow` that came from `side`.
+/// Rewrites a packet of `flow` that came from `side`, and counts its hop.
 #[inline(always)]
 pub(crate) fn translate(flow: &Flow, side: Side, packet: &mut Rewrite<'_>) {
     let end = if side == Side::Inside { End::Source } else { End::Destination };
-    packet.set(end, flow.local_end_on(side.opposite()));
+    packet.decrement_ttl_and_set(end, flow.local_end_on(side.opposite()));
 }

@@ -11,7 +11,7 @@ mod pages;
 
 use std::alloc::{Layout, alloc_zeroed, dealloc, handle_alloc_error};
 use std::ops::{Deref, DerefMut};
-use std::ptr::{self, NonNull};
+use std::ptr::NonNull;
 
 use zerocopy::FromZeros;
 
@@ -102,14 +102,25 @@ impl<T: FromZeros + Copy> DerefMut for Flat<T> {
 /// Starts loading `value` into the cache, and returns at once.
 #[inline(always)]
 pub fn prefetch<T>(value: &T) {
+    prefetch_address(value);
+}
+
+/// The same for an element of an array. A prefetch cannot fail, so an index that is out of bounds only wastes it.
+#[inline(always)]
+pub fn prefetch_element<T>(array: &[T], index: usize) {
+    prefetch_address(array.as_ptr().wrapping_add(index));
+}
+
+#[inline(always)]
+fn prefetch_address<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch changes nothing that a program can see, and every x86-64 processor has it.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(ptr::from_ref(value).cast());
+        _mm_prefetch::<_MM_HINT_T0>(address.cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = value;
+    let _ = address;
 }
 
 #[cfg(test)]

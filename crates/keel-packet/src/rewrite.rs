@@ -46,9 +46,14 @@ impl<'a> Rewrite<'a> {
     /// Counts one hop.
     #[inline]
     pub fn decrement_ttl(&mut self) {
-        let ttl = self.ip.ttl.saturating_sub(1);
-        self.ip.checksum = Sum::change([self.ip.ttl, 0], [ttl, 0]).applied_to(self.ip.checksum);
-        self.ip.ttl = ttl;
+        self.ip.checksum = self.count_hop().applied_to(self.ip.checksum);
+    }
+
+    /// Counts one hop and changes one end, which is less work than the one and then the other. It does not branch on the end.
+    #[inline(always)]
+    pub fn decrement_ttl_and_set(&mut self, end: End, new: SocketAddrV4) {
+        let hop = self.count_hop();
+        self.set(end, new, hop);
     }
 
     /// Lowers the segment size that a SYN offers, if that is over `most`.
@@ -60,21 +65,28 @@ impl<'a> Rewrite<'a> {
     /// Changes the source address and port. In an ICMP echo, the port is the identifier.
     #[inline]
     pub fn set_source(&mut self, source: SocketAddrV4) {
-        self.set(End::Source, source);
+        self.set(End::Source, source, Sum::default());
     }
 
     /// Changes the destination address and port. In an ICMP echo, the port is the identifier.
     #[inline]
     pub fn set_destination(&mut self, destination: SocketAddrV4) {
-        self.set(End::Destination, destination);
+        self.set(End::Destination, destination, Sum::default());
     }
 
-    /// Either of those, with no branch on which.
+    /// Returns what the IP header's sum gains.
     #[inline(always)]
-    pub fn set(&mut self, end: End, new: SocketAddrV4) {
+    fn count_hop(&mut self) -> Sum {
+        let ttl = self.ip.ttl.saturating_sub(1);
+        Sum::change([std::mem::replace(&mut self.ip.ttl, ttl), 0], [ttl, 0])
+    }
+
+    /// `gained` is what other changes have added to the IP header's sum since its checksum was last right.
+    #[inline(always)]
+    fn set(&mut self, end: End, new: SocketAddrV4, gained: Sum) {
         let field = end.pick(&mut self.ip.source, &mut self.ip.destination);
         let address = Sum::change(std::mem::replace(field, new.ip().octets()), new.ip().octets());
-        self.ip.checksum = address.applied_to(self.ip.checksum);
+        self.ip.checksum = (address + gained).applied_to(self.ip.checksum);
         match self.protocol {
             Protocol::Tcp => {
                 let tcp: &mut tcp::Header = view(self.transport);

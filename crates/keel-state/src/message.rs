@@ -237,17 +237,18 @@ impl Arrival {
         allowed
     }
 
-    /// Takes one handed-off packet off the front of a datagram, if one is there.
-    #[inline]
-    pub fn read<'a>(datagram: &mut &'a [u8]) -> Result<Option<(Self, &'a [u8])>, Malformed> {
-        match datagram.first() {
-            Some(HAND_OFF..) => {
-                let [route, epoch, low, high] = take(datagram)?;
-                let packet = datagram.split_off(..u16::from_le_bytes([low, high]).into()).ok_or(Malformed)?;
-                Ok(Some((Self { route: route & !HAND_OFF, epoch }, packet)))
-            }
-            _ => Ok(None),
+    /// Adds the handed-off packets at the front of a datagram to `packets`, and returns the rest of it.
+    #[inline(never)]
+    pub fn read_all<'a>(
+        mut datagram: &'a [u8],
+        packets: &mut Vec<(Self, &'a [u8])>,
+    ) -> Result<&'a [u8], Malformed> {
+        while let Some(HAND_OFF..) = datagram.first() {
+            let [route, epoch, low, high] = take(&mut datagram)?;
+            let packet = datagram.split_off(..u16::from_le_bytes([low, high]).into()).ok_or(Malformed)?;
+            packets.push((Self { route: route & !HAND_OFF, epoch }, packet));
         }
+        Ok(datagram)
     }
 
     fn hops(self) -> u8 {

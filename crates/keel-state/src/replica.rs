@@ -166,9 +166,7 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
         let (Some(store), mut changes) = (self.store(), batch.changes()) else { return };
         fill::prefetch(batch.fill(), store);
         while let Ok(change) = Change::<R>::read(&mut changes) {
-            if let Some(slot) = change.slot().filter(|slot| slot.index() < store.capacity()) {
-                store.prefetch_record(slot);
-            }
+            change.slot().inspect(|&slot| store.prefetch_record(slot));
         }
     }
 

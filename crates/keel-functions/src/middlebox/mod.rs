@@ -173,12 +173,13 @@ impl Middlebox {
     #[inline(always)]
     fn rewrite(&self, flow: &Flow, side: Side, headers: &Headers, packet: &mut [u8]) {
         let mut packet = Rewrite::new(headers, packet);
-        packet.decrement_ttl();
         if let Transport::Tcp(Segment { kind: Kind::Syn { .. }, .. }) = headers.transport {
             packet.clamp_mss(self.plan.path.mss);
         }
         if flow.is_translated() {
             nat::translate(flow, side, &mut packet);
+        } else {
+            packet.decrement_ttl();
         }
     }
 

@@ -51,6 +51,10 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
+    /// The bits that say which ends have sent FINs and RSTs, and no others.
+    pub const ENDINGS: Self =
+        Self { inside: Peer::with_flags(RESET | FIN_SENT), outside: Peer::with_flags(RESET | FIN_SENT) };
+
     pub fn opened_by(side: Side, syn: &Segment) -> Self {
         let mut connection = Self::default();
         let (sender, receiver) = connection.sender_and_receiver(side);
@@ -82,14 +86,6 @@ impl Connection {
     #[inline]
     pub fn has_ended(&self) -> bool {
         self.either(RESET) | self.both(FIN_SENT)
-    }
-
-    /// Whether the same ends have sent FINs and RSTs. It is cheaper than asking twice whether it has ended.
-    #[inline(always)]
-    pub fn has_endings_of(&self, other: &Self) -> bool {
-        (self.inside.flags_unlike(&other.inside) | self.outside.flags_unlike(&other.outside))
-            & (RESET | FIN_SENT)
-            == 0
     }
 
     /// Judges a segment that came from `side`, and learns from it if it fits.

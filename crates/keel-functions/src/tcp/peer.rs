@@ -64,9 +64,8 @@ impl Peer {
         self.flags &= !flag;
     }
 
-    #[inline]
-    pub fn flags_unlike(&self, other: &Self) -> u16 {
-        self.flags ^ other.flags
+    pub const fn with_flags(flags: u16) -> Self {
+        Self { end: 0, limit: 0, largest_window: 0, flags }
     }
 
     /// How far `number` is beyond all that this end has sent.

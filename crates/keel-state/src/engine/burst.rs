@@ -3,8 +3,9 @@
 use arrayvec::ArrayVec;
 use keel_stages::Stage;
 
-use super::{Engine, Role};
+use super::{Engine, Role, Shard};
 use crate::message::Arrival;
+use crate::store::Lookup;
 use crate::{Classified, InPlace, NetworkFunction, Record, ShardId, Slot, Store, Time};
 
 /// Packets whose lookups overlap. A lookup is two cache misses, and one at a time they would be most of a
@@ -68,51 +69,45 @@ impl<F: NetworkFunction> Engine<F> {
     /// prefetches are mixed in with the parsing.
     #[inline(never)]
     fn look_up<'a>(&mut self, steered: &[Steered<'a>], burst: &mut Burst<'a, F::Parsed>) -> u64 {
-        let mut costly = 0;
+        let (mut lookups, mut costly) = ([None; BUCKET_WAIT], 0);
+        let mut guess = |at: usize, staged: &mut Staged<'_, _>, lookup: Option<Lookup<'_, _>>| {
+            staged.guess = lookup.and_then(|lookup| lookup.guess());
+            costly |= u64::from(staged.guess.is_none() | self.function.may_close(&staged.class.parsed)) << at;
+        };
         for &Steered { packet, arrival, shard } in steered {
             let class = match arrival.is_looped() {
                 false => self.function.classify(arrival.side(), packet),
                 true => self.function.classify_looped(arrival.side(), packet),
             };
-            let class = match class {
-                Ok(class) => class,
-                Err(reason) => {
-                    self.drops.count(reason);
-                    continue;
-                }
-            };
-            let store = self.store_of(shard);
+            let Ok(class) = class.map_err(|reason| self.drops.count(reason)) else { continue };
+            let (store, at) = (store_of(&self.shards, shard), burst.len());
             let hash = store.hash(class.key);
-            store.prefetch_bucket(class.index, hash);
+            let lookup = store.begin_lookup(class.index, hash);
             burst.push(Staged { packet, shard, class, hash, guess: None });
-            if let Some(at) = burst.len().checked_sub(1 + BUCKET_WAIT) {
-                costly |= u64::from(self.guess(&mut burst[at])) << at;
+            if let Some(earlier) = at.checked_sub(BUCKET_WAIT) {
+                guess(earlier, &mut burst[earlier], lookups[at % BUCKET_WAIT]);
             }
+            lookups[at % BUCKET_WAIT] = Some(lookup);
         }
         for at in burst.len().saturating_sub(BUCKET_WAIT)..burst.len() {
-            costly |= u64::from(self.guess(&mut burst[at])) << at;
+            guess(at, &mut burst[at], lookups[at % BUCKET_WAIT]);
         }
         costly
-    }
-
-    /// Guesses a packet's slot and prefetches its record. Returns whether it may open or close a flow.
-    #[inline(always)]
-    fn guess(&self, staged: &mut Staged<'_, F::Parsed>) -> bool {
-        staged.guess = self.store_of(staged.shard).guess(staged.class.index, staged.hash);
-        staged.guess.is_none() | self.function.may_close(&staged.class.parsed)
     }
 
     /// Prefetches what else the `costly` packets will need.
     #[inline(never)]
     fn prepare(&self, burst: &mut [Staged<'_, F::Parsed>], costly: u64) {
-        for Staged { shard, class, guess, .. } in places(costly).map(|at| &burst[at]) {
+        for Staged { shard, class, hash, guess, .. } in places(costly).map(|at| &burst[at]) {
             if guess.is_none() {
-                self.function.prepare(self.store_of(*shard).derived(), &class.parsed, 0);
+                let store = store_of(&self.shards, *shard);
+                store.prefetch_overflow(class.index, *hash);
+                self.function.prepare(store.derived(), &class.parsed, 0);
             }
         }
         for at in places(costly) {
             let Staged { shard, class, hash, guess, .. } = &mut burst[at];
-            let store = self.store_of(*shard);
+            let store = store_of(&self.shards, *shard);
             match *guess {
                 Some(slot) => store.prefetch_closing(slot),
                 // It is in a bucket that has overflowed, or has no record.
@@ -156,13 +151,13 @@ impl<F: NetworkFunction> Engine<F> {
             .process(now, packet, |state, copy| self.function.process(state, &class.parsed, found, copy));
         held.unwrap_or_else(|reason| self.drops.count(reason));
     }
+}
 
-    #[inline(always)]
-    fn store_of(&self, shard: ShardId) -> &Store<F::Record, F::Derived> {
-        match &self.shards[shard.index()].role {
-            Role::Owner(owner) => &owner.store,
-            _ => unreachable!("no role changes in the middle of a burst"),
-        }
+#[inline(always)]
+fn store_of<R: Record, D>(shards: &[Shard<R, D>], shard: ShardId) -> &Store<R, D> {
+    match &shards[shard.index()].role {
+        Role::Owner(owner) => &owner.store,
+        _ => unreachable!("no role changes in the middle of a burst"),
     }
 }
 

@@ -83,9 +83,7 @@ impl<F: NetworkFunction> Engine<F> {
     ) -> Result<(), Malformed> {
         post.packets.reserve(datagram.len() / 32);
         loop {
-            while let Some(packet) = Arrival::read(&mut datagram)? {
-                post.packets.push(packet);
-            }
+            datagram = Arrival::read_all(datagram, &mut post.packets)?;
             let (from, message) = match Envelope::read(&mut datagram)? {
                 None => (from, Message::read(&mut datagram)?),
                 Some(mut envelope) if envelope.to == self.me => {

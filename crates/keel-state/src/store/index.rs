@@ -30,6 +30,23 @@ impl Bucket {
     }
 }
 
+/// A search whose bucket is on its way into the cache.
+#[derive(Clone, Copy)]
+pub(super) struct Search<'a> {
+    bucket: &'a Bucket,
+    tag_mask: u32,
+    tag: u32,
+}
+
+impl Search<'_> {
+    /// The first slot in the home bucket that has the right tag.
+    #[inline(always)]
+    pub fn peek(self) -> Option<Slot> {
+        let way = self.bucket.ways(self.tag_mask, self.tag).trailing_zeros();
+        self.bucket.entries.get(way as usize).map(|entry| Slot(entry & !self.tag_mask))
+    }
+}
+
 pub(super) struct Index {
     buckets: Flat<Bucket>,
     tag_mask: u32,
@@ -50,18 +67,21 @@ impl Index {
         prefetch(&self.buckets[self.home(hash)]);
     }
 
-    /// The first slot in the home bucket that has the tag of `hash`. If there is none, and a search would go on,
-    /// this prefetches the next bucket.
+    /// Prefetches the home bucket, and says where to look once it has come.
+    #[inline(always)]
+    pub fn begin_search(&self, hash: u64) -> Search<'_> {
+        let bucket = &self.buckets[self.home(hash)];
+        prefetch(bucket);
+        Search { bucket, tag_mask: self.tag_mask, tag: self.tag(hash) }
+    }
+
+    /// Prefetches the bucket that a search would go on to, if it would. The home bucket should be in the cache by now.
     #[inline]
-    pub fn peek(&self, hash: u64) -> Option<Slot> {
+    pub fn prefetch_overflow(&self, hash: u64) {
         let at = self.home(hash);
-        let bucket = &self.buckets[at];
-        let ways = bucket.ways(self.tag_mask, self.tag(hash));
-        let entry = bucket.entries.get(ways.trailing_zeros() as usize);
-        if entry.is_none() && bucket.passed_by > 0 {
+        if self.buckets[at].passed_by > 0 {
             prefetch(&self.buckets[self.after(at)]);
         }
-        entry.map(|entry| Slot(entry & !self.tag_mask))
     }
 
     /// The first slot under `hash` that `is_match` accepts.

@@ -15,13 +15,13 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
-use keel_memory::{Flat, prefetch};
+use keel_memory::{Flat, prefetch_element};
 use twox_hash::XxHash3_64;
 use zerocopy::IntoBytes;
 
 pub(crate) use self::bitmap::Bitmap;
 use self::following::Unsettled;
-use self::index::Index;
+use self::index::{Index, Search};
 use self::timers::Timers;
 use crate::{Derived, Key, Record, ShardId, ShardTime, Slot, invariant};
 
@@ -44,6 +44,21 @@ pub struct Store<R: Record, D> {
     /// Changes that a backup has made to the records, and not yet to what follows from them. See `following`.
     unsettled: Vec<Unsettled<R>>,
     derived: D,
+}
+
+/// A look-up whose bucket is on its way into the cache.
+#[derive(Clone, Copy)]
+pub(crate) struct Lookup<'a, R> {
+    search: Search<'a>,
+    records: &'a [R],
+}
+
+impl<R> Lookup<'_, R> {
+    /// The slot that [`Store::find`] will most likely return, whose record it prefetches.
+    #[inline(always)]
+    pub fn guess(&self) -> Option<Slot> {
+        self.search.peek().inspect(|slot| prefetch_element(self.records, slot.index()))
+    }
 }
 
 /// The most records that one shard can hold. An index entry needs its other bits for a tag.
@@ -188,14 +203,19 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         self.indexes[index].prefetch(hash);
     }
 
-    /// The slot that `find` will most likely return, whose record it prefetches. The bucket should be in the cache
-    /// by now.
+    /// The first step of a look-up. The second is [`Lookup::guess`].
     #[inline(always)]
-    pub(crate) fn guess(&self, index: usize, hash: u64) -> Option<Slot> {
-        self.indexes[index].peek(hash).inspect(|&slot| self.prefetch_record(slot))
+    pub(crate) fn begin_lookup(&self, index: usize, hash: u64) -> Lookup<'_, R> {
+        Lookup { search: self.indexes[index].begin_search(hash), records: &self.records }
     }
 
-    /// The same after a `guess` that found nothing, looking beyond the first bucket.
+    /// Prefetches what [`guess_again`](Self::guess_again) reads.
+    #[inline]
+    pub(crate) fn prefetch_overflow(&self, index: usize, hash: u64) {
+        self.indexes[index].prefetch_overflow(hash);
+    }
+
+    /// Looks beyond the first bucket, after a [guess](Lookup::guess) that found nothing there.
     #[inline]
     pub(crate) fn guess_again(&self, index: usize, hash: u64) -> Option<Slot> {
         self.indexes[index].find(hash, |_| true).inspect(|&slot| self.prefetch_record(slot))
@@ -231,13 +251,13 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
 
     #[inline]
     pub(crate) fn prefetch_record(&self, slot: Slot) {
-        prefetch(&self.records[slot.index()]);
+        prefetch_element(&self.records, slot.index());
     }
 
     /// Prefetches a record that a walk through the table will soon reach. The processor stops doing so at each page.
     #[inline]
     pub(crate) fn prefetch_ahead_of(&self, slot: Slot) {
-        self.records.get(slot.index() + WALK_AHEAD).into_iter().for_each(prefetch);
+        prefetch_element(&self.records, slot.index() + WALK_AHEAD);
     }
 
     pub(crate) fn vacant_slot(&self) -> Option<Slot> {

@@ -4,6 +4,8 @@
 //! one address travel as a *train*: one buffer and one trip, cut up by the network card or not at all.
 #![allow(unsafe_code)]
 
+mod headers;
+
 use std::io;
 use std::mem::zeroed;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
@@ -14,6 +16,7 @@ use keel_memory::{Flat, prefetch};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, Type};
 
+use self::headers::{Headers, Space};
 use crate::drops::{DropCounter, SocketKind, udp_drops};
 use crate::sys::checked;
 
@@ -165,31 +168,17 @@ impl Socket {
     }
 
     fn receive_up_to(&self, train_bytes: usize, inbox: &mut Inbox) -> bool {
-        // SAFETY: zeros are valid for these plain C structures.
-        let (mut messages, mut buffers, mut sources, mut controls): (
-            [libc::mmsghdr; SLOTS],
-            [libc::iovec; SLOTS],
-            [libc::sockaddr_in; SLOTS],
-            [Controls; SLOTS],
-        ) = unsafe { zeroed() };
-        let parts = buffers.iter_mut().zip(&mut sources).zip(&mut controls);
-        let slots = inbox.bytes.chunks_exact_mut(SLOT_BYTES);
-        let room = slots.len();
-        for ((message, slot), ((buffer, source), control)) in messages.iter_mut().zip(slots).zip(parts) {
-            *buffer = libc::iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot[..train_bytes].len() };
-            let header = &mut message.msg_hdr;
-            (header.msg_namelen, header.msg_controllen) = (size_of_val(source) as u32, size_of_val(control));
-            (header.msg_name, header.msg_control) = ((&raw mut *source).cast(), (&raw mut *control).cast());
-            (header.msg_iov, header.msg_iovlen) = (buffer, 1);
-        }
+        let Inbox { bytes, arrivals, headers } = inbox;
+        let room = bytes.len() / SLOT_BYTES;
+        let messages = headers.prepare(bytes, train_bytes);
         let (socket, no_timeout) = (self.socket.as_raw_fd(), std::ptr::null_mut());
         // SAFETY: each message points at its own buffer, address and control space, of the lengths it states.
-        let count = unsafe {
-            libc::recvmmsg(socket, messages.as_mut_ptr(), room as u32, libc::MSG_TRUNC, no_timeout)
-        };
+        let count = unsafe { libc::recvmmsg(socket, messages, room as u32, libc::MSG_TRUNC, no_timeout) };
+        headers.used = count.max(0) as usize;
 
-        inbox.arrivals.clear();
-        for at in 0..count.max(0) as usize {
+        arrivals.clear();
+        for at in 0..headers.used {
+            let Space { messages, sources, .. } = headers.space();
             let (len, source, header) = (messages[at].msg_len as usize, sources[at], &messages[at].msg_hdr);
             let from = SocketAddrV4::new(
                 Ipv4Addr::from(u32::from_be(source.sin_addr.s_addr)),
@@ -202,14 +191,14 @@ impl Socket {
             };
             let segment = segment.map_or(len, |segment| segment as usize).max(1);
             let stamp = stamp.map(|stamp| Duration::new(stamp.tv_sec as u64, stamp.tv_nsec as u32));
-            inbox.arrivals.push(Arrival {
+            arrivals.push(Arrival {
                 from,
                 len: len.min(SLOT_BYTES),
                 segment,
                 stamp: stamp.unwrap_or_default(),
             });
         }
-        inbox.arrivals.len() == room
+        arrivals.len() == room
     }
 }
 
@@ -249,6 +238,7 @@ struct Arrival {
 pub struct Inbox {
     bytes: Flat<u8>,
     arrivals: Vec<Arrival>,
+    headers: Headers,
 }
 
 /// Datagrams that came together from one sender.
@@ -261,7 +251,11 @@ pub struct Train<'a> {
 
 impl Default for Inbox {
     fn default() -> Self {
-        Self { bytes: Flat::zeroed(SLOTS * SLOT_BYTES), arrivals: Vec::with_capacity(SLOTS) }
+        Self {
+            bytes: Flat::zeroed(SLOTS * SLOT_BYTES),
+            arrivals: Vec::with_capacity(SLOTS),
+            headers: Headers::new(),
+        }
     }
 }
 
@@ -271,6 +265,7 @@ impl Inbox {
         Self {
             bytes: Flat::with_reserve(0, trains.min(SLOTS) * SLOT_BYTES),
             arrivals: Vec::with_capacity(trains),
+            headers: Headers::new(),
         }
     }
 
