@@ -5,6 +5,7 @@ mod commit;
 mod comparison;
 mod counting;
 mod expiry;
+mod fast_path;
 mod kept_copies;
 mod liveness;
 mod new_backup;
