@@ -251,16 +251,12 @@ pub struct Train<'a> {
 
 impl Default for Inbox {
     fn default() -> Self {
-        Self {
-            bytes: Flat::zeroed(SLOTS * SLOT_BYTES),
-            arrivals: Vec::with_capacity(SLOTS),
-            headers: Headers::new(),
-        }
+        Self::with_room_for(SLOTS)
     }
 }
 
 impl Inbox {
-    /// A smaller one. It takes memory only as far as trains reach into it.
+    /// It takes memory only as far as trains reach into it.
     pub fn with_room_for(trains: usize) -> Self {
         Self {
             bytes: Flat::with_reserve(0, trains.min(SLOTS) * SLOT_BYTES),

@@ -21,8 +21,8 @@ const SHARDS_PER_WORKER: usize = 8;
 /// A record, and generously for its indexes, its alarm and its ports.
 const BYTES_PER_RECORD: usize = 128;
 /// One failure affects half of a node's shards at most, once there are four nodes, and an ordinary failover takes their logs
-/// to about an eighth of the bound. So a sixteenth of all the bounds is touched in advance.
-const TOUCHED_LOG_DIVISOR: usize = 16;
+/// to a sixteenth of the bound or a little more. So half of that is touched in advance for every shard.
+const TOUCHED_LOG_DIVISOR: usize = 32;
 
 /// Never more than one for each table, or for each registration.
 enum News {
