@@ -20,6 +20,6 @@ pub use host::host_addresses;
 pub use outbox::Outbox;
 pub use sorter::Sorter;
 pub use steering::{Instruction, choose_if, discard_input, steer};
-pub use thread::{hurry, pin, sleep_exactly};
+pub use thread::{hurry, pin};
 pub use udp::{Inbox, MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket, Train};
 pub use wait::{Bell, Watch, wait_readable};

@@ -22,8 +22,3 @@ pub fn hurry() -> io::Result<()> {
     checked(unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, &priority) })
         .map(drop)
 }
-
-/// Takes away the 50 µs by which the kernel may otherwise lengthen the calling thread's sleeps.
-pub fn sleep_exactly() {
-    _ = nix::sys::prctl::set_timerslack(1);
-}

@@ -36,11 +36,7 @@ pub(crate) struct Replica<R: Record, D> {
     /// Whether the sender is to be told where this copy stands, and that it should send again from there.
     pub ack_due: bool,
     gap: bool,
-    deferred: Vec<u8>,
 }
-
-static DEFERS: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("KEEL_DEFER").is_some());
 
 /// What taking a batch may need from the engine.
 pub(crate) struct Supplies<'a, R: Record, D> {
@@ -59,7 +55,7 @@ impl<R: Record, D: Derived<R>> Supplies<'_, R, D> {
 impl<R: Record, D: Derived<R>> Replica<R, D> {
     /// Its first acknowledgement goes unasked, because the sender's first messages may have come too early and been fenced.
     pub fn new(table: Table<R, D>, log: Log, comparison: Comparison) -> Self {
-        Self { table, log, comparison, agrees_up_to: None, ack_due: true, gap: false, deferred: Vec::new() }
+        Self { table, log, comparison, agrees_up_to: None, ack_due: true, gap: false }
     }
 
     /// Forgets what was learnt about the last sender's log.
@@ -134,9 +130,7 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
             _ => {}
         }
         self.log.push(batch.written_in, batch.changes(), &[]);
-        if *DEFERS && self.is_complete() {
-            self.deferred.extend_from_slice(batch.changes());
-        } else if self.apply(batch).is_err() {
+        if self.apply(batch).is_err() {
             self.log.pop_after(batch.previous.seq);
             return Err(Event::MessagesMalformed);
         }
@@ -169,44 +163,11 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
     /// Prefetches the records that a batch changes.
     #[inline]
     pub fn look_ahead(&self, batch: &Batch<'_>) {
-        if *DEFERS && self.is_complete() {
-            return;
-        }
         let (Some(store), mut changes) = (self.store(), batch.changes()) else { return };
         fill::prefetch(batch.fill(), store);
         while let Ok(change) = Change::<R>::read(&mut changes) {
             change.slot().inspect(|&slot| store.prefetch_record(slot));
         }
-    }
-
-    /// Applies what has only been stored, if that is at least so many bytes. Nothing is checked.
-    pub fn apply_deferred(&mut self, at_least: usize) {
-        let Table::Complete(store) = &mut self.table else { return };
-        if self.deferred.len() < at_least.max(1) {
-            return;
-        }
-        let _stage = keel_stages::Stage::Backup.enter();
-        self.deferred.extend_from_slice(&[0; delta::ROOM]);
-        let (mut ahead, mut rest) = (&self.deferred[..], &self.deferred[..]);
-        for step in 0.. {
-            if ahead.len() > delta::ROOM
-                && let Ok(change) = Change::<R>::read(&mut ahead)
-            {
-                change.slot().inspect(|&slot| store.prefetch_record(slot));
-            }
-            if step < 12 {
-                continue;
-            }
-            match (rest.len() > delta::ROOM).then(|| Change::read(&mut rest)) {
-                Some(Ok(Change::Add(slot, delta))) => store.follow_change(slot, |old| delta.added_to(old)),
-                Some(Ok(Change::Insert(slot, record))) => store.follow(slot, Some(&record)),
-                Some(Ok(Change::Remove(slot, _))) => store.follow(slot, None),
-                Some(Ok(Change::Digest(digest))) => self.comparison.compare(digest, store, true),
-                _ => break,
-            }
-        }
-        store.settle();
-        self.deferred.clear();
     }
 
     /// Call this after some batches have been [accepted](Self::accept), before anything else is done with the table.
@@ -226,7 +187,6 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
         supplies: &mut Supplies<'_, R, D>,
         tally: &mut Tally<Event>,
     ) -> Result<(), Event> {
-        self.apply_deferred(0);
         self.settle();
         let shared = self.log.best_match(batch.previous);
         if shared == batch.previous {
@@ -307,7 +267,7 @@ fn inserts<R: Record>(mut changes: &[u8], slot: Slot) -> bool {
 
 impl<R: Record, D: Derived<R>> Hash for Replica<R, D> {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let Self { table, log, comparison: _, agrees_up_to, ack_due, gap, deferred: _ } = self;
+        let Self { table, log, comparison: _, agrees_up_to, ack_due, gap } = self;
         (std::mem::discriminant(table), log, agrees_up_to, ack_due, gap, self.store()).hash(hasher);
         if let Table::Filling(store, reached) = table {
             (store.indexed_before(), reached).hash(hasher);

@@ -41,11 +41,6 @@ impl<F: NetworkFunction> Engine<F> {
             return;
         }
         self.chores.done_at = now;
-        for shard in &self.active {
-            if let Role::Backup(backup) = &mut self.shards[shard.index()].role {
-                backup.replica.apply_deferred(3000);
-            }
-        }
         self.write_digests(now, elapsed);
         // Time that was not used is not saved up: a burst of either kind of work would delay packets.
         let elapsed = elapsed.min(TURN);

@@ -99,14 +99,8 @@ impl<F: NetworkFunction> Engine<F> {
                 return;
             }
             Role::Owner(owner) => Some(owner.resign(&mut self.events)),
-            Role::Recovering(mut recovery) => {
-                recovery.replica.apply_deferred(0);
-                Some(recovery.replica)
-            }
-            Role::Backup(mut backup) => {
-                backup.replica.apply_deferred(0);
-                Some(backup.replica)
-            }
+            Role::Recovering(recovery) => Some(recovery.replica),
+            Role::Backup(backup) => Some(backup.replica),
             Role::Bystander => None,
         };
         // Rule 12. A partial table is of no use to a new owner, and one that always begins again leaves one case to get right.
@@ -180,9 +174,8 @@ impl<F: NetworkFunction> Engine<F> {
     pub(super) fn serve_if_recovered(&mut self, now: Time, id: ShardId) {
         let shard = &mut self.shards[id.index()];
         if matches!(&shard.role, Role::Recovering(recovery) if recovery.may_serve())
-            && let Role::Recovering(mut recovery) = std::mem::replace(&mut shard.role, Role::Bystander)
+            && let Role::Recovering(recovery) = std::mem::replace(&mut shard.role, Role::Bystander)
         {
-            recovery.replica.apply_deferred(0);
             let term = Term { shard: id, epoch: shard.epoch };
             let owner = Owner::new(recovery.replica, term, &recovery.entry, &self.settings, now);
             shard.role = Role::Owner(Box::new(owner));
