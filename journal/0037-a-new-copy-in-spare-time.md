@@ -12,7 +12,7 @@ All runs here are of four nodes on the Xeon at pace 1, with one kill, 5 s into a
 | `517538b`, before | 8,766 and 3,697 | 3.6 and 1.5% | 177 and 148 | 7.0 and 6.6 |
 | `dd7dbb7`: the log in chunks, and the copy in spare time | 876 | 0 | 81 | 4.2 |
 | `b135830`: the [fast path](0038-the-fast-path.md), while the host was slow | 5,500 | 4.5% | 171 | 7.0 |
-| `c9283e1`: [cheaper memory](0039-waiting-for-memory.md), with no I/O threads. One node's core was shared from the third second on | 7,311 | 5.3% | 177 | 2.0 |
+| `c9283e1`: [cheaper memory](0039-waiting-for-memory.md), with no I/O threads. Every stage slowed from the third second on, as when a core is shared | 7,311 | 5.3% | 177 | 2.0 |
 | The same with I/O threads | 63 and 134 | 0 | 1.6 and 1.9 | 1.6 and 1.6 |
 
 ## The retained log's memory

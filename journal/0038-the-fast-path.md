@@ -30,7 +30,7 @@ The times are from the stage timer at pace 1, in rounds of 150 µs: the best qua
 ## What failed, and wrong guesses
 - By counting on paper, the owner's TCP packet should have come to 600 instructions. It is 1,237, with its cipher. The tracker itself is about 130, a delta 70 and the two checksums 90. The rest is spread thinly over bounds
   checks, the gate's labels and registers that spill.
-- The first quick checksum masked bytes in a loop and left the vectors to the compiler. It made 130 instructions of that, and was slower than what it replaced.
+- The first quick checksum masked bytes in a loop and left the vectors to the compiler. It made 130 instructions of that, which was more than what it replaced.
 - The compiler turned the tracker's comparisons of sequence numbers into branches, which no processor can predict. They needed `select_unpredictable`.
 - **Carrying the shard in a hand-off**, to steer only once, was not built. Steering now costs 25 instructions, and two more bytes through the cipher would cost 9 of those.
 - **Keeping frames in the gate ready to send** was not built either. The copy of a small packet is now four instructions. For large ones it is another matter.
