@@ -66,13 +66,15 @@ pub struct Flow {
 
 const _: () = assert!(size_of::<Flow>() == 64 && offset_of!(Flow, inside_port) == 56);
 
-/// A key is two addresses, and these bits of a record's last eight bytes just as they lie: the port of the index's own side,
+// A key is two addresses, and some bits of a record's last eight bytes, just as they lie.
+
+/// Each index has the port of its own side.
 const INSIDE_PORT_BITS: u64 = 0xffff;
 const EXTERNAL_PORT_BITS: u64 = 0xffff << 16;
-/// the remote port, the protocol and the class,
+/// Both have the remote port, the protocol and the class.
 const SHARED_KEY_BITS: u64 =
     0xffff << REMOTE_PORT_SHIFT | 0xff << PROTOCOL_SHIFT | u64::MAX << (FLAGS_SHIFT + CLASS_SHIFT as u32);
-/// and who pings whom, so that a subscriber's ping lets in replies and never requests.
+/// For ICMP they also say who pings whom, so that a subscriber's ping lets in replies and never requests.
 const INBOUND_PING_BIT: u64 = (OPENED_FROM_OUTSIDE as u64) << FLAGS_SHIFT;
 const REMOTE_PORT_SHIFT: u32 = 8 * (offset_of!(Flow, remote_port) as u32 - 56);
 const PROTOCOL_SHIFT: u32 = 8 * (offset_of!(Flow, protocol) as u32 - 56);

@@ -55,13 +55,13 @@ impl Outbox {
 
     /// The same if there is room, and it is neither the longest nor the shortest so far. Returns whether it was added.
     #[inline(always)]
-    pub(crate) fn push_if_alike(&mut self, head: &[u8], body: &[u8]) -> bool {
-        let is_alike = self.frames < self.most_frames
+    pub(crate) fn try_push(&mut self, head: &[u8], body: &[u8]) -> bool {
+        let fits = self.frames < self.most_frames
             && (self.shortest..=self.stride).contains(&(head.len() + body.len()));
-        if is_alike {
+        if fits {
             self.append(head, body);
         }
-        is_alike
+        fits
     }
 
     #[inline(always)]

@@ -26,10 +26,10 @@ impl Default for Sorter {
 }
 
 impl Sorter {
-    /// The same as [`push`](Self::push), if all that wait are short and this one is like them. Returns whether it was added.
+    /// The same as [`push`](Self::push), if all that wait are short and this one fits in their train as it is. Returns whether it was added.
     #[inline(always)]
-    pub fn push_if_alike(&mut self, head: &[u8], body: &[u8]) -> bool {
-        self.highest == 0 && self.classes[0].push_if_alike(head, body)
+    pub fn try_push(&mut self, head: &[u8], body: &[u8]) -> bool {
+        self.highest == 0 && self.classes[0].try_push(head, body)
     }
 
     /// Adds the frame that is `head` followed by `body`. Frames with equal `flow` keep their order. If some must
@@ -49,7 +49,7 @@ impl Sorter {
         if class > 0 {
             (self.newest[flow], self.highest) = (class as u8, self.highest.max(class));
         }
-        if !self.classes[class].push_if_alike(head, body) {
+        if !self.classes[class].try_push(head, body) {
             self.classes[class].push(head, body);
         }
     }

@@ -4,7 +4,7 @@
 
 use keel_state::testing::Refused;
 use keel_state::{
-    Classified, Fate, Key, NetworkFunction, Record, ShardId, ShardTime, Side, Slot, Transaction,
+    Classified, Fate, InPlace, Key, NetworkFunction, Record, ShardId, ShardTime, Side, Slot, Transaction,
 };
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -84,6 +84,24 @@ impl NetworkFunction for Marking {
     fn classify(&self, _: Side, bytes: &[u8]) -> Result<Classified<Packet>, Refused> {
         let packet = Packet::read_from_bytes(bytes).map_err(|_| Refused::Malformed)?;
         Ok(Classified { index: 0, key: Key(packet.flow.into()), parsed: packet })
+    }
+
+    /// Marks take the two paths in turn.
+    fn is_ordinary(&self, packet: &Packet) -> bool {
+        packet.mark % 2 == 1
+    }
+
+    fn process_in_place(
+        &mut self,
+        found: InPlace<'_, Flow>,
+        packet: &Packet,
+        bytes: &mut [u8],
+    ) -> Option<Side> {
+        self.is_ordinary(packet).then(|| {
+            found.record.trail.0 = found.record.trail.0 * 10 + packet.mark;
+            bytes.copy_from_slice(Packet { trail: found.record.trail, ..*packet }.as_bytes());
+            Side::Outside
+        })
     }
 
     fn process(

@@ -10,8 +10,8 @@ use crate::message::{Ack, Message, Term};
 use crate::output::Context;
 use crate::replica::{Replica, Supplies, Table};
 use crate::{
-    Derived, Entry, Epoch, Event, Member, Output, Record, Settings, Slot, Standing, Store, Stores, Time,
-    fill, invariant,
+    Cause, Derived, Entry, Epoch, Event, Member, Output, Record, Settings, Slot, Standing, Store, Stores,
+    Time, fill, invariant,
 };
 
 /// How long a backup leaves a due alarm alone. By then the owner has expired most such records.
@@ -21,6 +21,8 @@ const SWEEP_LAP_MS: usize = 2000;
 
 pub(crate) struct Backup<R: Record, D> {
     pub replica: Replica<R, D>,
+    /// It only decides which table is indexed first.
+    pub is_for_planned_move: bool,
     term: Term,
     owner: Member,
     /// Whether it may build a table in this epoch: it is a backup, and has not abandoned its copy.
@@ -46,7 +48,8 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
         }
         replica.comparison.forget_findings();
         let missed = entry.last_epoch_without(me);
-        Self { replica, term, owner: entry.owner, fills, missed, reader: None }
+        let is_for_planned_move = entry.cause == Cause::Move;
+        Self { replica, is_for_planned_move, term, owner: entry.owner, fills, missed, reader: None }
     }
 
     /// Whether it is a backup, and not a kept copy.
@@ -145,7 +148,7 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
     }
 
     pub fn hash_state(&self, now: Time, retransmit: Duration, hasher: &mut impl Hasher) {
-        let Self { replica, term: _, owner, fills, missed, reader } = self;
+        let Self { replica, is_for_planned_move: _, term: _, owner, fills, missed, reader } = self;
         (replica, owner, fills, missed, reader.is_some()).hash(hasher);
         reader.iter().for_each(|reader| reader.hash_state(now, retransmit, hasher));
     }

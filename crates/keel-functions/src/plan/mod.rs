@@ -48,7 +48,7 @@ pub struct Plan {
     pub(crate) sharding: Sharding,
     steering: SteeringTable,
     /// Whether this is a NAT, and that table has all its subscribers and all its pool.
-    steering_has_all: bool,
+    table_has_every_address: bool,
     pub(crate) nat: Option<NatPlan>,
     pub(crate) firewall: Option<Firewall>,
     pub(crate) path: Path,
@@ -110,7 +110,7 @@ impl Plan {
         let steering =
             SteeringTable::new(&prefixes, pool, |address| sharding.of_subscriber(address), of_external);
         Ok(Self {
-            steering_has_all: nat
+            table_has_every_address: nat
                 .as_ref()
                 .is_some_and(|nat| !nat.has_added() && steering.len() == prefixes.len() + nat.pool.len()),
             steering,
@@ -239,13 +239,16 @@ impl Plan {
     /// and each is judged by the rules for its own direction.
     #[inline(always)]
     pub(crate) fn is_stranger(&self, address: Ipv4Addr) -> bool {
-        let is_ours =
-            if self.steering_has_all { self.steering.has(address) } else { self.is_translated_end(address) };
+        let is_ours = if self.table_has_every_address {
+            self.steering.has(address)
+        } else {
+            self.is_pool_or_subscriber_of_nat(address)
+        };
         ipv4::is_unicast(address) && !is_ours
     }
 
     #[inline(never)]
-    fn is_translated_end(&self, address: Ipv4Addr) -> bool {
+    fn is_pool_or_subscriber_of_nat(&self, address: Ipv4Addr) -> bool {
         self.nat.as_ref().is_some_and(|nat| nat.has(address) || self.subscribers.contains(address))
     }
 

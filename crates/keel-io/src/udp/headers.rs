@@ -2,6 +2,7 @@
 //! cost as much as the system call.
 #![allow(unsafe_code)]
 
+use std::ops::Range;
 use std::ptr::NonNull;
 
 use super::{Controls, SLOT_BYTES, SLOTS};
@@ -18,8 +19,8 @@ pub(super) struct Headers {
     space: NonNull<Space>,
     /// How many messages the last read changed.
     pub used: usize,
-    /// How much of each train they ask for, once they have been made.
-    train_bytes: Option<usize>,
+    /// What they were last made for: the addresses of the inbox's bytes, and how much of each train to read.
+    made_for: Option<(Range<*const u8>, usize)>,
 }
 
 // SAFETY: the pointers lead only to `space`, which this owns, and to the bytes of the inbox that owns this.
@@ -29,12 +30,13 @@ impl Headers {
     pub fn new() -> Self {
         // SAFETY: zeros are valid for these plain C structures.
         let space = Box::new(unsafe { std::mem::zeroed() });
-        Self { space: NonNull::from(Box::leak(space)), used: 0, train_bytes: None }
+        Self { space: NonNull::from(Box::leak(space)), used: 0, made_for: None }
     }
 
-    /// Returns a message for each slot of `bytes`, which must be the same memory every time.
+    /// Returns a message for each slot of `bytes`.
     pub fn prepare(&mut self, bytes: &mut [u8], train_bytes: usize) -> *mut libc::mmsghdr {
-        let is_made = self.train_bytes.replace(train_bytes) == Some(train_bytes);
+        let wanted = (bytes.as_ptr_range(), train_bytes);
+        let is_made = self.made_for.replace(wanted.clone()) == Some(wanted);
         let (space, slots) = (self.space.as_ptr(), bytes.chunks_exact_mut(SLOT_BYTES));
         for (at, slot) in slots.enumerate().take(if is_made { self.used } else { SLOTS }) {
             let slot = &mut slot[..train_bytes];

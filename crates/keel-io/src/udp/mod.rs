@@ -270,7 +270,7 @@ impl Inbox {
         self.arrivals.len()
     }
 
-    /// Forgets them.
+    /// Empties it, as if the last call had found nothing.
     pub fn clear(&mut self) {
         self.arrivals.clear();
     }

@@ -85,7 +85,7 @@ fn work(config: &Config, number: usize, Port { mut inlet, mut outlet }: Port, ne
             }
             let (router, framing, sorter) = &mut exits[side.opposite() as usize];
             let flow = headers.source.ip().to_bits() ^ headers.destination.ip().to_bits();
-            if !sorter.push_if_alike(framing, &copy) {
+            if !sorter.try_push(framing, &copy) {
                 sorter.push(flow, framing, &copy, |outbox| outlet.send(outbox, *router, never, &mut tally));
             }
         }

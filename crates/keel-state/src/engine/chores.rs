@@ -31,6 +31,8 @@ pub(super) struct Chores {
     due: Vec<Slot>,
     /// Whether the last step found a copy to advance.
     pub is_copying: bool,
+    /// See [`Engine::has_copied`].
+    pub has_copied: bool,
 }
 
 impl<F: NetworkFunction> Engine<F> {
@@ -55,7 +57,7 @@ impl<F: NetworkFunction> Engine<F> {
             self.sample_commits(now, self.active[self.chores.turn]);
             self.expire(now, self.active[self.chores.turn]);
         }
-        self.copy_at_least(now, elapsed);
+        self.copy_at_least_rate(now, elapsed);
     }
 
     /// When the engine needs another round even if nothing arrives.

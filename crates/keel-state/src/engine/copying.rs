@@ -17,9 +17,9 @@ const SPARE_TIME_FACTOR: u32 = 16;
 const OVERDUE_RECORDS: usize = 1024;
 
 impl<F: NetworkFunction> Engine<F> {
-    /// Whether records are being sent to a new backup, or indexed here.
-    pub fn is_copying(&self) -> bool {
-        self.chores.is_copying
+    /// Whether records have been sent to a new backup, or indexed here, since the last call.
+    pub fn has_copied(&mut self) -> bool {
+        std::mem::take(&mut self.chores.has_copied)
     }
 
     /// Advances new copies by as much as a worker can afford whose round has left it so much time to `spare`.
@@ -34,7 +34,7 @@ impl<F: NetworkFunction> Engine<F> {
     }
 
     /// Advances new copies at the least rate, and hurries those that would not end before their retained log is at its bound.
-    pub(super) fn copy_at_least(&mut self, now: Time, elapsed: Duration) {
+    pub(super) fn copy_at_least_rate(&mut self, now: Time, elapsed: Duration) {
         self.chores.is_copying = self.active.iter().any(|shard| match &self.shards[shard.index()].role {
             Role::Owner(owner) => owner.is_copying(),
             Role::Backup(backup) => backup.replica.has_records_to_index(),
@@ -54,13 +54,20 @@ impl<F: NetworkFunction> Engine<F> {
     }
 
     /// Returns how many more it could have indexed.
-    fn index_records(&mut self, mut records: usize) -> usize {
-        for shard in &self.active {
-            if let Role::Backup(backup) = &mut self.shards[shard.index()].role {
-                backup.replica.index(&mut records, fill::ALL);
+    fn index_records(&mut self, most: usize) -> usize {
+        let mut left = most;
+        // A planned move waits for the shards that have one copy.
+        for is_planned in [false, true] {
+            for shard in &self.active {
+                if let Role::Backup(backup) = &mut self.shards[shard.index()].role
+                    && backup.is_for_planned_move == is_planned
+                {
+                    backup.replica.index(&mut left, fill::ALL);
+                }
             }
         }
-        records
+        self.chores.has_copied |= left < most;
+        left
     }
 
     /// Work that `is_optional` is not put on a backup that is behind already.
@@ -77,7 +84,9 @@ impl<F: NetworkFunction> Engine<F> {
                 && (!is_optional || owner.backups_keep_up())
             {
                 owner.set_time(now);
-                self.events.add(Event::RecordsCopied, owner.copy(&mut records, fill::ALL));
+                let sent = owner.copy(&mut records, fill::ALL);
+                self.events.add(Event::RecordsCopied, sent);
+                self.chores.has_copied |= sent > 0;
             }
         }
     }

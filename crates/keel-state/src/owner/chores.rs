@@ -7,6 +7,8 @@ use crate::{Derived, NetworkFunction, Record, ShardTime, Slot, fill};
 
 /// How long it takes to look at every alarm, while there is room. With the grace, it is how late a record may expire (rule 9).
 const SWEEP_LAP_MS: usize = 250;
+/// The room in the gate that an expiry waits for.
+const EMITTED_BY_EXPIRY: usize = 192;
 /// How many records expire while the memory that one needs is being fetched.
 const EXPIRY_AHEAD: usize = 3;
 
@@ -22,7 +24,15 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         let lag =
             self.copy_from.map_or(0, |reached| self.copy_is_due_at().index().saturating_sub(reached.index()));
         let copy_is_behind = lag > self.store.capacity() / 16 || self.is_short_of_log();
-        self.has_room() && self.log.uncommitted_bytes() <= share && !copy_is_behind
+        self.has_room()
+            && self.log.uncommitted_bytes() <= share
+            && !copy_is_behind
+            && self.gate_can_take_expiry()
+    }
+
+    /// An expiry may emit a report or two. If many that are due together found the gate full, the same would at every try.
+    fn gate_can_take_expiry(&self) -> bool {
+        self.gate.is_empty() || self.gate.has_room_for(&[0; EMITTED_BY_EXPIRY])
     }
 
     /// Looks at about `most` due alarms, and returns how many records expired and whether there is more to do.
@@ -36,6 +46,11 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         let is_exact = self.store.short_of_room();
         let horizon = self.writer.time.minus_millis(if is_exact { 0 } else { GRACE_MS });
         let more = match is_exact {
+            _ if !self.put_off.is_empty() => {
+                due.clear();
+                due.append(&mut self.put_off);
+                true
+            }
             true => self.store.ring(horizon, most, due),
             false => self.store.sweep(horizon, SWEEP_LAP_MS, most, due),
         };
@@ -57,14 +72,16 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
                 }
             }
             let Some(slot) = step.checked_sub(EXPIRY_AHEAD).map(|at| due[at]) else { continue };
-            // An expiry before it may have changed it.
-            if self.store.get(slot).filter(has_expired).is_some() {
+            if !self.gate_can_take_expiry() {
+                self.put_off.push(slot);
+            } else if self.store.get(slot).filter(has_expired).is_some() {
+                // That was asked again because an expiry before it may have changed it.
                 self.transact(|state| function.expire(state, slot));
                 expired += 1;
             }
             self.store.rearm(slot, soonest);
         }
-        (expired, more)
+        (expired, more || !self.put_off.is_empty())
     }
 
     /// Writes the next digest, and returns whether it reached the end of the table.

@@ -49,6 +49,8 @@ pub(crate) struct Owner<R: Record, D> {
     gate: Gate,
     /// Where the background copy goes on, until it ends or no backup needs it.
     copy_from: Option<Slot>,
+    /// Records that were due when the gate had no room. They come before the sweep goes on, and have their alarms as well.
+    put_off: Vec<Slot>,
 }
 
 impl<R: Record, D: Derived<R>> Owner<R, D> {
@@ -256,6 +258,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             writer,
             gate,
             copy_from,
+            put_off: _,
         } = self;
         (store, log, stopped_until.is_some(), opens_at, log_room, &writer.changes, gate, copy_from)
             .hash(hasher);

@@ -34,6 +34,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             writer: Writer::new(settings.message_bytes),
             gate: Gate::new(settings.held_bytes, settings.hold),
             copy_from: None,
+            put_off: Vec::new(),
         };
         owner.set_time(now);
         owner.begin_epoch(entry);

@@ -1,7 +1,7 @@
 //! One copy of one shard's state: a flat table of records, and everything that follows from them.
 //!
 //! The owner and its backups make the same changes to their stores, and the same code works out what follows from each.
-//! A backup therefore has its indexes, timers and derived state ready at all times, and a takeover has nothing
+//! A complete backup therefore has its indexes, timers and derived state ready after every round, and a takeover has nothing
 //! to rebuild.
 
 mod bitmap;

@@ -1,10 +1,10 @@
-//! Finds the records whose deadline has come, to the millisecond, for four bytes a record.
+//! Finds the records whose deadline has come, for four bytes a record.
 //!
 //! Each slot has an alarm, set no later than its record's deadline. Above the alarms stands a tree in which a
 //! node is no later than any of its sixteen children. A packet that only postpones its flow's deadline, as
 //! nearly all do, touches none of this: the alarm goes off early, and is set again then.
 //!
-//! There are two ways to find the alarms that are due. A [ring](Timers::ring) goes down the tree, and finds them all at once.
+//! There are two ways to find the alarms that are due. A [ring](Timers::ring) goes down the tree, and finds them all, to the millisecond.
 //! A [sweep](Timers::sweep) goes round the table in order, and finds each up to a lap late, for a fraction of the cost.
 
 use keel_memory::{Flat, prefetch};
@@ -38,7 +38,7 @@ struct Sweep {
     next_span: usize,
     /// When it was last asked to go on.
     asked_at: ShardTime,
-    /// How far it is behind its pace, in spans times the milliseconds of a lap.
+    /// How far it is behind its pace. To keep to whole numbers, one span counts as many units as a lap has milliseconds.
     owed: usize,
 }
 

@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use crate::counting::{IDLE, Story};
+use keel_state::testing::{Network, Refused, first_entry};
+use keel_state::*;
+use zerocopy::IntoBytes;
+
+use crate::counting::{Count, Counting, IDLE, SHARD, Story};
 
 #[test]
 fn a_deadline_carries_across_a_takeover() {
@@ -43,4 +47,54 @@ fn a_jump_of_the_backups_clock_is_forgotten_at_the_next_batch() {
     story.adopt(&[1, 2], 2, &[1, 2]);
     story.run(IDLE.as_millis() as u64 / 2);
     assert_eq!(story.records(1).len(), 2);
+}
+
+/// Counts as usual, and reports each record that expires.
+struct Reporting;
+
+impl NetworkFunction for Reporting {
+    type Record = Count;
+    type Derived = ();
+    type Parsed = (Side, u32);
+    type Drop = Refused;
+
+    fn steer(&self, side: Side, packet: &[u8]) -> Result<ShardId, Refused> {
+        Counting.steer(side, packet)
+    }
+
+    fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Self::Parsed>, Refused> {
+        Counting.classify(side, packet)
+    }
+
+    fn process(
+        &mut self,
+        state: &mut Transaction<'_, Count, ()>,
+        parsed: &Self::Parsed,
+        found: Option<Slot>,
+        packet: &mut [u8],
+    ) -> Result<Fate, Refused> {
+        Counting.process(state, parsed, found, packet)
+    }
+
+    fn expire(&mut self, state: &mut Transaction<'_, Count, ()>, slot: Slot) {
+        state.emit(Exit::Report, &[0; 64]);
+        state.remove(slot);
+    }
+}
+
+#[test]
+fn records_that_are_due_together_wait_for_room_in_the_gate_for_their_reports() {
+    let settings = Settings { held_bytes: 600, ..Settings::new(1) };
+    let mut network = Network::new(2, settings, || Reporting, || Store::new(100, HashKey([1, 2]), ()));
+    (0..2).for_each(|node| network.adopt(node, SHARD, &first_entry(&[0, 1])));
+    for flow in 0..100u32 {
+        network.inject(0, Side::Inside, [flow, 0].as_bytes());
+        network.settle();
+    }
+    network.advance(IDLE + Duration::from_secs(1));
+    for _ in 0..100 {
+        network.settle();
+        network.advance(Duration::from_millis(1));
+    }
+    assert_eq!((network.reports.len(), network.engines[1].store(SHARD).unwrap().flows()), (100, 0));
 }

@@ -88,7 +88,7 @@ impl Egress {
         let Some((flow, (platform, framing))) = routed else { return self.tally.count(Counter::DropNoRoute) };
         let Platform { exit, sorter, stale_at } = &mut self.platforms[*platform];
         *stale_at = packet.stale_at().min(*stale_at);
-        if !sorter.push_if_alike(framing, packet.bytes()) {
+        if !sorter.try_push(framing, packet.bytes()) {
             sorter.push(flow, framing, packet.bytes(), |outbox| {
                 self.outlet.send(outbox, *exit, *stale_at, &mut self.tally)
             });

@@ -9,8 +9,9 @@ use keel_state::Time;
 
 /// A packet waits for about four rounds, so beyond this some are near a millisecond late.
 const LONG_ROUND: Duration = Duration::from_micros(140);
-/// About how many rounds are averaged. One that an interrupt or a stall made long does not count for more than this limit.
+/// About how many rounds are averaged.
 const ROUNDS: u32 = 16;
+/// A round that an interrupt or a stall made longer counts as only this long.
 const LONGEST_COUNTED: Duration = Duration::from_micros(500);
 /// With help the rounds are short whatever the load, so the only way to find out that it has fallen is to go without.
 const HELP_LASTS: Duration = Duration::from_millis(25);
@@ -22,11 +23,11 @@ pub(super) struct Pressure {
 }
 
 impl Pressure {
-    /// Notes a round that has just ended, and returns whether the worker needs help. It does while it `is_copying`, because
+    /// Notes a round that has just ended, and returns whether the worker needs help. It does if it `has_copied` records, because
     /// the time that is freed brings two copies back sooner.
-    pub fn is_high_after(&mut self, round: Duration, is_copying: bool, now: Time) -> bool {
+    pub fn is_high_after(&mut self, round: Duration, has_copied: bool, now: Time) -> bool {
         self.usual_round = (self.usual_round * (ROUNDS - 1) + round.min(LONGEST_COUNTED)) / ROUNDS;
-        if self.usual_round > LONG_ROUND || is_copying {
+        if self.usual_round > LONG_ROUND || has_copied {
             self.high_until = now + HELP_LASTS;
         }
         now < self.high_until
