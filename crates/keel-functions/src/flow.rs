@@ -54,23 +54,21 @@ pub struct Flow {
     pub(crate) deadline: ShardTime,
     /// All zeros unless the protocol is TCP.
     pub(crate) tcp: Connection,
-    inside_address: u32,
-    external_address: u32,
+    /// The subscriber's end as each side sees it, by [`Side`].
+    local_addresses: [u32; 2],
     remote_address: u32,
-    inside_port: u16,
-    external_port: u16,
+    local_ports: [u16; 2],
     remote_port: u16,
     protocol: u8,
     flags: u8,
 }
 
-const _: () = assert!(size_of::<Flow>() == 64 && offset_of!(Flow, inside_port) == 56);
+const _: () = assert!(size_of::<Flow>() == 64 && offset_of!(Flow, local_ports) == 56);
 
 // A key is two addresses, and some bits of a record's last eight bytes, just as they lie.
 
 /// Each index has the port of its own side.
-const INSIDE_PORT_BITS: u64 = 0xffff;
-const EXTERNAL_PORT_BITS: u64 = 0xffff << 16;
+const PORT_BITS: u64 = 0xffff;
 /// Both have the remote port, the protocol and the class.
 const SHARED_KEY_BITS: u64 =
     0xffff << REMOTE_PORT_SHIFT | 0xff << PROTOCOL_SHIFT | u64::MAX << (FLAGS_SHIFT + CLASS_SHIFT as u32);
@@ -114,11 +112,9 @@ impl Flow {
     #[inline]
     pub(crate) fn aside(class: Class, protocol: u8, [inside, external, remote]: [SocketAddrV4; 3]) -> Self {
         Self {
-            inside_address: inside.ip().to_bits(),
-            external_address: external.ip().to_bits(),
+            local_addresses: [inside.ip().to_bits(), external.ip().to_bits()],
             remote_address: remote.ip().to_bits(),
-            inside_port: inside.port(),
-            external_port: external.port(),
+            local_ports: [inside.port(), external.port()],
             remote_port: remote.port(),
             protocol,
             flags: (class as u8) << CLASS_SHIFT | if class == Class::Mapping { HOLDS_PORT } else { 0 },
@@ -183,22 +179,22 @@ impl Flow {
     /// The subscriber's end. In ICMP, the identifier is the port of the end that asks; the other's is 0.
     #[inline]
     pub fn inside(&self) -> SocketAddrV4 {
-        SocketAddrV4::new(Ipv4Addr::from_bits(self.inside_address), self.inside_port)
+        self.local_end_on(Side::Inside)
     }
 
     /// The subscriber's end as the outside sees it. Without NAT, that is the same as [`inside`](Self::inside).
     #[inline]
     pub fn external(&self) -> SocketAddrV4 {
-        SocketAddrV4::new(Ipv4Addr::from_bits(self.external_address), self.external_port)
+        self.local_end_on(Side::Outside)
     }
 
-    /// The subscriber's end as `side` sees it. Packets come from the two sides at random, so this does not branch.
+    /// The subscriber's end as `side` sees it.
     #[inline(always)]
     pub(crate) fn local_end_on(&self, side: Side) -> SocketAddrV4 {
-        let address =
-            select_unpredictable(side == Side::Inside, &self.inside_address, &self.external_address);
-        let port = select_unpredictable(side == Side::Inside, &self.inside_port, &self.external_port);
-        SocketAddrV4::new(Ipv4Addr::from_bits(*address), *port)
+        SocketAddrV4::new(
+            Ipv4Addr::from_bits(self.local_addresses[side as usize]),
+            self.local_ports[side as usize],
+        )
     }
 
     /// The other end.
@@ -267,13 +263,7 @@ impl Flow {
     #[inline]
     pub(crate) fn has_mapping_of(&self, other: &Self) -> bool {
         let mapping = |flow: &Self| {
-            (
-                flow.inside_address,
-                flow.external_address,
-                flow.external_port,
-                flow.protocol,
-                flow.flags / HOLDS_PORT,
-            )
+            (flow.local_addresses, flow.external().port(), flow.protocol, flow.flags / HOLDS_PORT)
         };
         mapping(self) == mapping(other)
     }
@@ -296,11 +286,10 @@ impl Record for Flow {
 
     #[inline(always)]
     fn key(&self, index: usize) -> Key {
-        let (is_inside, [.., rest]) = (index == index_for(Side::Inside), self.words());
-        let local = select_unpredictable(is_inside, &self.inside_address, &self.external_address);
-        let own_port = select_unpredictable(is_inside, INSIDE_PORT_BITS, EXTERNAL_PORT_BITS);
+        let (side, [.., rest]) = (index % 2, self.words());
+        let own_port = PORT_BITS << (16 * side);
         let opener = u64::from(self.is(Protocol::Icmp)) * INBOUND_PING_BIT;
-        join(*local, self.remote_address, rest & (own_port | SHARED_KEY_BITS | opener))
+        join(self.local_addresses[side], self.remote_address, rest & (own_port | SHARED_KEY_BITS | opener))
     }
 
     #[inline(always)]
@@ -311,11 +300,9 @@ impl Record for Flow {
             bytes: 0,
             deadline: ShardTime(0),
             tcp: Connection::ENDINGS,
-            inside_address: !0,
-            external_address: !0,
+            local_addresses: [!0; 2],
             remote_address: !0,
-            inside_port: !0,
-            external_port: !0,
+            local_ports: [!0; 2],
             remote_port: !0,
             protocol: !0,
             flags: !ANSWERED,
@@ -386,4 +373,13 @@ fn pack(side: Side, protocol: u8, local: (u32, u16), remote: (u32, u16), inbound
 #[inline(always)]
 fn join(local: u32, remote: u32, rest: u64) -> Key {
     Key(u128::from(u64::from(local) << 32 | u64::from(remote)) << 64 | u128::from(rest))
+}
+
+/// Two of the things that a packet's key was made from.
+#[inline]
+pub(crate) fn local_address_and_protocol(Key(key): Key) -> (Ipv4Addr, Protocol) {
+    (
+        Ipv4Addr::from_bits((key >> 96) as u32),
+        Protocol::from_number((key >> PROTOCOL_SHIFT) as u8).unwrap_or(Protocol::Icmp),
+    )
 }

@@ -1,6 +1,6 @@
 //! Gathers frames of about the same size into a train, padding them with zeros to make them equal.
 
-use keel_memory::{append, append_with};
+use keel_memory::append_at;
 
 use crate::{MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS};
 
@@ -67,12 +67,7 @@ impl Outbox {
     #[inline(always)]
     fn append(&mut self, head: &[u8], body: &[u8]) {
         // The frame before is padded only now, since the last of a train need not be.
-        match self.frames * self.stride - self.bytes.len() {
-            // A fixed number of zeros needs no call, and no branch that is hard to predict.
-            padding @ ..=32 => append_with::<32>(&mut self.bytes, |_| padding),
-            padding => append_with::<MAX_PADDING>(&mut self.bytes, |_| padding),
-        }
-        append(&mut self.bytes, head, body);
+        append_at(&mut self.bytes, self.frames * self.stride, head, body);
         self.frames += 1;
     }
 

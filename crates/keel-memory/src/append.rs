@@ -7,8 +7,33 @@ use std::mem::MaybeUninit;
 /// `Vec`'s own way checks for room twice, and calls `memcpy` for the body. For a small packet that is five times the work.
 #[inline(always)]
 pub fn append<'a>(buffer: &'a mut Vec<u8>, head: &[u8], body: &[u8]) -> &'a mut [u8] {
+    buffer.reserve(head.len() + body.len());
+    // SAFETY: that made the room.
+    unsafe { append_in_room(buffer, head, body) }
+}
+
+/// The same, after as many zeros as bring the buffer's length up to `start`.
+#[inline(always)]
+pub fn append_at(buffer: &mut Vec<u8>, start: usize, head: &[u8], body: &[u8]) {
+    const ZEROS: usize = 32;
+    if start.wrapping_sub(buffer.len()) > ZEROS {
+        buffer.resize(start, 0);
+    }
+    buffer.reserve(ZEROS + head.len() + body.len());
+    // SAFETY: `start` is now at most `ZEROS` beyond the end, and there is room for those and then for both parts. A fixed
+    // number of zeros needs no call, and no branch that is hard to predict.
+    unsafe {
+        buffer.as_mut_ptr().add(buffer.len()).write_bytes(0, ZEROS);
+        buffer.set_len(start);
+        append_in_room(buffer, head, body);
+    }
+}
+
+/// # Safety
+/// The buffer must have room for both parts.
+#[inline(always)]
+unsafe fn append_in_room<'a>(buffer: &'a mut Vec<u8>, head: &[u8], body: &[u8]) -> &'a mut [u8] {
     let (start, len) = (buffer.len(), head.len() + body.len());
-    buffer.reserve(len);
     // SAFETY: there is room for `len` bytes after `start`, and all of them are written before they count as the buffer's.
     unsafe {
         let room =
@@ -61,5 +86,15 @@ mod tests {
             expected.extend(both.concat());
         }
         assert_eq!(buffer, expected);
+    }
+
+    #[test]
+    fn pads_with_zeros_whatever_the_memory_held() {
+        for padding in 0..100 {
+            let mut buffer = vec![0xff; 200];
+            buffer.truncate(3);
+            append_at(&mut buffer, 3 + padding, b"head", b"body");
+            assert_eq!(buffer, [&[0xff; 3][..], &vec![0; padding], b"headbody"].concat());
+        }
     }
 }

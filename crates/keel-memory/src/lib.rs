@@ -15,7 +15,7 @@ use std::ptr::NonNull;
 
 use zerocopy::FromZeros;
 
-pub use self::append::{append, append_with};
+pub use self::append::{append, append_at, append_with};
 pub use self::chunk::{CHUNK_BYTES, Chunk};
 use self::pages::PAGE;
 

@@ -66,8 +66,13 @@ impl Sum {
     /// Whether the data, summed together with its checksum, is intact.
     #[inline]
     pub fn is_valid(self) -> bool {
-        // The sum is then a multiple of 0xffff, and only data that is all zeros sums to zero.
-        self.0.is_multiple_of(0xffff) && self.0 != 0
+        self.0 != 0 && self.is_valid_unless_all_zeros()
+    }
+
+    /// The same for data that is known to have some bit set, as whatever includes an IP header has.
+    #[inline(always)]
+    pub(crate) fn is_valid_unless_all_zeros(self) -> bool {
+        self.0.is_multiple_of(0xffff)
     }
 
     /// The checksum after this [change](Self::change), by equation 3 of RFC 1624. A wrong one stays wrong.

@@ -105,7 +105,7 @@ impl Header {
         self.version_and_words == VERSION << 4 | (size_of::<Self>() / 4) as u8
             && usize::from(self.total_len.get()) == len
             && self.fragment.get() & (MORE_FRAGMENTS | OFFSET) == 0
-            && Sum::of(self.as_bytes()).is_valid()
+            && Sum::of(self.as_bytes()).is_valid_unless_all_zeros()
     }
 
     #[inline(always)]
@@ -180,11 +180,15 @@ pub(crate) fn peek(packet: &[u8]) -> Option<&Header> {
 /// Cuts off the padding that a link added. A packet whose length cannot be right is returned as it is.
 #[inline]
 pub fn trim(payload: &[u8]) -> &[u8] {
-    peek(payload)
-        .map(|header| usize::from(header.total_len.get()))
-        .filter(|&total_len| total_len >= size_of::<Header>())
-        .and_then(|total_len| payload.get(..total_len))
-        .unwrap_or(payload)
+    match peek(payload).map(|header| usize::from(header.total_len.get())) {
+        Some(total_len) if (size_of::<Header>()..=payload.len()).contains(&total_len) => {
+            &payload[..total_len]
+        }
+        _ => {
+            std::hint::cold_path();
+            payload
+        }
+    }
 }
 
 /// The source address of a packet that is long enough to have a header. Nothing else is checked.

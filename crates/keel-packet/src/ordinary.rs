@@ -1,4 +1,4 @@
-//! The two kinds of packet that nearly all traffic is made of, told from the rest in a few comparisons.
+//! The kinds of packet that nearly all traffic is made of, told from the rest in a few comparisons.
 //!
 //! This only ever accepts. Whatever it does not, sound or not, is left to [`Headers::parse`], and a test holds the two equal.
 
@@ -16,12 +16,16 @@ const IP_HEADER_LEN: usize = size_of::<ipv4::Header>();
 pub enum Ordinary {
     /// TCP with the right checksum, which acknowledges and is not a SYN, a FIN or an RST.
     Segment,
+    /// TCP with the right checksum, and a SYN.
+    Opening,
+    /// The same with a FIN or an RST.
+    Closing,
     /// UDP.
     Datagram,
 }
 
 impl Ordinary {
-    /// Which of the two a [trimmed](ipv4::trim) packet is, if either.
+    /// Which of them a [trimmed](ipv4::trim) packet is, if any.
     #[inline(always)]
     pub fn of(packet: &[u8]) -> Option<Self> {
         let (ip, payload) = ipv4::Header::ref_from_prefix(packet).ok()?;
@@ -32,12 +36,19 @@ impl Ordinary {
             let pseudo_header =
                 ipv4::pseudo_header(ip.source.into(), ip.destination.into(), Protocol::Tcp, payload.len());
             // A sound IP header adds nothing to a sum, and with it a bare acknowledgement is long enough to be summed quickly.
-            (header.is_plain(payload.len()) && (pseudo_header + Sum::of_payload(packet)).is_valid())
-                .then_some(Self::Segment)
+            let is_sound = header.fits_in(payload.len())
+                && (pseudo_header + Sum::of_payload(packet)).is_valid_unless_all_zeros();
+            is_sound.then(|| header.ordinary_kind()).flatten()
         } else {
             (ip.protocol == Protocol::Udp as u8 && udp::Header::parse(payload).is_ok())
                 .then_some(Self::Datagram)
         }
+    }
+
+    /// The kind that has the same [headers](Self::headers) but for TCP's flags and options, and is quickest to read.
+    #[inline(always)]
+    pub fn without_flags(self) -> Self {
+        if self == Self::Datagram { self } else { Self::Segment }
     }
 
     /// The headers of a packet that was found to be of this kind. Nothing is checked again.
@@ -51,6 +62,10 @@ impl Ordinary {
         let (ports, _) = view::<udp::Header>(payload);
         let transport = match self {
             Self::Segment => Transport::Tcp(view::<tcp::Header>(payload).0.plain_segment(payload.len())),
+            Self::Opening | Self::Closing => match tcp::Header::parse(payload) {
+                Ok((_, segment)) => Transport::Tcp(segment),
+                Err(_) => panic!("the packet is not of that kind"),
+            },
             Self::Datagram => Transport::Udp,
         };
         Headers {

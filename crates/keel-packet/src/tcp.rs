@@ -4,7 +4,7 @@ use zerocopy::network_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::checksum::Sum;
-use crate::{Refusal, ipv4};
+use crate::{Ordinary, Refusal, ipv4};
 
 const FIN: u8 = 0x01;
 const SYN: u8 = 0x02;
@@ -87,13 +87,24 @@ impl Segment {
 }
 
 impl Header {
-    /// Whether it begins a sound segment of `len` bytes that is [`Kind::Plain`]. The checksum is not verified.
+    /// Whether its length makes sense in a segment of `len` bytes.
     #[inline(always)]
-    pub fn is_plain(&self, len: usize) -> bool {
-        self.flags & (SYN | FIN | RST | ACK) == ACK && (size_of::<Self>()..=len).contains(&self.len())
+    pub fn fits_in(&self, len: usize) -> bool {
+        (size_of::<Self>()..=len).contains(&self.len())
     }
 
-    /// What such a segment says.
+    /// `None` if no segment may have its flags.
+    #[inline(always)]
+    pub fn ordinary_kind(&self) -> Option<Ordinary> {
+        let flags = self.flags & (SYN | FIN | RST | ACK);
+        if flags == ACK {
+            return Some(Ordinary::Segment);
+        }
+        let is_closing = (flags & !ACK == RST) | (flags == FIN | ACK);
+        (flags & !ACK == SYN).then_some(Ordinary::Opening).or(is_closing.then_some(Ordinary::Closing))
+    }
+
+    /// What a segment of `len` bytes says, if it is [`Kind::Plain`].
     #[inline(always)]
     pub fn plain_segment(&self, len: usize) -> Segment {
         Segment {

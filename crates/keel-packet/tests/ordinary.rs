@@ -10,9 +10,11 @@ use proptest::prelude::*;
 fn expected(packet: &[u8]) -> Option<(Ordinary, Headers)> {
     let headers = Headers::parse(packet).ok().filter(|_| packet[0] == 0x45)?;
     match headers.transport {
-        Transport::Tcp(segment) if segment.kind == Kind::Plain && headers.tcp_checksum_is_valid(packet) => {
-            Some((Ordinary::Segment, headers))
-        }
+        Transport::Tcp(segment) if headers.tcp_checksum_is_valid(packet) => match segment.kind {
+            Kind::Plain => Some((Ordinary::Segment, headers)),
+            Kind::Syn { .. } => Some((Ordinary::Opening, headers)),
+            Kind::Fin | Kind::Rst => Some((Ordinary::Closing, headers)),
+        },
         Transport::Udp => Some((Ordinary::Datagram, headers)),
         _ => None,
     }
@@ -40,7 +42,8 @@ proptest! {
         ends: ([u8; 4], [u8; 4], u16, u16),
         numbers: (u32, u32, u16),
         payload in prop::collection::vec(any::<u8>(), 0..60),
-        flips in prop::collection::vec((0..40usize, 0..8u8), 0..3),
+        // The flags of TCP are in byte 33.
+        flips in prop::collection::vec((prop_oneof![3 => 0..40usize, 1 => Just(33)], 0..8u8), 0..4),
         cut in prop_oneof![9 => Just(0usize), 1 => 0..30usize],
         is_mended: bool,
     ) {

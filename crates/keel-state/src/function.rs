@@ -48,7 +48,7 @@ pub trait NetworkFunction {
 
     /// Says that a packet which has no record is about to be processed, so that it can prefetch what it will read.
     /// In `step` 1 it may follow what it prefetched in step 0.
-    fn prepare(&self, _derived: &Self::Derived, _parsed: &Self::Parsed, _step: usize) {}
+    fn prepare(&self, _derived: &Self::Derived, _class: &Classified<Self::Parsed>, _step: usize) {}
 
     /// Whether a packet may cut its record's life short, as a TCP FIN does. That touches the timers and the derived
     /// state, which are then prefetched too.

@@ -9,7 +9,7 @@ mod lifetime;
 mod unusual;
 
 use std::hint::select_unpredictable;
-use std::net::Ipv4Addr;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,9 +48,6 @@ pub struct Parsed {
     /// It has been translated once already, and is on its way from one subscriber to another.
     looped: bool,
     path: Path,
-    /// For prefetching. They mean nothing for an unusual packet.
-    source: Ipv4Addr,
-    protocol: Protocol,
 }
 
 /// The way that a packet takes. All but the unusual ones have passed the checks that need no state.
@@ -58,9 +55,7 @@ pub struct Parsed {
 enum Path {
     /// It can be dealt with in place, if it has a live flow and fits that.
     Ordinary(Ordinary),
-    /// A FIN or an RST.
-    Closing,
-    /// Any other that leaves as it came, such as a SYN or a ping.
+    /// Any other that leaves as it came: a ping, or one with IP options.
     Other,
     /// See the module of that name.
     Unusual,
@@ -163,6 +158,17 @@ impl Middlebox {
         Some(side.opposite())
     }
 
+    #[inline(never)]
+    fn forward_flagged_in_place(
+        &self,
+        found: InPlace<'_, Flow>,
+        side: Side,
+        kind: Ordinary,
+        packet: &mut [u8],
+    ) -> Option<Side> {
+        self.forward_in_place(found, side, &kind.headers(packet), packet)
+    }
+
     /// Counts an accepted packet in its flow, and puts off the flow's deadline.
     #[inline(always)]
     fn count(&self, flow: &mut Flow, now: ShardTime, side: Side, packet: &[u8]) {
@@ -202,9 +208,7 @@ impl Middlebox {
             headers => headers?,
         };
         check_checksum(&headers, packet)?;
-        let is_closing =
-            matches!(headers.transport, Transport::Tcp(Segment { kind: Kind::Fin | Kind::Rst, .. }));
-        Ok(self.classify_sound(side, &headers, packet, if is_closing { Path::Closing } else { Path::Other }))
+        Ok(self.classify_sound(side, &headers, packet, Path::Other))
     }
 
     #[inline(always)]
@@ -213,11 +217,11 @@ impl Middlebox {
         if headers.ttl <= 1 || packet.len() > self.plan.path.mtu || !self.plan.is_stranger(*remote.ip()) {
             return unusual(side, false);
         }
-        let (source, protocol) = (*headers.source.ip(), headers.protocol());
+
         Classified {
             index: flow::index_for(side),
             key: flow::key_for(side, headers),
-            parsed: Parsed { side, looped: false, path, source, protocol },
+            parsed: Parsed { side, looped: false, path },
         }
     }
 
@@ -256,7 +260,12 @@ impl NetworkFunction for Middlebox {
     #[inline(always)]
     fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Parsed>, DropReason> {
         match Ordinary::of(packet) {
-            Some(kind) => Ok(self.classify_sound(side, &kind.headers(packet), packet, Path::Ordinary(kind))),
+            Some(kind) => Ok(self.classify_sound(
+                side,
+                &kind.without_flags().headers(packet),
+                packet,
+                Path::Ordinary(kind),
+            )),
             None => self.classify_other(side, packet),
         }
     }
@@ -267,17 +276,18 @@ impl NetworkFunction for Middlebox {
     }
 
     #[inline]
-    fn prepare(&self, occupancy: &Occupancy, parsed: &Parsed, step: usize) {
-        match (parsed.side, parsed.path, step) {
+    fn prepare(&self, occupancy: &Occupancy, class: &Classified<Parsed>, step: usize) {
+        let (subscriber, protocol) = flow::local_address_and_protocol(class.key);
+        match (class.parsed.side, class.parsed.path, step) {
             (Side::Outside, ..) | (_, Path::Unusual, _) => {}
-            (.., 0) => occupancy.prepare_for(parsed.source),
-            _ => occupancy.prepare_port_for(parsed.source, parsed.protocol),
+            (.., 0) => occupancy.prepare_for(subscriber),
+            _ => occupancy.prepare_port_for(subscriber, protocol),
         }
     }
 
     #[inline]
     fn may_close(&self, parsed: &Parsed) -> bool {
-        parsed.path == Path::Closing
+        parsed.path == Path::Ordinary(Ordinary::Closing)
     }
 
     #[inline]
@@ -292,7 +302,7 @@ impl NetworkFunction for Middlebox {
         parsed: &Parsed,
         packet: &mut [u8],
     ) -> Option<Side> {
-        // The arms are alike so that each is compiled for its own protocol.
+        // The first two arms are alike so that each is compiled for its own protocol.
         match parsed.path {
             Path::Ordinary(kind @ Ordinary::Segment) => {
                 self.forward_in_place(found, parsed.side, &kind.headers(packet), packet)
@@ -300,7 +310,8 @@ impl NetworkFunction for Middlebox {
             Path::Ordinary(kind @ Ordinary::Datagram) => {
                 self.forward_in_place(found, parsed.side, &kind.headers(packet), packet)
             }
-            _ => None,
+            Path::Ordinary(kind) => self.forward_flagged_in_place(found, parsed.side, kind, packet),
+            Path::Other | Path::Unusual => None,
         }
     }
 
@@ -314,7 +325,7 @@ impl NetworkFunction for Middlebox {
     ) -> Result<Fate, DropReason> {
         let headers = match parsed.path {
             Path::Ordinary(kind) => kind.headers(packet),
-            Path::Closing | Path::Other => Headers::parse(packet)?,
+            Path::Other => Headers::parse(packet)?,
             Path::Unusual => return self.process_unusual(state, parsed, packet).map(|()| Fate::Taken),
         };
         self.forward(state, parsed.side, &headers, found, packet)?;
@@ -334,8 +345,7 @@ impl NetworkFunction for Middlebox {
 /// With a key that no record has.
 #[inline(always)]
 fn unusual(side: Side, looped: bool) -> Classified<Parsed> {
-    let parsed =
-        Parsed { side, looped, path: Path::Unusual, source: Ipv4Addr::UNSPECIFIED, protocol: Protocol::Icmp };
+    let parsed = Parsed { side, looped, path: Path::Unusual };
     Classified { index: 0, key: Key(u128::MAX), parsed }
 }
 

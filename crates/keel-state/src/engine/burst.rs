@@ -28,7 +28,6 @@ struct Staged<'a, P> {
     packet: &'a [u8],
     shard: ShardId,
     class: Classified<P>,
-    hash: u64,
     /// The slot that its record is probably in. An earlier packet of the burst may yet create or remove the record.
     guess: Option<Slot>,
 }
@@ -81,9 +80,8 @@ impl<F: NetworkFunction> Engine<F> {
             };
             let Ok(class) = class.map_err(|reason| self.drops.count(reason)) else { continue };
             let (store, at) = (store_of(&self.shards, shard), burst.len());
-            let hash = store.hash(class.key);
-            let lookup = store.begin_lookup(class.index, hash);
-            burst.push(Staged { packet, shard, class, hash, guess: None });
+            let lookup = store.begin_lookup(class.index, store.hash(class.key));
+            burst.push(Staged { packet, shard, class, guess: None });
             if let Some(earlier) = at.checked_sub(BUCKET_WAIT) {
                 guess(earlier, &mut burst[earlier], lookups[at % BUCKET_WAIT]);
             }
@@ -98,23 +96,23 @@ impl<F: NetworkFunction> Engine<F> {
     /// Prefetches what else the `costly` packets will need.
     #[inline(never)]
     fn prepare(&self, burst: &mut [Staged<'_, F::Parsed>], costly: u64) {
-        for Staged { shard, class, hash, guess, .. } in places(costly).map(|at| &burst[at]) {
+        for Staged { shard, class, guess, .. } in places(costly).map(|at| &burst[at]) {
             if guess.is_none() {
                 let store = store_of(&self.shards, *shard);
-                store.prefetch_overflow(class.index, *hash);
-                self.function.prepare(store.derived(), &class.parsed, 0);
+                store.prefetch_overflow(class.index, store.hash(class.key));
+                self.function.prepare(store.derived(), class, 0);
             }
         }
         for at in places(costly) {
-            let Staged { shard, class, hash, guess, .. } = &mut burst[at];
+            let Staged { shard, class, guess, .. } = &mut burst[at];
             let store = store_of(&self.shards, *shard);
             match *guess {
                 Some(slot) => store.prefetch_closing(slot),
                 // It is in a bucket that has overflowed, or has no record.
-                None => *guess = store.guess_again(class.index, *hash),
+                None => *guess = store.guess_again(class.index, store.hash(class.key)),
             }
             if guess.is_none() {
-                self.function.prepare(store.derived(), &class.parsed, 1);
+                self.function.prepare(store.derived(), class, 1);
             }
         }
     }
@@ -122,23 +120,30 @@ impl<F: NetworkFunction> Engine<F> {
     /// Tries the fast path for the first packet, and for those of the same flow that follow it. Returns how many took it.
     #[inline(always)]
     fn process_in_place(&mut self, burst: &[Staged<'_, F::Parsed>]) -> usize {
-        let Staged { shard, guess, ref class, .. } = burst[0];
+        let Some((&Staged { packet, shard, guess, ref class, .. }, rest)) = burst.split_first() else {
+            return 0;
+        };
         let (Some(slot), true, Role::Owner(owner)) =
             (guess, self.function.is_ordinary(&class.parsed), &mut self.shards[shard.index()].role)
         else {
             return 0;
         };
-        let same_flow = burst.iter().take_while(|next| (next.guess == guess) & (next.shard == shard));
+        let same_flow = rest.iter().take_while(|next| (next.guess == guess) & (next.shard == shard));
         let run = |found: InPlace<'_, F::Record>, class: &Classified<_>, copy: &mut [u8]| {
             let is_right = found.record.key(class.index) == class.key;
             is_right.then(|| self.function.process_in_place(found, &class.parsed, copy)).flatten()
         };
-        owner.process_in_place(slot, same_flow.map(|staged| (staged.packet, &staged.class)), run)
+        owner.process_in_place(
+            slot,
+            (packet, class),
+            same_flow.map(|staged| (staged.packet, &staged.class)),
+            run,
+        )
     }
 
     #[inline(never)]
     fn process(&mut self, now: Time, staged: &Staged<'_, F::Parsed>) {
-        let Staged { packet, shard, class, hash, guess } = staged;
+        let Staged { packet, shard, class, guess } = staged;
         let Role::Owner(owner) = &mut self.shards[shard.index()].role else { return };
         if let Err(event) = owner.admit(packet) {
             return self.events.count(event);
@@ -146,7 +151,8 @@ impl<F: NetworkFunction> Engine<F> {
         let store = &owner.store;
         let is_right =
             |slot: &Slot| store.get(*slot).is_some_and(|record| record.key(class.index) == class.key);
-        let found = guess.filter(is_right).or_else(|| store.find(class.index, class.key, *hash));
+        let found =
+            guess.filter(is_right).or_else(|| store.find(class.index, class.key, store.hash(class.key)));
         let held = owner
             .process(now, packet, |state, copy| self.function.process(state, &class.parsed, found, copy));
         held.unwrap_or_else(|reason| self.drops.count(reason));

@@ -5,16 +5,18 @@
 
 use super::Owner;
 use crate::changes::LARGEST_CHANGE;
+use crate::store::changes_nothing_else;
 use crate::{Derived, InPlace, Record, Side, Slot};
 
 impl<R: Record, D: Derived<R>> Owner<R, D> {
-    /// Has `run` deal with `packets`, which are all for the record in `slot`, and holds them as [`process`](Self::process)
+    /// Has `run` deal with the `next` packet and the `rest`, which are all for the record in `slot`, and holds them as [`process`](Self::process)
     /// would (rule 1). Stops at the first that `run` declines or that cannot be admitted, and returns how many came before it.
     #[inline(always)]
     pub fn process_in_place<'a, T>(
         &mut self,
         slot: Slot,
-        packets: impl Iterator<Item = (&'a [u8], T)>,
+        mut next: (&'a [u8], T),
+        mut rest: impl Iterator<Item = (&'a [u8], T)>,
         mut run: impl FnMut(InPlace<'_, R>, T, &mut [u8]) -> Option<Side>,
     ) -> usize {
         if self.is_resting() || self.log.uncommitted_bytes() >= self.log_room {
@@ -28,7 +30,8 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         let (needs, shard, now) = (self.log.last().next(), self.term.shard, self.writer.time);
         let Some(record) = self.store.get_mut(slot) else { return 0 };
         let (old, mut count) = (*record, 0);
-        for (packet, parsed) in packets {
+        loop {
+            let (packet, parsed) = next;
             let process = |copy: &mut [u8]| {
                 run(InPlace { record, slot, shard, now }, parsed, copy).map(|side| (side, needs)).ok_or(())
             };
@@ -36,10 +39,14 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
                 break;
             }
             count += 1;
+            let Some(another) = rest.next() else { break };
+            next = another;
         }
         if count > 0 {
             self.writer.changes.replace(slot, &old, record);
-            self.store.note_change(slot, &old);
+            if !changes_nothing_else(&old, record) {
+                self.store.index_again(slot, old);
+            }
         }
         count
     }

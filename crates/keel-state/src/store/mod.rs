@@ -162,24 +162,17 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         (record.as_bytes()[..4] != [0; 4] || self.occupied.get(slot.index())).then_some(record)
     }
 
-    /// The same for changing it in place. [`note_change`](Self::note_change) must follow.
+    /// The same for changing it in place. Unless that [`changes_nothing_else`], [`index_again`](Self::index_again) must follow.
     #[inline(always)]
     pub(crate) fn get_mut(&mut self, slot: Slot) -> Option<&mut R> {
         self.get(slot).is_some().then(|| &mut self.records[slot.index()])
     }
 
     /// Brings all that follows from a record up to date, now that it is no longer `old`.
-    #[inline(always)]
-    pub(crate) fn note_change(&mut self, slot: Slot, old: &R) {
-        if !changes_nothing_else(old, &self.records[slot.index()]) {
-            self.index_again(slot, old);
-        }
-    }
-
     #[inline(never)]
-    fn index_again(&mut self, slot: Slot, old: &R) {
+    pub(crate) fn index_again(&mut self, slot: Slot, old: R) {
         if slot.index() < self.indexed {
-            self.index(slot, Some(old), Some(&{ self.records[slot.index()] }));
+            self.index(slot, Some(&old), Some(&{ self.records[slot.index()] }));
         }
     }
 
@@ -199,8 +192,10 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
     }
 
     #[inline]
-    pub(crate) fn prefetch_bucket(&self, index: usize, hash: u64) {
-        self.indexes[index].prefetch(hash);
+    fn prefetch_buckets(&self, record: &R) {
+        for index in 0..R::INDEXES {
+            self.indexes[index].prefetch(self.hash_of(record, index));
+        }
     }
 
     /// The first step of a look-up. The second is [`Lookup::guess`].
@@ -234,7 +229,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
     #[inline(always)]
     fn prefetch_indexing(&self, slot: Slot, old: Option<&R>, new: Option<&R>) {
         if let Some(record) = old.xor(new) {
-            (0..R::INDEXES).for_each(|index| self.prefetch_bucket(index, self.hash_of(record, index)));
+            self.prefetch_buckets(record);
         }
         if old.zip(new).is_none_or(|(old, new)| new.deadline().millis_since(old.deadline()) < 0) {
             self.timers.prefetch(slot);
@@ -291,7 +286,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         if slot.index() < self.indexed {
             if old.is_none() {
                 // Nothing has prefetched the buckets on an owner. They are the last thing that is needed.
-                (0..R::INDEXES).for_each(|index| self.prefetch_bucket(index, self.hash_of(new, index)));
+                self.prefetch_buckets(new);
             }
             self.index(slot, old.as_ref(), Some(new));
         }
@@ -344,7 +339,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
             *most -= run.len();
             for &slot in &run {
                 let record = &self.records[slot.index()];
-                (0..R::INDEXES).for_each(|index| self.prefetch_bucket(index, self.hash_of(record, index)));
+                self.prefetch_buckets(record);
                 self.derived.prepare(None, Some(record));
                 self.prefetch_ahead_of(slot);
             }
@@ -419,7 +414,10 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         if new.deadline().millis_since(old.deadline()) < 0 {
             self.timers.set(slot, new.deadline());
         }
-        for index in (0..R::INDEXES).filter(|&index| old.key(index) != new.key(index)) {
+        for index in 0..R::INDEXES {
+            if old.key(index) == new.key(index) {
+                continue;
+            }
             let (old, new) = (self.hash_of(old, index), self.hash_of(new, index));
             self.indexes[index].remove(old, slot);
             self.indexes[index].insert(new, slot);
@@ -429,7 +427,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
 
 /// Whether replacing a record leaves the indexes, its alarm and the derived state as they are.
 #[inline(always)]
-fn changes_nothing_else<R: Record>(old: &R, new: &R) -> bool {
+pub(crate) fn changes_nothing_else<R: Record>(old: &R, new: &R) -> bool {
     old.is_alike(new) && new.deadline().millis_since(old.deadline()) >= 0
 }
 

@@ -78,13 +78,15 @@ impl Egress {
     /// Queues a packet. It leaves when its train is full, or at the next [`flush`](Self::flush).
     #[inline(always)]
     pub fn transmit(&mut self, packet: &Released<'_>) {
-        let routed = ipv4::addresses(packet.bytes()).ok().and_then(|(source, destination)| {
-            let flow = source.to_bits() ^ destination.to_bits();
-            let mut routes = self.routes[packet.side() as usize].iter();
-            let Route { routers, .. } =
-                routes.find(|route| destination.to_bits() & route.mask == route.network)?;
-            Some((flow, &routers[(flow.wrapping_mul(0x85eb_ca6b) as usize * routers.len()) >> 32]))
-        });
+        let routed = ipv4::source(packet.bytes()).zip(ipv4::destination(packet.bytes())).and_then(
+            |(source, destination)| {
+                let flow = source.to_bits() ^ destination.to_bits();
+                let mut routes = self.routes[packet.side() as usize].iter();
+                let Route { routers, .. } =
+                    routes.find(|route| destination.to_bits() & route.mask == route.network)?;
+                Some((flow, &routers[(flow.wrapping_mul(0x85eb_ca6b) as usize * routers.len()) >> 32]))
+            },
+        );
         let Some((flow, (platform, framing))) = routed else { return self.tally.count(Counter::DropNoRoute) };
         let Platform { exit, sorter, stale_at } = &mut self.platforms[*platform];
         *stale_at = packet.stale_at().min(*stale_at);

@@ -1,6 +1,5 @@
 //! Unwraps what the routers send.
 
-use std::hint::select_unpredictable;
 use std::net::Ipv4Addr;
 
 use keel_io::Train;
@@ -10,7 +9,7 @@ use keel_packet::ethernet::Frame;
 use keel_packet::{Mac, ethernet, ipv4, vxlan};
 use keel_state::{Side, Tally};
 
-use super::frames::{NextHop, mac_for};
+use super::frames::{FRAMING, NextHop, framing, mac_for};
 use crate::Counter;
 use crate::config::Wire;
 
@@ -31,11 +30,32 @@ struct Network {
     vni: u32,
     address: Ipv4Addr,
     mac: Mac,
+    /// How a frame with a packet for it begins.
+    framing: Framing,
     /// With VXLAN, the routers' ends of their tunnels.
     routers: Vec<Ipv4Addr>,
     /// Otherwise the number of its interface, and each router's Ethernet address once that is known.
     interface: usize,
     router_macs: Vec<Option<Mac>>,
+}
+
+/// The parts of the VXLAN and Ethernet headers that decide whether a frame is for a network, in a form that is quick to compare.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Framing {
+    /// The flag that says that there is a VNI, and the VNI.
+    tunnel: u64,
+    /// The destination, and the EtherType.
+    link: u64,
+}
+
+impl Framing {
+    #[inline(always)]
+    fn of(bytes: &[u8; FRAMING]) -> Self {
+        let word =
+            |at: usize| u64::from_le_bytes(*bytes[at..].first_chunk().expect("it lies within the framing"));
+        let (destination, ether_type) = (word(vxlan::HEADER_LEN) << 16, word(FRAMING - 8) >> 48);
+        Self { tunnel: word(0) & u64::from_le_bytes(vxlan::header(u32::MAX)), link: destination | ether_type }
+    }
 }
 
 /// Checks frames and takes the packets out.
@@ -52,6 +72,7 @@ impl Ingress {
             vni: network.vni.unwrap_or(0),
             address: network.address,
             mac: mac_for(network.address),
+            framing: Framing::of(&framing(network, mac_for(network.address), ethernet::IPV4)),
             routers: network.routers.iter().filter_map(|router| Some(*router.tunnel?.ip())).collect(),
             interface: wire.interface_number(side),
             router_macs: vec![None; network.routers.len()],
@@ -113,8 +134,12 @@ impl Ingress {
 
     #[inline(always)]
     fn packet_to_forward<'a>(&self, trusted: [bool; 2], datagram: &'a [u8]) -> Option<(Side, &'a [u8])> {
-        let (network, frame) = self.unwrap(trusted, datagram).ok()?;
-        network.packet_to_forward(&frame)
+        let (framing, payload) = datagram.split_first_chunk()?;
+        let framing = Framing::of(framing);
+        // Frames come from the two networks at random, so this does not branch on which.
+        let at = usize::from((framing.tunnel != self.networks[0].framing.tunnel) | !trusted[0]);
+        let network = &self.networks[at];
+        (trusted[at] && framing == network.framing).then(|| network.in_transit(payload)).flatten()
     }
 
     /// Counts a datagram that has no packet to forward, or passes it on.
@@ -126,16 +151,12 @@ impl Ingress {
         taken.unwrap_or_else(|reason| self.tally.count(reason));
     }
 
-    #[inline(always)]
     fn unwrap<'a>(&self, trusted: [bool; 2], datagram: &'a [u8]) -> Result<(&Network, Frame<'a>), Counter> {
         let (vni, frame) = vxlan::parse(datagram).ok_or(Counter::DropBadFrame)?;
-        // Frames come from the two networks at random.
-        let [first, second] = &self.networks;
-        let is_first = (first.vni == vni) & trusted[0];
-        let network = select_unpredictable(is_first, first, second);
-        if network.vni != vni || !(is_first | trusted[1]) {
-            return Err(Counter::DropUnknownRouter);
-        }
+        let mut networks = self.networks.iter().zip(trusted);
+        let (network, _) = networks
+            .find(|(network, is_trusted)| network.vni == vni && *is_trusted)
+            .ok_or(Counter::DropUnknownRouter)?;
         Ok((network, ethernet::parse(frame).ok_or(Counter::DropBadFrame)?))
     }
 
@@ -163,10 +184,15 @@ impl Network {
     #[inline(always)]
     fn packet_to_forward<'a>(&self, frame: &Frame<'a>) -> Option<(Side, &'a [u8])> {
         // A router floods frames for a node that it has not located. Every node would forward its own copy.
-        let is_in_transit = frame.ether_type == ethernet::IPV4
-            && frame.destination == self.mac
-            && ipv4::destination(frame.payload) != Some(self.address);
-        is_in_transit.then(|| (self.side, ipv4::trim(frame.payload)))
+        (frame.ether_type == ethernet::IPV4 && frame.destination == self.mac)
+            .then(|| self.in_transit(frame.payload))
+            .flatten()
+    }
+
+    /// The packet in the payload of one of its IPv4 frames, unless that is for the node itself.
+    #[inline(always)]
+    fn in_transit<'a>(&self, payload: &'a [u8]) -> Option<(Side, &'a [u8])> {
+        (ipv4::destination(payload) != Some(self.address)).then(|| (self.side, ipv4::trim(payload)))
     }
 
     /// Gives any other frame to `link`, if it is ARP or BFD.
