@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::record::Slice;
 use crate::survival::OVERLOAD_SHARE;
 use crate::timeline::{BEFORE_FAULT, Phase, Timeline};
-use crate::{Breaches, Listing, MILLISECOND, Nanos, Record, Scenario, Survival};
+use crate::{Breaches, Conditions, Listing, MILLISECOND, Nanos, Record, Scenario, Survival, Verdict};
 
 /// All that can be told from the traffic and the middlebox's listings.
 #[derive(Clone, Debug, Serialize)]
@@ -52,6 +52,21 @@ pub struct Findings {
     /// When each outage began, in seconds from time 0, and its length.
     #[serde(skip)]
     outages_ms: Vec<(f64, f64)>,
+    /// The same, counting only packets that were lost.
+    #[serde(skip)]
+    losses_ms: Vec<(f64, f64)>,
+}
+
+/// One part's own traffic from time 0 to the end, faults included. It shows which machine was the slow one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "they mean what they do in the findings")]
+pub struct Overview {
+    pub packets_per_s: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub loss: f64,
+    pub generator_p99_ms: f64,
+    pub dropped_by_generator: u64,
 }
 
 /// The figures that have limits.
@@ -65,6 +80,8 @@ pub struct PhaseFindings {
     pub refused: f64,
     pub reordered: u64,
     pub outage_ms: f64,
+    /// Like `outage_ms`, but a packet that was only late is no part of it. So it is never the longer of the two.
+    pub longest_loss_ms: f64,
     /// The part of `p99_ms` that may be the generator's own lateness.
     pub generator_p99_ms: f64,
 }
@@ -97,7 +114,14 @@ impl Findings {
         listings: Option<[Listing; 2]>,
         clock_error: Nanos,
     ) -> Self {
-        record.check_ports(clock_error);
+        let conditions = Conditions::new(scenario, &record, clock_error);
+        let verdict = Verdict::new(record.take_flows(), listings, &conditions);
+        Self::with_verdict(scenario, record, verdict)
+    }
+
+    /// For a record whose flows have been taken out and judged.
+    pub fn with_verdict(scenario: &Scenario, mut record: Record, verdict: Verdict) -> Self {
+        let survival = verdict.enter_in(&mut record);
         let timeline = &scenario.timeline;
         let whole = total(&record, timeline, timeline.start..timeline.end, |_| true);
         let seconds = (timeline.end - timeline.start) as f64 / 1e9;
@@ -106,9 +130,6 @@ impl Findings {
         let mut missed: BTreeSet<_> =
             timeline.phases.iter().zip(&phases).flat_map(|(phase, found)| found.missed(phase)).collect();
         let worst = phases.iter().fold(PhaseFindings::default(), PhaseFindings::worse);
-        // Lost flows lose their packets too, and can miss `loss` by themselves. That must not excuse them.
-        let overloaded = missed.contains("loss") && worst.loss >= OVERLOAD_SHARE;
-        let survival = Survival::judge(&mut record, listings, clock_error, overloaded);
         missed.extend((survival.flows_with_probes_dropped > 0).then_some("probe_tries"));
         let points = points(&record, timeline);
         let live = points.iter().filter(|point| point.at_s >= 0.0).map(|point| point.live_flows);
@@ -117,6 +138,7 @@ impl Findings {
         };
         Self {
             outages_ms: record.outages.iter().enumerate().map(outage).collect(),
+            losses_ms: record.losses.iter().enumerate().map(outage).collect(),
             breaches: record.breaches,
             void_because: void_because(&record, timeline, &whole, &phases),
             missed,
@@ -138,10 +160,43 @@ impl Findings {
 
     /// The longest outage that is due to a fault at `from_s`, if the next is at `to_s`.
     pub fn outage_ms_between(&self, from_s: f64, to_s: f64) -> f64 {
-        let early = (BEFORE_FAULT + MILLISECOND) as f64 / 1e9;
-        let between =
-            self.outages_ms.iter().filter(|(at_s, _)| (from_s - early..to_s - early).contains(at_s));
-        between.map(|&(_, millis)| millis).fold(0.0, f64::max)
+        longest_between(&self.outages_ms, from_s, to_s)
+    }
+
+    /// The same, counting only packets that were lost.
+    pub fn longest_loss_ms_between(&self, from_s: f64, to_s: f64) -> f64 {
+        longest_between(&self.losses_ms, from_s, to_s)
+    }
+}
+
+fn longest_between(spans_ms: &[(f64, f64)], from_s: f64, to_s: f64) -> f64 {
+    let early = (BEFORE_FAULT + MILLISECOND) as f64 / 1e9;
+    let between = spans_ms.iter().filter(|(at_s, _)| (from_s - early..to_s - early).contains(at_s));
+    between.map(|&(_, millis)| millis).fold(0.0, f64::max)
+}
+
+/// Lost flows lose their packets too, and can miss `loss` by themselves. That must not excuse them.
+pub(crate) fn was_overloaded(scenario: &Scenario, record: &Record) -> bool {
+    let timeline = &scenario.timeline;
+    let loss = |phase: &Phase| (PhaseFindings::new(record, timeline, phase).loss, phase.limits.loss);
+    let losses: Vec<_> = timeline.phases.iter().map(loss).collect();
+    losses.iter().any(|(found, most)| found > most)
+        && losses.iter().any(|&(found, _)| found >= OVERLOAD_SHARE)
+}
+
+impl Overview {
+    /// Of a record that has not been merged with those of the other parts.
+    pub fn new(scenario: &Scenario, record: &Record) -> Self {
+        let timeline = &scenario.timeline;
+        let whole = total(record, timeline, timeline.start..timeline.end, |_| true);
+        Self {
+            packets_per_s: whole.delivered as f64 * 1e9 / (timeline.end - timeline.start) as f64,
+            p50_ms: whole.latency.millis_at(0.5),
+            p99_ms: whole.latency.millis_at(0.99),
+            loss: share(whole.lost, whole.followers),
+            generator_p99_ms: whole.lag.millis_at(0.99),
+            dropped_by_generator: record.dropped_by_generator,
+        }
     }
 }
 
@@ -153,7 +208,10 @@ impl PhaseFindings {
             !record.changes.iter().any(|&(from, to)| from < span.end && span.start <= to)
         };
         let judged = total(record, timeline, phase.span.clone(), calm);
-        let outages = slices(timeline, phase.span.clone(), unsplit).map(|slice| record.outages[slice]);
+        let longest_ms = |spans: &[Nanos]| {
+            slices(timeline, phase.span.clone(), unsplit).map(|slice| spans[slice]).max().unwrap_or(0) as f64
+                / 1e6
+        };
         Self {
             p50_ms: judged.latency.millis_at(0.5),
             p99_ms: judged.latency.millis_at(0.99),
@@ -162,7 +220,8 @@ impl PhaseFindings {
             refused: share(judged.refused, judged.firsts),
             reordered: total(record, timeline, phase.span.clone(), |span| calm(span) && steady(span))
                 .reordered,
-            outage_ms: outages.max().unwrap_or(0) as f64 / 1e6,
+            outage_ms: longest_ms(&record.outages),
+            longest_loss_ms: longest_ms(&record.losses),
             generator_p99_ms: judged.lag.millis_at(0.99),
         }
     }
@@ -188,6 +247,7 @@ impl PhaseFindings {
             refused: self.refused.max(other.refused),
             reordered: self.reordered.max(other.reordered),
             outage_ms: self.outage_ms.max(other.outage_ms),
+            longest_loss_ms: self.longest_loss_ms.max(other.longest_loss_ms),
             generator_p99_ms: self.generator_p99_ms.max(other.generator_p99_ms),
         }
     }

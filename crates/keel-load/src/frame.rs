@@ -91,7 +91,7 @@ pub struct Packet {
 pub enum Tag {
     /// The `ticket`th that a lane sent.
     Genuine {
-        /// The lane's number on its machine.
+        /// The lane's [number](crate::Lane::number).
         lane: u8,
         /// Wraps.
         ticket: u32,
@@ -132,6 +132,11 @@ impl Packet {
     pub(crate) fn span(&self) -> u32 {
         let data = if self.flags & flag::PSH != 0 { self.len - HEADERS } else { 0 };
         u32::from(data) + u32::from(self.flags & (flag::SYN | flag::FIN) != 0)
+    }
+
+    /// Whether its length leaves room for its headers and a tag, and is no more than a workload may ask for.
+    pub(crate) fn can_be_written(&self) -> bool {
+        (20 + Layout::of(self.flags).tag_at + TAG_LEN..=LARGEST_FRAME).contains(&self.len.into())
     }
 
     /// Fills `bytes`, which is `self.len` long.

@@ -51,6 +51,15 @@ impl Holdings {
         self.0.extend(other.0);
     }
 
+    /// Moves each into the pile that `pile_of` names for its address.
+    pub fn deal(self, piles: usize, pile_of: impl Fn(u32) -> usize) -> Vec<Self> {
+        let mut dealt = vec![Vec::new(); piles];
+        for holding in self.0.into_iter().flatten() {
+            dealt[pile_of((holding.port >> 16) as u32)].push(holding);
+        }
+        dealt.into_iter().map(|pile| Self(pile.chunks(CHUNK).map(<[_]>::to_vec).collect())).collect()
+    }
+
     /// For each flow that shared a port for longer than `tolerance`, `found` is told the port, when the flow got it,
     /// and until when it was held, in milliseconds.
     pub fn find_overlaps(mut self, tolerance: Nanos, mut found: impl FnMut(End, u32, u32)) {

@@ -6,7 +6,11 @@
 //! A [`Workload`] and a run's [`Parameters`] make a [`Scenario`]. Each [`Lane`] plays and checks a share of its
 //! subscribers, with no I/O, and leaves a [`Record`]. [`net`] runs lanes on threads and real sockets. The
 //! records, merged, and two [`Listing`]s of the middlebox's flows give the [`Findings`].
+//!
+//! On several machines, each runs a *part* of the generator. If they are the nodes' own machines, a [`Division`] gives
+//! each part the subscribers of its node, and each reaches a [`Verdict`] on that node's shards.
 
+mod division;
 mod findings;
 pub mod frame;
 mod histogram;
@@ -18,14 +22,17 @@ mod record;
 mod scenario;
 mod survival;
 mod timeline;
+mod verdict;
 pub mod workload;
 
-pub use findings::{Findings, PhaseFindings, Point};
+pub use division::{Division, ShardOf};
+pub use findings::{Findings, Overview, PhaseFindings, Point};
 pub use lane::{Lane, Place, Wire};
 pub use listing::{ListedFlow, Listing};
 pub use record::{Breaches, FlowKey, Record};
 pub use scenario::{Parameters, SERVERS, Scenario};
 pub use survival::Survival;
+pub use verdict::{Conditions, Verdict};
 pub use workload::Workload;
 
 /// A time since the warm-up began, or a length of time, in nanoseconds.

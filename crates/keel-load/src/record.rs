@@ -1,6 +1,7 @@
 //! What the lanes saw. Records from any number of threads and machines merge into one.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -78,6 +79,8 @@ pub struct Record {
     pub(crate) slices: Vec<Slice>,
     /// For each slice, the longest outage that began in it.
     pub(crate) outages: Vec<Nanos>,
+    /// The same, counting only packets that were lost.
+    pub(crate) losses: Vec<Nanos>,
     pub(crate) holdings: Holdings,
     pub(crate) live: Vec<LiveFlow>,
     pub(crate) unswept: u64,
@@ -140,8 +143,10 @@ impl Record {
         self.changes.extend(other.changes);
         self.slices.resize_with(self.slices.len().max(other.slices.len()), Slice::default);
         self.slices.iter_mut().zip(other.slices).for_each(|(ours, theirs)| *ours += theirs);
-        self.outages.resize(self.slices.len(), 0);
-        self.outages.iter_mut().zip(other.outages).for_each(|(ours, theirs)| *ours = theirs.max(*ours));
+        for (ours, theirs) in [(&mut self.outages, other.outages), (&mut self.losses, other.losses)] {
+            ours.resize(self.slices.len(), 0);
+            ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| *ours = theirs.max(*ours));
+        }
         self.holdings.merge(other.holdings);
         self.live.extend(other.live);
         self.unswept += other.unswept;
@@ -154,9 +159,36 @@ impl Record {
         self.unreached = self.unreached.max(other.unreached);
     }
 
+    /// Takes out all that is known of single flows, which is what a [`Verdict`](crate::Verdict) is reached on.
+    pub fn take_flows(&mut self) -> Self {
+        let (holdings, live, unanswered) =
+            (take(&mut self.holdings), take(&mut self.live), take(&mut self.unanswered));
+        Self { holdings, live, unanswered, ..Self::default() }
+    }
+
+    /// The same, as a record for each of `judges`. A flow's survival goes to the `judge_of` its subscriber's address, and
+    /// its port to that of its external address, so that two holders of one port always meet.
+    pub fn deal_flows(&mut self, judges: usize, judge_of: impl Fn(Side, u32) -> usize) -> Vec<Self> {
+        let Self { holdings, live, unanswered, .. } = self.take_flows();
+        let holdings = holdings.deal(judges, |address| judge_of(Side::Outside, address));
+        let mut dealt: Vec<_> =
+            holdings.into_iter().map(|holdings| Self { holdings, ..Self::default() }).collect();
+        let judge_of = |key: FlowKey| judge_of(Side::Inside, key.inside.0);
+        live.into_iter().for_each(|flow| dealt[judge_of(flow.key)].live.push(flow));
+        unanswered
+            .into_iter()
+            .for_each(|(key, probe)| drop(dealt[judge_of(key)].unanswered.insert(key, probe)));
+        dealt
+    }
+
+    /// The flows that were live after the load.
+    pub fn live_flows(&self) -> impl Iterator<Item = FlowKey> {
+        self.live.iter().map(|flow| flow.key)
+    }
+
     /// Finds flows that had the same port at the same time, by more than the machines' clocks may differ.
     pub(crate) fn check_ports(&mut self, clock_error: Nanos) {
-        std::mem::take(&mut self.holdings).find_overlaps(clock_error, |end, from_ms, held_until| {
+        take(&mut self.holdings).find_overlaps(clock_error, |end, from_ms, held_until| {
             self.breach(
                 |all| &mut all.duplicate_port,
                 || format!("{} was given out at {from_ms} ms while held until {held_until} ms", show(end)),

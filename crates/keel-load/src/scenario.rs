@@ -115,6 +115,16 @@ impl Scenario {
         })
     }
 
+    /// Adds what a network between machines accounts for to every phase's limits on latency, loss and refusals.
+    pub fn allow_for_network(&mut self, p99_ms: f64, loss: f64) {
+        let phases = self.timeline.phases.iter_mut().map(|phase| &mut phase.limits);
+        for limits in phases.chain([&mut self.workload.limits]) {
+            limits.p99_ms += p99_ms;
+            limits.loss += loss;
+            limits.refused += loss;
+        }
+    }
+
     /// Time 0: the end of the warm-up.
     pub fn start(&self) -> Nanos {
         self.timeline.start

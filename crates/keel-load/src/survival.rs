@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{End, show};
-use crate::{FlowKey, ListedFlow, Listing, MILLISECOND, Nanos, Record, SECOND, Side};
+use crate::{Conditions, FlowKey, ListedFlow, Listing, MILLISECOND, Nanos, Record, SECOND, Side};
 
 /// The tries that a probe is allowed by the workload format.
 pub(crate) const TRIES: usize = 3;
@@ -81,7 +81,7 @@ impl Unanswered {
 }
 
 /// By window: how often the middlebox dropped a probe of a flow that it had, or held a packet for too long.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Drops(BTreeMap<u64, Tally>);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -130,7 +130,7 @@ impl Drops {
 }
 
 /// What became of the flows that were live after the load. Those that did not survive are among the breaches.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Survival {
     /// Flows that should have been live when their shard was first listed, and were compared with that listing.
     pub flows_listed: usize,
@@ -218,21 +218,18 @@ impl Index {
 
 impl Survival {
     /// Judges the record's live flows, and adds to its breaches. A middlebox that keeps no flows has no listings.
-    /// `overloaded` says that the load itself lost packets to overload.
     pub(crate) fn judge(
         record: &mut Record,
         listings: Option<[Listing; 2]>,
-        clock_error: Nanos,
-        overloaded: bool,
+        conditions: &Conditions,
     ) -> Self {
         let mut flows = std::mem::take(&mut record.live);
         flows.par_sort_unstable_by_key(|flow| flow.key);
         let mut survival = Self {
-            flows_with_probes_dropped: record.answered_late,
             listing_s: listings.as_ref().map(|[first, _]| (first.ended() - first.began) as f64 / 1e9),
             ..Self::default()
         };
-        let indexes = listings.map(|both| both.map(|listing| Index::new(listing, clock_error)));
+        let indexes = listings.map(|both| both.map(|listing| Index::new(listing, conditions.clock_error)));
         let entries = |flow: &LiveFlow| match &indexes {
             Some(indexes) => [0, 1].map(|which| indexes[which].entry(flow, which)),
             None => [Entry::NotDue; 2],
@@ -240,13 +237,20 @@ impl Survival {
         for (flow, entries) in flows.iter().zip(flows.par_iter().map(entries).collect::<Vec<_>>()) {
             survival.flows_listed += usize::from(!matches!(entries[0], Entry::NotDue | Entry::Unread));
             survival.flows_swept += usize::from(flow.answered);
-            survival.judge_flow(record, flow, entries, overloaded);
+            survival.judge_flow(record, flow, entries, conditions);
         }
         survival
     }
 
     /// A flow counts as one breach at most.
-    fn judge_flow(&mut self, record: &mut Record, flow: &LiveFlow, entries: [Entry; 2], overloaded: bool) {
+    fn judge_flow(
+        &mut self,
+        record: &mut Record,
+        flow: &LiveFlow,
+        entries: [Entry; 2],
+        conditions: &Conditions,
+    ) {
+        let Conditions { drops, stalls, overloaded, .. } = conditions;
         let LiveFlow { key, external, sent, answered, .. } = *flow;
         let probe = record.unanswered.remove(&key).unwrap_or_default();
         let (tries, from) = (probe.tries.len(), probe.from);
@@ -264,7 +268,7 @@ impl Survival {
             return record
                 .breach(|all| &mut all.lost_flows, || format!("{key} is live, but {}", listed_as(entry)));
         }
-        if probe.witnessed_tries(&record.drops, &record.stalls) >= TRIES {
+        if probe.witnessed_tries(drops, stalls) >= TRIES {
             self.lost.push(key);
             self.lost_flows_still_listed += usize::from(entries.contains(&Entry::Intact));
             return record.breach(
@@ -280,7 +284,7 @@ impl Survival {
             None if matches!(entries, [_, Entry::Unread] | [Entry::Unread, Entry::NotDue]) => {
                 self.leave_unjudged(key, || format!("{key} is in a shard that could not be listed in time"));
             }
-            None if probe.calm_tries(&record.drops) >= TRIES => self.leave_unjudged(key, || {
+            None if probe.calm_tries(drops) >= TRIES => self.leave_unjudged(key, || {
                 format!(
                     "{key} answered none of {tries} probes from {from:?}, but a thread of the generator had stalled"
                 )
@@ -290,7 +294,7 @@ impl Survival {
                     "{key} answered none of {tries} probes from {from:?}, but others were being dropped too"
                 )
             }),
-            None if !overloaded && probe.tries_without_overload(&record.drops) >= TRIES => {
+            None if !overloaded && probe.tries_without_overload(drops) >= TRIES => {
                 self.leave_unjudged(key, || {
                     format!(
                         "{key} answered none of {tries} probes from {from:?}, while few others were dropped"

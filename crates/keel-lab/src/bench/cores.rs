@@ -35,7 +35,8 @@ impl Cores {
             .threads
             .map_or_else(|| lanes_for(demand.lanes(options.workers.into()), all, workers), usize::from);
         // A light load is better served by the scheduler, which can also make room for other labs.
-        let heavy = options.pin || !demand.is_light();
+        // So is a slice, since nothing keeps its node and the network's software off the CPUs that it would take.
+        let heavy = options.pin || !demand.is_light() && !options.remote.slices;
         let mut reserve = |count: usize| {
             if heavy && free.len() >= count + SPARE { free.split_off(free.len() - count) } else { Vec::new() }
         };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use keel_load::net::Generator;
 use keel_load::workload::{Action, Fault, Role, Target};
 use keel_load::{Nanos, SECOND, Scenario, nanos};
@@ -47,9 +47,16 @@ pub fn inject(scenario: &Scenario, subject: &dyn Subject, generator: &Generator)
             if generator.now() + SECOND / 2 < at { generator.emitted() } else { vec![0; cast.nodes] };
         sleep_until(at.saturating_sub(PREPARATION))?;
         let emitted = generator.emitted();
-        cast.busiest = (0..cast.nodes).max_by_key(|&node| emitted[node] - before[node]).unwrap_or(0);
+        let emitted_most = (0..cast.nodes).max_by_key(|&node| emitted[node] - before[node]);
+        cast.busiest = subject.busiest().or(emitted_most).unwrap_or(0);
         let blow = cast.resolve(fault)?;
         sleep_until(at)?;
+        ensure!(
+            !generator.is_stopped(),
+            "the run was stopped before the {} at {} s",
+            fault.action,
+            fault.at_s
+        );
         subject
             .suffer(blow)
             .with_context(|| format!("cannot inject the {} at {} s", fault.action, fault.at_s))?;
@@ -70,6 +77,7 @@ impl Cast<'_> {
                 let target = self.target(fault, true)?;
                 Blow::Kill(*self.killed.insert(target))
             }
+            Action::Destroy => Blow::Destroy(self.target(fault, true)?),
             Action::Pause => Blow::Pause(self.target(fault, true)?),
             Action::Isolate => Blow::Isolate(self.target(fault, true)?, direction),
             Action::Lose => Blow::Lose(Loss {
@@ -114,7 +122,7 @@ impl Cast<'_> {
 
     /// Shards are taken to be of equal size. A node that shares none keeps the partner that it had.
     fn partner_of(&self, node: usize) -> usize {
-        let holders = self.subject.health().unwrap_or_default().holders;
+        let holders = self.subject.holders();
         let shared = |other: &usize| {
             holders.iter().filter(|holders| holders.contains(&node) && holders.contains(other)).count()
         };
@@ -134,7 +142,11 @@ impl std::fmt::Display for Struck {
         };
         write!(f, "{}", self.action)?;
         match self.blow {
-            Blow::Kill(node) | Blow::Restart(node) | Blow::Pause(node) | Blow::Resume(node) => {
+            Blow::Kill(node)
+            | Blow::Destroy(node)
+            | Blow::Restart(node)
+            | Blow::Pause(node)
+            | Blow::Resume(node) => {
                 write!(f, " n{node}")
             }
             Blow::Isolate(node, direction) => write!(f, " n{node}{}", one_way(direction)),

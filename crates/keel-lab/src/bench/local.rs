@@ -109,6 +109,7 @@ fn build(
         lanes: cores.lanes,
         cpus: cores.for_lanes.clone(),
         spread: config.node.workers,
+        machines: None,
     };
     if options.subject == SubjectKind::Bare {
         return Ok((Box::new(yardstick::Bare(cluster)), setup));

@@ -14,6 +14,8 @@ use crate::cluster::Loss;
 #[derive(Clone, Copy, Debug)]
 pub enum Blow {
     Kill(usize),
+    /// A kill that also takes whatever else runs on the node's machine.
+    Destroy(usize),
     Restart(usize),
     Pause(usize),
     Resume(usize),
@@ -52,6 +54,16 @@ pub trait Subject: Sync {
 
     /// The node that hosts the leader of whatever it agrees by.
     fn leader(&self) -> Result<usize>;
+
+    /// The node that a workload calls the busiest, if that cannot be told from what this generator receives.
+    fn busiest(&self) -> Option<usize> {
+        None
+    }
+
+    /// For each part of its state, the nodes that hold it. A workload's `partner` is found from these.
+    fn holders(&self) -> Vec<Vec<usize>> {
+        self.health().unwrap_or_default().holders
+    }
 
     /// `None` if it has no replication to report on.
     fn health(&self) -> Option<Health>;

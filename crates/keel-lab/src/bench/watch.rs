@@ -85,7 +85,7 @@ pub fn watch(scenario: &Scenario, subject: &dyn Subject, generator: &Generator) 
 }
 
 /// A process's CPU time, in the kernel too, and its resident memory.
-fn usage(pid: u32) -> Option<(Duration, u64)> {
+pub(super) fn usage(pid: u32) -> Option<(Duration, u64)> {
     let clock: ClockId = clock_getcpuclockid(Pid::from_raw(pid as i32)).ok()?;
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let kibibytes = status

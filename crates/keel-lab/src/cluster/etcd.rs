@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use serde_json::Value;
 
 use super::{Cluster, etcd_tls, node_name};
 use crate::addresses::Network;
@@ -112,18 +113,25 @@ pub(super) fn disk(directory: &Path, node: usize) -> PathBuf {
 }
 
 /// Whether the member on `host` answers, and claims to be the leader.
-pub fn leads(host: Ipv4Addr) -> bool {
-    leads_at(host, CLIENT_PORT)
+/// Dozens of machines may ask at once, so it does not fetch the metrics, which would keep the member from its heartbeats.
+pub fn says_it_leads(host: Ipv4Addr) -> bool {
+    let answer =
+        http(host, CLIENT_PORT, "POST /v3/maintenance/status HTTP/1.0\r\nContent-Length: 2\r\n\r\n{}");
+    let status = answer.ok().and_then(|answer| serde_json::from_str(answer.split_once("\r\n\r\n")?.1).ok());
+    status.is_some_and(|status: Value| {
+        status["leader"].is_string() && status["leader"] == status["header"]["member_id"]
+    })
 }
 
 fn leads_at(host: Ipv4Addr, port: u16) -> bool {
-    metrics(host, port).is_ok_and(|text| text.contains("\netcd_server_is_leader 1"))
+    http(host, port, "GET /metrics HTTP/1.0\r\n\r\n")
+        .is_ok_and(|text| text.contains("\netcd_server_is_leader 1"))
 }
 
-fn metrics(host: Ipv4Addr, port: u16) -> Result<String> {
+fn http(host: Ipv4Addr, port: u16, request: &str) -> Result<String> {
     let mut stream = TcpStream::connect_timeout(&(host, port).into(), QUERY_TIMEOUT)?;
     stream.set_read_timeout(Some(QUERY_TIMEOUT))?;
-    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+    stream.write_all(request.as_bytes())?;
     let mut response = String::new();
     stream.read_to_string(&mut response)?;
     Ok(response)

@@ -42,6 +42,7 @@ mod rules;
 mod scans;
 mod security;
 mod settings;
+mod slices;
 mod slow_worker;
 mod stale_input;
 mod stalls;

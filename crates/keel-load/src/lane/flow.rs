@@ -60,9 +60,13 @@ pub(super) struct Outage {
     /// When its last packet was due. Wraps.
     pub last_us: u32,
     pub span_us: u32,
+    /// Of the packets at its end that were lost, and not only late. [`NOT_LOST`] if the last was delivered.
+    pub lost_span_us: u32,
     /// Which of the flow's packets that was.
     pub number: u32,
 }
+
+pub(super) const NOT_LOST: u32 = u32::MAX;
 
 const _: () = assert!(size_of::<Flow>() == 128);
 

@@ -11,7 +11,7 @@ use super::{Lane, Place, Wire};
 use crate::frame::{self, Packet, Tag, flag};
 use crate::scenario::STRANGERS;
 use crate::workload::HostileKind;
-use crate::{MILLISECOND, Nanos, SECOND, Scenario, Side, nanos};
+use crate::{Division, MILLISECOND, Nanos, SECOND, Scenario, Side, nanos};
 
 /// How long after its timeout a flow's packet is sent again.
 const EXPIRED_FOR: std::ops::Range<Nanos> = 2 * SECOND..10 * SECOND;
@@ -32,10 +32,18 @@ pub(super) struct Hostility {
     attacks: Vec<Attack>,
     /// When each timed out, and an inbound packet of it. Oldest first.
     expired: VecDeque<(Nanos, Packet)>,
+    /// If the pool is divided among the parts, this part's addresses. Strangers keep to them, and the other parts' to
+    /// theirs, or nearly every one of their packets would need a bundle to itself.
+    own_pool: Vec<u32>,
 }
 
 impl Hostility {
-    pub fn new(scenario: &Scenario, place: Place, subscribers: &Subscribers) -> Self {
+    pub fn new(
+        scenario: &Scenario,
+        place: Place,
+        subscribers: &Subscribers,
+        division: Option<&Division>,
+    ) -> Self {
         let mut random =
             SmallRng::seed_from_u64(!scenario.parameters.seed ^ (place.part * 256 + place.lane) as u64);
         let even = if subscribers.share > 0.0 { 1.0 / (place.parts * place.lanes) as f64 } else { 0.0 };
@@ -47,7 +55,8 @@ impl Hostility {
                 let until = hostile.to_s.map_or(Nanos::MAX, |to_s| scenario.start() + nanos(to_s));
                 Attack { kind: hostile.kind, stream, until, per_s, sent: 0 }
             });
-        Self { attacks: attacks.collect(), expired: VecDeque::new() }
+        let own_pool = division.map_or_else(Vec::new, |division| division.pool_of(place.part, scenario));
+        Self { attacks: attacks.collect(), expired: VecDeque::new(), own_pool }
     }
 
     pub fn flood_per_s(&self) -> f64 {
@@ -107,13 +116,11 @@ impl Lane {
         let mapping = if self.random.random() { self.any_live(at, |_| true) } else { None };
         let (destination, tcp) = mapping.map_or_else(
             || {
-                (
-                    (
-                        self.random.random_range(self.scenario.pool.clone()),
-                        self.random.random_range(1024..=u16::MAX),
-                    ),
-                    self.random.random(),
-                )
+                let address = match &self.hostility.own_pool[..] {
+                    [] => self.random.random_range(self.scenario.pool.clone()),
+                    own => own[self.random.random_range(..own.len())],
+                };
+                ((address, self.random.random_range(1024..=u16::MAX)), self.random.random())
             },
             |flow| (flow.external, flow.tcp),
         );

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::flow::{Flow, Outage, Stage, Step};
+use super::flow::{Flow, NOT_LOST, Outage, Stage, Step};
 use super::tickets::{Ticket, UNDELIVERED};
 use super::{AHEAD, Lane, Wire};
 use crate::frame::{Packet, Sighting, show};
@@ -194,7 +194,7 @@ impl Lane {
     }
 
     #[cold]
-    fn extend_outage(&mut self, &Ticket { flow, due, number, .. }: &Ticket) {
+    fn extend_outage(&mut self, &Ticket { flow, due, number, latency_us, .. }: &Ticket) {
         let gap = self.outage_gap();
         let outage = &mut self.flows.table[flow as usize].outage;
         let due_us = (due / 1000) as u32;
@@ -204,13 +204,26 @@ impl Lane {
         // A split excuses only the part of an outage that lies within it.
         let split_at = |time| self.scenario.timeline.split_until(time);
         let crosses_split = split_at(due.saturating_sub(Nanos::from(since_last) * 1000)) != split_at(due);
-        let span_us = if goes_on && !crosses_split { outage.span_us.saturating_add(since_last) } else { 0 };
-        *outage = Outage { last_us: due_us, span_us, number };
-        let span = Nanos::from(span_us) * 1000;
-        // One that began in the warm-up and goes on is charged to the first phase.
-        let charged_at = due.saturating_sub(span).max(due.min(self.scenario.start()));
-        let longest = &mut self.record.outages[self.scenario.timeline.slice_at(charged_at)];
-        *longest = span.max(*longest);
+        let extended =
+            |span_us: u32| if goes_on && !crosses_split { span_us.saturating_add(since_last) } else { 0 };
+        let span_us = extended(outage.span_us);
+        let lost_span_us = match outage.lost_span_us {
+            _ if latency_us != UNDELIVERED => NOT_LOST,
+            NOT_LOST => 0,
+            so_far => extended(so_far).min(NOT_LOST - 1),
+        };
+        *outage = Outage { last_us: due_us, span_us, lost_span_us, number };
+        let charge = |longest_by_slice: &mut [Nanos], span_us: u32| {
+            let span = Nanos::from(span_us) * 1000;
+            // One that began in the warm-up and goes on is charged to the first phase.
+            let charged_at = due.saturating_sub(span).max(due.min(self.scenario.start()));
+            let longest = &mut longest_by_slice[self.scenario.timeline.slice_at(charged_at)];
+            *longest = span.max(*longest);
+        };
+        charge(&mut self.record.outages, span_us);
+        if lost_span_us != NOT_LOST {
+            charge(&mut self.record.losses, lost_span_us);
+        }
     }
 
     fn outage_gap(&self) -> Nanos {

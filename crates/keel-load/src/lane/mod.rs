@@ -32,7 +32,7 @@ use self::sweep::Sweep;
 use self::tickets::Tickets;
 use self::wheel::{Due, Wheel};
 use crate::frame::Packet;
-use crate::{Nanos, Record, SECOND, Scenario, Side};
+use crate::{Division, Nanos, Record, SECOND, Scenario, Side};
 
 /// The most flows that one step serves, so that a lane which is catching up still reads its socket.
 const STEP: usize = 512;
@@ -86,22 +86,24 @@ pub struct Lane {
 
 impl Lane {
     /// Takes a while, since it touches all the memory that it expects to need.
-    pub fn new(scenario: Arc<Scenario>, place: Place) -> Self {
-        let subscribers = Subscribers::new(&scenario, place);
+    /// With no `division`, each part has a run of consecutive subscribers.
+    pub fn new(scenario: Arc<Scenario>, place: Place, division: Option<&Division>) -> Self {
+        let subscribers = Subscribers::new(&scenario, place, division);
+        let first_lane = division.map_or(0, |_| place.part * Division::most_lanes(place.parts));
         let stream = 1 + (place.part * 256 + place.lane) as u64;
         let mut random = SmallRng::seed_from_u64(scenario.parameters.seed ^ stream << 48);
         // A flood's few sources may all be in this lane.
         let shares = subscribers.flooders.iter().map(|&(_, share)| share).chain([subscribers.share]);
         let share = shares.fold(1.0 / (place.parts * place.lanes) as f64, f64::max);
         let arrivals = Arrivals::new(&scenario, subscribers.share, &mut random);
-        let hostility = Hostility::new(&scenario, place, &subscribers);
+        let hostility = Hostility::new(&scenario, place, &subscribers, division);
         let peak =
             share * scenario.peak_packets_per_s() + 3.0 * arrivals.filling_per_s + hostility.flood_per_s();
         let expected = (1.1 * share * scenario.most_flows(1.0)) as usize;
         let flows = Flows::new(expected);
         let slices = scenario.timeline.slices();
         Self {
-            number: place.lane.try_into().expect("a machine has at most 256 lanes"),
+            number: (first_lane + place.lane).try_into().expect("a tag can name 256 lanes"),
             servers: Scenario::share(&crate::SERVERS, place.part, place.parts),
             random,
             now: 0,
@@ -118,11 +120,22 @@ impl Lane {
             record: Record {
                 slices: vec![Default::default(); slices],
                 outages: vec![0; slices],
+                losses: vec![0; slices],
                 ..Record::default()
             },
             subscribers,
             scenario,
         }
+    }
+
+    /// What the tags of its packets call it.
+    pub fn number(&self) -> usize {
+        self.number.into()
+    }
+
+    /// Its share of the new flows of the whole run.
+    pub fn share(&self) -> f64 {
+        self.subscribers.share
     }
 
     /// Sends what is due by `now`. Everything that had arrived by then must have been [observed](Self::observe).

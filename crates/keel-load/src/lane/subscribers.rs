@@ -7,8 +7,8 @@ use rand_distr::weighted::WeightedAliasIndex;
 
 use super::Place;
 use super::ports::Ports;
-use crate::Scenario;
 use crate::workload::HostileKind;
+use crate::{Division, Scenario};
 
 pub(super) struct Subscriber {
     pub address: u32,
@@ -36,7 +36,7 @@ pub(super) struct Subscribers {
 
 impl Subscribers {
     /// Every lane draws the same tiers from the seed, and keeps its own members of each.
-    pub fn new(scenario: &Scenario, place: Place) -> Self {
+    pub fn new(scenario: &Scenario, place: Place, division: Option<&Division>) -> Self {
         let mut random = SmallRng::seed_from_u64(scenario.parameters.seed);
         let mut everyone: Vec<u32> = scenario.subscribers.clone().collect();
         everyone.shuffle(&mut random);
@@ -52,7 +52,11 @@ impl Subscribers {
             };
             let members = rest.split_off(..wanted.min(rest.len())).expect("no more than there are");
             let first = all.len() as u32;
-            for &address in members.iter().filter(|address| on_machine.contains(address)) {
+            let ours = match division {
+                Some(division) => division.members_driven_by(place.part, tier, members),
+                None => members.iter().copied().filter(|address| on_machine.contains(address)).collect(),
+            };
+            for address in ours {
                 dealt += 1;
                 if dealt % place.lanes == place.lane {
                     all.push(Subscriber {

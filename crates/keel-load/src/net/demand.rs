@@ -77,6 +77,12 @@ impl Demand {
         }
     }
 
+    /// For a part that sends trains only to the node on its own machine. It also passes on other parts' packets, which
+    /// with ECMP, or in a small cluster after a failover, may be as many as its own.
+    pub fn beside_a_node(self) -> Self {
+        Self { nodes: 1, busiest: 2.0 * self.busiest, ..self }
+    }
+
     /// Whether lanes would be idle so much of the time that they are better left to the scheduler.
     pub fn is_light(&self) -> bool {
         self.busiest < TRUSTED / 8.0

@@ -11,6 +11,7 @@ use keel_packet::arp::{Arp, Operation};
 use keel_packet::bfd::{Control, Permit, Session};
 use keel_packet::{Mac, ethernet, vxlan};
 
+use super::peers::Peers;
 use super::routes::Hop;
 use super::{Network, Setup, Shared, framing};
 use crate::Side;
@@ -34,11 +35,19 @@ struct NextHop {
     session: Option<Session>,
 }
 
+impl NextHop {
+    fn in_use(&self) -> Option<Hop> {
+        self.found.filter(|_| self.session.as_ref().is_none_or(Session::is_up))
+    }
+}
+
 pub(super) struct Router {
     setup: Setup,
     socket: Socket,
     strays: mpsc::Receiver<(SocketAddrV4, Vec<u8>)>,
     next_hops: Vec<NextHop>,
+    /// For a part that is beside one node. That is then its only neighbour, and the other nodes are behind these.
+    peers: Option<Peers>,
     shared: Arc<Shared>,
 }
 
@@ -47,6 +56,7 @@ impl Router {
         setup: &Setup,
         socket: Socket,
         strays: mpsc::Receiver<(SocketAddrV4, Vec<u8>)>,
+        peers: Option<Peers>,
         shared: Arc<Shared>,
     ) -> Self {
         let session = |(interval, multiplier)| {
@@ -57,9 +67,10 @@ impl Router {
         let next_hops = [Side::Inside, Side::Outside].into_iter().flat_map(|side| {
             let next_hop =
                 move |&address| NextHop { side, address, found: None, session: setup.bfd.map(session) };
-            setup.networks[side as usize].next_hops.iter().map(next_hop)
+            let all = setup.networks[side as usize].next_hops.iter().enumerate();
+            all.filter(|&(node, _)| setup.is_neighbour(node)).map(|(_, address)| address).map(next_hop)
         });
-        Self { next_hops: next_hops.collect(), setup: setup.clone(), socket, strays, shared }
+        Self { next_hops: next_hops.collect(), setup: setup.clone(), socket, strays, peers, shared }
     }
 
     pub fn run(mut self) {
@@ -68,10 +79,20 @@ impl Router {
         let (mut inbox, mut ask_at, mut last) = (Inbox::default(), Duration::ZERO, uptime());
         while !self.shared.stop.load(Relaxed) {
             let deadline = self.sessions().map(|session| session.deadline()).min().unwrap_or(Duration::MAX);
-            wait_readable([self.socket.as_fd()], deadline.saturating_sub(uptime()).min(LONGEST_SLEEP));
+            let timeout = |deadline: Duration| deadline.saturating_sub(uptime()).min(LONGEST_SLEEP);
+            match &self.peers {
+                Some(peers) => {
+                    _ = wait_readable(
+                        [self.socket.as_fd(), peers.as_fd()],
+                        timeout(deadline.min(peers.deadline())),
+                    )
+                }
+                None => _ = wait_readable([self.socket.as_fd()], timeout(deadline)),
+            }
             let now = uptime();
             if now - std::mem::replace(&mut last, now) > STALL {
                 self.sessions().for_each(|session| session.excuse(now));
+                self.peers.iter_mut().for_each(|peers| peers.excuse(now));
             }
             self.socket.receive(&mut inbox);
             for train in inbox.trains() {
@@ -85,6 +106,10 @@ impl Router {
                 self.ask();
             }
             self.watch(now);
+            if let Some(peers) = &mut self.peers {
+                peers.run(uptime(), self.next_hops.iter().all(|hop| hop.in_use().is_some()), &mut inbox);
+            }
+            self.publish();
         }
     }
 
@@ -136,7 +161,7 @@ impl Router {
                 target_mac: [0; 6],
                 target: next_hop.address,
             };
-            for node in 0..self.setup.nodes.len() {
+            for node in (0..self.setup.nodes.len()).filter(|&node| self.setup.is_neighbour(node)) {
                 self.send(
                     network,
                     Hop { node, mac: ethernet::BROADCAST },
@@ -162,12 +187,14 @@ impl Router {
                 );
             }
         }
+    }
+
+    fn publish(&self) {
         for side in [Side::Inside, Side::Outside] {
-            let up = self
-                .next_hops
-                .iter()
-                .filter(|hop| hop.side == side && hop.session.as_ref().is_none_or(Session::is_up));
-            self.shared.routes.set_hops(self.shared.now(), side, up.filter_map(|hop| hop.found).collect());
+            let neighbours = self.next_hops.iter().filter(|hop| hop.side == side).filter_map(NextHop::in_use);
+            // The part beside such a node puts the frame together, so its Ethernet address is not needed here.
+            let others = self.peers.iter().flat_map(Peers::nodes_up).map(|node| Hop { node, mac: [0; 6] });
+            self.shared.routes.set_hops(self.shared.now(), side, neighbours.chain(others).collect());
         }
     }
 

@@ -184,6 +184,7 @@ pub struct Fault {
 #[strum(serialize_all = "lowercase")]
 pub enum Action {
     Kill,
+    Destroy,
     Restart,
     Pause,
     Resume,

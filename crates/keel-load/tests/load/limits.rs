@@ -76,6 +76,18 @@ fn an_outage_whether_packets_are_lost_or_held() {
         Some(out)
     });
     assert_misses(&held, &["outage_ms"]);
+    assert_eq!((lost.worst.longest_loss_ms, held.worst.longest_loss_ms), (lost.worst.outage_ms, 0.0));
+}
+
+#[test]
+fn a_late_packet_ends_a_loss_but_not_an_outage() {
+    let findings = Rig::new(&format!("{KILL}\n{ONLY_OUTAGES}")).judge(|nat, frame| {
+        let out = nat.forward(frame).filter(|out| !out.is_in(3.0..3.1) && !out.is_in(3.2..3.4))?;
+        Some(if out.is_in(3.1..3.2) { out.delayed(0.02) } else { out })
+    });
+    assert_near(findings.worst.outage_ms, 390.0, 0.04);
+    assert_near(findings.worst.longest_loss_ms, 190.0, 0.06);
+    assert_eq!(findings.longest_loss_ms_between(1.0, 4.0), findings.worst.longest_loss_ms);
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod rig;
 mod breaches;
 mod correct;
 mod demand;
+mod division;
 mod files;
 mod leaks;
 mod limits;

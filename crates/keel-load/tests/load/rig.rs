@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use keel_load::frame::Packet;
 use keel_load::{
-    Findings, Lane, Listing, Nanos, Parameters, Place, Record, SECOND, Scenario, Side, Wire, Workload, nanos,
+    Division, Findings, Lane, Listing, Nanos, Parameters, Place, Record, SECOND, Scenario, Side, Wire,
+    Workload, nanos,
 };
 
 use crate::nat::Nat;
@@ -67,7 +68,10 @@ impl Frame {
 pub struct Rig {
     workload: Workload,
     pub parameters: Parameters,
+    /// In each part.
     pub lanes: usize,
+    /// With none, there is one part.
+    pub division: Option<Division>,
     /// Seconds in which the generator does not run.
     pub stall: Range<f64>,
     /// Seconds in which its last lane alone does not.
@@ -89,6 +93,7 @@ impl Rig {
             workload: Workload::parse(&workload_text(changes)).unwrap(),
             parameters,
             lanes: 2,
+            division: None,
             stall: 0.0..0.0,
             lane_stall: 0.0..0.0,
         }
@@ -117,9 +122,11 @@ impl Rig {
         mut middlebox: impl FnMut(&mut Nat, Frame) -> Out,
     ) -> Outcome {
         let scenario = Arc::new(Scenario::new(self.workload.clone(), self.parameters).unwrap());
-        let place = |lane| Place { part: 0, parts: 1, lane, lanes: self.lanes };
-        let mut lanes: Vec<_> =
-            (0..self.lanes).map(|lane| Lane::new(scenario.clone(), place(lane))).collect();
+        let (parts, division) = (self.division.as_ref().map_or(1, |it| it.parts), self.division.as_ref());
+        let places = (0..parts)
+            .flat_map(|part| (0..self.lanes).map(move |lane| Place { part, parts, lane, lanes: self.lanes }));
+        let mut lanes: Vec<_> = places.map(|place| Lane::new(scenario.clone(), place, division)).collect();
+        let tagged = lanes.last().unwrap().number() + 1;
         let (mut nat, mut record, mut wire) = (Nat::new(&scenario), Record::default(), Sent::default());
         let mut on_the_way = BTreeMap::<Nanos, Vec<Frame>>::new();
         let (mut drained_at, mut first_listing) = (None, None);
@@ -131,15 +138,17 @@ impl Rig {
             }
             while let Some(arrived) = on_the_way.first_entry().filter(|entry| *entry.key() <= wire.now) {
                 for frame in arrived.remove() {
-                    if let Some((lane, sighting)) =
-                        record.sight(frame.side, wire.now, &frame.bytes, self.lanes)
-                    {
-                        lanes[lane].observe(wire.now, &[sighting], &mut wire);
+                    if let Some((lane, sighting)) = record.sight(frame.side, wire.now, &frame.bytes, tagged) {
+                        lanes.iter_mut().find(|it| it.number() == lane).unwrap().observe(
+                            wire.now,
+                            &[sighting],
+                            &mut wire,
+                        );
                     }
                 }
             }
             let is_stalled = (nanos(self.lane_stall.start)..nanos(self.lane_stall.end)).contains(&wire.now);
-            let running = self.lanes - usize::from(is_stalled);
+            let running = lanes.len() - usize::from(is_stalled);
             lanes[..running].iter_mut().for_each(|lane| lane.step(wire.now, &mut wire));
             for frame in wire.frames.drain(..).flat_map(|frame| middlebox(&mut nat, frame)) {
                 on_the_way.entry(frame.at).or_default().push(frame);

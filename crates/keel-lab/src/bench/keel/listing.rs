@@ -19,19 +19,21 @@ use tokio::time::{Instant, sleep};
 const PATIENCE: Duration = Duration::from_secs(10);
 const ASK_AGAIN: Duration = Duration::from_millis(50);
 
-/// `now` is the generator's clock.
+/// Leaves unread the shards that are not `wanted`. `now` is the generator's clock.
 pub async fn list(
     client: Arc<Client>,
     plan: Arc<Plan>,
+    wanted: impl Fn(usize) -> bool + Send,
     now: impl Fn() -> Nanos + Clone + Send + 'static,
 ) -> Listing {
     let (began, give_up_at) = (now(), Instant::now() + PATIENCE);
     let (mut parts, mut read_by) = (Vec::new(), Vec::new());
+    let is_unread = move |read_by: &[Option<Nanos>], shard: usize| wanted(shard) && read_by[shard].is_none();
     loop {
         let summary = Arc::new(client.summary().await);
         read_by.resize(summary.shards, None);
         let mut by_owner = BTreeMap::<_, Vec<_>>::new();
-        for unread in summary.map.iter().filter(|shard| read_by[shard.shard.index()].is_none()) {
+        for unread in summary.map.iter().filter(|shard| is_unread(&read_by, shard.shard.index())) {
             by_owner.entry(&unread.owner).or_default().push(unread.shard);
         }
         let read = |shards| read_shards(client.clone(), summary.clone(), shards, now.clone());
@@ -40,7 +42,7 @@ pub async fn list(
             read_by[shard.index()] = Some(at);
             parts.push(flows);
         }
-        if !read_by.contains(&None) || Instant::now() >= give_up_at {
+        if !(0..read_by.len()).any(|shard| is_unread(&read_by, shard)) || Instant::now() >= give_up_at {
             break;
         }
         sleep(ASK_AGAIN).await;

@@ -13,6 +13,7 @@ pub use self::operator::{Operator, shard_of};
 pub use self::settings::settings_for;
 use super::subject::{Blow, Health, Subject};
 use crate::Cluster;
+use crate::system::wait;
 
 /// A cluster on this machine.
 pub struct Local {
@@ -30,7 +31,7 @@ impl Subject for Local {
         if self.direct {
             self.operator.follow_map(generator)?;
         }
-        self.operator.wait_until_ready(generator)
+        self.operator.wait_until_ready(generator, wait::PATIENCE).map(drop)
     }
 
     fn suffer(&self, blow: Blow) -> Result<()> {
@@ -42,7 +43,7 @@ impl Subject for Local {
         };
         let all: Vec<_> = (0..nodes).collect();
         match blow {
-            Blow::Kill(node) => cluster.kill(node),
+            Blow::Kill(node) | Blow::Destroy(node) => cluster.kill(node),
             Blow::Restart(node) => cluster.restart(node),
             Blow::Pause(node) => cluster.pause(node),
             Blow::Resume(node) => cluster.resume(node),
@@ -71,6 +72,6 @@ impl Subject for Local {
     }
 
     fn list(&self, generator: &Generator) -> Result<Option<Listing>> {
-        self.operator.list(generator).map(Some)
+        self.operator.list(generator, |_| true).map(Some)
     }
 }

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use keel::admin::Client;
+use keel::admin::{Client, Summary};
 use keel::config::Config;
 use keel_etcd::Update;
-use keel_load::net::{Generator, ShardOf};
-use keel_load::{Listing, Side};
+use keel_load::net::Generator;
+use keel_load::{Listing, ShardOf, Side};
 use tokio::runtime::Runtime;
 
 use super::listing;
@@ -74,12 +75,18 @@ impl Operator {
         })
     }
 
-    /// Waits until every shard is protected and in place, and the routers use every node.
-    pub fn wait_until_ready(&self, generator: &Generator) -> Result<()> {
-        wait::until("the cluster to settle", || {
-            let config = self.config.clone();
-            let client = Arc::new(self.run(async move { Client::find(&config).await })?);
-            *self.client.lock().expect("nothing panics under this lock") = Some(client.clone());
+    /// Learns which nodes there are. Only those will be asked.
+    pub fn find(&self) -> Result<Arc<Client>> {
+        let config = self.config.clone();
+        let client = Arc::new(self.run(async move { Client::find(&config).await })?);
+        *self.client.lock().expect("nothing panics under this lock") = Some(client.clone());
+        Ok(client)
+    }
+
+    /// Waits until every shard is protected and in place, and the routers use every node. Returns how it was then.
+    pub fn wait_until_ready(&self, generator: &Generator, patience: Duration) -> Result<Health> {
+        wait::until_within(patience, "the cluster to settle", || {
+            let client = self.find()?;
             let summary = self.run(async move { client.summary().await });
             let serving = summary.nodes.iter().filter(|node| node.state == "serving").count();
             ensure!(serving == self.nodes, "{serving} of {} nodes are serving", self.nodes);
@@ -88,14 +95,17 @@ impl Operator {
                 "shards are unprotected or moving"
             );
             ensure!(generator.routes().next_hops() == self.nodes, "BFD is not up with every node");
-            Ok(())
+            Ok(self.health_in(&summary))
         })
     }
 
     /// Asks every node.
     pub fn health(&self) -> Option<Health> {
         let client = self.client()?;
-        let summary = self.run(async move { client.summary().await });
+        Some(self.health_in(&self.run(async move { client.summary().await })))
+    }
+
+    fn health_in(&self, summary: &Summary) -> Health {
         let holders = summary.map.iter().map(|shard| {
             shard.owner.iter().chain(&shard.backups).filter_map(|name| number_of(name)).collect()
         });
@@ -106,19 +116,23 @@ impl Operator {
                 .find(|answer| answer.name == node_name(node))
                 .map(|answer| answer.counters.clone())
         };
-        Some(Health {
+        Health {
             unprotected: summary.shards_unprotected as f64 / summary.shards as f64,
             failovers: summary.failovers,
             layout: summary.map.iter().map(|shard| u64::from(shard.epoch)).sum(),
             holders: holders.collect(),
             counters: (0..self.nodes).map(|node| counters(node).unwrap_or_default()).collect(),
-        })
+        }
     }
 
-    /// Lists every flow.
-    pub fn list(&self, generator: &Generator) -> Result<Listing> {
+    /// Lists every flow of the shards that are `wanted`.
+    pub fn list(
+        &self,
+        generator: &Generator,
+        wanted: impl Fn(usize) -> bool + Send + Sync + 'static,
+    ) -> Result<Listing> {
         let client = self.client().context("the cluster was never found")?;
-        Ok(self.run(listing::list(client, self.config.plan.clone(), generator.clock())))
+        Ok(self.run(listing::list(client, self.config.plan.clone(), wanted, generator.clock())))
     }
 
     fn client(&self) -> Option<Arc<Client>> {

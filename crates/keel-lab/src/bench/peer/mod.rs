@@ -98,6 +98,7 @@ pub fn build(scenario: &Scenario, site: &Site, cores: &Cores) -> Result<(Box<dyn
         lanes: cores.lanes,
         cpus: cores.for_lanes.clone(),
         spread: if for_packets.len() > 1 { PORTS_PER_CPU * for_packets.len() } else { 1 },
+        machines: None,
     };
     Ok((Box::new(peer), setup))
 }
@@ -192,7 +193,7 @@ impl Subject for Peer {
 
     fn suffer(&self, blow: Blow) -> Result<()> {
         match blow {
-            Blow::Kill(node) => self.halt(node, Signal::SIGKILL),
+            Blow::Kill(node) | Blow::Destroy(node) => self.halt(node, Signal::SIGKILL),
             Blow::Restart(node) => self.restart(node),
             Blow::Pause(node) => self.halt(node, Signal::SIGSTOP),
             Blow::Resume(node) => {

@@ -35,8 +35,7 @@ impl Reading {
     pub fn take(link: &mut Link) -> Result<Self> {
         let mut once = || {
             let asked = now();
-            link.send(&Cue::Time)?;
-            let theirs = link.receive()?;
+            let theirs = link.ask(&Cue::Time)?;
             let error = (now() - asked) / 2;
             Ok(Self { ours: asked + error, theirs, error })
         };

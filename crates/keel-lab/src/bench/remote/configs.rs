@@ -13,16 +13,26 @@ use toml::{Table, Value, toml};
 
 use crate::Spec;
 use crate::addresses::{Side, VXLAN_PORT};
-use crate::bench::Options;
 use crate::bench::keel::settings_for;
+use crate::bench::options::{Options, Remote};
 use crate::cluster::{Host, Setting, config_path, etcd, node_name, shard_count, write_configs};
 
 /// Until `--set cluster.mtu` says that the network can do better.
 const MTU: usize = 1500;
 
-/// Where a machine receives VXLAN.
-pub fn tunnel(machine: Ipv4Addr) -> SocketAddrV4 {
-    SocketAddrV4::new(machine, VXLAN_PORT)
+/// Where a node receives VXLAN. Between it and a slice, that is on the loopback interface.
+pub fn node_tunnel(remote: &Remote, node: usize) -> SocketAddrV4 {
+    SocketAddrV4::new(
+        if remote.slices { Ipv4Addr::new(127, 1, 0, 1 + node as u8) } else { remote.at[node] },
+        VXLAN_PORT,
+    )
+}
+
+/// Where a part does.
+pub fn part_tunnel(remote: &Remote, part: usize) -> SocketAddrV4 {
+    let address =
+        if remote.slices { Ipv4Addr::new(127, 2, 0, 1 + part as u8) } else { remote.generators[part] };
+    SocketAddrV4::new(address, VXLAN_PORT)
 }
 
 /// A part's address inside the tunnel. It is link-local, because the lab's own plan has room for few routers.
@@ -34,8 +44,13 @@ pub fn router_address(side: Side, part: usize) -> Ipv4Addr {
 pub fn write(options: &Options, scenario: &Scenario, directory: &Path) -> Result<()> {
     let (at, directory) = (&options.remote.at, std::path::absolute(directory)?);
     fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    let spec = Spec { settings: settings(options, scenario)?, ..Spec::new(at.len())? };
-    let hosts: Vec<_> = at.iter().map(|&address| Host { address, tunnel: tunnel(address) }).collect();
+    let mut spec = Spec { settings: settings(options, scenario)?, ..Spec::new(at.len())? };
+    for node in 0..at.len() {
+        let routers = router_settings(&options.remote, scenario, node)?;
+        spec.node_settings.extend(routers.into_iter().map(|setting| (node, setting)));
+    }
+    let host = |(node, &address)| Host { address, tunnel: node_tunnel(&options.remote, node) };
+    let hosts: Vec<_> = at.iter().enumerate().map(host).collect();
     write_configs(&directory, &spec, &hosts, &[])
         .with_context(|| format!("cannot write to {}; give a new directory", directory.display()))?;
     Config::load(&config_path(&directory, 0)).context("keel refuses this configuration; check --set")?;
@@ -56,15 +71,18 @@ pub fn write(options: &Options, scenario: &Scenario, directory: &Path) -> Result
     Ok(())
 }
 
-/// The first node's configuration. One that was written for another run would have that run's pool and timeouts,
+/// The configuration of a slice's node, or else of the first. One that was written for another run would have that run's pool and timeouts,
 /// and the checker would blame Keel for them.
 pub fn read(options: &Options, scenario: &Scenario) -> Result<Config> {
-    let directory = options.remote.configs.as_ref();
-    let path = config_path(directory.context("--at needs --configs DIR; --write-configs DIR makes it")?, 0);
+    let remote = &options.remote;
+    let (directory, node) = (remote.configs.as_ref(), if remote.slices { remote.part } else { 0 });
+    let path =
+        config_path(directory.context("--at needs --configs DIR; --write-configs DIR makes it")?, node);
     let config = Config::load(&path)?;
     let written: Table = fs::read_to_string(&path)?.parse()?;
     let mut wanted = written.clone();
-    settings(options, scenario)?.iter().try_for_each(|setting| setting.apply(&mut wanted))?;
+    let settings = [router_settings(remote, scenario, node)?, settings(options, scenario)?].concat();
+    settings.iter().try_for_each(|setting| setting.apply(&mut wanted))?;
     if let Some(section) = wanted.keys().find(|section| wanted.get(*section) != written.get(*section)) {
         bail!(
             "[{section}] in {} was written for another run; give the arguments that --write-configs had, or \
@@ -80,27 +98,38 @@ fn settings(options: &Options, scenario: &Scenario) -> Result<Vec<Setting>> {
     let mut settings = settings_for(scenario, shards)?;
     settings.push(format!("node.workers={}", options.workers).parse()?);
     settings.push(format!("cluster.mtu={MTU}").parse()?);
-    for (side, behind) in [(Side::Inside, &scenario.subscribers), (Side::Outside, &SERVERS)] {
-        let routers = Value::from(routers(side, behind, &options.remote.generators));
-        settings.push(format!("wire.{}.routers={routers}", side.name()).parse()?);
-    }
     settings.extend(options.settings.iter().cloned());
     Ok(settings)
 }
 
+/// A slice is its node's only router on each side.
+fn router_settings(remote: &Remote, scenario: &Scenario, node: usize) -> Result<Vec<Setting>> {
+    let setting = |(side, behind): (Side, _)| {
+        let routers =
+            if remote.slices { vec![router(remote, side, node)] } else { routers(remote, side, behind) };
+        format!("wire.{}.routers={}", side.name(), Value::from(routers)).parse()
+    };
+    [(Side::Inside, &scenario.subscribers), (Side::Outside, &SERVERS)].into_iter().map(setting).collect()
+}
+
+fn router(remote: &Remote, side: Side, part: usize) -> Table {
+    toml! {
+        tunnel = (part_tunnel(remote, part).to_string())
+        address = (router_address(side, part).to_string())
+    }
+}
+
 /// One for each part, with routes to that part's share of the addresses `behind` them all.
-fn routers(side: Side, behind: &Range<u32>, generators: &[Ipv4Addr]) -> Vec<Table> {
-    let router = |(part, &machine)| {
-        let share = Scenario::share(behind, part, generators.len());
+fn routers(remote: &Remote, side: Side, behind: &Range<u32>) -> Vec<Table> {
+    let with_routes = |part| {
+        let share = Scenario::share(behind, part, remote.generators.len());
         let routes = Ipv4Subnets::new(share.start.into(), (share.end - 1).into(), 0);
         let mut routes: Vec<_> = routes.map(|prefix| prefix.to_string()).collect();
         // A packet for nobody's address has to reach a checker too.
         routes.extend((part == 0).then(|| "0.0.0.0/0".to_owned()));
-        toml! {
-            tunnel = (tunnel(machine).to_string())
-            address = (router_address(side, part).to_string())
-            routes = (routes)
-        }
+        let mut router = router(remote, side, part);
+        router.insert("routes".to_owned(), routes.into());
+        router
     };
-    generators.iter().enumerate().map(router).collect()
+    (0..remote.generators.len()).map(with_routes).collect()
 }

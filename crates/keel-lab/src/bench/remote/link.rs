@@ -1,17 +1,19 @@
-//! The TCP connection between part 0 and another part.
+//! The TCP connection between the part that leads and another.
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use keel_load::Record;
+use anyhow::{Context, Result, ensure};
+use keel_load::net::{BundleCounts, Path};
+use keel_load::{Conditions, Overview, Record};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::usage::Usage;
 use crate::system::wait;
 
-/// Where part 0 listens. It is just below the nodes' ports.
+/// Where the part that leads listens. It is just below the nodes' ports.
 pub const PORT: u16 = 7399;
 /// Long enough for someone to start the parts by hand, and for millions of flows to be listed.
 pub const PATIENCE: Duration = Duration::from_secs(600);
@@ -31,26 +33,61 @@ pub struct Hello {
 /// The answer to [`Hello`]: why the part cannot join, if it cannot.
 pub type Refusal = Option<String>;
 
-/// A part's routers are up with every node.
+/// A part's lanes are waiting to begin, and its routers use every node.
 #[derive(Serialize, Deserialize)]
 pub struct Ready {
     pub lanes: usize,
+    /// Of the new flows of the whole run.
+    pub share: f64,
+    /// The model of its machine's CPUs.
+    pub cpu: String,
 }
 
-/// What part 0 says to a part that is waiting, before the run or after it.
+/// What the part that leads says to one that is waiting. Those after the first two come once each, in this order.
 #[derive(Serialize, Deserialize)]
 pub enum Cue {
     /// The answer is the part's clock, as a `Duration`.
     Time,
-    /// The warm-up begins when the part's clock shows this. The answers are [`Drained`], and then [`Swept`].
-    Begin(Duration),
-    /// The answer is the part's [`Record`].
+    /// The answer is a [`Path`] to each part, with the probes since the last time.
+    Paths,
+    /// The cluster has settled, with these nodes holding each shard. The answer is [`Ready`].
+    Prepare { holders: Vec<Vec<usize>> },
+    /// The warm-up begins when the part's clock shows `at`. `shares` are those of each [`Ready`]. The answers are [`News`].
+    Begin { at: Duration, shares: Vec<f64> },
+    /// Every part has drained, so each is to list the shards that have it for their judge. The answer is [`Swept`].
+    List { judges: Vec<usize> },
+    /// Every part has swept, so each is to list them again. The answer is its [`Handover`].
     Collect,
+    /// The other parts had these flows of its shards. The answer is its `Verdict`.
+    Judge { flows: Box<Record>, conditions: Conditions },
 }
 
-/// A part's load has stopped, and left the nodes' queues.
+/// What a part says while it generates.
 #[derive(Serialize, Deserialize)]
-pub struct Drained;
+pub enum News {
+    /// Several times a second.
+    Usage(Usage),
+    /// Its load has stopped, and left the nodes' queues.
+    Drained,
+}
+
+/// What a part saw.
+#[derive(Serialize, Deserialize)]
+pub struct Handover {
+    /// Without its flows.
+    pub record: Record,
+    pub overview: Overview,
+    /// By the part that is to judge them. It has kept its own.
+    pub flows: Vec<Record>,
+    /// How many of its flows were live after the load.
+    pub live_by_shard: Vec<u64>,
+    /// As it injected them, in words.
+    pub faults: Vec<String>,
+    /// These two are by part.
+    pub paths: Vec<Path>,
+    pub bundles: Vec<BundleCounts>,
+    pub hello_timeouts: u64,
+}
 
 /// A part has sent its last packet.
 #[derive(Serialize, Deserialize)]
@@ -80,32 +117,27 @@ impl Link {
     }
 
     pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
-        let length = self.read(size_of::<u64>() as u64)?.try_into().expect("that many were read");
-        postcard::from_bytes(&self.read(u64::from_be_bytes(length))?)
+        self.receive_within(&|| PATIENCE)
+    }
+
+    /// `patience` is asked again and again, so it can be cut short.
+    pub fn receive_within<T: DeserializeOwned>(&mut self, patience: &impl Fn() -> Duration) -> Result<T> {
+        let length = self.read(size_of::<u64>() as u64, patience)?.try_into().expect("that many were read");
+        postcard::from_bytes(&self.read(u64::from_be_bytes(length), patience)?)
             .with_context(|| format!("cannot understand {}; use the same build on every machine", self.peer))
     }
 
-    /// Asks for the part's record.
-    pub fn collect(&mut self) -> Result<Record> {
-        self.send(&Cue::Collect)?;
+    pub fn ask<T: DeserializeOwned>(&mut self, cue: &Cue) -> Result<T> {
+        self.send(cue)?;
         self.receive()
     }
 
-    /// Lets a moment pass in which the other end should say nothing, and fails if it has gone.
-    pub fn idle(&self) -> Result<()> {
-        wait::check_interrupt()?;
-        match self.stream.peek(&mut [0]) {
-            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => Ok(()),
-            _ => bail!(self.lost()),
-        }
-    }
-
     /// The buffer grows with what arrives, since anybody can connect and claim any length.
-    fn read(&mut self, length: u64) -> Result<Vec<u8>> {
+    fn read(&mut self, length: u64, patience: &impl Fn() -> Duration) -> Result<Vec<u8>> {
         let (mut bytes, mut source, began) = (Vec::new(), (&self.stream).take(length), Instant::now());
         while let Err(error) = source.read_to_end(&mut bytes) {
             ensure!(error.kind() == ErrorKind::WouldBlock, "{}: {error}", self.lost());
-            ensure!(began.elapsed() < PATIENCE, "{}: it has fallen silent", self.lost());
+            ensure!(began.elapsed() < patience(), "{}: it has fallen silent", self.lost());
             wait::check_interrupt()?;
         }
         ensure!(source.limit() == 0, self.lost());

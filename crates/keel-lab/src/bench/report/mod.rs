@@ -3,6 +3,7 @@
 pub mod html;
 mod machines;
 mod plot;
+mod slices;
 pub mod summary;
 
 use std::collections::BTreeMap;
@@ -11,6 +12,7 @@ use keel_load::{Breaches, Findings, Nanos, SECOND, Scenario};
 use serde::Serialize;
 
 pub use self::machines::Machines;
+pub use self::slices::{Bundles, Limits, LostSlice, Machine, Slices};
 use super::cores;
 use super::observed::Observed;
 use super::options::{Options, Steering, SubjectKind};
@@ -73,6 +75,8 @@ pub struct FaultReport {
     pub what: String,
     /// The longest that began between this fault and the next.
     pub outage_ms: f64,
+    /// The same, counting only packets that were lost, and not those that were late.
+    pub longest_loss_ms: f64,
     /// Until the subject said that all its state was on two nodes. If it never did, until the run ended.
     pub reprotect_s: f64,
     pub reprotected: bool,
@@ -114,6 +118,7 @@ impl Report {
                 at_s: since_start(fault.at),
                 what: fault.to_string(),
                 outage_ms,
+                longest_loss_ms: traffic.longest_loss_ms_between(since_start(fault.at), since_start(next)),
                 reprotect_s,
                 reprotected,
             });

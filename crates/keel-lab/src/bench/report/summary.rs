@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use keel_load::Breaches;
 
-use super::Report;
+use super::{Report, Slices};
 use crate::bench::options::SubjectKind;
 
 /// One line.
@@ -92,19 +92,23 @@ pub fn rows(report: &Report) -> Vec<(String, String)> {
     row(
         "packets",
         format!(
-            "{:.5}% lost, {:.5}% of flows refused, {} reordered, {} duplicated, longest outage {:.0} ms",
+            "{:.5}% lost, {:.5}% of flows refused, {} reordered, {} duplicated, longest outage {:.0} ms, longest loss {:.0} ms",
             100.0 * worst.loss,
             100.0 * worst.refused,
             worst.reordered,
             traffic.duplicates,
-            worst.outage_ms
+            worst.outage_ms,
+            worst.longest_loss_ms
         ),
     );
     for fault in &report.faults {
         let copies = if fault.reprotected { "two copies after" } else { "still unprotected after" };
         row(
             &format!("at {} s", fault.at_s),
-            format!("{}: outage {:.0} ms, {copies} {:.1} s", fault.what, fault.outage_ms, fault.reprotect_s),
+            format!(
+                "{}: outage {:.0} ms, longest loss {:.0} ms, {copies} {:.1} s",
+                fault.what, fault.outage_ms, fault.longest_loss_ms, fault.reprotect_s
+            ),
         );
     }
     row("failovers", format!("{} with no fault", report.false_failovers));
@@ -164,6 +168,7 @@ pub fn rows(report: &Report) -> Vec<(String, String)> {
     let sends = if report.batched_sends { "many datagrams to a send" } else { "one datagram to a send" };
     row("measured on", format!("{}; {} with {sends}", report.cpu, report.wire));
     report.machines.iter().for_each(|machines| row("machines", machines.to_string()));
+    rows.extend(report.machines.iter().flat_map(|machines| &machines.slices).flat_map(Slices::rows));
     rows.retain(|(_, figure)| !figure.is_empty());
     rows
 }
