@@ -40,7 +40,7 @@ an unanswered probe, and whether the run was overloaded, are still worked out fr
 ## Measured
 On separate virtual machines of 8 EPYC vCPUs, whose network is a tunnel: at scale 1, with two workers, heartbeats of 20 ms, a failure timeout of 100 ms, BFD at 25 ms, and
 etcd at 20 and 150 ms. Every run that was made is here, in order, and its report is `reports/slices-N.json`. **None had a breach or an unjudged flow, and none met every limit.**
-Runs 9 to 14 had the generator as it is now. The bare network's round trip under load had a median of 1.3 to 3.1 ms, and but for runs 1 and 2 a p99 of 5 to 10.
+Runs 1 to 14 had the node of `517538b`, and the rest that of `2f05889`. From run 9 on, the generator had its present threads. The bare network's round trip under load had a median of 1.3 to 3.1 ms, and but for runs 1 and 2 a p99 of 5 to 12.
 
 | Run | Machines | Steering, pace | MTU | Faults | M packets/s | p99, ms | Longest loss, ms | Two copies, s | False failovers | Notes |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -58,19 +58,25 @@ Runs 9 to 14 had the generator as it is now. The bare network's round trip under
 | 12 | 8 | `direct`, 1 | 9,000 | a machine destroyed | 8.74 | 13 | 577 | 5.9 | 0 | It hosted a member of etcd |
 | 13 | 4 | `direct`, 1 | 9,000 | a machine destroyed | 3.75 | 8.4 | 261 | 4.7 | 0 | Likewise |
 | 14 | 4 | `ecmp`, 0.5 | 9,000 | etcd's leader silenced | 1.89 | 9.9 | 152 | 5.7 | 0 | |
+| 15 | 8 | `direct`, 1 | 9,000 | kill, pause | 10.00 | 23 | 1,191 | 8.6 | 6 | With another slow machine |
+| 16 | 8 | `direct`, 1 | 9,000 | kill, pause | 10.01 | 18 | 117 | 6.9 | 0 | The same, with that machine replaced |
+| 17 | 8 | `direct`, 1 | 9,000 | a machine destroyed | 8.78 | 14 | 170 | 6.9 | 0 | It hosted a member of etcd |
 
-The rate of a run that lost a machine leaves out that machine's slice. About 40,000 witnesses were live in its shards after each. At pace 1 a machine used 3.3 to 4.6
-cores: 1.4 for its node, 1.1 for its slice, and the rest mostly for the tunnel. It sent 37 MB/s, and up to 80 in a failover.
+The rate of a run that lost a machine leaves out that machine's slice. About 40,000 witnesses were live in its shards after each. At pace 1 a machine used 2.8 to 5.5
+cores: 1.0 to 1.5 for its node, about 1 for its slice, and the rest mostly for the tunnel. With no fault it sent 30 to 37 MB/s, and up to 80 in a failover.
 
 On one machine, with namespaces, 32 slices ran at scale 0.002 through a `destroy`, and 4 ran through every other kind of fault with each steering, all with no breach.
+
+The bench on one machine is as it was. In seven runs each of `harborline.toml` at pace 0.5, by turns and with the same node, the old generator gave 560,000 to 568,000
+packets/s/core and the new one 563,000 to 574,000. The means were 564,000 and 565,000, and the nodes sealed 7.5 and 7.7 M batches, of a range from 7.0 to 8.0.
 
 ## What it showed of Keel
 Nothing here has been mended yet.
 
-- **The retained log reaches its bound at pace 1.** In runs 1, 5, 7, 9 and 12, owners dropped 140,000 to 1.25 M packets as `retained_log_full`. Those are exactly the runs in which a
-  flow lost packets for over 300 ms. A new copy takes 4 to 8 s on this network.
+- **The retained log reaches its bound at pace 1.** In runs 1, 5, 7, 9, 12 and 15, owners dropped 140,000 to 1.25 M packets as `retained_log_full`, and in run 17 they
+  dropped 29,000. The first six are exactly the runs in which a flow lost packets for over 300 ms. A new copy takes 4 to 9 s on this network.
 - **The nodes' probes of their paths grow with the MTU.** At 60,000 they were 20 MB/s from each of 8 nodes, against 31 for the log. At 9,000 they are 3. A worker probes up to 32
   paths at a time, so by extrapolation each of 48 nodes would send about 14 MB/s at 9,000 with these heartbeats, and twice that with the default ones.
 - **Machines differ in what their network carries.** A bare sender got 136 MB/s or more between eight of nine machines. It mostly got 37 to 58 to or from the ninth, which is about what
-  a node sends with no fault. In run 1 the cluster did not get back to two copies for half a minute, and the round trip reached a second. Among 48 machines there may be several like it.
-- **Failovers with no fault** came in half of the runs, though all of those but run 11 had a failure timeout of 100 ms. The bare network's slowest round trip in those runs was 28 to 999 ms.
+  a node sends with no fault. In run 1 the cluster did not get back to two copies for half a minute, and the round trip reached a second. One of eight more machines could send only 59 MB/s, so among 48 there will be several like these.
+- **Failovers with no fault** came in eight of the seventeen runs, though all of those but run 11 had a failure timeout of 100 ms. The bare network's slowest round trip in those runs was 28 to 999 ms.
