@@ -90,16 +90,17 @@ impl ReadAhead {
             let (arrived, more) = clock.receive(inbox, read);
             return (Time::default() + arrived, more);
         }
-        let (arrived, mut trains) =
-            (self.filled.peek().map_or_else(|_| crate::now(), |oldest| oldest.arrived), 0);
+        // The I/O thread may add to the ring at any moment, so the age must come from what is taken out of it.
+        let (mut oldest, mut trains) = (crate::now(), 0);
         while trains < TRAINS_IN_READ
-            && let Ok(Filled { inbox, .. }) = self.filled.pop()
+            && let Ok(Filled { inbox, arrived }) = self.filled.pop()
         {
+            oldest = oldest.min(arrived);
             inbox.prefetch();
             trains += inbox.len();
             self.taken.push(inbox);
         }
-        (arrived, trains >= TRAINS_IN_READ)
+        (oldest, trains >= TRAINS_IN_READ)
     }
 
     pub(super) fn trains<'a>(&'a mut self, inbox: &'a mut Inbox) -> impl Iterator<Item = Train<'a>> {
@@ -131,5 +132,37 @@ impl Reading<'_> {
             let filled = Filled { inbox, arrived: Time::default() + arrived };
             assert!(self.filled.push(filled).is_ok(), "the ring has room for every inbox");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Ipv4Addr, SocketAddrV4};
+    use std::thread;
+
+    use super::*;
+
+    /// As when an I/O thread wakes from a long stall, and hands over old frames just as the worker looks for some.
+    #[test]
+    fn frames_keep_their_age_whenever_they_join_the_ring() {
+        let socket = Socket::bind(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0), 1 << 16).unwrap();
+        let (mut worker, mut reader) = ReadAhead::new(&socket).unwrap();
+        let (long_ago, mut own) = (Time::default(), Inbox::default());
+        let reading = reader.begin();
+        let (filled, emptied) = (reading.filled, reading.emptied);
+        thread::scope(|scope| {
+            let io_thread = scope.spawn(|| {
+                for _ in 0..1_000_000 {
+                    if let Ok(inbox) = emptied.pop() {
+                        _ = filled.push(Filled { inbox, arrived: long_ago });
+                    }
+                    std::hint::spin_loop();
+                }
+            });
+            while !io_thread.is_finished() {
+                let (arrived, _) = worker.receive(&mut own, true);
+                assert!(worker.taken.is_empty() || arrived == long_ago);
+            }
+        });
     }
 }
