@@ -8,13 +8,13 @@ use std::time::Duration;
 use keel_state::Time;
 
 /// A packet waits for about four rounds, so beyond this some are near a millisecond late.
-const LONG_ROUND: Duration = Duration::from_micros(140);
+const LONG_ROUND: Duration = Duration::from_micros(170);
 /// About how many rounds are averaged.
 const ROUNDS: u32 = 16;
 /// A round that an interrupt or a stall made longer counts as only this long.
 const LONGEST_COUNTED: Duration = Duration::from_micros(500);
 /// With help the rounds are short whatever the load, so the only way to find out that it has fallen is to go without.
-const HELP_LASTS: Duration = Duration::from_millis(25);
+const HELP_LASTS: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(super) struct Pressure {
@@ -57,6 +57,6 @@ mod tests {
     #[test]
     fn long_rounds_get_help_within_a_few_and_it_ends_when_they_do() {
         let verdicts = verdicts(&[(100, 80), (20, 300), (1000, 50)]);
-        assert!(verdicts[108..500].iter().all(|&it| it) && !verdicts[700..].contains(&true));
+        assert!(verdicts[110..220].iter().all(|&it| it) && !verdicts[240..].contains(&true));
     }
 }
