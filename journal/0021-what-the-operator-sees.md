@@ -17,3 +17,15 @@ each batch would have needed a clock reading in the log, and would have missed t
 clocks, so calendars that disagree cannot make a step look negative.
 
 None of the alternatives was built or measured.
+
+## Later: 48 nodes
+
+One lossy node among 48 gave 46 warnings, and `keel events` showed 20 suspicions in place of two failovers. [docs/monitoring.md](../docs/monitoring.md#a-large-cluster) has the rules that replaced that.
+
+**The command folds, and the nodes report as before.** Only the command has every node's account, and so only it can tell a bad node from a bad network.
+
+**A node is named only if it stands out.** Naming the node with the most bad paths, again and again, would give 47 warnings for one wrong switch. The first rule asked for three times the median node's
+count, and blamed innocent nodes in a test with scattered bad paths. So a node must also have trouble with a sixth of the cluster, or be in most of the pairs.
+
+**The unit tests missed two things that a lab of 48 nodes showed at once.** A node that loses 10% gives up on all its peers, so it reported dozens of them as failed, and those hid the real failovers again. A failure
+that only one node sees, of a node that answers, now counts as a suspicion. And its peers whose paths were not graded bad at that moment were warned of as lost heartbeats, which was both a second warning and wrong.

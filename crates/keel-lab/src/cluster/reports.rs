@@ -26,6 +26,9 @@ pub struct Status {
     pub failovers: usize,
     /// What an operator should know.
     pub warnings: Vec<String>,
+    /// The same, with those that have one cause not folded into one.
+    #[serde(default)]
+    pub warnings_in_full: Vec<String>,
     /// Every member.
     pub nodes: Vec<NodeStatus>,
     /// Every shard.

@@ -74,7 +74,7 @@ fn overflow_every_queue(wire: Wire) -> Result<()> {
         flood(&cluster.node_namespace(0), port(7400), &junk)?;
         cluster.resume(PAUSED)?;
         wait::sleep(QUIET)?;
-        let warnings = cluster.status()?.warnings;
+        let warnings = cluster.status()?.warnings_in_full;
         ensure!(warnings.iter().any(|it| it.contains("the kernel of n2 dropped")), "there are {warnings:?}");
         Ok(())
     })

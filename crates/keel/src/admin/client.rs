@@ -147,14 +147,22 @@ impl Client {
     pub async fn summary(&self) -> Summary {
         let (answers, refusals) = ask_all(&self.members, &self.key, PATIENCE).await;
         let mut summary = Summary::new(self.shards, &self.members, &answers);
-        summary.warnings.extend(refusals.iter().map(|(name, why)| format!("{name} cannot be asked: {why}")));
+        let mut by_reason = BTreeMap::<_, Vec<_>>::new();
+        refusals.iter().for_each(|(name, why)| by_reason.entry(why.to_string()).or_default().push(&**name));
+        for (detail, warnings) in summary.warnings_mut() {
+            warnings.extend(by_reason.iter().map(|(why, names)| {
+                format!("{} cannot be asked: {why}", detail.sorted_list(names.iter().copied()))
+            }));
+        }
         summary
     }
 
     /// The same, and which shards forward nothing.
     pub async fn status(&self) -> ClusterStatus {
         let (stalls, mut summary) = tokio::join!(self.stalls_within(PATIENCE), self.summary());
-        summary.warnings.splice(..0, stalls.warnings());
+        for (detail, warnings) in summary.warnings_mut() {
+            warnings.splice(..0, stalls.warnings(detail));
+        }
         ClusterStatus { stalls, summary }
     }
 

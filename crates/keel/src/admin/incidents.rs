@@ -99,6 +99,9 @@ pub struct Incident {
     pub node: String,
     /// How far it went.
     pub outcome: Outcome,
+    /// Whether shards changed hands for it, or may still have to. The rest are planned stops, and suspicions that
+    /// changed nothing.
+    pub is_failover: bool,
     /// On the calendar of whoever asked.
     pub last_heard: Timestamp,
     /// The first witness to suspect, to confirm and to hear it again, and the last to finish each repair.
@@ -116,6 +119,7 @@ type Account = (String, Timestamp, Sighting);
 impl Incident {
     /// From each node's name, the time of its answer, and the answer. The oldest comes first.
     pub(super) fn gather(histories: Vec<(String, Timestamp, Vec<Sighting>)>) -> Vec<Self> {
+        let answering: Vec<_> = histories.iter().map(|(node, ..)| node.clone()).collect();
         let mut accounts: Vec<Account> = Vec::new();
         for (witness, answered_at, sightings) in histories {
             let heard_at = |seen: &Sighting| answered_at.checked_sub(seen.ago).unwrap_or(answered_at);
@@ -133,10 +137,10 @@ impl Incident {
                 _ => groups.push(vec![(witness, heard_at, seen)]),
             }
         }
-        groups.into_iter().map(Self::new).collect()
+        groups.into_iter().map(|group| Self::new(group, &answering)).collect()
     }
 
-    fn new(mut accounts: Vec<Account>) -> Self {
+    fn new(mut accounts: Vec<Account>, answering: &[String]) -> Self {
         let suspected = |(_, _, seen): &Account| seen.steps.suspected_ms.unwrap_or(f64::MAX);
         accounts.sort_by(|one, other| suspected(one).total_cmp(&suspected(other)));
         let all = || accounts.iter().map(|(_, _, seen)| seen);
@@ -166,10 +170,14 @@ impl Incident {
             _ => Outcome::Failed,
         };
         let (node, last_heard) = (accounts[0].2.name.clone(), accounts[0].1);
+        // A node with a bad link gives up on all its peers, though they run and nobody else misses them.
+        let is_missing = steps.back_ms.is_none() && (accounts.len() > 1 || !answering.contains(&node));
+        let is_failover = shards != Shards::default() || outcome == Outcome::Failed && is_missing;
         let witness = |(node, _, seen): Account| Witness { node, steps: seen.steps, shards: seen.shards };
         Self {
             node,
             outcome,
+            is_failover,
             last_heard,
             steps,
             shards,
@@ -202,5 +210,22 @@ mod tests {
         let told: Vec<_> =
             incidents.iter().map(|it| (it.shards.taken_over, it.steps.two_copies_ms)).collect();
         assert_eq!(told, [(6, Some(90.0)), (6, None)]);
+    }
+
+    #[test]
+    fn a_confirmed_failure_that_moved_no_shard_is_a_failover_only_while_the_node_is_missed() {
+        let is_failover = |back_ms, witnesses: &[&str], others: &[&str]| {
+            let steps = Steps { confirmed_ms: Some(42.0), back_ms, ..Steps::default() };
+            let (name, ago, shards) = ("n2".to_owned(), Duration::ZERO, Shards::default());
+            let seen = Sighting { peer: member(2), name, ago, planned: false, steps, shards };
+            let history = |node: &&str, seen| (node.to_string(), Timestamp::UNIX_EPOCH, seen);
+            let witnesses = witnesses.iter().map(|node| history(node, vec![seen.clone()]));
+            let all = witnesses.chain(others.iter().map(|node| history(node, Vec::new())));
+            Incident::gather(all.collect())[0].is_failover
+        };
+        assert!(is_failover(None, &["n0"], &["n1"]), "it is dead, and its shards may be stalled");
+        assert!(is_failover(None, &["n0", "n1"], &["n2"]), "it is cut off");
+        assert!(!is_failover(None, &["n0"], &["n1", "n2"]), "only n0 misses it");
+        assert!(!is_failover(Some(70.0), &["n0", "n1"], &[]), "it came back in time");
     }
 }

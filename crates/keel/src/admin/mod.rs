@@ -2,6 +2,7 @@
 
 mod client;
 mod connection;
+mod detail;
 mod discovery;
 mod gather;
 mod incidents;
@@ -15,6 +16,7 @@ mod summary;
 
 pub use self::client::{Client, FoundFlow};
 pub(crate) use self::connection::Connection;
+pub(crate) use self::detail::{Detail, FEW};
 pub use self::incidents::{Incident, Outcome, Shards, Sighting, Steps, Witness};
 pub use self::messages::{Evidence, Filter, FlowPage, NodeStatus, NodeView, Probe, Request, ShardCopy};
 pub(crate) use self::messages::{Prospect, Recollection, Response, Role, has_ended};

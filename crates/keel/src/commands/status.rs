@@ -5,9 +5,12 @@ use std::io::{self, Write};
 use anyhow::Result;
 use comfy_table::{CellAlignment, Table, presets};
 
-use crate::admin::{Client, ClusterStatus, Summary};
+use crate::admin::{Client, ClusterStatus, Detail, NodeSummary, Summary};
 use crate::config::Config;
 use crate::process::block_on;
+
+/// A table with more nodes or shards than this is summed up, so that the whole status fits on one screen.
+const MOST_ROWS: usize = 16;
 
 /// The arguments of `keel status`.
 #[derive(clap::Args)]
@@ -18,6 +21,9 @@ pub struct Status {
     /// List each node's counters too.
     #[arg(long)]
     counters: bool,
+    /// Fold nothing: list every node of a large cluster, and warn of each node or pair of nodes by itself.
+    #[arg(long)]
+    all: bool,
 }
 
 impl Status {
@@ -28,38 +34,63 @@ impl Status {
         if self.json {
             return Ok(writeln!(out, "{}", serde_json::to_string_pretty(&status)?)?);
         }
-        let ClusterStatus { stalls, summary } = status;
+        Ok(self.print(&mut out, status)?)
+    }
+
+    fn print(
+        &self,
+        out: &mut impl Write,
+        ClusterStatus { stalls, summary }: ClusterStatus,
+    ) -> io::Result<()> {
+        let fits = |rows: usize| self.all || rows <= MOST_ROWS;
         match stalls.shards_stalled {
             0 => writeln!(out, "0 of {} shards stalled.", summary.shards)?,
             stalled => writeln!(out, "OUTAGE: {stalled} of {} shards stalled.", summary.shards)?,
         }
-        for stall in &stalls.stalls {
-            writeln!(out, "  {}: {}", stall.shards.len(), stall.why)?;
+        let reasons = stalls.reasons(Detail::full_if(self.all));
+        for (shards, why) in &reasons {
+            writeln!(out, "  {shards}: {why}")?;
         }
         let Summary { flows, shards, shards_unprotected, shards_moving, failovers, .. } = summary;
         writeln!(
             out,
             "{flows} flows in {shards} shards: {shards_unprotected} unprotected, {shards_moving} moving. Failovers: {failovers}.\n"
         )?;
-        writeln!(out, "{}", nodes(&summary))?;
-        if summary.map.iter().any(|shard| !shard.kept.is_empty()) {
-            writeln!(out, "\n{}", kept_copies(&summary))?;
+        writeln!(out, "{}", nodes(&summary, fits(summary.nodes.len())))?;
+        match summary.map.iter().filter(|shard| !shard.kept.is_empty()).count() {
+            0 => {}
+            shards if fits(shards) => writeln!(out, "\n{}", kept_copies(&summary))?,
+            shards => {
+                let nodes = summary.map.iter().flat_map(|shard| &shard.kept).map(String::as_str);
+                writeln!(
+                    out,
+                    "\n{shards} shards have kept copies, on {}.",
+                    Detail::Folded.sorted_list(nodes)
+                )?;
+            }
         }
         if self.counters {
-            writeln!(out, "\n{}", counters(&summary))?;
+            let table = if fits(summary.nodes.len()) { counters(&summary) } else { counter_totals(&summary) };
+            writeln!(out, "\n{table}")?;
         }
+        let warnings = if self.all { &summary.warnings_in_full } else { &summary.warnings };
         // The first warnings are of the stalls, which are already at the top.
-        for warning in &summary.warnings[stalls.stalls.len()..] {
+        for warning in &warnings[reasons.len()..] {
             writeln!(out, "\nwarning: {warning}")?;
+        }
+        if !fits(summary.nodes.len()) || *warnings != summary.warnings_in_full {
+            writeln!(out, "\n`keel status --all` shows each node and each warning by itself.")?;
         }
         Ok(())
     }
 }
 
-fn nodes(summary: &Summary) -> String {
+/// Unless `each` is to have a row, many nodes in one state share one.
+fn nodes(summary: &Summary, each: bool) -> String {
+    let shown = if each { summary.nodes.clone() } else { sum_by_state(&summary.nodes) };
     let header =
         ["NODE", "STATE", "SHARDS OWNED", "BACKED UP", "KEPT", "FLOWS OWNED", "BACKED UP", "RETAINED LOG"];
-    let rows = summary.nodes.iter().map(|node| {
+    let rows = shown.iter().map(|node| {
         let told = |figure: String| if node.answered() { figure } else { "-".to_owned() };
         vec![
             node.name.clone(),
@@ -73,6 +104,33 @@ fn nodes(summary: &Summary) -> String {
         ]
     });
     table(header.map(str::to_owned).into(), rows, 2)
+}
+
+/// The nodes that are not serving are what the operator is looking for, so they keep their rows unless they are many.
+fn sum_by_state(nodes: &[NodeSummary]) -> Vec<NodeSummary> {
+    let mut nodes: Vec<_> = nodes.iter().collect();
+    nodes.sort_by_key(|node| (node.state == "serving", node.state));
+    let rows = nodes.chunk_by(|one, next| one.state == next.state).flat_map(|nodes| {
+        if nodes.len() <= MOST_ROWS / 2 {
+            return nodes.iter().map(|&node| node.clone()).collect();
+        }
+        let sum = |figure: fn(&NodeSummary) -> usize| nodes.iter().map(|node| figure(node)).sum();
+        vec![NodeSummary {
+            name: match nodes[0].state {
+                "serving" => format!("{} nodes", nodes.len()),
+                _ => Detail::Folded.sorted_list(nodes.iter().map(|node| node.name.as_str())),
+            },
+            state: nodes[0].state,
+            shards_owned: sum(|node| node.shards_owned),
+            shards_backed_up: sum(|node| node.shards_backed_up),
+            shards_kept: sum(|node| node.shards_kept),
+            flows_owned: sum(|node| node.flows_owned),
+            flows_backed_up: sum(|node| node.flows_backed_up),
+            retained_log_bytes: sum(|node| node.retained_log_bytes),
+            ..NodeSummary::default()
+        }]
+    });
+    rows.collect()
 }
 
 /// The shards that have any.
@@ -108,6 +166,23 @@ fn counters(summary: &Summary) -> String {
     table(header.collect(), rows, 1)
 }
 
+/// For more nodes than there is room for columns. A node that has far more than the median stands out.
+fn counter_totals(summary: &Summary) -> String {
+    let mut by_name = std::collections::BTreeMap::<_, Vec<_>>::new();
+    for node in &summary.nodes {
+        node.counters
+            .iter()
+            .for_each(|(name, &count)| by_name.entry(name).or_default().push((count, &node.name)));
+    }
+    let rows = by_name.into_iter().filter_map(|(name, mut counts)| {
+        counts.sort_unstable();
+        let &(most, node) = counts.last().filter(|&&(most, _)| most > 0)?;
+        let figures = [counts.iter().map(|(count, _)| count).sum(), counts[counts.len() / 2].0, most];
+        Some([vec![name.clone()], figures.map(|it| it.to_string()).into(), vec![node.clone()]].concat())
+    });
+    table(["COUNTER", "TOTAL", "MEDIAN", "MOST", "ON"].map(str::to_owned).into(), rows, 1)
+}
+
 fn table(header: Vec<String>, rows: impl Iterator<Item = Vec<String>>, first_number: usize) -> String {
     let mut table = Table::new();
     table.load_preset(presets::NOTHING).set_header(header).add_rows(rows);
@@ -116,4 +191,50 @@ fn table(header: Vec<String>, rows: impl Iterator<Item = Vec<String>>, first_num
         .skip(first_number)
         .for_each(|column| column.set_cell_alignment(CellAlignment::Right));
     table.trim_fmt()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::admin::{ShardSummary, Stalls};
+
+    /// Of 48 nodes, of which n40 is dead and n7 has dropped packets.
+    fn printed(all: bool) -> String {
+        let node = |n| NodeSummary {
+            name: format!("n{n}"),
+            state: if n == 40 { "unreachable" } else { "serving" },
+            shards_owned: 6,
+            counters: [("drop_shed".to_owned(), if n == 7 { 900 } else { 1 })].into(),
+            ..NodeSummary::default()
+        };
+        let summary = Summary {
+            flows: 0,
+            shards: 288,
+            shards_unprotected: 0,
+            shards_moving: 0,
+            failovers: 1,
+            log_backlog: 0,
+            warnings: vec!["folded".to_owned()],
+            warnings_in_full: vec!["one of many".to_owned(); 47],
+            nodes: (0..48).map(node).collect(),
+            map: vec![ShardSummary { kept: vec!["n40".to_owned()], ..ShardSummary::default() }; 24],
+        };
+        let (command, mut out) = (Status { json: false, counters: true, all }, Vec::new());
+        command.print(&mut out, ClusterStatus { stalls: Stalls::default(), summary }).unwrap();
+        let words = |line: &str| line.split_whitespace().collect::<Vec<_>>().join(" ") + "\n";
+        String::from_utf8(out).unwrap().lines().map(words).collect()
+    }
+
+    #[test]
+    fn a_large_cluster_fits_on_one_screen_and_the_odd_nodes_are_named() {
+        let text = printed(false);
+        assert!(text.lines().count() <= 24, "{text}");
+        for line in
+            ["n40 unreachable", "47 nodes serving 282", "kept copies, on n40", "drop_shed 947 1 900 n7"]
+        {
+            assert!(text.contains(line), "{text}");
+        }
+        let text = printed(true);
+        assert_eq!([" serving ", "warning: one of many"].map(|words| text.matches(words).count()), [47; 2]);
+    }
 }

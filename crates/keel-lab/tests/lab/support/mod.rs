@@ -146,7 +146,7 @@ impl TestLab {
     /// Waits until `keel status` has a warning that says `words`.
     pub fn expect_warning(&self, words: &str) -> Result<()> {
         wait::until(&format!("a warning that says {words:?}"), || {
-            let warnings = self.cluster().status()?.warnings;
+            let warnings = self.cluster().status()?.warnings_in_full;
             ensure!(warnings.iter().any(|warning| warning.contains(words)), "there are {warnings:?}");
             Ok(())
         })

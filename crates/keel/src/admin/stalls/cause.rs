@@ -43,16 +43,18 @@ pub(super) enum Cause {
     NoCopy,
     #[error(
         "their owner {owner} retains as much log for kept copies as it may, and drops packets until it has \
-         finished its copy to {backups}; check the load on both, and the network between them"
+         finished its copy to {}; check the load on both, and the network between them",
+        .backups.join(" or ")
     )]
-    RetainedLogFull { owner: String, backups: String },
+    RetainedLogFull { owner: String, backups: Vec<String> },
     #[error("they lost every copy of their flows, and open by themselves after `nat.port_rest_s`")]
     Resting,
     #[error(
-        "their owner {owner} gets no acknowledgements in time from {backups}; \
-         check the load on both, and the MTU and the workers' ports between them"
+        "their owner {owner} gets no acknowledgements in time from {}; \
+         check the load on both, and the MTU and the workers' ports between them",
+        .backups.join(" or ")
     )]
-    Unacknowledged { owner: String, backups: String },
+    Unacknowledged { owner: String, backups: Vec<String> },
     #[error(
         "their owner {0} runs, but the worker that should serve them is stuck or has no copy; see its log"
     )]
@@ -74,6 +76,22 @@ pub(super) enum Cause {
 }
 
 impl Cause {
+    /// The nodes that may be at fault.
+    pub fn nodes(&self) -> Vec<String> {
+        match self {
+            Self::OwnerLost(node)
+            | Self::BackupLost(node)
+            | Self::WorkerStuck(node)
+            | Self::LogStopped(node)
+            | Self::NoRouter(node, _) => vec![node.clone()],
+            Self::AwaitingCopy(awaited) | Self::Recovering { awaited, .. } => awaited.clone(),
+            Self::RetainedLogFull { owner, backups } | Self::Unacknowledged { owner, backups } => {
+                std::iter::once(owner).chain(backups).cloned().collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// The nodes without which the shards stay closed.
     pub fn awaited(&self) -> &[String] {
         match self {

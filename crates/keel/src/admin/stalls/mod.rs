@@ -18,7 +18,7 @@ use serde::Serialize;
 
 use self::cause::Cause;
 use self::partitions::Partitions;
-use super::{Copies, Evidence, Outlook, has_ended};
+use super::{Copies, Detail, Evidence, Outlook, has_ended};
 
 const SIDES: [Side; 2] = [Side::Inside, Side::Outside];
 
@@ -38,6 +38,8 @@ pub struct Stall {
     pub cause: &'static str,
     /// The cause in full, naming the nodes.
     pub why: String,
+    /// The nodes that may be at fault.
+    pub nodes: Vec<String>,
     /// If they are closed for want of a copy or a log, the nodes that may have it.
     pub waits_for: Vec<String>,
     /// The shards, in order.
@@ -55,6 +57,7 @@ impl Stalls {
         }
         let stall = |(cause, shards): (Cause, _)| Stall {
             why: cause.to_string(),
+            nodes: cause.nodes(),
             waits_for: cause.awaited().to_vec(),
             cause: cause.into(),
             shards,
@@ -70,10 +73,35 @@ impl Stalls {
         self.stalls.iter().any(|stall| stall.shards.contains(&shard))
     }
 
-    pub(super) fn warnings(&self) -> impl Iterator<Item = String> {
-        let warning = |stall: &Stall| format!("{} shards forward nothing: {}", stall.shards.len(), stall.why);
-        self.stalls.iter().map(warning)
+    /// How many shards are stalled for each cause, and why. Many causes of one kind are folded into one.
+    pub(crate) fn reasons(&self, detail: Detail) -> Vec<(usize, String)> {
+        let of_one_kind = self.stalls.chunk_by(|one, next| one.cause == next.cause).flat_map(|stalls| {
+            match detail.folds(stalls.len()) {
+                true => vec![fold(stalls)],
+                false => stalls.iter().map(|stall| (stall.shards.len(), stall.why.clone())).collect(),
+            }
+        });
+        of_one_kind.collect()
     }
+
+    pub(super) fn warnings(&self, detail: Detail) -> impl Iterator<Item = String> {
+        self.reasons(detail)
+            .into_iter()
+            .map(|(shards, why)| format!("{shards} shards forward nothing: {why}"))
+    }
+}
+
+/// Names the nodes that all these stalls have in common, or else all that any has, and gives the largest in full.
+fn fold(stalls: &[Stall]) -> (usize, String) {
+    let nodes = || stalls.iter().flat_map(|stall| &stall.nodes);
+    let common = nodes().filter(|node| stalls.iter().all(|stall| stall.nodes.contains(node)));
+    let who = match Detail::Folded.sorted_list(common.map(String::as_str)) {
+        common if !common.is_empty() => format!("they have {common} in common"),
+        _ => format!("it concerns {}", Detail::Folded.sorted_list(nodes().map(String::as_str))),
+    };
+    let largest = stalls.iter().rev().max_by_key(|stall| stall.shards.len()).expect("there are several");
+    let shards = stalls.iter().map(|stall| stall.shards.len()).sum();
+    (shards, format!("{who}. For {} of them, {}. The rest are alike", largest.shards.len(), largest.why))
 }
 
 /// The nodes that answered.
@@ -128,8 +156,7 @@ impl Witnesses<'_> {
             return Err(Cause::Resting);
         }
         let owner = self.name(entry.owner);
-        let backups =
-            || entry.backups.iter().map(|&backup| self.name(backup)).collect::<Vec<_>>().join(" or ");
+        let backups = || entry.backups.iter().map(|&backup| self.name(backup)).collect();
         match copy(entry.owner) {
             // The log goes on being committed at the bound, since it carries the copy to the new backup.
             Some(Liveness { committing: true, retained_log_full: true, .. }) => {

@@ -204,3 +204,35 @@ fn a_recovering_owner_waits_only_for_the_holders_of_the_epochs_that_it_missed() 
     check(Restarted, OutOfReach, 0b1100, "n2");
     check(Restarted, Restarted, 0b100, "n3");
 }
+
+/// Folded and in full. Each node owns six shards, which the six nodes that follow it back up.
+fn reasons_among_48(change: impl Fn(usize, &mut Evidence)) -> [Vec<(usize, String)>; 2] {
+    let holders = |shard: usize| [shard / 6, (shard / 6 + 1 + shard % 6) % 48];
+    let node = |n: usize| {
+        let mut answer = Evidence { view: NodeView::among(n, 48), shards: Vec::new(), ..healthy().remove(0) };
+        answer.view.map = (0..288).map(|shard| Some(first_entry(&holders(shard)))).collect();
+        let copy = answer.copies[0];
+        answer.copies =
+            (6 * n..6 * n + 6).map(|shard| Liveness { shard: ShardId(shard as u16), ..copy }).collect();
+        change(n, &mut answer);
+        answer
+    };
+    let stalls = Stalls::new(288, &(0..48).map(node).collect::<Vec<_>>());
+    [Detail::Folded, Detail::Full].map(|detail| stalls.reasons(detail))
+}
+
+#[test]
+fn many_stalls_of_one_kind_are_told_once_with_the_node_that_they_share() {
+    let [folded, full] = reasons_among_48(|_, answer| {
+        let is_held_by_n7 =
+            |shard: ShardId| answer.view.map[shard.index()].as_ref().unwrap().is_holder(member(7));
+        answer.copies.iter_mut().for_each(|copy| copy.committing = !is_held_by_n7(copy.shard));
+    });
+    assert!(matches!(&folded[..], [(12, why)] if why.starts_with("they have n7 in common")), "{folded:?}");
+    assert_eq!(full.len(), 12);
+
+    let [folded, full] = reasons_among_48(|_, answer| answer.router_answers[1] = false);
+    let expected = "it concerns n0, n1, n2 and 45 more. For 6 of them, no outside router answers";
+    assert!(matches!(&folded[..], [(288, why)] if why.starts_with(expected)), "{folded:?}");
+    assert_eq!(full.len(), 48);
+}

@@ -1,5 +1,8 @@
 //! The state of the cluster, put together from the nodes that answered.
 
+mod culprits;
+#[cfg(test)]
+mod large_tests;
 mod paths;
 #[cfg(test)]
 mod tests;
@@ -12,7 +15,7 @@ use keel_cluster::{Duty, Registration};
 use keel_state::{Entry, Member, ShardId, Standing};
 use serde::Serialize;
 
-use super::{NodeStatus, Role, ShardCopy, Stalls, has_ended};
+use super::{Detail, NodeStatus, Role, ShardCopy, Stalls, has_ended};
 
 /// What `keel status --json` prints.
 #[derive(Clone, Debug, Serialize)]
@@ -40,8 +43,10 @@ pub struct Summary {
     pub failovers: usize,
     /// Events of the port-block log that have yet to reach two disks, or the collector.
     pub log_backlog: usize,
-    /// What an operator should know.
+    /// What an operator should know, with one warning for each cause.
     pub warnings: Vec<String>,
+    /// The same with nothing folded: one for each node, or pair of nodes, that the cause affects.
+    pub warnings_in_full: Vec<String>,
     /// The nodes, by name.
     pub nodes: Vec<NodeSummary>,
     /// The shards, in order.
@@ -129,10 +134,16 @@ impl Summary {
             shards_moving: answers.iter().map(|answer| answer.view.misplaced).sum(),
             failovers: answers.iter().map(|answer| answer.view.failovers).max().unwrap_or(0),
             log_backlog: answers.iter().map(|answer| answer.log_backlog).sum(),
-            warnings: all.warnings(),
+            warnings: all.warnings(Detail::Folded),
+            warnings_in_full: all.warnings(Detail::Full),
             nodes,
             map,
         }
+    }
+
+    /// Both lists of warnings, for adding to them.
+    pub(super) fn warnings_mut(&mut self) -> [(Detail, &mut Vec<String>); 2] {
+        [(Detail::Folded, &mut self.warnings), (Detail::Full, &mut self.warnings_in_full)]
     }
 
     /// The node that an operator has named.

@@ -1,23 +1,22 @@
 //! What `keel status` warns of, each with its remedy.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keel_state::{Entry, Member, ShardId, Standing};
 
 use super::Answers;
-use crate::admin::NodeStatus;
+use crate::admin::{Detail, NodeStatus};
 use crate::config::policy;
 
 impl Answers<'_> {
-    pub(super) fn warnings(&self) -> Vec<String> {
+    pub(super) fn warnings(&self, detail: Detail) -> Vec<String> {
         let mut warnings = Vec::new();
         let mut warn = |applies: bool, warning: String| warnings.extend(applies.then_some(warning));
         let nodes = |test: &dyn Fn(&NodeStatus) -> bool| {
             let names =
                 self.answers.iter().filter(|answer| test(answer)).map(|answer| answer.view.me.name.as_str());
-            let mut names: Vec<_> = names.collect();
-            names.sort_unstable();
-            names.join(", ")
+            detail.sorted_list(names)
         };
         let shards = |test: &dyn Fn(ShardId, &Entry) -> bool| {
             (0..)
@@ -26,16 +25,7 @@ impl Answers<'_> {
                 .count()
         };
 
-        for answer in self.answers {
-            let shards: Vec<_> = answer.differing.iter().map(ShardId::to_string).collect();
-            let (shards, node) = (shards.join(", "), &answer.view.me.name);
-            warn(
-                !shards.is_empty(),
-                format!(
-                    "the copies of shards {shards} on {node} differ from their owners'; run `keel verify`"
-                ),
-            );
-        }
+        self.differing_copies(detail).into_iter().for_each(|warning| warn(true, warning));
         let up = self.answers.len();
         warn(
             up < 3,
@@ -91,29 +81,9 @@ impl Answers<'_> {
                 "{together} shards have every copy in one zone, and would be lost with it; bring up a node in another"
             ),
         );
-        for answer in self.answers {
-            if let Some(warning) = &answer.view.other_format {
-                warn(true, format!("on {}, {warning}", answer.view.me.name));
-            }
-            if let Some(round) = answer.view.slow_round {
-                let (node, millis) = (&answer.view.me.name, round.as_millis());
-                warn(
-                    true,
-                    format!(
-                        "a worker on {node} is slow, and took {millis} ms over one round; give it a CPU that nothing else uses, or run `keel drain {node}` if the other nodes have room"
-                    ),
-                );
-            }
-            let drops = answer
-                .recent_drops
-                .iter()
-                .filter_map(|&(queue, drops)| queue.warning(&answer.view.me.name, drops));
-            drops.for_each(|warning| warn(true, warning));
-            for trouble in &answer.log_troubles {
-                warn(true, format!("on {}, {trouble}", answer.view.me.name));
-            }
-        }
-        self.path_warnings().into_iter().for_each(|warning| warn(true, warning));
+        let of_nodes = [self.own_words(detail), self.slow_workers(detail), self.kernel_drops(detail)];
+        of_nodes.into_iter().flatten().for_each(|warning| warn(true, warning));
+        self.path_warnings(detail).into_iter().for_each(|warning| warn(true, warning));
         let unrouted = nodes(&|answer| answer.view.serving && !answer.view.routers_down.is_empty());
         warn(!unrouted.is_empty(), format!("BFD is down between a router and {unrouted}"));
         let resting = shards(&|shard, entry| {
@@ -126,6 +96,67 @@ impl Answers<'_> {
             ),
         );
         warnings
+    }
+
+    fn differing_copies(&self, detail: Detail) -> Vec<String> {
+        let backups: Vec<_> = self.answers.iter().filter(|answer| !answer.differing.is_empty()).collect();
+        if detail.folds(backups.len()) {
+            let shards: Vec<_> = backups.iter().flat_map(|answer| &answer.differing).collect();
+            let owner = |shard: &&ShardId| Some(self.name((*self.map.get(shard.index())?)?.owner));
+            let owners: Vec<_> = shards.iter().filter_map(owner).collect();
+            return vec![format!(
+                "the copies of {} shards on {} differ from their owners' on {}; run `keel verify`",
+                shards.len(),
+                detail.sorted_list(backups.iter().map(|answer| answer.view.me.name.as_str())),
+                detail.sorted_list(owners.iter().map(String::as_str))
+            )];
+        }
+        let warning = |answer: &NodeStatus| {
+            let shards: Vec<_> = answer.differing.iter().map(ShardId::to_string).collect();
+            let (shards, node) = (shards.join(", "), &answer.view.me.name);
+            format!("the copies of shards {shards} on {node} differ from their owners'; run `keel verify`")
+        };
+        backups.into_iter().map(warning).collect()
+    }
+
+    /// What nodes have put into words themselves. Those that say the same share a warning.
+    fn own_words(&self, detail: Detail) -> Vec<String> {
+        let mut by_words = BTreeMap::<_, Vec<_>>::new();
+        for NodeStatus { view, log_troubles, .. } in self.answers {
+            for words in view.other_format.iter().chain(log_troubles) {
+                by_words.entry(words).or_default().push(view.me.name.as_str());
+            }
+        }
+        let warning = |(words, nodes)| format!("on {}, {words}", detail.sorted_list(nodes));
+        by_words.into_iter().map(warning).collect()
+    }
+
+    fn slow_workers(&self, detail: Detail) -> Vec<String> {
+        let views = self.answers.iter().map(|answer| &answer.view);
+        let mut slow: Vec<_> = views.filter_map(|view| Some((&*view.me.name, view.slow_round?))).collect();
+        slow.sort_by_key(|&(_, round)| Reverse(round));
+        let warning = |(node, round): (_, std::time::Duration)| {
+            let millis = round.as_millis();
+            let warning = format!(
+                "a worker on {node} is slow, and took {millis} ms over one round; give it a CPU that nothing else uses, or run `keel drain {node}` if the other nodes have room"
+            );
+            (node, warning)
+        };
+        detail.fold(slow.into_iter().map(warning).collect())
+    }
+
+    fn kernel_drops(&self, detail: Detail) -> Vec<String> {
+        let mut all = Vec::new();
+        for NodeStatus { view, recent_drops, .. } in self.answers {
+            all.extend(recent_drops.iter().map(|&(queue, drops)| (queue, Reverse(drops), &*view.me.name)));
+        }
+        all.sort_unstable();
+        let of_one_queue = all.chunk_by(|one, next| one.0 == next.0).flat_map(|nodes| {
+            let warnings =
+                nodes.iter().map(|&(queue, drops, node)| Some((node, queue.warning(node, drops.0)?)));
+            detail.fold(warnings.flatten().collect())
+        });
+        of_one_queue.collect()
     }
 }
 

@@ -4,10 +4,10 @@ use ratatui::prelude::*;
 use ratatui::widgets::{Block, Borders, Paragraph, RenderDirection, Row, Sparkline, Table, Wrap};
 
 use super::View;
-use crate::admin::{NodeSummary, Outcome, ShardSummary};
-use crate::commands::events::headline;
+use crate::admin::{NodeSummary, ShardSummary};
+use crate::commands::events::{headline, sum_up};
 
-const EVENTS_SHOWN: usize = 5;
+const FAILOVERS_SHOWN: usize = 5;
 /// A node's mark in the strip of shards is a letter, in one of these colours. Red and yellow are kept for trouble.
 const COLOURS: [Color; 5] = [Color::Cyan, Color::Green, Color::Magenta, Color::Blue, Color::Gray];
 
@@ -34,12 +34,8 @@ impl Widget for &View {
             .block(section(&format!("Packets sent: {now}/s, and {most}/s at most")))
             .render(traffic, buffer);
 
-        let newest = self.incidents.iter().rev().take(EVENTS_SHOWN).map(|incident| match incident.outcome {
-            Outcome::Failed => Line::from(headline(incident)).red(),
-            _ => Line::from(headline(incident)),
-        });
-        let title = "Events, newest first (UTC; times count from when the node was last heard)";
-        Paragraph::new(Text::from_iter(newest)).block(section(title)).render(events, buffer);
+        let title = "Failovers, newest first (UTC; times count from when the node was last heard)";
+        Paragraph::new(self.events()).block(section(title)).render(events, buffer);
 
         let lines = self.summary.warnings.iter().map(|warning| format!("warning: {warning}"));
         Paragraph::new(Text::from_iter(lines)).yellow().wrap(Wrap { trim: true }).render(warnings, buffer);
@@ -56,8 +52,15 @@ impl View {
         let rows = |columns: usize| columns.div_ceil(width.max(1).into());
         // The margin is for the label, and for words that do not fit at the end of a row.
         let warnings: usize = self.summary.warnings.iter().map(|warning| rows(warning.len() + 30)).sum();
-        let (nodes, events) = (self.summary.nodes.len(), self.incidents.len().min(EVENTS_SHOWN));
+        let (nodes, events) = (self.summary.nodes.len(), self.events().len());
         [1, 2 + nodes, 1 + rows(self.summary.shards), 4, 1 + events, 1 + warnings].map(|rows| rows as u16)
+    }
+
+    /// The newest failovers, and then a summary of all else.
+    fn events(&self) -> Vec<Line<'_>> {
+        let failovers = self.incidents.iter().rev().filter(|incident| incident.is_failover);
+        let failovers = failovers.take(FAILOVERS_SHOWN).map(|incident| Line::from(headline(incident)).red());
+        failovers.chain(sum_up(&self.incidents).into_iter().map(Line::from)).collect()
     }
 
     fn banner(&self) -> Line<'_> {
@@ -83,17 +86,20 @@ impl View {
         Line::from_iter([stalled.bold(), format!(" {state} ").black().bg(colour).bold(), facts.into()])
     }
 
-    /// If they do not all fit in `room`, those in trouble come first.
+    /// If they do not all fit in `room`, those that are not serving come first, and then those that drop the most.
     fn nodes(&self, room: usize) -> Table<'_> {
         let mut nodes: Vec<_> = self.summary.nodes.iter().enumerate().collect();
+        let mut title = "Nodes".to_owned();
         if nodes.len() > room {
-            nodes.sort_by_key(|(_, node)| node.state == "serving");
+            let dropped = |node: &NodeSummary| self.rates.get(&node.name).map(|&[_, dropped]| dropped);
+            nodes.sort_by_key(|(_, node)| (node.state == "serving", std::cmp::Reverse(dropped(node))));
+            title = format!("Nodes: {room} of {}, those in trouble first", nodes.len());
         }
         let header = ["", "NODE", "STATE", "OWNS", "BACKS UP", "KEEPS", "FLOWS", "SENT/S", "DROPPED/S"];
         let longest = nodes.iter().map(|(_, node)| node.name.len()).fold(4, usize::max) as u16;
         Table::new(nodes.into_iter().map(|(at, node)| self.row(at, node)), [1, longest, 11, 5, 8, 5, 9, 9, 9])
             .header(Row::new(header.iter().enumerate().map(|(at, &name)| cell(name.into(), at > 2))).bold())
-            .block(section("Nodes"))
+            .block(section(&title))
     }
 
     fn row(&self, at: usize, node: &NodeSummary) -> Row<'_> {

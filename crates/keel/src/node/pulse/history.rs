@@ -166,7 +166,9 @@ impl History {
 
     fn open(&mut self, peer: Member, heard_at: Time, planned: bool) -> &mut Case {
         if self.cases.len() == MOST_CASES {
-            self.cases.pop_front();
+            // An old suspicion that changed nothing goes before a failover. A recent one may yet become one.
+            let mut older = self.cases.iter().take(MOST_CASES / 2);
+            self.cases.remove(older.position(|case| case.shards == Shards::default()).unwrap_or(0));
         }
         let (steps, shards, exposed) = Default::default();
         self.cases.push_back(Case { peer, heard_at, planned, steps, shards, exposed });
@@ -243,9 +245,11 @@ mod tests {
     }
 
     #[test]
-    fn keeps_its_bound() {
+    fn keeps_its_bound_and_forgets_suspicions_before_a_failover() {
         let mut history = History::new(member(0));
+        history.adopt(at(0), ShardId(0), &entry(1, [1, 0], Cause::Created), &Members::default());
+        history.adopt(at(1), ShardId(0), &entry(2, [0, 2], Cause::Takeover), &Members::default());
         (0..2 * MOST_CASES).for_each(|_| judge(&mut history, 1040, Health::Settled, Health::Suspected));
-        assert_eq!(history.cases.len(), MOST_CASES);
+        assert_eq!((history.cases.len(), history.cases[0].shards.taken_over), (MOST_CASES, 1));
     }
 }

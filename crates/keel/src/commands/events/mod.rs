@@ -1,12 +1,21 @@
 //! `keel events`.
 
+mod minor;
+#[cfg(test)]
+mod tests;
+
 use std::io::{self, Write};
 
 use anyhow::{Result, ensure};
 
-use crate::admin::{Client, Incident, Outcome, Shards, Steps};
+use self::minor::counted;
+pub(super) use self::minor::sum_up;
+use crate::admin::{Client, Detail, Incident, Outcome, Shards, Steps};
 use crate::config::Config;
 use crate::process::block_on;
+
+/// How many are shown without `--last` or `--all`.
+const SHOWN: usize = 20;
 
 /// The arguments of `keel events`.
 #[derive(clap::Args)]
@@ -14,9 +23,12 @@ pub struct Events {
     /// Print one JSON document, with each witness's own times as well.
     #[arg(long)]
     json: bool,
-    /// Show no more than this many, the newest.
-    #[arg(long, default_value_t = 20, value_name = "N")]
-    last: usize,
+    /// Show the newest N failovers; with --json or --all, as many other events too [default: 20, or no limit with --all].
+    #[arg(long, value_name = "N")]
+    last: Option<usize>,
+    /// Also tell each planned stop, and each suspicion that changed nothing, in the order of time.
+    #[arg(long)]
+    all: bool,
 }
 
 impl Events {
@@ -32,27 +44,61 @@ impl Events {
             );
             Ok((incidents, silent))
         })?;
-        let incidents = &incidents[incidents.len().saturating_sub(self.last)..];
-        let mut out = io::stdout().lock();
+        Ok(self.print(&mut io::stdout().lock(), &incidents, &silent)?)
+    }
+
+    fn print(&self, out: &mut impl Write, incidents: &[Incident], silent: &[String]) -> io::Result<()> {
+        let (newest, detail) = (self.newest(incidents), Detail::full_if(self.all));
         if self.json {
-            let document = serde_json::json!({ "events": incidents, "not_asked": silent });
-            return Ok(writeln!(out, "{document:#}")?);
+            let left_out = incidents.len() - newest.len();
+            let document = serde_json::json!({ "events": newest, "left_out": left_out, "not_asked": silent });
+            return writeln!(out, "{document:#}");
         }
         if incidents.is_empty() {
             writeln!(out, "No node that answered has lost contact with another since it started.")?;
         }
-        incidents.iter().try_for_each(|incident| tell(&mut out, incident))?;
+        for incident in newest.iter().filter(|incident| self.all || incident.is_failover) {
+            tell(out, incident, detail)?;
+        }
+        if !self.all && !incidents.is_empty() {
+            let failovers = incidents.iter().filter(|incident| incident.is_failover).count();
+            match newest.iter().filter(|incident| incident.is_failover).count() {
+                shown if shown == failovers => writeln!(out, "{}.", counted(failovers, "failover"))?,
+                shown => writeln!(
+                    out,
+                    "{}, of which the newest {shown} are above.",
+                    counted(failovers, "failover")
+                )?,
+            }
+            sum_up(incidents).iter().try_for_each(|line| writeln!(out, "{line}"))?;
+            writeln!(out, "`keel events --all` tells every event.")?;
+        }
         if !silent.is_empty() {
-            writeln!(out, "warning: {} did not answer, and may have seen more", silent.join(", "))?;
+            let silent = detail.sorted_list(silent.iter().map(String::as_str));
+            writeln!(out, "warning: {silent} did not answer, and may have seen more")?;
         }
         Ok(())
     }
+
+    /// Failovers and the other events are counted apart, so that no number of suspicions can push a failover out.
+    fn newest<'a>(&self, incidents: &'a [Incident]) -> Vec<&'a Incident> {
+        let most = self.last.unwrap_or(if self.all { usize::MAX } else { SHOWN });
+        let (mut failovers, mut others) = (0, 0);
+        let is_among_newest = |incident: &&Incident| {
+            let seen = if incident.is_failover { &mut failovers } else { &mut others };
+            *seen += 1;
+            *seen <= most
+        };
+        let mut newest: Vec<_> = incidents.iter().rev().filter(is_among_newest).collect();
+        newest.reverse();
+        newest
+    }
 }
 
-fn tell(out: &mut impl Write, incident: &Incident) -> io::Result<()> {
-    let Incident { node, outcome, last_heard, steps, shards, witnesses } = incident;
+fn tell(out: &mut impl Write, incident: &Incident, detail: Detail) -> io::Result<()> {
+    let Incident { node, outcome, last_heard, steps, shards, witnesses, .. } = incident;
     let noticed: Vec<_> = witnesses.iter().map(|witness| witness.node.as_str()).collect();
-    writeln!(out, "{last_heard:.3}  {node} {outcome}; noticed by {}", noticed.join(", "))?;
+    writeln!(out, "{last_heard:.3}  {node} {outcome}; noticed by {}", detail.list(&noticed))?;
     writeln!(out, "  {:<17}{:>10}", "last heard", interval(0.0))?;
     let mut before = 0.0;
     for (step, ms) in named(steps) {
