@@ -80,3 +80,16 @@ Nothing here has been mended yet.
 - **Machines differ in what their network carries.** A bare sender got 136 MB/s or more between eight of nine machines. It mostly got 37 to 58 to or from the ninth, which is about what
   a node sends with no fault. In run 1 the cluster did not get back to two copies for half a minute, and the round trip reached a second. One of eight more machines could send only 59 MB/s, so among 48 there will be several like these.
 - **Failovers with no fault** came in eight of the seventeen runs, though all of those but run 11 had a failure timeout of 100 ms. The bare network's slowest round trip in those runs was 28 to 999 ms.
+
+## An independent check of the judge
+On one machine the judge is as it was: 240 runs on a virtual clock, with random mixtures of lost flows, changed mappings, leaks, corruption, loss, delay and stalls, gave the same findings before and after the slices.
+With slices, these planted faults got through, and have been mended:
+
+| Planted | Before | Now |
+|---|---|---|
+| A machine was destroyed, after the two that had its witnesses | Passed, with no flow of its shards judged | Void |
+| One machine lost probes for 1.2 s of the survey, and 1.2% of packets were lost in the run | Passed, with a limit of 18% | The median second sets the limit, so `loss` is missed |
+| A machine was never switched off, and its slice hung 6 s after the `destroy` | Reported as destroyed, with a longest loss of 62 ms | Void |
+| The run broke off in a folder that had been used before | The last run's report was left there | There is no report |
+
+The clocks' error, which excuses a shared port, also had no bound. None of the seventeen runs above would have been judged otherwise for these reasons, but their reports do not say whether every single shard had a witness.

@@ -185,3 +185,13 @@ fn a_slice_that_is_lost_with_no_fault_fails_the_run() -> Result<()> {
     assert_eq!(report["machines"]["slices"]["lost"][0]["was_destroyed"], false);
     Ok(())
 }
+
+#[test]
+fn a_later_destroy_does_not_excuse_a_slice_that_was_lost_before_it() -> Result<()> {
+    let mut rehearsal = Rehearsal::start("{ at_s = 4, action = 'destroy', target = 0 }", &[])?;
+    rehearsal.wait_until_generating()?;
+    rehearsal.on(0, &["sh", "-c", "kill -KILL $(cat run/n0-slice.pid)"])?;
+    let (_, report) = rehearsal.finish()?;
+    assert_eq!(report["void"], true, "{report:#}");
+    Ok(())
+}

@@ -22,6 +22,8 @@ use crate::bench::subject::Subject;
 
 /// For the cue to reach every part, even if it has to be sent twice.
 const NOTICE: Duration = Duration::from_millis(500);
+/// Ports that were shared for less than the clocks' error go unnoticed. Virtual machines have had up to 6 ms.
+const MOST_CLOCK_ERROR: Nanos = 50 * keel_load::MILLISECOND;
 
 /// How things stand when this part's own sweep is over.
 struct Generated {
@@ -83,6 +85,7 @@ pub fn lead(options: &Options, mut scenario: Scenario, config: Config) -> Result
     others.each(|_, link| link.receive())?.into_values().for_each(|theirs| verdict.merge(theirs));
 
     let mut findings = Findings::with_verdict(&scenario, record, verdict);
+    findings.void_because = findings.void_because.take().or_else(|| clocks_too_far_apart(clock_error));
     let accounts = Accounts { remote, scenario: &scenario, holders, ready, readings, handovers };
     let slices = survey.map(|survey| accounts.settle(&survey, &mut observed, &mut findings));
     let mut report = Report::new(options, &scenario, findings, &observed);
@@ -160,6 +163,12 @@ fn clock_error(others: &mut Others, first_readings: &BTreeMap<usize, Reading>) -
     Ok(errors.iter().rev().take(2).sum::<Duration>().as_nanos() as Nanos)
 }
 
+fn clocks_too_far_apart(error: Nanos) -> Option<String> {
+    let millis = error / keel_load::MILLISECOND;
+    (error > MOST_CLOCK_ERROR)
+        .then(|| format!("the clocks may have been {millis} ms apart, which could hide a shared port"))
+}
+
 /// Takes out the record of the whole run, and by part the flows that others have for it to judge.
 fn merge(handovers: &mut BTreeMap<usize, Handover>, parts: usize) -> (Record, Vec<Mutex<Record>>) {
     let (mut record, mut flows) = (Record::default(), Vec::new());
@@ -182,4 +191,13 @@ fn attribute_faults(remote: &Remote, observed: &Observed, report: &mut Report) -
         line.what = fault.action.to_string();
     }
     Some("someone else, taken on trust".to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_a_small_error_of_the_clocks_is_allowed_for() {
+        let is_void = |millis| super::clocks_too_far_apart(millis * keel_load::MILLISECOND).is_some();
+        assert_eq!([6, 51].map(is_void), [false, true]);
+    }
 }

@@ -25,12 +25,17 @@ const ROUND_TRIPS: f64 = 2.5;
 const ROUND_TRIPS_THAT_LOSE: f64 = 1.5;
 /// With `direct` steering, a slice has bundles open only for the machines of its witnesses.
 const PEERS_WITH_DIRECT: usize = 2;
+/// A destroyed slice must fall silent this close to the time of its fault. It is heard five times a second.
+const DESTROYED_WITHIN_S: f64 = 2.0;
+/// The least share of a destroyed machine's flows that its shards' witnesses must amount to.
+const LEAST_WITNESS_SHARE: f64 = 0.01;
 
 /// The bare network before the load.
 pub struct Survey {
     whole: PathFindings,
-    /// The median of each second's, so that one stall of a machine does not loosen the limits of the whole run.
+    /// Both are the median of each second's, so that one stall of a machine does not loosen the limits of the whole run.
     usual_p99_ms: f64,
+    usual_loss: f64,
 }
 
 impl Survey {
@@ -42,19 +47,26 @@ impl Survey {
         since_last_time()?;
         let second = |_| wait::sleep(Duration::from_secs(1)).and_then(|()| since_last_time());
         let seconds: Vec<_> = (0..options.remote.survey).map(second).collect::<Result<_>>()?;
-        let mut p99s: Vec<_> = seconds.iter().map(|second| second.findings().p99_ms).collect();
-        p99s.sort_by(f64::total_cmp);
-        Ok(Self { whole: sum(seconds.iter()).findings(), usual_p99_ms: p99s[(p99s.len() - 1) / 2] })
+        Ok(Self::new(sum(seconds.iter()).findings(), &Vec::from_iter(seconds.iter().map(Path::findings))))
+    }
+
+    fn new(whole: PathFindings, seconds: &[PathFindings]) -> Self {
+        let median = |figure: fn(&PathFindings) -> f64| {
+            let mut all: Vec<_> = seconds.iter().map(figure).collect();
+            all.sort_by(f64::total_cmp);
+            all[(all.len() - 1) / 2]
+        };
+        Self { whole, usual_p99_ms: median(|it| it.p99_ms), usual_loss: median(|it| it.loss) }
     }
 
     /// Adds to the workload's limits what the network accounts for, and prints the result. The slices have `lanes` in all.
     pub fn state_limits(&self, options: &Options, lanes: usize, scenario: &mut Scenario) {
-        let (Self { whole: network, usual_p99_ms }, parts) = (self, options.remote.at.len());
+        let (Self { whole: network, usual_p99_ms, usual_loss }, parts) = (self, options.remote.at.len());
         let peers = if options.steering == Steering::Direct { PEERS_WITH_DIRECT } else { parts - 1 };
         let in_two_bundles_ms = 2.0 * bundle_wait(peers * lanes.div_ceil(parts)) as f64 / 1e6;
         scenario.allow_for_network(
             ROUND_TRIPS * usual_p99_ms + in_two_bundles_ms,
-            ROUND_TRIPS_THAT_LOSE * network.loss,
+            ROUND_TRIPS_THAT_LOSE * usual_loss,
         );
         eprintln!("the bare network: {network}\nso this run's limits are: {}", Limits::of(scenario));
     }
@@ -91,12 +103,17 @@ impl Accounts<'_> {
                 self.readings.values().filter_map(|all| all.get(all.partition_point(|it| it.at < at)));
             sample.resident_bytes = next_readings.map(|reading| reading.resident_bytes).sum();
         }
-        let destroyed: Vec<_> = (observed.faults.iter())
-            .filter_map(|fault| if let Blow::Destroy(node) = fault.blow { Some(node) } else { None })
+        let destroyed: BTreeMap<_, _> = (observed.faults.iter())
+            .filter_map(
+                |fault| if let Blow::Destroy(node) = fault.blow { Some((node, fault.at)) } else { None },
+            )
             .collect();
         let lost = self.readings.keys().filter(|part| !self.handovers.contains_key(part));
-        let lost = lost.map(|&part| self.write_off(part, destroyed.contains(&part), findings)).collect();
-        findings.void_because = findings.void_because.take().or_else(|| self.irregularity(&destroyed));
+        let lost: Vec<_> =
+            lost.map(|&part| self.write_off(part, destroyed.get(&part).copied(), findings)).collect();
+        findings.void_because = (findings.void_because.take())
+            .or_else(|| self.irregularity(&destroyed))
+            .or_else(|| lost.iter().find_map(why_void));
         let witness_share = |shard| {
             let (witnesses, all) = self.live_flows_in(shard);
             (all > 0).then(|| witnesses as f64 / all as f64)
@@ -114,7 +131,7 @@ impl Accounts<'_> {
     }
 
     /// A lost slice's flows are in no other figure. Unless the workload destroyed its machine, the run fails for that.
-    fn write_off(&self, part: usize, was_destroyed: bool, findings: &mut Findings) -> LostSlice {
+    fn write_off(&self, part: usize, destroyed_at: Option<Nanos>, findings: &mut Findings) -> LostSlice {
         let Usage { at, progress, .. } = self.readings[&part].last().copied().unwrap_or_default();
         findings.breaches += progress.breaches;
         if progress.breaches != Default::default() {
@@ -122,25 +139,29 @@ impl Accounts<'_> {
                 .breach_examples
                 .push(format!("slice {part} saw {:?} before it was lost", progress.breaches));
         }
-        if !was_destroyed {
+        if destroyed_at.is_none() {
             let survival = &mut findings.survival;
             survival.flows_unjudged += progress.live_flows.max(1) as usize;
             survival.unjudged_example =
                 Some(format!("slice {part} was lost, though no fault destroyed its machine"));
         }
         let shards = (0..self.holders.len()).filter(|&shard| self.holders[shard][0] == part);
+        let witnesses = shards.map(|shard| self.live_flows_in(shard).0);
+        let since_start = |time: Nanos| (time as f64 - self.scenario.start() as f64) / 1e9;
         LostSlice {
             part,
-            was_destroyed,
-            last_heard_s: (at as f64 - self.scenario.start() as f64) / 1e9,
+            was_destroyed: destroyed_at.is_some(),
+            destroyed_s: destroyed_at.map(since_start),
+            last_heard_s: since_start(at),
             flows_abandoned: progress.live_flows,
-            witness_flows: shards.map(|shard| self.live_flows_in(shard).0).sum(),
+            witness_flows: witnesses.clone().sum(),
+            shards_without_witness: witnesses.filter(|&flows| flows == 0).count(),
         }
     }
 
     /// Why the faults were not those of the report, if they were not.
-    fn irregularity(&self, destroyed: &[usize]) -> Option<String> {
-        if let Some(part) = destroyed.iter().find(|part| self.handovers.contains_key(part)) {
+    fn irregularity(&self, destroyed: &BTreeMap<usize, Nanos>) -> Option<String> {
+        if let Some(part) = destroyed.keys().find(|part| self.handovers.contains_key(part)) {
             return Some(format!("the machine of n{part} was to be destroyed, but its slice ran to the end"));
         }
         let ours = &self.handovers[&self.remote.part].faults;
@@ -203,6 +224,61 @@ impl Accounts<'_> {
     }
 }
 
+/// Why the run does not show what became of a destroyed machine's shards, if it does not.
+fn why_void(slice: &LostSlice) -> Option<String> {
+    let LostSlice { part, last_heard_s, flows_abandoned, witness_flows, shards_without_witness, .. } = *slice;
+    let destroyed_s = slice.destroyed_s?;
+    if (last_heard_s - destroyed_s).abs() > DESTROYED_WITHIN_S {
+        return Some(format!(
+            "the machine of n{part} was to be destroyed at {destroyed_s:.1} s, but its slice was last heard at {last_heard_s:.1} s"
+        ));
+    }
+    let are_too_few = (witness_flows as f64) < LEAST_WITNESS_SHARE * flows_abandoned as f64;
+    (shards_without_witness > 0 || are_too_few).then(|| {
+        format!(
+            "the shards of n{part} had {witness_flows} witnesses left for its {flows_abandoned} flows, and {shards_without_witness} had none; raise --witnesses, or destroy other machines"
+        )
+    })
+}
+
 fn node_cpu_s(reading: &Usage) -> f64 {
     reading.node_cpu.as_secs_f64()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_most_seconds_of_the_survey_show_loosens_the_limits() {
+        let usual = |losses: [f64; 5]| {
+            let second = |loss| PathFindings { loss, p99_ms: 100.0 * loss, ..Path::default().findings() };
+            let survey = Survey::new(second(losses.iter().sum::<f64>() / 5.0), &losses.map(second));
+            (survey.usual_loss, survey.usual_p99_ms)
+        };
+        assert_eq!(usual([0.0, 0.25, 0.1, 0.0, 0.0]), (0.0, 0.0));
+        assert_eq!(usual([0.01, 0.25, 0.01, 0.0, 0.01]), (0.01, 1.0));
+    }
+
+    #[test]
+    fn a_destroyed_machine_must_go_on_time_and_leave_witnesses() {
+        let sound = LostSlice {
+            part: 1,
+            was_destroyed: true,
+            destroyed_s: Some(25.0),
+            last_heard_s: 24.8,
+            flows_abandoned: 100_000,
+            witness_flows: 1_000,
+            shards_without_witness: 0,
+        };
+        assert_eq!(why_void(&sound), None);
+        for unsound in [
+            LostSlice { last_heard_s: 22.0, ..sound },
+            LostSlice { last_heard_s: 28.0, ..sound },
+            LostSlice { witness_flows: 999, ..sound },
+            LostSlice { shards_without_witness: 1, ..sound },
+        ] {
+            assert!(why_void(&unsound).is_some(), "{unsound:?}");
+        }
+    }
 }

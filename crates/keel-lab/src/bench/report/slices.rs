@@ -44,11 +44,15 @@ pub struct LostSlice {
     pub part: usize,
     /// By the workload. Otherwise its flows are also unjudged.
     pub was_destroyed: bool,
+    /// When the workload was to do that.
+    pub destroyed_s: Option<f64>,
     pub last_heard_s: f64,
     /// The live flows that it had then. Nothing is known of what became of them.
     pub flows_abandoned: u64,
     /// Flows of its node's shards that other slices drove, and that were live after the load. These were judged.
     pub witness_flows: u64,
+    /// Those of its node's shards that had none, and of which nothing is known.
+    pub shards_without_witness: usize,
 }
 
 /// One machine, from time 0 to the end of the load, or until it was lost.
