@@ -77,6 +77,8 @@ struct Rings {
     unsent: Producer<(Departure, Vec<u8>)>,
     done: Consumer<(Contents, Outcome, Vec<u8>)>,
     in_flight: usize,
+    /// How many trains the worker's current round has left to the I/O thread.
+    in_round: usize,
     /// Buffers that have come back.
     spare: Vec<Vec<u8>>,
 }
@@ -101,7 +103,7 @@ impl SendQueue {
     pub(crate) fn drain(&mut self) -> io::Result<Drain> {
         let ((to_thread, unsent), (to_worker, done)) =
             (RingBuffer::new(IN_FLIGHT), RingBuffer::new(IN_FLIGHT));
-        self.rings = Some(Rings { unsent: to_thread, done, in_flight: 0, spare: Vec::new() });
+        self.rings = Some(Rings { unsent: to_thread, done, in_flight: 0, in_round: 0, spare: Vec::new() });
         Ok(Drain { socket: self.socket.try_clone()?, unsent, done: to_worker })
     }
 
@@ -116,6 +118,17 @@ impl SendQueue {
         self.rings.iter_mut().for_each(|rings| rings.collect_until(0, tally));
     }
 
+    /// Waits until the I/O thread has sent the trains of every round but the one that has just ended.
+    ///
+    /// A worker that makes its own sends has longer rounds when they are slow, and so fewer and longer trains. Without this wait
+    /// it would lose that, and could bury the I/O thread in trains of a frame or two.
+    pub(crate) fn end_round(&mut self, tally: &mut Tally<Counter>) {
+        if let Some(rings) = &mut self.rings {
+            let in_round = std::mem::take(&mut rings.in_round);
+            rings.collect_until(in_round, tally);
+        }
+    }
+
     /// Takes the train out of `bytes`. What became of it is counted now, or at a later call.
     pub(crate) fn send(&mut self, departure: Departure, bytes: &mut Vec<u8>, tally: &mut Tally<Counter>) {
         match &mut self.rings {
@@ -127,6 +140,7 @@ impl SendQueue {
                     "the ring has room for all that are in flight"
                 );
                 rings.in_flight += 1;
+                rings.in_round += 1;
                 tally.count(Counter::SendsOffloaded);
             }
             _ => departure.contents.count(departure.send(&self.socket, bytes), tally),

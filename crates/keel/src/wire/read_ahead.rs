@@ -12,6 +12,8 @@ const INBOXES: usize = 64;
 const TRAINS_IN_INBOX: usize = 8;
 /// The worker takes about as many at a time as it would read from the socket itself.
 const TRAINS_IN_READ: usize = 32;
+/// Between two turns at sending.
+const READS_IN_TURN: usize = 16;
 
 /// What the I/O thread got from one read.
 struct Filled {
@@ -122,15 +124,20 @@ impl Reader {
 }
 
 impl Reading<'_> {
-    /// Reads the socket once, unless the worker has all the inboxes.
+    /// Reads until the socket is empty, or it has taken as much as a worker would in a round, or the worker has all the inboxes.
     pub fn read(&mut self) {
-        let Some(mut inbox) = self.next.take().or_else(|| self.emptied.pop().ok()) else { return };
-        let (arrived, _) = self.clock.receive(&mut inbox, |inbox| self.socket.receive(inbox));
-        if inbox.is_empty() {
-            *self.next = Some(inbox);
-        } else {
-            let filled = Filled { inbox, arrived: Time::default() + arrived };
-            assert!(self.filled.push(filled).is_ok(), "the ring has room for every inbox");
+        for _ in 0..READS_IN_TURN {
+            let Some(mut inbox) = self.next.take().or_else(|| self.emptied.pop().ok()) else { return };
+            let (arrived, more) = self.clock.receive(&mut inbox, |inbox| self.socket.receive(inbox));
+            if inbox.is_empty() {
+                *self.next = Some(inbox);
+            } else {
+                let filled = Filled { inbox, arrived: Time::default() + arrived };
+                assert!(self.filled.push(filled).is_ok(), "the ring has room for every inbox");
+            }
+            if !more {
+                return;
+            }
         }
     }
 }

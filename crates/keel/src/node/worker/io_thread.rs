@@ -86,7 +86,8 @@ impl IoThread {
                 }
                 self.phase = Phase::Asleep;
             }
-            _ => {}
+            Phase::Working => sockets.send_queues().for_each(|(queue, tally)| queue.end_round(tally)),
+            Phase::Asleep | Phase::Waking => {}
         }
     }
 }
