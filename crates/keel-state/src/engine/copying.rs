@@ -70,7 +70,7 @@ impl<F: NetworkFunction> Engine<F> {
         left
     }
 
-    /// Work that `is_optional` is not put on a backup that is behind already.
+    /// Work that `is_optional` is not put on a backup that is behind already, nor done while it may prove needless.
     fn send_records(&mut self, now: Time, mut records: usize, is_optional: bool) {
         // A planned move waits for the shards that have one copy.
         let urgent = self.active.iter().any(
@@ -81,7 +81,7 @@ impl<F: NetworkFunction> Engine<F> {
                 && owner.is_copying()
                 && owner.is_serving()
                 && owner.is_copying_urgently() == urgent
-                && (!is_optional || owner.backups_keep_up())
+                && (!is_optional || owner.backups_keep_up() && !owner.expects_kept_copy(now))
             {
                 owner.set_time(now);
                 let sent = owner.copy(&mut records, fill::ALL);

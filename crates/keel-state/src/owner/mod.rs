@@ -41,6 +41,8 @@ pub(crate) struct Owner<R: Record, D> {
     kept: Vec<Follower>,
     /// The first batch of this epoch.
     first_batch: Seq,
+    /// When this epoch began here.
+    began_at: Time,
     /// The most that may be retained for kept copies.
     retention_bound: usize,
     /// How many bytes of changes may be unacknowledged. It is zero while the retained log is at its bound.
@@ -253,6 +255,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             backups,
             kept,
             first_batch,
+            began_at: _,
             retention_bound: _,
             log_room,
             writer,

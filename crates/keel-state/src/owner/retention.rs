@@ -1,9 +1,14 @@
 //! What the owner does for kept copies: it retains the log that they lack, within a bound, and feeds it to them (rule 13).
 
+use std::time::Duration;
+
 use super::{Follower, Owner};
 use crate::log::WINDOW;
 use crate::output::Context;
-use crate::{Derived, Output, Record, Seq, Slot, fill};
+use crate::{Derived, Output, Record, Seq, Slot, Time, fill};
+
+/// Most stalls have ended this long after the failover that they caused.
+const USUAL_STALL: Duration = Duration::from_millis(200);
 
 impl<R: Record, D: Derived<R>> Owner<R, D> {
     /// Whether every backup is complete and has a batch of this epoch, so that the shard needs no kept copy.
@@ -17,6 +22,11 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             .iter()
             .rev()
             .fold(0, |bits, kept| bits << 1 | u32::from(has_caught_up(kept, self.log.committed())))
+    }
+
+    /// Whether a node that was replaced may well be about to return. A new copy would then be wasted, so it is not hurried yet.
+    pub fn expects_kept_copy(&self, now: Time) -> bool {
+        !self.kept.is_empty() && now.since(self.began_at) < USUAL_STALL
     }
 
     /// The slot that the new copy must have reached by now.

@@ -30,6 +30,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             backups: Vec::new(),
             kept: Vec::new(),
             first_batch: Seq(0),
+            began_at: now,
             log_room: settings.log_bytes,
             writer: Writer::new(settings.message_bytes),
             gate: Gate::new(settings.held_bytes, settings.hold),
@@ -79,7 +80,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         (self.stopped_until, self.copy_from) = (None, Some(Slot(0)));
         self.writer.changes.fill.begin(self.store.capacity());
         self.writer.seal(&mut self.log, self.term.epoch);
-        self.first_batch = self.log.last();
+        (self.first_batch, self.began_at) = (self.log.last(), self.writer.now);
     }
 
     /// Makes the log say all that the store does.

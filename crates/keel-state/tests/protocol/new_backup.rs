@@ -85,8 +85,8 @@ fn a_backup_that_has_every_record_is_not_complete_until_it_could_find_them() {
     let mut story = with_flows();
     story.adopt(&[0, 2], 2, &[0, 2]);
     story.0.settle();
-    // The clock stands still, so only the owner's spare time moves the copy on.
-    story.0.advance(Duration::from_millis(1));
+    // After this the clock stands still, so only the owner's spare time moves the copy on.
+    story.0.advance(Duration::from_millis(250));
     for _ in 0..100 {
         story.0.engines[0].copy_in_spare_time(story.0.now, Duration::from_micros(100));
         story.0.advance(Duration::ZERO);
@@ -116,4 +116,19 @@ fn the_owner_learns_that_a_backup_is_complete_even_if_its_word_is_lost() {
     story.run(20);
     assert!(matches!(story.standing(0), Some(Standing::Owner { complete_backups: 1, .. })));
     assert_eq!(story.events(0, Event::BatchesSealed), sealed, "it took another batch to find out");
+}
+
+#[test]
+fn spare_time_goes_to_a_new_copy_only_once_a_short_stall_would_have_ended() {
+    let mut story = with_flows();
+    story.adopt(&[0, 2], 2, &[0, 2]);
+    let mut copied_in_spare_time_after = |millis| {
+        story.0.advance(Duration::from_millis(millis));
+        story.0.settle();
+        let before = story.events(0, Event::RecordsCopied);
+        story.0.engines[0].copy_in_spare_time(story.0.now, Duration::from_micros(100));
+        story.events(0, Event::RecordsCopied) - before
+    };
+    assert_eq!([1, 150].map(&mut copied_in_spare_time_after), [0, 0]);
+    assert!(copied_in_spare_time_after(100) > 0);
 }
