@@ -32,7 +32,7 @@ Its price is the second failover, below. Rules 7 and 12 to 15 in ARCHITECTURE.md
 - **A kept copy takes over only if it could serve:** it hears one of the present holders, and none of those hears the owner. On its own
   suspicion alone, a node on the wrong side of a partition would depose a working owner, which could then not go on without its answer.
 - **The bound is the size of the shard's table**, or 2 MB if that is more. Beyond that a new copy is cheaper than the log. All of that memory is counted,
-  and a quarter is touched in advance: see the first wrong guess.
+  and a little is touched in advance: see the first wrong guess.
 - **Members that have ended leave `past`**, and an entry lists at most 32, so that it fits a heartbeat.
 - **Rejected: start afresh as soon as every present holder has ended**, without hearing from the kept copies. It is true that the shard is
   then lost. But two kept copies that are cut off may still be running an old epoch between them, and only their answers fence it.
@@ -58,7 +58,7 @@ shard back with all that was released ([0006](0006-model-check.md)). One crash a
   to clear the page faults, so the hurried copy was blamed. A bound four times as large was written (`d31e149`, "Retain four times a shard's records, so that an ordinary failover does not
   hurry its copies"), but tables four times as large, which have that bound, still gave 4.7 ms. A profile then showed each worker clearing single huge pages for 5 to 6 ms, probably
   memory that the hypervisor had to supply first. Without huge pages p99 was 1.5 ms. Touching small pieces of the heap and freeing them gave 1.7 and 2.1 ms on a workload of one pause,
-  against 7 to 10, and left eight faults on most nodes. `node/heap.rs` now touches the allocator's whole chunks. It costs about 40 bytes for each copy of a flow.
+  against 7 to 10, and left eight faults on most nodes. The next try touched the allocator's whole chunks, at about 40 bytes for each copy of a flow. The log has since got [memory of its own](0037-a-new-copy-in-spare-time.md#the-retained-logs-memory).
 - **"Fetching can be stateless."** A recovering owner first asked for a window at a time, and asked again after 5 ms. Just after a failure a round trip
   takes longer than that, so each window was sent several times. The source now feeds it with the code that feeds a backup. That was simpler, and by itself no quicker: see the next point.
 - **"The fetch is what takes the time."** With a stall of 2.5 s and a crash as it ended, the outage was 0.6 to 1.3 s on 8-core virtual machines.
@@ -80,8 +80,21 @@ On the Xeon at `3821af1`, with 4 nodes at scale 1 and pace 0.5. Each is a single
 | `short-stalls.toml` | Two copies again 0.19 to 0.20 s after each of four stalls, with about 150,000 records copied for each |
 | `long-stall-then-kill.toml` | The kill stopped traffic for 402 ms, **which misses the 300 that was asked for**. It misses the limits on loss and p99 too |
 
-**`make number` has not passed with kept copies.** At `3821af1` its runs without faults passed, with 552,000 to 570,000 packets/s a core, and the others missed p99 because of page faults.
+**`make number` did not pass at first.** At `3821af1` its runs without faults passed, with 552,000 to 570,000 packets/s a core, and the others missed p99 because of page faults.
 At `9e38ce8`, with the memory touched, the first run passed. Then the machine slowed: with no fault, the median latency rose from 0.23 to 0.35 ms, and the generator was later too.
 The first failover run had an outage of 10 s, and the series was stopped. Run side by side on that machine straight afterwards, `f2f5b20` had an outage of 9.9 s, and `9e38ce8` of 2.3 and 7.4 s
 (the last was void). Six runs of `9e38ce8` on virtual machines with only 8 vCPUs all missed p99, with outages from 47 ms to 38 s, and had no run of the old code beside them.
-So whether touching the memory is enough is not known.
+So whether touching the memory was enough was never known.
+
+### With quicker copies
+Both misses were mended by [0037](0037-a-new-copy-in-spare-time.md). At `d3ad803`, `make number` passes at pace 1, and all of these pass, in one run each with the conditions above:
+
+| Workload | The kill stopped traffic for | Two copies again after |
+|---|---|---|
+| `pause-then-kill.toml` | 40 ms | 1.15 s |
+| `stall-through-copy-then-kill.toml`, where the shards are recovered from kept copies | 107 ms | 1.5 s |
+| `long-stall-then-kill.toml`, where the new copies are now complete before the kill | 124 ms | 1.3 s |
+| `short-stalls.toml` | | 0.19 to 0.20 s, for each of four stalls |
+
+A single kill costs what it did. In three alternating runs of ten kills each, on the EPYC at scale 0.01, the median outage was 36.1 ms at `f2f5b20` and 36.8 at `2f05889`.
+The medians of single runs were 35.3 to 37.8 and 36.4 to 38.5. The longest were 51 and 65 ms.
