@@ -103,5 +103,16 @@ mod tests {
         [&b"a"[..], b"bb", b"c", b"dddd", b"e"].iter().for_each(|body| outbox.push(b"-", body));
         assert_eq!(outbox.bytes, b"-a\0\0\0-bb\0\0-c\0\0\0-dddd-e");
         assert!(!outbox.can_take(3 + MAX_PADDING));
+        assert!(!outbox.try_push(b"-----", b"f"));
+    }
+
+    #[test]
+    fn frames_of_one_size_join_the_quick_way_until_the_train_is_full() {
+        for (len, most) in [(60, MAX_TRAIN_SEGMENTS), (1500, MAX_TRAIN_BYTES / 1500)] {
+            let (mut outbox, frame) = (Outbox::default(), vec![1; len]);
+            outbox.push(&[], &frame);
+            while outbox.try_push(&[], &frame) {}
+            assert_eq!(outbox.frames(), most);
+        }
     }
 }

@@ -66,6 +66,7 @@ impl Sorter {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS};
 
     #[test]
     fn mixed_sizes_need_few_trains_and_each_flow_keeps_its_order() {
@@ -94,5 +95,48 @@ mod tests {
         assert!(trains < 60, "{trains} trains");
         seen.sort_by_key(|&(flow, _)| flow);
         assert!(seen.len() == 2000 && seen.is_sorted());
+    }
+
+    #[test]
+    fn one_flow_of_any_sizes_leaves_whole_and_in_order_in_trains_that_the_kernel_takes() {
+        // Long runs fill a train, by its count or by its bytes. The others change class, up and down.
+        let runs = [
+            (60, 300),
+            (40, 1),
+            (100, 1),
+            (70, 3),
+            (1500, 100),
+            (60, 1),
+            (700, 2),
+            (60, 1),
+            (700, 1),
+            (1500, 1),
+            (700, 1),
+            (9000, 20),
+        ];
+        // These are padded to the size of the frames before them, and so fill the train sooner than they would alone.
+        let shrinking = (0..100).map(|less| 1400 - less);
+        let lengths =
+            runs.into_iter().flat_map(|(len, count)| std::iter::repeat_n(len, count)).chain(shrinking);
+        let frames = Vec::from_iter(lengths.zip((1..=u8::MAX).cycle()).map(|(len, byte)| vec![byte; len]));
+
+        let (mut sorter, mut seen) = (Sorter::default(), Vec::new());
+        let mut send = |outbox: &mut Outbox| {
+            let padded = Vec::from_iter(outbox.padded().map(<[u8]>::to_vec));
+            let (bytes, stride) = outbox.train();
+            assert!(padded.len() <= MAX_TRAIN_SEGMENTS && padded.len() * stride <= MAX_TRAIN_BYTES);
+            assert_eq!(*bytes, padded.concat());
+            seen.extend(
+                padded.into_iter().map(|frame| Vec::from_iter(frame.into_iter().filter(|&byte| byte != 0))),
+            );
+            outbox.clear();
+        };
+        for (head, body) in frames.iter().map(|frame| frame.split_at(8)) {
+            if !sorter.try_push(head, body) {
+                sorter.push(7, head, body, &mut send);
+            }
+        }
+        sorter.flush(&mut send);
+        assert!(seen == frames);
     }
 }

@@ -126,6 +126,13 @@ mod tests {
     }
 
     #[test]
+    fn a_carry_out_of_either_fold_is_added_back() {
+        for (sum, folded) in [(0x1_ffff_ffff, 1u16), (0x1_ffff, 1), (0x3_ffff_fffe, 2)] {
+            assert_eq!(Sum(sum).checksum(), (!folded).to_ne_bytes());
+        }
+    }
+
+    #[test]
     fn the_example_of_rfc_1624() {
         assert_eq!(Sum::change([0x55, 0x55], [0x32, 0x85]).applied_to([0xdd, 0x2f]), [0, 0]);
     }

@@ -1,13 +1,13 @@
 //! Headers and checksums against etherparse, and against bytes that mean nothing.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use etherparse::checksum::Sum16BitWords;
 use etherparse::{ArpHardwareId, ArpOperation, ArpPacket, EtherType, PacketBuilder};
 use keel_packet::arp::{Arp, Operation};
 use keel_packet::bfd::Control;
 use keel_packet::checksum::Sum;
-use keel_packet::{Headers, ethernet, ipv4, vxlan};
+use keel_packet::{Headers, Rewrite, ethernet, ipv4, vxlan};
 use proptest::prelude::*;
 
 const MAC: [u8; 6] = [2, 0, 0, 0, 0, 1];
@@ -65,6 +65,23 @@ fn padding_is_trimmed_and_an_impossible_length_is_left_for_the_parser() {
     assert_eq!(ipv4::trim(&packet[..25]), &packet[..25]);
     packet[3] = 19;
     assert_eq!(ipv4::trim(&packet), packet);
+}
+
+/// With both numbers zero, all of the reply is zeros, and of the two ways to write its checksum only one is valid.
+#[test]
+fn an_echo_reply_that_is_rewritten_is_as_if_it_had_been_built_so() {
+    let reply = |from: Ipv4Addr, to: Ipv4Addr, identifier, sequence| {
+        let (ip, mut packet) = (PacketBuilder::ipv4(from.octets(), to.octets(), 64), Vec::new());
+        ip.icmpv4_echo_reply(identifier, sequence).write(&mut packet, &[]).unwrap();
+        packet
+    };
+    for (identifier, sequence) in [(0, 0), (0, 1), (1, 0)] {
+        let mut packet = reply(HERE, THERE, 7, sequence);
+        let mut rewrite = Rewrite::new(&Headers::parse(&packet).unwrap(), &mut packet);
+        rewrite.set_source(SocketAddrV4::new(THERE, 7));
+        rewrite.set_destination(SocketAddrV4::new(HERE, identifier));
+        assert_eq!(packet, reply(THERE, HERE, identifier, sequence));
+    }
 }
 
 proptest! {

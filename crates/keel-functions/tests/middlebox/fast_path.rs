@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use keel_functions::{DropReason, Flow, Middlebox, Occupancy, Parsed, Plan, State};
 use keel_state::testing::Pair;
-use keel_state::{Classified, Engine, Fate, HashKey, NetworkFunction, ShardId, Side, Slot, Store};
+use keel_state::{Classified, Engine, Fate, HashKey, NetworkFunction, Record, ShardId, Side, Slot, Store};
 use proptest::prelude::*;
+use zerocopy::{FromZeros, IntoBytes};
 
 use crate::rig::settings;
 use crate::wire::{self, SERVER, Tcp, subscriber};
@@ -157,5 +158,17 @@ proptest! {
             fast.advance(Duration::from_millis(wait_ms));
             general.advance(Duration::from_millis(wait_ms));
         }
+    }
+}
+
+/// A change between two records that are alike is shown to no index and to no count of ports.
+#[test]
+fn records_are_alike_only_if_no_one_or_two_bits_of_their_keys_or_their_standing_differ() {
+    let seen = |flow: &Flow| (flow.key(0), flow.key(1), flow.is_resting(), flow.holds_port(), flow.opener());
+    let old = Flow::new_zeroed();
+    for bits in (0..8 * size_of::<Flow>()).flat_map(|one| (0..=one).map(move |other| [one, other])) {
+        let mut new = old;
+        bits.into_iter().for_each(|bit| new.as_mut_bytes()[bit / 8] |= 1 << (bit % 8));
+        assert!(!old.is_alike(&new) || seen(&old) == seen(&new), "bits {bits:?}");
     }
 }

@@ -6,7 +6,7 @@ use keel_state::Side::{self, Inside, Outside};
 use proptest::prelude::*;
 
 use crate::rig::Rig;
-use crate::wire::{CLIENT, SERVER, edit_ip, ends, udp_with, with_port};
+use crate::wire::{CLIENT, SERVER, edit_ip, ends, subscriber, udp_with, with_port};
 
 fn piece(packet: &[u8], identification: u16, from: usize, to: usize) -> Vec<u8> {
     edit_ip(&[&packet[..20], &packet[20 + from..20 + to]].concat(), |ip| {
@@ -62,6 +62,17 @@ fn a_packet_that_is_too_big_and_may_be_split_is() {
     let big = edit_ip(&udp_with(CLIENT, SERVER, &[7; 1400]), |ip| ip.dont_fragment = false);
     let whole = pass(&mut rig, Inside, &[big], 576).unwrap();
     assert_eq!(whole[20..], udp_with(ends(&whole).0, SERVER, &[7; 1400])[20..]);
+}
+
+/// The server would otherwise join the pieces of one subscriber's datagram to another's.
+#[test]
+fn subscribers_that_share_an_address_and_an_identification_leave_with_different_ones() {
+    let mut rig = Rig::new("");
+    let [one, other] = [1, 2].map(|n| {
+        let pieces = pieces(&udp_with(subscriber(n, 1), SERVER, &[7; 2000]), 1400);
+        Ipv4Header::from_slice(&pass(&mut rig, Inside, &pieces, 1500).unwrap()).unwrap().0.identification
+    });
+    assert_ne!(one, other);
 }
 
 #[test]

@@ -62,6 +62,17 @@ fn a_shared_port_lasts_as_long_as_any_of_its_flows_and_then_rests() {
 }
 
 #[test]
+fn a_mapping_and_a_permit_last_for_as_many_days_as_their_flow() {
+    let mut rig = Rig::new(&settings("address-dependent"));
+    let external = rig.open(CLIENT).unwrap();
+    for _ in 0..400 {
+        rig.wait(290.0);
+        assert_eq!(rig.open(CLIENT), Ok(external));
+    }
+    assert_eq!((rig.records().len(), rig.inbound(&udp(with_port(SERVER, 9), external))), (3, Ok(CLIENT)));
+}
+
+#[test]
 fn strangers_are_subject_to_the_rules_and_cannot_use_up_the_quota() {
     let changes = "subscribers.flow_limit = 6\nfirewall.rules = [{ action = 'drop', direction = 'in', source_ports = '19' }]";
     let mut rig = Rig::new(&(settings("endpoint-independent") + changes));

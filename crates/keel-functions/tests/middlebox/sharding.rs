@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keel_functions::Plan;
+use keel_functions::{DropReason, Plan};
 
 use crate::rig::{Rig, settings};
 use crate::wire::{SERVER, subscriber, udp};
@@ -57,4 +57,11 @@ fn the_shards_prefixes_cover_the_pool_once() {
         }
     }
     assert_eq!(least_and_most(addresses.into_iter(), 23), (1, 1));
+}
+
+#[test]
+fn the_subscribers_end_with_the_last_address_of_their_prefix() {
+    let mut rig = Rig::new("");
+    assert!(rig.open(subscriber((1 << 22) - 1, 1)).is_ok());
+    assert_eq!(rig.open(subscriber(1 << 22, 1)), Err(DropReason::NotASubscriber));
 }

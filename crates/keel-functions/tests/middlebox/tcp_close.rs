@@ -9,6 +9,7 @@ fn assert_opens_again(tcp: &mut Connection) {
     assert_eq!(tcp.server(Tcp::syn(700_000_000).ack(300_000_001)), PASS);
     assert_eq!(tcp.client(Tcp::at(300_000_001).ack(700_000_001)), PASS);
     assert_eq!((tcp.state(), tcp.flow().packets(), tcp.flow().external()), ("established", 3, external));
+    assert_eq!(tcp.flow().bytes(), 3 * 40);
     assert_eq!(tcp.server(Tcp::at(5_000_001).ack(1_000_001)), OUT_OF_WINDOW);
 }
 
@@ -215,4 +216,51 @@ fn a_forged_rst_far_ahead_does_not_shut_out_a_retransmission() {
         (true, Tcp::at(1).ack(1).data(1000)),
     ]);
     assert_eq!(state_after(&mut tcp, &segments), "established");
+}
+
+#[test]
+fn a_connection_that_was_closed_and_then_reset_opens_again() {
+    let mut tcp = Connection::established("");
+    let ending = [
+        (false, Tcp::fin(1_000_001).ack(5_000_001)),
+        (true, Tcp::fin(5_000_001).ack(1_000_002)),
+        (false, Tcp::rst(1_000_002)),
+    ];
+    assert_eq!(state_after(&mut tcp, &ending), "reset");
+    assert_opens_again(&mut tcp);
+}
+
+#[test]
+fn a_syn_ack_replaces_a_connection_only_if_that_has_ended_and_the_inside_has_asked() {
+    for last in [Tcp::rst(1_000_001), Tcp::syn(300_000_000)] {
+        let mut tcp = Connection::established("");
+        assert_eq!(tcp.client(last), PASS);
+        assert_eq!(tcp.server(Tcp::syn(700_000_000).ack(1_000_001)), OUT_OF_WINDOW);
+    }
+}
+
+#[test]
+fn a_connection_outlives_an_rst_once_both_ends_have_shown_that_they_live_and_no_sooner() {
+    let client = || (false, Tcp::at(1_000_001).ack(5_000_001));
+    let server = |sequence, len| (true, Tcp::at(sequence).ack(1_000_001).data(len));
+    let rst = |from_server, sequence| (from_server, Tcp::rst(sequence));
+    for (segments, state) in [
+        // The client may have obeyed it.
+        (&[rst(true, 5_000_001), server(5_000_001, 10)][..], "reset"),
+        (&[rst(true, 4_999_000), client(), server(5_000_001, 0)], "established"),
+        (&[rst(true, 5_000_005), client(), server(5_000_001, 10), server(5_000_011, 0)], "established"),
+        // What the server said before its own RST shows nothing.
+        (
+            &[
+                rst(false, 999_000),
+                server(5_000_001, 0),
+                rst(true, 4_999_000),
+                client(),
+                server(5_000_001, 0),
+            ],
+            "reset",
+        ),
+    ] {
+        assert_eq!(state_after(&mut Connection::established(""), segments), state, "{segments:?}");
+    }
 }

@@ -130,3 +130,19 @@ fn the_firewall_alone_tracks_a_connection_opened_from_outside() {
     assert_eq!(tcp.client(Tcp::syn(300_000_000).ack(900_000_001)), PASS);
     assert_eq!(tcp.server(Tcp::at(900_000_001).ack(300_000_001)), PASS);
 }
+
+#[test]
+fn the_server_may_send_its_whole_first_window_before_the_third_segment_is_seen() {
+    let mut tcp = after_syn(Tcp::syn(100).window(u16::MAX));
+    assert_eq!(tcp.server(Tcp::syn(500).ack(101)), PASS);
+    assert_eq!([501, 60_501].map(|sequence| tcp.server(Tcp::at(sequence).ack(101).data(60_000))), [PASS; 2]);
+    assert_eq!(tcp.client(Tcp::at(101).ack(501)), PASS);
+}
+
+#[test]
+fn a_client_may_give_up_halfway_and_begin_again_with_a_number_just_below() {
+    let mut tcp = after_syn(Tcp::syn(1000));
+    assert_eq!(tcp.server(Tcp::syn(500).ack(1001)), PASS);
+    assert_eq!([(); 2].map(|()| tcp.client(Tcp::syn(100))), [PASS; 2]);
+    assert_eq!(tcp.server(Tcp::syn(900_000_000).ack(101)), PASS);
+}

@@ -63,6 +63,28 @@ fn an_offer_that_the_client_cannot_have_taken_scales_nothing() {
 }
 
 #[test]
+fn a_blind_syn_does_not_raise_the_scale_of_the_real_answer() {
+    let mut tcp = Connection::new("");
+    assert_eq!(tcp.client(Tcp::syn(1_000_000).scale(0)), PASS);
+    let syns = [Tcp::syn(900_000_000).scale(14), Tcp::syn(5_000_000).ack(1_000_001).scale(0)];
+    assert_eq!(syns.map(|syn| tcp.server(syn)), [PASS; 2]);
+    assert_eq!(tcp.client(Tcp::at(1_000_001).ack(5_000_001)), PASS);
+    assert_eq!(tcp.server(Tcp::at(5_000_001).ack(1_000_001)), PASS);
+    assert_eq!(tcp.client(Tcp::at(1_010_002).ack(5_000_001).data(1)), OUT_OF_WINDOW);
+}
+
+#[test]
+fn a_connection_that_begins_with_a_number_of_the_old_one_scales_its_windows() {
+    let mut tcp = Connection::new("");
+    assert_eq!(tcp.client(Tcp::syn(1_000_000)), PASS);
+    assert_eq!(tcp.server(Tcp::syn(900_000_000).ack(1_000_001)), PASS);
+    assert_eq!([Tcp::rst(1_000_001), Tcp::syn(1_000_000).scale(7)].map(|it| tcp.client(it)), [PASS; 2]);
+    assert_eq!(tcp.server(Tcp::syn(5_000_000).ack(1_000_001).scale(0)), PASS);
+    assert_eq!(tcp.client(Tcp::at(1_000_001).ack(5_000_001).window(8192)), PASS);
+    assert_server_limit(&mut tcp, 1 << 20);
+}
+
+#[test]
 fn the_window_in_a_syn_is_not_scaled() {
     let mut tcp = with_offers(Some(7), Some(7));
     assert_eq!(tcp.client(Tcp::at(1_010_002).ack(5_000_001).data(1)), OUT_OF_WINDOW);

@@ -87,4 +87,14 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn gives_back_the_memory_of_what_is_freed() {
+        let mut bytes = Bytes::default();
+        for _ in 0..10 {
+            let address = bytes.append(&[0; MOST_CHANGES]);
+            bytes.free_before(address);
+            assert_eq!(bytes.chunks.len(), 1);
+        }
+    }
 }

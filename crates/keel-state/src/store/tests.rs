@@ -1,6 +1,6 @@
 //! The store against a plain model, under random changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -125,4 +125,69 @@ proptest! {
             prop_assert_eq!(&due, &also_due);
         }
     }
+}
+
+/// Counts the records that it has been shown.
+struct Shown(usize);
+
+impl Derived<Item> for Shown {
+    fn observe(&mut self, old: Option<&Item>, new: Option<&Item>) {
+        self.0 = self.0 + usize::from(new.is_some()) - usize::from(old.is_some());
+    }
+
+    fn flows(&self, _: usize) -> usize {
+        self.0
+    }
+}
+
+#[test]
+fn a_store_is_indexed_just_as_far_as_asked_and_can_be_cleared_at_any_point() {
+    let mut store = Store::new(30, HashKey([1, 2]), Shown(0));
+    for end in [10, 30, 0] {
+        store.put_off_indexing();
+        (0..30).for_each(|name| store.follow(Slot(name), Some(&Item { name, deadline: ShardTime(1) })));
+        store.index_before(Slot(end), &mut { usize::MAX });
+        assert_eq!(store.flows(), end as usize);
+        store.clear();
+        assert!(store.is_indexed() && !store.timers.is_ringing(ShardTime(1)));
+        assert_eq!((store.flows(), store.vacancies()), (0, 30));
+    }
+}
+
+/// Zero also stands for a vacant slot, an alarm that is off, and a free entry of an index.
+#[test]
+fn a_record_that_is_all_zeros_and_whose_hash_is_zero_is_a_record_like_any_other() {
+    let (mut store, mut due) = (Store::new(8, HashKey([0, 0]), ()), Vec::new());
+    let empty = store.digest(0..8);
+    assert_eq!((store.hash(Key(0)), find(&store, 0)), (0, None));
+    store.put(Slot(0), &Item { name: 0, deadline: ShardTime(0) });
+    assert_eq!(find(&store, 0), Some(Slot(0)));
+    assert_ne!(store.digest(0..8), empty);
+    store.ring(ShardTime(1), 8, &mut due);
+    assert_eq!(due, [Slot(0)]);
+}
+
+#[test]
+fn no_hash_finds_a_free_entry_of_an_index() {
+    for hash in (0..64).map(|bit| 1 << bit) {
+        assert_eq!(Index::new(8).find(hash, |_| true), None);
+    }
+}
+
+#[test]
+fn an_index_offers_each_slot_that_has_the_hash_once() {
+    let (mut index, mut offered) = (Index::new(100), Vec::new());
+    (0..40).for_each(|slot| index.insert(7, Slot(slot)));
+    index.find(7, |Slot(slot)| {
+        offered.push(slot);
+        offered.len() > 40
+    });
+    assert_eq!(offered, Vec::from_iter(0..40));
+}
+
+#[test]
+fn every_bit_of_a_key_helps_to_choose_its_bucket() {
+    let store = Store::<Item, ()>::new(1, HashKey([0x243f_6a88_85a3_08d3, 0x1319_8a2e_0370_7344]), ());
+    let buckets = BTreeSet::from_iter((0..128).map(|bit| store.hash(Key(1 << bit)) >> 32));
+    assert_eq!(buckets.len(), 128);
 }

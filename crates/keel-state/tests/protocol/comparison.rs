@@ -1,6 +1,6 @@
 //! Digests in the log: no alarm while copies agree, and one for every way in which they can be made not to.
 
-use keel_state::{Event, Findings, Settings, Slot};
+use keel_state::{Event, Findings, Settings, ShardId, Slot};
 use zerocopy::IntoBytes;
 
 use crate::counting::{SHARD, Story};
@@ -121,4 +121,24 @@ fn a_rehearsal_leaves_no_trace() {
     story.count(0, 1);
     story.0.settle();
     assert_eq!(story.emitted(), [[1, 2]]);
+}
+
+#[test]
+fn every_shard_has_its_turn() {
+    let mut story = Story::with(Settings { verify_rate: 100_000, ..Settings::new(3) }, &[1]);
+    for shard in [1, 2].map(ShardId) {
+        (0..2).for_each(|node| story.0.adopt(node, shard, &story.1[0]));
+    }
+    story.run(400);
+    let compared = story.0.engines[1].findings().filter(|found| !found.compared.digests.is_empty());
+    assert_eq!(compared.count(), 3);
+}
+
+#[test]
+fn what_was_found_against_one_owner_is_not_held_against_the_next() {
+    let mut story = story(&[1, 2]);
+    damage_one_record(&mut story);
+    story.run(150);
+    story.adopt(&[2], 2, &[1, 2]);
+    assert_eq!(findings(&story, 2).differing, []);
 }

@@ -132,6 +132,14 @@ impl Story {
         self.0.engines[node].events().get(event)
     }
 
+    /// Has the owner insert a record with no packet, and send nothing yet. Returns whether it could.
+    pub fn insert(&mut self, node: usize, flow: u32) -> bool {
+        let inserted = self.0.engines[node].transact(self.0.now, SHARD, |_, state| {
+            state.insert(&Count { flow, packets: 1, deadline: state.now().after(IDLE) })
+        });
+        inserted.is_some()
+    }
+
     /// Lets time pass with every message delivered.
     pub fn run(&mut self, millis: u64) {
         for _ in 0..millis {
@@ -142,3 +150,18 @@ impl Story {
 }
 
 pub const NOTHING: [[u32; 2]; 0] = [];
+
+/// An output for calling an engine outside a round of the [`Network`]. It loses every message.
+#[derive(Default)]
+pub struct Wire {
+    /// For each packet that was released.
+    pub stale_at: Vec<Time>,
+}
+
+impl Output for Wire {
+    fn send(&mut self, _: Member, _: ShardId, _: Channel, _: &[u8], _: &[u8]) {}
+
+    fn transmit(&mut self, packet: Released<'_>) {
+        self.stale_at.push(packet.stale_at());
+    }
+}

@@ -6,7 +6,7 @@ use keel_state::testing::{Network, Refused, first_entry};
 use keel_state::*;
 use zerocopy::IntoBytes;
 
-use crate::counting::{Count, Counting, IDLE, SHARD, Story};
+use crate::counting::{Count, Counting, IDLE, SHARD, Story, Wire};
 
 #[test]
 fn a_deadline_carries_across_a_takeover() {
@@ -47,6 +47,40 @@ fn a_jump_of_the_backups_clock_is_forgotten_at_the_next_batch() {
     story.adopt(&[1, 2], 2, &[1, 2]);
     story.run(IDLE.as_millis() as u64 / 2);
     assert_eq!(story.records(1).len(), 2);
+}
+
+#[test]
+fn a_deadline_counts_from_the_packet_and_not_from_the_last_chore() {
+    let mut story = Story::new(&[1]);
+    story.0.now = story.0.now + IDLE / 2;
+    let packet = (Side::Inside, [7u32, 0].as_bytes());
+    story.0.engines[0].handle_packets(story.0.now, [packet], &mut Wire::default());
+    story.run(IDLE.as_millis() as u64);
+    assert_eq!(story.records(1).len(), 1);
+}
+
+#[test]
+fn records_expire_although_the_gate_is_never_empty() {
+    let mut story = Story::new(&[1]);
+    story.count(0, 7);
+    story.run(IDLE.as_millis() as u64);
+    for _ in 0..1000 {
+        story.read(0, 8);
+        story.0.advance(Duration::from_millis(1));
+        story.0.settle();
+    }
+    assert_eq!(story.records(1), []);
+}
+
+#[test]
+fn only_a_table_that_is_nearly_full_goes_without_the_grace() {
+    for (flows, left) in [(8000, 8000), (9900, 9900 - 1200)] {
+        let mut story = Story::new(&[1]);
+        (0..flows).for_each(|flow| _ = story.insert(0, flow));
+        story.run(IDLE.as_millis() as u64 + 50);
+        // Once there is room again, the rest have their grace.
+        assert!(story.records(1).len().abs_diff(left) < 100, "{} of {flows}", story.records(1).len());
+    }
 }
 
 /// Counts as usual, and reports each record that expires.

@@ -89,8 +89,11 @@ impl NetworkFunction for Leasing {
 
 /// Node 0 owns the shard and node 1 backs it up.
 fn network(slots: usize) -> Network<Leasing> {
-    let mut network =
-        Network::new(3, Settings::new(1), || Leasing, move || Store::new(slots, HashKey([1, 2]), ()));
+    network_with(Settings::new(1), slots)
+}
+
+fn network_with(settings: Settings, slots: usize) -> Network<Leasing> {
+    let mut network = Network::new(3, settings, || Leasing, move || Store::new(slots, HashKey([1, 2]), ()));
     (0..3).for_each(|node| network.adopt(node, SHARD, &first_entry(&[0, 1])));
     network.finish_work();
     network
@@ -173,4 +176,12 @@ fn a_record_that_is_changed_in_place_goes_to_a_new_backup_with_its_packet() {
     [0, 2].into_iter().for_each(|node| network.adopt(node, SHARD, &entry));
     assert_eq!(send(&mut network, &[[999, 60], [999, 60]]), [[999, 2], [999, 3]]);
     assert_eq!(counts(&network, 2), [[999, 3]]);
+}
+
+#[test]
+fn the_log_is_bounded_for_changes_in_place_too() {
+    let mut network = network_with(Settings { log_bytes: 4000, ..Settings::new(1) }, 10);
+    send(&mut network, &[[7, 60]]);
+    (0..1000).for_each(|_| inject(&mut network, &[[7, 60]]));
+    assert!(network.engines[0].events().get(Event::DropLogFull) > 0);
 }

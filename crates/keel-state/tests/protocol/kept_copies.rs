@@ -234,6 +234,39 @@ fn a_recovering_owner_can_go_back_to_a_source_after_another_has_changed_its_log(
 }
 
 #[test]
+fn a_source_sends_again_what_a_recovering_owner_had_acknowledged_and_then_undid() {
+    // Node 0 has eight batches that node 3 lacks, and then epoch 3. Node 1 has two of them, and then epoch 2.
+    let mut story = Story::new(&[1, 3]);
+    story.forget_first_batch();
+    for flow in 0..8 {
+        story.count(0, flow);
+        story.0.settle_with(|message| message.to == 1 && flow < 2);
+    }
+    story.adopt(&[1], 2, &[1, 2]);
+    story.0.down = vec![1, 3];
+    story.adopt(&[0, 2], 3, &[0, 2]);
+    story.0.settle_with(|message| message.to == 0);
+    story.0.down = vec![1, 2];
+    story.adopt(&[0, 3], 4, &[3, 0]);
+    // Node 3 gets six from node 0, turns to node 1 when that falls silent, and so undoes four.
+    let mut batches = 0;
+    story.0.settle_with(|message| {
+        batches += usize::from(message.from == 0 && message.bytes[0] == 1);
+        message.from != 0 || batches <= 6
+    });
+    story.0.down = vec![0, 2];
+    story.adopt(&[1], 4, &[3, 0]);
+    story.run(50);
+    assert_eq!(story.events(3, Event::BatchesUndone), 4);
+    story.0.down = vec![1, 2];
+    story.run(50);
+    story.emitted();
+    story.count(3, 7);
+    story.run(5);
+    assert_eq!(story.emitted(), [[7, 2]]);
+}
+
+#[test]
 fn at_the_bound_packets_are_dropped_and_the_copy_hurries_until_the_shard_is_protected() {
     let mut story = with_stalled_backup();
     let retained = |story: &Story, node: usize| story.0.engines[node].progress(SHARD).unwrap().retained_bytes;
@@ -275,4 +308,92 @@ fn a_new_shard_releases_nothing_before_a_backup_is_complete() {
         assert_eq!(story.emitted().last(), Some(&[0, 2]));
         assert_eq!(story.standing(1 + usize::from(is_replaced)), Some(Standing::Complete));
     }
+}
+
+#[test]
+fn a_kept_copy_has_caught_up_only_while_it_has_a_table_and_the_end_of_the_log() {
+    let caught_up = |story: &Story| match story.standing(0) {
+        Some(Standing::Owner { caught_up_kept, .. }) => caught_up_kept,
+        other => panic!("{other:?}"),
+    };
+    // The kept copies are node 2, which has only the log, and then node 1.
+    let mut story = with_stalled_backup();
+    story.adopt(&[0, 2, 3], 3, &[0, 3]);
+    story.run(20);
+    assert_eq!(caught_up(&story), 0);
+    story.0.down.clear();
+    story.adopt(&[1], 3, &[0, 3]);
+    story.run(20);
+    assert_eq!(caught_up(&story), 0b10);
+    story.0.down = vec![1];
+    send(&mut story, 0, 0..100);
+    assert_eq!(caught_up(&story), 0);
+}
+
+/// No packet waits for it, so it may be behind at any moment.
+#[test]
+fn a_kept_copy_that_has_caught_up_does_not_pass_for_a_backup() {
+    let mut story = with_stalled_backup();
+    story.0.down.clear();
+    story.adopt(&[1], 2, &[0, 2]);
+    story.run(20);
+    assert_eq!((story.standing(1), story.records(1)), (Some(Standing::Kept), story.records(0)));
+    let kept = &story.0.engines[1];
+    assert_eq!((kept.findings().count(), kept.liveness(story.0.now).count()), (0, 0));
+}
+
+#[test]
+fn a_recovering_owner_does_not_await_a_node_whose_log_is_the_same_as_its_own() {
+    let mut story = Story::new(&[1, 3]);
+    story.adopt(&[0, 2], 2, &[0, 2]);
+    story.0.down = vec![0, 2];
+    story.adopt(&[1, 3], 3, &[1, 3]);
+    story.run(20);
+    assert_eq!(story.standing(1), Some(Standing::Recovering { awaited: 0b1100 }));
+    assert!(story.0.engines[1].deadline() <= story.0.now + Settings::new(1).hold / 10);
+}
+
+#[test]
+fn a_table_is_abandoned_only_in_the_epoch_that_was_meant_and_then_never_serves() {
+    let mut story = with_stalled_backup();
+    story.0.engines[2].abandon(SHARD, Epoch(1));
+    story.run(1);
+    assert_eq!(story.standing(2), Some(Standing::Filling));
+
+    for (epoch, left) in [(2, 1), (3, 0)] {
+        let mut story = with_stalled_backup();
+        story.0.down = vec![0];
+        story.adopt(&[1, 2], 3, &[1, 2]);
+        story.0.engines[1].abandon(SHARD, Epoch(epoch));
+        story.count(1, 99);
+        story.run(20);
+        assert_eq!(story.emitted().len(), left);
+    }
+}
+
+#[test]
+fn packets_that_wait_for_a_recovery_go_stale_even_if_the_entry_changes_meanwhile() {
+    let mut story = with_stalled_backup();
+    story.0.down = vec![0, 2];
+    story.adopt(&[1], 3, &[1, 2]);
+    story.count(1, 99);
+    story.run(150);
+    story.adopt(&[1], 4, &[1, 2]);
+    story.0.advance(std::time::Duration::from_millis(100));
+    story.0.down = vec![0];
+    story.adopt(&[2], 4, &[1, 2]);
+    assert_recovered(&mut story, 1);
+    assert_eq!(story.events(1, Event::DropStale), 1);
+}
+
+#[test]
+fn a_copy_that_is_overdue_waits_while_its_owner_has_stopped() {
+    let mut story = with_stalled_backup();
+    for _ in 0..2000 {
+        story.count(0, 7);
+        story.0.settle();
+    }
+    story.0.engines[0].stop(story.0.now, SHARD, Epoch(2));
+    story.run(20);
+    assert_eq!(story.events(0, Event::RecordsCopied), 0);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_state::{Epoch, Event, Standing};
+use keel_state::{Epoch, Event, Settings, Standing};
 
 use crate::counting::{NOTHING, SHARD, Story};
 
@@ -131,4 +131,46 @@ fn spare_time_goes_to_a_new_copy_only_once_a_short_stall_would_have_ended() {
     };
     assert_eq!([1, 150].map(&mut copied_in_spare_time_after), [0, 0]);
     assert!(copied_in_spare_time_after(100) > 0);
+}
+
+#[test]
+fn the_owner_says_which_of_its_backups_is_complete_once_that_has_a_batch_of_the_epoch() {
+    let mut story = with_flows();
+    story.0.down.clear();
+    story.adopt(&[0, 1, 2], 2, &[0, 2, 1]);
+    story.0.settle_with(|message| message.to == 0);
+    assert!(matches!(story.standing(0), Some(Standing::Owner { complete_backups: 0, .. })));
+    story.0.down.push(2);
+    story.run(20);
+    assert!(matches!(story.standing(0), Some(Standing::Owner { complete_backups: 0b10, .. })));
+}
+
+#[test]
+fn a_batch_that_was_undone_is_not_sent_in_place_of_the_next_with_its_number() {
+    let mut story = with_flows();
+    story.0.down.clear();
+    story.adopt(&[0], 2, &[0, 1]);
+    (0..6).for_each(|flow| story.count(0, flow));
+    story.0.in_flight.clear();
+    story.adopt(&[0, 1], 3, &[1, 0]);
+    story.0.settle();
+    story.adopt(&[0, 2], 4, &[0, 2]);
+    (10..16).for_each(|flow| story.count(0, flow));
+    story.0.finish_work();
+    assert_eq!(story.records(0), story.records(2));
+}
+
+#[test]
+fn the_copy_keeps_to_the_size_of_a_message() {
+    for message_bytes in 150..170 {
+        let mut story = Story::with(Settings { message_bytes, ..Settings::new(1) }, &[1]);
+        (0..100).for_each(|flow| story.count(0, flow));
+        story.forget_first_batch();
+        story.adopt(&[0, 2], 2, &[0, 2]);
+        for _ in 0..20 {
+            story.0.advance(Duration::from_millis(1));
+            story.0.settle_with(|message| message.bytes.len() <= message_bytes);
+        }
+        assert_eq!(story.records(0), story.records(2));
+    }
 }

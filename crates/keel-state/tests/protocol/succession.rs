@@ -1,6 +1,8 @@
 //! Rules 5 and 7: how a shard changes hands.
 
-use keel_state::{Epoch, Standing};
+use std::time::Duration;
+
+use keel_state::{Epoch, Settings, Standing};
 
 use crate::counting::{NOTHING, SHARD, Story};
 
@@ -84,4 +86,32 @@ fn a_backup_that_joined_later_never_leaves_a_gap_between_the_survivors() {
     story.run(20);
     assert_eq!(story.emitted(), [[8, 1]]);
     assert_eq!(story.records(1), story.records(2));
+}
+
+#[test]
+fn an_owner_that_has_stopped_writes_nothing_and_is_drained_only_once_its_last_change_is_acknowledged() {
+    let mut story = Story::with(Settings { verify_rate: 1_000_000, ..Settings::new(1) }, &[1]);
+    let is_drained = |story: &Story| matches!(story.standing(0), Some(Standing::Owner { drained: true, .. }));
+    story.insert(0, 7);
+    story.0.engines[0].stop(story.0.now, SHARD, Epoch(1));
+    assert!(!story.insert(0, 8));
+    story.0.advance(Duration::ZERO);
+    assert!(!is_drained(&story));
+    story.run(10);
+    assert!(is_drained(&story));
+}
+
+/// Each log then has batches of two epochs that the other lacks, and it takes two steps back to find what they share.
+#[test]
+fn two_nodes_that_took_turns_as_owner_without_hearing_each_other_come_to_have_one_log() {
+    let mut story = Story::new(&[1]);
+    for epoch in 2..=5 {
+        let owner = (epoch + 1) % 2;
+        story.0.in_flight.clear();
+        story.adopt(&[0, 1], epoch, &[owner, 1 - owner]);
+        (0..2).for_each(|_| story.count(owner, epoch as u32));
+    }
+    story.run(50);
+    assert_eq!(story.emitted(), [[5, 1], [5, 2]]);
+    assert_eq!(story.records(0), story.records(1));
 }
