@@ -5,13 +5,14 @@
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
+use crate::early::EarlyBatches;
 use crate::follower::Follower;
-use crate::message::{Ack, Message, Term};
+use crate::message::{Ack, Batch, Message, Term};
 use crate::output::Context;
 use crate::replica::{Replica, Supplies, Table};
 use crate::{
     Cause, Derived, Entry, Epoch, Event, Member, Output, Record, Settings, Slot, Standing, Store, Stores,
-    Time, fill, invariant,
+    Tally, Time, fill, invariant,
 };
 
 /// How long a backup leaves a due alarm alone. By then the owner has expired most such records.
@@ -29,6 +30,7 @@ pub(crate) struct Backup<R: Record, D> {
     fills: bool,
     /// See [`Entry::last_epoch_without`].
     missed: Epoch,
+    early: EarlyBatches,
     /// The owner, while it is recovering and fetches this log.
     reader: Option<Follower>,
 }
@@ -49,7 +51,8 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
         replica.comparison.forget_findings();
         let missed = entry.last_epoch_without(me);
         let is_for_planned_move = entry.cause == Cause::Move;
-        Self { replica, is_for_planned_move, term, owner: entry.owner, fills, missed, reader: None }
+        let (owner, early) = (entry.owner, EarlyBatches::default());
+        Self { replica, is_for_planned_move, term, owner, fills, missed, early, reader: None }
     }
 
     /// Whether it is a backup, and not a kept copy.
@@ -80,10 +83,9 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
         match message {
             Message::Batch(batch) => {
                 self.reader = None;
-                let fills_in = self.fills.then_some(self.term.epoch);
-                let accepted = self.replica.accept(context.now, &batch, fills_in, supplies, context.tally);
+                let accepted = self.accept(context.now, &batch, supplies, context.tally);
                 self.replica.comparison.tell(self.term.shard, context);
-                accepted.map(drop)
+                accepted
             }
             Message::Probe => {
                 self.replica.ack_due = true;
@@ -98,7 +100,10 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
 
     /// Acknowledges, once, everything that came since the last call.
     pub fn flush(&mut self, output: &mut impl Output) {
-        if let Some(ack) = self.replica.take_ack() {
+        if let Some(mut ack) = self.replica.take_ack() {
+            if !self.early.is_empty() {
+                (ack.gap, ack.early) = (true, self.early.selection(ack.position.seq));
+            }
             Message::Ack(ack).send(self.owner, self.term, output);
         }
     }
@@ -131,6 +136,25 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
         more
     }
 
+    /// Takes a batch and then any that were waiting for it, or keeps it if it is early itself.
+    fn accept(
+        &mut self,
+        now: Time,
+        batch: &Batch<'_>,
+        supplies: &mut Supplies<'_, R, D>,
+        tally: &mut Tally<Event>,
+    ) -> Result<(), Event> {
+        let fills_in = self.fills.then_some(self.term.epoch);
+        if let Err(event) = self.replica.accept(now, batch, fills_in, supplies, tally) {
+            self.early.keep(now, batch, self.replica.log.last());
+            return Err(event);
+        }
+        while let Some(early) = self.early.take_next(self.replica.log.last()) {
+            self.replica.accept(early.came_at, &early.batch(), fills_in, supplies, tally)?;
+        }
+        Ok(())
+    }
+
     /// Feeds a recovering owner, just as an owner feeds a backup. Its acknowledgements drive this, so that nothing more
     /// is sent once it has turned to another source.
     fn send_log(&mut self, ack: Ack, context: &mut Context<'_, impl Output>) {
@@ -143,13 +167,13 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
         let shared = log.best_match(ack.position);
         self.reader.take_if(|reader| reader.acked > Some(shared.seq) || ack.gap && shared != ack.position);
         let reader = self.reader.get_or_insert_with(|| Follower::recovering_owner(self.owner));
-        reader.handle_ack(ack, log, self.term.epoch, context);
+        reader.handle_ack(ack, log, self.term, context);
         reader.feed(log, self.term, context);
     }
 
     pub fn hash_state(&self, now: Time, retransmit: Duration, hasher: &mut impl Hasher) {
-        let Self { replica, is_for_planned_move: _, term: _, owner, fills, missed, reader } = self;
-        (replica, owner, fills, missed, reader.is_some()).hash(hasher);
+        let Self { replica, is_for_planned_move: _, term: _, owner, fills, missed, early, reader } = self;
+        (replica, owner, fills, missed, early, reader.is_some()).hash(hasher);
         reader.iter().for_each(|reader| reader.hash_state(now, retransmit, hasher));
     }
 }

@@ -40,7 +40,7 @@ pub enum Event {
     BatchesSealed,
     /// A batch was sent again.
     BatchesResent,
-    /// A batch arrived before an earlier one, and will be asked for again.
+    /// A batch arrived before an earlier one, which will be asked for again.
     BatchesOutOfOrder,
     /// A new owner fetched a batch from a copy that had got further (rule 14).
     BatchesCaughtUp,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::log::{Log, WINDOW};
 use crate::message::{Ack, Message, Term};
 use crate::output::Context;
-use crate::{Epoch, Event, Member, Output, Seq, Time};
+use crate::{Event, Member, Output, Seq, Time};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Kind {
@@ -34,6 +34,10 @@ pub(crate) struct Follower {
     waiting_since: Option<Time>,
     /// Where and when it was last sent back to. Every batch after a lost one draws the same complaint.
     rewound: Option<(Seq, Time)>,
+    /// The last of the single batches that were sent again, and when the first of them was.
+    repaired: Option<(Seq, Time)>,
+    /// The batch by which the round trip is being measured, and when it was sent.
+    timed: Option<(Seq, Time)>,
 }
 
 impl Follower {
@@ -48,6 +52,8 @@ impl Follower {
             sent: Seq(0),
             waiting_since: None,
             rewound: None,
+            repaired: None,
+            timed: None,
         }
     }
 
@@ -72,11 +78,11 @@ impl Follower {
         *self = Self { is_let_go: true, ..Self::new(self.member, self.kind) };
     }
 
-    pub fn handle_ack(&mut self, ack: Ack, log: &Log, epoch: Epoch, context: &mut Context<'_, impl Output>) {
+    pub fn handle_ack(&mut self, ack: Ack, log: &Log, term: Term, context: &mut Context<'_, impl Output>) {
         let shared = log.best_match(ack.position);
         let is_on_our_log = shared == ack.position;
         // Acknowledgements can overtake each other. What is known only moves forward, and a guess only back.
-        if is_on_our_log && ack.position.epoch == epoch {
+        if is_on_our_log && ack.position.epoch == term.epoch {
             self.complete = self.complete.max(Some(ack.complete));
         }
         let moves_forward = is_on_our_log && Some(shared.seq) > self.acked;
@@ -86,13 +92,38 @@ impl Follower {
             (self.position, self.waiting_since) = (Some(shared.seq), Some(context.now));
             self.acked = is_on_our_log.then_some(shared.seq);
         }
-        let just_rewound = self
-            .rewound
-            .is_some_and(|(to, at)| to == shared.seq && context.now.since(at) < context.settings.retransmit);
-        if ack.gap && self.position == Some(shared.seq) && shared.seq < self.sent && !just_rewound {
-            context.tally.add(Event::BatchesResent, (self.sent.0 - shared.seq.0) as usize);
-            self.sent = shared.seq;
-            self.rewound = Some((shared.seq, context.now));
+        let has_come = |seq| Some(seq) <= self.acked || ack.early.has(ack.position.seq, seq);
+        if let Some((_, sent_at)) = self.timed.take_if(|(seq, _)| has_come(*seq)) {
+            context.round_trip.add_sample(context.now.since(sent_at));
+        }
+        if ack.gap && self.position == Some(shared.seq) && shared.seq < self.sent {
+            match is_on_our_log && !ack.early.is_empty() {
+                true => self.repair(ack, log, term, context),
+                false => self.rewind(shared.seq, context),
+            }
+        }
+    }
+
+    /// Sends again the batches that it says are missing, each at most once in a timeout.
+    #[cold]
+    fn repair(&mut self, ack: Ack, log: &Log, term: Term, context: &mut Context<'_, impl Output>) {
+        let recent = self.repaired.filter(|&(_, at)| !has_timed_out(at, context));
+        let (done, since) = recent.unwrap_or((ack.position.seq, context.now));
+        for seq in ack.early.missing_after(ack.position.seq).filter(|&seq| seq > done && seq <= self.sent) {
+            context.tally.count(Event::BatchesResent);
+            log.send(seq, self.needs_fill(), self.member, term, context);
+            self.repaired = Some((seq, since));
+            // The time that a loss takes to mend is no round trip.
+            self.timed.take_if(|(timed, _)| *timed == seq);
+        }
+    }
+
+    /// Has everything after `to` sent again, for a copy that has kept none of it.
+    #[cold]
+    fn rewind(&mut self, to: Seq, context: &mut Context<'_, impl Output>) {
+        if self.rewound.is_none_or(|(last, at)| last != to || has_timed_out(at, context)) {
+            context.tally.add(Event::BatchesResent, (self.sent.0 - to.0) as usize);
+            (self.sent, self.rewound, self.timed) = (to, Some((to, context.now)), None);
         }
     }
 
@@ -104,7 +135,7 @@ impl Follower {
             }
             return;
         };
-        let with_fill = self.kind == Kind::Backup && !self.is_complete();
+        let with_fill = self.needs_fill();
         // Packets wait while a new backup or a new owner catches up. A kept copy must leave room for those.
         let full_batches = if self.kind == Kind::KeptCopy { WINDOW / 2 } else { 2 * WINDOW };
         let retained_window = full_batches as usize * context.settings.message_bytes;
@@ -121,27 +152,54 @@ impl Follower {
             context.tally.count(Event::BatchesResent);
             log.send(self.sent, with_fill, self.member, term, context);
         }
-        while self.sent < log.last() && log.window_is_open(position, self.sent, retained_window) {
+        while self.sent < log.last()
+            && log.window_is_open(position, self.sent, context.round_trip.window(), retained_window)
+        {
             self.sent = self.sent.next();
+            if self.kind == Kind::Backup {
+                self.timed.get_or_insert((self.sent, context.now));
+            }
             log.send(self.sent, with_fill, self.member, term, context);
         }
     }
 
     pub fn hash_state(&self, now: Time, retransmit: Duration, hasher: &mut impl Hasher) {
-        let Self { member, kind, acked, complete, is_let_go, position, sent, waiting_since, rewound } = self;
+        let Self {
+            member,
+            kind,
+            acked,
+            complete,
+            is_let_go,
+            position,
+            sent,
+            waiting_since,
+            rewound,
+            repaired,
+            timed: _,
+        } = self;
         let waited = |since: Time| now.since(since).min(retransmit);
         (member, kind, acked, complete, is_let_go, position, sent).hash(hasher);
         waiting_since.map_or(retransmit, waited).hash(hasher);
-        rewound.map(|(to, at)| (to, waited(at))).filter(|&(_, waited)| waited < retransmit).hash(hasher);
+        for resent in [rewound, repaired] {
+            resent.map(|(to, at)| (to, waited(at))).filter(|&(_, waited)| waited < retransmit).hash(hasher);
+        }
+    }
+
+    fn needs_fill(&self) -> bool {
+        self.kind == Kind::Backup && !self.is_complete()
     }
 
     /// Restarts the wait if it is over.
     fn is_late(&mut self, context: &Context<'_, impl Output>) -> bool {
-        let late =
-            self.waiting_since.is_none_or(|since| context.now.since(since) >= context.settings.retransmit);
+        let late = self.waiting_since.is_none_or(|since| has_timed_out(since, context));
         if late {
             self.waiting_since = Some(context.now);
         }
         late
     }
+}
+
+#[inline]
+fn has_timed_out(since: Time, context: &Context<'_, impl Output>) -> bool {
+    context.now.since(since) >= context.round_trip.timeout(context.settings)
 }

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | what a network function must provide | `function`, `record`, `transaction` |
 //! | how a packet travels | `engine::packets`, then `engine::burst`, then `owner`, then `owner::gate` |
-//! | how state travels | `log`, `message`, `follower`, `replica`, `backup`; round a bad path, `detour` |
+//! | how state travels | `log`, `message`, `follower`, `replica`, `backup`; on a long or lossy path, `round_trip`, `early`; round a bad one, `detour` |
 //! | how a new backup gets the table | `fill`, `owner::chores`, `engine::copying` |
 //! | what a change of the map does | `map`, `engine::roles`, `owner::succession`, `recovery` |
 //! | how copies are checked against each other | `comparison`, `engine::verify` |
@@ -21,6 +21,7 @@ mod changes;
 mod comparison;
 mod delta;
 mod detour;
+mod early;
 mod engine;
 mod event;
 mod fill;
@@ -38,6 +39,7 @@ mod queue;
 mod record;
 mod recovery;
 mod replica;
+mod round_trip;
 mod settings;
 mod side;
 mod store;

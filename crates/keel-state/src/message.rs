@@ -5,6 +5,7 @@ use std::time::Duration;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::early::Selection;
 use crate::log::MOST_CHANGES;
 use crate::{Channel, Epoch, LogPosition, Member, Output, Seq, ShardId, Side};
 
@@ -86,8 +87,10 @@ pub(crate) struct Ack {
     pub position: LogPosition,
     /// It has every record.
     pub complete: bool,
-    /// It asks for everything after `position` to be sent again.
+    /// It asks for what it lacks after `position` to be sent again.
     pub gap: bool,
+    /// What it has beyond the gap. That is no acknowledgement, and releases nothing.
+    pub early: Selection,
 }
 
 /// What every message begins with. A probe has no position to tell.
@@ -139,7 +142,10 @@ impl<'a> Message<'a> {
             }
             Self::Ack(ack) => {
                 let flags = u8::from(ack.complete) | u8::from(ack.gap) << 1;
-                send(head(ACK, term, ack.position, flags).as_bytes(), &[]);
+                send(
+                    head(ACK, term, ack.position, flags).as_bytes(),
+                    if ack.gap { ack.early.as_bytes() } else { &[] },
+                );
             }
             Self::Probe => send(head(PROBE, term, LogPosition::default(), ()).as_bytes(), &[]),
         }
@@ -179,7 +185,9 @@ impl<'a> Message<'a> {
             }
             ACK => {
                 let flags: u8 = take(datagram)?;
-                Self::Ack(Ack { position, complete: flags & 1 != 0, gap: flags & 2 != 0 })
+                let (complete, gap) = (flags & 1 != 0, flags & 2 != 0);
+                let early = if gap { take(datagram)? } else { Selection::default() };
+                Self::Ack(Ack { position, complete, gap, early })
             }
             PROBE => Self::Probe,
             _ => return Err(Malformed),

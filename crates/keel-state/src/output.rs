@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use crate::round_trip::RoundTrip;
 use crate::{Event, Member, Released, Settings, ShardId, Tally, Time};
 
 /// The two kinds of message between workers. They may share a datagram.
@@ -37,6 +38,7 @@ pub trait Output {
 pub(crate) struct Context<'a, O> {
     pub now: Time,
     pub settings: &'a Settings,
+    pub round_trip: &'a mut RoundTrip,
     pub tally: &'a mut Tally<Event>,
     pub output: &'a mut O,
 }

@@ -7,6 +7,7 @@ use std::hash::{Hash, Hasher};
 
 use crate::changes::{Change, undo};
 use crate::comparison::Comparison;
+use crate::early::Selection;
 use crate::log::Log;
 use crate::message::{Ack, Batch, Malformed};
 use crate::time::ShardClock;
@@ -91,6 +92,7 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
             position: self.position(),
             complete: self.is_complete(),
             gap,
+            early: Selection::default(),
         })
     }
 

@@ -23,7 +23,7 @@ pub struct Settings {
     pub held_bytes: usize,
     /// Room in each shard for unacknowledged changes.
     pub log_bytes: usize,
-    /// How long to wait for an acknowledgement before asking again.
+    /// How long to wait for an acknowledgement before asking again, where the round trip is short.
     pub retransmit: Duration,
     /// Records a second that the worker copies to new backups however busy it is, beside those that packets touch. It
     /// indexes as many of those that it is sent. In spare time it does far more of both.

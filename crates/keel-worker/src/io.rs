@@ -64,6 +64,9 @@ pub trait Io: Output {
     /// Sends the messages that wait for other workers, on this node and on others.
     fn flush_messages(&mut self);
 
+    /// The same, but leaves what waits for a worker of another node if that is only handed-off packets. Returns whether it left any.
+    fn flush_log(&mut self) -> bool;
+
     /// Sends the packets that wait for the wire.
     fn flush_wire(&mut self);
 

@@ -10,6 +10,8 @@ use crate::{Datagram, Io, Read};
 
 /// Paths that are probed at a time. In a large cluster they take turns, so that the cost does not grow with it.
 const PATHS_IN_TURN: usize = 32;
+/// The same for full-size probes. With jumbo frames, 32 of those at a time took as much of the network as the log.
+const FULL_SIZE_IN_TURN: usize = 8;
 /// No socket is so small that it overflows before one read can take this much from it.
 const BACKLOG_BYTES: usize = 64 << 10;
 /// How each kind of probe begins. To an engine a zero is padding, so no datagram of messages begins with one.
@@ -24,6 +26,7 @@ pub(crate) struct Probes {
     /// In the order of [`key`].
     paths: Vec<PathCounts>,
     turn: usize,
+    full_size_turn: usize,
     /// Whether the socket has held a backlog since the last report, and its count of drops when it last had.
     had_backlog: bool,
     overflows: u64,
@@ -41,6 +44,7 @@ impl Probes {
             pings: Pings::new(me, interval),
             paths: Vec::new(),
             turn: 0,
+            full_size_turn: 0,
             had_backlog: false,
             overflows: 0,
         }
@@ -84,6 +88,11 @@ impl Probes {
         }
     }
 
+    /// How many workers of other nodes this one sends to.
+    pub fn paths(&self) -> usize {
+        self.paths.len()
+    }
+
     pub fn deadline(&self) -> Time {
         self.pings.deadline().map_or(self.due_at, |at| at.min(self.due_at))
     }
@@ -99,10 +108,14 @@ impl Probes {
         self.due_at = Time::from_nanos((now.as_nanos() + 1).next_multiple_of(interval));
         for _ in 0..self.paths.len().min(PATHS_IN_TURN) {
             self.turn = (self.turn + 1) % self.paths.len();
-            let PathCounts { peer, peer_worker, sent, .. } = &mut self.paths[self.turn];
-            sent.probes += 1;
+            let PathCounts { peer, peer_worker, .. } = self.paths[self.turn];
             // The small one tells a path that fails for large datagrams from one that fails for all.
-            io.send_probe(*peer, *peer_worker, &PROBE, false);
+            io.send_probe(peer, peer_worker, &PROBE, false);
+        }
+        for _ in 0..self.paths.len().min(FULL_SIZE_IN_TURN) {
+            self.full_size_turn = (self.full_size_turn + 1) % self.paths.len();
+            let PathCounts { peer, peer_worker, sent, .. } = &mut self.paths[self.full_size_turn];
+            sent.probes += 1;
             io.send_probe(*peer, *peer_worker, &[&PROBE[..], &sent.probes.to_le_bytes()].concat(), true);
         }
         for path in &mut self.paths {

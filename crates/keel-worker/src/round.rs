@@ -25,6 +25,14 @@ const SENDS_IN_HOLD: u32 = 8;
 /// A round that is shorter than this has time to spare for new copies. A packet waits for about four rounds.
 const ROUND_WITH_SPARE_TIME: Duration = Duration::from_micros(130);
 
+/// Where the round trip is long, a round gathers input for this share of it: one part in so many. Each datagram then carries more,
+/// and it is by the datagram that most networks and kernels charge.
+const ROUNDS_IN_ROUND_TRIP: u32 = 4;
+const LONGEST_GATHERING: Duration = Duration::from_millis(1);
+/// Handed-off packets are spread over all the peers, so they linger for longer the more of those there are: by one round trip for so many.
+const PEERS_IN_ROUND_TRIP: u32 = 24;
+const LONGEST_LINGER: Duration = Duration::from_millis(4);
+
 /// What the node's control thread tells a worker.
 #[derive(Clone, Debug)]
 pub enum Command {
@@ -60,6 +68,10 @@ pub struct Worker<F: NetworkFunction> {
     began_at: Time,
     /// When nothing last waited to be sent to other workers.
     sent_at: Time,
+    /// Whether handed-off packets have been left to linger.
+    is_lingering: bool,
+    /// Whether the round has had to leave input in a queue.
+    has_backlog: bool,
 }
 
 /// What one read of a socket brought.
@@ -81,6 +93,8 @@ impl<F: NetworkFunction> Worker<F> {
             wire_is_overdue: false,
             began_at: Time::default(),
             sent_at: Time::default(),
+            is_lingering: false,
+            has_backlog: false,
         }
     }
 
@@ -103,8 +117,13 @@ impl<F: NetworkFunction> Worker<F> {
     /// The first half of a round: gives each queue its turn, and returns whether there was any input.
     pub fn receive<I: Io>(&mut self, io: &mut I, inbox: &mut I::Inbox) -> bool {
         let now = io.now();
-        self.began_at = now;
+        (self.began_at, self.has_backlog) = (now, false);
         self.freshness.note_running(now);
+        if self.is_lingering && !self.may_linger(now) {
+            // After a stall they are dropped here, and what this round sends is not dropped with them.
+            io.flush_messages();
+            self.is_lingering = false;
+        }
         self.renew_send_deadline(now, io);
         self.engine.tick(now);
         let overloaded = self.behind_since.is_some_and(|since| now.since(since) > OVERLOADED_AFTER);
@@ -123,7 +142,8 @@ impl<F: NetworkFunction> Worker<F> {
     /// The second half: sends all that is due. Now and then it returns counts for the control thread.
     pub fn flush(&mut self, io: &mut impl Io) -> Option<PathReport> {
         let now = io.now();
-        self.engine.copy_in_spare_time(now, ROUND_WITH_SPARE_TIME.saturating_sub(now.since(self.began_at)));
+        let spare = (ROUND_WITH_SPARE_TIME + self.gathering_time()).saturating_sub(now.since(self.began_at));
+        self.engine.copy_in_spare_time(now, spare);
         self.send(io);
         self.probes.run(self.engine.settings().worker, self.peers_read_up_to, io)
     }
@@ -132,7 +152,27 @@ impl<F: NetworkFunction> Worker<F> {
     pub fn deadline(&self) -> Time {
         // A queue with no timestamps knows only that its input came after it was last empty. That must be recent,
         // or new input would be taken for stale.
-        self.engine.deadline().min(self.probes.deadline()).min(self.began_at + self.hold() / 2)
+        let due = self.engine.deadline().min(self.probes.deadline()).min(self.began_at + self.hold() / 2);
+        if self.is_lingering { due.min(self.sent_at + self.linger()) } else { due }
+    }
+
+    /// The next round had better not begin until this long after the last began. It is zero within a rack.
+    #[inline]
+    pub fn gathering_time(&self) -> Duration {
+        let excess = self.engine.excess_round_trip();
+        match excess.is_zero() || self.has_backlog {
+            true => Duration::ZERO,
+            false => (excess / ROUNDS_IN_ROUND_TRIP).min(LONGEST_GATHERING),
+        }
+    }
+
+    fn linger(&self) -> Duration {
+        let linger = self.engine.excess_round_trip() * self.probes.paths() as u32 / PEERS_IN_ROUND_TRIP;
+        linger.min(LONGEST_LINGER).min(self.hold() / SENDS_IN_HOLD)
+    }
+
+    fn may_linger(&self, now: Time) -> bool {
+        !self.engine.excess_round_trip().is_zero() && now.since(self.sent_at) < self.linger()
     }
 
     fn hold(&self) -> Duration {
@@ -140,17 +180,23 @@ impl<F: NetworkFunction> Worker<F> {
     }
 
     fn send(&mut self, io: &mut impl Io) {
-        self.engine.flush(io.now(), io);
-        io.flush_messages();
+        let now = io.now();
+        self.engine.flush(now, io);
+        self.is_lingering = self.may_linger(now) && io.flush_log();
+        if !self.is_lingering {
+            io.flush_messages();
+        }
         io.flush_wire();
         self.renew_send_deadline(io.now(), io);
     }
 
     /// Rule 10. If the node stalls, the packets that it was about to hand off must not reach their owner as if they
-    /// were new. Anything else that is dropped with them will be sent again. Call this only when nothing waits.
+    /// were new. Anything else that is dropped with them will be sent again. Call this only when nothing waits but what lingers.
     fn renew_send_deadline(&mut self, now: Time, io: &mut impl Io) {
-        self.sent_at = now;
-        io.set_send_deadline(now + self.hold());
+        if !self.is_lingering {
+            self.sent_at = now;
+            io.set_send_deadline(now + self.hold());
+        }
         io.show_progress(Progress { round_began: self.began_at, step_ended: now });
     }
 
@@ -161,10 +207,11 @@ impl<F: NetworkFunction> Worker<F> {
             self.end_step(io);
             match found {
                 Found::Nothing => return reads > 0,
-                Found::Input { more: false } => break,
+                Found::Input { more: false } => return true,
                 Found::Input { more: true } => {}
             }
         }
+        self.has_backlog = true;
         true
     }
 

@@ -205,6 +205,19 @@ impl Link {
         }
     }
 
+    /// The same, but for trains that hold only handed-off packets. Returns whether there are any of those.
+    pub fn flush_log(&mut self) -> bool {
+        self.unsent.retain(|&(node, worker)| {
+            let Some(peer) = &mut self.peers[node] else { return false };
+            let stream = &mut peer.streams[worker];
+            if stream.purpose != Counter::HandOffBytes {
+                self.sender.send(stream);
+            }
+            !stream.train.is_empty()
+        });
+        !self.unsent.is_empty()
+    }
+
     /// Returns who sent a datagram and what it says, if it is genuine and new.
     pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Option<Datagram<'a>> {
         let opened = keel_seal::sender(datagram).and_then(|(node, lane)| {

@@ -292,6 +292,14 @@ impl Io for Sockets {
         std::mem::take(&mut self.unsent).into_iter().for_each(|datagram| self.send_now(datagram));
     }
 
+    fn flush_log(&mut self) -> bool {
+        let is_urgent = |it: &&Datagram| it.to == self.me || it.channel == Some(Channel::Log);
+        let due: Vec<_> = self.unsent.iter().filter(is_urgent).map(|it| (it.to, it.to_worker)).collect();
+        let leaving: Vec<_> = self.unsent.extract_if(.., |it| due.contains(&(it.to, it.to_worker))).collect();
+        leaving.into_iter().for_each(|datagram| self.send_now(datagram));
+        !self.unsent.is_empty()
+    }
+
     fn flush_wire(&mut self) {
         self.step.emitted.append(&mut self.unemitted);
     }

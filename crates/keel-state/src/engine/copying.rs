@@ -81,10 +81,11 @@ impl<F: NetworkFunction> Engine<F> {
                 && owner.is_copying()
                 && owner.is_serving()
                 && owner.is_copying_urgently() == urgent
-                && (!is_optional || owner.backups_keep_up() && !owner.expects_kept_copy(now))
+                && (!is_optional
+                    || owner.backups_keep_up(self.round_trip.window()) && !owner.expects_kept_copy(now))
             {
                 owner.set_time(now);
-                let sent = owner.copy(&mut records, fill::ALL);
+                let sent = owner.copy(&mut records, fill::ALL, self.round_trip.window());
                 self.events.add(Event::RecordsCopied, sent);
                 self.chores.has_copied |= sent > 0;
             }
@@ -97,7 +98,8 @@ impl<F: NetworkFunction> Engine<F> {
                 Role::Owner(owner) if owner.is_copying() && owner.is_serving() => {
                     owner.set_time(now);
                     let due = if owner.is_short_of_log() { fill::ALL } else { owner.copy_is_due_at() };
-                    self.events.add(Event::RecordsCopied, owner.copy(&mut { OVERDUE_RECORDS }, due));
+                    let sent = owner.copy(&mut { OVERDUE_RECORDS }, due, self.round_trip.window());
+                    self.events.add(Event::RecordsCopied, sent);
                 }
                 Role::Backup(backup) if backup.replica.has_records_to_index() => {
                     let due = backup.index_is_due_at(&self.settings);

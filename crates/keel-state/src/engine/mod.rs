@@ -12,6 +12,8 @@ mod rehearsal;
 mod roles;
 mod verify;
 
+use std::time::Duration;
+
 use keel_stages::Stage;
 
 use self::chores::Chores;
@@ -31,6 +33,7 @@ use crate::owner::Owner;
 use crate::queue::PacketQueue;
 use crate::recovery::Recovery;
 use crate::replica::Replica;
+use crate::round_trip::RoundTrip;
 use crate::{
     Derived, Epoch, Event, Member, NetworkFunction, NodeId, Output, Record, Settings, ShardId, ShardTime,
     Store, Tally, Time, Transaction,
@@ -108,6 +111,7 @@ pub struct Engine<F: NetworkFunction> {
     /// The shards that have a role, waiting packets or news to report here. The rest cost nothing in a round.
     active: Vec<ShardId>,
     detours: Detours,
+    round_trip: RoundTrip,
     chores: Chores,
     verifier: Verifier,
     reports: Vec<Report>,
@@ -142,6 +146,7 @@ impl<F: NetworkFunction> Engine<F> {
             shards: (0..settings.shards).map(shard).collect(),
             active: Vec::new(),
             detours: Detours::none(me),
+            round_trip: RoundTrip::default(),
             chores: Chores::default(),
             verifier: Verifier::default(),
             reports: Vec::new(),
@@ -153,7 +158,13 @@ impl<F: NetworkFunction> Engine<F> {
     /// Releases the packets that have been acknowledged, sooner than [`flush`](Self::flush) would.
     pub fn release(&mut self, now: Time, output: &mut impl Output) {
         let _stage = Stage::Release.enter();
-        let mut context = Context { now, settings: &self.settings, tally: &mut self.events, output };
+        let mut context = Context {
+            now,
+            settings: &self.settings,
+            round_trip: &mut self.round_trip,
+            tally: &mut self.events,
+            output,
+        };
         for shard in &self.active {
             if let Role::Owner(owner) = &mut self.shards[shard.index()].role {
                 owner.release(&mut context);
@@ -222,6 +233,12 @@ impl<F: NetworkFunction> Engine<F> {
         &self.settings
     }
 
+    /// By how much the usual round trip to this worker's backups is longer than it is within a rack.
+    #[inline]
+    pub fn excess_round_trip(&self) -> Duration {
+        self.round_trip.excess()
+    }
+
     /// This worker's table of a shard, if it has one.
     pub fn store(&self, shard: ShardId) -> Option<&Store<F::Record, F::Derived>> {
         match &self.shards.get(shard.index())?.role {
@@ -260,7 +277,13 @@ impl<F: NetworkFunction> Engine<F> {
     fn flush_role(&mut self, now: Time, shard: ShardId, output: &mut impl Output) {
         self.serve_if_recovered(now, shard);
         let output = &mut self.detours.around(output);
-        let mut context = Context { now, settings: &self.settings, tally: &mut self.events, output };
+        let mut context = Context {
+            now,
+            settings: &self.settings,
+            round_trip: &mut self.round_trip,
+            tally: &mut self.events,
+            output,
+        };
         match &mut self.shards[shard.index()].role {
             Role::Bystander => {}
             Role::Owner(owner) => owner.flush(&mut context),

@@ -121,7 +121,13 @@ impl<F: NetworkFunction> Engine<F> {
             return self.events.count(Event::MessagesFenced);
         }
         let output = &mut self.detours.around(output);
-        let mut context = Context { now, settings: &self.settings, tally: &mut self.events, output };
+        let mut context = Context {
+            now,
+            settings: &self.settings,
+            round_trip: &mut self.round_trip,
+            tally: &mut self.events,
+            output,
+        };
         let supplies = &mut Supplies { shard: term.shard, stores: &mut *self.stores };
         let handled = match &mut shard.role {
             Role::Bystander => Err(Event::MessagesFenced),

@@ -15,7 +15,7 @@ use crate::output::Context;
 use crate::time::ShardClock;
 use crate::{Epoch, Member, Output, Seq, delta};
 
-/// How many full batches may be on their way to one node. It keeps a burst within the receiver's socket buffer.
+/// How many full batches may be on their way to one node, where the round trip is short. It keeps a burst within the receiver's socket buffer.
 pub(crate) const WINDOW: u64 = 32;
 /// The memory that a batch takes beside its changes: its place in a queue that may be half empty.
 const BATCH_MEMORY: usize = 2 * size_of::<Stored>();
@@ -107,10 +107,10 @@ impl Log {
     /// Whether the batch after `sent` may go to a node that is known to have the log up to `acked`.
     ///
     /// Retained batches are mostly small, and a window of so few would make catching up slow. So many `retained_bytes` of them may go.
-    pub fn window_is_open(&self, acked: Seq, sent: Seq, retained_bytes: usize) -> bool {
+    pub fn window_is_open(&self, acked: Seq, sent: Seq, window: u64, retained_bytes: usize) -> bool {
         let in_flight = (sent.0 - acked.0) as usize;
         let bytes = || self.offset_at(self.count_through(sent)) - self.offset_at(self.count_through(acked));
-        in_flight < WINDOW as usize
+        in_flight < window as usize
             || sent < self.committed && bytes() + in_flight * BATCH_MEMORY < retained_bytes
     }
 

@@ -102,17 +102,17 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
     }
 
     /// Whether no more batches are outstanding than a round trip explains.
-    pub fn backups_keep_up(&self) -> bool {
-        self.log.uncommitted() <= 3
+    pub fn backups_keep_up(&self, window: u64) -> bool {
+        self.log.uncommitted() as u64 <= 3 + (window - WINDOW) / 3
     }
 
     /// Passes up to `most` records for the background copy, starting none at or beyond `end`, and returns how many it had
     /// to send (rule 8).
-    pub fn copy(&mut self, most: &mut usize, end: Slot) -> usize {
+    pub fn copy(&mut self, most: &mut usize, end: Slot, window: u64) -> usize {
         let (mut sent, longest_run) = (0, fill::records_in::<R>(self.writer.batch_bytes).min(LONGEST_RUN));
         // Half the window is left to live traffic, whose packets wait behind whatever is written here.
         while *most > 0
-            && (self.log.uncommitted() as u64) < WINDOW / 2
+            && (self.log.uncommitted() as u64) < window / 2
             && let Some(from) = self.copy_from.filter(|&from| from < end)
         {
             let run = longest_run.min(*most);

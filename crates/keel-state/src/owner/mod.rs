@@ -183,7 +183,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         match message {
             Message::Ack(ack) if ack.position > self.log.end() => return Err(Event::MessagesMalformed),
             Message::Ack(ack) if !follower.is_let_go => {
-                follower.handle_ack(ack, &self.log, self.term.epoch, context)
+                follower.handle_ack(ack, &self.log, self.term, context)
             }
             // A batch is the rest of what this node had asked for while it was recovering.
             Message::Ack(_) | Message::Batch(_) => {}

@@ -10,6 +10,7 @@ mod fast_path;
 mod hand_offs;
 mod kept_copies;
 mod liveness;
+mod long_paths;
 mod malformed;
 mod new_backup;
 mod succession;

@@ -121,6 +121,11 @@ impl Io for Sockets {
         self.link.flush();
     }
 
+    fn flush_log(&mut self) -> bool {
+        self.siblings.flush();
+        self.link.flush_log()
+    }
+
     fn flush_wire(&mut self) {
         self.egress.flush();
     }

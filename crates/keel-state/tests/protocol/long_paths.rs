@@ -1,0 +1,90 @@
+//! The log on a path that loses messages, or that takes long.
+
+use std::time::Duration;
+
+use keel_state::{Event, ShardId};
+
+use crate::counting::{NOTHING, Story};
+
+/// Six batches of one packet each, of which the backup does not get those at the `lost` places.
+fn story_that_loses(lost: &[usize]) -> Story {
+    let mut story = Story::new(&[1]);
+    (0..6).for_each(|_| story.count(0, 7));
+    let batches: Vec<_> = story.0.in_flight.drain(..).collect();
+    assert_eq!(batches.len(), 6);
+    for (_, batch) in batches.iter().enumerate().filter(|(at, _)| !lost.contains(at)) {
+        story.0.deliver(batch);
+    }
+    story
+}
+
+#[test]
+fn only_the_lost_batches_are_sent_again() {
+    let mut story = story_that_loses(&[1, 3]);
+    story.0.settle();
+    assert_eq!(story.emitted(), (1..=6).map(|packets| [7, packets]).collect::<Vec<_>>());
+    assert_eq!(story.events(0, Event::BatchesResent), 2);
+    assert_eq!(story.records(0), story.records(1));
+}
+
+#[test]
+fn batches_beyond_a_gap_release_nothing_until_it_closes() {
+    let mut story = story_that_loses(&[0]);
+    story.0.settle_with(|message| message.to != 1);
+    assert_eq!(story.emitted(), NOTHING);
+    story.run(20);
+    assert_eq!(story.emitted().len(), 6);
+}
+
+#[test]
+fn a_batch_that_waited_for_a_gap_does_not_set_the_shards_clock_back() {
+    let mut story = story_that_loses(&[0]);
+    story.0.in_flight.clear();
+    story.0.advance(Duration::from_secs(5));
+    story.0.settle();
+    let before = story.0.engines[0].owned_time(story.0.now, ShardId(0));
+    story.0.down.push(0);
+    story.adopt(&[1], 2, &[1, 2]);
+    assert_eq!(story.0.engines[1].owned_time(story.0.now, ShardId(0)), before);
+}
+
+#[test]
+fn a_long_round_trip_is_learnt_and_then_nothing_is_sent_twice() {
+    let mut story = Story::new(&[1]);
+    let resent_in = |story: &mut Story, round_trips| {
+        let before = story.events(0, Event::BatchesResent);
+        for _ in 0..round_trips {
+            story.count(0, 7);
+            story.0.advance(Duration::from_millis(8));
+            story.0.settle();
+        }
+        story.events(0, Event::BatchesResent) - before
+    };
+    assert!(resent_in(&mut story, 40) > 0);
+    assert_eq!(resent_in(&mut story, 40), 0);
+    assert!(story.0.engines[0].excess_round_trip() > Duration::from_millis(5));
+}
+
+#[test]
+fn a_missing_batch_is_sent_once_however_many_acknowledgements_ask_for_it() {
+    let mut story = story_that_loses(&[0]);
+    assert_eq!(story.0.in_flight.len(), 5);
+    story.0.settle_with(|message| message.to != 1);
+    assert_eq!(story.events(0, Event::BatchesResent), 1);
+}
+
+#[test]
+fn the_window_grows_with_the_round_trip() {
+    let batches_in_flight_with = |round_trip| {
+        let mut story = Story::new(&[1]);
+        for _ in 0..40 {
+            story.count(0, 7);
+            story.0.advance(round_trip);
+            story.0.settle();
+        }
+        (0..9000).for_each(|flow| story.count(0, flow));
+        story.0.in_flight.len()
+    };
+    assert_eq!(batches_in_flight_with(Duration::from_micros(200)), 32);
+    assert!((100..160).contains(&batches_in_flight_with(Duration::from_millis(2))));
+}
