@@ -10,14 +10,15 @@ use keel_state::{Member, NodeId, Time};
 
 use crate::heartbeat::{Heartbeat, View};
 use crate::paths::{Connection, Grade, Routes};
-use crate::{Health, Opinion, Opinions, Settings};
+use crate::timers::Lateness;
+use crate::{Health, Opinion, Opinions, Settings, Timers};
 
 /// How long a peer must be in contact before shards move to it. Each failure or restart soon after a return doubles that.
 const PROBATION: Duration = Duration::from_millis(500);
 const LONGEST_PROBATION: Duration = Duration::from_secs(16);
 const FORGIVEN_AFTER: Duration = Duration::from_secs(30);
-/// In timeouts: how long the loser of a broken link leaves it to the winner, who may be unable to act.
-const LOSER_WAITS: u32 = 16;
+/// How long the loser of a broken link leaves it to the winner, who may be unable to act, besides a few timeouts.
+const LOSER_WAITS: Duration = Duration::from_millis(500);
 /// Peers that are not close and get a heartbeat at each beat, at most. In a cluster this small, all do.
 const TURNS_IN_BEAT: usize = 8;
 
@@ -39,7 +40,11 @@ pub(crate) struct Peer {
     pub health: Health,
     /// From its newest heartbeat.
     pub view: View,
-    pub stamp: Option<u64>,
+    stamp: Option<u64>,
+    timers: Timers,
+    every_beat: bool,
+    /// Whether that had an echo.
+    echoes: bool,
     /// Whether heartbeats passed both ways when it was last judged.
     pub answers: bool,
     pub connection: Connection,
@@ -47,6 +52,8 @@ pub(crate) struct Peer {
     echoed: Option<Time>,
     /// When its newest heartbeat came.
     pub heard_at: Time,
+    /// Since when its heartbeats have come at every beat, give or take the longest timeout.
+    steady_since: Time,
     /// Since when this node has wanted to hear from it at every beat, and whether it wants the same.
     pub close_since: Option<Time>,
     wants_close: bool,
@@ -57,8 +64,10 @@ pub(crate) struct Peer {
 
 pub(crate) struct Detector {
     me: NodeId,
-    heartbeat: Duration,
-    timeout: Duration,
+    settings: Settings,
+    lateness: Lateness,
+    /// The slowest that this node, or any in contact with it, proposes.
+    timers: Timers,
     partners: Vec<NodeId>,
     peers: BTreeMap<NodeId, Peer>,
     last_run: Time,
@@ -82,15 +91,19 @@ impl Opinions for Detector {
     fn is_cut_from(&self, peer: NodeId, other: NodeId) -> bool {
         self.peers.get(&peer).is_some_and(|peer| !peer.view.hears.contains(other))
     }
+
+    fn timeout(&self) -> Duration {
+        self.timers.timeout()
+    }
 }
 
 impl Detector {
     pub fn new(me: NodeId, settings: &Settings, now: Time) -> Self {
-        let Settings { heartbeat, timeout, .. } = *settings;
         Self {
             me,
-            heartbeat,
-            timeout,
+            settings: *settings,
+            lateness: Lateness::default(),
+            timers: Timers::new(settings.heartbeat, settings.min_timeout),
             partners: Vec::new(),
             peers: BTreeMap::new(),
             last_run: now,
@@ -103,7 +116,7 @@ impl Detector {
         let earlier = self.peers.get(&member.node);
         let probation = earlier.map_or(PROBATION, |earlier| earlier.probation);
         // It has yet to learn of us, too.
-        let changed_at = now + 4 * self.timeout + self.slack();
+        let changed_at = now + 4 * self.timeout() + self.slack();
         let (health, view) = (Health::Suspected, View::default());
         self.peers.insert(
             member.node,
@@ -112,10 +125,14 @@ impl Detector {
                 health,
                 view,
                 stamp: None,
+                timers: Timers::default(),
+                every_beat: false,
+                echoes: false,
                 answers: false,
                 connection: Connection::default(),
                 echoed: None,
                 heard_at: now,
+                steady_since: now,
                 close_since: None,
                 wants_close: false,
                 changed_at,
@@ -192,13 +209,37 @@ impl Detector {
     /// Returns false for a heartbeat that is from a stranger, or was overtaken.
     pub fn hear(&mut self, now: Time, from: Member, heartbeat: &Heartbeat) -> bool {
         let Some(peer) = self.peers.get_mut(&from.node) else { return false };
-        let news = peer.member == from && Some(heartbeat.stamp) >= peer.stamp;
-        if news {
-            (peer.stamp, peer.heard_at, peer.wants_close) = (Some(heartbeat.stamp), now, heartbeat.close);
-            peer.echoed = peer.echoed.max(heartbeat.echo.map(Time::from_nanos).filter(|&echo| echo <= now));
-            peer.view.clone_from(&heartbeat.view);
+        if peer.member != from || Some(heartbeat.stamp) < peer.stamp {
+            return false;
         }
-        news
+        let echo = heartbeat.echo.map(Time::from_nanos).filter(|&echo| echo <= now);
+        // A longer silence was an outage. No timeout would have ridden it out, so it is no reason for a longer one.
+        let (wait, ceiling) = (peer.wait(now, echo), self.settings.max_timeout);
+        if !(peer.every_beat && heartbeat.every_beat) || now.since(peer.heard_at) > ceiling {
+            peer.steady_since = now;
+        } else if wait <= ceiling {
+            self.lateness.note(now, wait.saturating_sub(heartbeat.timers.heartbeat()));
+        }
+        (peer.stamp, peer.heard_at, peer.wants_close) = (Some(heartbeat.stamp), now, heartbeat.close);
+        (peer.timers, peer.every_beat) = (heartbeat.timers, heartbeat.every_beat);
+        (peer.echoed, peer.echoes) = (peer.echoed.max(echo), heartbeat.echo.is_some());
+        peer.view.clone_from(&heartbeat.view);
+        true
+    }
+
+    /// What to echo to a peer. One that has gone silent gets nothing, and so learns at once that it is not heard.
+    pub fn echo(&self, now: Time, peer: &Peer) -> Option<u64> {
+        peer.stamp.filter(|_| peer.answers || now.since(peer.heard_at) < self.patience(peer))
+    }
+
+    /// The timers that are in force.
+    pub fn timers(&self) -> Timers {
+        self.timers
+    }
+
+    /// The timers that this node proposes.
+    pub fn proposal(&self, now: Time) -> Timers {
+        self.lateness.proposal(now, &self.settings)
     }
 
     /// Whether any peer has answered since this node last stalled, so that what it knows is current.
@@ -208,7 +249,9 @@ impl Detector {
 
     /// Judges every peer again, and returns those whose health changed, each with what it was.
     pub fn run(&mut self, now: Time) -> Vec<(NodeId, Health)> {
-        if now.since(self.last_run) > self.timeout / 2 {
+        self.timers = self.in_contact().map(|peer| peer.timers).fold(self.proposal(now), Timers::slower);
+        // It runs at every beat, and a shorter stall than this cannot make a punctual peer look silent.
+        if now.since(self.last_run) > (self.timeout() / 2).max(self.settings.heartbeat * 3 / 2) {
             self.woke_at = now;
         }
         self.last_run = now;
@@ -233,21 +276,26 @@ impl Detector {
 
     /// How much longer a peer that is not close may be silent: two of its turns.
     pub fn slack(&self) -> Duration {
-        2 * (self.period() as u32 - 1) * self.heartbeat
+        2 * (self.period() as u32 - 1) * self.timers.heartbeat()
     }
 
     /// A peer must speak, and must show that it hears. An echo is up to two beats old when it comes.
     fn answers_until(&self, peer: &Peer) -> Option<Time> {
-        let echoed = peer.echoed? + 2 * self.heartbeat;
+        let echoed = peer.echoed.filter(|_| peer.echoes)? + 2 * self.timers.heartbeat();
         let distant = (peer.heard_at + self.slack()).min(echoed + 2 * self.slack());
         // It takes a moment to learn that it has become close.
-        let close = peer.close_since.map(|since| peer.heard_at.min(echoed).max(since + self.timeout));
-        Some(close.map_or(distant, |close| close.min(distant)) + self.timeout)
+        let close = peer.close_since.map(|since| peer.heard_at.min(echoed).max(since + self.timeout()));
+        Some(close.map_or(distant, |close| close.min(distant)) + self.timeout())
     }
 
     /// After a stall of this node's, a peer needs time to show that it hears again.
     fn excused_until(&self, peer: &Peer) -> Time {
-        self.woke_at + self.timeout + if peer.close_since.is_some() { Duration::ZERO } else { self.slack() }
+        self.woke_at + self.patience(peer)
+    }
+
+    /// How long a peer may be silent.
+    fn patience(&self, peer: &Peer) -> Duration {
+        self.timeout() + if peer.close_since.is_some() { Duration::ZERO } else { self.slack() }
     }
 
     /// Partners are close, and so are the witnesses for any partner that is out of contact.
@@ -288,7 +336,7 @@ impl Detector {
             // A partition is healing, and its peers come back one by one. The first must not be taken for a
             // witness against the rest.
             let [close, distant] =
-                [Duration::ZERO, self.slack()].map(|slack| now + (self.timeout + slack) / 2);
+                [Duration::ZERO, self.slack()].map(|slack| now + (self.timeout() + slack) / 2);
             for peer in self.peers.values_mut().filter(|peer| !peer.health.in_contact()) {
                 peer.changed_at =
                     peer.changed_at.max(if peer.close_since.is_some() { close } else { distant });
@@ -315,15 +363,14 @@ impl Detector {
         let jury = || self.in_contact().filter(|witness| anyone || watches(witness));
         let witnesses = || jury().filter(|witness| witness.echoed >= Some(since));
         let agreeing = witnesses().filter(|witness| !witness.view.hears.contains(peer.member.node)).count();
-        let is_too_soon = now.since(self.woke_at) < self.timeout || peer.answers && !peer.connection.tested;
+        let is_too_soon = now.since(self.woke_at) < self.timeout() || peer.answers && !peer.connection.tested;
         if is_too_soon || witnesses().next().is_none() {
             Health::Suspected
         } else if 2 * agreeing > jury().count() {
             Health::Failed
-        } else if lasted < self.timeout {
-            // The others may be about to agree.
+        } else if lasted < self.timers.link_wait() {
             Health::Suspected
-        } else if self.outranks(peer) || lasted >= LOSER_WAITS * self.timeout {
+        } else if self.outranks(peer) || lasted >= LOSER_WAITS + 3 * self.timeout() {
             Health::Failed
         } else {
             Health::Outranks
@@ -339,6 +386,14 @@ impl Detector {
 }
 
 impl Peer {
+    /// How long this node has waited for a heartbeat that has just come, or for the echo in it if that is longer.
+    /// Were it punctual and the network instant, neither would be over one beat.
+    fn wait(&self, now: Time, echo: Option<Time>) -> Duration {
+        // An echo that is repeated, or is left over from an outage, says nothing of the round trip.
+        let is_new = |&echo: &Time| self.echoed.is_some_and(|old| echo > old) && echo >= self.steady_since;
+        now.since(echo.filter(is_new).map_or(self.heard_at, |echo| echo.min(self.heard_at)))
+    }
+
     fn set_health(&mut self, health: Health) {
         if health == Health::Failed && self.health != Health::Failed && self.echoed.take().is_some() {
             self.probation = (2 * self.probation).min(LONGEST_PROBATION);

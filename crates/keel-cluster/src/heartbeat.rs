@@ -3,18 +3,24 @@
 use keel_state::{Entry, Epoch, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::Timers;
 use crate::paths::{Grade, SenderReport};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     /// The sender's clock.
     pub stamp: u64,
-    /// The newest stamp that the sender has had from the receiver. It proves that the link works both ways.
+    /// The newest stamp that the sender has had from the receiver. It proves that the link works both ways. A sender that
+    /// has stopped hearing the receiver, or whose worker has hung, says so by leaving it out.
     pub echo: Option<u64>,
     /// The sender wants an answer at once.
     pub urgent: bool,
     /// The sender wants to hear from the receiver at every beat.
     pub close: bool,
+    /// The sender sends to the receiver at every beat, so a longer gap is lateness.
+    pub every_beat: bool,
+    /// The timers that the sender proposes.
+    pub timers: Timers,
     pub view: View,
     /// What the sender's workers have sent to the receiver's.
     pub sent: Vec<SenderReport>,

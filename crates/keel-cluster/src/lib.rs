@@ -16,6 +16,7 @@ mod proposal;
 mod settings;
 mod steward;
 pub mod testing;
+mod timers;
 
 pub use control::{Action, Control, REWRITES_AT_ONCE, Readiness, Routers};
 pub use detector::Verdict;
@@ -29,3 +30,4 @@ pub use placement::{Layout, Placement};
 pub use proposal::{Failover, Proposal, Rewrite};
 pub use settings::Settings;
 pub use steward::{Step, Steward};
+pub use timers::Timers;

@@ -1,5 +1,7 @@
 //! What a node thinks of its peers: all that the steward takes from the detector.
 
+use std::time::Duration;
+
 use keel_state::{Epoch, Member, NodeId, ShardId, Time};
 use serde::{Deserialize, Serialize};
 
@@ -47,5 +49,10 @@ pub trait Opinions {
     /// Whether `peer` says that it is out of contact with `other`.
     fn is_cut_from(&self, _peer: NodeId, _other: NodeId) -> bool {
         false
+    }
+
+    /// The failure timeout that is in force.
+    fn timeout(&self) -> Duration {
+        Duration::ZERO
     }
 }

@@ -11,8 +11,10 @@ pub struct Settings {
     pub copies: usize,
     /// Between heartbeats.
     pub heartbeat: Duration,
-    /// A partner that has been silent for this long is suspected.
-    pub timeout: Duration,
+    /// The floor of the [failure timeout](crate::Timers::timeout) that this node proposes.
+    pub min_timeout: Duration,
+    /// Its ceiling. If the two are equal, the timeout does not adapt.
+    pub max_timeout: Duration,
     /// How long a shard that lost its state stays closed (rule 11).
     pub rest: Duration,
 }
@@ -21,5 +23,10 @@ impl Settings {
     /// How often each worker probes its paths to other nodes, and reports on them.
     pub fn probe_interval(&self) -> Duration {
         2 * self.heartbeat
+    }
+
+    /// The thread that sends heartbeats runs at every beat. A longer gap than this means that the whole node was stalled.
+    pub fn stall(&self) -> Duration {
+        (2 * self.heartbeat).max(self.min_timeout / 2)
     }
 }

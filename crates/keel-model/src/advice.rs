@@ -49,7 +49,8 @@ impl Adviser {
     pub fn new(copies: usize) -> Self {
         // With no rest, the search goes on into a shard that has started afresh.
         let zero = Duration::ZERO;
-        let settings = Settings { shards: 1, copies, heartbeat: zero, timeout: zero, rest: zero };
+        let settings =
+            Settings { shards: 1, copies, heartbeat: zero, min_timeout: zero, max_timeout: zero, rest: zero };
         Self { settings, entries: Interner::default(), advice: HashMap::new(), right_advice: HashMap::new() }
     }
 

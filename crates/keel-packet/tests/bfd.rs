@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use etherparse::PacketBuilder;
-use keel_packet::bfd::{self, Control, Diagnostic, Permit, Session, State};
+use keel_packet::bfd::{self, Control, Diagnostic, Intervals, Permit, Session, State};
 
 const INTERVAL: Duration = Duration::from_millis(20);
 const HERE: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 10);
@@ -98,6 +98,35 @@ fn an_excuse_restarts_the_detection_timer() {
     link.ends[NODE].excuse(link.now);
     assert_eq!(link.run(59), [true, false]);
     assert_eq!(link.run(1), [false; 2]);
+}
+
+#[test]
+fn the_intervals_change_without_ending_the_session_and_the_router_follows() {
+    let mut link = Link::up();
+    for (millis, detection_ms) in [(100, 300), (40, 120), (5, 60), (200, 600)] {
+        let interval = Duration::from_millis(millis);
+        link.ends[NODE].set_intervals(Intervals { transmit: interval, receive: interval });
+        assert_eq!(link.run(2_000), [true; 2]);
+        assert_eq!(link.ends[NODE].remote_detection_time(), Some(Duration::from_millis(detection_ms)));
+    }
+    assert!(link.sent_by_node.iter().all(|(_, control)| control.state == State::Up));
+    link.is_cut = true;
+    assert_eq!(link.run(399), [true; 2]);
+    assert_eq!(link.run(201), [false; 2]);
+}
+
+/// The packet that announces each change is lost, so the router goes on as it was for a while.
+#[test]
+fn a_change_of_intervals_waits_for_the_router_to_confirm_it() {
+    let mut link = Link::up();
+    for interval in [10 * INTERVAL, INTERVAL] {
+        link.is_cut = true;
+        link.ends[NODE].set_intervals(Intervals { transmit: interval, receive: interval });
+        link.run(0);
+        link.is_cut = false;
+        assert_eq!(link.run(2_150), [true; 2]);
+    }
+    assert!(link.sent_by_node.iter().all(|(_, control)| control.state == State::Up));
 }
 
 #[test]

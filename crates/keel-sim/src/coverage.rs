@@ -12,6 +12,7 @@ pub enum Situation {
     // Faults.
     Crash,
     RestartBeforeDetection,
+    SuspectedWithRaisedTimeout,
     DeclaredGone,
     Pause,
     PauseOfOneWorker,

@@ -1,6 +1,8 @@
 //! etcd, as its clients see it: one linearizable store, whose answers may be slow, lost or never given.
 
-use keel_cluster::{Proposal, Registration, Rewrite};
+use std::collections::BTreeSet;
+
+use keel_cluster::{Failover, Proposal, Registration, Rewrite};
 use keel_state::{Entry, Member, NodeId, ShardId};
 use rand::prelude::*;
 
@@ -43,6 +45,8 @@ pub struct Etcd {
     pub evictions_in_flight: usize,
     /// Transactions that have been sent to it.
     pub writes: u64,
+    /// The evictions that have landed.
+    pub failovers: BTreeSet<Failover>,
 }
 
 impl Etcd {
@@ -58,6 +62,7 @@ impl Etcd {
             watchers: vec![],
             evictions_in_flight: 0,
             writes: 0,
+            failovers: BTreeSet::new(),
         }
     }
 
@@ -100,7 +105,7 @@ impl World {
             Request::Propose(member, proposal) => {
                 self.etcd.evictions_in_flight -= usize::from(!proposal.failovers.is_empty());
                 if self.etcd.serves(member.node) {
-                    self.swap(member, &proposal.rewrites)?;
+                    self.swap(member, &proposal)?;
                 }
             }
         }
@@ -112,7 +117,7 @@ impl World {
         self.publish(&News::Registered(registration));
     }
 
-    fn swap(&mut self, writer: Member, rewrites: &[Rewrite]) -> Verdict {
+    fn swap(&mut self, writer: Member, Proposal { rewrites, failovers }: &Proposal) -> Verdict {
         let stored =
             |world: &Self, rewrite: &Rewrite| world.etcd.contents.entries[rewrite.shard.index()].clone();
         let applies = rewrites.iter().all(|rewrite| stored(self, rewrite) == rewrite.old);
@@ -129,6 +134,7 @@ impl World {
             rewrites.iter().filter_map(|rewrite| Some((rewrite.shard, stored(self, rewrite)?))).collect();
         let answered = self.random.random_ratio(if self.etcd.slow > 0 { 5 } else { 9 }, 10);
         if applies {
+            self.etcd.failovers.extend(failovers);
             self.publish(&News::Entries(entries.clone()));
             self.coverage.add(Situation::WriteAppliedWithoutAnswer, (!answered).into());
             self.coverage.add(Situation::WriteAppliedAfterWriterDied, self.process(writer).is_none().into());

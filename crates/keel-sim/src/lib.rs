@@ -38,6 +38,7 @@ use std::fmt;
 pub use census::{Census, census};
 pub use coverage::Coverage;
 use coverage::Situation;
+pub use faults::{Detection, Trial, detection};
 pub use setup::Overrides;
 use setup::{Size, Traffic};
 use world::World;

@@ -3,9 +3,10 @@
 use std::cell::Cell;
 use std::ops::Range;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::Parser;
-use keel_sim::{Coverage, Overrides, simulate, simulate_bad_path, simulate_lasting_cuts};
+use keel_sim::{Coverage, Overrides, Trial, Violation, simulate, simulate_bad_path, simulate_lasting_cuts};
 use rayon::prelude::*;
 
 /// Runs the real protocol, failure detector, NAT and firewall through seeded faults, and checks every promise.
@@ -13,11 +14,16 @@ use rayon::prelude::*;
 #[command(version)]
 struct Arguments {
     /// The seeds to run, as in 0..1000. The end is not included
-    #[arg(long, value_name = "A..B", value_parser = seeds, required_unless_present = "census")]
+    #[arg(long, value_name = "A..B", value_parser = seeds, required_unless_present_any = ["census", "detection"])]
     seeds: Option<Range<u64>>,
     /// Run no seeds, but print as JSON what a cluster of --nodes costs in heartbeats, writes and moves
     #[arg(long, requires = "nodes", conflicts_with = "seeds")]
     census: bool,
+    /// Run no seeds, but print as JSON how often --nodes fail over with no fault, and how soon with one
+    #[arg(long, requires = "nodes", conflicts_with_all = ["seeds", "census"])]
+    detection: bool,
+    #[command(flatten)]
+    trial: TrialArguments,
     /// In place of the usual faults, make one to three cuts that last until the map has come to rest
     #[arg(long, conflicts_with_all = ["census", "require_coverage"])]
     lasting_cuts: bool,
@@ -38,12 +44,60 @@ struct Arguments {
     json: bool,
 }
 
+#[derive(clap::Args)]
+#[command(next_help_heading = "With --detection")]
+struct TrialArguments {
+    /// The machines stall and the network delays, as separate virtual machines do
+    #[arg(long, requires = "detection")]
+    noisy: bool,
+    /// The floor of the failure timeout
+    #[arg(long, default_value_t = 25, requires = "detection", value_parser = clap::value_parser!(u16).range(25..))]
+    failure_timeout_ms: u16,
+    /// Its ceiling. If that is no higher, the timeout is fixed
+    #[arg(long, default_value_t = 150, requires = "detection")]
+    max_failure_timeout_ms: u16,
+    /// How long to run with no fault
+    #[arg(long, default_value_t = 60, requires = "detection", value_parser = clap::value_parser!(u64).range(1..))]
+    seconds: u64,
+    /// How many crashes, deaf nodes and cuts follow, of each
+    #[arg(long, default_value_t = 5, requires = "detection")]
+    faults: usize,
+    /// For every random choice
+    #[arg(long, default_value_t = 0, requires = "detection")]
+    seed: u64,
+}
+
+impl TrialArguments {
+    fn on(self, nodes: usize) -> Trial {
+        let Self { noisy, failure_timeout_ms: floor, max_failure_timeout_ms: ceiling, seconds, faults, seed } =
+            self;
+        let timeout = [floor, ceiling.max(floor)].map(|millis| Duration::from_millis(millis.into()));
+        Trial { seed, nodes, noisy, timeout, seconds, faults }
+    }
+}
+
 thread_local!(static SEED: Cell<u64> = const { Cell::new(0) });
 
 fn main() -> ExitCode {
-    let Arguments { seeds, census: _, lasting_cuts, bad_path, nodes, copies, require_coverage, json } =
-        Arguments::parse();
-    let Some(seeds) = seeds else { return take_census(nodes.expect("--census requires it").into()) };
+    let Arguments {
+        seeds,
+        census: _,
+        detection,
+        trial,
+        lasting_cuts,
+        bad_path,
+        nodes,
+        copies,
+        require_coverage,
+        json,
+    } = Arguments::parse();
+    let Some(seeds) = seeds else {
+        let nodes = nodes.expect("--census and --detection require it").into();
+        return match detection {
+            true => print_figures(keel_sim::detection(trial.on(nodes))),
+            false => print_figures(keel_sim::census(nodes)),
+        };
+    };
     let overrides =
         Overrides { nodes: nodes.map(usize::from), copies: copies.map(usize::from), shards: None };
     let flags: String = [("nodes", overrides.nodes), ("copies", overrides.copies)]
@@ -107,9 +161,9 @@ fn main() -> ExitCode {
     }
 }
 
-fn take_census(nodes: usize) -> ExitCode {
-    match keel_sim::census(nodes) {
-        Ok(census) => println!("{:#}", serde_json::json!(census)),
+fn print_figures(figures: Result<impl serde::Serialize, Violation>) -> ExitCode {
+    match figures {
+        Ok(figures) => println!("{:#}", serde_json::json!(figures)),
         Err(violation) => {
             println!("{violation}");
             return ExitCode::FAILURE;

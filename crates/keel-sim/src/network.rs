@@ -87,6 +87,12 @@ impl Network {
         (self.jitter, self.usual.loss, self.usual.delay.0) = (1, chance, chance);
     }
 
+    /// With no fault it will deliver everything, this long after it was sent.
+    pub fn make_punctual(&mut self, latency: Nanos) {
+        self.usual = Weather { loss: 0.0, duplication: 0.0, delay: (0.0, 0) };
+        self.latency = latency;
+    }
+
     pub fn is_calm(&self) -> bool {
         self.usual.loss == 0.0
     }

@@ -59,6 +59,8 @@ pub struct World {
     /// The same.
     pub bulk: Option<Bulk>,
     pub coverage: Coverage,
+    /// How often any node has lost contact with another.
+    pub suspicions: usize,
     /// The last that any node asked for. The next is likely to ask for the same.
     pub placement: keel_cluster::Placement,
     /// By time, and then in the order they were scheduled.
@@ -89,6 +91,7 @@ impl World {
                 .map(|features| Mixed::new(&setup, features)),
             bulk: setup.bulk.map(|dimensions| Bulk::new(&setup, dimensions)),
             coverage: Coverage::default(),
+            suspicions: 0,
             placement: Default::default(),
             agenda: BinaryHeap::new(),
             events: BTreeMap::new(),

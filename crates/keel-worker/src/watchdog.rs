@@ -1,6 +1,6 @@
 //! Tells a worker that has hung from one that is only slow.
 //!
-//! A node with a hung worker falls silent, so that the others replace it. A slow worker is only reported: taking its
+//! A node with a hung worker tells the others, which replace it. A slow worker is only reported: taking its
 //! shards would add copies and load to nodes that are likely to be just as busy.
 
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use keel_state::Time;
 
 /// A worker that has finished no step for this long has hung. An idle one begins a round at least every 50 ms, and a
-/// step takes some milliseconds of CPU time. With the default failure timeout, it is then replaced in about 300 ms.
+/// step takes some milliseconds of CPU time. That leaves 50 of the promised 300 ms for its node to be replaced.
 const HUNG_AFTER: Duration = Duration::from_millis(250);
 /// One that has begun no round for this long is slow. On a CPU of its own, overload makes no round so long.
 const SLOW_AFTER: Duration = Duration::from_millis(150);

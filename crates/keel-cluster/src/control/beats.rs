@@ -37,7 +37,8 @@ impl Control {
             life: self.life,
             stranded: self.stranded.clone(),
         };
-        let mut heartbeat = Heartbeat { stamp: now.as_nanos(), view, ..Heartbeat::default() };
+        let timers = self.detector.proposal(now);
+        let mut heartbeat = Heartbeat { stamp: now.as_nanos(), timers, view, ..Heartbeat::default() };
         for peer in self.detector.peers() {
             let node = peer.member.node;
             let close = self.detector.is_close(peer);
@@ -54,7 +55,8 @@ impl Control {
             let lagging = self.lagging.entry(node).or_default();
             let behind = close && peer.health.in_contact() && peer.view.height < self.map.height();
             *lagging = if behind { *lagging + usize::from(regular) } else { 0 };
-            (heartbeat.echo, heartbeat.close) = (peer.stamp, peer.close_since.is_some());
+            heartbeat.echo = self.detector.echo(now, peer).filter(|_| self.working);
+            (heartbeat.close, heartbeat.every_beat) = (peer.close_since.is_some(), close);
             heartbeat.urgent = news || asks;
             heartbeat.sent = self.paths.sender_reports(node);
             // Its own watch is usually quicker, so it is given two heartbeats' start.

@@ -17,7 +17,7 @@ use crate::heartbeat::Heartbeat;
 use crate::paths::Paths;
 use crate::{
     BadPath, Health, Layout, Map, Members, PathReport, Placement, Proposal, Registration, Rewrite, Settings,
-    Suspect,
+    Suspect, Timers,
 };
 
 /// Nodes are often started together. Planning waits this long after the last, so as to plan once.
@@ -134,7 +134,7 @@ impl Control {
             stopped: vec![(Epoch(0), now); settings.shards],
             working: true,
             routers: Routers::Up,
-            reach: Reach::new(&settings, now),
+            reach: Reach::new(now),
             life: 0,
             stranded: Vec::new(),
             detours: Vec::new(),
@@ -202,7 +202,8 @@ impl Control {
     /// Takes in a heartbeat that `from` is known to have sent. Returns false if it cannot be decoded.
     pub fn handle_heartbeat(&mut self, now: Time, from: Member, bytes: &[u8]) -> bool {
         let Some(heartbeat) = Heartbeat::decode(bytes) else { return false };
-        let is_as_before = |peer: &Peer| peer.health.in_contact() && peer.view == heartbeat.view;
+        let is_as_before =
+            |peer: &Peer| peer.health.in_contact() && heartbeat.echo.is_some() && peer.view == heartbeat.view;
         let is_news = !self.detector.peer(from.node).is_some_and(is_as_before) || !self.is_at_ease();
         if heartbeat.urgent || is_news && !self.heartbeats_can_wait() {
             self.judge_at = now;
@@ -261,13 +262,12 @@ impl Control {
         }
     }
 
-    /// Judges peers, plans, and beats. While the workers are not `working`, the node falls silent, so that the
-    /// others replace it.
+    /// Judges peers, plans, and beats. While the workers are not `working`, the node only tells the others so, and they
+    /// replace it without waiting for a timeout.
     pub fn tick(&mut self, now: Time, working: bool) {
-        self.working = working;
+        let was_working = std::mem::replace(&mut self.working, working);
         if !working {
-            self.beat_at = now + self.settings.heartbeat;
-            return;
+            return self.beat(now, was_working);
         }
         if now < self.deadline() {
             return;
@@ -357,6 +357,16 @@ impl Control {
     /// What this node thinks of a peer.
     pub fn health(&self, node: NodeId) -> Option<Health> {
         self.detector.peer(node).map(|peer| peer.health)
+    }
+
+    /// The timers that are in force: the slowest that this node, or any in contact with it, proposes.
+    pub fn timers(&self) -> Timers {
+        self.detector.timers()
+    }
+
+    /// The timers that this node proposes, from its own settings and the delays that it has seen.
+    pub fn proposed_timers(&self, now: Time) -> Timers {
+        self.detector.proposal(now)
     }
 
     /// The paths to this node that do not work well, from peers whose heartbeats still come.

@@ -9,22 +9,20 @@ use keel_state::{Entry, Member, Time};
 use tracing::warn;
 
 use super::Control;
-use crate::{Health, Settings};
+use crate::Health;
 
 /// What a failover may take once the failure is certain, with an election in etcd.
 const REWRITE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Whether any shard has all its holders within this node's reach.
 pub(super) struct Reach {
-    /// The side that will take the shards has none either until its failover is done, and must stay in the routes.
-    patience: Duration,
     had_shard_at: Time,
     is_lost: bool,
 }
 
 impl Reach {
-    pub fn new(settings: &Settings, now: Time) -> Self {
-        Self { patience: 2 * settings.timeout + REWRITE_PATIENCE, had_shard_at: now, is_lost: false }
+    pub fn new(now: Time) -> Self {
+        Self { had_shard_at: now, is_lost: false }
     }
 
     /// Whether there has been no such shard for longer than a failover takes.
@@ -43,7 +41,8 @@ impl Control {
         if !self.map.is_complete() || self.map.iter().any(|(_, entry)| entry.is_some_and(is_within_reach)) {
             self.reach.had_shard_at = now;
         }
-        let is_lost = now.since(self.reach.had_shard_at) > self.reach.patience;
+        // The side that will take the shards has none either until its failover is done, and must stay in the routes.
+        let is_lost = now.since(self.reach.had_shard_at) > 2 * self.timers().timeout() + REWRITE_PATIENCE;
         if !std::mem::replace(&mut self.reach.is_lost, is_lost) && is_lost {
             warn!("every shard has a holder that this node cannot reach, so it leaves the routes");
         }

@@ -22,8 +22,14 @@ struct Path {
 impl Path {
     /// One that has carried its first probes.
     fn new() -> Self {
-        let settings =
-            Settings { shards: 1, copies: 2, heartbeat: REPORT / 2, timeout: 2 * REPORT, rest: REPORT };
+        let settings = Settings {
+            shards: 1,
+            copies: 2,
+            heartbeat: REPORT / 2,
+            min_timeout: 2 * REPORT,
+            max_timeout: 2 * REPORT,
+            rest: REPORT,
+        };
         let mut paths = Paths::new(1, &settings);
         paths.meet(&Registration::new(member(1), "peer", "192.0.2.1:1".parse().unwrap(), 1));
         let (sent, received, socket_drops, lag, changes) = Default::default();

@@ -32,7 +32,7 @@ impl Steward<'_> {
             in_contact().all(|backup| self.detector.is_cut_from(backup.node, entry.owner.node));
         // A complete backup would serve sooner, and has had one timeout to take over.
         let lost_at = self.detector.peer(entry.owner.node).map(|owner| owner.since);
-        let has_waited = lost_at.is_some_and(|at| self.now.since(at) >= self.settings.timeout);
+        let has_waited = lost_at.is_some_and(|at| self.now.since(at) >= self.detector.timeout());
         can_ask && (is_vacant || backups_agree && has_waited)
     }
 

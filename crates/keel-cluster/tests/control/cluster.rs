@@ -24,8 +24,9 @@ pub fn registration(node: usize) -> Registration {
 
 impl Cluster {
     pub fn new(nodes: usize, copies: usize, shards: usize) -> Self {
-        let [heartbeat, timeout, rest] = [10, 40, 0].map(Duration::from_millis);
-        let (settings, now) = (Settings { shards, copies, heartbeat, timeout, rest }, Time::default());
+        let [heartbeat, min_timeout, max_timeout, rest] = [10, 25, 150, 0].map(Duration::from_millis);
+        let (settings, now) =
+            (Settings { shards, copies, heartbeat, min_timeout, max_timeout, rest }, Time::default());
         let controls = (0..nodes).map(|node| Control::new(&registration(node), settings, now));
         let mut cluster = Self {
             nodes: controls.collect(),

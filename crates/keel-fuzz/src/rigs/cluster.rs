@@ -33,8 +33,14 @@ impl Cluster {
     pub fn new() -> Self {
         let network = marker::network(SHARDS);
         let (shards, now) = (SHARDS.into(), network.now);
-        let settings =
-            Settings { shards, copies: 2, heartbeat: HEARTBEAT, timeout: 3 * HEARTBEAT, rest: HEARTBEAT };
+        let settings = Settings {
+            shards,
+            copies: 2,
+            heartbeat: HEARTBEAT,
+            min_timeout: 3 * HEARTBEAT,
+            max_timeout: 6 * HEARTBEAT,
+            rest: HEARTBEAT,
+        };
         let controls = (0..NODES).map(|node| Control::new(&registration(node), settings, now)).collect();
         let mut cluster = Self { controls, network, etcd: BTreeMap::new(), heartbeats: Vec::new() };
         (0..NODES).for_each(|node| cluster.register(&registration(node)));

@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use keel_packet::bfd::{Control, Permit, Session};
+use keel_packet::bfd::{Control, Intervals, Permit, Session};
 
 use crate::mend::repair;
 use crate::script::{padded, script, steps};
@@ -26,7 +26,11 @@ pub fn run(input: &[u8]) {
             1 => handle(&mut session, now, &repair(bytes)),
             2 => now += Duration::from_micros(u32::from_le_bytes(padded(bytes)).into()),
             3 => now = now.max(session.deadline()),
-            4 => session.excuse(now),
+            4 if bytes.is_empty() => session.excuse(now),
+            4 => {
+                let [transmit, receive] = padded(bytes).map(|ms| Duration::from_millis(u64::from(ms) + 1));
+                session.set_intervals(Intervals { transmit, receive });
+            }
             _ => permit = [Permit::Up, Permit::StayOnly, Permit::Down][usize::from(choice) / 6 % 3],
         }
         session.permit(permit);

@@ -1,7 +1,7 @@
 //! How a part that is beside one node learns which other nodes it can route to.
 //!
 //! It plays the router at the top of its node's rack. It has BFD with that node alone, and tells the other parts in a
-//! *hello* whether that session is up: at BFD's interval, and at once when it changes. So a failed node is withdrawn by
+//! *hello* whether that session is up: at a fixed interval, and at once when it changes. So a failed node is withdrawn by
 //! its own router, and a destroyed machine when its hellos have been missed. Nobody is told of a fault in any other way.
 
 use std::net::SocketAddrV4;
@@ -86,9 +86,11 @@ impl Peers {
         self.hello_at.min(self.prober.deadline())
     }
 
-    /// Restarts the detection timers after a stall, when the silence was this machine's own.
-    pub fn excuse(&mut self, now: Duration) {
-        self.peers.iter_mut().filter_map(|peer| peer.heard_at.as_mut()).for_each(|heard_at| *heard_at = now);
+    /// Restarts the detection timers if this thread did not run for a long `gap`. The silence was then its own.
+    pub fn excuse_stall(&mut self, now: Duration, gap: Duration) {
+        if gap > self.detection_time / 2 {
+            self.peers.iter_mut().filter_map(|peer| peer.heard_at.as_mut()).for_each(|at| *at = now);
+        }
     }
 
     /// Takes in what has come, and sends what is due.

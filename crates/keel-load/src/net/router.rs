@@ -19,8 +19,6 @@ use crate::Side;
 const ASK_AGAIN: Duration = Duration::from_millis(200);
 /// Also how long a frame that came to a lane may wait.
 const LONGEST_SLEEP: Duration = Duration::from_millis(5);
-/// A longer gap between two rounds is the generator's own stall, and no node is to blame for it.
-const STALL: Duration = Duration::from_millis(20);
 const BFD_SOURCE_PORT: u16 = 49_152;
 
 pub(super) fn mac(network: &Network) -> Mac {
@@ -90,10 +88,10 @@ impl Router {
                 None => _ = wait_readable([self.socket.as_fd()], timeout(deadline)),
             }
             let now = uptime();
-            if now - std::mem::replace(&mut last, now) > STALL {
-                self.sessions().for_each(|session| session.excuse(now));
-                self.peers.iter_mut().for_each(|peers| peers.excuse(now));
-            }
+            // A long gap between two rounds is the generator's own stall, and no node is to blame for it.
+            let gap = now - std::mem::replace(&mut last, now);
+            self.sessions().for_each(|session| session.excuse_stall(now, gap));
+            self.peers.iter_mut().for_each(|peers| peers.excuse_stall(now, gap));
             self.socket.receive(&mut inbox);
             for train in inbox.trains() {
                 train.datagrams.for_each(|datagram| _ = self.handle(now, train.from, datagram));

@@ -5,4 +5,4 @@ mod control;
 mod session;
 
 pub use control::{Control, Diagnostic, PORT, State, TTL};
-pub use session::{Permit, Session};
+pub use session::{Intervals, Permit, Session};

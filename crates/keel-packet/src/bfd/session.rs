@@ -18,6 +18,15 @@ pub enum Permit {
     Down,
 }
 
+/// The shortest intervals between packets that one end asks for. The other end may ask for longer ones, and gets them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Intervals {
+    /// Between those that it sends. This decides how soon the other end notices its failure.
+    pub transmit: Duration,
+    /// Between those that it receives. This decides how soon it notices the other end's.
+    pub receive: Duration,
+}
+
 /// The other end's last packet, which is forgotten after the detection time.
 #[derive(Clone, Copy, Debug)]
 struct Heard {
@@ -32,7 +41,9 @@ struct Heard {
 #[derive(Clone, Debug)]
 pub struct Session {
     discriminator: u32,
-    interval: Duration,
+    intervals: Intervals,
+    /// What they were before a change that the other end has yet to confirm. Otherwise the same.
+    confirmed: Intervals,
     multiplier: u8,
     permit: Permit,
     state: State,
@@ -51,9 +62,11 @@ impl Session {
     /// A session that is held down until it is given a [`permit`](Self::permit). `discriminator` must be
     /// unique on this node, and none of the three may be zero.
     pub fn new(discriminator: u32, interval: Duration, multiplier: u8) -> Self {
+        let intervals = Intervals { transmit: interval, receive: interval };
         Self {
             discriminator,
-            interval,
+            intervals,
+            confirmed: intervals,
             multiplier,
             permit: Permit::Down,
             state: State::Down,
@@ -86,6 +99,30 @@ impl Session {
         }
     }
 
+    /// Changes the intervals without disturbing the session (section 6.8.3). While it is up and a poll is unanswered
+    /// this does nothing, since the answer could not be told from the next one's, so call it again and again.
+    pub fn set_intervals(&mut self, intervals: Intervals) {
+        if !self.is_up() {
+            (self.intervals, self.confirmed) = (intervals, intervals);
+        } else if !self.polling && intervals != self.intervals {
+            self.intervals = intervals;
+            self.announce();
+        }
+    }
+
+    /// The silence after which the other end takes the session down, if it is up.
+    pub fn remote_detection_time(&self) -> Option<Duration> {
+        let Heard { control, .. } = self.heard.filter(|_| self.is_up())?;
+        Some(self.intervals.transmit.max(control.required_min_rx) * self.multiplier.into())
+    }
+
+    /// [Excuses](Self::excuse) the other end if the caller's last `gap` between two polls was half the detection time.
+    pub fn excuse_stall(&mut self, now: Duration, gap: Duration) {
+        if self.detection_time().is_some_and(|time| gap > time / 2) {
+            self.excuse(now);
+        }
+    }
+
     /// Restarts the detection timer. Call it after a stall, when the silence was ours.
     pub fn excuse(&mut self, now: Duration) {
         if let Some(heard) = &mut self.heard {
@@ -99,7 +136,9 @@ impl Session {
             return;
         }
         self.heard = Some(Heard { at: now, control: *control });
-        self.polling &= !control.is_final;
+        if control.is_final {
+            (self.polling, self.confirmed) = (false, self.intervals);
+        }
         self.owes_final |= control.poll;
         match (self.state, control.state) {
             (State::Down, _) if self.permit != Permit::Up => {}
@@ -152,19 +191,28 @@ impl Session {
     }
 
     fn desired_min_tx(&self) -> Duration {
-        if self.is_up() { self.interval } else { self.interval.max(SLOW_INTERVAL) }
+        if self.is_up() { self.intervals.transmit } else { self.intervals.transmit.max(SLOW_INTERVAL) }
     }
 
-    /// Section 6.8.4.
+    /// Section 6.8.4. The other end may send at the old rate until it has confirmed a quicker one.
+    fn detection_time(&self) -> Option<Duration> {
+        let Heard { control, .. } = self.heard?;
+        let receive = self.intervals.receive.max(self.confirmed.receive);
+        Some(receive.max(control.desired_min_tx) * control.multiplier.into())
+    }
+
     fn detection_deadline(&self) -> Option<Duration> {
-        let Heard { at, control } = self.heard?;
-        Some(at + self.interval.max(control.desired_min_tx) * control.multiplier.into())
+        Some(self.heard?.at + self.detection_time()?)
     }
 
     /// Section 6.8.7.
     fn transmit_deadline(&self) -> Option<Duration> {
         let Some(sent_at) = self.sent_at else { return Some(Duration::ZERO) };
-        let mut interval = self.desired_min_tx();
+        // The other end expects the old rate until it has confirmed a slower one.
+        let mut interval = match self.is_up() {
+            true => self.intervals.transmit.min(self.confirmed.transmit),
+            false => self.desired_min_tx(),
+        };
         if let Some(Heard { control, .. }) = self.heard {
             let on_demand = control.demand && control.state == State::Up && self.is_up() && !self.polling;
             if on_demand || control.required_min_rx.is_zero() {
@@ -189,7 +237,7 @@ impl Session {
             my_discriminator: self.discriminator,
             your_discriminator: self.heard.map_or(0, |heard| heard.control.my_discriminator),
             desired_min_tx: self.desired_min_tx(),
-            required_min_rx: self.interval,
+            required_min_rx: self.intervals.receive,
         }
     }
 }

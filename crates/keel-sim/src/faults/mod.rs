@@ -1,6 +1,7 @@
 //! What goes wrong, when, and for how long.
 
 mod bad_path;
+mod detection;
 mod lasting;
 mod remedy;
 #[cfg(test)]
@@ -10,6 +11,7 @@ mod unprotected;
 use keel_state::{Entry, Member, ShardId};
 use rand::prelude::*;
 
+pub use self::detection::{Detection, Trial, detection};
 pub use self::remedy::Remedy;
 pub use self::unprotected::Blow;
 use crate::network::Weather;
@@ -229,7 +231,7 @@ impl World {
         self.reach(Situation::Crash, node);
         self.coverage.add(
             Situation::RestartBeforeDetection,
-            (down < self.setup.control.timeout.as_nanos() as Nanos).into(),
+            (down < self.setup.control.min_timeout.as_nanos() as Nanos).into(),
         );
         self.end(node);
         self.later(down, Remedy::Restart(node));

@@ -166,7 +166,7 @@ impl World {
         self.nodes[node].process = Some(Process {
             member,
             control,
-            watchdog: Watchdog::new(self.nodes[node].clock(self.now), self.setup.control.timeout / 2),
+            watchdog: Watchdog::new(self.nodes[node].clock(self.now), self.setup.control.stall()),
             was_ready: false,
             thread: Thread::default(),
             workers: threads,

@@ -62,6 +62,14 @@ impl World {
             Action::Send(to, bytes) => {
                 return self.transmit(member, to, None, Input::Heartbeat(member, bytes));
             }
+            Action::Record(verdict) if verdict.was.in_contact() && !verdict.health.in_contact() => {
+                let timeout = self.running(member).control.timers().timeout();
+                self.coverage.add(
+                    Situation::SuspectedWithRaisedTimeout,
+                    (timeout > self.setup.control.min_timeout).into(),
+                );
+                return self.suspicions += 1;
+            }
             Action::Provide(_) | Action::Record(_) => return,
             Action::Place(layout) => {
                 if *self.placement.layout() != layout {

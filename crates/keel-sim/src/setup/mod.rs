@@ -111,11 +111,10 @@ impl Setup {
         features.inspect(|features| features.add_to(&mut settings, shards));
         bulk.inspect(|bulk| bulk.add_to(&mut settings));
         let settings = serde_json::from_value(settings).expect("the settings are well formed");
-        let (heartbeat, timeout, rest) = (
-            Duration::from_millis(10),
-            Duration::from_millis(pick(&[40, 60])),
-            Duration::from_nanos(timeouts.rest),
-        );
+        // The default timers, which adapt, or fixed ones.
+        let bounds = [[25, 150], [25, 150], [40, 40], [60, 60]][pick(&[0, 1, 2, 3]) as usize];
+        let [min_timeout, max_timeout] = bounds.map(Duration::from_millis);
+        let (heartbeat, rest) = (Duration::from_millis(10), Duration::from_nanos(timeouts.rest));
         Self {
             traffic,
             nodes,
@@ -127,7 +126,7 @@ impl Setup {
             features,
             old: None,
             plan: Arc::new(Plan::new(settings, shards as u16).expect("the settings are valid")),
-            control: keel_cluster::Settings { shards, copies, heartbeat, timeout, rest },
+            control: keel_cluster::Settings { shards, copies, heartbeat, min_timeout, max_timeout, rest },
             engine: bulk.map(|bulk| bulk.engine_settings()).unwrap_or(keel_state::Settings {
                 // Little more than the largest transaction. With shared ports and a log that has eight whole records in it.
                 message_bytes: pick(&[if is_mixed { 640 } else { 280 }, 1400]) as usize,

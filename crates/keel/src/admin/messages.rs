@@ -201,6 +201,12 @@ pub struct NodeView {
     pub bad_paths: Vec<keel_cluster::BadPath>,
     /// If one of its workers has lately been slow, its longest round.
     pub slow_round: Option<Duration>,
+    /// The timers that it goes by.
+    pub timers: keel_cluster::Timers,
+    /// Those that it would go by, if no other node proposed slower ones.
+    pub proposed_timers: keel_cluster::Timers,
+    /// How long its routers would take to notice its failure, if BFD is up with any.
+    pub bfd_detection: Option<Duration>,
 }
 
 impl NodeView {
@@ -232,6 +238,9 @@ impl NodeView {
             routers_down: Vec::new(),
             bad_paths: Vec::new(),
             slow_round: None,
+            timers: Default::default(),
+            proposed_timers: Default::default(),
+            bfd_detection: None,
         }
     }
 }

@@ -57,6 +57,9 @@ impl Status {
             "{flows} flows in {shards} shards: {shards_unprotected} unprotected, {shards_moving} moving. Failovers: {failovers}.\n"
         )?;
         writeln!(out, "{}", nodes(&summary, fits(summary.nodes.len())))?;
+        if let Some(timers) = timers(&summary) {
+            writeln!(out, "\n{timers}")?;
+        }
         match summary.map.iter().filter(|shard| !shard.kept.is_empty()).count() {
             0 => {}
             shards if fits(shards) => writeln!(out, "\n{}", kept_copies(&summary))?,
@@ -131,6 +134,15 @@ fn sum_by_state(nodes: &[NodeSummary]) -> Vec<NodeSummary> {
         }]
     });
     rows.collect()
+}
+
+/// The slowest of any node. They differ only for a moment, or if the nodes or their routers have different settings.
+fn timers(summary: &Summary) -> Option<String> {
+    let all = || summary.nodes.iter().filter_map(|node| node.timers);
+    let timeout = all().map(|timers| timers.failure_timeout_ms).max()?;
+    let bfd = all().filter_map(|timers| timers.bfd_detection_ms).max();
+    let bfd = bfd.map(|time| format!(" BFD detection time: {time} ms.")).unwrap_or_default();
+    Some(format!("Failure timeout: {timeout} ms.{bfd}"))
 }
 
 /// The shards that have any.

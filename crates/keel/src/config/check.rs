@@ -88,12 +88,19 @@ pub(super) fn cluster(cluster: &Cluster) -> Result<()> {
     within("cluster.heartbeat_ms", cluster.heartbeat_ms, 1..=1000)?;
     within("cluster.verify_slots_per_s", cluster.verify_slots_per_s, 0..=80_000)?;
     // One lost heartbeat must not be enough.
-    within("cluster.failure_timeout_ms", cluster.failure_timeout_ms, 3 * cluster.heartbeat_ms..=60_000)?;
+    within(
+        "cluster.failure_timeout_ms",
+        cluster.failure_timeout_ms,
+        (5 * cluster.heartbeat_ms).div_ceil(2)..=60_000,
+    )?;
+    within("cluster.max_failure_timeout_ms", cluster.max_failure_timeout_ms, 1..=60_000)?;
     within("cluster.hold_ms", cluster.hold_ms, 10..=900)
 }
 
 pub(super) fn wire(wire: &Wire) -> Result<()> {
     within("wire.bfd_interval_ms", wire.bfd_interval_ms, 1..=10_000)?;
+    within("wire.max_bfd_interval_ms", wire.max_bfd_interval_ms, 1..=10_000)?;
+    within("wire.bfd_min_rx_ms", wire.bfd_min_rx_ms, 1..=10_000)?;
     within("wire.bfd_multiplier", wire.bfd_multiplier, 2..=u8::MAX)?;
     within("wire.mtu", wire.mtu, 640..=65_000)?;
     if let Some(listen) = wire.listen {

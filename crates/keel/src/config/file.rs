@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use ipnet::Ipv4Net;
 use keel_functions::{
@@ -93,9 +94,12 @@ pub struct Cluster {
     /// Between heartbeats.
     #[serde(default = "number::<_, 10>")]
     pub heartbeat_ms: u64,
-    /// The silence after which a peer is suspected.
-    #[serde(default = "number::<_, 40>")]
+    /// The silence after which a peer is suspected, while heartbeats are punctual.
+    #[serde(default = "number::<_, 25>")]
     pub failure_timeout_ms: u64,
+    /// How far late heartbeats may raise that. If it is no higher, they do not.
+    #[serde(default = "number::<_, 150>")]
+    pub max_failure_timeout_ms: u64,
     /// The longest that a packet may wait.
     #[serde(default = "number::<_, 200>")]
     pub hold_ms: u64,
@@ -113,11 +117,17 @@ pub struct Wire {
     /// Of the network that the routers are on.
     #[serde(default = "number::<_, 1500>")]
     pub mtu: usize,
-    /// Between BFD packets.
-    #[serde(default = "number::<_, 10>")]
+    /// Between the BFD packets that the node sends, while heartbeats are punctual.
+    #[serde(default = "number::<_, 8>")]
     pub bfd_interval_ms: u64,
+    /// How far that may rise with the failure timeout. If it is no higher, it does not.
+    #[serde(default = "number::<_, 50>")]
+    pub max_bfd_interval_ms: u64,
+    /// The routers are asked to leave at least this long between their own BFD packets.
+    #[serde(default = "number::<_, 15>")]
+    pub bfd_min_rx_ms: u64,
     /// BFD packets that may be missed.
-    #[serde(default = "number::<_, 4>")]
+    #[serde(default = "number::<_, 3>")]
     pub bfd_multiplier: u8,
     /// Towards the subscribers.
     pub inside: Network,
@@ -125,7 +135,30 @@ pub struct Wire {
     pub outside: Network,
 }
 
+/// BFD's part of [`Wire`].
+#[derive(Clone, Copy, Debug)]
+pub struct BfdTimers {
+    /// The floor of the transmit interval.
+    pub min_interval: Duration,
+    /// Its ceiling, which is no lower.
+    pub max_interval: Duration,
+    /// The floor of the receive interval.
+    pub min_rx: Duration,
+    /// Packets that may be missed.
+    pub multiplier: u8,
+}
+
 impl Wire {
+    /// BFD's settings.
+    pub fn bfd_timers(&self) -> BfdTimers {
+        BfdTimers {
+            min_interval: Duration::from_millis(self.bfd_interval_ms),
+            max_interval: Duration::from_millis(self.max_bfd_interval_ms.max(self.bfd_interval_ms)),
+            min_rx: Duration::from_millis(self.bfd_min_rx_ms),
+            multiplier: self.bfd_multiplier,
+        }
+    }
+
     /// The largest IP packet that the wire carries.
     pub fn packet_mtu(&self) -> usize {
         if self.listen.is_some() { self.mtu - VXLAN_OVERHEAD } else { self.mtu }

@@ -22,7 +22,7 @@ use keel_seal::KeyRing;
 pub(crate) use self::check::cluster_address as check_cluster_address;
 pub use self::etcd_tls::EtcdTls;
 use self::file::File;
-pub use self::file::{Bgp, Cluster, Network, Node, Router, Wire};
+pub use self::file::{BfdTimers, Bgp, Cluster, Network, Node, Router, Wire};
 pub use self::secrets::without_secrets;
 
 /// A batch that does not fit in what is left of a datagram leaves that as padding, so it is kept well below a
@@ -191,7 +191,10 @@ impl Config {
             shards: self.cluster.shards.into(),
             copies: self.cluster.copies,
             heartbeat: Duration::from_millis(self.cluster.heartbeat_ms),
-            timeout: Duration::from_millis(self.cluster.failure_timeout_ms),
+            min_timeout: Duration::from_millis(self.cluster.failure_timeout_ms),
+            max_timeout: Duration::from_millis(
+                self.cluster.max_failure_timeout_ms.max(self.cluster.failure_timeout_ms),
+            ),
             rest: self.plan.port_rest(),
         }
     }
@@ -241,7 +244,7 @@ mod tests {
         for (right, wrong, named) in [
             ("# workers = 1", "workers = 0", "node.workers"),
             ("# workers = 1", "wrokers = 2", "wrokers"),
-            ("# failure_timeout_ms = 40", "failure_timeout_ms = 20", "cluster.failure_timeout_ms"),
+            ("# failure_timeout_ms = 25", "failure_timeout_ms = 20", "cluster.failure_timeout_ms"),
             ("# shards = 48", "shards = 300", "cluster.shards"),
             ("http://192.0.2.10:2379", "192.0.2.10", "cluster.etcd"),
             ("vni = 200", "vni = 100", "wire.outside.vni"),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use keel_cluster::Routers;
 use keel_io::Inbox;
 use keel_packet::arp::{Arp, Operation};
-use keel_packet::bfd::{Control, Permit, Session};
+use keel_packet::bfd::{Control, Intervals, Permit, Session};
 use keel_packet::{Mac, ethernet};
 use keel_state::{Side, Time};
 use tracing::info;
@@ -16,7 +16,7 @@ use super::frames::{NextHop, framing, mac_for};
 use super::ingress::{Ingress, LinkFrame};
 use super::neighbour_sockets::NeighbourSockets;
 use super::sockets::{Exit, LinkSocket};
-use crate::config::{Network, Router, Wire};
+use crate::config::{BfdTimers, Network, Router, Wire};
 
 /// How often a router is asked for its Ethernet address while its BFD is down. BFD's own frames carry it after that.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
@@ -61,6 +61,7 @@ struct Neighbour {
 pub struct Neighbours {
     sockets: NeighbourSockets,
     neighbours: Vec<Neighbour>,
+    timers: BfdTimers,
     changed: bool,
     routed_until: Time,
 }
@@ -72,7 +73,7 @@ fn since_start(now: Time) -> Duration {
 impl Neighbours {
     /// Sessions start down, and stay so until they are [permitted](Self::run) to come up.
     pub fn new(wire: &Wire, sockets: NeighbourSockets) -> Self {
-        let interval = Duration::from_millis(wire.bfd_interval_ms);
+        let timers = wire.bfd_timers();
         let neighbour =
             |((side, network, router), &discriminator): ((Side, &Network, &Router), _)| Neighbour {
                 side,
@@ -80,7 +81,7 @@ impl Neighbours {
                 router: router.clone(),
                 exit: Exit::to(wire, side, router),
                 hop: NextHop::default(),
-                session: Session::new(discriminator, interval, wire.bfd_multiplier),
+                session: Session::new(discriminator, timers.min_interval, timers.multiplier),
                 discriminator,
                 ask_at: Time::default(),
                 unanswered: UNANSWERED_LIMIT,
@@ -88,6 +89,7 @@ impl Neighbours {
         Self {
             neighbours: wire.routers().zip(&sockets.discriminators).map(neighbour).collect(),
             sockets,
+            timers,
             changed: false,
             routed_until: crate::now() + NOT_FOUND_AFTER,
         }
@@ -136,9 +138,24 @@ impl Neighbours {
         }
     }
 
-    /// Tells the sessions that this node was stalled, and that the silence was not the routers' fault.
-    pub fn excuse(&mut self, now: Time) {
-        self.neighbours.iter_mut().for_each(|neighbour| neighbour.session.excuse(since_start(now)));
+    /// Tells the sessions that this thread did not run for `gap`. If that is long, the silence was not the routers' fault.
+    pub fn excuse_stall(&mut self, now: Time, gap: Duration) {
+        self.neighbours.iter_mut().for_each(|it| it.session.excuse_stall(since_start(now), gap));
+    }
+
+    /// Has the routers wait for this node about as long as its peers do, and no longer.
+    pub fn follow(&mut self, failure_timeout: Duration) {
+        let BfdTimers { min_interval, max_interval, min_rx, multiplier } = self.timers;
+        // In whole steps, so that the routers are seldom asked to change.
+        let steps = failure_timeout.div_duration_f64(min_interval * multiplier.into()) as u32;
+        let transmit = (min_interval * steps).clamp(min_interval, max_interval);
+        let intervals = Intervals { transmit, receive: transmit.max(min_rx) };
+        self.neighbours.iter_mut().for_each(|neighbour| neighbour.session.set_intervals(intervals));
+    }
+
+    /// The longest that any router would take to notice that this node had failed.
+    pub fn detection_time(&self) -> Option<Duration> {
+        self.neighbours.iter().filter_map(|neighbour| neighbour.session.remote_detection_time()).max()
     }
 
     /// Sends what is due, and returns the next hops if they have changed.

@@ -74,7 +74,10 @@ impl<'a> Part<'a> {
             next_hops: (0..nodes).map(|node| side.node(node)).collect(),
         };
         let bfd = (Duration::from_millis(config.wire.bfd_interval_ms), config.wire.bfd_multiplier);
-        let machines = || Machines { addresses: remote.at.clone(), mtu: config.cluster.mtu, hellos: bfd };
+        // Hellos cross the network between the machines and do not adapt, so they get BFD's longest detection time.
+        // Twice as many fit in it, or two that were lost in a row would withdraw a node.
+        let hellos = (config.wire.bfd_timers().max_interval / 2, bfd.1.saturating_mul(2));
+        let machines = || Machines { addresses: remote.at.clone(), mtu: config.cluster.mtu, hellos };
         let shard_of = shard_of(&config);
         let setup = Setup {
             tunnel: part_tunnel(remote, part),

@@ -4,7 +4,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use keel_lab::Spec;
 use keel_lab::addresses::{Network, Side};
+use keel_lab::cluster::node_name;
 use keel_lab::system::wait;
 
 use crate::support::packets::{Injector, Sniffer, udp_packet};
@@ -48,6 +50,36 @@ fn rounds_heartbeats_holds_and_timeouts_last_as_long_as_configured() -> Result<(
     // Its last heartbeat was before the kill, and long before if the machine is busy.
     assert!(killed_at.elapsed() > FAILURE_TIMEOUT / 2, "it was replaced after {:?}", killed_at.elapsed());
     Ok(())
+}
+
+#[test]
+fn a_stall_raises_every_nodes_timers_to_their_ceilings() -> Result<()> {
+    let lab = TestLab::up(
+        3,
+        &["cluster.max_failure_timeout_ms=900", "wire.max_bfd_interval_ms=70", "wire.bfd_multiplier=3"],
+    )?;
+    // On a busy machine a pause may overrun the ceiling, and is then an outage and not lateness.
+    wait::until("the timers to rise", || {
+        lab.cluster().pause(0)?;
+        wait::sleep(Duration::from_millis(500))?;
+        lab.cluster().resume(0)?;
+        wait::sleep(Duration::from_millis(500))?;
+        let status = lab.keel(&["status"])?;
+        ensure!(status.contains("Failure timeout: 900 ms. BFD detection time: 210 ms."), status);
+        Ok(())
+    })?;
+    lab.expect_warning("has a failure timeout of")
+}
+
+#[test]
+fn a_node_with_slower_timers_takes_its_share() -> Result<()> {
+    let slower =
+        ["cluster.heartbeat_ms=100", "cluster.failure_timeout_ms=400"].map(|it| Ok((OWNER, it.parse()?)));
+    let node_settings = slower.into_iter().collect::<Result<_>>()?;
+    let lab = TestLab::exactly(&Spec { node_settings, ..spec(NODES, &[])? })?;
+    let status = lab.wait_until_settled()?;
+    assert!(status.map.iter().any(|shard| shard.owner == node_name(OWNER)), "{status:?}");
+    lab.expect_warning("n3 has a failure timeout of 400 ms")
 }
 
 /// Each way, the owner takes a packet in one round and releases it in a later one.

@@ -79,7 +79,10 @@ fn a_second_router_gets_its_routes_and_the_configured_bfd() -> Result<()> {
         router_tunnel(Side::Inside),
         Side::Inside.router(),
     );
-    let lab = TestLab::up(NODES, &[&routers, &inside, "wire.bfd_interval_ms=37", "wire.bfd_multiplier=7"])?;
+    let lab = TestLab::up(
+        NODES,
+        &[&routers, &inside, "wire.bfd_interval_ms=37", "wire.bfd_min_rx_ms=41", "wire.bfd_multiplier=7"],
+    )?;
     let mut router = SecondRouter::new(&lab)?;
     let (client, beyond_second) = (udp(&lab, Side::Inside, subscriber(1, 1000))?, server(200, 1000));
     wait::until("BFD with every node, and a packet by the longest match", || {
@@ -90,10 +93,10 @@ fn a_second_router_gets_its_routes_and_the_configured_bfd() -> Result<()> {
         Ok(())
     })?;
     for control in router.sessions.values() {
-        let interval = Duration::from_millis(37);
+        let [transmit, receive] = [37, 41].map(Duration::from_millis);
         assert_eq!(
             (control.desired_min_tx, control.required_min_rx, control.multiplier),
-            (interval, interval, 7)
+            (transmit, receive, 7)
         );
     }
 

@@ -6,6 +6,7 @@ mod large_tests;
 mod paths;
 #[cfg(test)]
 mod tests;
+mod timers;
 mod warnings;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use keel_cluster::{Duty, Registration};
 use keel_state::{Entry, Member, ShardId, Standing};
 use serde::Serialize;
 
+use self::timers::TimersSummary;
 use super::{Detail, NodeStatus, Role, ShardCopy, Stalls, has_ended};
 
 /// What `keel status --json` prints.
@@ -76,6 +78,8 @@ pub struct NodeSummary {
     pub shards_kept: usize,
     /// The memory of the log that it retains for kept copies, as an owner, a backup or a kept copy.
     pub retained_log_bytes: usize,
+    /// Its timers, if it answered.
+    pub timers: Option<TimersSummary>,
     /// Everything that it has counted since it started.
     pub counters: BTreeMap<String, u64>,
 }
@@ -202,6 +206,7 @@ impl Answers<'_> {
             _ => "drained",
         };
         summary.policy = answer.policy;
+        summary.timers = Some(TimersSummary::of(&answer.view));
         summary.counters.clone_from(&answer.counters);
         for copy in &answer.shards {
             summary.retained_log_bytes += copy.retained_bytes;

@@ -82,8 +82,6 @@ pub(super) struct Pulse {
     history: History,
     /// The members of etcd that are within reach.
     etcd: BTreeSet<usize>,
-    /// A longer gap between two rounds means that the whole node was stalled.
-    stall: Duration,
     watchdog: Watchdog,
     /// Whether no worker had hung at the last look.
     working: bool,
@@ -105,7 +103,6 @@ impl Pulse {
             announcer,
         } = ends;
         let (settings, now) = (config.control_settings(), crate::now());
-        let stall = settings.timeout / 2;
         Self {
             me: me.clone(),
             control: Control::new(me, settings, now),
@@ -126,8 +123,7 @@ impl Pulse {
             failovers: BTreeSet::new(),
             history: History::new(me.member),
             etcd: BTreeSet::new(),
-            stall,
-            watchdog: Watchdog::new(now, stall),
+            watchdog: Watchdog::new(now, settings.stall()),
             working: true,
             tally: Tally::default(),
         }
@@ -149,9 +145,7 @@ impl Pulse {
             let sources = [self.mail.as_fd(), urgent, self.neighbours.as_fd()];
             let [mail, heartbeats, frames] = wait_readable(sources, deadline.since(crate::now()));
             let now = crate::now();
-            if now.since(std::mem::replace(&mut last, now)) > self.stall {
-                self.neighbours.excuse(now);
-            }
+            self.neighbours.excuse_stall(now, now.since(std::mem::replace(&mut last, now)));
             if mail {
                 self.mail.silence();
                 while let Some(input) = self.mail.take() {
@@ -197,6 +191,9 @@ impl Pulse {
             routers_down: self.neighbours.down(),
             bad_paths: control.bad_paths(),
             slow_round: self.watchdog.slow_round(),
+            timers: control.timers(),
+            proposed_timers: control.proposed_timers(crate::now()),
+            bfd_detection: self.neighbours.detection_time(),
         }
     }
 
@@ -319,7 +316,7 @@ impl Pulse {
             warn!("a worker is slow; give it a CPU that nothing else uses");
         }
         if std::mem::replace(&mut self.working, working) && !working {
-            warn!("a worker has hung, so this node falls silent until it runs again, and may be replaced");
+            warn!("a worker has hung, so this node asks the others to replace it until it runs again");
         }
         working
     }
@@ -358,6 +355,7 @@ impl Pulse {
             Readiness::Unsure => Permit::StayOnly,
             Readiness::Withdrawn => Permit::Down,
         };
+        self.neighbours.follow(self.control.timers().timeout());
         if let Some(next_hops) = self.neighbours.run(now, permit) {
             self.tell_workers(|| Command::NextHops(next_hops.clone()));
         }
