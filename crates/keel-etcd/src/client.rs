@@ -1,5 +1,6 @@
 //! The connections to etcd's members, and the race between them.
 
+use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -65,6 +66,24 @@ impl Etcd {
         let options = || GetOptions::new().with_serializable();
         self.race_once(|client, layout| async move { Ok(read_with(&client, &layout, options()).await?.0) })
             .await
+    }
+
+    /// If the member at `host` is etcd's leader, has it hand over to another.
+    pub async fn step_down(&self, host: Ipv4Addr) -> Result<(), Error> {
+        let local = self.members.iter().find(|member| member.endpoint.contains(&format!("//{host}:")));
+        let Some(mut client) = local.map(Member::client) else { return Ok(()) };
+        in_time(async move {
+            let status = client.status().await?;
+            if status.header().is_none_or(|header| header.member_id() != status.leader()) {
+                return Ok(());
+            }
+            let members = client.member_list().await?;
+            let heir = members.members().iter().find(|it| it.id() != status.leader() && !it.is_learner());
+            let Some(heir) = heir else { return Ok(()) };
+            client.move_leader(heir.id()).await?;
+            Ok(())
+        })
+        .await
     }
 
     /// Asks every member, and returns the first answer. It sits out an election.

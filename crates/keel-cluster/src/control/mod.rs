@@ -44,6 +44,8 @@ pub enum Action {
     Provide(usize),
     /// Ask etcd for these changes, and pass back whatever entries it answers with.
     Propose(Proposal),
+    /// It has just lost contact with every peer, so its server is no place for etcd's leader.
+    Alone,
     /// Keep this for the operator. Nothing depends on it.
     Record(Verdict),
 }
@@ -272,7 +274,9 @@ impl Control {
         if now < self.deadline() {
             return;
         }
+        let was_alone = self.detector.is_alone();
         let changes = self.detector.run(now);
+        self.actions.extend((!was_alone && self.detector.is_alone()).then_some(Action::Alone));
         let mut contact_changed = false;
         for &(node, was) in &changes {
             let health = self.health(node).expect("the detector has just judged it");

@@ -8,7 +8,7 @@ use super::{Action, Control, Routers};
 use crate::steward::{Step, Steward};
 use crate::{Failover, Layout, Proposal, Rewrite};
 
-/// A write that was sent to a dying etcd leader is never answered, so it is simply sent again, this often.
+/// A write that was sent to a dying etcd leader is never answered, so it is simply sent again, at least this often.
 const RETRY: Duration = Duration::from_millis(20);
 /// Once an election would long be over, retries slow down to this.
 const SLOW_RETRY: Duration = Duration::from_millis(500);
@@ -84,8 +84,13 @@ impl Control {
     }
 
     fn propose(&mut self, now: Time, rewrites: Vec<Rewrite>) {
+        // Where heartbeats are punctual etcd is too, and an answer is overdue sooner.
+        let retry = RETRY.min(self.timers().timeout() / 2);
+        if !rewrites.is_empty() {
+            self.plan_at = now + retry;
+        }
         let (proposed, first_at, last_at) = &mut self.proposed;
-        let patience = if now.since(*first_at) < 2 * SLOW_RETRY { RETRY } else { SLOW_RETRY };
+        let patience = if now.since(*first_at) < 2 * SLOW_RETRY { retry } else { SLOW_RETRY };
         if rewrites.iter().any(|rewrite| !proposed.contains(rewrite)) {
             *first_at = now;
         } else if now.since(*last_at) < patience {

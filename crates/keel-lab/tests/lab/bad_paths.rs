@@ -115,6 +115,24 @@ fn a_closed_port_for_heartbeats_is_named() -> Result<()> {
     expect_nothing_lost(&flows)
 }
 
+/// Only its heartbeats are lost, so that etcd has no reason of its own to elect another.
+#[test]
+fn a_node_that_hears_nobody_has_etcds_leader_leave_its_server() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let cluster = lab.cluster();
+    wait::until("the leader to be asked to hand over", || {
+        cluster.heal_all()?;
+        lab.wait_until_settled()?;
+        let leader = cluster.wait_for_etcd_leader()?;
+        cluster.lose(Loss { port: Some(Port::Heartbeats), ..Loss::to(leader) })?;
+        cluster.wait_until_protected_without(leader)?;
+        // On a busy machine there may have been an election just before.
+        let log = cluster.etcd_daemon(leader).context("it has a member")?.log();
+        ensure!(log.contains("leadership transfer finished"), "it was not");
+        Ok(())
+    })
+}
+
 fn open_flows(lab: &TestLab) -> Result<Vec<UdpFlow>> {
     (1..=FLOWS).map(|host| UdpFlow::open(lab, subscriber(host, 1000), server(host, 1000))).collect()
 }

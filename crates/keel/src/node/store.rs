@@ -1,10 +1,12 @@
 //! A running node's dealings with etcd, on the main thread. The pulse thread decides, and never waits for it.
 
+use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex};
 
 use keel_cluster::{Members, Proposal, Registration};
 use keel_etcd::{Contents, Etcd, Update};
 use keel_state::Member;
+use tokio::sync::Notify;
 use tokio::sync::mpsc::Receiver;
 
 use super::infrastructure::Guard;
@@ -81,6 +83,18 @@ pub(super) async fn propose(etcd: &Etcd, mut proposed: Receiver<Proposal>, pulse
                 pulse.send(Input::Etcd(None, Update::Changed(entries)));
             }
         });
+    }
+}
+
+/// Whenever the node finds itself `alone`, has etcd's leader step down if that is on the same server.
+///
+/// If the server has stopped receiving, the other members still hear their leader. They would elect no other for several
+/// election timeouts, and meanwhile no failover could be written.
+pub(super) async fn step_down_when_alone(etcd: Etcd, server: Ipv4Addr, alone: Arc<Notify>) {
+    loop {
+        alone.notified().await;
+        // A leader that cannot hear never learns that it was obeyed, and one that was not is replaced in the usual way.
+        let _ = etcd.step_down(server).await;
     }
 }
 

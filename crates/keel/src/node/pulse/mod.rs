@@ -56,6 +56,7 @@ pub(super) struct Ends {
     pub from_workers: Vec<Consumer<News>>,
     pub workers: Vec<(Sender<Command>, Arc<SharedProgress>)>,
     pub proposals: tokio::sync::mpsc::Sender<Proposal>,
+    pub alone: Arc<tokio::sync::Notify>,
     pub spares: Spares,
     pub layouts: mpsc::Sender<Layout>,
     pub announcer: Option<Announcer>,
@@ -75,6 +76,8 @@ pub(super) struct Pulse {
     from_workers: Vec<Consumer<News>>,
     workers: Vec<(Sender<Command>, Arc<SharedProgress>)>,
     proposals: tokio::sync::mpsc::Sender<Proposal>,
+    /// Told when the node loses contact with its last peer.
+    alone: Arc<tokio::sync::Notify>,
     spares: Spares,
     layouts: mpsc::Sender<Layout>,
     announcer: Option<Announcer>,
@@ -98,6 +101,7 @@ impl Pulse {
             from_workers,
             workers,
             proposals,
+            alone,
             spares,
             layouts,
             announcer,
@@ -117,6 +121,7 @@ impl Pulse {
             from_workers,
             workers,
             proposals,
+            alone,
             spares,
             layouts,
             announcer,
@@ -347,6 +352,7 @@ impl Pulse {
                 Action::Place(layout) => self.layouts.send(layout).expect("that thread never ends"),
                 Action::Provide(tables) => self.spares.want(tables, self.control.members().iter().count()),
                 Action::Propose(proposal) => drop(self.proposals.try_send(proposal)),
+                Action::Alone => self.alone.notify_waiters(),
                 Action::Record(verdict) => self.history.judge(now, verdict, self.control.members()),
             }
         }
