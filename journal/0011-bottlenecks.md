@@ -7,7 +7,7 @@ The [baseline](baseline.md) delivered 0.4 M packets/s a core and met no limit on
 `perf record` on a worker under `keel-lab bench`, and the packet path run in memory with no sockets, counting
 instructions as well as time. The machine was a 32-vCPU Xeon whose cores run at half speed when the host is busy, so a
 single timing is worth little. **Most steps below were not timed alternately one by one.** Their figures are single runs.
-The sum was timed properly, in [docs/performance.md](../docs/performance.md).
+The sum was timed properly, in [earlier-performance.md](earlier-performance.md).
 
 The cost of a send was not the first thing that mattered. Measured here:
 
@@ -35,7 +35,7 @@ One socket for the log and hand-off gave up what two had bought: under overload,
 acknowledgements. So a worker that is behind for 20 ms drops handed-off packets unread, and still applies the log. That
 later became 100 ms: one stall of 50 ms had shed 10,032 packets that would have been in time, and failed a run.
 
-The finished NAT [carries less in deep overload](../docs/performance.md#what-the-later-features-cost) than `434a8c2` did, and holds more packets in its gates. We guessed that the 100 ms
+The finished NAT [carries less in deep overload](earlier-performance.md#what-the-later-features-cost) than `434a8c2` did, and holds more packets in its gates. We guessed that the 100 ms
 was why, and tried 20 ms for a second after any shedding: `a393d47`, "Experiment: shed sooner when an overload is recent". Alternately at pace 1.8, it carried
 6.9, 6.4, 7.2, 6.3, 4.5 and 7.1 M packets/s, against 7.1, 6.9, 4.7, 5.3, 6.5 and 5.8. That is within the noise, so it was removed. The second guess was etcd's quicker timers and
 higher priority, but without them the gap was still 3 to 10% in four pairs. The two profiles have the same shape, with `process` at 18% in place of 16.

@@ -1,24 +1,12 @@
-# Performance
+# Performance before the fast path
 
-**The number: 555,000 protected packets/s a core**, at pace 0.5, which is half of what Harborline needs of one worker core a node.
-That is `make number` at `8f55cbf` on the Xeon, by [its whole rule](bench.md): all six runs passed, and [their reports](../reports) are kept.
-It [has yet to pass](../journal/0032-kept-copies.md#measured) with kept copies.
+These figures were once in [docs/performance.md](../docs/performance.md), which has today's. The last number of that time was 555,000 packets/s a core, at pace 0.5 and `8f55cbf`.
 
-| Workload | Packets/s a core | p99, ms | Longest outage, ms | Most cores on one node |
-|---|---|---|---|---|
-| `harborline.toml` | 555,605; 566,241; 563,506 | 0.40, 0.36, 0.36 | 0 | 1.27 |
-| `harborline-failover.toml` | 597,945; 594,039; 601,284 | 0.42, 0.40, 0.40 | 42, 38, 38 | 1.70 |
-
-The wire is VXLAN over veth and a bridge, with segmentation offload. **That is not a network card**: one send carries a
-whole batch of datagrams. With one datagram to a send, `make compare` gives 90,000 to 94,000 packets/s a core, and 69,000 to 76,000 for Linux with conntrackd.
-
-In overload this code carries as much as `27eb644` did, as far as these machines can tell: [the journal](../journal/0031-a-round-without-io.md#what-it-all-cost) has the runs.
-
-**The rest of this page was measured on earlier code, mostly once, and its reports were not kept.** "The final code" there is `57c1752`. It passed
+**This page was measured on earlier code, mostly once, and its reports were not kept.** "The final code" there is `57c1752`. It passed
 the failover workload at pace 0.6 in one run of three, and at 0.7 in none, which is why neither pace counts.
 
 There were two virtual machines of 32 vCPUs, a Xeon and an EPYC (Zen 3). On both, a vCPU is half a core, and runs at little
-more than half speed while its host uses the other half. That decides which runs pass ([journal](../journal/0012-half-a-core.md)).
+more than half speed while its host uses the other half. That decides which runs pass ([journal](0012-half-a-core.md)).
 Unless a line says otherwise it is **one run** on the Xeon, with 4 nodes, scale 1, `ecmp` and one worker, and is shortened:
 
 ```
@@ -44,13 +32,13 @@ These were set before the work began: what Harborline needs, and a goal beyond i
 
 Latency is from a packet's scheduled time to its delivery, so it includes the generator's delays and the wire's.
 
-![Latency against load](latency.svg)
+![Latency against load](earlier-latency.svg)
 
 What was tried for the figures that are missed:
 
 | | Designs | What is left |
 |---|---|---|
-| Pace, with either steering; the share of unreplicated | Three [kinds of log](../journal/0008-what-goes-in-the-log.md), two [ways to release](../journal/0009-who-releases.md), three [rules for batches](../journal/0010-when-a-batch-leaves.md), [moving off a shared core](../journal/0012-half-a-core.md) | After a failure, pace 1 is 1.67 M packets/s a node. A whole core of the Xeon does that in rounds of 60 to 100 µs; a shared one does 1.2 M. [The profile](../journal/0011-bottlenecks.md#where-it-is-now) is flat |
+| Pace, with either steering; the share of unreplicated | Three [kinds of log](0008-what-goes-in-the-log.md), two [ways to release](0009-who-releases.md), three [rules for batches](0010-when-a-batch-leaves.md), [moving off a shared core](0012-half-a-core.md) | After a failure, pace 1 is 1.67 M packets/s a node. A whole core of the Xeon does that in rounds of 60 to 100 µs; a shared one does 1.2 M. [The profile](0011-bottlenecks.md#where-it-is-now) is flat |
 | `hot-pool.toml` | Free blocks as a permutation, and as a bitmap | A packet costs about 900 ns, since every fifth opens a flow, and three nodes would need 830. Once packets are lost, each lost RST holds a port for 60 s, and the pool fills |
 | 4 workers | Every worker sends to every other; or first to a worker of its own node | 12 workers and 12 generator threads share cores with each other |
 
@@ -65,7 +53,7 @@ The baseline, `614ba49`, and `c34d5ba` took turns on the EPYC, at pace 1, which 
 | 3 | 3.08 | 34% | 264 | 248 | 89 | 4.60 | 7.8% | 39 | 192 | 23 |
 
 That is 697,000 to 755,000 packets/s a core for the baseline, and 1,008,000 to 1,115,000 now: 1.6 times as many. Neither passes there, and p99 is
-121 to 610 ms now. The judge of that time [could not tell](../journal/0025-an-exact-judge.md) whether the baseline lost flows in these runs. None of the others had a breach.
+121 to 610 ms now. The judge of that time [could not tell](0025-an-exact-judge.md) whether the baseline lost flows in these runs. None of the others had a breach.
 The same comparison gave 4.57 to 4.99 M packets/s at `434a8c2`, before the NAT had its carrier's features, and 4.98 to 5.01 M at `79c54d1`.
 
 | Subject | Packets/s a core, Xeon | EPYC | Outage when a node is killed |
@@ -76,12 +64,12 @@ The same comparison gave 4.57 to 4.99 M packets/s at `434a8c2`, before the NAT h
 | Baseline, overloaded; no pace passed | | 730,000 to 910,000 | 85 to 4,121 ms |
 | Linux with conntrackd, at scale 0.02 | 58,000 to 69,000 | 33,000 to 40,000 | 26 to 31 ms, and about 650 flows lost |
 
-The EPYC's figures for bare and Linux, and the outages of Linux and the baseline, are from [the baseline's record](../journal/baseline.md).
+The EPYC's figures for bare and Linux, and the outages of Linux and the baseline, are from [the baseline's record](baseline.md).
 
 ## What the later features cost
 
 `434a8c2` and `57c1752` took turns on the Xeon at pace 1.8, far into overload. In eleven pairs the first carried 6.3 to 8.1 M packets/s, with a median of 7.4.
-The second carried 5.0 to 7.8, with a median of 7.0. So about 5% has gone, and a bad run is worse than it was. [No one cause was found](../journal/0011-bottlenecks.md).
+The second carried 5.0 to 7.8, with a median of 7.0. So about 5% has gone, and a bad run is worse than it was. [No one cause was found](0011-bottlenecks.md).
 
 Through a kill and a restart at pace 0.7, shortened and alternately, each passed one run of two. The old code's other run had an outage of 1.4 s, and the new code's a p99 of 2.4 ms.
 
@@ -112,7 +100,7 @@ that is over 10 ms late counts toward an outage, so the long ones are spells of 
 | EPYC, the worst | 0.7 | 6,550, 3,903, 6,358, 5,010 | 455 | 10.2 | void |
 | EPYC, the worst of three | 1 | 25,215, 11,300, 16,241, 11,248 | 426 | 9.6 | missed |
 
-With four workers on each node, pace 1 passes, and in one run of the final code no outage was over 41 ms: [scale.md](scale.md) has the targets for failover and for 48 nodes, and 120 faults.
+With four workers on each node, pace 1 passes, and in one run of the final code no outage was over 41 ms: [scale.md](../docs/scale.md) has the targets for failover and for 48 nodes, and 120 faults.
 
 ## Other traffic
 
