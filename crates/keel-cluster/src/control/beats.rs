@@ -56,13 +56,19 @@ impl Control {
             let behind = close && peer.health.in_contact() && peer.view.height < self.map.height();
             *lagging = if behind { *lagging + usize::from(regular) } else { 0 };
             heartbeat.echo = self.detector.echo(now, peer).filter(|_| self.working);
-            (heartbeat.close, heartbeat.every_beat) = (peer.close_since.is_some(), close);
+            // If it was not close at the last beat, it may not have been told, and would take the gap for lateness.
+            heartbeat.every_beat = close && self.close_at_last_beat.contains(&node);
+            heartbeat.close = peer.close_since.is_some();
             heartbeat.urgent = news || asks;
             heartbeat.sent = self.paths.sender_reports(node);
             // Its own watch is usually quicker, so it is given two heartbeats' start.
             heartbeat.entries =
                 lagging.checked_sub(2).map_or(Vec::new(), |page| self.map.page(page, MEMBERS_IN_HEARTBEAT));
             self.actions.push_back(Action::Send(peer.member, heartbeat.encode()));
+        }
+        if regular {
+            let close = self.detector.peers().filter(|peer| self.detector.is_close(peer));
+            self.close_at_last_beat = close.map(|peer| peer.member.node).collect();
         }
         self.answers_due.clear();
         self.questions_due.clear();

@@ -101,6 +101,7 @@ pub struct Control {
     suspects: Vec<Suspect>,
     beat_at: Time,
     beats: usize,
+    close_at_last_beat: Vec<NodeId>,
     /// Whether the node has been told how many tables this placement needs.
     provided: bool,
     /// For each peer, the heartbeats in a row at which its map was behind ours.
@@ -143,6 +144,7 @@ impl Control {
             suspects: Vec::new(),
             beat_at: now,
             beats: 0,
+            close_at_last_beat: Vec::new(),
             provided: false,
             lagging: BTreeMap::new(),
             answers_due: Vec::new(),

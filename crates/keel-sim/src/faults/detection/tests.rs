@@ -51,6 +51,23 @@ fn a_quiet_cluster_acts_on_every_failure_within_50_ms() {
     });
 }
 
+/// While shards move, two nodes may cease to be partners for a few beats. The gap in their heartbeats is not lateness.
+#[test]
+fn a_failure_does_not_slow_the_next_in_a_cluster_whose_peers_take_turns() {
+    (0..2).into_par_iter().for_each(|seed| {
+        let mut world = World::for_detection(Trial { seed, nodes: 48, ..QUIET });
+        (0..48).for_each(|node| world.start(node));
+        world.run_for(2 * SECOND).unwrap();
+        let before = world.timeout_of(0);
+        for _ in 0..3 {
+            world.time_failover(Failure::Crash, false).unwrap();
+            let processes = world.nodes.iter().flat_map(|node| &node.process);
+            let after = processes.map(|process| process.control.timers().timeout()).max().unwrap();
+            assert!(after < before * 5 / 4, "with seed {seed}, it rose from {before:?} to {after:?}");
+        }
+    });
+}
+
 #[test]
 fn the_timeout_rises_ahead_of_stalls_up_to_its_ceiling_and_falls_again() {
     check(|world| {
