@@ -158,9 +158,9 @@ impl Detector {
         Routes { me: self.me, detector: self }
     }
 
-    /// Whether there is a peer that may be alive, and whose paths have yet to be tested.
+    /// Whether there is a [new](Peer::is_new) peer.
     pub fn has_paths_to_test(&self) -> bool {
-        self.peers().any(|peer| peer.health == Health::Suspected && !peer.connection.tested)
+        self.peers().any(Peer::is_new)
     }
 
     pub fn peers(&self) -> impl Iterator<Item = &Peer> + Clone {
@@ -357,14 +357,17 @@ impl Detector {
         // A witness has heard from us since the suspicion began and since our last stall, and we from it. Were
         // we the one that is cut off or deaf, there would be none, and we would strand the only copy.
         let since = peer.changed_at.max(self.woke_at);
+        if now < since || now.since(self.woke_at) < self.timeout() || peer.answers && !peer.connection.tested
+        {
+            return Health::Suspected;
+        }
         // In a large cluster only its partners hear from it often enough to say, if any of them can be asked.
         let watches = |witness: &Peer| peer.view.partners.contains(&witness.member.node);
         let anyone = self.period() == 1 || !self.in_contact().any(watches);
         let jury = || self.in_contact().filter(|witness| anyone || watches(witness));
         let witnesses = || jury().filter(|witness| witness.echoed >= Some(since));
         let agreeing = witnesses().filter(|witness| !witness.view.hears.contains(peer.member.node)).count();
-        let is_too_soon = now.since(self.woke_at) < self.timeout() || peer.answers && !peer.connection.tested;
-        if is_too_soon || witnesses().next().is_none() {
+        if witnesses().next().is_none() {
             Health::Suspected
         } else if 2 * agreeing > jury().count() {
             Health::Failed
@@ -386,6 +389,11 @@ impl Detector {
 }
 
 impl Peer {
+    /// Whether it may be alive, and its paths have yet to be tested.
+    pub fn is_new(&self) -> bool {
+        self.health == Health::Suspected && !self.connection.tested
+    }
+
     /// How long this node has waited for a heartbeat that has just come, or for the echo in it if that is longer.
     /// Were it punctual and the network instant, neither would be over one beat.
     fn wait(&self, now: Time, echo: Option<Time>) -> Duration {

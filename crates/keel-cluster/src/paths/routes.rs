@@ -5,6 +5,8 @@
 //! that the grades show no good way to is therefore only a [`Suspect`], which the workers put to a ping test. If it
 //! fails that it is *rejected*, and the detector treats it as if its heartbeats had stopped.
 
+use std::cell::LazyCell;
+
 use keel_state::{Member, NodeId};
 
 use super::Grade;
@@ -79,12 +81,14 @@ impl Routes<'_> {
 
     /// The relay for each peer that needs one.
     pub fn detours(&self) -> Vec<(NodeId, Member)> {
+        // Graded once, and only if needed: while hundreds of nodes start together, most peers are out of contact.
+        let first_legs = LazyCell::new(|| self.relays(|relay| self.grade(self.me, relay), Grade::Dead));
         let detour = |peer: &Peer| {
             let to = peer.member.node;
             let relay = match peer.health.in_contact() {
                 true => self.route(self.me, to).relay,
                 // Only hand-offs go to it, and they may make several hops. Whoever is in contact with it has a way.
-                false => self.best_relay(to, |relay| self.grade(self.me, relay), Grade::Dead).relay,
+                false => best_relay(&first_legs, to).and_then(|route| route.relay),
             };
             Some((to, relay?))
         };
@@ -99,16 +103,13 @@ impl Routes<'_> {
         }
         let far_end = if from == self.me { to } else { from };
         let worse_leg = |relay| self.grade(from, relay).min(self.grade(relay, to));
-        let detour = self.best_relay(far_end, worse_leg, direct.grade.max(Grade::Dead));
-        if detour.relay.is_some() { detour } else { direct }
+        best_relay(&self.relays(worse_leg, direct.grade.max(Grade::Dead)), far_end).unwrap_or(direct)
     }
 
-    /// Of the peers that are in contact with `far_end`, the one with the highest `grade`, if that is above `to_beat`.
-    fn best_relay(&self, far_end: NodeId, grade: impl Fn(NodeId) -> Grade, to_beat: Grade) -> Route {
-        let relays = self.detector.in_contact().filter(|relay| relay.view.hears.contains(far_end));
-        let graded = relays.map(|relay| (relay.member, grade(relay.member.node))).filter(|it| it.1 > to_beat);
-        let best = graded.min_by_key(|&(relay, grade)| preference(relay.node, grade, far_end));
-        Route { relay: best.map(|(relay, _)| relay), grade: best.map_or(to_beat, |(_, grade)| grade) }
+    /// The peers in contact whose `grade` is above `to_beat`.
+    fn relays(&self, grade: impl Fn(NodeId) -> Grade, to_beat: Grade) -> Vec<(&Peer, Grade)> {
+        let graded = self.detector.in_contact().map(|relay| (relay, grade(relay.member.node)));
+        graded.filter(|&(_, grade)| grade > to_beat).collect()
     }
 
     /// If a path to or from the peer is unfit for use and has no sound detour, the grade of the way that is left.
@@ -140,6 +141,13 @@ impl Routes<'_> {
         };
         grade.unwrap_or_default()
     }
+}
+
+/// Of the `relays` that are in contact with `far_end`, the one with the highest grade.
+fn best_relay(relays: &[(&Peer, Grade)], far_end: NodeId) -> Option<Route> {
+    let relays = relays.iter().filter(|(relay, _)| relay.view.hears.contains(far_end));
+    let best = relays.min_by_key(|(relay, grade)| preference(relay.member.node, *grade, far_end));
+    best.map(|&(relay, grade)| Route { relay: Some(relay.member), grade })
 }
 
 /// The best grade comes first, and among equals the next node on a ring, so that different paths load different nodes.
