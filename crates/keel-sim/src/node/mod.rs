@@ -75,6 +75,8 @@ pub struct Process {
     pub was_ready: bool,
     pub thread: Thread,
     pub workers: Vec<Worker>,
+    /// Heartbeats that wait in the socket.
+    unread: Vec<(Member, Vec<u8>)>,
     notebook: Notebook,
     asked_etcd_at: Nanos,
 }
@@ -170,6 +172,7 @@ impl World {
             was_ready: false,
             thread: Thread::default(),
             workers: threads,
+            unread: Vec::new(),
             notebook,
             asked_etcd_at: 0,
         });

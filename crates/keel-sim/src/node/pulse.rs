@@ -19,7 +19,7 @@ impl World {
         let (control, from_peer) = (&mut process.control, matches!(input, Input::Heartbeat(..)));
         let mut met = Vec::new();
         match input {
-            Input::Heartbeat(from, bytes) => assert!(control.handle_heartbeat(now, from, &bytes)),
+            Input::Heartbeat(from, bytes) => process.unread.push((from, bytes)),
             Input::Placement(placement) => control.handle_placement(now, placement),
             Input::Report(report) => control.handle_report(now, report),
             Input::Paths(report) => control.handle_path_report(now, &report),
@@ -37,6 +37,13 @@ impl World {
                 control.handle_snapshot(now, asked_at, &entries.collect::<Vec<_>>());
             }
             _ => {}
+        }
+        // As in the real node, they then do not wake the thread, and count as having come when it next runs.
+        if from_peer && control.heartbeats_can_wait() {
+            return;
+        }
+        for (from, bytes) in process.unread.drain(..) {
+            assert!(control.handle_heartbeat(now, from, &bytes));
         }
         let working = process.watchdog.are_working(now, process.workers.iter().map(|it| it.sockets.progress));
         process.control.tick(now, working);

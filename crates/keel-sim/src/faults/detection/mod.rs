@@ -25,6 +25,9 @@ const STALL_EVERY_MS: u32 = 7000;
 /// Their network has a round trip of about 2 ms at the median, and 10 at the 99th percentile.
 const NOISY_NETWORK: Weather = Weather { loss: 0.001, duplication: 0.0, delay: (0.35, 6 * MILLISECOND) };
 
+/// A trial of more nodes than this takes many minutes.
+const MANY_NODES: usize = 100;
+
 /// What to simulate.
 #[derive(Clone, Copy, Debug)]
 pub struct Trial {
@@ -89,6 +92,7 @@ impl World {
         for _ in 0..trial.seconds {
             self.live_for(SECOND, trial.noisy)?;
             timeouts.push(self.timeout_of(0).as_millis());
+            self.show_progress(&format!("the timeout is {:?}", self.timeout_of(0)));
         }
         timeouts.sort_unstable();
         let timeout_ms = [0, timeouts.len() / 2, timeouts.len() - 1].map(|at| timeouts[at]);
@@ -107,7 +111,9 @@ impl World {
 
     /// Fails a node or link of a cluster at rest, and mends it a second later.
     fn time_failover(&mut self, failure: Failure, noisy: bool) -> Result<Nanos, Violation> {
-        self.live_until(40 * SECOND, noisy, "the cluster comes to rest", |it| {
+        // A look at every node's map costs as much as many milliseconds of a large cluster's life.
+        let step = if self.nodes.len() > MANY_NODES { 100 * MILLISECOND } else { MILLISECOND };
+        self.live_until(step, 40 * SECOND, noisy, "the cluster comes to rest", |it| {
             it.is_whole() && it.is_placed()
         })?;
         let delay = self.random.random_range(SECOND..2 * SECOND);
@@ -126,16 +132,18 @@ impl World {
             holds(victim) && (holds(backup) || !matches!(failure, Failure::Cut))
         };
         let is_over = |world: &Self| !world.etcd.contents.entries.iter().flatten().any(is_stalled);
-        let took = self.live_until(5 * SECOND, noisy, "the failover ends", is_over)?;
+        let took = self.live_until(MILLISECOND, 5 * SECOND, noisy, "the failover ends", is_over)?;
+        self.show_progress(&format!("{failure:?} took {} ms", took / MILLISECOND));
         self.live_for(SECOND, noisy)?;
         self.network.cuts.clear();
         self.start(victim);
         Ok(took)
     }
 
-    /// Returns how long it took.
+    /// Looks again after a `step` or more, and returns how long it took.
     fn live_until(
         &mut self,
+        step: Nanos,
         patience: Nanos,
         noisy: bool,
         what: &str,
@@ -147,7 +155,7 @@ impl World {
                 broken(Promise::Recovery, format!("it takes too long until {what}"))?;
             }
             // The longer it takes, the less often it is worth looking.
-            self.live_for(((self.now - began) / 200).max(MILLISECOND), noisy)?;
+            self.live_for(((self.now - began) / 200).max(step), noisy)?;
         }
         Ok(self.now - began)
     }
@@ -163,6 +171,12 @@ impl World {
             self.run_for(MILLISECOND)?;
         }
         Ok(())
+    }
+
+    fn show_progress(&self, news: &str) {
+        if self.nodes.len() > MANY_NODES {
+            eprintln!("At {} s, after {} failovers, {news}.", self.now / SECOND, self.etcd.failovers.len());
+        }
     }
 
     fn stall_machine(&mut self, node: usize, lasts: Nanos) {
