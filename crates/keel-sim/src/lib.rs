@@ -51,6 +51,8 @@ type Nanos = u64;
 const MICROSECOND: Nanos = 1_000;
 const MILLISECOND: Nanos = 1_000_000;
 const SECOND: Nanos = 1_000_000_000;
+/// A run with more nodes than this takes many minutes.
+const MANY_NODES: usize = 100;
 
 /// What can be broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

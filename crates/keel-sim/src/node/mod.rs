@@ -77,6 +77,7 @@ pub struct Process {
     pub workers: Vec<Worker>,
     /// Heartbeats that wait in the socket.
     unread: Vec<(Member, Vec<u8>)>,
+    busy_until: Time,
     notebook: Notebook,
     asked_etcd_at: Nanos,
 }
@@ -173,6 +174,7 @@ impl World {
             thread: Thread::default(),
             workers: threads,
             unread: Vec::new(),
+            busy_until: now,
             notebook,
             asked_etcd_at: 0,
         });

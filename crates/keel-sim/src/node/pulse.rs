@@ -1,5 +1,7 @@
 //! The thread that runs a node's `Control`, and carries out what it decides.
 
+use std::time::Duration;
+
 use keel_cluster::{Action, Placement, Readiness};
 use keel_state::{Member, ShardId};
 use keel_worker::Command;
@@ -7,15 +9,21 @@ use keel_worker::Command;
 use super::Input;
 use crate::etcd::{News, Request};
 use crate::world::{Event, World};
-use crate::{MILLISECOND, Nanos, Situation};
+use crate::{MANY_NODES, MILLISECOND, Nanos, Situation};
 
 /// As in the real node.
 const RECONNECT: Nanos = 200 * MILLISECOND;
+/// What a round may take among [`MANY_NODES`]. In a smaller cluster it counts as taking no time.
+const LARGE_ROUND: Duration = Duration::from_millis(3);
+/// For each of [`MANY_NODES`]. A real placement of 500 takes about 2 s, in which they test their paths.
+const FIRST_PLACEMENT: Nanos = 5 * MILLISECOND;
 
 impl World {
     pub(super) fn pulse(&mut self, member: Member, input: Input) {
         let (true_now, now) = (self.now, self.nodes[member.node.index()].clock(self.now));
+        let is_large = self.nodes.len() > MANY_NODES;
         let process = self.running(member);
+        let is_mail = matches!(input, Input::Etcd(News::Entries(_)) | Input::Report(_) | Input::Paths(_));
         let (control, from_peer) = (&mut process.control, matches!(input, Input::Heartbeat(..)));
         let mut met = Vec::new();
         match input {
@@ -42,6 +50,12 @@ impl World {
         if from_peer && control.heartbeats_can_wait() {
             return;
         }
+        // The real thread takes in all that came during one round before it begins the next.
+        if is_large && is_mail && now < process.busy_until {
+            let next = process.busy_until;
+            return self.wake_at(member, None, next);
+        }
+        process.busy_until = now + LARGE_ROUND;
         for (from, bytes) in process.unread.drain(..) {
             assert!(control.handle_heartbeat(now, from, &bytes));
         }
@@ -83,6 +97,8 @@ impl World {
                     self.placement = Placement::new(layout, self.setup.control.shards);
                 }
                 let (delay, answer) = (self.spread(MILLISECOND, 100 * MILLISECOND), self.placement.clone());
+                let is_slow = self.nodes.len() > MANY_NODES && self.etcd.writes == 0;
+                let delay = if is_slow { self.nodes.len() as Nanos * FIRST_PLACEMENT } else { delay };
                 return self.schedule(delay, Event::Input(member, None, Input::Placement(answer)));
             }
             Action::Propose(proposal) => return self.ask_etcd(Request::Propose(member, proposal)),

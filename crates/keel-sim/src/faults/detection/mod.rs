@@ -13,7 +13,8 @@ use crate::network::Weather;
 use crate::setup::Traffic;
 use crate::world::World;
 use crate::{
-    MICROSECOND, MILLISECOND, Nanos, Overrides, Promise, SECOND, Situation, Verdict, Violation, broken,
+    MANY_NODES, MICROSECOND, MILLISECOND, Nanos, Overrides, Promise, SECOND, Situation, Verdict, Violation,
+    broken,
 };
 
 /// Virtual machines on a busy host stall. The lengths follow a Pareto distribution, whose figures are fitted to the
@@ -24,9 +25,6 @@ const STALL_TAIL: f64 = 1.8;
 const STALL_EVERY_MS: u32 = 7000;
 /// Their network has a round trip of about 2 ms at the median, and 10 at the 99th percentile.
 const NOISY_NETWORK: Weather = Weather { loss: 0.001, duplication: 0.0, delay: (0.35, 6 * MILLISECOND) };
-
-/// A trial of more nodes than this takes many minutes.
-const MANY_NODES: usize = 100;
 
 /// What to simulate.
 #[derive(Clone, Copy, Debug)]
