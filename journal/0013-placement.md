@@ -47,7 +47,7 @@ shortened `harborline-failover.toml` on 12 nodes, with `direct` steering at scal
 | 2 | 50 | 150% | 1.2 | 38 | 0.46 |
 | 6 | 75 | 117% | 0.6 | 47 | 0.39 |
 
-We chose six. With 48 nodes on one machine, three did better ([scale.md](../docs/scale.md)). With `ecmp` the log rides in trains that go to every node anyway, and an heir's load decides the pace that passes.
+We chose six. With 48 nodes on one machine, three did better ([measured](earlier-scale.md#48-nodes-on-one-machine)). With `ecmp` the log rides in trains that go to every node anyway, and an heir's load decides the pace that passes.
 
 ## A second copy after a crash
 Side by side, on 4 nodes at scale 1 and pace 0.5, through one kill. One run each.

@@ -96,5 +96,8 @@ Both misses were mended by [0037](0037-a-new-copy-in-spare-time.md). At `d3ad803
 | `long-stall-then-kill.toml`, where the new copies are now complete before the kill | 124 ms | 1.3 s |
 | `short-stalls.toml` | | 0.19 to 0.20 s, for each of four stalls |
 
+Quicker copies had one cost. A new copy now got so far during a short stall that about a million records were sent for each, all for nothing. So a copy goes slowly for its first 200 ms, while the stalled node
+may still return (`c724335`). That brought it to about 76,000 records, with two copies again after 0.18 to 0.20 s (`reports/short-stalls-3.json`).
+
 A single kill costs what it did. In three alternating runs of ten kills each, on the EPYC at scale 0.01, the median outage was 36.1 ms at `f2f5b20` and 36.8 at `2f05889`.
 The medians of single runs were 35.3 to 37.8 and 36.4 to 38.5. The longest were 51 and 65 ms.

@@ -37,13 +37,19 @@ So a worker may have an I/O thread (`node.io_cpus`). Under pressure it makes all
 | Question | Answer | Why |
 |---|---|---|
 | Which calls? | All but the read from peers | That one is 23 ns of about 200. The routers' socket is the dearest, at 70 to 90, so sends alone would not have been enough |
-| When? | While the average round is over 140 µs, or a copy is being made, and for 25 ms more | A worker that polls is always busy, so only the length of its rounds tells. With help they are short whatever the load, so it has to try without |
+| When? | While the average round is over 170 µs, or a copy is being made, and for 5 ms more | A worker that polls is always busy, so only the length of its rounds tells. With help they are short whatever the load, so it has to try without |
 | On which CPU? | Only one that the operator names | A thread that is kept waiting for a shared CPU would hold up every packet |
 | Rule 10? | The last look at the clock is in the function that makes the system call, on either thread | |
 | If it hangs? | The worker soon waits for it, and the watchdog sees a hung worker | No second watchdog |
 | While it wakes? | The worker goes on by itself | An idle virtual CPU can take milliseconds to run |
 
-Its CPU time counts in the number. With no fault at pace 1.2 it ran for about a seventh of the time, on average over the nodes.
+Its CPU time counts in the number. Three things about it were wrong at first.
+
+- **It was too eager.** It came at 140 µs and stayed for 25 ms, which took the second run of `make number` down to 1,017,000 (`reports/eager-io-thread-*`, a series that was stopped). `d3ad803` has the present figures.
+- **It could release stale packets.** The worker asked for the age of the frames that had been read ahead, and then took them. An I/O thread that woke from a long stall could add old ones in between.
+  An independent check that froze single threads under load saw 13 such packets. The age now comes from the frames that are taken (`ef6ae44`).
+- **The worker could bury it.** A worker that makes its own sends has longer rounds when they are slow, and so longer trains. Once it had help, its rounds stayed short, and the I/O thread got trains of a frame or two.
+  It now waits for the sends of the round before last (`7e62cd5`), which took `broadband.toml` in overload from 1.90 to 2.37 M packets/s.
 
 ## What failed: sleeping out a round
 The number counts polling, so a worker that slept would raise it. `16138f4` Experiment: a pinned worker sleeps out the rest of each round. Side by side at pace 1, with no fault and no I/O threads, one run each:

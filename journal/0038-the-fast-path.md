@@ -24,6 +24,7 @@ because each of its packets is of another flow.
 | `a0239a6` | A checksum in vectors; no unpredictable branch in the tracker; [three steps for memory](0039-waiting-for-memory.md) | 2,406 | 298 |
 | `f6ba8af` | One table to steer by; each shard's next hop worked out beforehand; shorter deltas | 2,253 | |
 | `e0e4e73` | Keys taken from the record as it lies; `is_alike` in two vectors; `recvmmsg`'s headers made once | 2,192 | 290 |
+| `bd6b2a3` | A segment with flags is parsed once; a frame's framing is compared at one go | 2,100 | |
 
 The times are from the stage timer at pace 1, in rounds of 150 µs: the best quarter of the intervals of one run, with three builds side by side. Only the first and last lines were run twice (378 and 303).
 

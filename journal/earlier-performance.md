@@ -100,7 +100,7 @@ that is over 10 ms late counts toward an outage, so the long ones are spells of 
 | EPYC, the worst | 0.7 | 6,550, 3,903, 6,358, 5,010 | 455 | 10.2 | void |
 | EPYC, the worst of three | 1 | 25,215, 11,300, 16,241, 11,248 | 426 | 9.6 | missed |
 
-With four workers on each node, pace 1 passes, and in one run of the final code no outage was over 41 ms: [scale.md](../docs/scale.md) has the targets for failover and for 48 nodes, and 120 faults.
+With four workers on each node, pace 1 passes, and in one run of the final code no outage was over 41 ms: [earlier-scale.md](earlier-scale.md) has the targets for failover and for 48 nodes, and 120 faults.
 
 ## Other traffic
 
