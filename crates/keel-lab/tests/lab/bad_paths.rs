@@ -10,14 +10,14 @@ use keel_lab::system::wait;
 use crate::support::nftables::Table;
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::UdpFlow;
-use crate::support::{FIXED_TIMERS, QUIET, TestLab, server, spec, subscriber};
+use crate::support::{QUIET, TestLab, server, spec, subscriber, with_fixed_timers};
 
 /// Enough that every path between four nodes carries some.
 const FLOWS: u8 = 100;
 
 #[test]
 fn a_bad_path_between_two_nodes_is_gone_round_with_no_failover() -> Result<()> {
-    let lab = TestLab::up(4, &[&FIXED_TIMERS[..], &["node.workers=2"]].concat())?;
+    let lab = TestLab::up(4, &with_fixed_timers(&["node.workers=2"]))?;
     let (flows, traffic) = (open_flows(&lab)?, start_load(&lab)?);
     let failovers = lab.cluster().status()?.failovers;
     let between = |from, to| Loss { from: Some(from), port: Some(Port::Workers), ..Loss::to(to) };
@@ -52,7 +52,7 @@ fn a_bad_path_between_two_nodes_is_gone_round_with_no_failover() -> Result<()> {
 
 #[test]
 fn a_node_that_no_detour_reaches_is_left_out_until_its_paths_work() -> Result<()> {
-    let lab = TestLab::up(4, &FIXED_TIMERS)?;
+    let lab = TestLab::up(4, &with_fixed_timers(&[]))?;
     let (flows, traffic) = (open_flows(&lab)?, start_load(&lab)?);
     let workers = Loss { port: Some(Port::Workers), ..Loss::to(3) };
     for loss in [Loss { above: Some(1000), ..workers }, Loss { percent: 30.0, ..workers }] {
@@ -92,7 +92,7 @@ fn every_flow_works_with_three_dead_paths() -> Result<()> {
 #[test]
 #[ignore = "twelve nodes need a machine to themselves; docs/network.md says how to run it"]
 fn even_loss_among_twelve_nodes_causes_no_failover() -> Result<()> {
-    let lab = TestLab::exactly(&spec(12, &FIXED_TIMERS)?)?;
+    let lab = TestLab::exactly(&spec(12, &with_fixed_timers(&[]))?)?;
     let failovers = lab.wait_until_settled()?.failovers;
     let lossy = |to| Loss { port: Some(Port::Workers), percent: 30.0, ..Loss::to(to) };
     lab.cluster().lose_at_once(&(0..12).map(lossy).collect::<Vec<_>>())?;

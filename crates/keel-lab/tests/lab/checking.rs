@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::{UdpFlow, udp};
-use crate::support::{TWO_COPIES, TestLab, server, subscriber};
+use crate::support::{TWO_COPIES, TestLab, server, subscriber, with_fixed_timers};
 
 const SETTINGS: [&str; 4] = [
     TWO_COPIES,
@@ -25,7 +25,7 @@ const ADDRESSES_AT: usize = 44;
 
 #[test]
 fn explanations_come_true_and_only_a_damaged_copy_is_reported() -> Result<()> {
-    let lab = TestLab::up(3, &SETTINGS)?;
+    let lab = TestLab::up(3, &with_fixed_timers(&SETTINGS))?;
     let flow = UdpFlow::open(&lab, subscriber(200, 5000), server(9, 6000))?;
     explanations_come_true(&lab, &flow)?;
 

@@ -18,7 +18,7 @@ use keel_packet::{ethernet, vxlan};
 
 use crate::support::packets::{INTRUDER, arp_request, forged_datagram, frame_sender, udp_packet};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::{FIXED_TIMERS, TestLab, spec};
+use crate::support::{TestLab, spec, with_fixed_timers};
 
 const VICTIM: usize = 0;
 const THREADS: usize = 2;
@@ -45,7 +45,7 @@ fn on_af_xdp() -> Result<()> {
 }
 
 fn withstand(wire: Wire, floods: impl Fn(&TestLab) -> Result<()>) -> Result<()> {
-    let lab = TestLab::of(&Spec { wire, ..spec(3, &FIXED_TIMERS)? })?;
+    let lab = TestLab::of(&Spec { wire, ..spec(3, &with_fixed_timers(&[]))? })?;
     let traffic = start_load(&lab)?;
     let sessions_lost = || lab.cluster().node_daemon(VICTIM).log().matches("BFD is down").count();
     let before = (lab.cluster().status()?.failovers, sessions_lost());

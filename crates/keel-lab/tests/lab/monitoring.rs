@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::support::prometheus::{Prometheus, instance, monitoring_file};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::{TWO_COPIES, TestLab};
+use crate::support::{TWO_COPIES, TestLab, with_fixed_timers};
 
 const KILLED: usize = 0;
 const UNPLUGGED: usize = 3;
@@ -39,7 +39,7 @@ fn each_alert_is_valid_tested_and_in_the_runbook() -> Result<()> {
 
 #[test]
 fn a_kill_and_an_unplugged_node_are_plain_to_see() -> Result<()> {
-    let lab = TestLab::up(4, &[TWO_COPIES])?;
+    let lab = TestLab::up(4, &with_fixed_timers(&[TWO_COPIES]))?;
     let prometheus = Prometheus::start(lab.cluster())?;
     let traffic = start_load(&lab)?;
     check_pages(&lab)?;

@@ -12,7 +12,7 @@ use nix::unistd::Pid;
 use crate::support::packets::{Injector, udp_packet};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::UdpFlow;
-use crate::support::{FIXED_TIMERS, TestLab, server, spec, subscriber};
+use crate::support::{TestLab, server, spec, subscriber, with_fixed_timers};
 
 const NODES: usize = 3;
 /// Enough that every node owns some, backs some up, and hands some off.
@@ -27,7 +27,7 @@ fn it_sheds_packets_and_causes_no_failover() -> Result<()> {
     let allowed = sched_getaffinity(Pid::from_raw(0))?;
     let cpu = (0..CpuSet::count()).rfind(|&cpu| allowed.is_set(cpu) == Ok(true)).context("no CPU")?;
     let pinned = format!("node.cpus=[{cpu}]");
-    let lab = TestLab::exactly(&spec(NODES, &[&FIXED_TIMERS[..], &[&pinned]].concat())?)?;
+    let lab = TestLab::exactly(&spec(NODES, &with_fixed_timers(&[&pinned]))?)?;
     let open = |host| UdpFlow::open(&lab, subscriber(host, 1000), server(host, 1000));
     let flows = (1..=FLOWS).map(open).collect::<Result<Vec<_>>>()?;
     let traffic = start_load(&lab)?;

@@ -6,16 +6,26 @@ use anyhow::{Context, Result};
 use keel_lab::system::wait;
 
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::{TestLab, spec};
+use crate::support::{TestLab, spec, with_fixed_timers};
 
 /// They are closest around `cluster.failure_timeout_ms` and `cluster.hold_ms`, where a node wakes mid-takeover.
 const PAUSES_MS: [u64; 9] = [10, 30, 55, 70, 100, 200, 300, 1_000, 10_000];
 
 #[test]
 fn flows_survive_pauses_from_10_ms_to_10_s() -> Result<()> {
-    let lab = TestLab::exactly(&spec(3, &[])?)?;
+    survive_pauses(&with_fixed_timers(&[]), &PAUSES_MS)
+}
+
+/// Here each pause raises the timeout, so the next one meets another.
+#[test]
+fn flows_survive_pauses_while_the_timers_adapt() -> Result<()> {
+    survive_pauses(&[], &[20, 30, 55, 100, 150, 165, 200])
+}
+
+fn survive_pauses(settings: &[&str], pauses_ms: &[u64]) -> Result<()> {
+    let lab = TestLab::exactly(&spec(3, settings)?)?;
     let traffic = start_load(&lab)?;
-    for (node, millis) in (0..3).cycle().zip(PAUSES_MS) {
+    for (node, &millis) in (0..3).cycle().zip(pauses_ms) {
         lab.cluster().pause(node)?;
         wait::sleep(Duration::from_millis(millis))?;
         lab.cluster().resume(node)?;

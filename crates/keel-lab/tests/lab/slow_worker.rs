@@ -11,7 +11,7 @@ use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
 
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::{FIXED_TIMERS, TestLab};
+use crate::support::{TestLab, with_fixed_timers};
 
 const VICTIM: usize = 2;
 /// A round reads two sockets at least, so it then takes longer than a hung worker is given, or `cluster.hold_ms`.
@@ -19,7 +19,7 @@ const EACH_READ_TAKES: Duration = Duration::from_millis(160);
 
 #[test]
 fn a_slow_worker_is_warned_of_and_not_replaced() -> Result<()> {
-    let lab = TestLab::up(3, &FIXED_TIMERS)?;
+    let lab = TestLab::up(3, &with_fixed_timers(&[]))?;
     let traffic = start_load(&lab)?;
     let (failovers, worker) = (lab.cluster().status()?.failovers, lab.thread(VICTIM, "worker-0")?);
     let is_over = AtomicBool::new(false);

@@ -18,7 +18,7 @@ use serde_json::Value;
 use crate::node_faults::{Step, strike_each_node_of};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::{TcpFlow, UdpFlow, deliver, receive};
-use crate::support::{FIXED_TIMERS, QUIET, TWO_COPIES, TestLab, server, spec, subscriber};
+use crate::support::{QUIET, TWO_COPIES, TestLab, server, spec, subscriber, with_fixed_timers};
 
 const ONE_INTERFACE: &str = "wire.outside.interface=inside";
 
@@ -168,7 +168,7 @@ fn a_flood_is_shed_and_does_not_look_like_death() -> Result<()> {
     const TRAIN: usize = 64;
     /// Enough that every node owns some, backs some up, and hands some off.
     const FLOWS: u8 = 36;
-    let settings = [&FIXED_TIMERS[..], &["node.round_us=5000"]].concat();
+    let settings = with_fixed_timers(&["node.round_us=5000"]);
     let lab = TestLab::exactly(&Spec { wire: Wire::Xdp, ..spec(3, &settings)? })?;
     for node in 0..3 {
         let port = xdp_port(Side::Inside, node);

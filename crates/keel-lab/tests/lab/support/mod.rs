@@ -27,22 +27,13 @@ use keel_lab::{Lab, Spec};
 use nix::unistd::Pid;
 
 pub use self::turn::Turn;
+pub use self::variation::with_fixed_timers;
 
 pub const KEEL_LAB: &str = env!("CARGO_BIN_EXE_keel-lab");
 /// The default table would take gigabytes for each lab.
 pub const SMALL_TABLE: &str = "flows.max=200000";
 /// For a test that takes away two holders of a shard, or drains one of three nodes.
 pub const TWO_COPIES: &str = "cluster.copies=2";
-/// For a test that some load or fault causes no failover. Timers that adapt would hide heartbeats that it made ever later, and at their
-/// floor a stall of 15 ms is a failure, which a machine that runs tests has now and then whatever the test does.
-pub const FIXED_TIMERS: [&str; 6] = [
-    "cluster.failure_timeout_ms=40",
-    "cluster.max_failure_timeout_ms=40",
-    "wire.bfd_interval_ms=10",
-    "wire.max_bfd_interval_ms=10",
-    "wire.bfd_min_rx_ms=10",
-    "wire.bfd_multiplier=4",
-];
 /// How long to go on listening for a packet that must not come. It is well over `cluster.hold_ms`.
 pub const QUIET: Duration = Duration::from_millis(600);
 

@@ -10,8 +10,7 @@ use keel_lab::Spec;
 /// The nodes take turns among the numbers of one row.
 const WORKERS: [&[usize]; 5] = [&[1], &[2], &[1, 2, 3], &[3, 1, 2], &[2, 4, 1]];
 const COPIES: [usize; 3] = [2, 2, 3];
-/// No timeout is shorter than its default, since a busy machine would then cause failovers, and no hold comes near
-/// [`QUIET`](super::QUIET).
+/// No timeout is shorter than its default, and no hold comes near [`QUIET`](super::QUIET).
 const TIMERS: [&[&str]; 4] = [
     &[],
     &["cluster.heartbeat_ms=5", "cluster.hold_ms=150", "node.round_us=200"],
@@ -25,6 +24,23 @@ const STRICT_TIMERS: usize = 2;
 /// The modules that may get longer timers or a third copy. The others hold Keel to its promises through faults or
 /// floods, which either would make easier.
 const CALM_TESTS: [&str; 4] = ["flow_listing", "settings", "start_up_errors", "untrusted_senders"];
+
+/// For a test that counts on having no failover, or on when one comes. At the floor of the default timers, a stall of 15 ms on
+/// a busy machine can cause one. And timers that adapt would hide a load that made heartbeats ever later.
+///
+/// `KEEL_DEFAULT_TIMERS=1` runs such tests with the defaults all the same, which they should pass on a quiet machine.
+pub fn with_fixed_timers<'a>(settings: &[&'a str]) -> Vec<&'a str> {
+    const FIXED: [&str; 6] = [
+        "cluster.failure_timeout_ms=40",
+        "cluster.max_failure_timeout_ms=40",
+        "wire.bfd_interval_ms=10",
+        "wire.max_bfd_interval_ms=10",
+        "wire.bfd_min_rx_ms=10",
+        "wire.bfd_multiplier=4",
+    ];
+    let timers = if env::var_os("KEEL_DEFAULT_TIMERS").is_some() { &[] } else { &FIXED[..] };
+    [timers, settings].concat()
+}
 
 /// `spec` with this test's variation beneath its own settings.
 pub fn vary(spec: &Spec) -> Result<Spec> {
