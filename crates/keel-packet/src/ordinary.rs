@@ -45,6 +45,16 @@ impl Ordinary {
         }
     }
 
+    /// Whether a packet claims to be the first of a TCP connection. Its TCP checksum is not looked at.
+    #[inline]
+    pub fn is_first_segment(packet: &[u8]) -> bool {
+        ipv4::Header::ref_from_prefix(packet).is_ok_and(|(ip, payload)| {
+            ip.protocol == Protocol::Tcp as u8
+                && tcp::Header::ref_from_prefix(payload).is_ok_and(|(header, _)| header.is_first())
+                && ip.is_ordinary(packet.len())
+        })
+    }
+
     /// The kind that has the same [headers](Self::headers) but for TCP's flags and options, and is quickest to read.
     #[inline(always)]
     pub fn without_flags(self) -> Self {

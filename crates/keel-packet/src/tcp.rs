@@ -104,6 +104,12 @@ impl Header {
         (flags & !ACK == SYN).then_some(Ordinary::Opening).or(is_closing.then_some(Ordinary::Closing))
     }
 
+    /// Whether it has a SYN and acknowledges nothing.
+    #[inline]
+    pub fn is_first(&self) -> bool {
+        self.flags & (SYN | ACK) == SYN
+    }
+
     /// What a segment of `len` bytes says, if it is [`Kind::Plain`].
     #[inline(always)]
     pub fn plain_segment(&self, len: usize) -> Segment {

@@ -56,6 +56,17 @@ pub trait NetworkFunction {
         false
     }
 
+    /// Whether a packet is plainly a flow's first, as a TCP SYN is. It has not been checked. An overloaded worker drops such
+    /// packets before it hands them off.
+    fn opens_flow(&self, _side: Side, _packet: &[u8]) -> bool {
+        false
+    }
+
+    /// Whether a packet that has no record belongs to no live flow. An overloaded worker drops such packets first.
+    fn is_stray_without_record(&self, _parsed: &Self::Parsed) -> bool {
+        true
+    }
+
     /// Whether [`process_in_place`](Self::process_in_place) is worth trying for a packet.
     fn is_ordinary(&self, _parsed: &Self::Parsed) -> bool {
         false

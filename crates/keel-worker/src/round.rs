@@ -6,6 +6,7 @@ use keel_cluster::{PathReport, Registration, Suspect};
 use keel_state::{Engine, Entry, Epoch, Member, NetworkFunction, NodeId, ShardId, Time};
 
 use crate::freshness::Freshness;
+use crate::overload::{Overload, Round};
 use crate::probes::Probes;
 use crate::{Io, Progress};
 
@@ -59,10 +60,12 @@ pub struct Worker<F: NetworkFunction> {
     pub engine: Engine<F>,
     probes: Probes,
     freshness: Freshness,
+    overload: Overload,
     /// Since when each read of the peers' socket has been full of genuine datagrams.
     behind_since: Option<Time>,
     peers_read_up_to: Time,
     wire_read_at: Time,
+    wire_read_up_to: Time,
     /// Whether the wire's queue is so long that what is next in it is stale, or is about to be.
     wire_is_overdue: bool,
     began_at: Time,
@@ -87,9 +90,11 @@ impl<F: NetworkFunction> Worker<F> {
             freshness: Freshness::new(engine.settings().hold, now),
             probes: Probes::new(engine.me().node, probe_interval),
             engine,
+            overload: Overload::default(),
             behind_since: None,
             peers_read_up_to: Time::default(),
             wire_read_at: Time::default(),
+            wire_read_up_to: now,
             wire_is_overdue: false,
             began_at: Time::default(),
             sent_at: Time::default(),
@@ -145,6 +150,8 @@ impl<F: NetworkFunction> Worker<F> {
         let spare = (ROUND_WITH_SPARE_TIME + self.gathering_time()).saturating_sub(now.since(self.began_at));
         self.engine.copy_in_spare_time(now, spare);
         self.send(io);
+        let round = Round { began: self.began_at, ended: io.now(), backlog_from: self.backlog_from() };
+        self.engine.refuse_new_flows(self.overload.refuses_after(round));
         self.probes.run(self.engine.settings().worker, self.peers_read_up_to, io)
     }
 
@@ -164,6 +171,12 @@ impl<F: NetworkFunction> Worker<F> {
             true => Duration::ZERO,
             false => (excess / ROUNDS_IN_ROUND_TRIP).min(LONGEST_GATHERING),
         }
+    }
+
+    /// If the round has had to leave input in a queue, when the oldest of that may have arrived.
+    fn backlog_from(&self) -> Option<Time> {
+        let peers = self.behind_since.map_or(Time::NEVER, |_| self.peers_read_up_to);
+        self.has_backlog.then(|| peers.min(self.wire_read_up_to))
     }
 
     fn linger(&self) -> Duration {
@@ -241,7 +254,10 @@ impl<F: NetworkFunction> Worker<F> {
         io.flush_wire();
         // This is the longest step of a round, and about half of it is done.
         io.show_progress(Progress { round_began: self.began_at, step_ended: io.now() });
-        if self.freshness.is_stale(now, read.arrived) || overloaded {
+        if self.freshness.is_stale(now, read.arrived)
+            || overloaded
+            || more && self.overload.sheds(now, read.arrived)
+        {
             self.engine.shed(&mut post);
         }
         self.engine.handle_post(now, post, io);
@@ -265,16 +281,21 @@ impl<F: NetworkFunction> Worker<F> {
     fn read_wire<I: Io>(&mut self, io: &mut I, inbox: &mut I::Inbox) -> Found {
         // In overload most of the wire is dropped here, and copying it first would slow the rest.
         let is_dropped = self.wire_is_overdue;
-        let read = if is_dropped { io.discard_wire(inbox) } else { io.read_wire(inbox) };
+        let mut read = if is_dropped { io.discard_wire(inbox) } else { io.read_wire(inbox) };
         let now = io.now();
-        self.wire_is_overdue = read.more && self.freshness.is_nearly_stale(now, read.arrived);
+        self.wire_read_up_to = if read.more { read.arrived } else { now };
+        self.wire_is_overdue = read.more
+            && (self.freshness.is_nearly_stale(now, read.arrived) || self.overload.sheds(now, read.arrived));
         if read.is_empty() {
             return Found::Nothing;
         }
         match self.freshness.is_stale(now, read.arrived) {
             _ if is_dropped => self.engine.count_stale_input(read.rejected),
             true => self.engine.count_stale_input(read.items.len()),
-            false => self.engine.handle_packets(now, read.items, io),
+            false => {
+                self.engine.refuse_early(&mut read.items);
+                self.engine.handle_packets(now, read.items, io);
+            }
         }
         Found::Input { more: read.more }
     }

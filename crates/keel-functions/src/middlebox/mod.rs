@@ -291,6 +291,17 @@ impl NetworkFunction for Middlebox {
     }
 
     #[inline]
+    fn opens_flow(&self, _: Side, packet: &[u8]) -> bool {
+        Ordinary::is_first_segment(packet)
+    }
+
+    /// A fragment, an ICMP error or a hairpinned packet finds its flow later, by itself.
+    #[inline]
+    fn is_stray_without_record(&self, parsed: &Parsed) -> bool {
+        parsed.path != Path::Unusual
+    }
+
+    #[inline]
     fn is_ordinary(&self, parsed: &Parsed) -> bool {
         matches!(parsed.path, Path::Ordinary(_))
     }

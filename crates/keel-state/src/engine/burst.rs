@@ -6,7 +6,7 @@ use keel_stages::Stage;
 use super::{Engine, Role, Shard};
 use crate::message::Arrival;
 use crate::store::Lookup;
-use crate::{Classified, InPlace, NetworkFunction, Record, ShardId, Slot, Store, Time};
+use crate::{Classified, Event, InPlace, NetworkFunction, Record, ShardId, Slot, Store, Time};
 
 /// Packets whose lookups overlap. A lookup is two cache misses, and one at a time they would be most of a
 /// packet's cost.
@@ -153,6 +153,9 @@ impl<F: NetworkFunction> Engine<F> {
             |slot: &Slot| store.get(*slot).is_some_and(|record| record.key(class.index) == class.key);
         let found =
             guess.filter(is_right).or_else(|| store.find(class.index, class.key, store.hash(class.key)));
+        if found.is_none() && self.function.is_stray_without_record(&class.parsed) && self.refusal.refuses() {
+            return self.events.count(Event::DropOverloaded);
+        }
         let held = owner
             .process(now, packet, |state, copy| self.function.process(state, &class.parsed, found, copy));
         held.unwrap_or_else(|reason| self.drops.count(reason));

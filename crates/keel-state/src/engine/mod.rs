@@ -8,6 +8,7 @@ mod liveness;
 mod marks;
 mod packets;
 mod post;
+mod refusal;
 mod rehearsal;
 mod roles;
 mod verify;
@@ -23,6 +24,7 @@ pub use self::liveness::Liveness;
 pub use self::marks::Mark;
 use self::packets::Waiting;
 pub use self::post::Post;
+use self::refusal::Refusal;
 pub use self::roles::{Report, Standing};
 use self::verify::Verifier;
 use crate::backup::Backup;
@@ -112,6 +114,7 @@ pub struct Engine<F: NetworkFunction> {
     active: Vec<ShardId>,
     detours: Detours,
     round_trip: RoundTrip,
+    refusal: Refusal,
     chores: Chores,
     verifier: Verifier,
     reports: Vec<Report>,
@@ -147,6 +150,7 @@ impl<F: NetworkFunction> Engine<F> {
             active: Vec::new(),
             detours: Detours::none(me),
             round_trip: RoundTrip::default(),
+            refusal: Refusal::default(),
             chores: Chores::default(),
             verifier: Verifier::default(),
             reports: Vec::new(),
