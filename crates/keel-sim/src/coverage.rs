@@ -31,6 +31,7 @@ pub enum Situation {
     LargeDatagramsLost,
     LossyPath,
     JunkFlood,
+    NewFlowRefusedInOverload,
     Overload,
     ClockJump,
     EtcdDown,

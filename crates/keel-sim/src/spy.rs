@@ -167,6 +167,14 @@ impl NetworkFunction for Spy {
         self.middlebox.classify_looped(side, packet).map(with_key)
     }
 
+    fn opens_flow(&self, side: Side, packet: &[u8]) -> bool {
+        self.middlebox.opens_flow(side, packet)
+    }
+
+    fn is_stray_without_record(&self, class: &Self::Parsed) -> bool {
+        self.middlebox.is_stray_without_record(&class.parsed)
+    }
+
     fn is_ordinary(&self, class: &Self::Parsed) -> bool {
         self.middlebox.is_ordinary(&class.parsed)
     }

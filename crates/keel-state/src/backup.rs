@@ -99,8 +99,9 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
     }
 
     /// Acknowledges, once, everything that came since the last call.
-    pub fn flush(&mut self, output: &mut impl Output) {
+    pub fn flush(&mut self, is_behind: bool, output: &mut impl Output) {
         if let Some(mut ack) = self.replica.take_ack() {
+            ack.is_behind = is_behind;
             if !self.early.is_empty() {
                 (ack.gap, ack.early) = (true, self.early.selection(ack.position.seq));
             }

@@ -20,9 +20,9 @@ pub enum Event {
     DropTooManyHops,
     /// The packet was handed to a worker that is overloaded, or waited too long in that worker's queue (rule 10).
     DropShed,
-    /// The packet belongs to no live flow, and its owner is overloaded.
+    /// The packet belongs to no live flow, and a worker that it would load is overloaded.
     DropOverloaded,
-    /// The packet waited too long in the wire's queue before it was read (rule 10).
+    /// The packet waited too long in the wire's queue before it was read (rule 10). In overload that is a few milliseconds.
     DropQueuedInStall,
     /// The shard lost its state, and its ports are resting (rule 11).
     DropShardResting,

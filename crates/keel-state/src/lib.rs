@@ -50,7 +50,7 @@ mod transaction;
 
 pub use comparison::{Findings, Pass};
 pub use detour::ENVELOPE_HEAD;
-pub use engine::{Engine, Liveness, Mark, Post, Progress, Report, Standing, Stores};
+pub use engine::{Engine, Liveness, Load, Mark, Post, Progress, Report, Standing, Stores};
 pub use event::Event;
 pub use function::{Classified, Fate, NetworkFunction};
 pub use ids::{Epoch, Member, NodeId, Seq, ShardId, Slot};

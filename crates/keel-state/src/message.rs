@@ -91,6 +91,8 @@ pub(crate) struct Ack {
     pub gap: bool,
     /// What it has beyond the gap. That is no acknowledgement, and releases nothing.
     pub early: Selection,
+    /// Its worker is overloaded, and asks the owner to open no more flows.
+    pub is_behind: bool,
 }
 
 /// What every message begins with. A probe has no position to tell.
@@ -141,7 +143,7 @@ impl<'a> Message<'a> {
                 send(head(BATCH, term, batch.previous, fields).as_bytes(), batch.body);
             }
             Self::Ack(ack) => {
-                let flags = u8::from(ack.complete) | u8::from(ack.gap) << 1;
+                let flags = u8::from(ack.complete) | u8::from(ack.gap) << 1 | u8::from(ack.is_behind) << 2;
                 send(
                     head(ACK, term, ack.position, flags).as_bytes(),
                     if ack.gap { ack.early.as_bytes() } else { &[] },
@@ -187,7 +189,7 @@ impl<'a> Message<'a> {
                 let flags: u8 = take(datagram)?;
                 let (complete, gap) = (flags & 1 != 0, flags & 2 != 0);
                 let early = if gap { take(datagram)? } else { Selection::default() };
-                Self::Ack(Ack { position, complete, gap, early })
+                Self::Ack(Ack { position, complete, gap, early, is_behind: flags & 4 != 0 })
             }
             PROBE => Self::Probe,
             _ => return Err(Malformed),

@@ -89,6 +89,7 @@ impl<R: Record, D: Derived<R>> Replica<R, D> {
     pub fn take_ack(&mut self) -> Option<Ack> {
         let gap = std::mem::take(&mut self.gap);
         std::mem::take(&mut self.ack_due).then(|| Ack {
+            is_behind: false,
             position: self.position(),
             complete: self.is_complete(),
             gap,

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | what the sockets must provide | `io` |
 //! | the order of a round, and what is dropped | `round`, `freshness` |
-//! | when new flows are refused | `overload` |
+//! | what is given up in overload | `overload` |
 //! | how paths to other nodes are probed and counted | `probes` |
 //! | how a peer is tested before it is given up | `pings` |
 //! | when a worker counts as slow, and when as hung | `watchdog` |

@@ -5,14 +5,17 @@
 
 use std::time::Duration;
 
-use keel_state::Time;
+use keel_state::{Load, Time};
 
 /// A backlog must last this long, which is longer than the stalls of a virtual machine.
 const STANDS_AFTER: Duration = Duration::from_millis(100);
 /// One that has lost this much in that time is draining.
 const DRAINED: Duration = Duration::from_millis(5);
-/// A round that takes longer, with hardly a rest before it, leaves no time to spare. A packet waits for about four rounds.
+/// A worker whose rounds usually take longer has no time to spare. A packet waits for about four rounds.
 const FULL_ROUND: Duration = Duration::from_micros(500);
+/// About so many rounds are averaged, and a longer one counts as only this long.
+const ROUNDS: u32 = 16;
+const LONGEST_COUNTED: Duration = Duration::from_millis(1);
 /// While it sheds, a worker drops input that has waited for longer.
 const LATE: Duration = Duration::from_millis(4);
 /// Each measure ends once it has not been needed for this long.
@@ -30,6 +33,8 @@ pub(crate) struct Round {
 #[derive(Default)]
 pub(crate) struct Overload {
     last_ended: Time,
+    /// It is kept up only in overload.
+    usual_round: Duration,
     /// A time since which every round has left a backlog, and how long that was then.
     backlog: Option<(Time, Duration)>,
     refuses_until: Time,
@@ -37,20 +42,30 @@ pub(crate) struct Overload {
 }
 
 impl Overload {
-    /// Notes a round, and returns whether the next is to refuse new flows.
-    pub fn refuses_after(&mut self, Round { began, ended, backlog_from }: Round) -> bool {
-        let (rest, work) = (began.since(std::mem::replace(&mut self.last_ended, ended)), ended.since(began));
-        let stands = self.backlog_stands(ended, backlog_from.map(|from| began.since(from)));
-        let is_overloaded = ended < self.refuses_until;
+    /// Notes a round, and returns the load that the next one is to go by.
+    pub fn load_after(&mut self, round: Round) -> Load {
+        let (now, is_overloaded) = (round.ended, round.ended < self.refuses_until);
+        let stands = self.backlog_stands(now, round.backlog_from.map(|from| round.began.since(from)));
         if stands && is_overloaded {
-            self.sheds_until = ended + ENDS_AFTER;
+            self.sheds_until = now + ENDS_AFTER;
         }
-        let is_full = backlog_from.is_some() || work > FULL_ROUND && rest < work / 4;
-        let refuses = stands || is_overloaded && is_full;
-        if refuses {
-            self.refuses_until = ended + ENDS_AFTER;
+        if !stands && !is_overloaded {
+            return Load::Bearable;
         }
-        refuses
+        self.usual_round = (self.usual_round * (ROUNDS - 1) + self.counted_length(round)) / ROUNDS;
+        self.last_ended = now;
+        if stands {
+            self.usual_round = LONGEST_COUNTED;
+        } else if self.usual_round <= FULL_ROUND {
+            return Load::Bearable;
+        }
+        self.refuses_until = now + ENDS_AFTER;
+        if round.backlog_from.is_some() { Load::Behind } else { Load::Full }
+    }
+
+    /// The overload lasts until about then, or is over since.
+    pub fn ends_at(&self) -> Time {
+        self.refuses_until
     }
 
     /// Whether to drop input that `arrived` then, whatever it is.
@@ -62,6 +77,16 @@ impl Overload {
         sheds
     }
 
+    fn counted_length(&self, Round { began, ended, backlog_from }: Round) -> Duration {
+        let (rest, work) = (began.since(self.last_ended), ended.since(began));
+        match backlog_from {
+            Some(_) => LONGEST_COUNTED,
+            // It is long by choice, as when a worker gathers input.
+            None if rest > work / 4 => Duration::ZERO,
+            None => work.min(LONGEST_COUNTED),
+        }
+    }
+
     fn backlog_stands(&mut self, now: Time, length: Option<Duration>) -> bool {
         match self.backlog.zip(length) {
             Some(((since, _), _)) if now.since(since) < STANDS_AFTER => false,
@@ -70,5 +95,103 @@ impl Overload {
                 compared.is_some_and(|((_, then), length)| length + DRAINED > then)
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    #[derive(Default)]
+    struct Rounds {
+        overload: Overload,
+        now: Time,
+    }
+
+    impl Rounds {
+        /// Returns the load after each of so many rounds, which follow each other with a rest in between.
+        fn run(
+            &mut self,
+            count: u32,
+            work: Duration,
+            rest: Duration,
+            backlog: impl Fn(u32) -> Option<u32>,
+        ) -> Vec<Load> {
+            let round = |number| {
+                let began = self.now + rest;
+                self.now = began + work;
+                let backlog_from = backlog(number)
+                    .map(|millis| Time::from_nanos(began.as_nanos() - 1_000_000 * u64::from(millis)));
+                self.overload.load_after(Round { began, ended: self.now, backlog_from })
+            };
+            (0..count).map(round).collect()
+        }
+
+        fn calm() -> Self {
+            let mut rounds = Self::default();
+            rounds.run(10_000, MS / 10, Duration::ZERO, |_| None);
+            rounds
+        }
+
+        /// It has just begun to refuse new flows.
+        fn overloaded() -> Self {
+            let mut rounds = Self::calm();
+            let loads = rounds.run(101, MS, Duration::ZERO, |round| Some(round / 2));
+            assert_eq!(loads[99..], [Load::Bearable, Load::Behind]);
+            rounds
+        }
+
+        fn sheds(&mut self) -> bool {
+            self.overload.sheds(self.now, Time::from_nanos(self.now.as_nanos() - 20_000_000))
+        }
+    }
+
+    fn are_bearable(loads: &[Load]) -> bool {
+        loads.iter().all(|&load| load == Load::Bearable)
+    }
+
+    #[test]
+    fn a_backlog_that_drains_costs_nothing_however_long_it_takes() {
+        let mut rounds = Rounds::calm();
+        assert!(are_bearable(&rounds.run(1000, MS, Duration::ZERO, |round| Some(100 - round / 10))));
+        assert!(!rounds.sheds());
+    }
+
+    #[test]
+    fn long_rounds_and_short_backlogs_are_no_overload() {
+        let loads =
+            Rounds::calm().run(1000, MS, Duration::ZERO, |round| (round % 90 > 0).then_some(round % 90));
+        assert!(are_bearable(&loads));
+    }
+
+    #[test]
+    fn live_flows_lose_packets_only_once_refusing_new_ones_has_failed() {
+        let mut rounds = Rounds::overloaded();
+        assert!(!rounds.sheds());
+        rounds.run(50, MS, Duration::ZERO, |round| Some(50 - round));
+        assert_eq!(rounds.run(1000, MS, Duration::ZERO, |_| None), [Load::Full; 1000]);
+        assert!(!rounds.sheds());
+
+        rounds.run(101, MS, Duration::ZERO, |_| Some(30));
+        assert!(rounds.sheds() && !rounds.overload.sheds(rounds.now + LATE, rounds.now));
+        rounds.run(201, MS, Duration::ZERO, |_| None);
+        assert!(!rounds.sheds());
+    }
+
+    #[test]
+    fn refusing_ends_with_the_load_in_spite_of_stalls() {
+        let mut rounds = Rounds::overloaded();
+        assert!(are_bearable(&rounds.run(100, MS / 10, Duration::ZERO, |_| None)[20..]));
+        for _ in 0..20 {
+            assert!(are_bearable(&rounds.run(3, 5 * MS, Duration::ZERO, |_| Some(5))));
+            assert!(are_bearable(&rounds.run(200, MS / 10, Duration::ZERO, |_| None)));
+        }
+    }
+
+    #[test]
+    fn it_ends_too_for_a_worker_whose_rounds_are_long_by_choice() {
+        assert!(are_bearable(&Rounds::overloaded().run(100, MS, 4 * MS, |_| None)[20..]));
     }
 }

@@ -19,6 +19,10 @@ const WIRE_WAITS_AT_MOST: Duration = Duration::from_millis(150);
 /// Reads of one socket in a round. With only one, a worker that gets many short trains would spend its time on what
 /// each round costs, and get less done the more it was offered.
 const READS_IN_ROUND: usize = 4;
+/// Reads that only discard have a share of their own, or a worker with long rounds would never get to input that is still fresh.
+const DISCARDS_IN_ROUND: usize = 64;
+/// Input that is late but not stale is worth few of them. Beyond that the kernel had better drop it, which costs the worker nothing.
+const LATE_DISCARDS_IN_ROUND: usize = READS_IN_ROUND;
 /// A round that has lasted for one part in this many of the hold sends what it has so far. A worker that is short of
 /// CPU would otherwise find all of it too late to send, acknowledgements included, round after round.
 const SENDS_IN_HOLD: u32 = 8;
@@ -66,8 +70,10 @@ pub struct Worker<F: NetworkFunction> {
     peers_read_up_to: Time,
     wire_read_at: Time,
     wire_read_up_to: Time,
-    /// Whether the wire's queue is so long that what is next in it is stale, or is about to be.
+    /// Whether the wire's queue is so long that what is next in it is to be shed, or is stale or about to be.
     wire_is_overdue: bool,
+    /// How many of this round's reads have only discarded.
+    wire_discards: usize,
     began_at: Time,
     /// When nothing last waited to be sent to other workers.
     sent_at: Time,
@@ -80,7 +86,11 @@ pub struct Worker<F: NetworkFunction> {
 /// What one read of a socket brought.
 enum Found {
     Nothing,
-    Input { more: bool },
+    Input {
+        more: bool,
+    },
+    /// Input that was dropped unseen, with more behind it.
+    Discarded,
 }
 
 impl<F: NetworkFunction> Worker<F> {
@@ -96,6 +106,7 @@ impl<F: NetworkFunction> Worker<F> {
             wire_read_at: Time::default(),
             wire_read_up_to: now,
             wire_is_overdue: false,
+            wire_discards: 0,
             began_at: Time::default(),
             sent_at: Time::default(),
             is_lingering: false,
@@ -139,6 +150,7 @@ impl<F: NetworkFunction> Worker<F> {
         let patience = WIRE_WAITS_AT_MOST.min(self.hold() * 3 / 4);
         if self.behind_since.is_none() || now.since(self.wire_read_at) >= patience {
             self.wire_read_at = now;
+            self.wire_discards = 0;
             busy |= self.read_on(io, |worker, io| worker.read_wire(io, inbox));
         }
         busy
@@ -151,7 +163,7 @@ impl<F: NetworkFunction> Worker<F> {
         self.engine.copy_in_spare_time(now, spare);
         self.send(io);
         let round = Round { began: self.began_at, ended: io.now(), backlog_from: self.backlog_from() };
-        self.engine.refuse_new_flows(self.overload.refuses_after(round));
+        self.engine.set_load(self.overload.load_after(round));
         self.probes.run(self.engine.settings().worker, self.peers_read_up_to, io)
     }
 
@@ -171,6 +183,11 @@ impl<F: NetworkFunction> Worker<F> {
             true => Duration::ZERO,
             false => (excess / ROUNDS_IN_ROUND_TRIP).min(LONGEST_GATHERING),
         }
+    }
+
+    /// About when it last had to refuse new flows. It is the start of time if it never has.
+    pub fn overloaded_until(&self) -> Time {
+        self.overload.ends_at()
     }
 
     /// If the round has had to leave input in a queue, when the oldest of that may have arrived.
@@ -215,13 +232,15 @@ impl<F: NetworkFunction> Worker<F> {
 
     /// Reads until the queue is empty or has had its share of the round, and returns whether there was any input.
     fn read_on<I: Io>(&mut self, io: &mut I, mut read: impl FnMut(&mut Self, &mut I) -> Found) -> bool {
-        for reads in 0..READS_IN_ROUND {
+        let (mut reads, mut discards) = (0, 0);
+        while reads < READS_IN_ROUND && discards < DISCARDS_IN_ROUND {
             let found = read(self, io);
             self.end_step(io);
             match found {
-                Found::Nothing => return reads > 0,
+                Found::Nothing => return reads + discards > 0,
                 Found::Input { more: false } => return true,
-                Found::Input { more: true } => {}
+                Found::Input { more: true } => reads += 1,
+                Found::Discarded => discards += 1,
             }
         }
         self.has_backlog = true;
@@ -254,10 +273,8 @@ impl<F: NetworkFunction> Worker<F> {
         io.flush_wire();
         // This is the longest step of a round, and about half of it is done.
         io.show_progress(Progress { round_began: self.began_at, step_ended: io.now() });
-        if self.freshness.is_stale(now, read.arrived)
-            || overloaded
-            || more && self.overload.sheds(now, read.arrived)
-        {
+        let overloaded = overloaded || more && self.overload.sheds(now, read.arrived);
+        if self.freshness.is_stale(now, read.arrived) || overloaded {
             self.engine.shed(&mut post);
         }
         self.engine.handle_post(now, post, io);
@@ -284,8 +301,11 @@ impl<F: NetworkFunction> Worker<F> {
         let mut read = if is_dropped { io.discard_wire(inbox) } else { io.read_wire(inbox) };
         let now = io.now();
         self.wire_read_up_to = if read.more { read.arrived } else { now };
-        self.wire_is_overdue = read.more
-            && (self.freshness.is_nearly_stale(now, read.arrived) || self.overload.sheds(now, read.arrived));
+        self.wire_discards += usize::from(is_dropped);
+        let is_shed = read.more
+            && self.overload.sheds(now, read.arrived)
+            && self.wire_discards < LATE_DISCARDS_IN_ROUND;
+        self.wire_is_overdue = is_shed || read.more && self.freshness.is_nearly_stale(now, read.arrived);
         if read.is_empty() {
             return Found::Nothing;
         }
@@ -297,6 +317,6 @@ impl<F: NetworkFunction> Worker<F> {
                 self.engine.handle_packets(now, read.items, io);
             }
         }
-        Found::Input { more: read.more }
+        if is_dropped && read.more { Found::Discarded } else { Found::Input { more: read.more } }
     }
 }

@@ -14,6 +14,7 @@ mod infrastructure;
 mod limits;
 mod mappings;
 mod overdue;
+mod overload;
 mod policy;
 mod retired;
 mod rig;

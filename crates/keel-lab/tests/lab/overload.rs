@@ -34,6 +34,7 @@ fn it_sheds_packets_and_causes_no_failover() -> Result<()> {
     let failovers = lab.cluster().status()?.failovers;
 
     overload(&lab, &flows, cpu)?;
+    lab.expect_warning("because of overload on")?;
 
     expect_service(&traffic)?;
     assert_eq!(lab.wait_until_settled()?.failovers, failovers, "load was taken for a failure");

@@ -198,6 +198,7 @@ impl World {
                 (Counted::BatchesResent, Situation::BatchResent),
                 (Counted::BatchesOutOfOrder, Situation::BatchOutOfOrder),
                 (Counted::DropStale, Situation::StalePacketDropped),
+                (Counted::DropOverloaded, Situation::NewFlowRefusedInOverload),
                 (Counted::DropGateFull, Situation::GateFull),
                 (Counted::DropLogFull, Situation::LogFull),
                 (Counted::DropRetainedLogFull, Situation::RetainedLogFull),

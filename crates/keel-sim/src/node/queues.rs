@@ -82,6 +82,29 @@ mod tests {
         }
     }
 
+    /// A round has room for four packets here.
+    #[test]
+    fn a_worker_with_long_rounds_carries_what_it_can_however_much_is_offered() {
+        for (round_ms, offered) in [(2, 6), (2, 12), (2, 100), (8, 6), (8, 12), (8, 100)] {
+            let (mut world, notebook) =
+                (World::new(0, Overrides::default(), Traffic::Plain), Notebook::default());
+            world.setup.engine.hold = Duration::from_millis(200);
+            let Worker { mut core, .. } = world.new_worker(member(0), 0, 1, &notebook, Time::default());
+            let mut sockets = Sockets::new(member(0), core.engine.settings(), 1);
+            for round in 1..=1000 {
+                let now = Time::default() + Duration::from_millis(round * round_ms);
+                sockets.now = now;
+                for _ in 0..offered {
+                    sockets.queue_packet(Arrival { came: now, stamped: now }, Side::Inside, vec![0; 20]);
+                }
+                core.receive(&mut sockets, &mut Inbox::default());
+                core.flush(&mut sockets);
+            }
+            let carried = notebook.take().len();
+            assert!(carried > 3600, "{carried} with {offered} in each round of {round_ms} ms");
+        }
+    }
+
     #[test]
     fn a_machine_that_stalls_before_its_first_round_takes_nothing_that_waited_for_new() {
         let (mut world, notebook) =

@@ -3,7 +3,7 @@
 use arrayvec::ArrayVec;
 use keel_stages::Stage;
 
-use super::{Engine, Role, Shard};
+use super::{Engine, Load, Role, Shard};
 use crate::message::Arrival;
 use crate::store::Lookup;
 use crate::{Classified, Event, InPlace, NetworkFunction, Record, ShardId, Slot, Store, Time};
@@ -144,7 +144,9 @@ impl<F: NetworkFunction> Engine<F> {
     #[inline(never)]
     fn process(&mut self, now: Time, staged: &Staged<'_, F::Parsed>) {
         let Staged { packet, shard, class, guess } = staged;
-        let Role::Owner(owner) = &mut self.shards[shard.index()].role else { return };
+        let Shard { role: Role::Owner(owner), refuses_until, .. } = &mut self.shards[shard.index()] else {
+            return;
+        };
         if let Err(event) = owner.admit(packet) {
             return self.events.count(event);
         }
@@ -153,7 +155,11 @@ impl<F: NetworkFunction> Engine<F> {
             |slot: &Slot| store.get(*slot).is_some_and(|record| record.key(class.index) == class.key);
         let found =
             guess.filter(is_right).or_else(|| store.find(class.index, class.key, store.hash(class.key)));
-        if found.is_none() && self.function.is_stray_without_record(&class.parsed) && self.refusal.refuses() {
+        if found.is_none()
+            && (self.refusal.load != Load::Bearable || now < *refuses_until)
+            && self.function.is_stray_without_record(&class.parsed)
+            && self.refusal.refuses()
+        {
             return self.events.count(Event::DropOverloaded);
         }
         let held = owner

@@ -69,6 +69,7 @@ impl<F: NetworkFunction> Engine<F> {
             losses,
             role,
             waiting,
+            refuses_until: _,
             reported: _,
             runs_here: _,
             commits: _,

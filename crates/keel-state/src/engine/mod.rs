@@ -24,6 +24,7 @@ pub use self::liveness::Liveness;
 pub use self::marks::Mark;
 use self::packets::Waiting;
 pub use self::post::Post;
+pub use self::refusal::Load;
 use self::refusal::Refusal;
 pub use self::roles::{Report, Standing};
 use self::verify::Verifier;
@@ -96,6 +97,8 @@ struct Shard<R: Record, D> {
     role: Role<R, D>,
     /// Packets that wait for a change of owner to finish.
     waiting: PacketQueue<Waiting>,
+    /// Until then a backup is too busy for new flows.
+    refuses_until: Time,
     reported: Option<Report>,
     commits: CommitWatch,
 }
@@ -138,6 +141,7 @@ impl<F: NetworkFunction> Engine<F> {
             losses: 0,
             role: Role::Bystander,
             waiting: PacketQueue::new(settings.held_bytes),
+            refuses_until: Time::default(),
             reported: None,
             commits: CommitWatch::default(),
         };
@@ -292,7 +296,7 @@ impl<F: NetworkFunction> Engine<F> {
             Role::Bystander => {}
             Role::Owner(owner) => owner.flush(&mut context),
             Role::Recovering(recovery) => recovery.flush(&mut context),
-            Role::Backup(backup) => backup.flush(context.output),
+            Role::Backup(backup) => backup.flush(self.refusal.load == Load::Behind, context.output),
         }
     }
 

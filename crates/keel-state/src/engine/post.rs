@@ -100,7 +100,12 @@ impl<F: NetworkFunction> Engine<F> {
             match message {
                 None => return Ok(()),
                 Some((term, _)) if term.shard.index() >= self.shards.len() => return Err(Malformed),
-                Some((term, ack @ Message::Ack(_))) => self.handle_message(now, from, term, ack, output),
+                Some((term, Message::Ack(ack))) => {
+                    if ack.is_behind {
+                        self.spare_backup(now, term.shard);
+                    }
+                    self.handle_message(now, from, term, Message::Ack(ack), output);
+                }
                 Some((term, message)) => post.messages.push((from, term, message)),
             }
         }

@@ -13,4 +13,5 @@ mod liveness;
 mod long_paths;
 mod malformed;
 mod new_backup;
+mod refusal;
 mod succession;

@@ -201,6 +201,9 @@ pub struct NodeView {
     pub bad_paths: Vec<keel_cluster::BadPath>,
     /// If one of its workers has lately been slow, its longest round.
     pub slow_round: Option<Duration>,
+    /// Whether one of its workers has lately had to refuse new flows.
+    #[serde(default)]
+    pub overloaded: bool,
     /// The timers that it goes by.
     pub timers: keel_cluster::Timers,
     /// Those that it would go by, if no other node proposed slower ones.
@@ -238,6 +241,7 @@ impl NodeView {
             routers_down: Vec::new(),
             bad_paths: Vec::new(),
             slow_round: None,
+            overloaded: false,
             timers: Default::default(),
             proposed_timers: Default::default(),
             bfd_detection: None,

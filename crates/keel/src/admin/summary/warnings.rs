@@ -81,6 +81,13 @@ impl Answers<'_> {
                 "{together} shards have every copy in one zone, and would be lost with it; bring up a node in another"
             ),
         );
+        let overloaded = nodes(&|answer| answer.view.overloaded);
+        warn(
+            !overloaded.is_empty(),
+            format!(
+                "new flows are being refused because of overload on {overloaded}; add workers or nodes, or filter the flood"
+            ),
+        );
         let of_nodes = [self.own_words(detail), self.slow_workers(detail), self.kernel_drops(detail)];
         of_nodes.into_iter().flatten().for_each(|warning| warn(true, warning));
         self.path_warnings(detail).into_iter().for_each(|warning| warn(true, warning));

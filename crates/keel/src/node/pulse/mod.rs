@@ -196,6 +196,7 @@ impl Pulse {
             routers_down: self.neighbours.down(),
             bad_paths: control.bad_paths(),
             slow_round: self.watchdog.slow_round(),
+            overloaded: self.workers.iter().any(|(_, progress)| progress.was_lately_overloaded(crate::now())),
             timers: control.timers(),
             proposed_timers: control.proposed_timers(crate::now()),
             bfd_detection: self.neighbours.detection_time(),

@@ -1,0 +1,36 @@
+//! Which packets an overloaded worker takes for new flows.
+
+use keel_state::Load;
+use keel_state::Side::{Inside, Outside};
+
+use crate::fragments::pieces;
+use crate::rig::Rig;
+use crate::wire::{CLIENT, SERVER, Tcp, subscriber, udp, udp_with};
+
+#[test]
+fn only_the_first_segment_of_a_connection_is_refused_before_a_hand_off() {
+    let mut rig = Rig::new("");
+    let kept = [Tcp::syn(0).ack(1), Tcp::at(1).ack(1), Tcp::fin(1).ack(1), Tcp::rst(1)];
+    let mut kept = kept.map(|segment| segment.between(CLIENT, SERVER)).to_vec();
+    // Where TCP has its flags, this has those of a SYN.
+    kept.extend([udp_with(CLIENT, SERVER, &[2; 20]), vec![0x45; 3]]);
+    let syn = Tcp::syn(0).between(CLIENT, SERVER);
+    for (load, refused) in [(Load::Bearable, 0), (Load::Full, 1)] {
+        let all: Vec<_> = kept.iter().chain([&syn]).map(|packet| (Inside, &packet[..])).collect();
+        let mut left = all.clone();
+        rig.pair.owner_mut().set_load(load);
+        rig.pair.owner_mut().refuse_early(&mut left);
+        assert_eq!(left, all[..all.len() - refused]);
+    }
+}
+
+#[test]
+fn a_live_flow_keeps_its_answers_and_its_fragments() {
+    let mut rig = Rig::new("");
+    let external = rig.open(CLIENT).unwrap();
+    rig.pair.owner_mut().set_load(Load::Behind);
+    assert_eq!(rig.pair.send(Inside, &udp(subscriber(9, 1000), SERVER)), []);
+    assert_eq!(rig.inbound(&udp(SERVER, external)), Ok(CLIENT));
+    let fragments = pieces(&udp_with(SERVER, external, &[0; 2000]), 1000);
+    assert!(!rig.pair.send_burst(fragments.iter().map(|piece| (Outside, &piece[..]))).is_empty());
+}

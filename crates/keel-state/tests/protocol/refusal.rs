@@ -1,0 +1,35 @@
+//! What an overloaded worker gives up, and what it goes on carrying.
+
+use keel_state::{Event, Load};
+
+use crate::counting::Story;
+
+/// Offers 640 new flows at node 3, and returns how many were let in.
+fn admitted(story: &mut Story, first: u32) -> usize {
+    (first..first + 640).for_each(|flow| story.count(3, flow));
+    story.0.settle();
+    story.emitted().len()
+}
+
+#[test]
+fn a_full_owner_refuses_nearly_all_new_flows_and_no_packet_of_a_live_one() {
+    let mut story = Story::new(&[1]);
+    assert_eq!(admitted(&mut story, 0), 640);
+    story.0.engines[0].set_load(Load::Full);
+    assert_eq!((admitted(&mut story, 1000), admitted(&mut story, 0)), (10, 640));
+    assert_eq!((story.events(0, Event::DropOverloaded), story.records(1).len()), (630, 650));
+    story.0.engines[0].set_load(Load::Bearable);
+    assert_eq!(admitted(&mut story, 2000), 640);
+}
+
+#[test]
+fn an_owner_refuses_them_for_a_backup_that_is_behind_until_it_stops_saying_so() {
+    let mut story = Story::new(&[1]);
+    story.0.engines[1].set_load(Load::Full);
+    assert_eq!((admitted(&mut story, 0), admitted(&mut story, 1000)), (640, 640));
+    story.0.engines[1].set_load(Load::Behind);
+    assert_eq!((admitted(&mut story, 0), admitted(&mut story, 2000)), (640, 10));
+    story.0.engines[1].set_load(Load::Bearable);
+    story.run(11);
+    assert_eq!(admitted(&mut story, 3000), 640);
+}
