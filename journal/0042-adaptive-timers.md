@@ -78,7 +78,7 @@ at 48 nodes and 40 ms it gives 12 false failovers in 70 s, where they had 14. Th
 | 500 | Fixed at 200 | 1 in 8 s | 213 |  |  |
 | 500 | **Adaptive**, at 150 | 2 in 15 s | 165 | 166 |  |
 
-A blank was not measured. A simulated second of 500 nodes takes over a minute, so those runs were stopped early, and their figures are from the lines of progress. They have no map for about the first 5 s, and
+A blank was not measured. A simulated second of 500 nodes takes over a minute, so the noisy runs of that size were stopped early, and their figures are from the lines of progress. They have no map for about the first 5 s, and
 their false failovers are all those beyond the ones that were caused, up to the last fault that was timed. With a fixed 40 ms, 500 noisy nodes had not come to rest for the first fault when the run was stopped.
 These are single samples. They show that detection takes no longer at 500 nodes than at 48, and no more than that.
 
