@@ -171,8 +171,8 @@ impl NetworkFunction for Spy {
         self.middlebox.opens_flow(side, packet)
     }
 
-    fn is_stray_without_record(&self, class: &Self::Parsed) -> bool {
-        self.middlebox.is_stray_without_record(&class.parsed)
+    fn origin_of_new_flow(&self, class: &Self::Parsed) -> Option<Side> {
+        self.middlebox.origin_of_new_flow(&class.parsed)
     }
 
     fn is_ordinary(&self, class: &Self::Parsed) -> bool {

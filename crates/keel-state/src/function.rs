@@ -62,9 +62,10 @@ pub trait NetworkFunction {
         false
     }
 
-    /// Whether a packet that has no record belongs to no live flow. An overloaded worker drops such packets first.
-    fn is_stray_without_record(&self, _parsed: &Self::Parsed) -> bool {
-        true
+    /// For a packet that has no record: the side that it came from, unless it may belong to a live flow all the same. An overloaded
+    /// worker drops such packets first, but for an allowance for each side. By default they all share one.
+    fn origin_of_new_flow(&self, _parsed: &Self::Parsed) -> Option<Side> {
+        Some(Side::Inside)
     }
 
     /// Whether [`process_in_place`](Self::process_in_place) is worth trying for a packet.

@@ -297,8 +297,8 @@ impl NetworkFunction for Middlebox {
 
     /// A fragment, an ICMP error or a hairpinned packet finds its flow later, by itself.
     #[inline]
-    fn is_stray_without_record(&self, parsed: &Parsed) -> bool {
-        parsed.path != Path::Unusual
+    fn origin_of_new_flow(&self, parsed: &Parsed) -> Option<Side> {
+        (parsed.path != Path::Unusual).then_some(parsed.side)
     }
 
     #[inline]

@@ -5,7 +5,7 @@ use keel_state::Side::{Inside, Outside};
 
 use crate::fragments::pieces;
 use crate::rig::Rig;
-use crate::wire::{CLIENT, SERVER, Tcp, subscriber, udp, udp_with};
+use crate::wire::{CLIENT, SERVER, Tcp, subscriber, udp, udp_with, with_port};
 
 #[test]
 fn only_the_first_segment_of_a_connection_is_refused_before_a_hand_off() {
@@ -21,6 +21,18 @@ fn only_the_first_segment_of_a_connection_is_refused_before_a_hand_off() {
         rig.pair.owner_mut().set_load(load);
         rig.pair.owner_mut().refuse_early(&mut left);
         assert_eq!(left, all[..all.len() - refused]);
+    }
+}
+
+#[test]
+fn a_flood_from_outside_does_not_shut_out_the_subscribers_new_flows() {
+    let mut rig = Rig::new("");
+    let external = rig.open(CLIENT).unwrap();
+    let junk = udp(with_port(SERVER, 1), with_port(external, external.port() ^ 1));
+    rig.pair.owner_mut().set_load(Load::Behind);
+    for host in 10..50 {
+        assert_eq!(rig.pair.send_burst([(Outside, &junk[..]); 130]), []);
+        rig.open(subscriber(host, 1000)).unwrap();
     }
 }
 

@@ -38,6 +38,7 @@ impl<F: NetworkFunction> Engine<F> {
     #[inline(never)]
     pub(super) fn process_burst(&mut self, now: Time, steered: &[Steered<'_>]) {
         let _stage = Stage::Lookup.enter();
+        self.refusal.at_owner.earn(steered.len());
         let mut burst = Burst::new();
         let costly = self.look_up(steered, &mut burst);
         self.prepare(&mut burst, costly);
@@ -157,8 +158,8 @@ impl<F: NetworkFunction> Engine<F> {
             guess.filter(is_right).or_else(|| store.find(class.index, class.key, store.hash(class.key)));
         if found.is_none()
             && (self.refusal.load != Load::Bearable || now < *refuses_until)
-            && self.function.is_stray_without_record(&class.parsed)
-            && self.refusal.refuses()
+            && let Some(side) = self.function.origin_of_new_flow(&class.parsed)
+            && !self.refusal.at_owner.admits(side)
         {
             return self.events.count(Event::DropOverloaded);
         }

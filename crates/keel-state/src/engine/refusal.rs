@@ -7,9 +7,12 @@ use std::time::Duration;
 use super::Engine;
 use crate::{Event, NetworkFunction, ShardId, Side, Time};
 
-/// One new flow in so many is let through all the same. Refusing cannot end an overload that junk or live flows cause, and
-/// would then shut everyone out for as long as that lasts.
-const ALWAYS_ADMITTED: u32 = 64;
+/// For so many packets of any kind, one new flow from each side is let through all the same. Refusing cannot end an overload
+/// that junk or live flows cause, and would then shut everyone out for as long as that lasts. At twenty packets to a flow, this
+/// keeps about a sixth of a worker for new ones.
+const PACKETS_FOR_FLOW: usize = 128;
+/// The most flows that can be saved up.
+const MOST_SAVED: usize = 16;
 /// How long an owner refuses new flows after a backup has said that it is behind. That is a few of such a worker's rounds.
 const BACKUP_SPARED_FOR: Duration = Duration::from_millis(10);
 
@@ -28,15 +31,30 @@ pub enum Load {
 #[derive(Default)]
 pub(super) struct Refusal {
     pub load: Load,
-    since_admitted: u32,
+    at_entry: Allowance,
+    pub at_owner: Allowance,
 }
 
-impl Refusal {
-    /// Whether to refuse a new flow for which there is no room.
+/// The new flows that are let through in overload. Each side has its own, so that a flood from one cannot use up the other's.
+#[derive(Default)]
+pub(super) struct Allowance {
+    packets: usize,
+    /// How many of those have paid for each side's flows, or have lapsed.
+    spent: [usize; 2],
+}
+
+impl Allowance {
     #[inline]
-    pub fn refuses(&mut self) -> bool {
-        self.since_admitted = (self.since_admitted + 1) % ALWAYS_ADMITTED;
-        self.since_admitted != 0
+    pub fn earn(&mut self, packets: usize) {
+        self.packets += packets;
+    }
+
+    pub fn admits(&mut self, side: Side) -> bool {
+        let spent = &mut self.spent[side as usize];
+        *spent = self.packets.saturating_sub(MOST_SAVED * PACKETS_FOR_FLOW).max(*spent);
+        let admits = self.packets - *spent >= PACKETS_FOR_FLOW;
+        *spent += usize::from(admits) * PACKETS_FOR_FLOW;
+        admits
     }
 }
 
@@ -50,10 +68,10 @@ impl<F: NetworkFunction> Engine<F> {
     #[inline]
     pub fn refuse_early(&mut self, packets: &mut Vec<(Side, &[u8])>) {
         if self.refusal.load != Load::Bearable {
-            let before = packets.len();
-            packets.retain(|&(side, packet)| {
-                !(self.function.opens_flow(side, packet) && self.refusal.refuses())
-            });
+            let (before, allowance) = (packets.len(), &mut self.refusal.at_entry);
+            allowance.earn(before);
+            packets
+                .retain(|&(side, packet)| !self.function.opens_flow(side, packet) || allowance.admits(side));
             self.events.add(Event::DropOverloaded, before - packets.len());
         }
     }

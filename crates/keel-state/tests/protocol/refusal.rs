@@ -16,6 +16,7 @@ fn a_full_owner_refuses_nearly_all_new_flows_and_no_packet_of_a_live_one() {
     let mut story = Story::new(&[1]);
     assert_eq!(admitted(&mut story, 0), 640);
     story.0.engines[0].set_load(Load::Full);
+    // One for every 128 packets, those before the overload included.
     assert_eq!((admitted(&mut story, 1000), admitted(&mut story, 0)), (10, 640));
     assert_eq!((story.events(0, Event::DropOverloaded), story.records(1).len()), (630, 650));
     story.0.engines[0].set_load(Load::Bearable);
@@ -28,7 +29,7 @@ fn an_owner_refuses_them_for_a_backup_that_is_behind_until_it_stops_saying_so() 
     story.0.engines[1].set_load(Load::Full);
     assert_eq!((admitted(&mut story, 0), admitted(&mut story, 1000)), (640, 640));
     story.0.engines[1].set_load(Load::Behind);
-    assert_eq!((admitted(&mut story, 0), admitted(&mut story, 2000)), (640, 10));
+    assert_eq!((admitted(&mut story, 0), admitted(&mut story, 2000)), (640, 20));
     story.0.engines[1].set_load(Load::Bearable);
     story.run(11);
     assert_eq!(admitted(&mut story, 3000), 640);
