@@ -55,6 +55,7 @@ The rule is `keel-worker/src/watchdog.rs`, which the node and the simulator both
 On an idle lab of 4 nodes, a worker that was stopped with `ptrace` had all its node's shards rewritten in 269 to 289 ms, in eight tries. `make count` fell from 2,893 to 2,879.
 `slow_worker` has the tests, in the lab and in the simulator. `workloads/overload.toml` is the ten minutes at three times the load.
 Three such runs at `3821af1`, on separate virtual machines with four workers on one CPU, lost 72 to 77% of their packets and had **no failover** and no breach ([reports](../reports)).
+One more at `6435913`, with [adaptive timers](0042-adaptive-timers.md) and on a machine that other work overloaded threefold, had one failover. Three on separate machines, once [new flows were refused](0045-refusing-new-flows.md), had none.
 
 ## What is left
 - **A worker with too little CPU to finish one step in 250 ms still counts as hung.** The longest step, a read of the peers' socket, took up to 20 ms of CPU time before it
