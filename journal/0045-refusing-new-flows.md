@@ -41,12 +41,15 @@ One of those runs also had 24,192 packets out of order. We believe that one of i
 ## What failed, and wrong guesses
 - **"Any long round is reason enough, once the worker is overloaded."** The expiry of millions of flows makes a long round now and then, and each one prolonged the overload. Hence the average.
 - **"One new flow in 64 is floor enough."** In `overload.toml` the load is a flood of junk from outside, which refusing cannot lessen. The junk used up that floor, and 99.3% of the subscribers' new flows were refused for ten minutes:
-  the cluster delivered 25,000 and 37,000 packets/s (`reports/ten-minutes-5.json` and `-6`). So the allowance is now earned by packets of any kind, and each side has its own. @TEN
+  the cluster delivered 25,000 and 37,000 packets/s (`reports/ten-minutes-5.json` and `-6`). So the allowance is now earned by packets of any kind, and each side has its own. One run then delivered 102,000 (`-7`), with 97% refused and 35% of the rest lost.
+  Before all this it was 196,000 to 303,000, with 72 to 77% lost from every flow. A flood that is larger than the cluster still has to be filtered upstream.
 - **Reads that only discard used up a round's four reads.** That was so before, but it took a long `node.round_us` to show it: an independent check got 4% of its packets through. Discards now have their own share.
   Input that is merely late gets few of them, since beyond that the kernel drops more cheaply.
 
 ## What is left
 - **`surge.toml` does not pass.** It allows 0.1% of loss and a p99 of 10 ms. Most of the loss comes with the kill, and in stalls of a node that has no room to catch up.
+- **Refusing can outlast the surge.** Once a worker has been overloaded, it refuses for as long as its rounds are long, though it might carry that load at a higher latency. In two of the three runs on the EPYC, 7 and 10% of new flows were refused in the last 20 s.
+  Before, next to none were, at a p99 of 7 to 54 ms.
 - **Junk is not dropped before the hand-off**, unless it is a SYN. The entry node cannot tell it from an answer.
 - **Late input is dropped blindly.** The heaviest subscribers should lose first, and a dropped RST still holds its port.
 - **A worker that is behind with its peers may still put off the wire for 150 ms.**
