@@ -409,3 +409,34 @@ impl Peer {
         self.health = health;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keel_state::testing::member;
+
+    use super::*;
+
+    /// A peer that wakes from a long pause may answer before it has read all that waited for it.
+    #[test]
+    fn an_echo_that_waited_out_a_pause_is_not_lateness() {
+        let [heartbeat, min_timeout, max_timeout] = [10, 25, 150].map(Duration::from_millis);
+        let settings =
+            Settings { shards: 1, copies: 2, heartbeat, min_timeout, max_timeout, rest: Duration::ZERO };
+        let at = |millis| Time::default() + Duration::from_millis(millis);
+        let mut detector = Detector::new(member(0).node, &settings, at(0));
+        detector.watch(at(0), member(1));
+        let mut timeout_after = |now, echo| {
+            let (stamp, echo) = (at(now).as_nanos(), Some(at(echo).as_nanos()));
+            let timers = Timers::new(heartbeat, min_timeout);
+            let heartbeat = Heartbeat { stamp, echo, every_beat: true, timers, ..Heartbeat::default() };
+            assert!(detector.hear(at(now), member(1), &heartbeat));
+            detector.proposal(at(now)).timeout()
+        };
+        for (now, echo) in [(10, 5), (20, 15), (1000, 500), (1010, 900), (1020, 1015)] {
+            assert_eq!(timeout_after(now, echo), min_timeout, "at {now} ms");
+        }
+        // The same age does count when there has been no pause.
+        (103..=112).for_each(|beat| _ = timeout_after(10 * beat, 1015));
+        assert_eq!(timeout_after(1130, 1020), max_timeout);
+    }
+}
