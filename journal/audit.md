@@ -93,3 +93,24 @@ Both have since been made at least as strict as they were, which a review confir
 Mixed versions. The order within an owner, which cannot be seen from outside. Hourly `held` events, and `keep_days` as the hours pass. A disk that hangs rather than fills. The alerts.
 A flood of commands from over 128 addresses, which `SECURITY.md` excepts. The README's figures, its `make` commands and the package. More than four nodes, and real network cards.
 The last changes, for links that stay broken, drains among nodes with no routers, and `keel flows kill` on an owner that is cut off only from its backups, were read but not aimed at.
+
+## A later check: kept copies, the I/O thread, long paths and adaptive timers
+This too was independent, with a client and a judge of its own. It ran on `6435913`, `760c4c9`, `ca9f721` and, in two short labs, `4278fa3`. **It found no breach of the six promises, and no stale packet.**
+
+| | |
+|---|---|
+| Labs | 30, of 4 and 6 nodes, with 2 and 3 copies, 1 to 3 workers and mixed timers. In 14, datagrams between nodes were delayed, reordered and lost |
+| Faults, alone and overlapping | 4,048: 724 crashes and restarts, 933 pauses, 1,791 freezes of one thread, 547 cuts and losses, and 53 drains and stops |
+| Judged | 634 M packets sent, 9.6 M UDP flows, 8.9 M counters, 444,030 reuses of a port, 6.9 M forgeries and 72,729 TCP connections |
+| The judge failed, as it should | When both holders were killed, and with four planted bugs. It missed a fifth, `io-thread-frames-look-new`, which only a unit test holds |
+| Outages, with no added delay or overload | 34 to 89 ms for a kill, 284 for a frozen worker, and up to 1.5 s for an even split. On delayed and lossy paths a single fault cost up to 450 ms |
+
+It found these:
+
+- **Overload with a long `node.round_us` let 1 to 4% of packets through**, and 63 TCP connections timed out. Since [0045](0045-refusing-new-flows.md), the same loads get 51 to 76% through.
+- **Twice a pause stopped some flows for its whole 1.5 s**, just after another node's loss had been healed. It is among the [known defects](../docs/known-defects.md).
+- **Up to 160 packets in a run were dropped as out of window**, nearly all at splits in the runs that were traced. No connection broke. We have not explained it.
+
+Another 240 connections failed in two labs that lost half of all packets to overload. The check had capped TCP's retransmission timeout at 1 s, so their ends gave up after 6 to 14 s. It was changed to allow more tries, and then the same seed lost none.
+
+An earlier check of the same kind, at `8a5e355`, found [one breach](0037-a-new-copy-in-spare-time.md#a-second-core-on-demand) in 1,000 faults, which was mended. Neither covered hairpins, fragments, ICMP, the block log, zones, clock steps or more than six nodes.

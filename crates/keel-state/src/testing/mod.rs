@@ -13,6 +13,9 @@ use crate::{
     Settings, ShardId, Side, Store, Stores, Time, Transaction,
 };
 
+/// Far more than any test has in one exchange.
+const MOST_MESSAGES: usize = 2_000_000;
+
 /// Why a test's own network function drops a packet.
 #[derive(Clone, Copy, Debug, IntoStaticStr, VariantArray)]
 pub enum Refused {
@@ -146,11 +149,13 @@ impl<F: NetworkFunction> Network<F> {
 
     /// Delivers messages, except those that `passes` rejects, until none is in flight.
     pub fn settle_with(&mut self, mut passes: impl FnMut(&Datagram) -> bool) {
-        while let Some(datagram) = self.in_flight.pop_front() {
+        for _ in 0..MOST_MESSAGES {
+            let Some(datagram) = self.in_flight.pop_front() else { return };
             if passes(&datagram) {
                 self.deliver(&datagram);
             }
         }
+        panic!("the engines never stop answering each other");
     }
 
     /// Delivers messages until none is in flight.
