@@ -49,6 +49,13 @@ pub struct Packet {
     pub trail: Trail,
 }
 
+impl Packet {
+    /// It is all headers, and is followed by a payload that repeats the mark.
+    pub fn with_payload(&self) -> Vec<u8> {
+        [self.as_bytes(), self.mark.as_bytes()].concat()
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct Flow {
@@ -82,8 +89,12 @@ impl NetworkFunction for Marking {
     }
 
     fn classify(&self, _: Side, bytes: &[u8]) -> Result<Classified<Packet>, Refused> {
-        let packet = Packet::read_from_bytes(bytes).map_err(|_| Refused::Malformed)?;
+        let (packet, _) = Packet::read_from_prefix(bytes).map_err(|_| Refused::Malformed)?;
         Ok(Classified { index: 0, key: Key(packet.flow.into()), parsed: packet })
+    }
+
+    fn headers_len(&self, _: Side, _: &[u8]) -> Option<usize> {
+        Some(size_of::<Packet>())
     }
 
     /// Marks take the two paths in turn.
@@ -99,7 +110,8 @@ impl NetworkFunction for Marking {
     ) -> Option<Side> {
         self.is_ordinary(packet).then(|| {
             found.record.trail.0 = found.record.trail.0 * 10 + packet.mark;
-            bytes.copy_from_slice(Packet { trail: found.record.trail, ..*packet }.as_bytes());
+            bytes[..size_of::<Packet>()]
+                .copy_from_slice(Packet { trail: found.record.trail, ..*packet }.as_bytes());
             Side::Outside
         })
     }
@@ -116,7 +128,7 @@ impl NetworkFunction for Marking {
             flow.trail.0 = flow.trail.0 * 10 + packet.mark;
             state.put(found, &flow).ok_or(Refused::Full)?;
         }
-        bytes.copy_from_slice(Packet { trail: flow.trail, ..*packet }.as_bytes());
+        bytes[..size_of::<Packet>()].copy_from_slice(Packet { trail: flow.trail, ..*packet }.as_bytes());
         Ok(Fate::Leaves(Side::Outside))
     }
 }

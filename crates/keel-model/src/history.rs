@@ -15,6 +15,8 @@ pub struct History {
     /// The longest that any packet has carried out since then.
     pub released: Trail,
     losses: u32,
+    /// Parked packets that have a verdict, and have not left.
+    pub approved: Vec<Packet>,
 }
 
 impl History {

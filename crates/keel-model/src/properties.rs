@@ -14,6 +14,8 @@ pub enum Violation {
     ReleasedFromOneCopy,
     /// A packet left with state that repeats, undoes or contradicts that of another.
     FlowWentBack,
+    /// A parked packet left twice, or with no verdict.
+    LeftWithoutVerdict,
     /// The map's owner serves without the state of a packet that has left.
     OwnerBehind,
     /// The shard started afresh, though only one node had crashed, or a listed one had a complete table.
@@ -49,6 +51,8 @@ pub enum Milestone {
     AtTheBound,
     /// A backup that began empty became complete.
     Refilled,
+    /// A packet left from where it was parked.
+    ParkedPacketLeft,
     /// A packet left a shard that had started afresh.
     Afresh,
 }

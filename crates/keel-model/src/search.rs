@@ -85,8 +85,15 @@ impl Model for Cluster {
                 [$(Property::sometimes(stringify!($name), |_, world: &World| world.reaches(Milestone::$name))),*]
             };
         }
-        let never: [_; Violation::VARIANTS.len() - 1] =
-            never!(ReleasedFromOneCopy, FlowWentBack, OwnerBehind, NeedlesslyAfresh, CopiesDiffer, Panic);
+        let never: [_; Violation::VARIANTS.len() - 1] = never!(
+            ReleasedFromOneCopy,
+            FlowWentBack,
+            LeftWithoutVerdict,
+            OwnerBehind,
+            NeedlesslyAfresh,
+            CopiesDiffer,
+            Panic
+        );
         let sometimes: [_; Milestone::VARIANTS.len()] = sometimes!(
             Takeover,
             Handover,
@@ -98,6 +105,7 @@ impl Model for Cluster {
             Readmitted,
             AtTheBound,
             Refilled,
+            ParkedPacketLeft,
             Afresh
         );
         let recovers = Property::always("CannotRecover", |cluster: &Self, world: &World| {

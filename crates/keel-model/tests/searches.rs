@@ -12,6 +12,7 @@ const PAIR: Bounds = Bounds {
     holders: &[0, 1],
     log_bytes: 1 << 20,
     kept_copies_wake: true,
+    parks_at: None,
     budget: ONE_EACH,
     sabotage: None,
 };
@@ -47,6 +48,24 @@ fn violations(sabotage: Sabotage) -> Vec<Violation> {
 #[test]
 fn one_epoch_on_a_very_bad_network() {
     holds(PAIR, Budget { packets: 3, rewrites: 0, restarts: 0, mishaps: 2, timeouts: 2 }, &[]);
+}
+
+#[test]
+fn parked_packets_on_a_bad_network() {
+    let budget = Budget { packets: 2, rewrites: 0, restarts: 1, mishaps: 1, timeouts: 1 };
+    holds(Bounds { parks_at: Some(2), ..PAIR }, budget, &[ParkedPacketLeft]);
+}
+
+#[test]
+fn a_takeover_while_a_packet_is_parked_at_the_backup_or_elsewhere() {
+    for node in [1, 2] {
+        holds(Bounds { parks_at: Some(node), ..PAIR }, ONE_EACH, &[ParkedPacketLeft, Takeover]);
+    }
+}
+
+#[test]
+fn a_handover_to_the_node_at_which_a_packet_is_parked() {
+    holds(Bounds { parks_at: Some(0), ..HANDOVER }, ONE_EACH, &[ParkedPacketLeft, Handover]);
 }
 
 #[test]

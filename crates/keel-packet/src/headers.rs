@@ -83,6 +83,8 @@ pub struct Headers {
     pub transport: Transport,
     /// How many more routers it may pass.
     pub ttl: u8,
+    /// Its length, from the IP header on.
+    pub len: u16,
     pub(crate) transport_offset: u8,
 }
 
@@ -111,6 +113,7 @@ impl Headers {
             destination: SocketAddrV4::new(ip.destination.into(), destination_port),
             transport,
             ttl: ip.ttl,
+            len: packet.len() as u16,
             transport_offset: (packet.len() - payload.len()) as u8,
         })
     }

@@ -45,6 +45,38 @@ impl Ordinary {
         }
     }
 
+    /// The same for a packet that has been cut off after [its headers](Self::headers_len). Only what they show is checked.
+    #[inline]
+    pub fn of_headers(headers: &[u8]) -> Option<Self> {
+        let (ip, transport) = ipv4::Header::ref_from_prefix(headers).ok()?;
+        let len = usize::from(ip.total_len.get());
+        if len < headers.len() || !ip.is_ordinary(len) {
+            None
+        } else if ip.protocol == Protocol::Tcp as u8 {
+            let (header, _) = tcp::Header::ref_from_prefix(transport).ok()?;
+            header.fits_in(transport.len()).then(|| header.ordinary_kind()).flatten()
+        } else {
+            (ip.protocol == Protocol::Udp as u8 && transport.len() >= size_of::<udp::Header>())
+                .then_some(Self::Datagram)
+        }
+    }
+
+    /// How much of a packet of this kind comes before its payload.
+    #[inline]
+    pub fn headers_len(self, packet: &[u8]) -> usize {
+        IP_HEADER_LEN
+            + match self {
+                Self::Datagram => size_of::<udp::Header>(),
+                _ => view::<tcp::Header>(&packet[IP_HEADER_LEN..]).0.len(),
+            }
+    }
+
+    /// The addresses and ports of a packet, if it is one of these. Nothing is checked but that it is long enough.
+    #[inline]
+    pub fn ends(packet: &[u8]) -> Option<&[u8; 12]> {
+        packet.get(std::mem::offset_of!(ipv4::Header, source)..)?.first_chunk()
+    }
+
     /// Whether a packet claims to be the first of a TCP connection. Its TCP checksum is not looked at.
     #[inline]
     pub fn is_first_segment(packet: &[u8]) -> bool {
@@ -61,19 +93,25 @@ impl Ordinary {
         if self == Self::Datagram { self } else { Self::Segment }
     }
 
-    /// The headers of a packet that was found to be of this kind. Nothing is checked again.
+    /// The headers of a packet that was found to be of this kind. Nothing is checked again, and its payload may be missing.
     ///
     /// # Panics
     /// It may if the packet is of another kind.
     #[inline(always)]
     pub fn headers(self, packet: &[u8]) -> Headers {
         let (ip, payload) = view::<ipv4::Header>(packet);
+        let len = ip.total_len.get();
         // Both protocols begin with the ports.
         let (ports, _) = view::<udp::Header>(payload);
         let transport = match self {
-            Self::Segment => Transport::Tcp(view::<tcp::Header>(payload).0.plain_segment(payload.len())),
+            Self::Segment => {
+                Transport::Tcp(view::<tcp::Header>(payload).0.plain_segment(usize::from(len) - IP_HEADER_LEN))
+            }
             Self::Opening | Self::Closing => match tcp::Header::parse(payload) {
-                Ok((_, segment)) => Transport::Tcp(segment),
+                Ok((header, segment)) => Transport::Tcp(tcp::Segment {
+                    payload_len: len - (IP_HEADER_LEN + header.len()) as u16,
+                    ..segment
+                }),
                 Err(_) => panic!("the packet is not of that kind"),
             },
             Self::Datagram => Transport::Udp,
@@ -83,6 +121,7 @@ impl Ordinary {
             destination: SocketAddrV4::new(ip.destination.into(), ports.destination_port.get()),
             transport,
             ttl: ip.ttl,
+            len,
             transport_offset: IP_HEADER_LEN as u8,
         }
     }

@@ -124,7 +124,7 @@ impl Header {
 
     /// With the options.
     #[inline(always)]
-    fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         usize::from(self.data_offset >> 4) * 4
     }
 

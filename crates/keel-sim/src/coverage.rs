@@ -9,6 +9,10 @@ use strum::{IntoStaticStr, VariantArray};
 pub enum Situation {
     SimulatedSeconds,
     PacketsReleased,
+    ParkedPacketLeft,
+    ParkedPacketUnanswered,
+    VerdictLateOrRepeated,
+    ParkingFull,
     // Faults.
     Crash,
     RestartBeforeDetection,

@@ -125,7 +125,7 @@ impl World {
         // The protocol must not mind a repeat. A handed-off packet would be processed twice, as after any
         // duplicating link, but the real network between nodes rejects replays.
         let repeat = self.random.random_bool(weather.duplication).then(|| match &input {
-            Input::Datagram(datagram) if datagram.channel != Some(Channel::Log) => None,
+            Input::Datagram(datagram) if matches!(datagram.channel, None | Some(Channel::HandOff)) => None,
             Input::Datagram(datagram) => {
                 Some(Input::Datagram(Datagram { from_worker: NO_WORKER, ..datagram.clone() }))
             }

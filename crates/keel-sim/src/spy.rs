@@ -167,6 +167,18 @@ impl NetworkFunction for Spy {
         self.middlebox.classify_looped(side, packet).map(with_key)
     }
 
+    fn headers_len(&self, side: Side, packet: &[u8]) -> Option<usize> {
+        self.middlebox.headers_len(side, packet)
+    }
+
+    fn classify_headers(&self, side: Side, headers: &[u8]) -> Result<Classified<Self::Parsed>, DropReason> {
+        self.middlebox.classify_headers(side, headers).map(with_key)
+    }
+
+    fn flow_hash(&self, packet: &[u8]) -> u32 {
+        self.middlebox.flow_hash(packet)
+    }
+
     fn opens_flow(&self, side: Side, packet: &[u8]) -> bool {
         self.middlebox.opens_flow(side, packet)
     }

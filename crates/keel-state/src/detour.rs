@@ -2,7 +2,8 @@
 //!
 //! A handed-off packet simply goes to the relay, which hands it off again. A message of the log goes in an envelope
 //! that names both ends, and the relay passes that on unread. To the protocol a relay is part of the network, which
-//! may lose, delay or reorder anything, so no safety rule depends on it.
+//! may lose, delay or reorder anything, so no safety rule depends on it. Verdicts take no detour: where one would
+//! need to, packets are not parked.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::message::{ENVELOPE, Malformed, take};
-use crate::{Channel, Member, NodeId, Output, Released, ShardId};
+use crate::{Channel, Member, NodeId, Output, Released, ShardId, Side};
 
 /// What a message of the log grows by on a detour.
 pub const ENVELOPE_HEAD: usize = size_of::<Head>();
@@ -106,7 +107,7 @@ pub(crate) struct Detouring<'a, O> {
 impl<O: Output> Output for Detouring<'_, O> {
     #[inline]
     fn send(&mut self, to: Member, shard: ShardId, channel: Channel, head: &[u8], body: &[u8]) {
-        match self.detours.relay_for(to) {
+        match self.detours.relay_for(to).filter(|_| channel == Channel::Log) {
             None => self.output.send(to, shard, channel, head, body),
             Some(relay) => {
                 let message = &[head, body].concat();
@@ -118,6 +119,10 @@ impl<O: Output> Output for Detouring<'_, O> {
     #[inline]
     fn transmit(&mut self, packet: Released<'_>) {
         self.output.transmit(packet);
+    }
+
+    fn approved(&mut self, side: Side, headers: &[u8]) {
+        self.output.approved(side, headers);
     }
 
     fn report(&mut self, shard: ShardId, report: &[u8]) {

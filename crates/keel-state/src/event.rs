@@ -14,6 +14,14 @@ pub enum Event {
     PacketsLooped,
     /// A packet was sent on towards its shard's owner.
     PacketsHandedOff,
+    /// A packet stayed here, and only its headers were handed off.
+    PacketsParked,
+    /// A parked packet got no verdict in time. Usually the owner has dropped it, and counted the reason.
+    PacketsUnanswered,
+    /// A verdict came for no parked packet, since it was late or repeated.
+    VerdictsUnmatched,
+    /// As many of the shard's packets are parked here as may be.
+    DropParkingFull,
     /// The map names no owner for the packet's shard.
     DropNoOwner,
     /// The packet went from node to node without finding its owner.

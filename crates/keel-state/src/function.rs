@@ -46,6 +46,22 @@ pub trait NetworkFunction {
         self.classify(side, packet)
     }
 
+    /// For a packet that can be judged and rewritten by its first bytes alone: how many those are. The rest may then stay at the
+    /// node where it arrived. Any check that needs the rest must be made here, and [`steer`](Self::steer) must not read it.
+    fn headers_len(&self, _side: Side, _packet: &[u8]) -> Option<usize> {
+        None
+    }
+
+    /// The same as [`classify`](Self::classify) for so much of a packet. That is all that `process` will be given.
+    fn classify_headers(&self, side: Side, headers: &[u8]) -> Result<Classified<Self::Parsed>, Self::Drop> {
+        self.classify(side, headers)
+    }
+
+    /// A hash that is the same for packets which must not overtake each other. The packet has not been checked.
+    fn flow_hash(&self, _packet: &[u8]) -> u32 {
+        0
+    }
+
     /// Says that a packet which has no record is about to be processed, so that it can prefetch what it will read.
     /// In `step` 1 it may follow what it prefetched in step 0.
     fn prepare(&self, _derived: &Self::Derived, _class: &Classified<Self::Parsed>, _step: usize) {}

@@ -7,7 +7,7 @@
 //! | To learn | Read |
 //! |---|---|
 //! | what a network function must provide | `function`, `record`, `transaction` |
-//! | how a packet travels | `engine::packets`, then `engine::burst`, then `owner`, then `owner::gate` |
+//! | how a packet travels | `engine::packets`, then `engine::burst`, then `owner`, then `owner::gate`; a large one, `parking` |
 //! | how state travels | `log`, `message`, `follower`, `replica`, `backup`; on a long or lossy path, `round_trip`, `early`; round a bad one, `detour` |
 //! | how a new backup gets the table | `fill`, `owner::chores`, `engine::copying` |
 //! | what a change of the map does | `map`, `engine::roles`, `owner::succession`, `recovery` |
@@ -35,6 +35,7 @@ mod map;
 mod message;
 mod output;
 mod owner;
+mod parking;
 mod queue;
 mod record;
 mod recovery;

@@ -14,6 +14,7 @@ const BATCH: u8 = 1;
 const ACK: u8 = 2;
 const PROBE: u8 = 3;
 pub(crate) const ENVELOPE: u8 = 4;
+pub(crate) const VERDICT: u8 = 5;
 /// The low bits of a hand-off's first byte hold its side and its hop count.
 const HAND_OFF: u8 = 0x80;
 
@@ -202,7 +203,7 @@ impl<'a> Message<'a> {
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Arrival {
-    /// The side in the lowest bit, the hops above it, and [`LOOPED`](Self::LOOPED).
+    /// The side in the lowest bit, the hops above it, [`PARKED`](Self::PARKED) and [`LOOPED`](Self::LOOPED).
     route: u8,
     /// The low bits of the epoch in which the last hop thought that we own the shard.
     epoch: u8,
@@ -212,14 +213,25 @@ impl Arrival {
     /// To another worker, to a node that no longer owns the shard, to a relay, to the owner, and one to spare.
     const MAX_HOPS: u8 = 5;
 
+    /// What came is only the packet's headers, and a [`Ticket`](crate::parking::Ticket).
+    const PARKED: u8 = 0x20;
     const LOOPED: u8 = 0x40;
+
+    pub fn parked(self) -> Self {
+        Self { route: self.route | Self::PARKED, ..self }
+    }
+
+    pub fn is_parked(self) -> bool {
+        self.route & Self::PARKED != 0
+    }
+
+    /// Whether it is neither parked nor looped.
+    pub fn is_as_received(self) -> bool {
+        self.route & (Self::PARKED | Self::LOOPED) == 0
+    }
 
     pub fn looped(side: Side) -> Self {
         Self { route: side as u8 | Self::LOOPED, epoch: 0 }
-    }
-
-    pub fn is_looped(self) -> bool {
-        self.route & Self::LOOPED != 0
     }
 
     pub fn from_wire(side: Side) -> Self {
@@ -262,7 +274,7 @@ impl Arrival {
     }
 
     fn hops(self) -> u8 {
-        (self.route & !Self::LOOPED) >> 1
+        (self.route & !(Self::PARKED | Self::LOOPED)) >> 1
     }
 }
 

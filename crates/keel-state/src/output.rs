@@ -4,15 +4,17 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::round_trip::RoundTrip;
-use crate::{Event, Member, Released, Settings, ShardId, Tally, Time};
+use crate::{Event, Member, Released, Settings, ShardId, Side, Tally, Time};
 
-/// The two kinds of message between workers. They may share a datagram.
+/// The kinds of message between workers. They may share a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Channel {
     /// Batches and acknowledgements.
     Log,
     /// Packets on their way to an owner.
     HandOff,
+    /// An owner's answers to the headers of parked packets.
+    Verdict,
 }
 
 /// The network, as an engine sees it. It may lose, delay, repeat or reorder anything.
@@ -23,6 +25,9 @@ pub trait Output {
 
     /// Puts a packet on the wire.
     fn transmit(&mut self, packet: Released<'_>);
+
+    /// Learns that the gate has released the headers of a parked packet. The verdict is sent as a message.
+    fn approved(&mut self, _side: Side, _headers: &[u8]) {}
 
     /// Takes what a network function emitted as a [report](crate::Exit::Report). Like a packet, one can be lost.
     fn report(&mut self, _shard: ShardId, _report: &[u8]) {}

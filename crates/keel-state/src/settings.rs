@@ -21,6 +21,8 @@ pub struct Settings {
     pub hold: Duration,
     /// Room in each shard for waiting packets.
     pub held_bytes: usize,
+    /// A packet of this many bytes is parked where it arrived, and only its headers are handed off.
+    pub park_from: Option<usize>,
     /// Room in each shard for unacknowledged changes.
     pub log_bytes: usize,
     /// How long to wait for an acknowledgement before asking again, where the round trip is short.
@@ -53,6 +55,7 @@ impl Settings {
             message_bytes: 1400,
             hold: Duration::from_millis(200),
             held_bytes: 4 << 20,
+            park_from: None,
             log_bytes: 2 << 20,
             retransmit: Duration::from_millis(5),
             copy_rate: 200_000,

@@ -51,6 +51,8 @@ pub enum Command {
     Abandon(ShardId, Epoch),
     /// See [`Engine::set_detours`].
     Detour(Vec<(NodeId, Member)>),
+    /// See [`Engine::send_whole_to`].
+    SendWhole(Vec<NodeId>),
     /// Put these peers to the ping test, and no others.
     Ping(Vec<Suspect>),
 }
@@ -126,6 +128,7 @@ impl<F: NetworkFunction> Worker<F> {
                 self.probes.pings.detours.clone_from(&detours);
                 self.engine.set_detours(detours);
             }
+            Command::SendWhole(owners) => self.engine.send_whole_to(owners),
             Command::Ping(suspects) => self.probes.pings.set_suspects(now, &suspects, self.engine.settings()),
         }
     }
@@ -212,11 +215,12 @@ impl<F: NetworkFunction> Worker<F> {
     fn send(&mut self, io: &mut impl Io) {
         let now = io.now();
         self.engine.flush(now, io);
+        // The wire comes first, or a verdict could let a packet overtake one that was released before it.
+        io.flush_wire();
         self.is_lingering = self.may_linger(now) && io.flush_log();
         if !self.is_lingering {
             io.flush_messages();
         }
-        io.flush_wire();
         self.renew_send_deadline(io.now(), io);
     }
 

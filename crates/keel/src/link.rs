@@ -110,7 +110,7 @@ struct Stream {
     /// Where the last starts, and where its tag would if it were full. Both are zero while there is none.
     open: usize,
     full_at: usize,
-    /// How many of the train's bytes are handed-off packets.
+    /// How many of the train's bytes are handed-off packets, or verdicts on them.
     handed_off: usize,
     /// What the rest of its bytes count as.
     purpose: Counter,
@@ -164,7 +164,7 @@ impl Link {
             self.sender.begin_datagram(stream, len);
         }
         match channel {
-            Channel::HandOff => stream.handed_off += len,
+            Channel::HandOff | Channel::Verdict => stream.handed_off += len,
             Channel::Log => stream.purpose = self.sender.log_counter(),
         }
         append(&mut stream.train, head, body);

@@ -167,9 +167,16 @@ impl Rings {
 }
 
 impl Drain {
-    /// Sends the trains that are waiting now.
-    pub fn send_waiting(&mut self) {
-        for _ in 0..self.unsent.slots() {
+    /// Sends the trains that are waiting now. One from an earlier drain leaves after all that the later drains were given before it.
+    pub fn send_waiting(drains: &mut [Self]) {
+        let Some((first, later)) = drains.split_first_mut() else { return };
+        let waiting = first.unsent.slots();
+        Self::send_waiting(later);
+        first.send(waiting);
+    }
+
+    fn send(&mut self, trains: usize) {
+        for _ in 0..trains {
             let Ok((departure, bytes)) = self.unsent.pop() else { return };
             let outcome = departure.send(&self.socket, &bytes);
             assert!(

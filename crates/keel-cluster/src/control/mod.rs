@@ -36,6 +36,8 @@ pub enum Action {
     Abandon(ShardId, Epoch),
     /// Give every worker these [detours](keel_state::Engine::set_detours).
     Detour(Vec<(NodeId, Member)>),
+    /// Have the workers park no packet for these owners, whose verdicts might not get here.
+    SendWhole(Vec<NodeId>),
     /// Have every worker put these peers to the ping test, and no others.
     Ping(Vec<Suspect>),
     /// Work out the placement for this layout, and [pass it back](Control::handle_placement).
@@ -98,6 +100,7 @@ pub struct Control {
     life: u32,
     stranded: Vec<(ShardId, Epoch)>,
     detours: Vec<(NodeId, Member)>,
+    poorly_heard: Vec<NodeId>,
     suspects: Vec<Suspect>,
     beat_at: Time,
     beats: usize,
@@ -141,6 +144,7 @@ impl Control {
             life: 0,
             stranded: Vec::new(),
             detours: Vec::new(),
+            poorly_heard: Vec::new(),
             suspects: Vec::new(),
             beat_at: now,
             beats: 0,
@@ -288,6 +292,11 @@ impl Control {
         }
         if !changes.is_empty() || now >= self.plan_at {
             self.plan(now);
+        }
+        let poorly_heard = self.detector.routes().poorly_heard();
+        if poorly_heard != self.poorly_heard {
+            self.poorly_heard.clone_from(&poorly_heard);
+            self.actions.push_back(Action::SendWhole(poorly_heard));
         }
         let detours = self.detector.routes().detours();
         if detours != self.detours {

@@ -126,7 +126,7 @@ impl Middlebox {
         if !goes_on {
             (flow, found) = self.open(state, side, headers, found.map(|slot| (slot, flow)), packet)?;
         }
-        self.count(&mut flow, state.now(), side, packet);
+        self.count(&mut flow, state.now(), side, headers);
         if let Some(slot) = found {
             state.update(slot, &flow);
         } else {
@@ -153,7 +153,7 @@ impl Middlebox {
         {
             return None;
         }
-        self.count(found.record, found.now, side, packet);
+        self.count(found.record, found.now, side, headers);
         self.rewrite(found.record, side, headers, packet);
         Some(side.opposite())
     }
@@ -171,8 +171,8 @@ impl Middlebox {
 
     /// Counts an accepted packet in its flow, and puts off the flow's deadline.
     #[inline(always)]
-    fn count(&self, flow: &mut Flow, now: ShardTime, side: Side, packet: &[u8]) {
-        flow.count(side, packet.len());
+    fn count(&self, flow: &mut Flow, now: ShardTime, side: Side, headers: &Headers) {
+        flow.count(side, headers.len.into());
         flow.deadline = now.after(self.plan.idle_timeout(flow));
     }
 
@@ -208,13 +208,21 @@ impl Middlebox {
             headers => headers?,
         };
         check_checksum(&headers, packet)?;
-        Ok(self.classify_sound(side, &headers, packet, Path::Other))
+        Ok(self.classify_sound(side, &headers, Path::Other))
     }
 
     #[inline(always)]
-    fn classify_sound(&self, side: Side, headers: &Headers, packet: &[u8], path: Path) -> Classified<Parsed> {
+    fn classify_ordinary(&self, side: Side, kind: Ordinary, packet: &[u8]) -> Classified<Parsed> {
+        self.classify_sound(side, &kind.without_flags().headers(packet), Path::Ordinary(kind))
+    }
+
+    #[inline(always)]
+    fn classify_sound(&self, side: Side, headers: &Headers, path: Path) -> Classified<Parsed> {
         let (_, remote) = flow::local_and_remote(side, headers);
-        if headers.ttl <= 1 || packet.len() > self.plan.path.mtu || !self.plan.is_stranger(*remote.ip()) {
+        if headers.ttl <= 1
+            || usize::from(headers.len) > self.plan.path.mtu
+            || !self.plan.is_stranger(*remote.ip())
+        {
             return unusual(side, false);
         }
 
@@ -260,12 +268,7 @@ impl NetworkFunction for Middlebox {
     #[inline(always)]
     fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Parsed>, DropReason> {
         match Ordinary::of(packet) {
-            Some(kind) => Ok(self.classify_sound(
-                side,
-                &kind.without_flags().headers(packet),
-                packet,
-                Path::Ordinary(kind),
-            )),
+            Some(kind) => Ok(self.classify_ordinary(side, kind, packet)),
             None => self.classify_other(side, packet),
         }
     }
@@ -273,6 +276,28 @@ impl NetworkFunction for Middlebox {
     #[inline(always)]
     fn classify_looped(&self, side: Side, _: &[u8]) -> Result<Classified<Parsed>, DropReason> {
         Ok(unusual(side, true))
+    }
+
+    /// An unusual packet needs its payload, to be quoted, cut into fragments or sent round again.
+    fn headers_len(&self, side: Side, packet: &[u8]) -> Option<usize> {
+        let kind = Ordinary::of(packet)?;
+        (self.classify_ordinary(side, kind, packet).parsed.path != Path::Unusual)
+            .then(|| kind.headers_len(packet))
+    }
+
+    #[inline(never)]
+    fn classify_headers(&self, side: Side, headers: &[u8]) -> Result<Classified<Parsed>, DropReason> {
+        let class = Ordinary::of_headers(headers).map(|kind| self.classify_ordinary(side, kind, headers));
+        // It is unusual here only while the two nodes have different pools.
+        class.filter(|class| class.parsed.path != Path::Unusual).ok_or(DropReason::MalformedTruncated)
+    }
+
+    #[inline]
+    fn flow_hash(&self, packet: &[u8]) -> u32 {
+        let words = Ordinary::ends(packet).into_iter().flat_map(|ends| ends.as_chunks().0);
+        words.fold(0, |hash: u32, &word| {
+            (hash.rotate_left(13) ^ u32::from_be_bytes(word)).wrapping_mul(0x85eb_ca6b)
+        })
     }
 
     #[inline]

@@ -15,6 +15,7 @@ mod limits;
 mod mappings;
 mod overdue;
 mod overload;
+mod parking;
 mod policy;
 mod retired;
 mod rig;

@@ -32,6 +32,7 @@ mod mappings;
 mod monitoring;
 mod node_faults;
 mod overload;
+mod parking;
 mod partial_faults;
 mod partitions;
 mod paths;

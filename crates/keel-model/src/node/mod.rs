@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 
-use keel_state::{Channel, Entry, Epoch, Member, Progress, Report};
+use keel_state::{Channel, Entry, Epoch, Member, Progress, Report, Settings};
 
 use self::replay::Replay;
 use crate::function::{BUSY, Flow, Packet, Trail};
@@ -107,38 +107,45 @@ pub struct Effect {
     pub node: Interned<Node>,
     pub sent: Vec<Interned<Message>>,
     pub released: Vec<Packet>,
+    /// Those of them that are parked elsewhere, and for which it has only sent verdicts.
+    pub approved: Vec<Packet>,
 }
 
 /// Every node and step seen so far.
 pub struct Nodes {
-    log_bytes: usize,
+    settings: Settings,
     nodes: Interner<Node>,
     messages: Interner<Message>,
     effects: HashMap<(Interned<Node>, Input), Option<Effect>>,
 }
 
 impl Nodes {
-    pub fn new(log_bytes: usize) -> Self {
-        Self { log_bytes, nodes: Interner::default(), messages: Interner::default(), effects: HashMap::new() }
+    pub fn new(settings: Settings) -> Self {
+        Self { settings, nodes: Interner::default(), messages: Interner::default(), effects: HashMap::new() }
     }
 
     /// A node that has just started.
     pub fn start(&mut self, me: Member) -> Interned<Node> {
-        self.nodes.intern(Replay::new(me, self.log_bytes).into_node())
+        self.nodes.intern(Replay::new(me, self.settings).into_node())
     }
 
     /// Returns `None` if the engine panics.
     pub fn step(&mut self, node: Interned<Node>, input: Input) -> Option<&Effect> {
-        let log_bytes = self.log_bytes;
+        let settings = self.settings;
         let run = || {
-            let mut replay = Replay::new(node.me, log_bytes);
+            let mut replay = Replay::new(node.me, settings);
             node.inputs.iter().for_each(|&earlier| drop(replay.round(earlier)));
             (replay.round(input), replay.into_node())
         };
         let effect = self.effects.entry((node, input)).or_insert_with(|| {
             let (port, node) = std::panic::catch_unwind(run).ok()?;
             let sent = port.sent.into_iter().map(|message| self.messages.intern(message)).collect();
-            Some(Effect { node: self.nodes.intern(node), sent, released: port.released })
+            Some(Effect {
+                node: self.nodes.intern(node),
+                sent,
+                released: port.released,
+                approved: port.approved,
+            })
         });
         effect.as_ref()
     }

@@ -7,7 +7,7 @@ use keel_state::{
     Channel, Engine, Entry, Epoch, HashKey, Member, Output, Released, Report, Settings, ShardId, Side, Slot,
     Standing, Store, Time,
 };
-use zerocopy::{FromBytes, IntoBytes};
+use zerocopy::FromBytes;
 
 use super::{Input, Message, Node};
 use crate::SHARD;
@@ -28,6 +28,7 @@ pub struct Port {
     epoch: Epoch,
     pub sent: Vec<Message>,
     pub released: Vec<Packet>,
+    pub approved: Vec<Packet>,
 }
 
 impl Output for Port {
@@ -37,7 +38,15 @@ impl Output for Port {
     }
 
     fn transmit(&mut self, packet: Released<'_>) {
-        self.released.push(Packet::read_from_bytes(packet.bytes()).expect("a packet keeps its length"));
+        let (headers, _) = Packet::read_from_prefix(packet.bytes()).expect("a packet keeps its length");
+        assert_eq!(packet.bytes(), headers.with_payload(), "a verdict has released another packet");
+        self.released.push(headers);
+    }
+
+    fn approved(&mut self, _: Side, headers: &[u8]) {
+        let headers = Packet::read_from_bytes(headers).expect("headers keep their length");
+        self.released.push(headers);
+        self.approved.push(headers);
     }
 }
 
@@ -53,8 +62,8 @@ pub struct Replay {
 }
 
 impl Replay {
-    pub fn new(me: Member, log_bytes: usize) -> Self {
-        let settings = Settings { retransmit: RETRANSMIT, hold: HOLD, log_bytes, ..Settings::new(1) };
+    pub fn new(me: Member, settings: Settings) -> Self {
+        let settings = Settings { retransmit: RETRANSMIT, hold: HOLD, ..settings };
         let engine = Engine::new(me, settings, Marking, || Store::new(4, HashKey([1, 2]), ()));
         let now = Time::default();
         Self { me, engine, entry: None, stopped: false, now, chores_now: now, inputs: Vec::new() }
@@ -66,11 +75,12 @@ impl Replay {
             (self.entry, self.stopped) = (Some(entry), false);
         }
         let epoch = self.entry.map_or(Epoch(0), |entry| entry.epoch);
-        let mut port = Port { me: self.me, epoch, sent: Vec::new(), released: Vec::new() };
+        let mut port =
+            Port { me: self.me, epoch, sent: Vec::new(), released: Vec::new(), approved: Vec::new() };
         let (engine, now) = (&mut self.engine, self.now);
         match input {
             Input::Packet(packet) => {
-                engine.handle_packets(now, [(Side::Inside, packet.as_bytes())], &mut port)
+                engine.handle_packets(now, [(Side::Inside, &packet.with_payload()[..])], &mut port)
             }
             Input::Message(message) => {
                 engine.handle_datagram(now, message.from, &message.bytes, &mut port);

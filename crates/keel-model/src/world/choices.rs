@@ -30,7 +30,9 @@ impl World {
             let inputs = self.inputs(&node, machinery).into_iter();
             let heeded = inputs.filter(|&input| !machinery.nodes.ignores(node, input));
             actions.extend(heeded.map(|input| Action::Feed(at, input)));
-            if self.left.restarts > 0 && self.entries.iter().any(|entry| entry.lists(node.me)) {
+            let matters =
+                machinery.parks_at == Some(at) || self.entries.iter().any(|entry| entry.lists(node.me));
+            if self.left.restarts > 0 && matters {
                 actions.push(Action::Restart(at));
             }
         }
@@ -46,10 +48,11 @@ impl World {
     }
 
     fn inputs(&self, node: &Node, machinery: &mut Machinery) -> Vec<Input> {
+        let parks = machinery.parks_at.map(|at| at == node.me.node.index());
         // To a node without a copy, an entry that does not name it is only a route for packets.
         let matters = |entry: &Entry| match entry.lists(node.me) {
             true => entry.is_holder(node.me) || machinery.kept_copies_wake,
-            false => node.progress.is_some(),
+            false => node.progress.is_some() || parks == Some(true),
         };
         let newer = self.entries.iter().filter(|entry| entry.epoch > node.epoch() && matters(entry));
         let mut inputs: Vec<_> = newer.copied().map(Input::Adopt).collect();
@@ -58,13 +61,13 @@ impl World {
         inputs.extend(advice.abandons.then_some(Input::Abandon));
         inputs.extend(advice.stops.then_some(Input::Stop));
         inputs.push(Input::Chores);
-        if !node.believes_it_owns() {
-            return inputs;
-        }
-        if self.left.packets > 0 {
+        if self.left.packets > 0 && parks.unwrap_or(node.believes_it_owns()) {
             let packet =
                 |mark| Packet { flow: BUSY, mark, floor: self.history.released, trail: Trail::default() };
             inputs.extend([self.left.packets.into(), 0].map(packet).map(Input::Packet));
+        }
+        if !node.believes_it_owns() {
+            return inputs;
         }
         if self.left.timeouts > 0 {
             inputs.push(Input::Timeout);

@@ -7,7 +7,7 @@ mod steps;
 use std::collections::HashMap;
 
 use keel_state::testing::{first_entry, member};
-use keel_state::{Entry, Member};
+use keel_state::{Entry, Member, Settings};
 
 pub use self::choices::Action;
 use crate::advice::{Adviser, Situation};
@@ -23,16 +23,22 @@ pub struct Machinery {
     adviser: Adviser,
     sabotage: Option<Sabotage>,
     kept_copies_wake: bool,
+    parks_at: Option<usize>,
     recoveries: HashMap<recovery::Start, bool>,
 }
 
 impl Machinery {
     pub fn new(bounds: &Bounds) -> Self {
         Self {
-            nodes: Nodes::new(bounds.log_bytes),
+            nodes: Nodes::new(Settings {
+                log_bytes: bounds.log_bytes,
+                park_from: bounds.parks_at.and(Some(0)),
+                ..Settings::new(1)
+            }),
             adviser: Adviser::new(bounds.copies),
             sabotage: bounds.sabotage,
             kept_copies_wake: bounds.kept_copies_wake,
+            parks_at: bounds.parks_at,
             recoveries: HashMap::new(),
         }
     }
@@ -74,6 +80,9 @@ impl World {
         };
         let sabotage = machinery.sabotage.take();
         bounds.holders.iter().for_each(|&node| _ = world.feed(node, Input::Adopt(first), machinery));
+        if let Some(node) = bounds.parks_at.filter(|node| !bounds.holders.contains(node)) {
+            world.feed(node, Input::Adopt(first), machinery);
+        }
         // A mark that no later packet has.
         let packet = |flow| Packet { flow, mark: 9, floor: Trail::default(), trail: Trail::default() };
         for input in [Input::Packet(packet(BUSY)), Input::Packet(packet(QUIET)), Input::Chores] {

@@ -1,12 +1,12 @@
 //! What each action does.
 
-use keel_state::{Cause, Entry, Member};
+use keel_state::{Cause, Channel, Entry, Member};
 
 use super::{Action, Machinery, World, link};
 use crate::function::BUSY;
 use crate::interned::Interned;
 use crate::node::{Input, Message, Node};
-use crate::{Sabotage, Violation};
+use crate::{Milestone, Sabotage, Violation};
 
 impl World {
     pub fn after(&self, action: Action, machinery: &mut Machinery) -> Self {
@@ -55,11 +55,25 @@ impl World {
         for other in self.nodes.iter().filter(|other| other.me != node.me) {
             self.history.note_copied(other.trail().shared_with(self.nodes[at].trail()));
         }
-        for &packet in effect.released.iter().filter(|packet| packet.flow == BUSY) {
+        // A packet is judged when it passes the gate. One that a verdict lets go must be one that has.
+        let obeys_verdict = matches!(input, Input::Message(message) if message.channel == Channel::Verdict);
+        let (unparked, passed_gate) =
+            effect.released.split_at(if obeys_verdict { effect.released.len() } else { 0 });
+        for &packet in passed_gate.iter().filter(|packet| packet.flow == BUSY) {
             let entry = node.entry.expect("only an owner releases");
             self.violation = self.violation.or(self.history.note_released(packet, &entry).err());
         }
-        self.milestone = self.milestone_of(&before, &node, !effect.released.is_empty());
+        self.history.approved.extend(&effect.approved);
+        for packet in unparked {
+            match self.history.approved.iter().position(|approved| approved == packet) {
+                Some(at) => _ = self.history.approved.remove(at),
+                None => self.violation = Some(Violation::LeftWithoutVerdict),
+            }
+        }
+        self.milestone = match unparked {
+            [] => self.milestone_of(&before, &node, !passed_gate.is_empty()),
+            _ => Some(Milestone::ParkedPacketLeft),
+        };
         effect.released.len()
     }
 

@@ -59,6 +59,8 @@ pub struct Step {
     pub read_the_log: bool,
     /// Each with what the worker had [heard](Sockets::heard_at) by then.
     pub released: Vec<(Side, Vec<u8>, Nanos)>,
+    /// The same for the headers of parked packets, whose verdicts it has written.
+    pub approved: Vec<(Side, Vec<u8>, Nanos)>,
     pub reports: Vec<(ShardId, Vec<u8>)>,
     /// What it flushed.
     pub sent: Vec<Datagram>,
@@ -337,6 +339,10 @@ impl Output for Sockets {
     fn transmit(&mut self, packet: Released<'_>) {
         self.step.released.push((packet.side(), packet.bytes().to_vec(), self.heard_at));
         self.unemitted.push((packet.side(), packet.bytes().to_vec()));
+    }
+
+    fn approved(&mut self, side: Side, headers: &[u8]) {
+        self.step.approved.push((side, headers.to_vec(), self.heard_at));
     }
 
     fn report(&mut self, shard: ShardId, report: &[u8]) {

@@ -158,7 +158,7 @@ impl World {
         queues::check_sends(member, sockets, &step, hold)?;
         self.coverage.add(Situation::StaleInputDropped, step.stale_packets as u64);
         self.judge_step(member, number, deeds, &step, flushing)?;
-        self.spring_trap(member, step.read_the_log, !step.released.is_empty());
+        self.spring_trap(member, step.read_the_log, !(step.released.is_empty() && step.approved.is_empty()));
         self.dispatch(member, number, step);
         Ok(())
     }
@@ -204,6 +204,10 @@ impl World {
                 (_, Some(bulk)) => bulk.witness(deed, &mut scene)?,
                 _ => self.judge.witness(deed, flushing, &mut scene)?,
             }
+        }
+        for (side, headers, heard_at) in &step.approved {
+            scene.heard_at = *heard_at;
+            self.judge.approve(*side, headers, &mut scene)?;
         }
         for (side, bytes, heard_at) in &step.released {
             scene.heard_at = *heard_at;

@@ -136,6 +136,8 @@ impl Setup {
                 copy_rate: pick(&[1000, 1000, 500_000]) as u32,
                 // Not in every run, since digests keep a log moving that might otherwise be seen to stick.
                 verify_rate: if (nodes + shards).is_multiple_of(2) { 10_000 } else { 0 },
+                // No packet, those with a payload, or all. Only the judge of plain traffic follows a parked one.
+                park_from: [None, Some(41), Some(0)][(shards + copies) % 3].filter(|_| !is_mixed),
                 ..keel_state::Settings::new(shards)
             }),
         }

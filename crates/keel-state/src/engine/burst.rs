@@ -5,6 +5,8 @@ use keel_stages::Stage;
 
 use super::{Engine, Load, Role, Shard};
 use crate::message::Arrival;
+use crate::owner::Packet;
+use crate::parking::Ticket;
 use crate::store::Lookup;
 use crate::{Classified, Event, InPlace, NetworkFunction, Record, ShardId, Slot, Store, Time};
 
@@ -25,7 +27,7 @@ pub(super) struct Steered<'a> {
 
 /// The same, once it has passed the checks that need no state.
 struct Staged<'a, P> {
-    packet: &'a [u8],
+    packet: Packet<'a>,
     shard: ShardId,
     class: Classified<P>,
     /// The slot that its record is probably in. An earlier packet of the burst may yet create or remove the record.
@@ -75,10 +77,17 @@ impl<F: NetworkFunction> Engine<F> {
             costly |= u64::from(staged.guess.is_none() | self.function.may_close(&staged.class.parsed)) << at;
         };
         for &Steered { packet, arrival, shard } in steered {
-            let class = match arrival.is_looped() {
-                false => self.function.classify(arrival.side(), packet),
-                true => self.function.classify_looped(arrival.side(), packet),
+            let class = if arrival.is_as_received() {
+                self.function.classify(arrival.side(), packet)
+            } else if !arrival.is_parked() {
+                self.function.classify_looped(arrival.side(), packet)
+            } else if let Some((headers, _)) = Ticket::split_off(packet) {
+                self.function.classify_headers(arrival.side(), headers)
+            } else {
+                self.events.count(Event::MessagesMalformed);
+                continue;
             };
+            let packet = Packet { bytes: packet, is_parked: arrival.is_parked() };
             let Ok(class) = class.map_err(|reason| self.drops.count(reason)) else { continue };
             let (store, at) = (store_of(&self.shards, shard), burst.len());
             let lookup = store.begin_lookup(class.index, store.hash(class.key));
@@ -148,7 +157,7 @@ impl<F: NetworkFunction> Engine<F> {
         let Shard { role: Role::Owner(owner), refuses_until, .. } = &mut self.shards[shard.index()] else {
             return;
         };
-        if let Err(event) = owner.admit(packet) {
+        if let Err(event) = owner.admit(packet.bytes) {
             return self.events.count(event);
         }
         let store = &owner.store;
@@ -164,7 +173,7 @@ impl<F: NetworkFunction> Engine<F> {
             return self.events.count(Event::DropOverloaded);
         }
         let held = owner
-            .process(now, packet, |state, copy| self.function.process(state, &class.parsed, found, copy));
+            .process(now, *packet, |state, copy| self.function.process(state, &class.parsed, found, copy));
         held.unwrap_or_else(|reason| self.drops.count(reason));
     }
 }

@@ -24,6 +24,7 @@ const ALARMS_AT_ONCE: usize = 64;
 #[derive(Default)]
 pub(super) struct Chores {
     done_at: Time,
+    parking_swept_at: Time,
     /// The place among the active shards of the one whose turn was last.
     turn: usize,
     /// Shards whose last turn left due alarms undone.
@@ -43,6 +44,10 @@ impl<F: NetworkFunction> Engine<F> {
             return;
         }
         self.chores.done_at = now;
+        if self.parking.count() > 0 && now.since(self.chores.parking_swept_at) >= IDLE_TURN {
+            self.chores.parking_swept_at = now;
+            self.parking.sweep(now, &mut self.events);
+        }
         self.write_digests(now, elapsed);
         // Time that was not used is not saved up: a burst of either kind of work would delay packets.
         let elapsed = elapsed.min(TURN);

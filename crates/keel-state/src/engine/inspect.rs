@@ -61,7 +61,7 @@ impl<F: NetworkFunction> Engine<F> {
     ///
     /// Each part names all its fields here, so that a new one cannot be left out by accident.
     pub fn hash_state(&self, now: Time, hasher: &mut impl Hasher) {
-        self.me.hash(hasher);
+        (self.me, &self.parking).hash(hasher);
         for Shard {
             epoch,
             owner,

@@ -33,6 +33,7 @@ use crate::detour::Detours;
 use crate::log::Log;
 use crate::output::Context;
 use crate::owner::Owner;
+use crate::parking::Parking;
 use crate::queue::PacketQueue;
 use crate::recovery::Recovery;
 use crate::replica::Replica;
@@ -116,6 +117,9 @@ pub struct Engine<F: NetworkFunction> {
     /// The shards that have a role, waiting packets or news to report here. The rest cost nothing in a round.
     active: Vec<ShardId>,
     detours: Detours,
+    parking: Parking,
+    /// The owners for which no packet is parked.
+    sent_whole_to: Vec<NodeId>,
     round_trip: RoundTrip,
     refusal: Refusal,
     chores: Chores,
@@ -153,6 +157,8 @@ impl<F: NetworkFunction> Engine<F> {
             shards: (0..settings.shards).map(shard).collect(),
             active: Vec::new(),
             detours: Detours::none(me),
+            parking: Parking::new(me, &settings),
+            sent_whole_to: Vec::new(),
             round_trip: RoundTrip::default(),
             refusal: Refusal::default(),
             chores: Chores::default(),
@@ -231,6 +237,11 @@ impl<F: NetworkFunction> Engine<F> {
         (0..self.shards.len()).for_each(|shard| self.route(ShardId(shard as u16)));
     }
 
+    /// Names the nodes that have no sound direct path to this one. No packet is parked to wait for a verdict from them.
+    pub fn send_whole_to(&mut self, owners: Vec<NodeId>) {
+        self.sent_whole_to = owners;
+    }
+
     /// The run of the node that this engine belongs to.
     pub fn me(&self) -> Member {
         self.me
@@ -263,13 +274,14 @@ impl<F: NetworkFunction> Engine<F> {
         }
     }
 
-    /// How many packets wait for an acknowledgement or for a change of owner. It counts them one by one.
+    /// How many packets wait for an acknowledgement, a verdict or a change of owner. It counts them one by one.
     pub fn held(&self) -> usize {
         let held = |shard: &Shard<_, _>| match &shard.role {
             Role::Owner(owner) => owner.held() + shard.waiting.iter().count(),
             _ => shard.waiting.iter().count(),
         };
-        self.active.iter().map(|shard| held(&self.shards[shard.index()])).sum()
+        self.active.iter().map(|shard| held(&self.shards[shard.index()])).sum::<usize>()
+            + self.parking.count()
     }
 
     /// What the state layer has counted.

@@ -9,8 +9,9 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::burst::{BURST, Steered};
 use super::{Engine, Role};
 use crate::message::{Arrival, Term};
+use crate::parking::{LONGEST_HEADERS, Parkable, Ticket};
 use crate::queue::PacketQueue;
-use crate::{Event, NetworkFunction, Output, ShardId, Side, Time};
+use crate::{Event, Member, NetworkFunction, Output, ShardId, Side, Time};
 
 /// The label of a packet that waits for a change of owner to finish.
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -131,14 +132,66 @@ impl<F: NetworkFunction> Engine<F> {
         let awaits_entry = arrival.is_ahead_of(shard.epoch) && shard.runs_here;
         match shard.next_hop {
             Some(to) if !awaits_entry => {
-                let sent = arrival.hand_off(packet, to, Term { shard: id, epoch: shard.epoch }, output);
-                self.events.count(if sent { Event::PacketsHandedOff } else { Event::DropTooManyHops });
+                let term = Term { shard: id, epoch: shard.epoch };
+                if !(self.parking.may_want(packet) && self.park(now, arrival, packet, to, term, output)) {
+                    self.hand_off(arrival, packet, to, term, output);
+                }
             }
             None if shard.owner.is_none() && !awaits_entry => {
                 self.events.count(Event::DropNoOwner);
             }
             _ => self.wait(now, arrival, packet, id),
         }
+    }
+
+    #[inline(always)]
+    fn hand_off(
+        &mut self,
+        arrival: Arrival,
+        packet: &[u8],
+        to: Member,
+        term: Term,
+        output: &mut impl Output,
+    ) {
+        let sent = arrival.hand_off(packet, to, term, output);
+        self.events.count(if sent { Event::PacketsHandedOff } else { Event::DropTooManyHops });
+    }
+
+    /// Hands off only a packet's headers, or returns false if it had better go whole.
+    #[inline(never)]
+    fn park(
+        &mut self,
+        now: Time,
+        arrival: Arrival,
+        packet: &[u8],
+        to: Member,
+        term: Term,
+        output: &mut impl Output,
+    ) -> bool {
+        let flow = self.function.flow_hash(packet);
+        // The verdict will come to the worker that runs the shard, so another leaves the packet to that one.
+        if to == self.me || !arrival.is_as_received() || !self.parking.wants(packet, flow) {
+            return false;
+        }
+        if self.shards[term.shard.index()].owner.is_some_and(|owner| self.sent_whole_to.contains(&owner.node))
+        {
+            return false;
+        }
+        let headers_len = self.function.headers_len(arrival.side(), packet);
+        let Some(headers_len) = headers_len.filter(|&len| len <= LONGEST_HEADERS) else { return false };
+        match self.parking.park(now, term.shard, Parkable { packet, headers_len, flow }) {
+            Some(ticket) => {
+                let mut message = ArrayVec::<u8, { LONGEST_HEADERS + size_of::<Ticket>() }>::new();
+                for part in [&packet[..headers_len], ticket.as_bytes()] {
+                    message.try_extend_from_slice(part).expect("it has room for both");
+                }
+                self.events.count(Event::PacketsParked);
+                self.hand_off(arrival.parked(), &message, to, term, output);
+            }
+            // Whole, it would overtake those that are parked.
+            None => self.events.count(Event::DropParkingFull),
+        }
+        true
     }
 
     /// Works out a shard's next hop, whenever its owner or the detours have changed.

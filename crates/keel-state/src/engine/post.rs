@@ -7,6 +7,7 @@ use super::{Engine, Role};
 use crate::detour::Envelope;
 use crate::message::{Arrival, Malformed, Message, Term};
 use crate::output::Context;
+use crate::owner::Verdict;
 use crate::replica::Supplies;
 use crate::{Event, Member, NetworkFunction, Output, Time};
 
@@ -24,7 +25,7 @@ impl<F: NetworkFunction> Engine<F> {
         self.handle_post(now, post, output);
     }
 
-    /// The first half of [`handle_datagram`](Self::handle_datagram), for any number of them: takes their
+    /// The first half of [`handle_datagram`](Self::handle_datagram), for any number of them: obeys their verdicts, and takes their
     /// acknowledgements, after which the caller may [`release`](Self::release).
     pub fn sort<'a>(
         &mut self,
@@ -84,6 +85,10 @@ impl<F: NetworkFunction> Engine<F> {
         post.packets.reserve(datagram.len() / 32);
         loop {
             datagram = Arrival::read_all(datagram, &mut post.packets)?;
+            if let Some(verdict) = Verdict::read(&mut datagram)? {
+                self.parking.obey(now, verdict, &mut self.events, output);
+                continue;
+            }
             let (from, message) = match Envelope::read(&mut datagram)? {
                 None => (from, Message::read(&mut datagram)?),
                 Some(mut envelope) if envelope.to == self.me => {

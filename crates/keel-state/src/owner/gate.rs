@@ -1,15 +1,19 @@
 //! The output gate: the only place where a packet becomes fit for the wire.
 
+mod verdict;
+
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+pub(crate) use self::verdict::Verdict;
 use crate::output::Context;
+use crate::parking::Ticket;
 use crate::queue::PacketQueue;
 use crate::{Event, Exit, Output, Seq, ShardId, Side, Time};
 
-/// A packet whose state is on two nodes. Only the gate can make one, and a wire sends nothing else.
+/// A packet whose state is on two nodes. Only the gate or its verdict can make one, and a wire sends nothing else.
 #[derive(Debug)]
 pub struct Released<'a> {
     side: Side,
@@ -33,6 +37,17 @@ impl<'a> Released<'a> {
         self.stale_at
     }
 }
+
+/// What an owner has of a packet.
+#[derive(Clone, Copy)]
+pub(crate) struct Packet<'a> {
+    pub bytes: &'a [u8],
+    /// If it is, the bytes are only its headers and its ticket.
+    pub is_parked: bool,
+}
+
+/// Added to the exit of such a packet.
+const PARKED: u8 = 0x80;
 
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C, packed)]
@@ -94,16 +109,17 @@ impl Gate {
     pub fn hold<E>(
         &mut self,
         now: Time,
-        packet: &[u8],
+        packet: Packet<'_>,
         process: impl FnOnce(&mut [u8]) -> Result<(Side, Seq), E>,
     ) -> Result<(), E> {
-        self.held.push(packet, |copy| {
-            let (side, needs) = process(copy)?;
+        let (ticket_len, parked) = if packet.is_parked { (size_of::<Ticket>(), PARKED) } else { (0, 0) };
+        self.held.push(packet.bytes, |copy| {
+            let (side, needs) = process(&mut copy[..packet.bytes.len() - ticket_len])?;
             self.needs = needs;
             Ok(Held {
                 needs: needs.0,
                 stale_at: now.as_nanos() + self.hold,
-                exit: Exit::Wire(side).to_byte(),
+                exit: Exit::Wire(side).to_byte() | parked,
             })
         })
     }
@@ -140,6 +156,10 @@ impl Gate {
                     Exit::Loop(side) => {
                         let fits = self.looped.offer(bytes, side as u8);
                         context.tally.count(if fits { Event::PacketsLooped } else { Event::DropGateFull });
+                    }
+                    _ if held.exit & PARKED != 0 => {
+                        context.tally.count(Event::PacketsReleased);
+                        verdict::send(shard, Side::from_bit(held.exit), bytes, context.output);
                     }
                     Exit::Report => context.output.report(shard, bytes),
                 }

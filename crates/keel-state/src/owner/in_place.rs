@@ -3,7 +3,7 @@
 //! The record is changed where it lies. Packets of one flow often come back to back, and then they share one change in the
 //! log. No copy could have told the difference, since they would have been in the same batch.
 
-use super::Owner;
+use super::{Owner, Packet};
 use crate::changes::LARGEST_CHANGE;
 use crate::store::changes_nothing_else;
 use crate::{Derived, InPlace, Record, Side, Slot};
@@ -15,8 +15,8 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
     pub fn process_in_place<'a, T>(
         &mut self,
         slot: Slot,
-        mut next: (&'a [u8], T),
-        mut rest: impl Iterator<Item = (&'a [u8], T)>,
+        mut next: (Packet<'a>, T),
+        mut rest: impl Iterator<Item = (Packet<'a>, T)>,
         mut run: impl FnMut(InPlace<'_, R>, T, &mut [u8]) -> Option<Side>,
     ) -> usize {
         if self.is_resting() || self.log.uncommitted_bytes() >= self.log_room {
@@ -35,7 +35,9 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             let process = |copy: &mut [u8]| {
                 run(InPlace { record, slot, shard, now }, parsed, copy).map(|side| (side, needs)).ok_or(())
             };
-            if !self.gate.has_room_for(packet) || self.gate.hold(self.writer.now, packet, process).is_err() {
+            if !self.gate.has_room_for(packet.bytes)
+                || self.gate.hold(self.writer.now, packet, process).is_err()
+            {
                 break;
             }
             count += 1;

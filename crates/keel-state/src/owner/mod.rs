@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use self::gate::Gate;
 pub use self::gate::Released;
+pub(crate) use self::gate::{Packet, Verdict};
 use self::writer::Writer;
 use crate::comparison::Comparison;
 use crate::follower::Follower;
@@ -135,7 +136,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
     pub fn process<E>(
         &mut self,
         now: Time,
-        packet: &[u8],
+        packet: Packet<'_>,
         run: impl FnOnce(&mut Transaction<'_, R, D>, &mut [u8]) -> Result<Fate, E>,
     ) -> Result<(), E> {
         let held = self.gate.hold(now, packet, |copy| {

@@ -94,6 +94,7 @@ struct Port<'a> {
 
 impl Output for Port<'_> {
     fn send(&mut self, to: Member, _: ShardId, channel: Channel, head: &[u8], body: &[u8]) {
+        assert!(self.in_flight.len() < MOST_MESSAGES, "the engines' messages multiply without end");
         let bytes = [head, body].concat();
         self.in_flight.push_back(Datagram { from: self.from, to: to.node.index(), channel, bytes });
     }

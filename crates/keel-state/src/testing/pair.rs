@@ -10,6 +10,8 @@ pub struct Pair<F: NetworkFunction> {
     network: Network<F>,
     shards: u16,
     entry: Entry,
+    /// Whether packets arrive at a third node, which parks all that it can, and not at the owner.
+    pub parks: bool,
 }
 
 impl<F: NetworkFunction> Pair<F> {
@@ -19,8 +21,9 @@ impl<F: NetworkFunction> Pair<F> {
         function: impl FnMut() -> F,
         store: impl FnMut() -> Store<F::Record, F::Derived> + Clone + Send + 'static,
     ) -> Self {
-        let network = Network::new(3, Settings::new(shards.into()), function, store);
-        let mut pair = Self { network, shards, entry: first_entry(&[1, 2]) };
+        let network =
+            Network::new(3, Settings { park_from: Some(0), ..Settings::new(shards.into()) }, function, store);
+        let mut pair = Self { network, shards, entry: first_entry(&[1, 2]), parks: false };
         pair.publish();
         pair
     }
@@ -35,7 +38,7 @@ impl<F: NetworkFunction> Pair<F> {
         &mut self,
         packets: impl IntoIterator<Item = (Side, &'a [u8])>,
     ) -> Vec<(Side, Vec<u8>)> {
-        self.network.inject_burst(self.holder(0), packets);
+        self.network.inject_burst(self.holder(if self.parks { 2 } else { 0 }), packets);
         self.network.settle();
         self.network.emitted.drain(..).map(|(_, side, packet)| (side, packet)).collect()
     }

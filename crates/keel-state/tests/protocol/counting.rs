@@ -29,7 +29,7 @@ impl Record for Count {
     }
 }
 
-/// A packet is a flow's number and room for the count. One from outside only reads the count.
+/// A packet is a flow's number, room for the count, and any payload. One from outside only reads the count.
 pub struct Counting;
 
 impl NetworkFunction for Counting {
@@ -47,6 +47,14 @@ impl NetworkFunction for Counting {
         Ok(Classified { index: 0, key: Key(flow.into()), parsed: (side, flow) })
     }
 
+    fn headers_len(&self, _: Side, _: &[u8]) -> Option<usize> {
+        Some(8)
+    }
+
+    fn flow_hash(&self, packet: &[u8]) -> u32 {
+        u32::read_from_prefix(packet).unwrap().0
+    }
+
     fn process(
         &mut self,
         state: &mut Transaction<'_, Count, ()>,
@@ -59,7 +67,7 @@ impl NetworkFunction for Counting {
         if side == Side::Inside {
             state.put(found, &count).ok_or(Refused::Full)?;
         }
-        packet[4..].copy_from_slice(packets.as_bytes());
+        packet[4..8].copy_from_slice(packets.as_bytes());
         Ok(Fate::Leaves(side.opposite()))
     }
 }

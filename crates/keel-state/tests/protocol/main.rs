@@ -13,5 +13,6 @@ mod liveness;
 mod long_paths;
 mod malformed;
 mod new_backup;
+mod parking;
 mod refusal;
 mod succession;

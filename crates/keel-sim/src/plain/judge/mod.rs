@@ -55,6 +55,8 @@ struct Sent {
     arrival: usize,
     /// What it wrote and when, if it was accepted.
     version: Option<(VersionId, Nanos)>,
+    /// If it is parked and a gate has released its headers: how it is to leave, and when it was processed.
+    approved: Option<(Side, Vec<u8>, Nanos)>,
 }
 
 pub struct Judge {
@@ -94,7 +96,7 @@ impl Judge {
     }
 
     pub fn note_sent(&mut self, from: Side, packet: Packet) {
-        self.sent.push(Sent { from, packet, arrival: 0, version: None });
+        self.sent.push(Sent { from, packet, arrival: 0, version: None, approved: None });
     }
 
     /// The log of an owner that was replaced can become the shard's after all, if that node leads again or its successor

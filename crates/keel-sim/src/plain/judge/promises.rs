@@ -3,14 +3,40 @@
 use keel_state::{Side, Standing};
 
 use super::{Judge, Sent, Version, VersionId};
-use crate::plain::packet::{Packet, id_of};
+use crate::plain::packet::{PAYLOAD, Packet, id_of};
 use crate::scene::Scene;
 use crate::timeline::Timeline;
 use crate::traffic::TTL;
 use crate::{Nanos, Promise, Situation, Verdict, broken};
 
 impl Judge {
+    /// A gate has released the headers of a parked packet. From now on that may leave, so every promise must hold as if it had.
+    pub fn approve(&mut self, side: Side, headers: &[u8], scene: &mut Scene<'_>) -> Verdict {
+        let id = usize::from(id_of(headers));
+        let Sent { packet, version, .. } = self.sent[id];
+        let bytes = [headers, &PAYLOAD[..(packet.len() as usize).saturating_sub(headers.len())]].concat();
+        self.pass_gate(side, &bytes, scene)?;
+        self.sent[id].approved = version.map(|(_, processed_at)| (side, bytes, processed_at));
+        Ok(())
+    }
+
+    /// A packet leaves, from its owner or from where it was parked.
     pub fn release(&mut self, side: Side, bytes: &[u8], scene: &mut Scene<'_>) -> Verdict {
+        let Sent { packet, approved, .. } = &mut self.sent[usize::from(id_of(bytes))];
+        let Some((due_side, due, processed_at)) = approved.take() else {
+            return self.pass_gate(side, bytes, scene);
+        };
+        scene.coverage.reach(Situation::ParkedPacketLeft);
+        if (side, bytes) != (due_side, &due) {
+            broken(Promise::Survival, format!("{packet:?} was parked, and came out {side:?} as {bytes:02x?}"))
+        } else if scene.now - processed_at > scene.timeline.longest_hold() {
+            broken(Promise::FailClosed, format!("{packet:?} left after it was parked for too long"))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn pass_gate(&mut self, side: Side, bytes: &[u8], scene: &mut Scene<'_>) -> Verdict {
         let Sent { from, packet, version, .. } = &mut self.sent[usize::from(id_of(bytes))];
         let (from, packet) = (*from, *packet);
         let Some((version, processed_at)) = version.take() else {
@@ -19,6 +45,9 @@ impl Judge {
                 format!("{packet:?} left without having been accepted, or left twice"),
             );
         };
+        if self.versions[version].writer.0 != scene.member {
+            return broken(Promise::OutputCommit, format!("{packet:?} left with no verdict from its owner"));
+        }
         if self.taken_for_twin.contains(&version) {
             return broken(Promise::Survival, format!("{packet:?} left after its flow had expired early"));
         }

@@ -100,7 +100,7 @@ fn run(flags: &Flags, mut drains: Vec<Drain>, mut reader: Option<Reader>) -> ! {
         flags.is_awake.store(true, Ordering::Release);
         let mut reading = reader.as_mut().map(Reader::begin);
         while flags.is_wanted.load(Ordering::Acquire) {
-            drains.iter_mut().for_each(Drain::send_waiting);
+            Drain::send_waiting(&mut drains);
             reading.iter_mut().for_each(|reading| reading.read());
         }
         drop(reading);

@@ -36,8 +36,8 @@ struct Way {
 /// One worker's ends of the queues.
 pub(in crate::node) struct Siblings {
     me: Arc<Sleeper>,
-    /// By worker. There is no way to oneself.
-    ways: Vec<Option<Way>>,
+    /// By worker. The way to oneself is for verdicts on packets that were parked here just before their shard came here too.
+    ways: Vec<Way>,
     arrivals: Vec<Consumer<u8>>,
     deadline: Time,
     pub tally: Tally<Counter>,
@@ -57,11 +57,9 @@ impl Siblings {
         let mut all: Vec<_> = bells.into_iter().map(sleeper).map(alone).collect();
         let (workers, bytes) = (all.len(), (BYTES / all.len()).max(LEAST_QUEUE_BYTES));
         for (from, to) in (0..workers).flat_map(|from| (0..workers).map(move |to| (from, to))) {
-            let way = (from != to).then(|| {
-                let (queue, arrivals) = RingBuffer::new(bytes);
-                all[to].arrivals.push(arrivals);
-                Way { queue, sleeper: all[to].me.clone(), unsent: (vec![0; HEAD_BYTES], 0) }
-            });
+            let (queue, arrivals) = RingBuffer::new(if from == to { LEAST_QUEUE_BYTES } else { bytes });
+            all[to].arrivals.push(arrivals);
+            let way = Way { queue, sleeper: all[to].me.clone(), unsent: (vec![0; HEAD_BYTES], 0) };
             all[from].ways.push(way);
         }
         all
@@ -71,11 +69,10 @@ impl Siblings {
     #[inline]
     pub fn send(&mut self, shard: ShardId, head: &[u8], body: &[u8]) {
         let worker = shard.worker(self.ways.len());
-        if let Some(Way { unsent: (bytes, messages), .. }) = &mut self.ways[worker] {
-            bytes.extend_from_slice(head);
-            bytes.extend_from_slice(body);
-            *messages += 1;
-        }
+        let (bytes, messages) = &mut self.ways[worker].unsent;
+        bytes.extend_from_slice(head);
+        bytes.extend_from_slice(body);
+        *messages += 1;
     }
 
     /// Messages are dropped rather than queued after this time.
@@ -85,7 +82,7 @@ impl Siblings {
 
     pub fn flush(&mut self) {
         for Way { queue, sleeper, unsent: (bytes, messages) } in
-            self.ways.iter_mut().flatten().filter(|way| way.unsent.1 > 0)
+            self.ways.iter_mut().filter(|way| way.unsent.1 > 0)
         {
             let now = crate::now();
             let head: Head = [now.as_nanos(), (bytes.len() - HEAD_BYTES) as u64];

@@ -8,6 +8,7 @@ use keel_worker::Io;
 
 use super::super::io_thread::IoThread;
 use super::rig::{End, HOLD, PATIENCE, packet, pair};
+use crate::send_queue::Drain;
 use crate::{Counter, now};
 
 const MOMENT: Duration = Duration::from_millis(10);
@@ -80,7 +81,7 @@ fn a_train_that_goes_stale_in_the_queue_is_not_sent() {
         io.flush_messages();
     }
     sleep(HOLD + MOMENT);
-    drain.send_waiting();
+    Drain::send_waiting(std::slice::from_mut(&mut drain));
     let (queue, tally) = io.link.send_queue();
     queue.take_back(tally);
     assert_eq!(tally.get(Counter::MessagesUnsent), 1);

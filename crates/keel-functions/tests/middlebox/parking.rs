@@ -1,0 +1,80 @@
+//! A packet fares the same whether its owner is sent all of it, or only its headers.
+
+use keel_state::Side::{self, Inside, Outside};
+use keel_state::{Event, NetworkFunction};
+use proptest::prelude::*;
+
+use crate::fragments::pieces;
+use crate::rig::Rig;
+use crate::wire::{CLIENT, SERVER, Tcp, edit_ip, ends, subscriber, udp, udp_with};
+
+/// Two clusters that are given the same packets.
+struct Twins([Rig; 2]);
+
+impl Twins {
+    fn new() -> Self {
+        let mut rigs = [(); 2].map(|()| Rig::new("firewall = {}\npath = { icmp_source = '203.0.113.10' }"));
+        rigs[1].pair.parks = true;
+        Self(rigs)
+    }
+
+    fn send(&mut self, side: Side, packet: &[u8]) -> Vec<(Side, Vec<u8>)> {
+        let [whole, parked] = self.0.each_mut().map(|rig| (rig.outcome(side, packet), rig.records()));
+        assert_eq!(whole, parked);
+        whole.0.0
+    }
+}
+
+#[test]
+fn what_needs_its_payload_goes_whole() {
+    let mut twins = Twins::new();
+    let external = ends(&twins.send(Inside, &udp_with(CLIENT, SERVER, &[1; 1000]))[0].1).0;
+    let mut damaged = Tcp::syn(0).data(1000).between(CLIENT, SERVER);
+    damaged[500] ^= 1;
+    let mut packets = vec![
+        damaged,
+        edit_ip(&udp_with(CLIENT, SERVER, &[2; 1000]), |ip| ip.time_to_live = 1),
+        udp_with(CLIENT, SERVER, &[3; 3000]),
+        udp_with(subscriber(9, 1), external, &[4; 1000]),
+    ];
+    packets.extend(pieces(&udp_with(CLIENT, SERVER, &[5; 2000]), 1000));
+    for packet in packets {
+        assert_eq!(twins.0[0].pair.owner().function().headers_len(Inside, &packet), None);
+        twins.send(Inside, &packet);
+    }
+    assert_eq!(twins.0[1].pair.owner().events().get(Event::MessagesMalformed), 0);
+}
+
+#[test]
+fn the_packets_of_a_flow_have_one_hash_and_those_of_the_next_another() {
+    let rig = Rig::new("");
+    let hash = |packet: Vec<u8>| rig.pair.owner().function().flow_hash(&packet);
+    assert_eq!(hash(udp(CLIENT, SERVER)), hash(udp_with(CLIENT, SERVER, &[1; 1000])));
+    assert_ne!(hash(udp(subscriber(1, 1), SERVER)), hash(udp(subscriber(1, 2), SERVER)));
+}
+
+proptest! {
+    #[test]
+    fn segments_and_datagrams_of_any_size_are_judged_counted_and_rewritten_alike(
+        packets in prop::collection::vec((any::<bool>(), 0..8, 0..1400_usize, prop_oneof![4 => Just(0), 1 => 0..30_000_u32]), 1..40)
+    ) {
+        let mut twins = Twins::new();
+        let tcp = ends(&twins.send(Inside, &Tcp::syn(0).scale(0).between(CLIENT, SERVER))[0].1).0;
+        twins.send(Outside, &Tcp::syn(0).ack(1).between(SERVER, tcp));
+        let udp = ends(&twins.send(Inside, &udp(CLIENT, SERVER))[0].1).0;
+        let mut next = [1, 1];
+        for (is_outbound, kind, len, gap) in packets {
+            let (side, us, them) = if is_outbound { (Inside, 0, 1) } else { (Outside, 1, 0) };
+            let way = |external| if is_outbound { (CLIENT, SERVER) } else { (SERVER, external) };
+            let packet = if kind < 2 {
+                udp_with(way(udp).0, way(udp).1, &vec![7; len])
+            } else {
+                let segment = if kind == 2 { Tcp::fin(next[us] + gap) } else { Tcp::at(next[us] + gap) };
+                next[us] += len as u32;
+                segment.ack(next[them]).data(len).between(way(tcp).0, way(tcp).1)
+            };
+            prop_assert!(twins.0[0].pair.owner().function().headers_len(side, &packet).is_some());
+            twins.send(side, &packet);
+        }
+    }
+}

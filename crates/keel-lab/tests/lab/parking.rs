@@ -1,0 +1,24 @@
+//! Large packets wait at the node where they arrived, whichever of its workers they came to, and whatever becomes of their owner.
+
+use anyhow::Result;
+
+use crate::support::sockets::TcpFlow;
+use crate::support::{TestLab, server, subscriber};
+
+#[test]
+fn connections_carry_full_segments_through_a_failover_and_the_return() -> Result<()> {
+    let lab = TestLab::up(4, &["node.workers=2"])?;
+    let open = |host| TcpFlow::open(&lab, subscriber(host, 1000), server(host, 1000));
+    let flows = (1..=24).map(open).collect::<Result<Vec<_>>>()?;
+    let exchange = || flows.iter().try_for_each(TcpFlow::exchange);
+    lab.expect_counted("packets_parked", exchange)?;
+
+    let owner = lab.owner_of(subscriber(1, 1000))?;
+    lab.kill_and_wait(owner)?;
+    lab.expect_counted("packets_parked", exchange)?;
+
+    lab.cluster().restart(owner)?;
+    exchange()?;
+    lab.wait_until_settled()?;
+    exchange()
+}

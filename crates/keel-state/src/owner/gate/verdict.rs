@@ -1,0 +1,67 @@
+//! What the gate releases for a packet that is [parked](crate::parking) at the node where it arrived.
+
+use zerocopy::little_endian::{U16, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::Released;
+use crate::message::{Malformed, VERDICT, take};
+use crate::parking::Ticket;
+use crate::{Channel, Output, ShardId, Side, Time};
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Head {
+    kind: u8,
+    shard: U16,
+    number: U64,
+    side: u8,
+    len: u8,
+}
+
+/// Leave for one parked packet to go, with its headers as they were rewritten. Only the gate sends one.
+pub(crate) struct Verdict<'a> {
+    pub shard: ShardId,
+    /// That of the packet's [`Ticket`].
+    pub number: u64,
+    side: Side,
+    headers: &'a [u8],
+}
+
+/// Answers headers that have passed the gate, and that are still followed by their ticket.
+#[inline(never)]
+pub(super) fn send(shard: ShardId, side: Side, held: &[u8], output: &mut impl Output) {
+    let (headers, ticket) = Ticket::split_off(held).expect("it was checked on arrival");
+    let (number, len) = (ticket.number().into(), headers.len() as u8);
+    let head = Head { kind: VERDICT, shard: shard.0.into(), number, side: side as u8, len };
+    output.approved(side, headers);
+    output.send(ticket.parked_at(), shard, Channel::Verdict, head.as_bytes(), headers);
+}
+
+impl<'a> Verdict<'a> {
+    /// Takes one off the front of a datagram, if one is there.
+    #[inline]
+    pub fn read(datagram: &mut &'a [u8]) -> Result<Option<Self>, Malformed> {
+        if datagram.first() != Some(&VERDICT) {
+            return Ok(None);
+        }
+        let Head { shard, number, side, len, .. } = take(datagram)?;
+        let headers = datagram.split_off(..len.into()).ok_or(Malformed)?;
+        Ok(Some(Self {
+            shard: ShardId(shard.get()),
+            number: number.get(),
+            side: Side::from_bit(side),
+            headers,
+        }))
+    }
+
+    /// How much of the packet it replaces.
+    pub fn headers_len(&self) -> usize {
+        self.headers.len()
+    }
+
+    /// Writes the new headers over the packet's, which must be as long.
+    pub fn release(self, packet: &mut [u8], stale_at: Time) -> Released<'_> {
+        packet[..self.headers.len()].copy_from_slice(self.headers);
+        Released { side: self.side, bytes: packet, stale_at }
+    }
+}

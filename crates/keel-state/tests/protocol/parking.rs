@@ -1,0 +1,118 @@
+//! Large packets that stay where they arrived, and the verdicts that let them go.
+
+use keel_state::testing::Datagram;
+use keel_state::{Channel, Event, NodeId, Settings, Side};
+use zerocopy::IntoBytes;
+
+use crate::counting::Story;
+
+const ENTRY: usize = 3;
+const LARGE: usize = 1000;
+
+fn story() -> Story {
+    Story::with(Settings { park_from: Some(100), held_bytes: 10 * LARGE, ..Settings::new(1) }, &[1])
+}
+
+fn packet(flow: u32, count: u32, payload: u8) -> Vec<u8> {
+    [[flow, count].as_bytes(), &[payload; LARGE]].concat()
+}
+
+fn send(story: &mut Story, flow: u32, payload: u8) {
+    story.0.inject(ENTRY, Side::Inside, &packet(flow, 0, payload));
+}
+
+/// Delivers everything else.
+fn take_verdicts(story: &mut Story) -> Vec<Datagram> {
+    let mut verdicts = Vec::new();
+    story.0.settle_with(|message| {
+        verdicts.extend((message.channel == Channel::Verdict).then(|| message.clone()));
+        message.channel != Channel::Verdict
+    });
+    verdicts
+}
+
+fn left(story: &mut Story) -> Vec<(usize, Vec<u8>)> {
+    story.0.emitted.drain(..).map(|(node, _, packet)| (node, packet)).collect()
+}
+
+#[test]
+fn only_the_headers_travel_and_no_verdict_is_given_before_the_backup_has_the_state() {
+    let mut story = story();
+    send(&mut story, 7, 1);
+    story.0.settle_with(|message| {
+        assert!(message.bytes.len() < 100 && message.channel != Channel::Verdict);
+        message.to != 1
+    });
+    assert_eq!(left(&mut story), []);
+    story.run(20);
+    assert_eq!((left(&mut story), story.0.engines[ENTRY].held()), (vec![(ENTRY, packet(7, 1, 1))], 0));
+}
+
+#[test]
+fn a_verdict_releases_its_own_packet_once_even_when_the_buffer_is_in_use_again() {
+    let mut story = story();
+    (1..=2).for_each(|flow| send(&mut story, flow, flow as u8));
+    let verdicts = take_verdicts(&mut story);
+    [1, 1, 0].into_iter().for_each(|at| story.0.deliver(&verdicts[at]));
+    assert_eq!(left(&mut story), [(ENTRY, packet(2, 1, 2)), (ENTRY, packet(1, 1, 1))]);
+
+    (3..=4).for_each(|flow| send(&mut story, flow, 9));
+    verdicts.iter().for_each(|verdict| story.0.deliver(verdict));
+    assert_eq!((left(&mut story), story.events(ENTRY, Event::VerdictsUnmatched)), (vec![], 3));
+}
+
+#[test]
+fn a_packet_goes_stale_by_the_clock_of_the_node_that_parked_it() {
+    let mut story = story();
+    send(&mut story, 7, 1);
+    let verdicts = take_verdicts(&mut story);
+    // A sweep just before the hold ends leaves the verdict to find the packet.
+    story.0.advance(Settings::new(1).hold);
+    story.run(1);
+    story.0.deliver(&verdicts[0]);
+    assert_eq!((left(&mut story), story.events(ENTRY, Event::DropStale)), (vec![], 1));
+}
+
+#[test]
+fn a_small_packet_is_parked_only_behind_another_of_its_flow() {
+    let mut story = story();
+    send(&mut story, 7, 1);
+    [7, 8].into_iter().for_each(|flow| story.count(ENTRY, flow));
+    let verdicts = take_verdicts(&mut story);
+    assert_eq!(left(&mut story), [(0, [8_u32, 1].as_bytes().to_vec())]);
+    verdicts.iter().for_each(|verdict| story.0.deliver(verdict));
+    assert_eq!(left(&mut story), [(ENTRY, packet(7, 1, 1)), (ENTRY, [7_u32, 2].as_bytes().to_vec())]);
+
+    story.count(ENTRY, 7);
+    assert_eq!((take_verdicts(&mut story).len(), story.emitted()), (0, vec![[7, 3]]));
+}
+
+#[test]
+fn packets_that_get_no_verdict_are_bounded_in_bytes_and_in_time() {
+    let mut story = story();
+    (0..20).for_each(|flow| send(&mut story, flow, 1));
+    take_verdicts(&mut story);
+    assert_eq!((story.0.engines[ENTRY].held(), story.events(ENTRY, Event::DropParkingFull)), (9, 11));
+    story.run(251);
+    assert_eq!((story.0.engines[ENTRY].held(), story.events(ENTRY, Event::PacketsUnanswered)), (0, 9));
+}
+
+#[test]
+fn a_later_verdict_frees_the_room_of_those_that_were_passed_over() {
+    let mut story = story();
+    send(&mut story, 1, 1);
+    take_verdicts(&mut story);
+    story.run(21);
+    send(&mut story, 2, 1);
+    story.0.settle();
+    assert_eq!((story.0.engines[ENTRY].held(), story.events(ENTRY, Event::PacketsUnanswered)), (0, 1));
+}
+
+#[test]
+fn a_packet_goes_whole_to_an_owner_that_cannot_answer() {
+    let mut story = story();
+    story.0.engines[ENTRY].send_whole_to(vec![NodeId(0)]);
+    send(&mut story, 7, 1);
+    story.0.settle_with(|message| message.to != ENTRY);
+    assert_eq!(left(&mut story), [(0, packet(7, 1, 1))]);
+}
