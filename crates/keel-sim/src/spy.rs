@@ -183,6 +183,10 @@ impl NetworkFunction for Spy {
         self.middlebox.opens_flow(side, packet)
     }
 
+    fn subscriber_of(&self, side: Side, packet: &[u8]) -> Option<u64> {
+        self.middlebox.subscriber_of(side, packet)
+    }
+
     fn origin_of_new_flow(&self, class: &Self::Parsed) -> Option<Side> {
         self.middlebox.origin_of_new_flow(&class.parsed)
     }

@@ -8,7 +8,7 @@ use crate::Reason;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumMessage, IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "snake_case")]
 pub enum Event {
-    /// A packet passed the gate.
+    /// A packet passed the gate, or its headers did.
     PacketsReleased,
     /// A packet passed the gate, and came in again.
     PacketsLooped,
@@ -20,8 +20,8 @@ pub enum Event {
     PacketsUnanswered,
     /// A verdict came for no parked packet, since it was late or repeated.
     VerdictsUnmatched,
-    /// As many of the shard's packets are parked here as may be.
-    DropParkingFull,
+    /// A parked packet was given up early, to make room for a newer one.
+    PacketsEvicted,
     /// The map names no owner for the packet's shard.
     DropNoOwner,
     /// The packet went from node to node without finding its owner.
@@ -30,6 +30,8 @@ pub enum Event {
     DropShed,
     /// The packet belongs to no live flow, and a worker that it would load is overloaded.
     DropOverloaded,
+    /// The worker is overloaded though it refuses new flows, and the packet's subscriber has had more than its share.
+    DropOverShare,
     /// The packet waited too long in the wire's queue before it was read (rule 10). In overload that is a few milliseconds.
     DropQueuedInStall,
     /// The shard lost its state, and its ports are resting (rule 11).

@@ -78,6 +78,12 @@ pub trait NetworkFunction {
         false
     }
 
+    /// Any number that stands for the subscriber who sends or receives a packet, which has not been checked. An overloaded worker
+    /// drops the packets of the heaviest. `None` is for a packet that is to be spared.
+    fn subscriber_of(&self, _side: Side, _packet: &[u8]) -> Option<u64> {
+        None
+    }
+
     /// For a packet that has no record: the side that it came from, unless it may belong to a live flow all the same. An overloaded
     /// worker drops such packets first, but for an allowance for each side. By default they all share one.
     fn origin_of_new_flow(&self, _parsed: &Self::Parsed) -> Option<Side> {

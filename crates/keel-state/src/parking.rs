@@ -5,7 +5,7 @@
 //! A packet that the owner drops gets no answer.
 
 use std::collections::VecDeque;
-use std::hash::{Hash, Hasher};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use zerocopy::little_endian::{U16, U64};
@@ -24,7 +24,7 @@ const FLOW_BITS: u32 = 14;
 /// The most buffers that are kept for use again.
 const SPARE_BUFFERS: usize = 4096;
 
-/// Names one parked packet. No run of a node gives out a shard's number twice.
+/// Names one parked packet. No number is given out twice.
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Ticket {
@@ -65,12 +65,24 @@ struct Parked {
 }
 
 /// One shard's parked packets, in the order of their tickets.
-#[derive(Default)]
 struct Queue {
     packets: VecDeque<Parked>,
     /// The number of the first.
     first: u64,
     bytes: usize,
+}
+
+impl Queue {
+    /// Each shard of each run counts from its own number, far from any other. So a verdict that was meant for another matches nothing.
+    fn new(me: Member, shard: usize) -> Self {
+        let mut hasher = DefaultHasher::new();
+        (me, shard).hash(&mut hasher);
+        Self { packets: VecDeque::new(), first: hasher.finish(), bytes: 0 }
+    }
+
+    fn lacks_room(&self, len: usize, room: usize) -> bool {
+        !self.packets.is_empty() && self.bytes + self.packets.len() * size_of::<Parked>() + len > room
+    }
 }
 
 /// One worker's parked packets.
@@ -95,7 +107,7 @@ impl Parking {
             hold: settings.hold,
             room: settings.held_bytes,
             from_len: settings.park_from.unwrap_or(usize::MAX),
-            queues: (0..settings.shards).map(|_| Queue::default()).collect(),
+            queues: (0..settings.shards).map(|shard| Queue::new(me, shard)).collect(),
             count: 0,
             of_flows: Vec::new(),
             spare: Vec::new(),
@@ -117,18 +129,24 @@ impl Parking {
         packet.len() >= self.from_len || self.count > 0 && self.of_flows[usize::from(place_of(flow))] > 0
     }
 
-    /// Returns `None` if the shard has no room.
-    pub fn park(&mut self, now: Time, shard: ShardId, parkable: Parkable<'_>) -> Option<Ticket> {
+    /// If the shard has no room, the oldest packets make way. They are the least likely still to be answered.
+    pub fn park(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        parkable: Parkable<'_>,
+        tally: &mut Tally<Event>,
+    ) -> Ticket {
         let Parkable { packet, headers_len, flow } = parkable;
-        let queue = &mut self.queues[shard.index()];
-        if queue.bytes + queue.packets.len() * size_of::<Parked>() + packet.len() > self.room {
-            return None;
+        while self.queues[shard.index()].lacks_room(packet.len(), self.room) {
+            tally.add(Event::PacketsEvicted, self.pop(shard).into());
         }
+        let queue = &mut self.queues[shard.index()];
         let mut buffer = self.spare.pop().unwrap_or_default();
         buffer.clear();
         buffer.reserve_exact(packet.len());
         buffer.extend_from_slice(packet);
-        let (number, flow) = (queue.first + queue.packets.len() as u64, place_of(flow));
+        let (number, flow) = (queue.first.wrapping_add(queue.packets.len() as u64), place_of(flow));
         queue.bytes += buffer.capacity();
         queue.packets.push_back(Parked {
             packet: Some(buffer),
@@ -139,11 +157,7 @@ impl Parking {
         self.of_flows.resize(1 << FLOW_BITS, 0);
         self.of_flows[usize::from(flow)] += 1;
         self.count += 1;
-        Some(Ticket {
-            node: self.me.node.0.into(),
-            incarnation: self.me.incarnation.into(),
-            number: number.into(),
-        })
+        Ticket { node: self.me.node.0.into(), incarnation: self.me.incarnation.into(), number: number.into() }
     }
 
     /// Sends the packet that a verdict is for, if that is still here and is not stale (rule 10).
@@ -177,7 +191,7 @@ impl Parking {
     /// The packet's place in its queue, and when it was parked.
     fn find(&self, verdict: &Verdict<'_>) -> Option<(usize, Time)> {
         let queue = self.queues.get(verdict.shard.index())?;
-        let at = verdict.number.checked_sub(queue.first)? as usize;
+        let at = verdict.number.wrapping_sub(queue.first) as usize;
         let parked = queue.packets.get(at)?;
         let fits = parked.packet.is_some() && usize::from(parked.headers_len) == verdict.headers_len();
         fits.then_some((at, parked.since))
@@ -197,14 +211,17 @@ impl Parking {
     fn give_up(&mut self, shard: ShardId, tally: &mut Tally<Event>, is_too_late: impl Fn(Time) -> bool) {
         let is_over = |parked: &Parked| parked.packet.is_none() || is_too_late(parked.since);
         while self.queues[shard.index()].packets.front().is_some_and(is_over) {
-            if let Some(packet) = self.take(shard, 0) {
-                tally.count(Event::PacketsUnanswered);
-                self.recycle(packet);
-            }
-            let queue = &mut self.queues[shard.index()];
-            queue.packets.pop_front();
-            queue.first += 1;
+            tally.add(Event::PacketsUnanswered, self.pop(shard).into());
         }
+    }
+
+    /// Removes the first of a queue, and returns whether that was still waiting.
+    fn pop(&mut self, shard: ShardId) -> bool {
+        let was_waiting = self.take(shard, 0).map(|packet| self.recycle(packet)).is_some();
+        let queue = &mut self.queues[shard.index()];
+        queue.packets.pop_front();
+        queue.first = queue.first.wrapping_add(1);
+        was_waiting
     }
 
     fn recycle(&mut self, buffer: Vec<u8>) {

@@ -13,9 +13,8 @@ use crate::{Io, Progress};
 /// A worker that has been behind with its peers for this long is overloaded, and not merely late. It is longer
 /// than the stalls of a virtual machine, after which a worker catches up without dropping anything.
 const OVERLOADED_AFTER: Duration = Duration::from_millis(100);
-/// While it is behind with its peers, a worker still gives the wire a turn this often. By then it is shedding, which
-/// usually ends the wait. Any sooner, it would hand more packets to peers that are as busy, only for them to be shed.
-const WIRE_WAITS_AT_MOST: Duration = Duration::from_millis(150);
+/// While it is behind with its peers, a worker still gives the wire a turn this often.
+const WIRE_WAITS_AT_MOST: Duration = Duration::from_millis(20);
 /// Reads of one socket in a round. With only one, a worker that gets many short trains would spend its time on what
 /// each round costs, and get less done the more it was offered.
 const READS_IN_ROUND: usize = 4;

@@ -36,7 +36,7 @@ pub enum Action {
     Abandon(ShardId, Epoch),
     /// Give every worker these [detours](keel_state::Engine::set_detours).
     Detour(Vec<(NodeId, Member)>),
-    /// Have the workers park no packet for these owners, whose verdicts might not get here.
+    /// Have the workers park no packet for these owners.
     SendWhole(Vec<NodeId>),
     /// Have every worker put these peers to the ping test, and no others.
     Ping(Vec<Suspect>),
@@ -100,7 +100,7 @@ pub struct Control {
     life: u32,
     stranded: Vec<(ShardId, Epoch)>,
     detours: Vec<(NodeId, Member)>,
-    poorly_heard: Vec<NodeId>,
+    sent_whole_to: Vec<NodeId>,
     suspects: Vec<Suspect>,
     beat_at: Time,
     beats: usize,
@@ -144,7 +144,7 @@ impl Control {
             life: 0,
             stranded: Vec::new(),
             detours: Vec::new(),
-            poorly_heard: Vec::new(),
+            sent_whole_to: Vec::new(),
             suspects: Vec::new(),
             beat_at: now,
             beats: 0,
@@ -293,10 +293,14 @@ impl Control {
         if !changes.is_empty() || now >= self.plan_at {
             self.plan(now);
         }
-        let poorly_heard = self.detector.routes().poorly_heard();
-        if poorly_heard != self.poorly_heard {
-            self.poorly_heard.clone_from(&poorly_heard);
-            self.actions.push_back(Action::SendWhole(poorly_heard));
+        // A parked packet needs a verdict to get here, and a router to leave by.
+        let sent_whole_to = match self.routers {
+            Routers::Up => self.detector.routes().poorly_heard(),
+            Routers::Awaited | Routers::Lost => self.detector.peers().map(|peer| peer.member.node).collect(),
+        };
+        if sent_whole_to != self.sent_whole_to {
+            self.sent_whole_to.clone_from(&sent_whole_to);
+            self.actions.push_back(Action::SendWhole(sent_whole_to));
         }
         let detours = self.detector.routes().detours();
         if detours != self.detours {

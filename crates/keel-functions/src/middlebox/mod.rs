@@ -208,21 +208,18 @@ impl Middlebox {
             headers => headers?,
         };
         check_checksum(&headers, packet)?;
-        Ok(self.classify_sound(side, &headers, Path::Other))
+        Ok(self.classify_sound(side, &headers, packet.len(), Path::Other))
     }
 
     #[inline(always)]
-    fn classify_ordinary(&self, side: Side, kind: Ordinary, packet: &[u8]) -> Classified<Parsed> {
-        self.classify_sound(side, &kind.without_flags().headers(packet), Path::Ordinary(kind))
+    fn classify_ordinary(&self, side: Side, kind: Ordinary, packet: &[u8], len: usize) -> Classified<Parsed> {
+        self.classify_sound(side, &kind.without_flags().headers(packet), len, Path::Ordinary(kind))
     }
 
     #[inline(always)]
-    fn classify_sound(&self, side: Side, headers: &Headers, path: Path) -> Classified<Parsed> {
+    fn classify_sound(&self, side: Side, headers: &Headers, len: usize, path: Path) -> Classified<Parsed> {
         let (_, remote) = flow::local_and_remote(side, headers);
-        if headers.ttl <= 1
-            || usize::from(headers.len) > self.plan.path.mtu
-            || !self.plan.is_stranger(*remote.ip())
-        {
+        if headers.ttl <= 1 || len > self.plan.path.mtu || !self.plan.is_stranger(*remote.ip()) {
             return unusual(side, false);
         }
 
@@ -268,7 +265,7 @@ impl NetworkFunction for Middlebox {
     #[inline(always)]
     fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Parsed>, DropReason> {
         match Ordinary::of(packet) {
-            Some(kind) => Ok(self.classify_ordinary(side, kind, packet)),
+            Some(kind) => Ok(self.classify_ordinary(side, kind, packet, packet.len())),
             None => self.classify_other(side, packet),
         }
     }
@@ -281,13 +278,15 @@ impl NetworkFunction for Middlebox {
     /// An unusual packet needs its payload, to be quoted, cut into fragments or sent round again.
     fn headers_len(&self, side: Side, packet: &[u8]) -> Option<usize> {
         let kind = Ordinary::of(packet)?;
-        (self.classify_ordinary(side, kind, packet).parsed.path != Path::Unusual)
+        (self.classify_ordinary(side, kind, packet, packet.len()).parsed.path != Path::Unusual)
             .then(|| kind.headers_len(packet))
     }
 
     #[inline(never)]
     fn classify_headers(&self, side: Side, headers: &[u8]) -> Result<Classified<Parsed>, DropReason> {
-        let class = Ordinary::of_headers(headers).map(|kind| self.classify_ordinary(side, kind, headers));
+        let class = Ordinary::of_headers(headers).map(|kind| {
+            self.classify_ordinary(side, kind, headers, kind.without_flags().headers(headers).len.into())
+        });
         // It is unusual here only while the two nodes have different pools.
         class.filter(|class| class.parsed.path != Path::Unusual).ok_or(DropReason::MalformedTruncated)
     }
@@ -318,6 +317,20 @@ impl NetworkFunction for Middlebox {
     #[inline]
     fn opens_flow(&self, _: Side, packet: &[u8]) -> bool {
         Ordinary::is_first_segment(packet)
+    }
+
+    /// Behind a pool address, a subscriber is known by its block of ports.
+    #[inline]
+    fn subscriber_of(&self, side: Side, packet: &[u8]) -> Option<u64> {
+        let (source, destination) = ipv4::addresses(packet).ok()?;
+        let (address, block) = match (side, Ordinary::ends(packet)) {
+            (Side::Inside, _) => (source, None),
+            (Side::Outside, Some(&[.., high, low])) if self.plan.is_in_pool(destination) => {
+                (destination, self.plan.block_around(u16::from_be_bytes([high, low])))
+            }
+            (Side::Outside, _) => (destination, None),
+        };
+        Some(u64::from(address.to_bits()) << 16 | block.map_or(0, |[first, _]| u64::from(first)))
     }
 
     /// A fragment, an ICMP error or a hairpinned packet finds its flow later, by itself.

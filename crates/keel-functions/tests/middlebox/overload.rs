@@ -46,3 +46,27 @@ fn a_live_flow_keeps_its_answers_and_its_fragments() {
     let fragments = pieces(&udp_with(SERVER, external, &[0; 2000]), 1000);
     assert!(!rig.pair.send_burst(fragments.iter().map(|piece| (Outside, &piece[..]))).is_empty());
 }
+
+#[test]
+fn a_heavy_subscriber_loses_packets_only_during_a_backlog_and_its_neighbours_none() {
+    let mut rig = Rig::new("");
+    let heavy = rig.open(CLIENT).unwrap();
+    let light =
+        Vec::from_iter((10..110).map(|host| subscriber(host, 1000)).map(|it| (it, rig.open(it).unwrap())));
+    let mut packets = Vec::new();
+    for &(inside, external) in light.iter().cycle().take(4096) {
+        packets.extend([(Inside, udp(CLIENT, SERVER)), (Outside, udp(SERVER, heavy))]);
+        packets.extend([(Inside, udp(inside, SERVER)), (Outside, udp(SERVER, external))]);
+    }
+    for (load, heavy_left) in [(Load::Bearable, 8192), (Load::Full, 8192), (Load::Behind, 512)] {
+        let mut left: Vec<_> = packets.iter().map(|(side, packet)| (*side, &packet[..])).collect();
+        rig.pair.owner_mut().set_load(load);
+        rig.pair.owner_mut().refuse_early(&mut left);
+        let is_heavy = |(_, packet): &&(_, &[u8])| packets[..2].iter().any(|(_, it)| it == packet);
+        assert_eq!(
+            (left.iter().filter(is_heavy).count(), left.len()),
+            (heavy_left, heavy_left + 8192),
+            "{load:?}"
+        );
+    }
+}

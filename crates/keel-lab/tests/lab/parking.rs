@@ -1,6 +1,7 @@
 //! Large packets wait at the node where they arrived, whichever of its workers they came to, and whatever becomes of their owner.
 
 use anyhow::Result;
+use keel_lab::addresses::{Side, router_tunnel};
 
 use crate::support::sockets::TcpFlow;
 use crate::support::{TestLab, server, subscriber};
@@ -21,4 +22,17 @@ fn connections_carry_full_segments_through_a_failover_and_the_return() -> Result
     exchange()?;
     lab.wait_until_settled()?;
     exchange()
+}
+
+/// The outside routers go on sending to it, and it could not send on what it had parked.
+#[test]
+fn a_node_that_has_lost_a_router_sends_packets_whole() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let open = |host| TcpFlow::open(&lab, subscriber(host, 1000), server(host, 1000));
+    let flows = (1..=24).map(open).collect::<Result<Vec<_>>>()?;
+    lab.cluster()
+        .node_namespace(0)
+        .ip(&format!("route add blackhole {}", router_tunnel(Side::Inside).ip()))?;
+    lab.cluster().wait_until_protected_without(0)?;
+    flows.iter().try_for_each(TcpFlow::exchange)
 }

@@ -9,7 +9,7 @@ use crate::spy::Deed;
 use crate::{Promise, Verdict, broken};
 
 /// The longest that an overloaded worker may go on with rounds that do not read the wire.
-const WIRE_WAITS_AT_MOST: Duration = Duration::from_millis(155);
+const WIRE_WAITS_AT_MOST: Duration = Duration::from_millis(25);
 
 /// For the half of a round that reads.
 pub fn check_reads(member: Member, sockets: &Sockets, step: &Step, deeds: &[Deed]) -> Verdict {

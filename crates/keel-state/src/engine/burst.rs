@@ -27,22 +27,31 @@ pub(super) struct Steered<'a> {
 
 /// The same, once it has passed the checks that need no state.
 struct Staged<'a, P> {
-    packet: Packet<'a>,
+    bytes: &'a [u8],
+    is_parked: bool,
     shard: ShardId,
     class: Classified<P>,
     /// The slot that its record is probably in. An earlier packet of the burst may yet create or remove the record.
     guess: Option<Slot>,
 }
 
+impl<'a, P> Staged<'a, P> {
+    #[inline(always)]
+    fn packet<const ANY_PARKED: bool>(&self) -> Packet<'a> {
+        Packet { bytes: self.bytes, is_parked: ANY_PARKED && self.is_parked }
+    }
+}
+
 type Burst<'a, P> = ArrayVec<Staged<'a, P>, BURST>;
 
 impl<F: NetworkFunction> Engine<F> {
+    /// It is compiled twice, so that a burst of whole packets does not pay for what parked ones need.
     #[inline(never)]
-    pub(super) fn process_burst(&mut self, now: Time, steered: &[Steered<'_>]) {
+    pub(super) fn process_burst<const ANY_PARKED: bool>(&mut self, now: Time, steered: &[Steered<'_>]) {
         let _stage = Stage::Lookup.enter();
         self.refusal.at_owner.earn(steered.len());
         let mut burst = Burst::new();
-        let costly = self.look_up(steered, &mut burst);
+        let costly = self.look_up::<ANY_PARKED>(steered, &mut burst);
         self.prepare(&mut burst, costly);
         let _stage = Stage::Process.enter();
         for &shard in &self.active {
@@ -54,7 +63,7 @@ impl<F: NetworkFunction> Engine<F> {
         }
         let mut rest = &burst[..];
         while let Some(first) = rest.first() {
-            match self.process_in_place(rest) {
+            match self.process_in_place::<ANY_PARKED>(rest) {
                 0 => {
                     self.process(now, first);
                     rest = &rest[1..];
@@ -70,16 +79,21 @@ impl<F: NetworkFunction> Engine<F> {
     /// A prefetch that misses the TLB holds up what follows it, unless that is work which needs no memory. So the two
     /// prefetches are mixed in with the parsing.
     #[inline(never)]
-    fn look_up<'a>(&mut self, steered: &[Steered<'a>], burst: &mut Burst<'a, F::Parsed>) -> u64 {
+    fn look_up<'a, const ANY_PARKED: bool>(
+        &mut self,
+        steered: &[Steered<'a>],
+        burst: &mut Burst<'a, F::Parsed>,
+    ) -> u64 {
         let (mut lookups, mut costly) = ([None; BUCKET_WAIT], 0);
         let mut guess = |at: usize, staged: &mut Staged<'_, _>, lookup: Option<Lookup<'_, _>>| {
             staged.guess = lookup.and_then(|lookup| lookup.guess());
             costly |= u64::from(staged.guess.is_none() | self.function.may_close(&staged.class.parsed)) << at;
         };
         for &Steered { packet, arrival, shard } in steered {
+            let is_parked = ANY_PARKED && arrival.is_parked();
             let class = if arrival.is_as_received() {
                 self.function.classify(arrival.side(), packet)
-            } else if !arrival.is_parked() {
+            } else if !is_parked {
                 self.function.classify_looped(arrival.side(), packet)
             } else if let Some((headers, _)) = Ticket::split_off(packet) {
                 self.function.classify_headers(arrival.side(), headers)
@@ -87,11 +101,10 @@ impl<F: NetworkFunction> Engine<F> {
                 self.events.count(Event::MessagesMalformed);
                 continue;
             };
-            let packet = Packet { bytes: packet, is_parked: arrival.is_parked() };
             let Ok(class) = class.map_err(|reason| self.drops.count(reason)) else { continue };
             let (store, at) = (store_of(&self.shards, shard), burst.len());
             let lookup = store.begin_lookup(class.index, store.hash(class.key));
-            burst.push(Staged { packet, shard, class, guess: None });
+            burst.push(Staged { bytes: packet, is_parked, shard, class, guess: None });
             if let Some(earlier) = at.checked_sub(BUCKET_WAIT) {
                 guess(earlier, &mut burst[earlier], lookups[at % BUCKET_WAIT]);
             }
@@ -129,8 +142,8 @@ impl<F: NetworkFunction> Engine<F> {
 
     /// Tries the fast path for the first packet, and for those of the same flow that follow it. Returns how many took it.
     #[inline(always)]
-    fn process_in_place(&mut self, burst: &[Staged<'_, F::Parsed>]) -> usize {
-        let Some((&Staged { packet, shard, guess, ref class, .. }, rest)) = burst.split_first() else {
+    fn process_in_place<const ANY_PARKED: bool>(&mut self, burst: &[Staged<'_, F::Parsed>]) -> usize {
+        let Some((first @ &Staged { shard, guess, ref class, .. }, rest)) = burst.split_first() else {
             return 0;
         };
         let (Some(slot), true, Role::Owner(owner)) =
@@ -145,15 +158,15 @@ impl<F: NetworkFunction> Engine<F> {
         };
         owner.process_in_place(
             slot,
-            (packet, class),
-            same_flow.map(|staged| (staged.packet, &staged.class)),
+            (first.packet::<ANY_PARKED>(), class),
+            same_flow.map(|staged| (staged.packet::<ANY_PARKED>(), &staged.class)),
             run,
         )
     }
 
     #[inline(never)]
     fn process(&mut self, now: Time, staged: &Staged<'_, F::Parsed>) {
-        let Staged { packet, shard, class, guess } = staged;
+        let (Staged { shard, class, guess, .. }, packet) = (staged, staged.packet::<true>());
         let Shard { role: Role::Owner(owner), refuses_until, .. } = &mut self.shards[shard.index()] else {
             return;
         };
@@ -173,7 +186,7 @@ impl<F: NetworkFunction> Engine<F> {
             return self.events.count(Event::DropOverloaded);
         }
         let held = owner
-            .process(now, *packet, |state, copy| self.function.process(state, &class.parsed, found, copy));
+            .process(now, packet, |state, copy| self.function.process(state, &class.parsed, found, copy));
         held.unwrap_or_else(|reason| self.drops.count(reason));
     }
 }

@@ -11,6 +11,7 @@ mod post;
 mod refusal;
 mod rehearsal;
 mod roles;
+mod shares;
 mod verify;
 
 use std::time::Duration;
@@ -237,7 +238,7 @@ impl<F: NetworkFunction> Engine<F> {
         (0..self.shards.len()).for_each(|shard| self.route(ShardId(shard as u16)));
     }
 
-    /// Names the nodes that have no sound direct path to this one. No packet is parked to wait for a verdict from them.
+    /// Names the owners for which no packet is to be parked: those with no sound direct path to this node, or all if it has no router.
     pub fn send_whole_to(&mut self, owners: Vec<NodeId>) {
         self.sent_whole_to = owners;
     }

@@ -38,7 +38,7 @@ impl<F: NetworkFunction> Engine<F> {
         packets: impl IntoIterator<Item = (Side, &'a [u8])>,
         output: &mut impl Output,
     ) {
-        self.handle_arrivals(
+        self.handle_arrivals::<false>(
             now,
             packets.into_iter().map(|(side, packet)| (Arrival::from_wire(side), packet)),
             output,
@@ -69,7 +69,7 @@ impl<F: NetworkFunction> Engine<F> {
         };
         if over {
             let waiting = std::mem::replace(&mut shard.waiting, PacketQueue::new(self.settings.held_bytes));
-            self.handle_arrivals(
+            self.handle_arrivals::<true>(
                 now,
                 waiting.iter().map(|(waiting, packet)| (waiting.arrival, packet)),
                 output,
@@ -87,12 +87,12 @@ impl<F: NetworkFunction> Engine<F> {
         }
         let looped = std::mem::replace(owner.looped(), PacketQueue::new(self.settings.held_bytes));
         let arrivals = looped.iter().map(|(side, packet)| (Arrival::looped(Side::from_bit(side)), packet));
-        self.handle_arrivals(now, arrivals, output);
+        self.handle_arrivals::<false>(now, arrivals, output);
         true
     }
 
     #[inline(never)]
-    pub(super) fn handle_arrivals<'a>(
+    pub(super) fn handle_arrivals<'a, const ANY_PARKED: bool>(
         &mut self,
         now: Time,
         arrivals: impl Iterator<Item = (Arrival, &'a [u8])>,
@@ -105,7 +105,7 @@ impl<F: NetworkFunction> Engine<F> {
                 Ok(shard) if self.serves(shard) => {
                     burst.push(Steered { packet, arrival, shard });
                     if burst.is_full() {
-                        self.process_burst(now, &burst);
+                        self.process_burst::<ANY_PARKED>(now, &burst);
                         burst.clear();
                     }
                 }
@@ -114,7 +114,7 @@ impl<F: NetworkFunction> Engine<F> {
             }
         }
         if !burst.is_empty() {
-            self.process_burst(now, &burst);
+            self.process_burst::<ANY_PARKED>(now, &burst);
         }
     }
 
@@ -179,18 +179,14 @@ impl<F: NetworkFunction> Engine<F> {
         }
         let headers_len = self.function.headers_len(arrival.side(), packet);
         let Some(headers_len) = headers_len.filter(|&len| len <= LONGEST_HEADERS) else { return false };
-        match self.parking.park(now, term.shard, Parkable { packet, headers_len, flow }) {
-            Some(ticket) => {
-                let mut message = ArrayVec::<u8, { LONGEST_HEADERS + size_of::<Ticket>() }>::new();
-                for part in [&packet[..headers_len], ticket.as_bytes()] {
-                    message.try_extend_from_slice(part).expect("it has room for both");
-                }
-                self.events.count(Event::PacketsParked);
-                self.hand_off(arrival.parked(), &message, to, term, output);
-            }
-            // Whole, it would overtake those that are parked.
-            None => self.events.count(Event::DropParkingFull),
+        let ticket =
+            self.parking.park(now, term.shard, Parkable { packet, headers_len, flow }, &mut self.events);
+        let mut message = ArrayVec::<u8, { LONGEST_HEADERS + size_of::<Ticket>() }>::new();
+        for part in [&packet[..headers_len], ticket.as_bytes()] {
+            message.try_extend_from_slice(part).expect("it has room for both");
         }
+        self.events.count(Event::PacketsParked);
+        self.hand_off(arrival.parked(), &message, to, term, output);
         true
     }
 

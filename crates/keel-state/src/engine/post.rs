@@ -58,8 +58,12 @@ impl<F: NetworkFunction> Engine<F> {
     }
 
     /// The second half. The batches' records are fetched while the packets are processed.
-    pub fn handle_post(&mut self, now: Time, post: Post<'_>, output: &mut impl Output) {
-        self.handle_arrivals(now, post.packets.into_iter(), output);
+    pub fn handle_post(&mut self, now: Time, mut post: Post<'_>, output: &mut impl Output) {
+        self.enforce_shares(&mut post.packets, Arrival::side);
+        match post.packets.iter().fold(false, |any, (arrival, _)| any | arrival.is_parked()) {
+            true => self.handle_arrivals::<true>(now, post.packets.into_iter(), output),
+            false => self.handle_arrivals::<false>(now, post.packets.into_iter(), output),
+        }
         let _stage = Stage::Backup.enter();
         for &(from, term, message) in &post.messages {
             self.handle_message(now, from, term, message, output);

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use super::Engine;
+use super::shares::Shares;
 use crate::{Event, NetworkFunction, ShardId, Side, Time};
 
 /// For so many packets of any kind, one new flow from each side is let through all the same. Refusing cannot end an overload
@@ -24,7 +25,7 @@ pub enum Load {
     Bearable,
     /// It keeps up only by refusing new flows: those of its own shards, and any that it can tell before it hands them off.
     Full,
-    /// Even so it has a backlog, and asks the owners of the shards that it backs up to refuse them too.
+    /// Even so it has a backlog. It holds subscribers to their share, and asks the owners of the shards that it backs up to refuse new flows too.
     Behind,
 }
 
@@ -33,6 +34,7 @@ pub(super) struct Refusal {
     pub load: Load,
     at_entry: Allowance,
     pub at_owner: Allowance,
+    shares: Shares,
 }
 
 /// The new flows that are let through in overload. Each side has its own, so that a flood from one cannot use up the other's.
@@ -64,7 +66,7 @@ impl<F: NetworkFunction> Engine<F> {
         self.refusal.load = load;
     }
 
-    /// If it is too busy, drops those packets from the wire that are plainly new flows, whoever owns them.
+    /// If it is too busy, drops those packets from the wire that are plainly new flows, whoever owns them, and then those of heavy subscribers.
     #[inline]
     pub fn refuse_early(&mut self, packets: &mut Vec<(Side, &[u8])>) {
         if self.refusal.load != Load::Bearable {
@@ -73,6 +75,24 @@ impl<F: NetworkFunction> Engine<F> {
             packets
                 .retain(|&(side, packet)| !self.function.opens_flow(side, packet) || allowance.admits(side));
             self.events.add(Event::DropOverloaded, before - packets.len());
+            self.enforce_shares(packets, |side| side);
+        }
+    }
+
+    /// Counts each subscriber's packets while it is too busy, and drops those over its share while it has a backlog too.
+    #[inline]
+    pub(super) fn enforce_shares<T: Copy>(
+        &mut self,
+        packets: &mut Vec<(T, &[u8])>,
+        side_of: impl Fn(T) -> Side,
+    ) {
+        if self.refusal.load != Load::Bearable {
+            let (before, is_behind) = (packets.len(), self.refusal.load == Load::Behind);
+            packets.retain(|&(label, packet)| {
+                let subscriber = self.function.subscriber_of(side_of(label), packet);
+                !(subscriber.is_some_and(|it| self.refusal.shares.is_over(it)) && is_behind)
+            });
+            self.events.add(Event::DropOverShare, before - packets.len());
         }
     }
 

@@ -1,10 +1,10 @@
 //! Large packets that stay where they arrived, and the verdicts that let them go.
 
-use keel_state::testing::Datagram;
-use keel_state::{Channel, Event, NodeId, Settings, Side};
+use keel_state::testing::{Datagram, member};
+use keel_state::{Channel, Engine, Event, HashKey, Member, NodeId, Settings, Side, Store};
 use zerocopy::IntoBytes;
 
-use crate::counting::Story;
+use crate::counting::{Counting, Story};
 
 const ENTRY: usize = 3;
 const LARGE: usize = 1000;
@@ -61,6 +61,20 @@ fn a_verdict_releases_its_own_packet_once_even_when_the_buffer_is_in_use_again()
     assert_eq!((left(&mut story), story.events(ENTRY, Event::VerdictsUnmatched)), (vec![], 3));
 }
 
+/// The link would not deliver it, since it is sealed for one run of a node.
+#[test]
+fn a_verdict_from_before_a_restart_releases_nothing() {
+    let mut story = story();
+    send(&mut story, 7, 1);
+    let verdicts = take_verdicts(&mut story);
+    let (me, settings) = (Member { incarnation: 2, ..member(ENTRY) }, *story.0.engines[ENTRY].settings());
+    story.0.engines[ENTRY] = Engine::new(me, settings, Counting, || Store::new(1, HashKey([1, 2]), ()));
+    story.adopt(&[ENTRY], 1, &[]);
+    send(&mut story, 8, 2);
+    story.0.deliver(&verdicts[0]);
+    assert_eq!((left(&mut story), story.events(ENTRY, Event::VerdictsUnmatched)), (vec![], 1));
+}
+
 #[test]
 fn a_packet_goes_stale_by_the_clock_of_the_node_that_parked_it() {
     let mut story = story();
@@ -91,10 +105,12 @@ fn a_small_packet_is_parked_only_behind_another_of_its_flow() {
 fn packets_that_get_no_verdict_are_bounded_in_bytes_and_in_time() {
     let mut story = story();
     (0..20).for_each(|flow| send(&mut story, flow, 1));
-    take_verdicts(&mut story);
-    assert_eq!((story.0.engines[ENTRY].held(), story.events(ENTRY, Event::DropParkingFull)), (9, 11));
+    let verdicts = take_verdicts(&mut story);
+    assert_eq!((story.0.engines[ENTRY].held(), story.events(ENTRY, Event::PacketsEvicted)), (9, 11));
+    [0, 19].into_iter().for_each(|at| story.0.deliver(&verdicts[at]));
+    assert_eq!(left(&mut story), [(ENTRY, packet(19, 1, 1))], "the oldest make way");
     story.run(251);
-    assert_eq!((story.0.engines[ENTRY].held(), story.events(ENTRY, Event::PacketsUnanswered)), (0, 9));
+    assert_eq!((story.0.engines[ENTRY].held(), story.events(ENTRY, Event::PacketsUnanswered)), (0, 8));
 }
 
 #[test]

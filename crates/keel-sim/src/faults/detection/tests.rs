@@ -11,13 +11,14 @@ const QUIET: Trial =
 
 /// Plays the scenario with each seed on a quiet cluster at rest: small ones, and one in which peers take turns.
 fn check(scenario: fn(&mut World) -> Verdict) {
-    (0..8).into_par_iter().for_each(|seed| {
-        let nodes = if seed == 0 { 12 } else { 4 };
-        let mut world = World::for_detection(Trial { seed, nodes, ..QUIET });
-        (0..nodes).for_each(|node| world.start(node));
-        world.run_for(2 * SECOND).unwrap();
-        crate::play(world, scenario).unwrap_or_else(|violation| panic!("with seed {seed}, {violation}"));
-    });
+    (0..8).into_par_iter().for_each(|seed| check_one(seed, if seed == 0 { 12 } else { 4 }, scenario));
+}
+
+fn check_one(seed: u64, nodes: usize, scenario: fn(&mut World) -> Verdict) {
+    let mut world = World::for_detection(Trial { seed, nodes, ..QUIET });
+    (0..nodes).for_each(|node| world.start(node));
+    world.run_for(2 * SECOND).unwrap();
+    crate::play(world, scenario).unwrap_or_else(|violation| panic!("with seed {seed}, {violation}"));
 }
 
 impl World {
@@ -109,14 +110,19 @@ fn nodes_that_were_late_themselves_suspect_nobody() {
 /// What waited in its socket is as old as the pause, and says nothing of the network.
 #[test]
 fn a_long_pause_leaves_the_timeout_at_its_floor() {
-    check(|world| {
+    let scenario = |world: &mut World| {
         // Where peers take turns, a heartbeat may wait a beat to be read. That alone calls for up to 40 ms.
         let quiet = if world.nodes.len() > 9 { Duration::from_millis(40) } else { FLOOR };
         world.stall_machine(1, SECOND);
-        world.run_for(2 * SECOND)?;
-        assert!(world.timeout_of(0) <= quiet, "it is {:?}", world.timeout_of(0));
+        for _ in 0..=200 {
+            let longest = (0..world.nodes.len()).map(|node| world.timeout_of(node)).max();
+            assert!(longest <= Some(quiet), "it is {longest:?}");
+            world.run_for(10 * MILLISECOND)?;
+        }
         Ok(())
-    });
+    };
+    check(scenario);
+    (8..12).into_par_iter().for_each(|seed| check_one(seed, 12, scenario));
 }
 
 #[test]
