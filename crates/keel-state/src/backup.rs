@@ -165,8 +165,9 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
             return;
         }
         // Meanwhile another source may have had it undo some of what it got from here, or given it batches that we lack.
+        // It need not complain of a gap then, since it may have all that was last sent from here.
         let shared = log.best_match(ack.position);
-        self.reader.take_if(|reader| reader.acked > Some(shared.seq) || ack.gap && shared != ack.position);
+        self.reader.take_if(|reader| reader.acked > Some(shared.seq) || shared != ack.position);
         let reader = self.reader.get_or_insert_with(|| Follower::recovering_owner(self.owner));
         reader.handle_ack(ack, log, self.term, context);
         reader.feed(log, self.term, context);

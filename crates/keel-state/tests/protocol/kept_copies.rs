@@ -208,6 +208,39 @@ fn a_recovering_owner_takes_batches_from_one_source_at_a_time() {
 }
 
 #[test]
+fn a_recovering_owner_goes_back_to_a_source_that_it_has_overtaken_on_another_branch() {
+    // Node 3 misses far more than a window of epoch 2. Node 0 has a tail of that epoch, and node 2 has epoch 3 in its place.
+    let mut story = Story::new(&[1, 3]);
+    story.forget_first_batch();
+    story.0.down = vec![3];
+    story.adopt(&[0, 1, 2], 2, &[0, 1, 2]);
+    for flow in 0..2000 {
+        story.count(0, flow);
+        story.0.settle();
+    }
+    story.count(0, 1999);
+    story.0.in_flight.clear();
+    story.0.down = vec![0, 3];
+    story.adopt(&[1, 2], 3, &[1, 2]);
+    story.0.settle();
+    story.emitted();
+    // Node 2 begins to send its log, and stalls. Meanwhile node 3 fetches all of node 0's.
+    story.0.down = vec![1];
+    story.adopt(&[0, 2, 3], 4, &[3, 2]);
+    story.0.settle_with(|message| message.from != 0 && !(message.from == 2 && message.bytes[0] == 1));
+    story.0.down = vec![1, 2];
+    story.run(100);
+    let end = |story: &Story, node: usize| story.0.engines[node].progress(SHARD).unwrap().end;
+    assert_eq!(end(&story, 3), end(&story, 0));
+
+    story.0.down = vec![1];
+    story.run(100);
+    story.count(3, 1999);
+    story.run(5);
+    assert_eq!(story.emitted(), [[1999, 2]]);
+}
+
+#[test]
 fn a_recovering_owner_can_go_back_to_a_source_after_another_has_changed_its_log() {
     // Node 0 has eight batches that node 3 lacks. Node 1 got half of them, and went on in epoch 2 with node 2.
     let mut story = Story::new(&[1, 3]);
