@@ -121,7 +121,7 @@ groups:
 
       - alert: KeelOverloaded
         expr: sum by (job, instance)
-          (rate(keel_drops_total{reason=~"overloaded|shed|worker_behind|gate_full|log_full|stale.*|send_failed|queued_in_stall|kernel_wire|kernel_peers"}[1m]))
+          (rate(keel_drops_total{reason=~"overloaded|over_share|shed|worker_behind|gate_full|log_full|stale.*|send_failed|queued_in_stall|kernel_wire|kernel_peers"}[1m]))
           > 0.001 * rate(keel_packets_in_total[1m])
         for: 5m
         labels: {severity: critical}

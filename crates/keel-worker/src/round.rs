@@ -50,8 +50,8 @@ pub enum Command {
     Abandon(ShardId, Epoch),
     /// See [`Engine::set_detours`].
     Detour(Vec<(NodeId, Member)>),
-    /// See [`Engine::send_whole_to`].
-    SendWhole(Vec<NodeId>),
+    /// See [`Engine::park_for`].
+    ParkFor(Vec<NodeId>),
     /// Put these peers to the ping test, and no others.
     Ping(Vec<Suspect>),
 }
@@ -127,7 +127,7 @@ impl<F: NetworkFunction> Worker<F> {
                 self.probes.pings.detours.clone_from(&detours);
                 self.engine.set_detours(detours);
             }
-            Command::SendWhole(owners) => self.engine.send_whole_to(owners),
+            Command::ParkFor(owners) => self.engine.park_for(owners),
             Command::Ping(suspects) => self.probes.pings.set_suspects(now, &suspects, self.engine.settings()),
         }
     }

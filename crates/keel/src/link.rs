@@ -112,6 +112,7 @@ struct Stream {
     full_at: usize,
     /// How many of the train's bytes are handed-off packets, or verdicts on them.
     handed_off: usize,
+    has_verdicts: bool,
     /// What the rest of its bytes count as.
     purpose: Counter,
 }
@@ -134,6 +135,7 @@ impl Link {
                 open: 0,
                 full_at: 0,
                 handed_off: 0,
+                has_verdicts: false,
                 purpose: Counter::HandOffBytes,
             }
         };
@@ -164,7 +166,8 @@ impl Link {
             self.sender.begin_datagram(stream, len);
         }
         match channel {
-            Channel::HandOff | Channel::Verdict => stream.handed_off += len,
+            Channel::HandOff => stream.handed_off += len,
+            Channel::Verdict => (stream.handed_off, stream.has_verdicts) = (stream.handed_off + len, true),
             Channel::Log => stream.purpose = self.sender.log_counter(),
         }
         append(&mut stream.train, head, body);
@@ -289,13 +292,19 @@ impl Sender {
                 datagrams,
                 [(Counter::HandOffBytes, stream.handed_off), (stream.purpose, others)],
             );
-            let departure = Departure { to: stream.address, stride, stale_at: self.deadline, contents };
+            let departure = Departure {
+                to: stream.address,
+                stride,
+                stale_at: self.deadline,
+                contents,
+                has_verdicts: stream.has_verdicts,
+            };
             self.queue.send(departure, &mut stream.train, &mut self.tally);
         } else {
             self.tally.add(Counter::MessagesUnsent, datagrams);
         }
         stream.train.clear();
         (stream.open, stream.full_at) = (0, 0);
-        (stream.handed_off, stream.purpose) = (0, Counter::HandOffBytes);
+        (stream.handed_off, stream.has_verdicts, stream.purpose) = (0, false, Counter::HandOffBytes);
     }
 }

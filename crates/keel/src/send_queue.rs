@@ -22,6 +22,8 @@ pub(crate) struct Departure {
     /// It is dropped rather than sent after this time (rule 10).
     pub stale_at: Time,
     pub contents: Contents,
+    /// If so, it waits for the frames that were released before them, which their packets must not overtake.
+    pub has_verdicts: bool,
 }
 
 /// What a train counts as.
@@ -167,17 +169,19 @@ impl Rings {
 }
 
 impl Drain {
-    /// Sends the trains that are waiting now. One from an earlier drain leaves after all that the later drains were given before it.
+    /// Sends the trains that are waiting now, from each drain in turn.
     pub fn send_waiting(drains: &mut [Self]) {
         let Some((first, later)) = drains.split_first_mut() else { return };
-        let waiting = first.unsent.slots();
+        first.send_own(later);
         Self::send_waiting(later);
-        first.send(waiting);
     }
 
-    fn send(&mut self, trains: usize) {
-        for _ in 0..trains {
+    fn send_own(&mut self, later: &mut [Self]) {
+        for _ in 0..self.unsent.slots() {
             let Ok((departure, bytes)) = self.unsent.pop() else { return };
+            if departure.has_verdicts {
+                Self::send_waiting(later);
+            }
             let outcome = departure.send(&self.socket, &bytes);
             assert!(
                 self.done.push((departure.contents, outcome, bytes)).is_ok(),

@@ -36,8 +36,8 @@ pub enum Action {
     Abandon(ShardId, Epoch),
     /// Give every worker these [detours](keel_state::Engine::set_detours).
     Detour(Vec<(NodeId, Member)>),
-    /// Have the workers park no packet for these owners.
-    SendWhole(Vec<NodeId>),
+    /// Have the workers [park](keel_state::Engine::park_for) packets for these owners, and no others.
+    ParkFor(Vec<NodeId>),
     /// Have every worker put these peers to the ping test, and no others.
     Ping(Vec<Suspect>),
     /// Work out the placement for this layout, and [pass it back](Control::handle_placement).
@@ -100,7 +100,7 @@ pub struct Control {
     life: u32,
     stranded: Vec<(ShardId, Epoch)>,
     detours: Vec<(NodeId, Member)>,
-    sent_whole_to: Vec<NodeId>,
+    parks_for: Vec<NodeId>,
     suspects: Vec<Suspect>,
     beat_at: Time,
     beats: usize,
@@ -144,7 +144,7 @@ impl Control {
             life: 0,
             stranded: Vec::new(),
             detours: Vec::new(),
-            sent_whole_to: Vec::new(),
+            parks_for: Vec::new(),
             suspects: Vec::new(),
             beat_at: now,
             beats: 0,
@@ -294,13 +294,13 @@ impl Control {
             self.plan(now);
         }
         // A parked packet needs a verdict to get here, and a router to leave by.
-        let sent_whole_to = match self.routers {
-            Routers::Up => self.detector.routes().poorly_heard(),
-            Routers::Awaited | Routers::Lost => self.detector.peers().map(|peer| peer.member.node).collect(),
+        let parks_for = match self.routers {
+            Routers::Up => self.detector.routes().well_heard(),
+            Routers::Awaited | Routers::Lost => Vec::new(),
         };
-        if sent_whole_to != self.sent_whole_to {
-            self.sent_whole_to.clone_from(&sent_whole_to);
-            self.actions.push_back(Action::SendWhole(sent_whole_to));
+        if parks_for != self.parks_for {
+            self.parks_for.clone_from(&parks_for);
+            self.actions.push_back(Action::ParkFor(parks_for));
         }
         let detours = self.detector.routes().detours();
         if detours != self.detours {

@@ -95,12 +95,13 @@ impl Routes<'_> {
         self.detector.peers().filter_map(detour).collect()
     }
 
-    /// The peers whose direct path to this node is not to be relied on.
-    pub fn poorly_heard(&self) -> Vec<NodeId> {
-        let is_poor = |peer: &&Peer| {
-            !peer.health.in_contact() || !matches!(peer.connection.inbound, Grade::Sound | Grade::Untested)
-        };
-        self.detector.peers().filter(is_poor).map(|peer| peer.member.node).collect()
+    /// The peers whose direct path to this node is known to be sound.
+    pub fn well_heard(&self) -> Vec<NodeId> {
+        self.detector
+            .in_contact()
+            .filter(|peer| peer.connection.inbound == Grade::Sound)
+            .map(|peer| peer.member.node)
+            .collect()
     }
 
     /// The direct path, unless a relay offers a better way. One of `from` and `to` is this node.

@@ -108,7 +108,7 @@ impl Cluster {
                     self.heartbeats.push((node, to.node.index(), heartbeat));
                 }
                 Action::Send(..) => {}
-                Action::SendWhole(owners) => self.network.engines[node].send_whole_to(owners),
+                Action::ParkFor(owners) => self.network.engines[node].park_for(owners),
                 Action::Adopt(shard, entry) => self.network.adopt(node, shard, &entry),
                 Action::Abandon(shard, epoch) => self.network.engines[node].abandon(shard, epoch),
                 Action::Stop(shard, epoch) => self.network.engines[node].stop(now, shard, epoch),

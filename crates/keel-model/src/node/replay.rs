@@ -4,8 +4,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use keel_state::{
-    Channel, Engine, Entry, Epoch, HashKey, Member, Output, Released, Report, Settings, ShardId, Side, Slot,
-    Standing, Store, Time,
+    Channel, Engine, Entry, Epoch, HashKey, Member, NodeId, Output, Released, Report, Settings, ShardId,
+    Side, Slot, Standing, Store, Time,
 };
 use zerocopy::FromBytes;
 
@@ -50,6 +50,9 @@ impl Output for Port {
     }
 }
 
+/// In any search.
+const MOST_NODES: u16 = 8;
+
 pub struct Replay {
     me: Member,
     engine: Engine<Marking>,
@@ -64,7 +67,8 @@ pub struct Replay {
 impl Replay {
     pub fn new(me: Member, settings: Settings) -> Self {
         let settings = Settings { retransmit: RETRANSMIT, hold: HOLD, ..settings };
-        let engine = Engine::new(me, settings, Marking, || Store::new(4, HashKey([1, 2]), ()));
+        let mut engine = Engine::new(me, settings, Marking, || Store::new(4, HashKey([1, 2]), ()));
+        engine.park_for((0..MOST_NODES).map(NodeId).collect());
         let now = Time::default();
         Self { me, engine, entry: None, stopped: false, now, chores_now: now, inputs: Vec::new() }
     }

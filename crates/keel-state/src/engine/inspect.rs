@@ -66,6 +66,7 @@ impl<F: NetworkFunction> Engine<F> {
             epoch,
             owner,
             next_hop: _,
+            parks: _,
             losses,
             role,
             waiting,

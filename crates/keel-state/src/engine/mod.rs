@@ -95,6 +95,8 @@ struct Shard<R: Record, D> {
     owner: Option<Member>,
     /// Where its packets are handed off to, unless this worker has the owner's role. See `route`.
     next_hop: Option<Member>,
+    /// Whether its owner is one for which packets may be parked.
+    parks: bool,
     losses: u32,
     role: Role<R, D>,
     /// Packets that wait for a change of owner to finish.
@@ -119,8 +121,7 @@ pub struct Engine<F: NetworkFunction> {
     active: Vec<ShardId>,
     detours: Detours,
     parking: Parking,
-    /// The owners for which no packet is parked.
-    sent_whole_to: Vec<NodeId>,
+    parks_for: Vec<NodeId>,
     round_trip: RoundTrip,
     refusal: Refusal,
     chores: Chores,
@@ -143,6 +144,7 @@ impl<F: NetworkFunction> Engine<F> {
             epoch: Epoch(0),
             owner: None,
             next_hop: None,
+            parks: false,
             losses: 0,
             role: Role::Bystander,
             waiting: PacketQueue::new(settings.held_bytes),
@@ -159,7 +161,7 @@ impl<F: NetworkFunction> Engine<F> {
             active: Vec::new(),
             detours: Detours::none(me),
             parking: Parking::new(me, &settings),
-            sent_whole_to: Vec::new(),
+            parks_for: Vec::new(),
             round_trip: RoundTrip::default(),
             refusal: Refusal::default(),
             chores: Chores::default(),
@@ -238,9 +240,10 @@ impl<F: NetworkFunction> Engine<F> {
         (0..self.shards.len()).for_each(|shard| self.route(ShardId(shard as u16)));
     }
 
-    /// Names the owners for which no packet is to be parked: those with no sound direct path to this node, or all if it has no router.
-    pub fn send_whole_to(&mut self, owners: Vec<NodeId>) {
-        self.sent_whole_to = owners;
+    /// Names the owners for which packets may be parked. Each must have a sound direct path to this node, which must have its routers.
+    pub fn park_for(&mut self, owners: Vec<NodeId>) {
+        self.parks_for = owners;
+        (0..self.shards.len()).for_each(|shard| self.route(ShardId(shard as u16)));
     }
 
     /// The run of the node that this engine belongs to.

@@ -169,11 +169,9 @@ impl<F: NetworkFunction> Engine<F> {
         output: &mut impl Output,
     ) -> bool {
         let flow = self.function.flow_hash(packet);
-        // The verdict will come to the worker that runs the shard, so another leaves the packet to that one.
-        if to == self.me || !arrival.is_as_received() || !self.parking.wants(packet, flow) {
-            return false;
-        }
-        if self.shards[term.shard.index()].owner.is_some_and(|owner| self.sent_whole_to.contains(&owner.node))
+        if !(self.shards[term.shard.index()].parks
+            && arrival.is_as_received()
+            && self.parking.wants(packet, flow))
         {
             return false;
         }
@@ -190,9 +188,12 @@ impl<F: NetworkFunction> Engine<F> {
         true
     }
 
-    /// Works out a shard's next hop, whenever its owner or the detours have changed.
+    /// Works out how a shard's packets are handed off, whenever its owner or the paths have changed.
     pub(super) fn route(&mut self, id: ShardId) {
         let shard = &mut self.shards[id.index()];
+        // A verdict comes to the worker that runs the shard, so another leaves the parking to that one.
+        shard.parks =
+            shard.runs_here && shard.owner.is_some_and(|owner| self.parks_for.contains(&owner.node));
         shard.next_hop = match shard.owner {
             None => None,
             // By way of the worker here that runs the shard, whose trains to the owner are the full ones.

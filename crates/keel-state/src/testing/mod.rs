@@ -116,8 +116,12 @@ impl<F: NetworkFunction> Network<F> {
         mut function: impl FnMut() -> F,
         stores: impl Stores<F::Record, F::Derived> + Clone + 'static,
     ) -> Self {
-        let engines =
-            (0..nodes).map(|n| Engine::new(member(n), settings, function(), stores.clone())).collect();
+        let engine = |n| {
+            let mut engine = Engine::new(member(n), settings, function(), stores.clone());
+            engine.park_for((0..nodes).map(|n| member(n).node).collect());
+            engine
+        };
+        let engines = (0..nodes).map(engine).collect();
         Self {
             engines,
             in_flight: VecDeque::new(),

@@ -69,6 +69,7 @@ fn a_verdict_from_before_a_restart_releases_nothing() {
     let verdicts = take_verdicts(&mut story);
     let (me, settings) = (Member { incarnation: 2, ..member(ENTRY) }, *story.0.engines[ENTRY].settings());
     story.0.engines[ENTRY] = Engine::new(me, settings, Counting, || Store::new(1, HashKey([1, 2]), ()));
+    story.0.engines[ENTRY].park_for(vec![NodeId(0)]);
     story.adopt(&[ENTRY], 1, &[]);
     send(&mut story, 8, 2);
     story.0.deliver(&verdicts[0]);
@@ -127,7 +128,7 @@ fn a_later_verdict_frees_the_room_of_those_that_were_passed_over() {
 #[test]
 fn a_packet_goes_whole_to_an_owner_that_cannot_answer() {
     let mut story = story();
-    story.0.engines[ENTRY].send_whole_to(vec![NodeId(0)]);
+    story.0.engines[ENTRY].park_for(vec![NodeId(1)]);
     send(&mut story, 7, 1);
     story.0.settle_with(|message| message.to != ENTRY);
     assert_eq!(left(&mut story), [(0, packet(7, 1, 1))]);

@@ -17,7 +17,7 @@ use keel_io::{Inbox, wait_readable};
 use keel_packet::bfd::Permit;
 use keel_seal::Rejected;
 use keel_state::{Channel, ShardId, Tally, Time};
-use keel_worker::Command::{Abandon, Adopt, Detour, Meet, Ping, SendWhole, Stop};
+use keel_worker::Command::{Abandon, Adopt, Detour, Meet, ParkFor, Ping, Stop};
 use keel_worker::{Datagram, Watchdog};
 use rtrb::Consumer;
 use tracing::{info, warn};
@@ -348,9 +348,7 @@ impl Pulse {
                 Action::Abandon(shard, epoch) => {
                     self.worker_of(shard).send(Command::Control(Abandon(shard, epoch)))
                 }
-                Action::SendWhole(owners) => {
-                    self.tell_workers(|| Command::Control(SendWhole(owners.clone())))
-                }
+                Action::ParkFor(owners) => self.tell_workers(|| Command::Control(ParkFor(owners.clone()))),
                 Action::Detour(detours) => self.tell_workers(|| Command::Control(Detour(detours.clone()))),
                 Action::Ping(suspects) => self.tell_workers(|| Command::Control(Ping(suspects.clone()))),
                 Action::Place(layout) => self.layouts.send(layout).expect("that thread never ends"),

@@ -48,8 +48,8 @@ impl Inbox {
 }
 
 impl Sockets {
-    /// The queues whose sends an I/O thread can make, each with the tally of its owner. That for other nodes comes first, so that
-    /// no verdict leaves before a frame that was released earlier.
+    /// The queues whose sends an I/O thread can make, each with the tally of its owner. That for other nodes comes first, since
+    /// packets wait for the log.
     pub fn send_queues(&mut self) -> impl Iterator<Item = (&mut SendQueue, &mut Tally<Counter>)> {
         std::iter::once(self.link.send_queue()).chain(self.egress.send_queue())
     }
