@@ -2,8 +2,9 @@
 //!
 //! A handed-off packet simply goes to the relay, which hands it off again. A message of the log goes in an envelope
 //! that names both ends, and the relay passes that on unread. To the protocol a relay is part of the network, which
-//! may lose, delay or reorder anything, so no safety rule depends on it. Verdicts take no detour: where one would
-//! need to, packets are not parked.
+//! may lose, delay or reorder anything, so no safety rule depends on it.
+//!
+//! Nothing is parked for an owner whose path is bad. But a shard may move to one just after, so a verdict too may go in an envelope.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -107,7 +108,7 @@ pub(crate) struct Detouring<'a, O> {
 impl<O: Output> Output for Detouring<'_, O> {
     #[inline]
     fn send(&mut self, to: Member, shard: ShardId, channel: Channel, head: &[u8], body: &[u8]) {
-        match self.detours.relay_for(to).filter(|_| channel == Channel::Log) {
+        match self.detours.relay_for(to) {
             None => self.output.send(to, shard, channel, head, body),
             Some(relay) => {
                 let message = &[head, body].concat();

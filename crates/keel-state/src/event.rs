@@ -20,8 +20,8 @@ pub enum Event {
     PacketsUnanswered,
     /// A verdict came for no parked packet, since it was late or repeated.
     VerdictsUnmatched,
-    /// A parked packet was given up early, to make room for a newer one.
-    PacketsEvicted,
+    /// A packet was handed off whole, because as many of its shard's were parked as may be.
+    ParkingFull,
     /// The map names no owner for the packet's shard.
     DropNoOwner,
     /// The packet went from node to node without finding its owner.

@@ -79,10 +79,6 @@ impl Queue {
         (me, shard).hash(&mut hasher);
         Self { packets: VecDeque::new(), first: hasher.finish(), bytes: 0 }
     }
-
-    fn lacks_room(&self, len: usize, room: usize) -> bool {
-        !self.packets.is_empty() && self.bytes + self.packets.len() * size_of::<Parked>() + len > room
-    }
 }
 
 /// One worker's parked packets.
@@ -129,19 +125,13 @@ impl Parking {
         packet.len() >= self.from_len || self.count > 0 && self.of_flows[usize::from(place_of(flow))] > 0
     }
 
-    /// If the shard has no room, the oldest packets make way. They are the least likely still to be answered.
-    pub fn park(
-        &mut self,
-        now: Time,
-        shard: ShardId,
-        parkable: Parkable<'_>,
-        tally: &mut Tally<Event>,
-    ) -> Ticket {
+    /// Returns `None` if the shard has no room.
+    pub fn park(&mut self, now: Time, shard: ShardId, parkable: Parkable<'_>) -> Option<Ticket> {
         let Parkable { packet, headers_len, flow } = parkable;
-        while self.queues[shard.index()].lacks_room(packet.len(), self.room) {
-            tally.add(Event::PacketsEvicted, self.pop(shard).into());
-        }
         let queue = &mut self.queues[shard.index()];
+        if queue.bytes + queue.packets.len() * size_of::<Parked>() + packet.len() > self.room {
+            return None;
+        }
         let mut buffer = self.spare.pop().unwrap_or_default();
         buffer.clear();
         buffer.reserve_exact(packet.len());
@@ -157,7 +147,11 @@ impl Parking {
         self.of_flows.resize(1 << FLOW_BITS, 0);
         self.of_flows[usize::from(flow)] += 1;
         self.count += 1;
-        Ticket { node: self.me.node.0.into(), incarnation: self.me.incarnation.into(), number: number.into() }
+        Some(Ticket {
+            node: self.me.node.0.into(),
+            incarnation: self.me.incarnation.into(),
+            number: number.into(),
+        })
     }
 
     /// Sends the packet that a verdict is for, if that is still here and is not stale (rule 10).
@@ -211,17 +205,14 @@ impl Parking {
     fn give_up(&mut self, shard: ShardId, tally: &mut Tally<Event>, is_too_late: impl Fn(Time) -> bool) {
         let is_over = |parked: &Parked| parked.packet.is_none() || is_too_late(parked.since);
         while self.queues[shard.index()].packets.front().is_some_and(is_over) {
-            tally.add(Event::PacketsUnanswered, self.pop(shard).into());
+            if let Some(packet) = self.take(shard, 0) {
+                tally.count(Event::PacketsUnanswered);
+                self.recycle(packet);
+            }
+            let queue = &mut self.queues[shard.index()];
+            queue.packets.pop_front();
+            queue.first = queue.first.wrapping_add(1);
         }
-    }
-
-    /// Removes the first of a queue, and returns whether that was still waiting.
-    fn pop(&mut self, shard: ShardId) -> bool {
-        let was_waiting = self.take(shard, 0).map(|packet| self.recycle(packet)).is_some();
-        let queue = &mut self.queues[shard.index()];
-        queue.packets.pop_front();
-        queue.first = queue.first.wrapping_add(1);
-        was_waiting
     }
 
     fn recycle(&mut self, buffer: Vec<u8>) {

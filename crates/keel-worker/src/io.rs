@@ -67,7 +67,7 @@ pub trait Io: Output {
     /// The same, but leaves what waits for a worker of another node if that is only handed-off packets. Returns whether it left any.
     fn flush_log(&mut self) -> bool;
 
-    /// Sends the packets that wait for the wire.
+    /// Sends the packets that wait for the wire. No verdict leaves until this has been called.
     fn flush_wire(&mut self);
 
     /// Sends a datagram of its own to one worker of a peer. If `full_size`, it is padded with zeros to the MTU.

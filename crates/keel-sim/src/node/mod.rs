@@ -201,7 +201,7 @@ impl World {
                 (Counted::DropOverloaded, Situation::NewFlowRefusedInOverload),
                 (Counted::PacketsUnanswered, Situation::ParkedPacketUnanswered),
                 (Counted::VerdictsUnmatched, Situation::VerdictLateOrRepeated),
-                (Counted::PacketsEvicted, Situation::ParkingFull),
+                (Counted::ParkingFull, Situation::ParkingFull),
                 (Counted::DropGateFull, Situation::GateFull),
                 (Counted::DropLogFull, Situation::LogFull),
                 (Counted::DropRetainedLogFull, Situation::RetainedLogFull),

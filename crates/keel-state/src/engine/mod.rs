@@ -175,6 +175,7 @@ impl<F: NetworkFunction> Engine<F> {
     /// Releases the packets that have been acknowledged, sooner than [`flush`](Self::flush) would.
     pub fn release(&mut self, now: Time, output: &mut impl Output) {
         let _stage = Stage::Release.enter();
+        let output = &mut self.detours.around(output);
         let mut context = Context {
             now,
             settings: &self.settings,

@@ -177,8 +177,11 @@ impl<F: NetworkFunction> Engine<F> {
         }
         let headers_len = self.function.headers_len(arrival.side(), packet);
         let Some(headers_len) = headers_len.filter(|&len| len <= LONGEST_HEADERS) else { return false };
-        let ticket =
-            self.parking.park(now, term.shard, Parkable { packet, headers_len, flow }, &mut self.events);
+        let Some(ticket) = self.parking.park(now, term.shard, Parkable { packet, headers_len, flow }) else {
+            // It may then overtake some of its flow. To drop a packet instead would let one flood cost the whole shard.
+            self.events.count(Event::ParkingFull);
+            return false;
+        };
         let mut message = ArrayVec::<u8, { LONGEST_HEADERS + size_of::<Ticket>() }>::new();
         for part in [&packet[..headers_len], ticket.as_bytes()] {
             message.try_extend_from_slice(part).expect("it has room for both");

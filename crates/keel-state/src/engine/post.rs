@@ -96,6 +96,10 @@ impl<F: NetworkFunction> Engine<F> {
             let (from, message) = match Envelope::read(&mut datagram)? {
                 None => (from, Message::read(&mut datagram)?),
                 Some(mut envelope) if envelope.to == self.me => {
+                    if let Some(verdict) = Verdict::read(&mut envelope.message)? {
+                        self.parking.obey(now, verdict, &mut self.events, output);
+                        continue;
+                    }
                     (envelope.from, Some(Message::read(&mut envelope.message)?.ok_or(Malformed)?))
                 }
                 // Only on its first hop, so that none can go round in a circle.

@@ -106,12 +106,15 @@ fn a_small_packet_is_parked_only_behind_another_of_its_flow() {
 fn packets_that_get_no_verdict_are_bounded_in_bytes_and_in_time() {
     let mut story = story();
     (0..20).for_each(|flow| send(&mut story, flow, 1));
-    let verdicts = take_verdicts(&mut story);
-    assert_eq!((story.0.engines[ENTRY].held(), story.events(ENTRY, Event::PacketsEvicted)), (9, 11));
-    [0, 19].into_iter().for_each(|at| story.0.deliver(&verdicts[at]));
-    assert_eq!(left(&mut story), [(ENTRY, packet(19, 1, 1))], "the oldest make way");
+    take_verdicts(&mut story);
+    assert_eq!((story.0.engines[ENTRY].held(), story.events(ENTRY, Event::ParkingFull)), (9, 11));
+    assert_eq!(
+        left(&mut story),
+        Vec::from_iter((9..20).map(|flow| (0, packet(flow, 1, 1)))),
+        "the rest go whole"
+    );
     story.run(251);
-    assert_eq!((story.0.engines[ENTRY].held(), story.events(ENTRY, Event::PacketsUnanswered)), (0, 8));
+    assert_eq!((story.0.engines[ENTRY].held(), story.events(ENTRY, Event::PacketsUnanswered)), (0, 9));
 }
 
 #[test]
@@ -132,4 +135,13 @@ fn a_packet_goes_whole_to_an_owner_that_cannot_answer() {
     send(&mut story, 7, 1);
     story.0.settle_with(|message| message.to != ENTRY);
     assert_eq!(left(&mut story), [(0, packet(7, 1, 1))]);
+}
+
+#[test]
+fn a_verdict_goes_by_way_of_a_relay() {
+    let mut story = story();
+    story.0.engines[0].set_detours(vec![(NodeId(ENTRY as u16), member(2))]);
+    send(&mut story, 7, 1);
+    story.0.settle_with(|message| (message.from, message.to) != (0, ENTRY));
+    assert_eq!(left(&mut story), [(ENTRY, packet(7, 1, 1))]);
 }

@@ -11,6 +11,7 @@ use keel_worker::{Datagram, Io, Progress, Read};
 use prometheus::local::LocalHistogram;
 use tracing::error;
 
+use super::verdicts::Verdicts;
 use super::{News, SharedProgress, Siblings, Tell};
 use crate::Counter;
 use crate::block_log::Reports;
@@ -29,6 +30,7 @@ pub(super) struct Sockets {
     pub log: Reports,
     pub commit_latency: LocalHistogram,
     pub tally: Tally<Counter>,
+    pub verdicts: Verdicts,
 }
 
 /// What input is read into. An AF_XDP inlet has buffers of its own, so the inlet is here too.
@@ -129,6 +131,7 @@ impl Io for Sockets {
 
     fn flush_wire(&mut self) {
         self.egress.flush();
+        self.verdicts.drain(|to, shard, verdict| self.link.send(to, shard, Channel::Verdict, verdict, &[]));
     }
 
     fn send_probe(&mut self, to: Member, worker: usize, payload: &[u8], full_size: bool) {
@@ -149,6 +152,7 @@ impl Output for Sockets {
     fn send(&mut self, to: Member, shard: ShardId, channel: Channel, head: &[u8], body: &[u8]) {
         match to == self.me {
             true => self.siblings.send(shard, head, body),
+            false if channel == Channel::Verdict => self.verdicts.push(to, shard, head, body),
             false => self.link.send(to, shard, channel, head, body),
         }
     }

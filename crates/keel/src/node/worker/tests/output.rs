@@ -111,3 +111,17 @@ fn a_released_packet_leaves_at_the_flush_unless_it_has_gone_stale() {
 fn payloads(End { io, inbox }: &mut End) -> Vec<Vec<u8>> {
     io.read_peers(inbox).items.iter().map(|it| it.payload.to_vec()).collect()
 }
+
+#[test]
+fn no_verdict_leaves_before_the_wire_is_flushed_however_many_there_are() {
+    let [mut node, mut peer] = pair(1);
+    let io = &mut node.workers[0].io;
+    io.set_send_deadline(now() + PATIENCE);
+    (0..100).for_each(|_| io.send(peer.member, ShardId(0), Channel::Verdict, &[1; 1000], &[]));
+    io.flush_messages();
+    assert_eq!(io.datagrams_sent(peer.member, 0), 0);
+    io.flush_wire();
+    io.flush_messages();
+    let End { io, inbox } = &mut peer.workers[0];
+    assert!(!io.read_peers(inbox).items.is_empty());
+}

@@ -88,6 +88,7 @@ impl Node {
                 log: Reports::default(),
                 commit_latency: Histogram::with_opts(HistogramOpts::new("unused", "unused")).unwrap().local(),
                 tally: Tally::default(),
+                verdicts: Default::default(),
             };
             io.egress.set_next_hops(&[NextHop { mac: Some([2; 6]), up: true }; 2]);
             io.siblings.set_deadline(crate::now() + 10 * PATIENCE);

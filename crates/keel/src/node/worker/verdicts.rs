@@ -1,0 +1,30 @@
+//! Verdicts that wait for the wire to be flushed.
+//!
+//! The link sends a train as soon as it is full. A verdict in it could then let its packet overtake one that was released
+//! earlier, and is still waiting for the wire here.
+
+use keel_state::{Member, ShardId};
+
+#[derive(Default)]
+pub(super) struct Verdicts {
+    /// For each, where it goes and where its bytes end.
+    ends: Vec<(Member, ShardId, usize)>,
+    bytes: Vec<u8>,
+}
+
+impl Verdicts {
+    pub fn push(&mut self, to: Member, shard: ShardId, head: &[u8], body: &[u8]) {
+        self.bytes.extend_from_slice(head);
+        self.bytes.extend_from_slice(body);
+        self.ends.push((to, shard, self.bytes.len()));
+    }
+
+    /// Gives them all to `send`, oldest first.
+    pub fn drain(&mut self, mut send: impl FnMut(Member, ShardId, &[u8])) {
+        let mut start = 0;
+        for (to, shard, end) in self.ends.drain(..) {
+            send(to, shard, &self.bytes[std::mem::replace(&mut start, end)..end]);
+        }
+        self.bytes.clear();
+    }
+}
