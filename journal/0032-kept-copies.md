@@ -49,6 +49,7 @@ shard back with all that was released ([0006](0006-model-check.md)). One crash a
 | The simulator, seed 5300000050 at `3d9cfee` | A removal now carries its record, so a mass expiry filled the log and then reached the bound. Packets were dropped for two seconds | Expiry takes an eighth of the log's room |
 | The simulator, 4 seeds in 100,000 | The same in a table that is short of room, where expiry had no such limit, and crowded out the new copy | Expiry takes a quarter there, and waits whenever the copy has fallen behind the log |
 | The simulator, 2 in 100,000 | A recovering owner turned to a second source and then back. The first still went by what the owner's log had been, and never sent the right batches | The source starts again when an acknowledgement does not fit what it knew |
+| The simulator, seed 7100908457 at `360ea54`, one in some 400,000 | The same, when the owner already had all that the first source had last sent. It then complained of no gap, and the shard stayed closed for good. No flow was lost | The source starts again whenever the owner is off its log (`a495100`) |
 | The simulator, 2 in 100,000 | A node that had just started took over before it had worked out the placement, and so found no third holder | Nodes that the placement does not know yet come last, but count |
 | The simulator, 1 in 100,000 | A machine that stalled before its worker's first round took old input for new. This was older than kept copies | Counting from when the worker was made |
 

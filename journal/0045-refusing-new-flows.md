@@ -36,7 +36,15 @@ Fewer packets are delivered, by a tenth and a fifth. Rounds of 500 µs carry les
 The p99 of `broadband.toml` before is mostly the generator's. Its own socket held 374 to 436 MB, against 31 in a node's, and the bench does not notice that until the socket overflows.
 One of those runs also had 24,192 packets out of order. We believe that one of its threads was that far behind another when the owners changed, but did not confirm it.
 
-@PACE4
+With `harborline.toml` at pace 4 on the Xeon, one run before delivered 11.2 M packets/s and lost 35%, with a p99 of 175 ms. Two after delivered 13.7 and 10.2 M and lost 2%, with a p99 of 22 and 23 ms.
+
+## Shares, and the wire's turn
+`360ea54` added two things. A worker that is behind drops what any one subscriber has beyond 64 packets in 4,096 (`keel-state/src/engine/shares.rs`). And the wire waits 20 ms at most for its turn, where it was 150; the simulator's bound is 25 again.
+
+Neither changed overload by ordinary traffic in a way that we could measure. At pace 4, two runs before delivered 11.4 and 9.1 M packets/s, and three after 8.4, 10.5 and 10.7 M, with no packet over its share.
+In `surge.toml`, one run before lost 1.2% and one after 4.9%; that was not repeated. Their reports were not kept.
+
+Shares help only in part. In an independent check, one subscriber flooded workers that shared one CPU. It lost 89% or more, but the others still lost 19 to 45%: a packet must be read before its subscriber is known, and what is late is dropped unread.
 
 ## What failed, and wrong guesses
 - **"Any long round is reason enough, once the worker is overloaded."** The expiry of millions of flows makes a long round now and then, and each one prolonged the overload. Hence the average.
@@ -51,6 +59,6 @@ One of those runs also had 24,192 packets out of order. We believe that one of i
 - **Refusing can outlast the surge.** Once a worker has been overloaded, it refuses for as long as its rounds are long, though it might carry that load at a higher latency. In two of the three runs on the EPYC, 7 and 10% of new flows were refused in the last 20 s.
   Before, next to none were, at a p99 of 7 to 54 ms.
 - **Junk is not dropped before the hand-off**, unless it is a SYN. The entry node cannot tell it from an answer.
-- **Late input is dropped blindly.** The heaviest subscribers should lose first, and a dropped RST still holds its port.
-- **A worker that is behind with its peers may still put off the wire for 150 ms.**
+- **Late input is dropped blindly.** A dropped RST still holds its port.
+- **An overloaded owner does not tell the entry nodes**, so they go on handing it what it will drop.
 - **Nothing warns beforehand** that the other nodes would have no room for one node's load.

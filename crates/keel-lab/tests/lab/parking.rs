@@ -6,9 +6,11 @@ use keel_lab::addresses::{Side, router_tunnel};
 use crate::support::sockets::TcpFlow;
 use crate::support::{TestLab, server, subscriber};
 
+const PARKS: &str = "node.park_from_bytes=256";
+
 #[test]
 fn connections_carry_full_segments_through_a_failover_and_the_return() -> Result<()> {
-    let lab = TestLab::up(4, &["node.workers=2"])?;
+    let lab = TestLab::up(4, &[PARKS, "node.workers=2"])?;
     let open = |host| TcpFlow::open(&lab, subscriber(host, 1000), server(host, 1000));
     let flows = (1..=24).map(open).collect::<Result<Vec<_>>>()?;
     let exchange = || flows.iter().try_for_each(TcpFlow::exchange);
@@ -27,7 +29,7 @@ fn connections_carry_full_segments_through_a_failover_and_the_return() -> Result
 /// The outside routers go on sending to it, and it could not send on what it had parked.
 #[test]
 fn a_node_that_has_lost_a_router_sends_packets_whole() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::up(3, &[PARKS])?;
     let open = |host| TcpFlow::open(&lab, subscriber(host, 1000), server(host, 1000));
     let flows = (1..=24).map(open).collect::<Result<Vec<_>>>()?;
     lab.cluster()

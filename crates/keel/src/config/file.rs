@@ -64,8 +64,7 @@ pub struct Node {
     /// The least time between the starts of two rounds of a busy worker.
     pub round_us: Option<u64>,
     /// A packet of this many bytes stays here, and only its headers go to its owner.
-    #[serde(default = "park_from_bytes")]
-    pub park_from_bytes: u16,
+    pub park_from_bytes: Option<u16>,
     /// Whether datagrams are sent and received in trains.
     #[serde(default = "yes")]
     pub segmentation_offload: bool,
@@ -224,10 +223,6 @@ pub struct Bgp {
 
 fn number<T: TryFrom<u16, Error: std::fmt::Debug>, const N: u16>() -> T {
     N.try_into().expect("a default fits its setting")
-}
-
-fn park_from_bytes() -> u16 {
-    256
 }
 
 fn yes() -> bool {

@@ -205,7 +205,7 @@ impl Config {
             workers: self.node.workers,
             message_bytes: (self.datagram_bytes() - LOG_OVERHEAD).min(LONGEST_BATCH),
             hold: Duration::from_millis(self.cluster.hold_ms),
-            park_from: Some(self.node.park_from_bytes.into()),
+            park_from: self.node.park_from_bytes.map(usize::from),
             verify_rate: self.cluster.verify_slots_per_s,
             ..keel_state::Settings::new(self.cluster.shards.into())
         }
