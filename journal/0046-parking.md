@@ -38,7 +38,7 @@ The machine's own speed changed by a third between rounds, so trust the ratios a
 
 So parking loses on small frames in every way. On real ones it carries a third more, with an eighth of the bytes between nodes, for up to one more round trip. Hence the choice by size.
 
-It costs small frames 20 instructions a packet, or 1%. It was 47 until the owner's burst was compiled twice, with and without parked packets.
+It costs small frames 24 instructions a packet, or 1%. It was 47 until the owner's burst was compiled twice, with and without parked packets.
 
 ## What failed, and wrong guesses
 | Found by | What | Mended by |
