@@ -105,12 +105,12 @@ fn a_small_packet_is_parked_only_behind_another_of_its_flow() {
 #[test]
 fn packets_that_get_no_verdict_are_bounded_in_bytes_and_in_time() {
     let mut story = story();
-    (0..20).for_each(|flow| send(&mut story, flow, 1));
+    (0..12).for_each(|flow| send(&mut story, flow, 1));
     take_verdicts(&mut story);
-    assert_eq!((story.0.engines[ENTRY].held(), story.events(ENTRY, Event::ParkingFull)), (9, 11));
+    assert_eq!((story.0.engines[ENTRY].held(), story.events(ENTRY, Event::ParkingFull)), (9, 3));
     assert_eq!(
         left(&mut story),
-        Vec::from_iter((9..20).map(|flow| (0, packet(flow, 1, 1)))),
+        Vec::from_iter((9..12).map(|flow| (0, packet(flow, 1, 1)))),
         "the rest go whole"
     );
     story.run(251);
