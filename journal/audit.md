@@ -114,3 +114,20 @@ It found these:
 Another 240 connections failed in two labs that lost half of all packets to overload. The check had capped TCP's retransmission timeout at 1 s, so their ends gave up after 6 to 14 s. It was changed to allow more tries, and then the same seed lost none.
 
 An earlier check of the same kind, at `8a5e355`, found [one breach](0037-a-new-copy-in-spare-time.md#a-second-core-on-demand) in 1,000 faults, which was mended. Neither covered hairpins, fragments, ICMP, the block log, zones, clock steps or more than six nodes.
+
+## A check of parked packets
+This was independent too. A tap on each host recorded the traffic, and its judge matched every packet that arrived with one that was sent. Each lab had 4 nodes and 24 scenarios: single faults, a stall with a crash, and floods.
+The load was light between the floods, about 55,000 packets/s. **It found no breach of the six promises.**
+
+| | |
+|---|---|
+| At `360ea54` | Six labs, with 1 to 3 workers, both wires and both steerings, and one with no parking. 64 M whole packets, 4.9 M fragments and 78,828 flows. None of 1.84 M large forbidden packets got in |
+| At `903b948` | The same scripts, run by the author in eight labs. Five passed, and the other three are explained below |
+| The judge failed, as it should | On damaged payloads, rewritten ports, a forbidden packet, and flows lost to three crashes |
+
+- **Two labs counted about 6,800 packets as damaged.** They had been given a small `cluster.mtu` and no `path.mtu` by mistake, so Keel clamped each SYN's segment size, which the judge does not expect. In the one that was examined, all were 60-byte TCP packets. The other had no parking.
+- **One TCP connection had not finished 25 s after its lab ended.** All 97 of its packets since the floods had been delivered. Its sender had slowed itself to two segments every 3.4 s.
+- **Its first labs reported lost flows.** Its client had left those idle for over 300 s, which is the timeout. The client was mended, and the judge was not changed.
+- **Floods cost other subscribers much**, which led to [a change](0046-parking.md#what-failed-and-wrong-guesses). One lab, with 12 workers and a flood on 8 CPUs, also had three failovers with no fault.
+
+It did not cover hairpins, ICMP, three copies, zones, I/O threads, or delay between nodes.
