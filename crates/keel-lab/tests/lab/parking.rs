@@ -36,5 +36,9 @@ fn a_node_that_has_lost_a_router_sends_packets_whole() -> Result<()> {
         .node_namespace(0)
         .ip(&format!("route add blackhole {}", router_tunnel(Side::Inside).ip()))?;
     lab.cluster().wait_until_protected_without(0)?;
-    flows.iter().try_for_each(TcpFlow::exchange)
+    // TCP would get through in any case, since Linux tries another route for each retransmission.
+    let failed = lab.counter("drop_send_failed")?;
+    flows.iter().try_for_each(TcpFlow::exchange)?;
+    assert_eq!(lab.counter("drop_send_failed")?, failed);
+    Ok(())
 }
