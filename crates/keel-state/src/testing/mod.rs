@@ -188,7 +188,8 @@ impl<F: NetworkFunction> Network<F> {
     }
 
     fn round(&mut self, n: usize, input: impl FnOnce(&mut Engine<F>, Time, &mut Port<'_>)) {
-        if self.down.contains(&n) {
+        // A forged ticket can name any node. The real link drops what is for one that it does not know.
+        if self.down.contains(&n) || n >= self.engines.len() {
             return;
         }
         let mut port = Port {
