@@ -9,7 +9,10 @@
 //! | `admin` · `wire` | Commands to nodes · frames to and from the routers |
 //! | `link` · `router_filter` | Sealed datagrams between nodes · nftables rules for the routers |
 //! | `send_queue` | The last step of a send, on either of a worker's threads |
-//! | `config` · `counters` · `process` | The configuration · what the sockets count · clocks, threads and signals |
+//! | `config` · `counters` · `process` · `output` | The configuration · what the sockets count · clocks, threads and signals · what commands print |
+
+// These panic on a closed pipe. Use `output::say!` and `output::complain`.
+#![cfg_attr(not(test), deny(clippy::print_stdout, clippy::print_stderr))]
 
 pub mod admin;
 mod block_log;
@@ -18,6 +21,7 @@ pub mod config;
 mod counters;
 mod link;
 pub mod node;
+pub mod output;
 mod process;
 pub mod router_filter;
 mod send_queue;

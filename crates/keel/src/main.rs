@@ -1,11 +1,13 @@
 //! The `keel` command.
 
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
-use keel::commands;
 use keel::config::Config;
+use keel::{commands, output};
 
 /// The C library's allocator locks an arena to free what another thread allocated. The thread that sends heartbeats
 /// would then wait for any worker that lost its CPU while it held that lock, and the node would be taken for dead.
@@ -108,12 +110,12 @@ fn run(command: Command, config: Config) -> ExitCode {
 }
 
 fn report(result: anyhow::Result<()>) -> ExitCode {
-    match result {
+    match result.and_then(|()| output::check()) {
         Ok(()) => ExitCode::SUCCESS,
         // Whoever was reading, `head` for instance, has seen enough.
         Err(error) if commands::is_broken_pipe(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("keel: {}", keel::config::without_secrets(&format!("{error:#}")));
+            output::complain(keel::config::without_secrets(&format!("{error:#}")));
             ExitCode::FAILURE
         }
     }

@@ -108,3 +108,23 @@ fn a_node_whose_file_has_other_rules_goes_by_the_clusters() -> Result<()> {
     lab.expect_no_warning()?;
     flow.expect_alive()
 }
+
+#[test]
+fn commands_finish_their_work_when_nobody_reads_their_output() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let mail = UdpFlow::open(&lab, subscriber(1, 1), server(1, 25))?;
+    let file = lab.changed_config(0, &[NO_MAIL], "wanted.toml")?.display().to_string();
+    for words in [
+        &["apply", "--yes", "--rejudge", &file][..],
+        &["flows", "kill", "--yes", "--subscriber", "100.64.0.2"],
+        &["undrain", "n2", "--wait", "0"],
+        &["restore-map"],
+    ] {
+        let (_, closed) = std::io::pipe()?;
+        let mut keel = lab.cluster().keel()?;
+        keel.args(words).stdout(closed);
+        let status = lab.cluster().admin().enter(|| Ok(keel.status()?))?;
+        assert!(status.success(), "{words:?}: {status}");
+    }
+    expect_blocked(&mail.server, mail.external, &mail.client)
+}

@@ -7,6 +7,7 @@ use anyhow::{Result, anyhow};
 
 use crate::config::Config;
 use crate::config::machine::{self, Network};
+use crate::output::complain;
 
 /// The arguments of `keel check-config`.
 #[derive(clap::Args)]
@@ -49,7 +50,7 @@ impl CheckConfig {
 fn check_machine(config: &Config) -> Result<Option<String>> {
     machine::check_resources(config)?;
     let network = machine::check_network(config)?;
-    machine::mtu_warnings(config).iter().for_each(|warning| eprintln!("keel: warning: {warning}"));
+    machine::mtu_warnings(config).iter().for_each(|warning| complain(format!("warning: {warning}")));
     Ok(match network {
         Network::Elsewhere => Some(format!(
             "its addresses, ports and interfaces. This machine does not have `node.address` ({}), and the node \

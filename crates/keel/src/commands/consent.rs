@@ -22,8 +22,11 @@ impl Consent {
             return Ok(());
         }
         ensure!(io::stdin().is_terminal(), "nothing was changed; add --yes to go ahead");
-        print!("Go ahead? [y/N] ");
-        io::stdout().flush()?;
+        let is_asked = write!(io::stdout(), "Go ahead? [y/N] ").and_then(|()| io::stdout().flush()).is_ok();
+        ensure!(
+            is_asked,
+            "nothing was changed, since the question could not be shown; add --yes to go ahead"
+        );
         let mut answer = String::new();
         io::stdin().read_line(&mut answer)?;
         ensure!(matches!(answer.trim(), "y" | "Y" | "yes"), "nothing was changed");

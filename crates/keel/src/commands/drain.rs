@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::admin::{Client, NodeSummary, Summary};
 use crate::config::Config;
+use crate::output::say;
 use crate::process::block_on;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -39,7 +40,7 @@ impl Drain {
             );
             self.set_duty(config, Duty::Drain).await?;
             if self.wait_until(&client, |summary, _| !holds_any(summary, name)).await? {
-                println!(
+                say!(
                     "{name} holds no shard, and may be stopped. It stays drained until `keel undrain {name}`."
                 );
             }
@@ -57,9 +58,9 @@ impl Drain {
             let is_back =
                 |summary: &Summary, node: &NodeSummary| node.state == "serving" && summary.shards_moving == 0;
             if !is_running {
-                println!("{name} is not running, and will take shards when it starts.");
+                say!("{name} is not running, and will take shards when it starts.");
             } else if self.wait_until(&client, is_back).await? {
-                println!("{name} is serving.");
+                say!("{name} is serving.");
             }
             Ok(())
         })
@@ -84,7 +85,7 @@ impl Drain {
         is_done: impl Fn(&Summary, &NodeSummary) -> bool,
     ) -> Result<bool> {
         if self.wait == 0 {
-            println!("The shards of {} will move; `keel status` shows how far they are.", self.node);
+            say!("The shards of {} will move; `keel status` shows how far they are.", self.node);
             return Ok(false);
         }
         let began = Instant::now();

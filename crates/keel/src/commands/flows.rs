@@ -13,6 +13,7 @@ use keel_state::ShardId;
 use super::consent::Consent;
 use crate::admin::{Client, Filter, FoundFlow};
 use crate::config::Config;
+use crate::output::say;
 use crate::process::block_on;
 
 /// A subscriber stays on a retired address if it opens a flow while its others are being ended.
@@ -102,7 +103,7 @@ impl Choice {
                 more => ended += more,
             }
         }
-        println!("{ended} flows were ended.");
+        say!("{ended} flows were ended.");
         Ok(())
     }
 }
@@ -123,9 +124,9 @@ pub(super) async fn show_count(
         ControlFlow::Continue(())
     };
     let missing = client.flows(shards, filter, count).await.len();
-    println!("{flows} flows of {} subscribers would be ended.", subscribers.len());
+    say!("{flows} flows of {} subscribers would be ended.", subscribers.len());
     if missing > 0 {
-        println!("There may be many more, since the owners of {missing} shards did not answer.");
+        say!("There may be many more, since the owners of {missing} shards did not answer.");
     }
     flows + missing > 0
 }
@@ -158,7 +159,7 @@ impl Flows {
             return block_on(choice.kill(config, consent));
         }
         let mut out = BufWriter::new(io::stdout().lock());
-        let missing = block_on(async {
+        let (missing, mut written) = block_on(async {
             let client = Client::find(config).await?;
             // The plan only saves asking every shard.
             let shards = client.plan(config).await.ok().map(|plan| choice.shards(&plan));
@@ -178,18 +179,19 @@ impl Flows {
                 ControlFlow::Continue(())
             };
             let missing = client.flows(shards, &choice.filter(resting), visit).await;
-            Ok(written.map(|()| missing)?)
+            Ok((missing, written))
         })?;
         let numbers = missing.iter().map(ShardId::to_string).collect::<Vec<_>>().join(", ");
         if json {
-            writeln!(out, "\n], \"shards_missing\": [{numbers}]}}")?;
+            written = written.and_then(|()| writeln!(out, "\n], \"shards_missing\": [{numbers}]}}"));
         }
-        out.flush()?;
+        // A reader that has gone is no failure, and must not hide one.
+        written = written.and_then(|()| out.flush());
         ensure!(
             missing.is_empty(),
             "the owners of shards {numbers} did not answer, so flows may be missing; try again, or see `keel status`"
         );
-        Ok(())
+        Ok(written?)
     }
 }
 

@@ -11,6 +11,7 @@ use keel_state::{Entry, Member, ShardId};
 use super::consent::Consent;
 use crate::admin::{Client, Copies, Evidence, Outlook, has_ended};
 use crate::config::Config;
+use crate::output::say;
 use crate::process::block_on;
 
 /// The arguments of `keel forget`.
@@ -45,7 +46,7 @@ impl Forget {
             // With no node running, the file is the best guide to the pool.
             Ok((node, risks, client.plan(config).await.unwrap_or_else(|_| config.plan.clone())))
         })?;
-        print!("{}", describe(name, &risks, &plan, config.cluster.shards.into()));
+        say!("{}", describe(name, &risks, &plan, config.cluster.shards.into()).trim_end());
         if self.consent.dry_run {
             return Ok(());
         }
@@ -62,7 +63,7 @@ impl Forget {
             let etcd = config.etcd().await?;
             let done = etcd.register(Some(&node), &gone).await.with_context(|| config.etcd_unreachable())?;
             ensure!(done, "{name} has just started again, and was not forgotten");
-            println!("{name} is forgotten. If it is started again, it joins with no state.");
+            say!("{name} is forgotten. If it is started again, it joins with no state.");
             Ok(())
         })
     }

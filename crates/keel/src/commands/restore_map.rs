@@ -9,6 +9,7 @@ use keel_etcd::{Contents, Etcd};
 
 use crate::admin::{Recall, Repairs, addresses_to_ask};
 use crate::config::Config;
+use crate::output::say;
 use crate::process::block_on;
 
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -37,17 +38,17 @@ impl RestoreMap {
                     break;
                 }
                 for unreadable in &stored.unreadable {
-                    println!("Deleting a key, since {unreadable}.");
+                    say!("Deleting a key, since {unreadable}.");
                     etcd.delete(unreadable).await.with_context(|| config.etcd_unreachable())?;
                 }
                 let (entries, registrations) = (repairs.entries.len(), repairs.registrations.len());
                 let policy = if repairs.policy.is_some() { "the policy, " } else { "" };
-                println!("Writing back {policy}{entries} entries and {registrations} registrations.");
+                say!("Writing back {policy}{entries} entries and {registrations} registrations.");
                 // A swap that another writer beats shows in the next reading.
                 write(&etcd, repairs).await.with_context(|| config.etcd_unreachable())?;
             }
             etcd.ask_for_rereading().await.with_context(|| config.etcd_unreachable())?;
-            println!("etcd has all that the nodes know, and they are reading it again.");
+            say!("etcd has all that the nodes know, and they are reading it again.");
             Ok(())
         })
     }

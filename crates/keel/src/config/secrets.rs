@@ -28,9 +28,9 @@ pub fn without_secrets(text: &str) -> String {
 /// The file's group may read it: that is how operators and the node's account share it.
 pub(super) fn warn_if_exposed(file: &Path) {
     if file.metadata().is_ok_and(|it| it.permissions().mode() & READ_OR_WRITE_BY_ANYONE != 0) {
-        eprintln!(
-            "keel: warning: the key in {0} is open to every user; run `chmod o-rw {0}`",
+        crate::output::complain(format!(
+            "warning: the key in {0} is open to every user; run `chmod o-rw {0}`",
             file.display()
-        );
+        ));
     }
 }
