@@ -56,6 +56,9 @@ pub(crate) struct Nat {
     pub added: Vec<(AddressRange, ShardId)>,
     /// Of either kind. No subscriber is put on these.
     pub retired: Vec<AddressRange>,
+    /// Those of the retired ones that no subscriber is left on. They count as anybody else's on the Internet.
+    #[serde(default)]
+    pub released: Vec<AddressRange>,
 }
 
 impl Policy {
@@ -77,6 +80,7 @@ impl Policy {
                 founding_pool: nat.pool.clone(),
                 added: Vec::new(),
                 retired: Vec::new(),
+                released: Vec::new(),
             },
             firewall: firewall.clone(),
         }

@@ -3,7 +3,7 @@
 use keel_state::ShardId;
 
 use super::Occupancy;
-use crate::Plan;
+use crate::{AddressRange, Plan};
 
 /// How much of its limits one shard uses.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,5 +31,18 @@ impl Occupancy {
             usage.fullest_address = usage.fullest_address.max(taken as f64 / free.per_address() as f64);
         }
         usage
+    }
+
+    /// Those of the shard's [draining](Plan::draining) addresses on which no port is in use or rests.
+    pub fn vacated(&self, plan: &Plan, shard: ShardId) -> Vec<AddressRange> {
+        let Some(nat) = &plan.nat else { return Vec::new() };
+        let free = self.ports.free_blocks();
+        let founding = (0..self.founding_addresses()).map(|place| self.address_at(nat, place));
+        let mut vacated: Vec<_> = (founding.chain(nat.added_to(shard).iter().copied()))
+            .filter(|&address| nat.is_retired(address) && !nat.is_released(address))
+            .filter(|&address| free.count(self.place_of(address)) == free.per_address())
+            .collect();
+        vacated.sort_unstable();
+        AddressRange::runs(&vacated)
     }
 }

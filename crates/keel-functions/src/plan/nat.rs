@@ -19,6 +19,7 @@ pub(crate) struct NatPlan {
     added: Vec<(AddressRange, ShardId)>,
     added_to: Vec<Vec<Ipv4Addr>>,
     retired: Addresses,
+    released: Addresses,
     pub first_port: u16,
     pub port_block: usize,
     pub port_rest: Duration,
@@ -89,14 +90,22 @@ impl NatPlan {
             };
             added_to.get_mut(shard.index()).ok_or_else(problem)?.extend(range.addresses());
         }
+        let [retired, released] =
+            [&policy.nat.retired, &policy.nat.released].map(|ranges| match &ranges[..] {
+                [] => Ok(Addresses::default()),
+                ranges => check::addresses("nat.pool", ranges.to_vec()),
+            });
+        let (retired, released) = (retired?, released?);
+        if let Some(range) = released.ranges().find(|range| !retired.covers(range)) {
+            let problem = format!("has released {range}, which is not retired");
+            return Err(error("nat.pool", problem, "replace the policy with `keel apply`"));
+        }
         Ok(Self {
             pool,
             added,
             added_to,
-            retired: match &policy.nat.retired[..] {
-                [] => Addresses::default(),
-                retired => check::addresses("nat.pool", retired.to_vec())?,
-            },
+            retired,
+            released,
             first_port: settings.first_port,
             port_block,
             block_reserve: Reserve::new(blocks, blocks as f64 * len as f64 / max_subscribers as f64),
@@ -135,14 +144,31 @@ impl NatPlan {
         Ok(())
     }
 
-    /// Whether an address is the cluster's, even if it is retired.
+    /// Whether an address has a shard, which it keeps when it is retired and when it is released.
     #[inline(always)]
     pub fn has(&self, address: Ipv4Addr) -> bool {
         self.pool.contains(address) || !self.added.is_empty() && self.shard_of_added(address).is_some()
     }
 
-    pub fn has_added(&self) -> bool {
-        !self.added.is_empty()
+    /// Whether subscribers may be behind an address, so that what is sent to it must not leave for the Internet.
+    #[inline(always)]
+    pub fn owns(&self, address: Ipv4Addr) -> bool {
+        self.has(address) && !self.is_released(address)
+    }
+
+    /// Whether it [owns](Self::owns) the founding pool and nothing else.
+    pub fn is_as_founded(&self) -> bool {
+        self.added.is_empty() && self.released.len() == 0
+    }
+
+    #[inline]
+    pub fn is_released(&self, address: Ipv4Addr) -> bool {
+        self.released.len() > 0 && self.released.contains(address)
+    }
+
+    /// The retired addresses that have not been released, in order.
+    pub fn draining(&self) -> impl Iterator<Item = Ipv4Addr> {
+        self.retired.ranges().flat_map(AddressRange::addresses).filter(|&address| !self.is_released(address))
     }
 
     #[inline]
@@ -183,6 +209,6 @@ impl NatPlan {
             destination.contains(&remote)
                 && destination_ports.is_none_or(|ports| remote_port.is_some_and(|port| ports.contains(port)))
         };
-        self.bypass.iter().any(matches) && !self.has(local) && !self.has(remote)
+        self.bypass.iter().any(matches) && !self.has(local) && !self.owns(remote)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use keel_functions::DropReason::{NoFlow, NotASubscriber, NotInPool, Quota, Rule};
-use keel_functions::{Plan, Policy};
+use keel_functions::{Plan, Policy, Protocol};
 
 use crate::rig::{Rig, settings};
 use crate::wire::{CLIENT, SERVER, Tcp, ping, pong, subscriber, udp, with_port};
@@ -145,4 +145,36 @@ fn the_limits_change_in_a_running_cluster() {
     let room =
         crate::explain::explain(&mut rig, keel_state::Side::Inside, &udp(CLIENT, SERVER)).room.unwrap();
     assert_eq!((room.closed_limit, room.new_flows_per_s, room.shard_inbound_limit), (7, 9, 0));
+}
+
+#[test]
+fn a_new_flow_is_not_translated_because_an_ended_one_was() {
+    for mapping in ["", "nat.mapping = 'endpoint-independent'\n"] {
+        let mut rig = Rig::new(mapping);
+        let killed = rig.open(CLIENT).unwrap();
+        rig.open_and_close(CLIENT).unwrap();
+        rig.apply(&format!("{mapping}{BYPASS}"));
+        rig.end_flows(|flow| flow.protocol() == Protocol::Udp);
+        assert_eq!(rig.open(CLIENT), Ok(CLIENT), "{mapping}");
+        assert_eq!(rig.outbound(&Tcp::syn(900).between(CLIENT, SERVER)), Ok(CLIENT), "{mapping}");
+        rig.take_over();
+        assert_eq!(rig.inbound(&Tcp::syn(0).ack(901).between(SERVER, CLIENT)), Ok(CLIENT));
+        assert_eq!(rig.inbound(&udp(SERVER, killed)), Err(NoFlow));
+        for (seconds, resting) in [(119.0, 2), (2.0, 0)] {
+            rig.wait(seconds);
+            assert_eq!(rig.records().iter().filter(|it| it.is_resting()).count(), resting, "{mapping}");
+        }
+        assert_eq!((rig.live_flows(), rig.records().len()), (2, 2));
+    }
+}
+
+#[test]
+fn without_a_nat_the_pool_in_the_file_is_no_change() {
+    let running = Plan::new(settings("nat.enabled = false"), SHARDS).unwrap();
+    for pool in ["", "nat.pool = []", "nat.pool = ['198.18.0.0/16']"] {
+        let [mut step] =
+            steps(&running, &format!("nat.enabled = false\n{pool}")).unwrap().try_into().unwrap();
+        step.version -= 1;
+        assert_eq!(format!("{step:?}"), format!("{:?}", running.policy()));
+    }
 }

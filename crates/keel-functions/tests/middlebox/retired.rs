@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
 
-use keel_functions::DropReason::{NoFlow, PoolFull};
-use keel_functions::Outcome;
-use keel_state::Side;
+use keel_functions::DropReason::{NoFlow, PoolFull, SpoofedSource};
+use keel_functions::{Outcome, Plan, Policy};
+use keel_state::{ShardId, Side};
 use rand::prelude::*;
 
 use crate::explain::explain;
-use crate::rig::Rig;
+use crate::rig::{Rig, settings};
 use crate::wire::{SERVER, subscriber, udp};
 
 const MAPPINGS: [&str; 2] = ["nat.mapping = 'per-flow'", "nat.mapping = 'endpoint-independent'"];
@@ -35,6 +35,41 @@ fn nobody_gets_a_port_before_it_has_rested_even_if_the_address_is_put_back() {
         );
         rig.wait(2.0);
         assert_eq!(rig.open(subscriber(3, 1)), Ok(freed));
+    }
+}
+
+#[test]
+fn an_address_is_anybody_elses_once_nobody_is_left_on_it() {
+    // One that the cluster was founded with, and one that was added.
+    for (first, gone) in [("", "198.18.0.1"), ("nat.pool = ['198.18.5.5']", "198.18.5.5")] {
+        let mut rig = Rig::new("");
+        rig.apply(first);
+        let (server, left) =
+            (SocketAddrV4::new(gone.parse().unwrap(), 80), rig.open(subscriber(1, 1)).unwrap());
+        assert_eq!(left.ip(), server.ip());
+        rig.apply(NEW_POOL);
+        let external = rig.open(subscriber(2, 1)).unwrap();
+        // While the flow lives, and while its port rests.
+        for seconds in [301.0, 121.0] {
+            assert_eq!(rig.release().draining(), [gone.parse().unwrap()]);
+            assert_eq!(rig.outcome(Side::Inside, &udp(subscriber(2, 2), server)).0, []);
+            assert_eq!(rig.inbound(&udp(server, external)), Err(SpoofedSource));
+            rig.wait(seconds);
+        }
+        let plan = rig.release();
+        assert_eq!((plan.draining(), plan.routes_to(ShardId(0))), (vec![], vec![]));
+        rig.apply(&format!("{NEW_POOL}\ntimeouts.icmp_s = 9"));
+        let external = rig.outbound(&udp(subscriber(2, 3), server)).unwrap();
+        assert_eq!(rig.inbound(&udp(server, external)), Ok(subscriber(2, 3)));
+
+        // Every node must take it for the cluster's again before any gives it out.
+        let back = format!("nat.pool = ['{gone}']");
+        let steps = Policy::steps(&plan, &Plan::new(settings(&back), 1).unwrap()).unwrap();
+        let between = plan.with_policy(&steps[0]).unwrap();
+        assert_eq!(between.draining(), [gone.parse().unwrap()]);
+        rig.apply(&back);
+        assert_eq!(rig.open(subscriber(3, 1)).unwrap().ip(), server.ip());
+        assert_eq!(rig.inbound(&udp(server, external)), Err(SpoofedSource));
     }
 }
 

@@ -97,6 +97,17 @@ impl Rig {
         plan
     }
 
+    /// Releases the retired addresses that nobody is left on, as `keel apply` would next.
+    pub fn release(&mut self) -> Arc<Plan> {
+        let (owner, shards) = (self.pair.owner(), (0..self.shards).map(ShardId));
+        let running = owner.function().plan();
+        let vacated: Vec<_> =
+            shards.flat_map(|shard| owner.store(shard).unwrap().derived().vacated(running, shard)).collect();
+        let plan = Arc::new(running.with_policy(&Policy::releasing(running, &vacated)).unwrap());
+        self.pair.transact(ShardId(0), |function, _| function.set_plan(plan.clone()));
+        plan
+    }
+
     /// Fails over to a backup that has the owner's policy.
     pub fn take_over(&mut self) {
         let plan = self.pair.owner().function().plan().clone();

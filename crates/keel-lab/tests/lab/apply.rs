@@ -128,3 +128,21 @@ fn commands_finish_their_work_when_nobody_reads_their_output() -> Result<()> {
     }
     expect_blocked(&mail.server, mail.external, &mail.client)
 }
+
+#[test]
+fn a_retired_address_is_released_when_its_ports_have_rested_and_they_are_listed_till_then() -> Result<()> {
+    let lab = TestLab::up(3, &["nat.mapping='endpoint-independent'", "nat.port_rest_s=3600"])?;
+    let (cluster, stranger) = (lab.cluster(), server(9, 7000));
+    let flow = UdpFlow::open(&lab, subscriber(1, 1), server(1, 53))?;
+    apply(&lab, &[&format!("nat.pool=['198.18.0.0/24', '{}']", stranger.ip())], "--yes")?;
+    lab.keel(&["flows", "kill", "--subscriber", "100.64.0.1", "--yes"])?;
+    let resting: Vec<_> = cluster.flows(&["--resting"])?.iter().map(|it| (it.inside, it.external)).collect();
+    assert_eq!(
+        (resting, cluster.flows(&["--subscriber", "100.64.0.1"])?.len()),
+        (vec![(flow.inside, flow.external)], 0)
+    );
+
+    let shown = apply(&lab, &[NEW_POOL], "--yes")?;
+    assert!(shown.contains("is retired, but"), "{shown}");
+    UdpFlow::open(&lab, subscriber(2, 1), stranger)?.expect_alive()
+}

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use keel_cluster::Registration;
-use keel_functions::{Flow, Plan, Protocol};
+use keel_functions::{AddressRange, Flow, Plan, Protocol};
 use keel_seal::KeyRing;
 use keel_state::{Record, ShardId, ShardTime, Slot};
 use tokio::task::JoinSet;
@@ -293,6 +293,21 @@ impl Client {
             found.map_or_else(|node| silent.push(node), |found| excerpt.merge(found));
         }
         (excerpt, silent)
+    }
+
+    /// The addresses that are draining under `plan`, and whose shard's owner says that nobody is left on them.
+    pub async fn vacated(&self, plan: &Plan) -> Vec<AddressRange> {
+        if plan.draining().is_empty() {
+            return Vec::new();
+        }
+        let (summary, policy) = (self.summary().await, plan.policy().version);
+        let mut owned = BTreeMap::<_, Vec<_>>::new();
+        for shard in (0..self.shards as u16).map(ShardId) {
+            self.owner(&summary, shard).inspect(|owner| owned.entry(&*owner.name).or_default().push(shard));
+        }
+        let requests = owned.into_iter().map(|(name, shards)| (name, Request::Vacated { shards, policy }));
+        let addresses = |answer| if let Response::Vacated(vacated) = answer { vacated } else { Vec::new() };
+        self.ask_each(&summary, requests).await.into_values().flat_map(addresses).collect()
     }
 
     /// The failures that the nodes remember, oldest first, and the nodes that could not be asked.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ipnet::Ipv4Net;
 use keel_cluster::{Health, Registration};
 use keel_etcd::Charter;
-use keel_functions::{Explanation, Flow, LogEntry, Plan, Protocol};
+use keel_functions::{AddressRange, Explanation, Flow, LogEntry, Plan, Protocol};
 use keel_state::{Entry, Epoch, Findings, Liveness, Member, NodeId, Pass, Report, ShardId, Side, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,13 @@ pub enum Request {
     Checkpoint(ShardId),
     /// What the node can see of whether shards forward.
     Evidence,
+    /// Which retired addresses nobody is left on.
+    Vacated {
+        /// Whose addresses. Only those that the node owns count,
+        shards: Vec<ShardId>,
+        /// and only if it goes by this version of the policy.
+        policy: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,6 +80,7 @@ pub(crate) enum Response {
     History(Vec<super::Sighting>),
     Checkpoint,
     Evidence(Box<Evidence>),
+    Vacated(Vec<AddressRange>),
 }
 
 /// What one node remembers of all that it has read from etcd.
@@ -309,12 +317,12 @@ impl Filter {
                 address == *end.ip() && port.is_none_or(|port| port == end.port())
             }
         };
-        flow.is_flow()
-            && (self.resting || !flow.is_resting())
+        // A port that was shared, or that was set aside, rests in a record that is no flow's.
+        (if flow.is_resting() { self.resting } else { flow.is_flow() })
             && self.subscriber.is_none_or(|prefix| prefix.contains(flow.inside().ip()))
             && self.external.is_none_or(is(flow.external()))
-            && self.remote.is_none_or(is(flow.remote()))
-            && (!self.forbidden || plan.forbids(flow))
+            && self.remote.is_none_or(|remote| flow.is_flow() && is(flow.remote())(remote))
+            && (!self.forbidden || flow.is_flow() && plan.forbids(flow))
             && self.protocol.is_none_or(|protocol| protocol == flow.protocol())
     }
 }

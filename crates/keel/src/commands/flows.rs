@@ -27,7 +27,7 @@ pub struct Flows {
     action: Option<Action>,
     #[command(flatten)]
     choice: Choice,
-    /// Also flows that have ended and whose port is resting.
+    /// Also ports that are resting. One that flows shared has no far end: it shows 0.0.0.0:0, and --remote leaves it out.
     #[arg(long)]
     resting: bool,
     /// Stop after this many.
@@ -210,7 +210,7 @@ fn write_row(
     FoundFlow { flow, expires_in, node, .. }: &FoundFlow<'_>,
 ) -> io::Result<()> {
     let (protocol, expires) = (flow.protocol().to_string(), format!("{}s", expires_in.as_secs()));
-    let (inside, external, remote) = (flow.inside(), flow.external(), flow.remote());
+    let [inside, external, remote] = flow.listed_ends();
     write_columns(
         out,
         [
@@ -236,11 +236,12 @@ fn write_columns(
 
 fn write_json(out: &mut impl Write, found: &FoundFlow<'_>, first: bool) -> io::Result<()> {
     let flow = &found.flow;
+    let [inside, external, remote] = flow.listed_ends();
     let object = serde_json::json!({
         "protocol": flow.protocol(),
-        "inside": flow.inside(),
-        "external": flow.external(),
-        "remote": flow.remote(),
+        "inside": inside,
+        "external": external,
+        "remote": remote,
         "state": flow.state_name(),
         "packets": flow.packets(),
         "bytes": flow.bytes(),

@@ -28,11 +28,15 @@ pub(crate) struct Announcer {
 
 impl Announcer {
     /// Starts the thread if there is a `[bgp]` section. It first withdraws what an earlier run announced.
-    pub fn start(config: &Config, me: Member) -> Result<Option<Self>> {
+    pub fn start(
+        config: &Config,
+        me: Member,
+        plan: impl Fn() -> Arc<Plan> + Send + 'static,
+    ) -> Result<Option<Self>> {
         let Some(bgp) = config.bgp.clone() else { return Ok(None) };
         let epochs: Arc<[_]> = (0..config.cluster.shards).map(|_| AtomicU32::new(NOT_OWNED)).collect();
-        let (plan, owned) = (config.plan.clone(), epochs.clone());
-        let thread = thread::Builder::new().name("bgp".to_owned()).spawn(move || run(&bgp, &plan, &owned));
+        let owned = epochs.clone();
+        let thread = thread::Builder::new().name("bgp".to_owned()).spawn(move || run(&bgp, plan, &owned));
         Ok(Some(Self { me, epochs, thread: thread.context("cannot start a thread")?.thread().clone() }))
     }
 
@@ -46,10 +50,10 @@ impl Announcer {
 }
 
 /// A BIRD that restarts reads the file by itself, so it needs telling only when the file has changed.
-fn run(bgp: &Bgp, plan: &Plan, epochs: &[AtomicU32]) {
+fn run(bgp: &Bgp, plan: impl Fn() -> Arc<Plan>, epochs: &[AtomicU32]) {
     let (mut is_told, mut complaint) = (false, None);
     loop {
-        let routes = routes(plan, epochs.iter().map(|epoch| epoch.load(Ordering::Relaxed)));
+        let routes = routes(&plan(), epochs.iter().map(|epoch| epoch.load(Ordering::Relaxed)));
         let outcome = bird::write(bgp, &routes)
             .and_then(|is_new| if is_new || !is_told { bird::reconfigure(bgp) } else { Ok(()) });
         is_told = outcome.is_ok();
@@ -71,7 +75,7 @@ fn routes(plan: &Plan, epochs: impl Iterator<Item = u32>) -> String {
     let mut text = "# Written by `keel node`, which undoes any change.\n".to_owned();
     for (shard, epoch) in (0..).zip(epochs).filter(|&(_, epoch)| epoch != NOT_OWNED) {
         let med = u32::MAX - epoch;
-        for prefix in plan.prefixes_of(ShardId(shard)) {
+        for prefix in plan.routes_to(ShardId(shard)) {
             text += &format!(
                 "route {prefix} unreachable {{ bgp_med = {med}; }}; # shard {shard}, epoch {epoch}\n"
             );

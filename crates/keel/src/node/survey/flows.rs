@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_functions::{Flow, Middlebox};
+use keel_functions::{AddressRange, Flow, Middlebox};
 use keel_state::{Engine, ShardId, Slot};
 use tokio::time::sleep;
 use zerocopy::IntoBytes;
@@ -50,6 +50,20 @@ impl Survey {
         }
         let repeat = repeat || kill && !self.wait_for_backups(worker, shard).await?;
         Some(Some(FlowPage { now_ms: now.0, records: flows.as_bytes().to_vec(), next, repeat }))
+    }
+
+    /// The retired addresses that nobody is left on, in those of `shards` that this node owns under that `policy`.
+    pub async fn vacated(&self, shards: Vec<ShardId>, policy: u64) -> Option<Vec<AddressRange>> {
+        let mut vacated = Vec::new();
+        for shard in shards {
+            let look = move |engine: &mut Engine<Middlebox>, now| {
+                engine.owned_time(now, shard)?;
+                let plan = Some(engine.function().plan()).filter(|plan| plan.policy().version == policy)?;
+                Some(engine.store(shard)?.derived().vacated(plan, shard))
+            };
+            vacated.extend(self.drive(shard.worker(self.workers.len()), look).await?.into_iter().flatten());
+        }
+        Some(vacated)
     }
 
     /// Until they have it, a flow that was ended would come back with a takeover.
