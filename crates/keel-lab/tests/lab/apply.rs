@@ -136,7 +136,11 @@ fn a_retired_address_is_released_when_its_ports_have_rested_and_they_are_listed_
     let flow = UdpFlow::open(&lab, subscriber(1, 1), server(1, 53))?;
     apply(&lab, &[&format!("nat.pool=['198.18.0.0/24', '{}']", stranger.ip())], "--yes")?;
     lab.keel(&["flows", "kill", "--subscriber", "100.64.0.1", "--yes"])?;
-    let resting: Vec<_> = cluster.flows(&["--resting"])?.iter().map(|it| (it.inside, it.external)).collect();
+    let resting: Vec<_> = cluster
+        .flows(&["--resting", "--subscriber", "100.64.0.1"])?
+        .iter()
+        .map(|it| (it.inside, it.external))
+        .collect();
     assert_eq!(
         (resting, cluster.flows(&["--subscriber", "100.64.0.1"])?.len()),
         (vec![(flow.inside, flow.external)], 0)
