@@ -9,13 +9,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use keel_cluster::Registration;
 use keel_functions::{AddressRange, Flow, Plan, Protocol};
-use keel_seal::KeyRing;
 use keel_state::{Record, ShardId, ShardTime, Slot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use zerocopy::FromBytes;
 
-use super::connection::{Connection, Fault};
+use super::connection::{Connection, Credentials, Fault};
 use super::gather::{ROUND, ask_all, ask_one};
 use super::{
     ClusterStatus, Evidence, Filter, Incident, NodeStatus, NodeView, Request, Response, Stalls, Summary,
@@ -66,7 +65,7 @@ impl Cursor {
 
 /// A way to every node of a cluster.
 pub struct Client {
-    key: KeyRing,
+    key: Credentials,
     shards: usize,
     members: Vec<Registration>,
 }
@@ -83,11 +82,11 @@ impl Client {
             found = Self::find_nearby(config) => found?,
             Some(found) = elsewhere => found,
         };
-        Ok(Self { key: config.key.clone(), shards, members })
+        Ok(Self { key: config.credentials(), shards, members })
     }
 
     /// For a node to ask the cluster that it knows.
-    pub(crate) fn of(view: &NodeView, key: KeyRing) -> Self {
+    pub(crate) fn of(view: &NodeView, key: Credentials) -> Self {
         Self { key, shards: view.map.len(), members: view.members.clone() }
     }
 
@@ -113,7 +112,7 @@ impl Client {
         };
         let from_node = async {
             let view =
-                timeout(PATIENCE, ask_one::<NodeStatus>(config.address(), config.key.clone())).await??.view;
+                timeout(PATIENCE, ask_one::<NodeStatus>(config.address(), config.credentials())).await??.view;
             Ok((view.map.len(), view.members))
         };
         tokio::pin!(from_etcd, from_node);
@@ -400,6 +399,6 @@ impl Client {
     }
 }
 
-async fn ask(address: SocketAddrV4, key: KeyRing, request: Request) -> Result<Response, Fault> {
+async fn ask(address: SocketAddrV4, key: Credentials, request: Request) -> Result<Response, Fault> {
     Connection::connect(address, &key).await?.ask(&request).await
 }

@@ -1,10 +1,13 @@
-//! Sealed messages over TCP. Each end first sends a random number, so no conversation can be played again.
+//! Sealed messages over TCP. Each end first sends a random number, so no conversation can be played again. The node
+//! then says who it is, so none can be steered to another node that has the key.
 
 use std::net::SocketAddrV4;
 
+use keel_cluster::Registration;
 use keel_seal::{ClusterKey, Endpoint, FORMAT, HEADER_LEN, KeyRing, OVERHEAD, Opener, Sealer};
-use serde::Serialize;
+use keel_state::NodeId;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -31,6 +34,28 @@ pub(crate) enum Fault {
     Key,
     #[error("its message makes no sense")]
     Malformed,
+    #[error("it belongs to the cluster {0:?}; check `cluster.name`")]
+    OtherCluster(String),
+    #[error(
+        "another node answers in its place, the one at {0}; look for address translation between the nodes"
+    )]
+    OtherNode(SocketAddrV4),
+}
+
+/// What both ends of a connection must have in common.
+#[derive(Clone)]
+pub(crate) struct Credentials {
+    pub cluster: String,
+    pub keys: KeyRing,
+}
+
+/// A node's first sealed message. The key alone does not tell one node from another, nor two clusters that share it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub cluster: String,
+    pub node: NodeId,
+    /// Where it listens.
+    pub address: SocketAddrV4,
 }
 
 pub(crate) struct Connection {
@@ -41,17 +66,38 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub async fn connect(address: SocketAddrV4, keys: &KeyRing) -> Result<Self, Fault> {
-        let mut connection = Self::greet(TcpStream::connect(address).await?, keys, CLIENT, SERVER).await?;
-        connection.receive::<()>().await?;
+    /// To the node of this cluster that listens at `address`, and to no other.
+    pub async fn connect(address: SocketAddrV4, credentials: &Credentials) -> Result<Self, Fault> {
+        Self::call(address, None, credentials).await
+    }
+
+    /// The same, and not to a node that has taken over `peer`'s address either.
+    pub async fn connect_to(peer: &Registration, credentials: &Credentials) -> Result<Self, Fault> {
+        Self::call(peer.address, Some(peer.member.node), credentials).await
+    }
+
+    async fn call(
+        address: SocketAddrV4,
+        node: Option<NodeId>,
+        credentials: &Credentials,
+    ) -> Result<Self, Fault> {
+        let stream = TcpStream::connect(address).await?;
+        let mut connection = Self::greet(stream, &credentials.keys, CLIENT, SERVER).await?;
+        let answering: Identity = connection.receive().await?;
+        if answering.cluster != credentials.cluster {
+            return Err(Fault::OtherCluster(answering.cluster));
+        }
+        if answering.address != address || node.is_some_and(|node| node != answering.node) {
+            return Err(Fault::OtherNode(answering.address));
+        }
         connection.trust();
         Ok(connection)
     }
 
-    pub async fn accept(stream: TcpStream, keys: &KeyRing) -> Result<Self, Fault> {
+    pub async fn accept(stream: TcpStream, keys: &KeyRing, me: &Identity) -> Result<Self, Fault> {
         let mut connection = Self::greet(stream, keys, SERVER, CLIENT).await?;
-        // Shows the client that this end has the key, and not only its fingerprint.
-        connection.send(&()).await?;
+        // This also shows the client that this end has the key, and not only its fingerprint.
+        connection.send(me).await?;
         Ok(connection)
     }
 

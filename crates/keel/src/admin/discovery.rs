@@ -25,7 +25,7 @@ pub(super) async fn from_any_node(config: &Config) -> Option<(usize, Vec<Registr
 
 async fn first_answer(config: &Config, addresses: Vec<SocketAddrV4>) -> Option<(usize, Vec<Registration>)> {
     let mut asking: JoinSet<_> =
-        addresses.into_iter().map(|address| recollection(address, config.key.clone())).collect();
+        addresses.into_iter().map(|address| recollection(address, config.credentials())).collect();
     while let Some(answer) = asking.join_next().await {
         if let Ok(Ok(answer)) = answer
             && answer.cluster == config.cluster.name

@@ -5,11 +5,10 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use keel_cluster::Registration;
-use keel_seal::KeyRing;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
-use super::connection::{Connection, Fault};
+use super::connection::{Connection, Credentials, Fault};
 use super::{Evidence, NodeStatus, NodeView, Request, Response};
 
 /// How long to wait for a node that no other can hear.
@@ -48,16 +47,16 @@ impl Answer for Evidence {
     }
 }
 
-pub(super) async fn ask_one<A: Answer>(address: SocketAddrV4, key: KeyRing) -> Result<A, Fault> {
+pub(super) async fn ask_one<A: Answer>(address: SocketAddrV4, key: Credentials) -> Result<A, Fault> {
     A::from_response(Connection::connect(address, &key).await?.ask(&A::REQUEST).await?)
         .ok_or(Fault::Malformed)
 }
 
-/// Returns the answers, and by name the nodes that have another key or version. `patience` is for a node that
+/// Returns the answers, and by name the nodes that have another key or version, or in whose place another answers. `patience` is for a node that
 /// others can still hear.
 pub(super) async fn ask_all<A: Answer>(
     members: &[Registration],
-    key: &KeyRing,
+    key: &Credentials,
     patience: Duration,
 ) -> (Vec<A>, BTreeMap<String, Fault>) {
     let give_up_at = Instant::now() + patience;
@@ -72,9 +71,13 @@ pub(super) async fn ask_all<A: Answer>(
         while let Ok(Some(answer)) = timeout_at(round_ends, asking.join_next()).await {
             match answer {
                 Ok((_, Ok(answer))) => drop(answers.insert(answer.view().me.member.node, answer)),
-                Ok((name, Err(fault @ (Fault::Format(_) | Fault::Key)))) => {
-                    drop(refusals.insert(name, fault))
-                }
+                Ok((
+                    name,
+                    Err(
+                        fault
+                        @ (Fault::Format(_) | Fault::Key | Fault::OtherCluster(_) | Fault::OtherNode(_)),
+                    ),
+                )) => drop(refusals.insert(name, fault)),
                 _ => {}
             }
         }

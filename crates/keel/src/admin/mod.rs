@@ -15,7 +15,7 @@ mod stalls;
 mod summary;
 
 pub use self::client::{Client, FoundFlow};
-pub(crate) use self::connection::Connection;
+pub(crate) use self::connection::{Connection, Credentials, Identity};
 pub(crate) use self::detail::{Detail, FEW};
 pub use self::incidents::{Incident, Outcome, Shards, Sighting, Steps, Witness};
 pub use self::messages::{Evidence, Filter, FlowPage, NodeStatus, NodeView, Probe, Request, ShardCopy};

@@ -7,12 +7,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use keel_cluster::{Registration, Rewrite};
 use keel_etcd::{Charter, Contents};
-use keel_seal::KeyRing;
 use keel_state::{Entry, NodeId, ShardId};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::connection::{Connection, Fault};
+use super::connection::{Connection, Credentials, Fault};
 use super::{Recollection, Request, Response};
 use crate::config::{Config, policy};
 
@@ -59,7 +58,7 @@ pub(crate) fn addresses_to_ask(config: &Config, stored: &Contents) -> Vec<Socket
 impl Recall {
     /// Adds the answers that come within `patience`.
     pub async fn ask(&mut self, config: &Config, addresses: &[SocketAddrV4], patience: Duration) {
-        let ask = |&address| timeout(patience, recollection(address, config.key.clone()));
+        let ask = |&address| timeout(patience, recollection(address, config.credentials()));
         let answers = addresses.iter().map(ask).collect::<JoinSet<_>>().join_all().await;
         self.0.extend(answers.into_iter().flatten().flatten().filter(|it| it.cluster == config.cluster.name));
     }
@@ -153,7 +152,7 @@ impl Recall {
     }
 }
 
-pub(super) async fn recollection(address: SocketAddrV4, key: KeyRing) -> Result<Recollection, Fault> {
+pub(super) async fn recollection(address: SocketAddrV4, key: Credentials) -> Result<Recollection, Fault> {
     match Connection::connect(address, &key).await?.ask(&Request::Recall).await? {
         Response::Recall(recollection) => Ok(*recollection),
         _ => Err(Fault::Malformed),

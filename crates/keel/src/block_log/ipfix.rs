@@ -11,7 +11,7 @@ const TEMPLATE: u16 = 256;
 /// portRangeStart and portRangeEnd.
 const FIELDS: [[u16; 2]; 6] = [[323, 8], [230, 1], [8, 4], [225, 4], [361, 2], [362, 2]];
 const RECORD_LEN: usize = 21;
-const RECORDS_IN_MESSAGE: usize = 2048;
+pub(super) const RECORDS_IN_MESSAGE: usize = 2048;
 /// Of a message, and of its one set.
 const HEADER_LENS: [usize; 2] = [16, 4];
 
@@ -28,7 +28,7 @@ impl Session {
         Self { plan, domain, sequence: 0 }
     }
 
-    /// The first message.
+    /// The first message. It may be sent again (RFC 7011, section 8).
     pub fn template(&self, now_ms: u64) -> Vec<u8> {
         let words = [[TEMPLATE, FIELDS.len() as u16]].into_iter().chain(FIELDS).flatten();
         self.message(now_ms, TEMPLATE_SET, &words.flat_map(u16::to_be_bytes).collect::<Vec<_>>())

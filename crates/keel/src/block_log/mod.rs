@@ -5,9 +5,12 @@
 
 mod answer;
 mod collector;
+mod delivery;
 mod disk;
 mod excerpt;
 mod files;
+#[cfg(test)]
+mod fixtures;
 mod ipfix;
 mod line;
 #[cfg(test)]

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use self::lobby::Lobby;
-use super::connection::{Connection, Fault};
+use super::connection::{Connection, Fault, Identity};
 use super::messages::{Request, Response};
 
 /// Of clients that have the key.
@@ -28,7 +28,7 @@ pub(crate) trait Responder: Clone + Send + Sync + 'static {
     fn respond(&self, request: Request) -> impl Future<Output = Option<Response>> + Send;
 }
 
-pub(crate) async fn serve(listener: TcpListener, keys: KeyRing, responder: impl Responder) {
+pub(crate) async fn serve(listener: TcpListener, keys: KeyRing, me: Identity, responder: impl Responder) {
     let (places, mut lobby) = (Arc::new(Semaphore::new(CONNECTIONS)), Lobby::default());
     loop {
         let Ok((stream, from)) = listener.accept().await else {
@@ -36,10 +36,12 @@ pub(crate) async fn serve(listener: TcpListener, keys: KeyRing, responder: impl 
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let (keys, responder, places) = (keys.clone(), responder.clone(), places.clone());
+        let (keys, me, responder, places) = (keys.clone(), me.clone(), responder.clone(), places.clone());
         let admit = async move {
             // Whatever goes wrong, the client is the one to report it.
-            if let Ok(Ok((connection, request))) = timeout(FIRST_REQUEST, authenticate(stream, &keys)).await {
+            if let Ok(Ok((connection, request))) =
+                timeout(FIRST_REQUEST, authenticate(stream, &keys, &me)).await
+            {
                 tokio::spawn(async move {
                     let _place = places.acquire().await;
                     let _ = converse(connection, request, &responder).await;
@@ -50,8 +52,12 @@ pub(crate) async fn serve(listener: TcpListener, keys: KeyRing, responder: impl 
     }
 }
 
-async fn authenticate(stream: TcpStream, keys: &KeyRing) -> Result<(Connection, Request), Fault> {
-    let mut connection = Connection::accept(stream, keys).await?;
+async fn authenticate(
+    stream: TcpStream,
+    keys: &KeyRing,
+    me: &Identity,
+) -> Result<(Connection, Request), Fault> {
+    let mut connection = Connection::accept(stream, keys, me).await?;
     let request = connection.receive().await?;
     connection.trust();
     Ok((connection, request))

@@ -4,11 +4,14 @@ use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use keel_cluster::Registration;
 use keel_seal::FORMAT;
+use keel_state::{Member, NodeId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpSocket;
 
 use super::*;
+use crate::admin::Credentials;
 
 #[derive(Clone, Default)]
 struct Counting(Arc<AtomicUsize>);
@@ -20,8 +23,12 @@ impl Responder for Counting {
     }
 }
 
-fn key(digit: &str) -> KeyRing {
-    digit.repeat(64).parse().unwrap()
+fn key(digit: &str) -> Credentials {
+    Credentials { cluster: "east".to_owned(), keys: digit.repeat(64).parse().unwrap() }
+}
+
+fn identity(address: SocketAddrV4) -> Identity {
+    Identity { cluster: "east".to_owned(), node: NodeId(0), address }
 }
 
 async fn listen() -> (TcpListener, SocketAddrV4) {
@@ -32,22 +39,24 @@ async fn listen() -> (TcpListener, SocketAddrV4) {
 
 async fn node() -> (SocketAddrV4, Counting) {
     let ((listener, address), answered) = (listen().await, Counting::default());
-    tokio::spawn(serve(listener, key("a"), answered.clone()));
+    tokio::spawn(serve(listener, key("a").keys, identity(address), answered.clone()));
     (address, answered)
 }
 
 /// A greeting that names the right key. Fingerprints are no secret.
 fn greeting(format: u8) -> Vec<u8> {
-    [&[format; 24][..], key("a").fingerprints()[0].as_bytes(), &[0; 16]].concat()
+    [&[format; 24][..], key("a").keys.fingerprints()[0].as_bytes(), &[0; 16]].concat()
 }
 
 #[tokio::test]
 async fn only_the_key_gets_an_answer() {
-    let (address, answered) = node().await;
+    // The node goes by the tap's address, as if the tap were on the path to it.
+    let ((listener, address), (tap, tap_address)) = (listen().await, listen().await);
+    let answered = Counting::default();
+    tokio::spawn(serve(listener, key("a").keys, identity(tap_address), answered.clone()));
     assert!(matches!(Connection::connect(address, &key("b")).await, Err(Fault::Key)));
 
     // A genuine conversation is recorded on its way, and played again.
-    let (tap, tap_address) = listen().await;
     let recording = tokio::spawn(async move {
         let (mut client, mut node) =
             (tap.accept().await.unwrap().0, TcpStream::connect(address).await.unwrap());
@@ -88,7 +97,7 @@ async fn neither_end_takes_a_long_message_or_another_format_from_a_stranger() {
             say(listener.accept().await.unwrap().0).await
         });
         let _open = say(TcpStream::connect(address).await.unwrap()).await;
-        let as_server = authenticate(listener.accept().await.unwrap().0, &key).await;
+        let as_server = authenticate(listener.accept().await.unwrap().0, &key.keys, &identity(address)).await;
         for fault in [as_client.err(), as_server.err()] {
             assert_eq!(fault.unwrap().to_string(), refusal.to_string());
         }
@@ -118,4 +127,23 @@ async fn idle_strangers_push_out_only_each_other() {
         sleep(Duration::from_millis(10)).await;
     }
     assert!((1..=lobby::ROOM).contains(&strangers.iter().filter(is_open).count()));
+}
+
+#[tokio::test]
+async fn a_call_that_is_steered_to_another_node_or_cluster_fails() {
+    let ((address, _), (switch, meant)) = (node().await, listen().await);
+    tokio::spawn(async move {
+        let (mut client, mut node) = (switch.accept().await?.0, TcpStream::connect(address).await?);
+        tokio::io::copy_bidirectional(&mut client, &mut node).await
+    });
+    assert!(
+        matches!(Connection::connect(meant, &key("a")).await, Err(Fault::OtherNode(at)) if at == address)
+    );
+
+    let west = Credentials { cluster: "west".to_owned(), ..key("a") };
+    assert!(matches!(Connection::connect(address, &west).await, Err(Fault::OtherCluster(_))));
+
+    let peer = |id| Registration::new(Member { node: NodeId(id), incarnation: 1 }, "n", address, 1);
+    assert!(matches!(Connection::connect_to(&peer(1), &key("a")).await, Err(Fault::OtherNode(_))));
+    Connection::connect_to(&peer(0), &key("a")).await.unwrap();
 }

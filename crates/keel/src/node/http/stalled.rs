@@ -4,11 +4,10 @@
 
 use std::time::Duration;
 
-use keel_seal::KeyRing;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use crate::admin::{Client, NodeView};
+use crate::admin::{Client, Credentials, NodeView};
 
 /// For a node that is heard but does not answer. A whole scrape may take a second.
 const PATIENCE: Duration = Duration::from_millis(300);
@@ -17,12 +16,12 @@ const PATIENCE: Duration = Duration::from_millis(300);
 const REUSE_FOR_EACH_NODE: Duration = Duration::from_millis(100);
 
 pub(super) struct StalledShards {
-    key: KeyRing,
+    key: Credentials,
     last: Mutex<Option<(Instant, usize)>>,
 }
 
 impl StalledShards {
-    pub fn new(key: KeyRing) -> Self {
+    pub fn new(key: Credentials) -> Self {
         Self { key, last: Mutex::new(None) }
     }
 

@@ -1,0 +1,124 @@
+//! When an event counts as delivered to the collector.
+//!
+//! IPFIX has no acknowledgements, so TCP's must do, and it takes two. The first shows that the collector has the event.
+//! The second is of bytes that were written [`SETTLE`] after that, and shows that it lived long enough to store it.
+//! Neither time nor the lack of an error shows anything.
+
+use std::collections::{HashSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use super::Entry;
+
+/// The time that a collector has to store what it has received. Well under that after which a shard reports an event again.
+pub(super) const SETTLE: Duration = Duration::from_secs(4);
+
+struct Write {
+    began: Instant,
+    /// The bytes of the connection up to its last.
+    end: u64,
+    /// `None` for a probe, which needs no proof itself.
+    entries: Option<Vec<Entry>>,
+}
+
+/// The events of one connection that are on their way.
+#[derive(Default)]
+pub(super) struct Deliveries {
+    written: u64,
+    unacknowledged: VecDeque<Write>,
+    /// Each with the time from which a write can prove it.
+    settling: VecDeque<(Instant, Vec<Entry>)>,
+    /// The entries of both.
+    on_their_way: HashSet<Entry>,
+}
+
+impl Deliveries {
+    /// Leaves out those that are on their way, whose repeats would only put a slow collector further behind. The rest
+    /// must be written.
+    pub fn without_repeats(&mut self, mut entries: Vec<Entry>) -> Vec<Entry> {
+        entries.retain(|entry| self.on_their_way.insert(*entry));
+        entries
+    }
+
+    /// To be called before the bytes are written.
+    pub fn handle_write(&mut self, now: Instant, len: usize, entries: Option<&[Entry]>) {
+        if len > 0 {
+            self.written += len as u64;
+            let entries = entries.map(<[_]>::to_vec);
+            self.unacknowledged.push_back(Write { began: now, end: self.written, entries });
+        }
+    }
+
+    /// Returns the batches that are now delivered. `now` is no earlier than the socket's count of bytes.
+    pub fn handle_progress(&mut self, now: Instant, unacknowledged: usize) -> Vec<Vec<Entry>> {
+        let (acknowledged, mut delivered) = (self.written.saturating_sub(unacknowledged as u64), Vec::new());
+        while let Some(write) = self.unacknowledged.pop_front_if(|write| write.end <= acknowledged) {
+            while let Some((_, entries)) = self.settling.pop_front_if(|(from, _)| *from <= write.began) {
+                entries.iter().for_each(|entry| _ = self.on_their_way.remove(entry));
+                delivered.push(entries);
+            }
+            self.settling.extend(write.entries.map(|entries| (now + SETTLE, entries)));
+        }
+        delivered
+    }
+
+    /// When the first write began that the collector does not have yet.
+    pub fn oldest_unacknowledged(&self) -> Option<Instant> {
+        self.unacknowledged.front().map(|write| write.began)
+    }
+
+    /// Whether events wait for nothing but something more to be written.
+    pub fn needs_probe(&self, now: Instant) -> bool {
+        let is_proof_written = |from| self.unacknowledged.back().is_some_and(|write| write.began >= from);
+        self.settling.front().is_some_and(|&(from, _)| from <= now && !is_proof_written(from))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::block_log::fixtures::event;
+
+    const NONE: [Vec<Entry>; 0] = [];
+
+    /// Event 1 has been written, as 100 bytes. The function gives the time so many seconds later.
+    fn one_written() -> (Deliveries, impl Fn(u64) -> Instant) {
+        let (mut deliveries, start) = (Deliveries::default(), Instant::now());
+        let entries = deliveries.without_repeats(vec![event(1)]);
+        deliveries.handle_write(start, 100, Some(&entries));
+        (deliveries, move |seconds| start + Duration::from_secs(seconds))
+    }
+
+    #[test]
+    fn the_collectors_time_runs_from_when_it_has_the_last_byte() {
+        let (mut deliveries, at) = one_written();
+        assert_eq!(deliveries.handle_progress(at(60), 1), NONE);
+        deliveries.handle_write(at(60), 10, None);
+        assert_eq!(deliveries.handle_progress(at(61), 0), NONE);
+        assert_eq!([64, 65].map(|second| deliveries.needs_probe(at(second))), [false, true]);
+        deliveries.handle_write(at(65), 10, None);
+        assert_eq!(deliveries.handle_progress(at(65), 0), [[event(1)]]);
+        assert!(!deliveries.needs_probe(at(100)));
+    }
+
+    #[test]
+    fn a_collector_that_falls_silent_within_its_time_has_not_got_the_event() {
+        let (mut deliveries, at) = one_written();
+        assert_eq!(deliveries.handle_progress(at(0), 0), NONE);
+        deliveries.handle_write(at(3), 10, None);
+        deliveries.handle_write(at(4), 0, None);
+        assert_eq!(deliveries.handle_progress(at(5), 0), NONE);
+        deliveries.handle_write(at(5), 10, None);
+        assert_eq!(deliveries.handle_progress(at(60), 10), NONE);
+        assert!(!deliveries.needs_probe(at(60)));
+    }
+
+    #[test]
+    fn an_event_is_sent_again_only_once_it_is_no_longer_on_its_way() {
+        let (mut deliveries, at) = one_written();
+        deliveries.handle_progress(at(0), 0);
+        assert_eq!(deliveries.without_repeats(vec![event(1), event(2), event(2)]), [event(2)]);
+        deliveries.handle_write(at(4), 100, Some(&[event(2)]));
+        assert_eq!(deliveries.handle_progress(at(4), 0), [[event(1)]]);
+        assert_eq!(deliveries.without_repeats(vec![event(1), event(2)]), [event(1)]);
+    }
+}
