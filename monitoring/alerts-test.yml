@@ -176,6 +176,19 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'keel_etcd_members_out{job="keel",instance="n0"}', values: 0x10 1x30}
+    alert_rule_test:
+      - {alertname: KeelEtcdMemberOut, eval_time: 8m}
+      - alertname: KeelEtcdMemberOut
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: keel}
+            exp_annotations:
+              summary: "A member of etcd is out, so one more failure may stall shards"
+              runbook: docs/runbook.md#keeletcdmemberout
+
+  - interval: 30s
+    input_series:
       - {series: 'keel_etcd_behind{job="keel",instance="n0"}', values: 0x10 1x30}
     alert_rule_test:
       - {alertname: KeelEtcdBehind, eval_time: 5m}

@@ -103,6 +103,14 @@ groups:
           summary: "{{ $labels.instance }} cannot reach etcd, so a failure now would stall shards"
           runbook: docs/runbook.md#keeletcdunreachable
 
+      - alert: KeelEtcdMemberOut
+        expr: max by (job) (keel_etcd_members_out) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A member of etcd is out, so one more failure may stall shards"
+          runbook: docs/runbook.md#keeletcdmemberout
+
       - alert: KeelEtcdBehind
         expr: max by (job) (keel_etcd_behind) > 0
         for: 15s

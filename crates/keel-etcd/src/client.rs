@@ -1,10 +1,9 @@
 //! The connections to etcd's members, and the race between them.
 
-use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use etcd_client::{Client, GetOptions};
+use etcd_client::{Client, GetOptions, KeyValue, Txn, TxnOp, TxnOpResponse, TxnResponse};
 use tokio::task::JoinSet;
 
 use crate::error::PATIENCE;
@@ -21,13 +20,25 @@ const LARGEST_ANSWER: usize = 256 << 20;
 #[derive(Clone)]
 pub struct Etcd {
     pub(crate) layout: Layout,
-    pub(crate) members: Arc<[Member]>,
+    pub(crate) members: Arc<[Arc<Member>]>,
     /// For how long a request that fails is made again.
     pub(crate) persistence: Duration,
+    /// Whether it may write to an etcd that has not been confirmed.
+    pub(crate) is_repairing: bool,
+}
+
+/// What one request is made with: a member that has just been found to belong.
+pub(crate) struct Contact {
+    pub client: Client,
+    pub layout: Layout,
+    /// The cluster id of its etcd.
+    pub etcd_id: u64,
 }
 
 pub(crate) struct Member {
-    endpoint: String,
+    pub endpoint: String,
+    /// Those of all members.
+    pub endpoints: Arc<[String]>,
     tls: Option<Tls>,
     client: Mutex<Client>,
 }
@@ -51,37 +62,32 @@ impl Etcd {
         let mut members = Vec::new();
         for endpoint in endpoints {
             let client = Mutex::new(connect(endpoint, tls).await?);
-            members.push(Member { endpoint: endpoint.clone(), tls: tls.cloned(), client });
+            let (endpoint, endpoints) = (endpoint.clone(), endpoints.into());
+            members.push(Arc::new(Member { endpoint, endpoints, tls: tls.cloned(), client }));
         }
-        Ok(Self { layout: Layout::new(cluster), members: members.into(), persistence: ELECTION })
+        Ok(Self {
+            layout: Layout::new(cluster),
+            members: members.into(),
+            persistence: ELECTION,
+            is_repairing: false,
+        })
+    }
+
+    /// The same, for those who write back what the running nodes know. Its writes do not wait for etcd to be confirmed.
+    pub fn for_repair(&self) -> Self {
+        Self { is_repairing: true, ..self.clone() }
     }
 
     /// Everything that the cluster has stored, by a linearizable read.
     pub async fn read(&self) -> Result<Contents, Error> {
-        self.race(|client, layout| async move { Ok(read(&client, &layout).await?.0) }).await
+        self.race(|Contact { client, layout, .. }| async move { Ok(read(&client, &layout).await?.0) }).await
     }
 
     /// What any one member has stored, which may be out of date. It needs no quorum.
     pub async fn read_without_quorum(&self) -> Result<Contents, Error> {
         let options = || GetOptions::new().with_serializable();
-        self.race_once(|client, layout| async move { Ok(read_with(&client, &layout, options()).await?.0) })
-            .await
-    }
-
-    /// If the member at `host` is etcd's leader, has it hand over to another.
-    pub async fn step_down(&self, host: Ipv4Addr) -> Result<(), Error> {
-        let local = self.members.iter().find(|member| member.endpoint.contains(&format!("//{host}:")));
-        let Some(mut client) = local.map(Member::client) else { return Ok(()) };
-        in_time(async move {
-            let status = client.status().await?;
-            if status.header().is_none_or(|header| header.member_id() != status.leader()) {
-                return Ok(());
-            }
-            let members = client.member_list().await?;
-            let heir = members.members().iter().find(|it| it.id() != status.leader() && !it.is_learner());
-            let Some(heir) = heir else { return Ok(()) };
-            client.move_leader(heir.id()).await?;
-            Ok(())
+        self.race_once(|Contact { client, layout, .. }| async move {
+            Ok(read_with(&client, &layout, options()).await?.0)
         })
         .await
     }
@@ -89,7 +95,7 @@ impl Etcd {
     /// Asks every member, and returns the first answer. It sits out an election.
     pub(crate) async fn race<T: Send + 'static, Request>(
         &self,
-        request: impl Fn(Client, Layout) -> Request,
+        request: impl Fn(Contact) -> Request,
     ) -> Result<T, Error>
     where
         Request: Future<Output = Result<T, Error>> + Send + 'static,
@@ -97,7 +103,9 @@ impl Etcd {
         let began = Instant::now();
         loop {
             match self.race_once(&request).await {
-                Err(Error::Silent | Error::Refused(_)) if began.elapsed() < self.persistence => {
+                Err(Error::Silent | Error::Refused(_) | Error::Stray(_))
+                    if began.elapsed() < self.persistence =>
+                {
                     tokio::time::sleep(BETWEEN_TRIES).await
                 }
                 answer => return answer,
@@ -105,26 +113,41 @@ impl Etcd {
         }
     }
 
-    async fn race_once<T: Send + 'static, Request>(
+    pub(crate) async fn race_once<T: Send + 'static, Request>(
         &self,
-        request: impl Fn(Client, Layout) -> Request,
+        request: impl Fn(Contact) -> Request,
     ) -> Result<T, Error>
     where
         Request: Future<Output = Result<T, Error>> + Send + 'static,
     {
-        let requests =
-            self.members.iter().map(|member| in_time(request(member.client(), self.layout.clone())));
-        let mut requests: JoinSet<_> = requests.collect();
-        let mut failure = Error::Silent;
-        while let Some(Ok(answer)) = requests.join_next().await {
+        let identify = |member: &Arc<Member>| {
+            let (member, layout) = (member.clone(), self.layout.clone());
+            in_time(async move {
+                let mut client = member.client();
+                Ok(Contact { etcd_id: member.identify(&mut client).await?, client, layout })
+            })
+        };
+        let mut contacts: JoinSet<_> = self.members.iter().map(identify).collect();
+        let (mut requests, mut failure) = (JoinSet::new(), Error::Silent);
+        loop {
+            let answer = tokio::select! {
+                Some(Ok(contact)) = contacts.join_next() => match contact {
+                    Ok(contact) => {
+                        requests.spawn(in_time(request(contact)));
+                        continue;
+                    }
+                    Err(error) => Err(error),
+                },
+                Some(Ok(answer)) = requests.join_next() => answer,
+                else => return Err(failure),
+            };
             match answer {
                 // A member that is down must not hide why the others refuse.
                 Err(Error::Silent) => {}
-                Err(error @ Error::Refused(_)) => failure = error,
+                Err(error @ (Error::Refused(_) | Error::Stray(_))) => failure = error,
                 answer => return answer,
             }
         }
-        Err(failure)
     }
 }
 
@@ -143,6 +166,17 @@ pub(crate) async fn read(client: &Client, layout: &Layout) -> Result<(Contents, 
 
 async fn read_with(client: &Client, layout: &Layout, options: GetOptions) -> Result<(Contents, i64), Error> {
     let mut client = client.kv_client().max_decoding_message_size(LARGEST_ANSWER);
-    let answer = client.get(layout.prefix(), Some(options.with_prefix())).await?;
-    Ok((layout.decode(answer.kvs())?, answer.header().map_or(0, |header| header.revision())))
+    let get = |(from, to): (String, String)| TxnOp::get(from, Some(options.clone().with_range(to)));
+    let answer = client.txn(Txn::new().and_then(layout.ranges().map(get))).await?;
+    let (etcd_id, revision) = answer.header().map_or((0, 0), |it| (it.cluster_id(), it.revision()));
+    Ok((Contents { etcd_id, ..layout.decode(&pairs_in(&answer))? }, revision))
+}
+
+/// All that a transaction has read.
+pub(crate) fn pairs_in(answer: &TxnResponse) -> Vec<KeyValue> {
+    let pairs = answer.op_responses().into_iter().flat_map(|answer| match answer {
+        TxnOpResponse::Get(mut answer) => answer.take_kvs(),
+        _ => Vec::new(),
+    });
+    pairs.collect()
 }

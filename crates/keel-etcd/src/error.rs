@@ -17,6 +17,15 @@ pub enum Error {
     /// The connection or the request failed.
     #[error("{0}")]
     Refused(String),
+    /// What answers at this URL is not a member of the same etcd as the others.
+    #[error(
+        "the member of etcd at {0} belongs to another etcd than most of those listed with it; see \"A member is \
+         out\" in docs/etcd-recovery.md"
+    )]
+    Stray(String),
+    /// Nothing is written to an etcd that is new or was restored, until an operator has confirmed it.
+    #[error("etcd is new, or was restored or wiped; run `keel create` or `keel restore-map`")]
+    Unconfirmed,
     /// The cluster was created by a version of Keel whose messages differ.
     #[error(
         "the cluster speaks format {0} and this program speaks {FORMAT}; use the same version of Keel as its nodes"

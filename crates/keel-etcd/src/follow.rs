@@ -3,9 +3,9 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use etcd_client::{Client, EventType, WatchOptions};
+use etcd_client::{EventType, WatchOptions};
 
-use crate::client::{in_time, read};
+use crate::client::{Member, in_time, read};
 use crate::layout::Layout;
 use crate::{Contents, Error, Etcd};
 
@@ -18,7 +18,8 @@ const RECONNECT: Duration = Duration::from_millis(200);
 pub enum Update {
     /// The member has been reached, and this is everything, by a linearizable read that began at that time.
     Whole(Instant, Contents),
-    /// These keys have changed. Only a `Whole` tells which are unreadable.
+    /// These keys have changed. Only a `Whole` tells which are unreadable. None comes from an etcd that is not
+    /// [confirmed](Contents::is_confirmed).
     Changed(Contents),
     /// The member is out of reach until the next `Whole`.
     Lost(Error),
@@ -32,8 +33,7 @@ impl Etcd {
             tokio::spawn(async move {
                 loop {
                     let member = &etcd.members[at];
-                    let Err(error) =
-                        follow(member.client(), &etcd.layout, |update| deliver(at, update)).await;
+                    let Err(error) = follow(member, &etcd.layout, |update| deliver(at, update)).await;
                     deliver(at, Update::Lost(error));
                     member.reconnect().await;
                     tokio::time::sleep(RECONNECT).await;
@@ -43,39 +43,49 @@ impl Etcd {
     }
 }
 
-async fn follow(mut client: Client, layout: &Layout, deliver: impl Fn(Update)) -> Result<Infallible, Error> {
+async fn follow(member: &Member, layout: &Layout, deliver: impl Fn(Update)) -> Result<Infallible, Error> {
     let start_over = |why: &str| Err(Error::Refused(why.to_owned()));
-    let asked_at = Instant::now();
+    let (mut client, asked_at) = (member.client(), Instant::now());
+    in_time(member.identify(&mut client)).await?;
     let (contents, revision) = in_time(read(&client, layout)).await?;
     let unreadable: Vec<_> = contents.unreadable.iter().map(|it| it.key.clone()).collect();
+    let is_confirmed = contents.is_confirmed();
     deliver(Update::Whole(asked_at, contents));
 
-    let options = WatchOptions::new().with_prefix().with_start_revision(revision + 1);
-    let mut watch = in_time(async { Ok(client.watch(layout.prefix(), Some(options)).await?) }).await?;
-    let watching = async {
+    let watch = async |(from, to): (String, String)| {
+        let options = WatchOptions::new().with_range(to).with_start_revision(revision + 1);
+        let mut watch =
+            in_time(async { Ok(client.watch_client().watch(from, Some(options)).await?) }).await?;
         while let Some(news) = watch.message().await?.filter(|news| !news.canceled()) {
             if news.events().iter().any(|event| event.event_type() == EventType::Delete) {
                 return start_over("keys were deleted");
             }
             let pairs = || news.events().iter().filter_map(|event| event.kv());
+            if pairs().any(|pair| pair.key() == layout.identity().as_bytes()) {
+                return start_over("its identity was rewritten");
+            }
             let changed = layout.decode(pairs())?;
             if !changed.unreadable.is_empty()
                 || pairs().any(|pair| unreadable.iter().any(|key| key == pair.key()))
             {
                 return start_over("a key became unreadable, or was rewritten after that");
             }
-            deliver(Update::Changed(changed));
+            if is_confirmed {
+                deliver(Update::Changed(changed));
+            }
         }
         start_over("the watch ended")
     };
     let checking = async {
         loop {
             tokio::time::sleep(CHECK).await;
-            in_time(async { Ok(client.get(layout.charter(), None).await?) }).await?;
+            in_time(async { Ok(client.kv_client().get(layout.charter(), None).await?) }).await?;
         }
     };
+    let [first, second] = layout.ranges();
     tokio::select! {
-        ended = watching => ended,
+        ended = watch(first) => ended,
+        ended = watch(second) => ended,
         failed = checking => failed,
     }
 }

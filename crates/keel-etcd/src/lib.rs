@@ -3,11 +3,16 @@
 //! A client that is given several endpoints goes on using a dead one, and a dead member is just what a
 //! failover has to expect. So there is one client for each member, and every request goes to all of them. That
 //! is safe because every write is conditional on what it replaces.
+//!
+//! Whatever answers at a member's address is not believed blindly. It must belong with the other members,
+//! and its etcd must be the one that an operator [confirmed](Contents::is_confirmed), and not a restored or new one.
 
 mod client;
 mod error;
 mod follow;
 mod layout;
+mod leadership;
+mod membership;
 mod tls;
 mod writes;
 
@@ -15,4 +20,5 @@ pub use client::Etcd;
 pub use error::Error;
 pub use follow::Update;
 pub use layout::{Charter, Contents, Unreadable};
+pub use leadership::Peer;
 pub use tls::Tls;

@@ -19,6 +19,7 @@ mod block_log;
 pub mod commands;
 pub mod config;
 mod counters;
+pub mod etcd_guard;
 mod link;
 pub mod node;
 pub mod output;

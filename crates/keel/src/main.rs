@@ -39,6 +39,8 @@ enum Place {
     CheckConfig(commands::CheckConfig),
     /// On a Linux router, send each subscriber's packets to its shard's owner. It needs no configuration or key.
     Steer(keel::steering::Steer),
+    /// Start a member of etcd as soon as its disk, which may be old, can do no harm. It needs no configuration or key.
+    GuardEtcd(keel::etcd_guard::GuardEtcd),
     /// Make a new cluster's key, and a configuration for each of its nodes.
     Init(commands::Init),
     /// Write the manual pages and the shells' completions, for a package.
@@ -48,6 +50,8 @@ enum Place {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Let nodes start a new cluster in etcd. Until then they wait, since they cannot tell a new etcd from a wiped one.
+    Create(commands::Create),
     /// Run a node. On SIGTERM it gives its shards away, and then exits.
     Node,
     /// Show the nodes, their flows, and whether every shard is protected.
@@ -82,6 +86,7 @@ fn main() -> ExitCode {
         Place::Cluster(command) => command,
         Place::CheckConfig(command) => return report(command.run(&config)),
         Place::Steer(agent) => return report(agent.run()),
+        Place::GuardEtcd(guard) => return report(guard.run()),
         Place::Init(command) => return report(command.run()),
         Place::Manual(command) => return report(command.run(Arguments::command())),
     };
@@ -93,6 +98,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command, config: Config) -> ExitCode {
     report(match command {
+        Command::Create(command) => command.run(&config),
         Command::Node => keel::node::run(config),
         Command::Status(command) => command.run(&config),
         Command::Top(command) => command.run(&config),

@@ -12,8 +12,8 @@ use crate::{Failover, Layout, Proposal, Rewrite};
 const RETRY: Duration = Duration::from_millis(20);
 /// Once an election would long be over, retries slow down to this.
 const SLOW_RETRY: Duration = Duration::from_millis(500);
-/// What etcd allows in a transaction. A rewrite takes two, and a failover one.
-const OPERATIONS_AT_ONCE: usize = 128;
+/// What etcd allows in a transaction that has others inside it. A rewrite takes two, and a failover one.
+const OPERATIONS_AT_ONCE: usize = 127;
 /// The most rewrites in one proposal.
 pub const REWRITES_AT_ONCE: usize = 48;
 /// So that a heartbeat fits in one datagram.

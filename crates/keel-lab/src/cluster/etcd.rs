@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
 use super::{Cluster, etcd_tls, node_name};
@@ -56,10 +56,37 @@ impl Cluster {
         0..self.nodes().min(MEMBERS)
     }
 
-    /// Starts the node's member, if it hosts one. A member that finds its disk ignores `--initial-*`.
+    /// Waits until every member has got past its guard, and serves.
+    pub fn wait_for_etcd_members(&self) -> Result<()> {
+        let port = if self.manifest.etcd_tls { etcd_tls::METRICS_PORT } else { CLIENT_PORT };
+        wait::until("every member of etcd to serve", || {
+            self.etcd_hosts().try_for_each(|node| {
+                let health = || http(Network::Cluster.node(node), port, "GET /health HTTP/1.0\r\n\r\n");
+                let is_well = self.admin().enter(health).is_ok_and(|it| it.contains(r#""health":"true""#));
+                ensure!(is_well, self.etcd_log_tails());
+                Ok(())
+            })
+        })
+    }
+
+    /// Starts the node's member, if it hosts one, through its guard as the package does.
     pub fn start_etcd(&self, node: usize) -> Result<()> {
         let Some(daemon) = self.etcd_daemon(node) else { return Ok(()) };
-        daemon.start(&self.node_namespace(node), &self.etcd_command_line(node))
+        let mut words = self.etcd_command_line(node);
+        let program = words.iter().position(|word| word == "etcd").context("no etcd is run")?;
+        words.splice(program..program, self.etcd_guard());
+        daemon.start(&self.node_namespace(node), &words)
+    }
+
+    fn etcd_guard(&self) -> Vec<String> {
+        let urls = endpoints(self.etcd_hosts().map(|host| Network::Cluster.node(host))).join(",");
+        let mut words = vec![self.program().display().to_string(), "guard-etcd".to_owned()];
+        match self.manifest.etcd_tls {
+            true => words.extend(etcd_tls::client_flags(&urls, self.site.directory())),
+            false => words.push(format!("--etcd={urls}")),
+        }
+        words.push("--".to_owned());
+        words
     }
 
     pub(super) fn etcd_command_line(&self, node: usize) -> Vec<String> {

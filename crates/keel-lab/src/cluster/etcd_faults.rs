@@ -18,13 +18,27 @@ const SNAPSHOT_FILE: &str = "etcd.snapshot";
 const IDENTITY: [&str; 4] =
     ["--name=", "--data-dir=", "--initial-cluster=", "--initial-advertise-peer-urls="];
 
+/// The ending of a copy of a member's disk.
+const COPY: &str = "copy";
+
+/// What a member may find in place of its own disk.
+#[derive(Clone, Copy, Debug)]
+pub enum EtcdDisk {
+    /// Nothing.
+    Empty,
+    /// What [`Cluster::copy_etcd_disk`] kept.
+    Copy,
+    /// What [`Cluster::snapshot_etcd`] took, restored as a cluster of one.
+    RestoredAlone,
+}
+
 impl Cluster {
     /// Kills the node's member, and leaves the node alone.
     pub fn kill_etcd(&self, node: usize) -> Result<()> {
         Daemon::signal_all(self.etcd_daemon(node).as_slice(), Signal::SIGKILL)
     }
 
-    /// Kills a member and destroys its disk. It returns as a new member, the only way that etcd allows.
+    /// Kills a member and destroys its disk. It returns as a new member, as one on another server would.
     pub fn replace_etcd_member(&self, node: usize) -> Result<()> {
         let daemon =
             self.etcd_daemon(node).with_context(|| format!("node {node} hosts no member of etcd"))?;
@@ -46,13 +60,41 @@ impl Cluster {
             Some(_) => Ok(()),
             None => ask(&["add", "new", "--peer-urls", &peer_url]).map(drop),
         })?;
-        let mut words = self.etcd_command_line(node);
-        words.push("--initial-cluster-state=existing".to_owned());
-        daemon.start(&self.node_namespace(node), &words)?;
+        self.start_etcd(node)?;
         wait::until("the new member to serve", || {
             daemon.check_alive()?;
             self.admin().run(etcdctl(node).args(["endpoint", "health"])).map(drop)
         })
+    }
+
+    /// Copies a member's disk, as a backup of its server would.
+    pub fn copy_etcd_disk(&self, node: usize) -> Result<()> {
+        let (member, disk) = (self.etcd_daemon(node), disk(self.site.directory(), node));
+        Daemon::signal_all(member.as_slice(), Signal::SIGSTOP)?;
+        run(command("cp").args(["--archive", "--sparse=always"]).arg(&disk).arg(disk.with_extension(COPY)))?;
+        Daemon::signal_all(member.as_slice(), Signal::SIGCONT)
+    }
+
+    /// Kills a member, and gives it another disk.
+    pub fn swap_etcd_disk(&self, node: usize, other: EtcdDisk) -> Result<()> {
+        self.destroy_etcd_member(node)?;
+        let disk = disk(self.site.directory(), node);
+        match other {
+            EtcdDisk::Empty => Ok(()),
+            EtcdDisk::Copy => Ok(fs::rename(disk.with_extension(COPY), disk)?),
+            EtcdDisk::RestoredAlone => self.restore_snapshot(&[format!("--data-dir={}", disk.display())]),
+        }
+    }
+
+    /// Starts a member as an operator might by hand, with no guard.
+    pub fn start_etcd_unguarded(&self, node: usize) -> Result<()> {
+        let daemon = self.etcd_daemon(node).context("the node hosts no member of etcd")?;
+        daemon.start(&self.node_namespace(node), &self.etcd_command_line(node))
+    }
+
+    /// Tells a member's guard to go on without the members that do not answer.
+    pub fn excuse_absent_etcd_members(&self, node: usize) -> Result<()> {
+        Daemon::signal_all(self.etcd_daemon(node).as_slice(), Signal::SIGUSR1)
     }
 
     /// Overwrites one of the cluster's keys, such as `policy` or `shards/3`, as a slip with `etcdctl` would.
@@ -85,9 +127,13 @@ impl Cluster {
         self.rebuild_etcd(|node| {
             let mut identity = self.etcd_command_line(node);
             identity.retain(|word| IDENTITY.iter().any(|flag| word.starts_with(flag)));
-            let snapshot = self.site.path(SNAPSHOT_FILE);
-            run(command("etcdctl").args(["snapshot", "restore"]).arg(snapshot).args(identity)).map(drop)
+            self.restore_snapshot(&identity)
         })
+    }
+
+    fn restore_snapshot(&self, arguments: &[String]) -> Result<()> {
+        let snapshot = self.site.path(SNAPSHOT_FILE);
+        run(command("etcdctl").args(["snapshot", "restore"]).arg(snapshot).args(arguments)).map(drop)
     }
 
     /// Starts every member again with an empty disk.
@@ -99,7 +145,7 @@ impl Cluster {
         self.etcd_hosts().try_for_each(|node| self.destroy_etcd_member(node))?;
         self.etcd_hosts().try_for_each(fill_disk)?;
         self.etcd_hosts().try_for_each(|node| self.start_etcd(node))?;
-        self.wait_for_etcd_leader().map(drop)
+        self.wait_for_etcd_members()
     }
 
     fn destroy_etcd_member(&self, node: usize) -> Result<()> {

@@ -40,6 +40,13 @@ pub(super) fn secure(words: Vec<String>, host: Ipv4Addr, directory: &Path) -> Ve
         .collect()
 }
 
+/// What a command of Keel's that has no configuration needs in place of `--etcd` with the plain `urls`.
+pub(super) fn client_flags(urls: &str, directory: &Path) -> Vec<String> {
+    let files = [("ca", "ca.pem"), ("cert", "client.pem"), ("key", "client.key")];
+    let flags = files.map(|(flag, file)| format!("--etcd-{flag}-file={}", directory.join(file).display()));
+    flags.into_iter().chain([format!("--etcd={}", urls.replace("http:", "https:"))]).collect()
+}
+
 /// What a node's `[cluster]` needs in place of the plain `urls`.
 pub(super) fn settings(urls: &[String]) -> Table {
     toml! {

@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use config::Router;
 pub(crate) use config::{Host, config_path, shard_count, write_configs};
+pub use etcd_faults::EtcdDisk;
 pub use etcd_tls::issue_certificates;
 pub use loss::{Loss, Port};
 pub use reports::{Flow, NodeState, NodeStatus, ShardStatus, Stall, Status};
@@ -153,7 +154,10 @@ impl Cluster {
     pub fn start(&self) -> Result<()> {
         self.etcd_hosts().try_for_each(|node| self.start_etcd(node))?;
         (0..self.nodes()).try_for_each(|node| self.start_bird(node))?;
-        self.wait_for_etcd_leader()?;
+        self.wait_for_etcd_members()?;
+        wait::until("the cluster to be created", || {
+            self.admin().run(self.keel()?.args(["create", "--yes"]))
+        })?;
         (0..self.nodes()).try_for_each(|node| self.start_node(node))
     }
 

@@ -109,6 +109,8 @@ pub struct NodeStatus {
     pub file_differs: bool,
     /// A warning for each value in etcd that it cannot use.
     pub etcd_damage: BTreeSet<String>,
+    /// The members of etcd that it cannot use, by URL.
+    pub etcd_members_out: BTreeMap<String, Absence>,
     /// How many more shards it has the memory for.
     pub room: usize,
     /// Events of the port-block log that wait in the shards that it owns.
@@ -161,6 +163,15 @@ impl Role {
 pub(crate) fn has_ended<'a>(member: Member, nodes: impl IntoIterator<Item = &'a Registration>) -> bool {
     let runs = nodes.into_iter().map(|node| node.member).filter(|run| run.node == member.node);
     runs.map(|run| run.incarnation).max().is_none_or(|newest| newest > member.incarnation)
+}
+
+/// Why a node cannot use a member of etcd.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Absence {
+    /// It is down, out of reach, waiting to start, or without a leader.
+    Silent,
+    /// It answers for another etcd than the other members.
+    Stray,
 }
 
 /// What one node can see of whether shards forward.

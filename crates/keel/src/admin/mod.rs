@@ -18,7 +18,9 @@ pub use self::client::{Client, FoundFlow};
 pub(crate) use self::connection::{Connection, Credentials, Identity};
 pub(crate) use self::detail::{Detail, FEW};
 pub use self::incidents::{Incident, Outcome, Shards, Sighting, Steps, Witness};
-pub use self::messages::{Evidence, Filter, FlowPage, NodeStatus, NodeView, Probe, Request, ShardCopy};
+pub use self::messages::{
+    Absence, Evidence, Filter, FlowPage, NodeStatus, NodeView, Probe, Request, ShardCopy,
+};
 pub(crate) use self::messages::{Prospect, Recollection, Response, Role, has_ended};
 pub(crate) use self::outlook::{Copies, Outlook};
 pub use self::queue::Queue;

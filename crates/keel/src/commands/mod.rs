@@ -3,6 +3,7 @@
 mod apply;
 mod check_config;
 mod consent;
+mod create;
 mod drain;
 mod events;
 mod explain;
@@ -20,6 +21,7 @@ use std::io;
 
 pub use self::apply::Apply;
 pub use self::check_config::CheckConfig;
+pub use self::create::Create;
 pub use self::drain::Drain;
 pub use self::events::Events;
 pub use self::explain::Explain;

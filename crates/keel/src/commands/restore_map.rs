@@ -27,15 +27,16 @@ impl RestoreMap {
     /// Runs the command. It never takes etcd back, so it is safe to repeat, and on a healthy cluster.
     pub fn run(&self, config: &Config) -> Result<()> {
         block_on(async {
-            let etcd = config.etcd().await?;
+            let etcd = config.etcd().await?.for_repair();
+            etcd.check_for_strays().await?;
             let read = async || etcd.read().await.with_context(|| config.etcd_unreachable());
             let recall = ask_everyone(config, &read().await?).await;
-            loop {
+            let mended = loop {
                 let stored = read().await?;
                 self.check_all_answered(&recall, &stored)?;
                 let repairs = recall.repairs(&stored)?;
                 if repairs.is_empty() && stored.unreadable.is_empty() {
-                    break;
+                    break stored;
                 }
                 for unreadable in &stored.unreadable {
                     say!("Deleting a key, since {unreadable}.");
@@ -46,6 +47,9 @@ impl RestoreMap {
                 say!("Writing back {policy}{entries} entries and {registrations} registrations.");
                 // A swap that another writer beats shows in the next reading.
                 write(&etcd, repairs).await.with_context(|| config.etcd_unreachable())?;
+            };
+            if !mended.is_confirmed() {
+                etcd.confirm(&mended).await.with_context(|| config.etcd_unreachable())?;
             }
             etcd.ask_for_rereading().await.with_context(|| config.etcd_unreachable())?;
             say!("etcd has all that the nodes know, and they are reading it again.");
@@ -56,9 +60,9 @@ impl RestoreMap {
     /// Any node may be the only one to have seen an entry, whether or not older ones name it.
     fn check_all_answered(&self, recall: &Recall, stored: &Contents) -> Result<()> {
         ensure!(
-            recall.witnesses().next().is_some(),
+            recall.witnesses().next().is_some() || stored.charter.is_some() && !stored.is_confirmed(),
             "no node answers; give --config the file of one that is running. If none is, no flow is left to \
-             save: start them"
+             save: start them, after `keel create` if etcd was wiped"
         );
         let nodes = recall.newest_registrations(stored)?;
         let answered = |name: &String| recall.witnesses().any(|witness| witness.name == *name);
@@ -79,7 +83,7 @@ impl RestoreMap {
 }
 
 /// Follows each answer to the nodes that it names, since etcd may have forgotten them.
-async fn ask_everyone(config: &Config, stored: &Contents) -> Recall {
+pub(super) async fn ask_everyone(config: &Config, stored: &Contents) -> Recall {
     let (mut recall, mut asked) = (Recall::default(), BTreeSet::new());
     let mut addresses = addresses_to_ask(config, stored);
     addresses.push(config.address());

@@ -2,6 +2,7 @@
 
 use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use keel_cluster::{Members, Proposal, Registration};
 use keel_etcd::{Contents, Etcd, Update};
@@ -11,10 +12,12 @@ use tokio::sync::mpsc::Receiver;
 
 use super::infrastructure::Guard;
 use super::mailbox::Sender;
-use super::pulse::Input;
+use super::pulse::{Input, Pulse};
 use super::strangers::Strangers;
 use super::survey::Survey;
 use crate::config::Config;
+
+const RECHECK: Duration = Duration::from_secs(1);
 
 /// The nodes that have registered, and what must be told of them.
 struct Known {
@@ -46,12 +49,13 @@ impl Known {
 
 /// From now on, the workers get each new policy and the pulse thread gets every change.
 pub(super) fn follow(config: &Config, etcd: &Etcd, me: &Registration, survey: &Survey, strangers: Strangers) {
-    let (store, me, Survey { plan, etcd_damage, workers, pulse, .. }) =
+    let (store, me, Survey { plan, etcd_damage, etcd_members, workers, pulse, .. }) =
         (etcd.clone(), me.clone(), survey.clone());
     let known = Arc::new(Mutex::new(Known::new(&me, survey, strangers)));
     let config = config.clone();
     etcd.follow(move |member, update| {
-        if let Update::Whole(_, stored) | Update::Changed(stored) = &update {
+        let is_believed = !matches!(&update, Update::Whole(_, stored) if !stored.is_confirmed());
+        if is_believed && let Update::Whole(_, stored) | Update::Changed(stored) = &update {
             // Before the pulse thread hears of the map, so that no worker serves a shard without this.
             let mut known = known.lock().expect("nothing panics under this lock");
             known.learn(&stored.registrations);
@@ -64,13 +68,29 @@ pub(super) fn follow(config: &Config, etcd: &Etcd, me: &Registration, survey: &S
         if let Update::Whole(asked_at, stored) = &update {
             plan.check_stored(*asked_at, stored.policy.as_deref());
             etcd_damage.note_keys(member, &stored.unreadable);
+            etcd_members.note_reached(&config.cluster.etcd[member]);
             stay_registered(&store, stored, &me);
         }
-        if let Update::Lost(_) = &update {
+        if let Update::Lost(error) = &update {
+            etcd_members.note_lost(&config.cluster.etcd[member], error);
             etcd_damage.forget(member);
         }
         pulse.send(Input::Etcd(Some(member), update));
     });
+}
+
+/// Reads etcd again and again while it seems to be behind. A pause of the pulse thread can make a healthy etcd seem so, and
+/// nothing else would end that before a connection broke.
+pub(super) async fn recheck_while_behind(etcd: Etcd, survey: Survey) {
+    loop {
+        tokio::time::sleep(RECHECK).await;
+        if survey.inspect_pulse(Pulse::finds_etcd_behind).await == Some(true) {
+            let asked_at = Instant::now();
+            if let Ok(stored) = etcd.read().await {
+                survey.pulse.send(Input::Etcd(None, Update::Whole(asked_at, stored)));
+            }
+        }
+    }
 }
 
 /// Writes the pulse thread's proposals. Returns when that thread has ended, because this run was replaced.
@@ -101,7 +121,7 @@ pub(super) async fn step_down_when_alone(etcd: Etcd, server: Ipv4Addr, alone: Ar
 /// Puts back a registration that etcd has lost, so that a node which starts later finds this one and asks it.
 fn stay_registered(etcd: &Etcd, stored: &Contents, me: &Registration) {
     if stored.registrations.iter().all(|other| other.member.node != me.member.node) {
-        let (etcd, me) = (etcd.clone(), me.clone());
+        let (etcd, me) = (etcd.for_repair(), me.clone());
         // If this fails etcd is out of reach, and will be read whole again when it is back.
         tokio::spawn(async move { etcd.register(None, &me).await });
     }

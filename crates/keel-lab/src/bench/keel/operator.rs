@@ -75,6 +75,21 @@ impl Operator {
         })
     }
 
+    /// Does what `keel create` does, for a run whose etcd is new. Its nodes wait for that.
+    pub fn create(&self, patience: Duration) -> Result<()> {
+        wait::until_within(patience, "etcd to answer", || {
+            let config = self.config.clone();
+            self.run(async move {
+                let etcd = config.etcd().await?;
+                let stored = etcd.read().await?;
+                if stored.charter.is_none() {
+                    etcd.confirm(&stored).await?;
+                }
+                Ok(())
+            })
+        })
+    }
+
     /// Learns which nodes there are. Only those will be asked.
     pub fn find(&self) -> Result<Arc<Client>> {
         let config = self.config.clone();

@@ -65,6 +65,7 @@ impl<'a> Nodes<'a> {
 
     /// Each shard's, the owner first, at a moment when all are in place.
     pub fn settled_holders(&self, generator: &Generator) -> Result<Vec<Vec<usize>>> {
+        self.operator.create(link::PATIENCE).context("start etcd and every node first")?;
         let health = self.operator.wait_until_ready(generator, link::PATIENCE);
         Ok(health.context("start etcd and every node first")?.holders)
     }

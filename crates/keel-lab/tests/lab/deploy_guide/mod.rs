@@ -76,6 +76,7 @@ fn follow(wire: &str, capabilities: u64) -> Result<()> {
     for node in NODES {
         let host = hosts.get_mut(node).context("no such node")?;
         ensure!(!host.log("keel").contains("ordinary priority"), "{node} lacks a capability");
+        ensure!(host.log("etcd").contains("INFO the guard"), "the member of etcd on {node} has no guard");
         host.run(&format!(
             "test $(stat -c %U /proc/$(cat /run/keel.pid)/) = keel
              grep -x 'CapPrm:.{capabilities:016x}' /proc/$(cat /run/keel.pid)/status"

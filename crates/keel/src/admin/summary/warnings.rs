@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use keel_state::{Entry, Member, ShardId, Standing};
 
 use super::Answers;
-use crate::admin::{Detail, NodeStatus};
+use crate::admin::{Absence, Detail, NodeStatus};
 use crate::config::policy;
 
 impl Answers<'_> {
@@ -40,6 +40,7 @@ impl Answers<'_> {
                 "etcd is out of reach of {cut_off}, so a failure now would stall shards; check `cluster.etcd`"
             ),
         );
+        self.etcd_members_out(detail).into_iter().for_each(|warning| warn(true, warning));
         let ahead = nodes(&|answer| answer.view.etcd_is_behind);
         warn(
             !ahead.is_empty(),
@@ -104,6 +105,25 @@ impl Answers<'_> {
             ),
         );
         warnings
+    }
+
+    fn etcd_members_out(&self, detail: Detail) -> Vec<String> {
+        let mut by_member = BTreeMap::<_, Vec<_>>::new();
+        for NodeStatus { view, etcd_members_out, .. } in self.answers {
+            // A node that reaches no member has a warning of its own.
+            let out = etcd_members_out.iter().filter(|(_, why)| view.reaches_etcd || **why == Absence::Stray);
+            out.for_each(|member| by_member.entry(member).or_default().push(view.me.name.as_str()));
+        }
+        let warning = |((url, why), nodes): ((_, &Absence), _)| match why {
+            Absence::Silent => format!(
+                "the member of etcd at {url} does not answer {}, so one more failure may stall shards; start its server or its service, whose log says what it waits for (docs/etcd-recovery.md)",
+                detail.sorted_list(nodes)
+            ),
+            Absence::Stray => format!(
+                "the member of etcd at {url} belongs to another etcd than the others, and is ignored; stop it, and start it through `keel guard-etcd`, which makes it join them (docs/etcd-recovery.md)"
+            ),
+        };
+        by_member.into_iter().map(warning).collect()
     }
 
     fn differing_copies(&self, detail: Detail) -> Vec<String> {

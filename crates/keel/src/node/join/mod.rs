@@ -29,6 +29,10 @@ pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<bool
     let mut has_complained = false;
     let (plan, charter) = loop {
         let stored = persist(config, async || etcd.read().await).await?;
+        if !stored.is_confirmed() {
+            check_etcd_is_current(config, etcd).await?;
+            continue;
+        }
         let Some(text) = &stored.policy else {
             found_cluster(config, etcd).await?;
             continue;
@@ -131,7 +135,8 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
 }
 
 /// A starting node has no map to compare etcd's with, so it asks those that run. Believing an etcd that went
-/// back, it could take another's id, or help to found a second cluster on the same pool.
+/// back, it could take another's id, or help to found a second cluster on the same pool. That none answers proves
+/// nothing, so it also waits until an operator has confirmed this etcd (rule 16).
 async fn check_etcd_is_current(config: &Config, etcd: &Etcd) -> Result<()> {
     let read = async || persist(config, async || etcd.read().await).await;
     let (name, mut is_waiting) = (&config.node.name, false);
@@ -141,7 +146,7 @@ async fn check_etcd_is_current(config: &Config, etcd: &Etcd) -> Result<()> {
         let mut repairs = recall.repairs(&stored)?;
         repairs.policy.take_if(|_| recall.refuses_policy(&stored));
         match stored.unreadable.iter().find(|it| it.keeps_nodes_out || !repairs.is_empty()) {
-            None if repairs.is_empty() => return Ok(()),
+            None if repairs.is_empty() && stored.is_confirmed() => return Ok(()),
             // `keel restore-map` deletes the key before it writes it back.
             _ if is_waiting => sleep(WITNESS_PATIENCE).await,
             Some(unreadable) => {
@@ -149,6 +154,20 @@ async fn check_etcd_is_current(config: &Config, etcd: &Etcd) -> Result<()> {
                     "{unreadable}; this node waits until you run `keel restore-map --off {name}`, or, if no node is \
                      running, delete that key with etcdctl"
                 );
+                is_waiting = true;
+            }
+            None if repairs.is_empty() => {
+                match stored.charter {
+                    Some(_) => error!(
+                        "etcd was restored, and may lack what some node knows; this node waits until you run `keel \
+                         restore-map --off {name}`"
+                    ),
+                    None => warn!(
+                        "etcd has no cluster {:?}; this node waits until you run `keel create` for a new one, or `keel \
+                         restore-map --off {name}` if etcd was wiped while nodes run",
+                        config.cluster.name
+                    ),
+                }
                 is_waiting = true;
             }
             None => bail!(

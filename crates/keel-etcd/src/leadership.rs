@@ -1,0 +1,66 @@
+//! Requests that move etcd's leader.
+
+use std::net::Ipv4Addr;
+
+use crate::client::{Contact, Member, in_time};
+use crate::{Error, Etcd};
+
+/// A member of etcd, as the other members know it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peer {
+    /// Empty if it has never started.
+    pub name: String,
+    /// Where it takes the other members' messages.
+    pub urls: Vec<String>,
+}
+
+impl Etcd {
+    /// If the member at `host` is etcd's leader, has it hand over to another.
+    pub async fn step_down(&self, host: Ipv4Addr) -> Result<(), Error> {
+        let local = self.members.iter().find(|member| member.endpoint.contains(&format!("//{host}:")));
+        let Some(mut client) = local.map(|member| Member::client(member)) else { return Ok(()) };
+        in_time(async move {
+            let status = client.status().await?;
+            if status.header().is_none_or(|header| header.member_id() != status.leader()) {
+                return Ok(());
+            }
+            let members = client.member_list().await?;
+            let heir = members.members().iter().find(|it| it.id() != status.leader() && !it.is_learner());
+            let Some(heir) = heir else { return Ok(()) };
+            client.move_leader(heir.id()).await?;
+            Ok(())
+        })
+        .await
+    }
+
+    /// Has the leader hand over to a member at one of the `candidates`' peer URLs, and returns all members once the new
+    /// leader has committed an entry. A majority of those that run then holds everything that was ever committed, and the
+    /// leader has forgotten how far any other had got.
+    pub async fn elect_anew(&self, candidates: &[String]) -> Result<Vec<Peer>, Error> {
+        self.race_once(|Contact { mut client, layout, .. }| {
+            let candidates = candidates.to_vec();
+            async move {
+                let status = client.status().await?;
+                if status.header().is_none_or(|header| header.member_id() != status.leader()) {
+                    return Err(Error::Silent);
+                }
+                let members = client.member_list().await?;
+                let others = || members.members().iter().filter(|it| it.id() != status.leader());
+                let successor = candidates
+                    .iter()
+                    .find_map(|url| others().find(|it| !it.is_learner() && it.peer_urls().contains(url)));
+                let successor = successor.ok_or_else(|| Error::Refused("no other member runs".to_owned()))?;
+                client.move_leader(successor.id()).await?;
+                // A leader answers a linearizable read only once it has committed an entry of its own term.
+                let read = client.get(layout.charter(), None).await?;
+                if read.header().is_none_or(|header| header.raft_term() <= status.raft_term()) {
+                    return Err(Error::Refused("the leader has not changed".to_owned()));
+                }
+                let peer =
+                    |it: &etcd_client::Member| Peer { name: it.name().into(), urls: it.peer_urls().into() };
+                Ok(members.members().iter().map(peer).collect())
+            }
+        })
+        .await
+    }
+}

@@ -1,0 +1,186 @@
+//! Whether a member of etcd may start, given who else is there.
+//!
+//! A committed entry was stored by a majority. If fewer than a majority of disks have gone back, some member still has it,
+//! and so has any log that is as late as that member's. When too few members run, the waiting ones therefore start one by
+//! one, the latest log first, until just a majority runs. That majority has every entry, and it takes all its votes to elect
+//! a leader. The rest join only after that election.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+
+use super::wal::Position;
+
+/// What a member that waits says of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Waiting {
+    pub position: Position,
+    /// If its disk is freshly restored, the revision of the snapshot. Otherwise 0.
+    pub snapshot: u64,
+    /// Chosen at random by each run of a guard.
+    pub token: u64,
+    /// If it has seen a moment at which no member ran or had a log, the token of the one that was to start first.
+    pub founding_token: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Presence {
+    Running,
+    Waiting(Waiting),
+    Absent,
+    /// It is absent, and an operator has said to go on without it.
+    Excused,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Decision {
+    /// A majority runs. The member may join it once that has elected a leader.
+    AskForElection,
+    /// Start with an empty disk, beside those that run.
+    Join,
+    /// Start with its own disk.
+    Resume,
+    /// Start a new history, whose ids come from this token.
+    Found(u64),
+    WaitForAbsent,
+    WaitForTurn,
+    TooManyDisksLost,
+    /// Members that began with different contents would never find that out.
+    SnapshotsDiffer,
+}
+
+fn waiting(roll: &[Presence]) -> impl Iterator<Item = (usize, &Waiting)> {
+    roll.iter().enumerate().filter_map(|(place, presence)| match presence {
+        Presence::Waiting(member) => Some((place, member)),
+        _ => None,
+    })
+}
+
+fn next_to_start(roll: &[Presence]) -> Option<(usize, &Waiting)> {
+    waiting(roll).max_by_key(|&(place, member)| (member.position, Reverse(place)))
+}
+
+/// The token for a new history, if all the disks are empty or freshly restored.
+pub(super) fn founding_token(roll: &[Presence]) -> Option<u64> {
+    let (_, first) = next_to_start(roll).filter(|(_, first)| !first.position.has_had_a_leader())?;
+    roll.iter().all(|it| matches!(it, Presence::Waiting(_) | Presence::Excused)).then_some(first.token)
+}
+
+/// For the waiting member at place `me` in the roll.
+pub(super) fn decide(roll: &[Presence], me: usize) -> Decision {
+    let count = |wanted: Presence| roll.iter().filter(|presence| **presence == wanted).count();
+    let majority = roll.len() / 2 + 1;
+    if count(Presence::Running) >= majority {
+        return Decision::AskForElection;
+    }
+    if count(Presence::Absent) > 0 {
+        return Decision::WaitForAbsent;
+    }
+    let Some((_, mine)) = next_to_start(roll).filter(|&(place, _)| place == me) else {
+        return Decision::WaitForTurn;
+    };
+    if mine.position.has_had_a_leader() {
+        return Decision::Resume;
+    }
+    let all = |test: &dyn Fn(&Waiting) -> bool| waiting(roll).all(|(_, member)| test(member));
+    match (founding_token(roll), mine.founding_token) {
+        (Some(_), _) if !all(&|member| member.snapshot == mine.snapshot) => Decision::SnapshotsDiffer,
+        // Once this one runs, the others could no longer see that their disks have lost nothing.
+        (Some(token), _) if !all(&|member| member.founding_token == Some(token)) => Decision::WaitForTurn,
+        (_, Some(token)) => Decision::Found(token),
+        _ if waiting(roll).count() + count(Presence::Excused) < majority => Decision::Join,
+        _ => Decision::TooManyDisksLost,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Presence::{Absent, Excused, Running};
+    use super::*;
+
+    const EMPTY: Position = Position { term: 0, index: 0 };
+    const RESTORED: Position = Position { term: 1, index: 3 };
+    const OLD: Position = Position { term: 2, index: 50 };
+    const BEHIND: Position = Position { term: 3, index: 40 };
+    const LATEST: Position = Position { term: 3, index: 41 };
+
+    fn waits(position: Position) -> Presence {
+        Presence::Waiting(Waiting {
+            position,
+            snapshot: (position == RESTORED).into(),
+            token: 7,
+            founding_token: None,
+        })
+    }
+
+    /// Lets members start until no more may without an election, and returns those that did.
+    fn start_all(roll: &mut [Presence]) -> Vec<(usize, Decision)> {
+        let mut started = Vec::new();
+        loop {
+            let token = founding_token(roll);
+            for presence in roll.iter_mut() {
+                if let Presence::Waiting(member) = presence {
+                    member.founding_token = token.or(member.founding_token);
+                }
+            }
+            let decisions = (0..roll.len()).filter(|&me| matches!(roll[me], Presence::Waiting(_)));
+            let starting: Vec<_> = decisions
+                .map(|me| (me, decide(roll, me)))
+                .filter(|(_, it)| matches!(it, Decision::Join | Decision::Resume | Decision::Found(_)))
+                .collect();
+            match starting[..] {
+                [] => return started,
+                [(me, _)] => roll[me] = Running,
+                _ => panic!("two start at once from {roll:?}"),
+            }
+            started.extend(starting);
+        }
+    }
+
+    /// The latest entry is on one member that remembers it, running or not, and the others are in any state.
+    #[test]
+    fn no_majority_runs_without_the_latest_entry() {
+        let others = [Running, Absent, waits(EMPTY), waits(RESTORED), waits(OLD), waits(BEHIND)];
+        for members in [3, 5] {
+            for number in 0..others.len().pow(members) {
+                let state = |place| others[number / others.len().pow(place) % others.len()];
+                let roll: Vec<_> = (0..members).map(state).collect();
+                for (holder, presence) in (0..roll.len()).flat_map(|at| [(at, Absent), (at, waits(LATEST))]) {
+                    let mut roll = roll.clone();
+                    roll[holder] = presence;
+                    let started = start_all(&mut roll);
+                    let running = roll.iter().filter(|it| **it == Running).count();
+                    if let Some(&first) = started.first() {
+                        assert_eq!(first, (holder, Decision::Resume), "{roll:?}");
+                        assert!(running <= roll.len() / 2 + 1, "{roll:?} could elect without {holder}");
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn after_a_loss_of_all_power_a_majority_starts_by_itself() {
+        let started = start_all(&mut [waits(OLD), waits(BEHIND), waits(LATEST)]);
+        assert_eq!(started, [(2, Decision::Resume), (1, Decision::Resume)]);
+        assert_eq!(start_all(&mut [waits(LATEST), Running]), [(0, Decision::Resume)]);
+        assert_eq!(start_all(&mut [waits(LATEST)]), [(0, Decision::Resume)]);
+    }
+
+    #[test]
+    fn a_majority_founds_a_new_or_restored_etcd() {
+        for disk in [EMPTY, RESTORED] {
+            assert_eq!(start_all(&mut [waits(disk); 3]), [(0, Decision::Found(7)), (1, Decision::Found(7))]);
+        }
+        assert_eq!(decide(&[waits(EMPTY), waits(EMPTY), waits(RESTORED)], 2), Decision::SnapshotsDiffer);
+        assert_eq!(decide(&[waits(EMPTY); 3], 0), Decision::WaitForTurn, "the others have yet to see it");
+    }
+
+    #[test]
+    fn only_an_operator_excuses_a_member_and_only_beside_a_majority_of_disks() {
+        assert_eq!(start_all(&mut [Absent, waits(LATEST), Running]), []);
+        assert_eq!(start_all(&mut [Excused, waits(LATEST), Running]), [(1, Decision::Resume)]);
+        assert_eq!(decide(&[Excused, waits(EMPTY), Running], 1), Decision::TooManyDisksLost);
+        assert_eq!(decide(&[waits(EMPTY), waits(EMPTY), Running], 0), Decision::TooManyDisksLost);
+    }
+}

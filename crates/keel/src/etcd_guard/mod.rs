@@ -1,0 +1,162 @@
+//! `keel guard-etcd`: holds a member of etcd back until its disk, which may be old, can do no harm (rule 16).
+//!
+//! Raft takes it that a member remembers what it stored. One that comes back with an old disk can elect a member that
+//! was cut off, and the two then have a majority for a past that nodes have already left. No member can tell that its
+//! own disk is old. So none starts until one of these is so:
+//!
+//! - **The others can do without it.** They have elected a leader while it was down, so a majority without it holds all
+//!   that was ever committed. It puts its disk aside, and gets everything from that leader.
+//! - **Every member is present**, and too few run. Those with the latest logs then start, until they are a majority and
+//!   no more: see `admission`.
+//!
+//! The guard then becomes etcd, under the same process id.
+
+mod admission;
+mod disk;
+mod member;
+mod roll_call;
+mod wal;
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use keel_etcd::{Etcd, Peer, Tls};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tracing::{info, warn};
+
+use self::admission::{Decision, Presence, Waiting, decide, founding_token};
+use self::member::Member;
+use crate::config::EtcdTls;
+use crate::process::block_on;
+
+const BETWEEN_ROLL_CALLS: Duration = Duration::from_millis(20);
+/// Members that start together wait for each other for a moment, which is no news.
+const COMPLAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// The arguments of `keel guard-etcd`.
+#[derive(clap::Args)]
+pub struct GuardEtcd {
+    /// etcd's members, as in a node's `cluster.etcd`.
+    #[arg(long, required = true, value_name = "URL,...", value_delimiter = ',')]
+    etcd: Vec<String>,
+    #[command(flatten)]
+    etcd_tls: EtcdTls,
+    /// etcd and its arguments. The member's name, data directory and peers are taken from these, or from its ETCD_ variables.
+    #[arg(last = true, required = true, value_name = "COMMAND")]
+    command: Vec<String>,
+}
+
+/// How the member is to start.
+enum Start {
+    /// With an empty disk, in an etcd of these members.
+    Join(Vec<Peer>),
+    /// With its own disk.
+    Resume,
+    /// As one of the first members of an etcd whose ids come from this token.
+    Found(u64),
+}
+
+impl GuardEtcd {
+    /// Returns only if it fails.
+    pub fn run(self) -> Result<()> {
+        crate::config::check_cluster_address(["", "--etcd"], "keel", &self.etcd)?;
+        let tls = self.etcd_tls.load(EtcdTls::FLAGS, &self.etcd, Path::new(""))?;
+        let member = Member::new(&self.command, |name| std::env::var(name).ok())?;
+        tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).with_target(false).init();
+        match block_on(self.wait(&member, tls))? {
+            Start::Join(peers) => {
+                info!("the guard lets this member join the others, and get etcd's contents from them");
+                disk::put_aside(&member.data_dir)?;
+                member.join(&peers)
+            }
+            Start::Resume => {
+                info!(
+                    "the guard lets this member start from its disk: too few run, and none that waits has a later log"
+                );
+                member.join(&member.peers)
+            }
+            Start::Found(token) => {
+                info!("the guard lets this member found etcd anew, since none has a log");
+                let token = format!("keel-{token:016x}");
+                disk::refound(&member, &token)?;
+                member.found(&token)
+            }
+        }
+    }
+
+    async fn wait(&self, member: &Member, tls: Option<Tls>) -> Result<Start> {
+        let mut excuse = signal(SignalKind::user_defined1())?;
+        // From here on no earlier run of this member is left, and its disk stays as it is.
+        let listener = roll_call::listen(&member.listens_at).await?;
+        let position = wal::last_position(&member.data_dir.join("member/wal"))
+            .with_context(|| format!("cannot read the log in {}", member.data_dir.display()))?;
+        let snapshot = if position.has_had_a_leader() { 0 } else { disk::snapshot(&member.data_dir) };
+        let (me, told) =
+            watch::channel(Waiting { position, snapshot, token: rand::random(), founding_token: None });
+        tokio::spawn(roll_call::answer(listener, told));
+
+        let (began, mut is_excusing, mut complaint) = (Instant::now(), false, String::new());
+        loop {
+            let myself = *me.borrow();
+            let mut roll = roll_call::take(&member.peers, member.place, myself).await;
+            if is_excusing {
+                roll.iter_mut().filter(|it| **it == Presence::Absent).for_each(|it| *it = Presence::Excused);
+            }
+            me.send_modify(|me| me.founding_token = founding_token(&roll).or(me.founding_token));
+            let names = |wanted: Presence| {
+                let peers = member.peers.iter().zip(&roll).filter(|(_, presence)| **presence == wanted);
+                peers.map(|(peer, _)| peer.name.as_str()).collect::<Vec<_>>().join(", ")
+            };
+            let reason = match decide(&roll, member.place) {
+                Decision::AskForElection => match self.ask_for_election(member, &roll, tls.as_ref()).await {
+                    Ok(peers) => return Ok(Start::Join(peers)),
+                    Err(error) => format!("{} have not elected a leader: {error:#}", names(Presence::Running)),
+                },
+                Decision::Join => return Ok(Start::Join(member.peers.clone())),
+                Decision::Resume => return Ok(Start::Resume),
+                Decision::Found(token) => return Ok(Start::Found(token)),
+                Decision::SnapshotsDiffer => "restore the same snapshot on every member, or on none".to_owned(),
+                Decision::WaitForAbsent => format!(
+                    "{} may be alone in knowing etcd's latest writes, and does not answer; start it, or see \"A member is \
+                     gone, and another has restarted\" in docs/etcd-recovery.md",
+                    names(Presence::Absent)
+                ),
+                Decision::WaitForTurn => "another member is to start first".to_owned(),
+                Decision::TooManyDisksLost => "too many members have lost their disks to know etcd's latest writes; \
+                                               see \"Most members have lost their disks\" in docs/etcd-recovery.md"
+                    .to_owned(),
+            };
+            if began.elapsed() > COMPLAIN_AFTER && reason != complaint {
+                warn!("the guard holds this member back: {reason}");
+                complaint = reason;
+            }
+            tokio::select! {
+                () = tokio::time::sleep(BETWEEN_ROLL_CALLS) => {}
+                _ = excuse.recv() => {
+                    warn!("the operator says to go on without the members that do not answer");
+                    is_excusing = true;
+                }
+            }
+        }
+    }
+
+    async fn ask_for_election(
+        &self,
+        member: &Member,
+        roll: &[Presence],
+        tls: Option<&Tls>,
+    ) -> Result<Vec<Peer>> {
+        let running = member.peers.iter().zip(roll).filter(|(_, presence)| **presence == Presence::Running);
+        let mut candidates: Vec<_> = running.flat_map(|(peer, _)| peer.urls.clone()).collect();
+        // One that runs may be unfit to lead, so the next try has another.
+        rand::seq::SliceRandom::shuffle(candidates.as_mut_slice(), &mut rand::rng());
+        let peers = Etcd::new(&self.etcd, tls, "").await?.elect_anew(&candidates).await?;
+        ensure!(
+            peers.iter().any(|peer| member.is(peer)),
+            "this is not one of their members; add it with `etcdctl member add`"
+        );
+        Ok(peers)
+    }
+}
