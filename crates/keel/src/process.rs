@@ -22,7 +22,11 @@ pub(crate) fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> Result<(
 
 /// Runs `work`, and the tasks that it spawns, on this thread.
 pub(crate) fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(work);
+    // Dropping it would wait for its blocking threads, which a disk may hold up for good.
+    runtime.shutdown_background();
+    outcome
 }
 
 /// SIGTERM and SIGINT.

@@ -5,11 +5,18 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use super::count;
 use crate::Flow;
 use crate::flow::Class;
 use crate::plan::Sinks;
 
 pub(super) const NOBODY: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
+/// So much of a record's tally is the sinks that it waits for. The rest of a block's is the skew at its last event.
+pub(super) const SINK_BITS: u32 = 16;
+
+pub(super) fn waits_for(record: &Flow) -> Sinks {
+    Sinks(record.tally & ((1 << SINK_BITS) - 1))
+}
 
 /// What happened to a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -56,6 +63,39 @@ pub struct Checkpoint {
     pub last: Serial,
     /// From this time on, no block has been held for [`LAPSE`](super::LAPSE) without an event.
     pub punctual_from_ms: u64,
+    /// The era that it is in.
+    pub era: Era,
+    /// How much further the calendar has gone than the shard's own clock, since the log began.
+    pub skew_ms: i64,
+}
+
+/// A stretch of a log in which the calendar made no [step](super::STEP). Only dates of one era can be compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Era {
+    /// What the calendar read when it began.
+    pub from_ms: u64,
+    /// The number of the last event before it.
+    pub after: u64,
+}
+
+impl Era {
+    /// The one that a log begins with.
+    pub fn first(log_ms: u64) -> Self {
+        Self { from_ms: log_ms, after: 0 }
+    }
+}
+
+impl Checkpoint {
+    /// What is true of every log as it begins.
+    pub fn first(log_ms: u64) -> Self {
+        let (last, era) = (Serial { log_ms, number: 0 }, Era::first(log_ms));
+        Self { time_ms: log_ms, last, punctual_from_ms: log_ms, era, skew_ms: 0 }
+    }
+
+    /// Sorts the checkpoints of one log as they were made, whatever the calendar did.
+    pub fn order(&self) -> (u64, i64) {
+        (self.last.number, self.time_ms as i64 - self.skew_ms)
+    }
 }
 
 /// One line of a shard's log.
@@ -95,14 +135,11 @@ impl LogEntry {
         let happenings = [Happening::Assigned, Happening::Held, Happening::Released];
         let happening = match record.class() {
             Class::Event => *happenings.get(usize::from(record.protocol_number()))?,
-            Class::Block if record.tally != 0 => Happening::Held,
-            Class::EventCount => {
-                let checkpoint = Checkpoint { time_ms, last: serial, punctual_from_ms: record.bytes };
-                return Some((Self::Checkpoint(checkpoint), Sinks::DISK));
-            }
+            Class::Block if waits_for(&record).0 != 0 => Happening::Held,
+            Class::EventCount => return Some((Self::Checkpoint(count::unpack(&record)), Sinks::DISK)),
             _ => return None,
         };
-        Some((Self::Event(BlockEvent::about(&record, happening, time_ms), serial), Sinks(record.tally)))
+        Some((Self::Event(BlockEvent::about(&record, happening, time_ms), serial), waits_for(&record)))
     }
 
     /// `None` for a checkpoint.
@@ -139,9 +176,8 @@ impl BlockEvent {
         record
     }
 
-    pub(super) fn about(block: &Flow, happening: Happening, now_ms: u64) -> Self {
-        // The node that assigned it may have had a faster clock.
+    pub(super) fn about(block: &Flow, happening: Happening, time_ms: u64) -> Self {
         let (since_ms, subscriber) = (block.bytes, *block.inside().ip());
-        Self { time_ms: now_ms.max(since_ms), happening, since_ms, subscriber, block: block.external() }
+        Self { time_ms, happening, since_ms, subscriber, block: block.external() }
     }
 }

@@ -16,8 +16,9 @@ use std::time::Duration;
 use keel_state::{Exit, Side, Slot};
 use zerocopy::IntoBytes;
 
-pub use self::event::{BlockEvent, Checkpoint, Happening, LogEntry, Serial};
-use self::event::{NOBODY, Stamp};
+use self::count::Count;
+pub use self::event::{BlockEvent, Checkpoint, Era, Happening, LogEntry, Serial};
+use self::event::{NOBODY, Stamp, waits_for};
 use crate::flow::Class;
 use crate::mapping::find;
 use crate::plan::{LogPlan, Sinks};
@@ -29,15 +30,17 @@ pub(crate) const RECORDS: usize = 2;
 pub const RENEWAL: Duration = Duration::from_secs(3600);
 /// How far back a search must go to find every block that is held, if the [`Checkpoint`]s say that all were punctual.
 pub const LAPSE: Duration = RENEWAL.saturating_mul(2);
-/// The hours that were missed while the disks were down are logged afterwards, up to this far back. Without a limit, a
-/// calendar that jumps from 1970 would flood the log.
+/// A calendar that gains or loses more than this against the shard's clock, between two checkpoints, has made a step, and
+/// begins an [`Era`]. It is far more than the shard's clock loses in a failover, and half of the tolerance of `keel who`.
+pub const STEP: Duration = Duration::from_millis(500);
+/// The hours that were missed while the disks were down are logged afterwards, up to this far back.
 const CATCH_UP: Duration = Duration::from_hours(7 * 24);
 /// An event is reported again when it has become twice as old, but within these bounds.
 const REPEAT: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(60)];
 
 /// The vacancies that [`assign`] needs.
 pub(crate) fn room_to_assign(state: &mut State<'_>) -> usize {
-    RECORDS + usize::from(!count::exists(state))
+    RECORDS + usize::from(!Count::exists(state))
 }
 
 /// Logs that a free block goes to a subscriber, unless the backlog is full.
@@ -53,8 +56,10 @@ pub(crate) fn assign(
     }
     let event =
         BlockEvent { time_ms: now_ms, happening: Happening::Assigned, since_ms: now_ms, subscriber, block };
-    let (mut record, stamp) = (event.to_block(), count::next(state, now_ms));
-    stamp.put_on(&mut record);
+    let mut count = Count::read(state, now_ms);
+    let mut record = event.to_block();
+    let stamp = count.stamp(&mut record, now_ms, Sinks(0));
+    assert!(count.write(state), "the caller has checked for room");
     record.deadline = state.now().after(RENEWAL);
     state.insert(&record).expect("the caller has checked for room");
     publish(state, None, event, stamp, log.sinks);
@@ -69,23 +74,28 @@ pub(crate) fn release(state: &mut State<'_>, log: &LogPlan, now_ms: u64, block: 
     if let Some((held, sinks)) = BlockEvent::from_report(record.as_bytes()) {
         publish(state, None, held, Stamp::of(&record), sinks);
     }
-    let stamp = count::next(state, now_ms);
-    publish(state, Some(slot), BlockEvent::about(&record, Happening::Released, now_ms), stamp, log.sinks);
+    let mut count = Count::read(state, now_ms);
+    // The block's last event may be from a node whose calendar was ahead by less than a step.
+    let time_ms = count.date_of(Stamp::of(&record)).map_or(now_ms, |last_ms| last_ms.max(now_ms));
+    let stamp = count.next(time_ms);
+    count.write(state);
+    publish(state, Some(slot), BlockEvent::about(&record, Happening::Released, time_ms), stamp, log.sinks);
 }
 
 /// Reports that a block is still held, or does so again. IPFIX has no such event.
 pub(crate) fn renew(state: &mut State<'_>, now_ms: u64, slot: Slot) {
     let mut record = state.get(slot);
-    let last_ms = Stamp::of(&record).time_ms;
-    if age(&record, now_ms) > RENEWAL + count::LEEWAY {
-        count::note_lateness(state, now_ms);
+    let mut count = Count::read(state, now_ms);
+    let due_ms = count.renewal_due_ms(&record);
+    if now_ms > due_ms + count::LEEWAY.as_millis() as u64 {
+        count.note_lateness();
     }
-    if record.tally == 0 {
-        let earliest_ms = now_ms.saturating_sub(CATCH_UP.as_millis() as u64);
-        let due_ms = (last_ms + RENEWAL.as_millis() as u64).clamp(earliest_ms, now_ms);
-        count::next(state, due_ms).put_on(&mut record);
-        record.tally = Sinks::DISK.0;
+    if waits_for(&record).0 == 0 {
+        let since_ms = Some(record.bytes).filter(|&since_ms| since_ms <= now_ms).unwrap_or(0);
+        let earliest_ms = now_ms.saturating_sub(CATCH_UP.as_millis() as u64).max(since_ms);
+        count.stamp(&mut record, due_ms.clamp(earliest_ms, now_ms), Sinks::DISK);
     }
+    count.write(state);
     record.deadline = state.now().after(age(&record, now_ms).clamp(REPEAT[0], REPEAT[1]));
     state.update(slot, &record);
     state.emit(Exit::Report, record.as_bytes());
@@ -108,7 +118,10 @@ pub(crate) fn confirm(state: &mut State<'_>, now_ms: u64, event: &BlockEvent, si
         && sinks.has(Sinks::DISK)
         && let Some((slot, mut block)) = find_waiting(state, event, &event.to_block())
     {
-        (block.tally, block.deadline) = (0, state.now().after(RENEWAL.saturating_sub(age(&block, now_ms))));
+        let due_ms = Count::read(state, now_ms).renewal_due_ms(&block);
+        let left = Duration::from_millis(due_ms.saturating_sub(now_ms)).min(RENEWAL);
+        block.tally &= !Sinks::DISK.0;
+        block.deadline = state.now().after(left);
         state.update(slot, &block);
     }
 }

@@ -8,10 +8,13 @@ use std::{fs, thread};
 
 use anyhow::{Result, ensure};
 use jiff::Timestamp;
+use keel::admin::Client;
+use keel::config::Config;
 use keel_lab::Spec;
 use keel_lab::addresses::{SUBSCRIBERS, Side, host};
 use keel_lab::cluster::node_name;
 use keel_lab::system::{command, run, wait};
+use keel_state::ShardId;
 use serde_json::Value;
 
 use crate::support::collector::{BlockRecord, COLLECTOR, Collector};
@@ -158,6 +161,49 @@ fn nobody_is_an_answer_only_while_the_log_is_whole() -> Result<()> {
     delete.arg(lab.cluster().site().path("blocks")).args(["-name", "*.jsonl"]);
     run(delete.args(["-exec", "sed", "-i", r#"/"100.64.0.1"/d"#, "{}", "+"]))?;
     expect(flow.external, now, (4, "gap"))
+}
+
+#[test]
+fn a_search_depends_on_neither_the_operators_file_nor_the_pool_that_a_node_knows() -> Result<()> {
+    let settings = ["log.directory=blocks", "nat.first_port=65408", "nat.port_block=32"];
+    let lab = TestLab::of(&Spec { pool: "198.18.0.0/31".parse()?, ..spec(3, &settings)? })?;
+    let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 53))?;
+    let other = lab.changed_config(0, &["nat.port_block=128"], "other.toml")?;
+    wait::until("`keel who` to name the subscriber", || {
+        let words = ["who", &flow.external.to_string(), "--json", "--config", &other.to_string_lossy()];
+        let answer: Value = serde_json::from_str(&lab.keel(&words)?)?;
+        let first_port = flow.external.port() / 32 * 32;
+        ensure!(answer["first_port"] == first_port && answer["last_port"] == first_port + 31, "{answer}");
+        ensure!(answer["holders"][0]["subscriber"] == "100.64.0.1", "{answer}");
+        Ok(())
+    })?;
+
+    // The damage shows whose files a node opens, for an address that it has not heard of.
+    let at = Timestamp::now() - Duration::from_secs(86_400);
+    let hour = lab.cluster().site().path("blocks/n0").join(at.strftime("%Y-%m-%dT%H").to_string());
+    fs::create_dir(&hour)?;
+    (0..2).try_for_each(|shard| fs::write(hour.join(format!("shard-{shard}.jsonl")), "damaged\n"))?;
+    let (config, at_ms) = (Config::load(&lab.cluster().config_file(0))?, at.as_millisecond() as u64);
+    let search = async {
+        let (client, block) = (Client::find(&config).await?, "198.18.9.9:65408".parse()?);
+        Ok(client.block_events(&client.summary().await, ShardId(1), block, &(at_ms..=at_ms)).await.0.damage)
+    };
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let damage = lab.cluster().admin().enter(|| runtime.enable_all().build()?.block_on(search))?;
+    assert_eq!(damage, [format!("{} has 1 damaged lines", hour.join("shard-1.jsonl").display())]);
+    Ok(())
+}
+
+#[test]
+fn a_node_whose_disk_hangs_in_a_search_answers_and_can_be_stopped() -> Result<()> {
+    let lab = TestLab::of(&Spec { pool: "198.18.0.0/32".parse()?, ..spec(3, &["log.directory=blocks"])? })?;
+    let at = Timestamp::now() - Duration::from_secs(86_400);
+    let hour = lab.cluster().site().path("blocks/n2").join(at.strftime("%Y-%m-%dT%H").to_string());
+    fs::create_dir(&hour)?;
+    run(command("mkfifo").arg(hour.join("shard-0.jsonl")))?;
+    let (_, answer) = who(&lab, "198.18.0.0:5000".parse()?, at)?;
+    assert!(answer["damaged_files"].to_string().contains("the disk does not answer"), "{answer}");
+    lab.cluster().stop(2)
 }
 
 /// The exit status, and the answer.

@@ -17,11 +17,12 @@ use zerocopy::FromBytes;
 use super::connection::{Connection, Credentials, Fault};
 use super::gather::{ROUND, ask_all, ask_one};
 use super::{
-    ClusterStatus, Evidence, Filter, Incident, NodeStatus, NodeView, Request, Response, Stalls, Summary,
-    discovery,
+    ClusterStatus, Evidence, Filter, Incident, Location, NodeStatus, NodeView, Request, Response, Stalls,
+    Summary, discovery,
 };
-use crate::block_log::Excerpt;
+use crate::block_log::{Excerpt, Present};
 use crate::config::{Config, policy};
+use crate::process::calendar_ms;
 
 /// For a node that others can still hear.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -268,16 +269,61 @@ impl Client {
         missing
     }
 
+    /// By the newest policy that any node has. Nothing is taken from the operator's own file.
+    pub(crate) async fn locate(&self, summary: &Summary, external: SocketAddrV4) -> Result<Location> {
+        let requests = self.members.iter().map(|node| (&*node.name, Request::Locate(external)));
+        let locations =
+            self.ask_each(summary, requests).await.into_values().filter_map(|answer| match answer {
+                Response::Locate(location) => Some(location),
+                _ => None,
+            });
+        // An address never leaves its shard, even when it leaves the pool.
+        locations
+            .max_by_key(|it| (it.shard.is_some(), it.policy))
+            .context("no node answers; see `keel status`")
+    }
+
+    /// How a shard's calendar stands beside this machine's and most nodes', by each node that takes itself for the owner.
+    pub async fn calendars(&self, summary: &Summary, shard: ShardId) -> Vec<Present> {
+        let read = |node: &Registration| {
+            let (address, key) = (node.address, self.key.clone());
+            timeout(PATIENCE, async move {
+                let mut connection = Connection::connect(address, &key).await.ok()?;
+                let asked_ms = calendar_ms();
+                let Response::Calendar(read_ms, present) =
+                    connection.ask(&Request::Calendar(shard)).await.ok()?
+                else {
+                    return None;
+                };
+                // It is ahead or behind only by what the time that the question took does not explain.
+                Some((read_ms as i64 - read_ms.max(asked_ms).min(calendar_ms()) as i64, present))
+            })
+        };
+        let asking: JoinSet<_> =
+            self.members.iter().filter(|node| summary.answered(&node.name)).map(read).collect();
+        let mut readings: Vec<_> = asking.join_all().await.into_iter().flatten().flatten().collect();
+        readings.sort_unstable_by_key(|(ahead_ms, _)| *ahead_ms);
+        // Not every node's, or one wrong calendar would make a gap of every shard's whole log.
+        let medians = || [(readings.len() - 1) / 2, readings.len() / 2].map(|at| readings[at].0);
+        let present = |&(owner_ms, checkpoint): &(i64, Option<_>)| {
+            let others_ahead_ms = medians().into_iter().chain([0]).map(|ms| ms - owner_ms).collect();
+            Some(Present { checkpoint: checkpoint?, others_ahead_ms })
+        };
+        readings.iter().filter_map(present).collect()
+    }
+
     /// What the nodes' files say of a block, and the nodes that could not be searched, each with the reason.
     pub async fn block_events(
         &self,
         summary: &Summary,
+        shard: ShardId,
         block: SocketAddrV4,
         times: &RangeInclusive<u64>,
     ) -> (Excerpt, Vec<String>) {
         let search = |node: &Registration| {
             let answered = summary.answered(&node.name);
-            let (name, request) = (node.name.clone(), Request::BlockEvents { block, times: times.clone() });
+            let (name, request) =
+                (node.name.clone(), Request::BlockEvents { shard, block, times: times.clone() });
             let asking = timeout(SEARCH_PATIENCE, ask(node.address, self.key.clone(), request));
             async move {
                 let found = match if answered { asking.await.ok() } else { None } {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ipnet::Ipv4Net;
 use keel_cluster::{Health, Registration};
 use keel_etcd::Charter;
-use keel_functions::{AddressRange, Explanation, Flow, LogEntry, Plan, Protocol};
+use keel_functions::{AddressRange, Checkpoint, Explanation, Flow, LogEntry, Plan, Protocol};
 use keel_state::{Entry, Epoch, Findings, Liveness, Member, NodeId, Pass, Report, ShardId, Side, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,8 @@ pub enum Request {
     Store(Vec<(ShardId, LogEntry)>),
     /// What the node's files say of one block.
     BlockEvents {
+        /// Whose files. The node itself may not have heard of the address.
+        shard: ShardId,
         /// Its address and first port.
         block: SocketAddrV4,
         /// In milliseconds since 1970.
@@ -62,6 +64,10 @@ pub enum Request {
         /// and only if it goes by this version of the policy.
         policy: u64,
     },
+    /// The shard and the block of an external address and port.
+    Locate(SocketAddrV4),
+    /// What the node's calendar reads, and how this shard's port-block log stands if the node owns it.
+    Calendar(ShardId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,6 +87,20 @@ pub(crate) enum Response {
     Checkpoint,
     Evidence(Box<Evidence>),
     Vacated(Vec<AddressRange>),
+    Locate(Location),
+    /// In milliseconds since 1970.
+    Calendar(u64, Option<Checkpoint>),
+}
+
+/// Where one node would look for an external address and port.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Location {
+    /// The version of the policy that it goes by.
+    pub policy: u64,
+    /// `None` if the address has never been in the pool.
+    pub shard: Option<ShardId>,
+    /// The first and the last of its block, if the port is in any.
+    pub ports: Option<[u16; 2]>,
 }
 
 /// What one node remembers of all that it has read from etcd.

@@ -21,7 +21,7 @@ pub use self::incidents::{Incident, Outcome, Shards, Sighting, Steps, Witness};
 pub use self::messages::{
     Absence, Evidence, Filter, FlowPage, NodeStatus, NodeView, Probe, Request, ShardCopy,
 };
-pub(crate) use self::messages::{Prospect, Recollection, Response, Role, has_ended};
+pub(crate) use self::messages::{Location, Prospect, Recollection, Response, Role, has_ended};
 pub(crate) use self::outlook::{Copies, Outlook};
 pub use self::queue::Queue;
 pub(crate) use self::recall::{Recall, Repairs, addresses_to_ask};

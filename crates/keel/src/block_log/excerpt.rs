@@ -6,6 +6,8 @@ use std::ops::RangeInclusive;
 use keel_functions::{BlockEvent, Checkpoint, Serial};
 use serde::{Deserialize, Serialize};
 
+use super::Present;
+
 /// The result of searching one node's files, or several nodes'.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Excerpt {
@@ -13,6 +15,11 @@ pub struct Excerpt {
     pub(super) events: Vec<(BlockEvent, Option<Serial>)>,
     /// Those of its shard.
     pub(super) checkpoints: Vec<Checkpoint>,
+    /// Those that show a step of its calendar, from any time.
+    pub(super) steps: Vec<Checkpoint>,
+    /// What its owner says, if the cluster was asked.
+    #[serde(skip)]
+    pub present: Vec<Present>,
     /// For each of the shard's logs, the numbers of all the events that were read, whichever block they are about.
     numbers: BTreeMap<u64, Vec<RangeInclusive<u64>>>,
     /// Files that could not be read, or have damaged lines.
@@ -25,10 +32,18 @@ impl Excerpt {
         self.events.is_empty() && self.checkpoints.is_empty()
     }
 
+    /// Whether every log that was found is one that an owner still keeps, and so has said how its calendar stands.
+    pub fn is_up_to_date(&self) -> bool {
+        let is_kept = |log_ms| self.present.iter().any(|it| it.checkpoint.last.log_ms == log_ms);
+        self.checkpoints.iter().all(|it| is_kept(it.last.log_ms))
+    }
+
     /// Adds what other files say.
     pub fn merge(&mut self, other: Self) {
         self.events.extend(other.events);
         self.checkpoints.extend(other.checkpoints);
+        self.steps.extend(other.steps);
+        self.present.extend(other.present);
         self.damage.extend(other.damage);
         other
             .numbers

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
-use keel_functions::{AddressRange, BlockEvent, Checkpoint, Happening, LogEntry, Plan, Serial};
+use keel_functions::{AddressRange, BlockEvent, Checkpoint, Era, Happening, LogEntry, Plan, Serial};
 use keel_state::ShardId;
 use memchr::memmem::Finder;
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,14 @@ struct CheckpointLine {
     log: u64,
     events: u64,
     punctual_from: Timestamp,
+    /// These two are left out until the calendar has made a step,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    era_from: Option<Timestamp>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    era_after: Option<u64>,
+    /// and earlier versions did not write this either.
+    #[serde(default)]
+    skew_ms: i64,
     addresses: Vec<AddressRange>,
     first_port: u16,
     port_block: u32,
@@ -63,13 +71,17 @@ pub(super) fn write(out: &mut Vec<u8>, plan: &Plan, shard: ShardId, entry: LogEn
                 number: Some(serial.number),
             })?
         }
-        LogEntry::Checkpoint(Checkpoint { last, punctual_from_ms, .. }) => {
+        LogEntry::Checkpoint(Checkpoint { last, punctual_from_ms, era, skew_ms, .. }) => {
+            let era = Some(era).filter(|&era| era != Era::first(last.log_ms));
             let [first_port, last_port] = plan.first_block().context("there are no blocks")?;
             serde_json::to_vec(&CheckpointLine {
                 checkpoint: timestamp(time_ms),
                 log: last.log_ms,
                 events: last.number,
                 punctual_from: timestamp(punctual_from_ms),
+                era_from: era.map(|era| timestamp(era.from_ms)),
+                era_after: era.map(|era| era.after),
+                skew_ms,
                 addresses: plan.addresses_of(shard),
                 first_port,
                 port_block: u32::from(last_port - first_port) + 1,
@@ -102,6 +114,7 @@ pub(super) enum Line {
 }
 
 /// Reads one shard's lines, in search of one block.
+#[derive(Clone)]
 pub(super) struct Reader {
     shard: ShardId,
     address: Ipv4Addr,
@@ -152,12 +165,26 @@ impl Reader {
         if !has_block {
             return Line::OtherCheckpoint;
         }
-        Line::Checkpoint(Checkpoint {
+        Line::Checkpoint(line.into())
+    }
+}
+
+impl From<CheckpointLine> for Checkpoint {
+    fn from(line: CheckpointLine) -> Self {
+        Self {
             time_ms: ms(line.checkpoint),
             last: Serial { log_ms: line.log, number: line.events },
             punctual_from_ms: ms(line.punctual_from),
-        })
+            era: Era { from_ms: line.era_from.map_or(line.log, ms), after: line.era_after.unwrap_or(0) },
+            skew_ms: line.skew_ms,
+        }
     }
+}
+
+/// The checkpoint in a line that is without its line feed, whichever blocks the shard had then.
+pub(super) fn checkpoint(shard: ShardId, line: &[u8]) -> Option<Checkpoint> {
+    line.split_last_chunk().filter(|(before, end)| **end == trailer(shard, before))?;
+    serde_json::from_slice::<CheckpointLine>(line).ok().map(Checkpoint::from)
 }
 
 /// From text that ends with `"log":1,"number":2`.

@@ -4,15 +4,19 @@
 //! sink only has to keep from confirming too soon.
 
 mod answer;
+mod calendar;
 mod collector;
 mod delivery;
 mod disk;
 mod excerpt;
+mod expiry;
 mod files;
 #[cfg(test)]
 mod fixtures;
+mod hung;
 mod ipfix;
 mod line;
+mod steps;
 #[cfg(test)]
 mod tests;
 mod troubles;
@@ -28,6 +32,7 @@ use keel_functions::{LAPSE, LogEntry, Plan, Sinks};
 use keel_state::ShardId;
 
 pub use self::answer::{Answer, Holding};
+pub use self::calendar::Present;
 pub use self::excerpt::Excerpt;
 pub use self::files::Files;
 pub(crate) use self::troubles::Troubles;

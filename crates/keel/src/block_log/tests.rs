@@ -1,13 +1,16 @@
 //! From entries to files, and from whatever is left of the files to an answer.
 
+mod calendars;
+
 use std::fs;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keel_functions::Happening::{Assigned, Held, Released};
 use keel_functions::{BlockEvent, Checkpoint, Happening, LogEntry, Plan, Serial};
-use keel_state::ShardId;
+use keel_state::{ShardId, Time};
 
 use super::answer::Gap;
 use super::files::LOOK_BACK_MS;
@@ -25,6 +28,10 @@ fn plan(nat: &str) -> Arc<Plan> {
     let settings =
         toml::from_str(&format!("subscribers.prefixes = ['100.64.0.0/10']\n[nat]\n{nat}")).unwrap();
     Arc::new(Plan::new(settings, 1).unwrap())
+}
+
+fn after_days(days: u64) -> Time {
+    Time::default() + Duration::from_hours(24 * days)
 }
 
 /// Six hours of one shard, which ended two days ago. Times are in minutes since its start.
@@ -47,7 +54,7 @@ impl Story {
             story.entries.push(LogEntry::Checkpoint(Checkpoint {
                 time_ms,
                 last,
-                punctual_from_ms: start_ms,
+                ..Checkpoint::first(start_ms)
             }));
             let (happening, since, host, port) = match minute {
                 5 => (Assigned, 5, 1, BUSY),
@@ -86,6 +93,14 @@ impl Story {
     fn edit(&self, node: &str, minute: u64, change: impl Fn(String) -> String) {
         let path = self.files(node).path(self.ms(minute) / (60 * MINUTE_MS), SHARD);
         fs::write(&path, change(fs::read_to_string(&path).unwrap())).unwrap();
+    }
+
+    /// As a node does that has run for longer than `days` since it wrote the files.
+    fn expire(&self, node: &str, days: u32) {
+        let expiry = self.files(node).expiry(Time::default());
+        for uptime in [0, days + 1] {
+            expiry.delete_older_than(days, after_days(uptime.into()), calendar_ms()).unwrap();
+        }
     }
 
     /// The hosts of the holders and of the possible holders, and the gap.
@@ -191,10 +206,10 @@ fn deleted_hours_are_a_gap() {
     story.store("a", |_, _| true);
     story.store("b", |minute, _| minute >= 240);
     assert_eq!(story.gap(&["b"], UNUSED, 300), Some(Gap::NoHistory));
-    story.files("a").delete_older_than(2).unwrap();
+    story.expire("a", 2);
     assert_eq!([100, 358].map(|minute| story.gap(&["a"], UNUSED, minute).is_some()), [true, true]);
     story.store("a", |_, _| true);
-    story.files("a").delete_older_than(3).unwrap();
+    story.expire("a", 3);
     assert_eq!([100, 358].map(|minute| story.gap(&["a"], UNUSED, minute)), [None, None]);
 }
 
@@ -205,7 +220,7 @@ fn a_shard_that_lost_its_state_leaves_a_gap_until_its_next_log_begins() {
     let log_ms = story.ms(110);
     let checkpoint = |minute| {
         let (time_ms, last) = (story.ms(minute), Serial { log_ms, number: 0 });
-        LogEntry::Checkpoint(Checkpoint { time_ms, last, punctual_from_ms: log_ms })
+        LogEntry::Checkpoint(Checkpoint { time_ms, last, ..Checkpoint::first(log_ms) })
     };
     story.entries = (110..130).map(checkpoint).collect();
     story.store("a", |_, _| true);
@@ -273,13 +288,62 @@ fn a_log_of_other_addresses_or_other_blocks_proves_nothing() {
 }
 
 #[test]
-fn the_files_of_an_earlier_version_name_holders_but_never_nobody() {
+fn files_without_numbers_name_only_possible_holders() {
     let story = Story::new("earlier");
     story.store("a", |_, event| event.is_some());
     let unnumbered = |line: &str| format!("{}}}\n", line.split_once(r#","log""#).unwrap().0);
     story.edit("a", 200, |text| text.lines().map(unnumbered).collect());
-    assert_eq!(story.ask(&["a"], CHANGING, 205..=205), (vec![2], vec![], None));
+    assert_eq!(story.ask(&["a"], CHANGING, 205..=205), (vec![], vec![2], Some(Gap::NoLog)));
     assert_eq!(story.gap(&["a"], CHANGING, 215), Some(Gap::NoLog));
+}
+
+#[test]
+fn an_hour_is_deleted_only_when_the_calendar_and_the_nodes_uptime_agree_that_it_is_old() {
+    let story = Story::new("expiry");
+    story.store("a", |_, _| true);
+    let has = |minute| story.files("a").path(story.ms(minute) / (60 * MINUTE_MS), SHARD).exists();
+    let next_year_ms = calendar_ms() + 365 * 24 * 60 * MINUTE_MS;
+    let run_for = |days, calendar_ms| {
+        // The machine has been up for long, which says nothing about the files.
+        let expiry = story.files("a").expiry(after_days(500));
+        (0..=days).for_each(|day| expiry.delete_older_than(10, after_days(500 + day), calendar_ms).unwrap());
+    };
+    [0, 4, 0, 6].into_iter().for_each(|days| run_for(days, next_year_ms));
+    assert!(has(0) && has(100), "ten days have not passed");
+    run_for(1, calendar_ms());
+    assert!(has(0) && has(100), "the calendar says that they are two days old");
+    // A calendar that is behind puts new events among the old.
+    story.store("a", |minute, _| minute == 100);
+    run_for(0, next_year_ms);
+    assert_eq!([0, 100].map(has), [false, true]);
+    run_for(11, next_year_ms);
+    assert!(!has(100));
+}
+
+#[test]
+fn a_file_that_hangs_holds_up_only_itself() {
+    let story = Story::new("hung");
+    story.store("a", |_, _| true);
+    let files = story.files("a");
+    let path = files.path(story.ms(100) / (60 * MINUTE_MS), SHARD);
+    fs::remove_file(&path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let (done, answers) = std::sync::mpsc::channel();
+    let times = story.ms(205)..=story.ms(205);
+    std::thread::spawn(move || {
+        // If each waited for the file again, these would take minutes.
+        for _ in 0..100 {
+            let excerpt =
+                files.search(SHARD, format!("198.18.0.1:{CHANGING}").parse().unwrap(), &times).unwrap();
+            done.send((Answer::new(&excerpt, &times, calendar_ms()), excerpt.damage)).unwrap();
+        }
+    });
+    let give_up_at = std::time::Instant::now() + Duration::from_secs(60);
+    for _ in 0..100 {
+        let (answer, damage) = answers.recv_timeout(give_up_at - std::time::Instant::now()).unwrap();
+        assert_eq!((answer.holders.len(), answer.gap), (1, None));
+        assert_eq!(damage, [format!("cannot read {} (the disk does not answer)", path.display())]);
+    }
 }
 
 #[test]
@@ -294,7 +358,7 @@ fn write_a_day() {
         let block = std::net::SocketAddrV4::new(address, 64 * rand::random_range(16..1024));
         let subscriber = [100, 64, rand::random(), rand::random()].into();
         let event = BlockEvent { time_ms, happening: Assigned, since_ms: time_ms, subscriber, block };
-        let checkpoint = LogEntry::Checkpoint(Checkpoint { time_ms, last, punctual_from_ms: log_ms });
+        let checkpoint = LogEntry::Checkpoint(Checkpoint { time_ms, last, ..Checkpoint::first(log_ms) });
         let checkpoint = number.is_multiple_of(10 * EVENTS_PER_S).then_some(checkpoint);
         [LogEntry::Event(event, last)].into_iter().chain(checkpoint).map(|entry| (SHARD, entry))
     };

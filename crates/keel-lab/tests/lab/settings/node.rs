@@ -90,13 +90,18 @@ fn the_log_is_kept_for_as_many_days_as_configured() -> Result<()> {
         let hour = (Timestamp::now() - SignedDuration::from_hours(24 * days_ago)).strftime("%Y-%m-%dT%H");
         lab.cluster().site().path("blocks").join(node_name(0)).join(hour.to_string())
     };
-    let (old, recent) = (folder(4), folder(3));
-    [&old, &recent].into_iter().try_for_each(fs::create_dir_all)?;
+    let (old, recent, misdated) = (folder(4), folder(3), folder(5));
+    [&old, &recent, &misdated].into_iter().try_for_each(fs::create_dir_all)?;
+    // The node has run for four days since it wrote in two of them.
+    lab.cluster().kill(0)?;
+    [&old, &recent].into_iter().try_for_each(|folder| fs::write(folder.join("idle-since"), "0\n"))?;
+    fs::write(old.with_file_name("uptime"), format!("{}\n", 4 * 86_400))?;
     // A node tidies as it starts, and then only every ten minutes.
     lab.cluster().restart(0)?;
     wait::until("the old hour to be deleted", || (!old.exists()).then_some(()).context("it is there"))?;
     wait::sleep(QUIET)?;
     assert!(recent.exists(), "an hour that is to be kept was deleted");
+    assert!(misdated.exists(), "an hour was deleted on the word of the calendar alone");
     Ok(())
 }
 

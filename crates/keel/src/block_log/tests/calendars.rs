@@ -1,0 +1,242 @@
+//! A real shard logs by calendars that are wrong, and every answer is compared with what its table held at the time.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use etherparse::PacketBuilder;
+use keel_functions::{LogEntry, Middlebox, Occupancy, Plan, Sinks};
+use keel_state::testing::Pair;
+use keel_state::{HashKey, Side, Slot, Store};
+use rand::prelude::*;
+
+use super::SHARD;
+use crate::block_log::{Answer, Entry, Excerpt, Files, Present};
+
+const SECOND: i64 = 1000;
+const MINUTE: i64 = 60 * SECOND;
+const HOUR: i64 = 60 * MINUTE;
+const BEGINNING_MS: i64 = 1_800_000_000_000;
+/// The first ports of all the blocks that there are.
+const BLOCKS: [u16; 4] = [65_280, 65_344, 65_408, 65_472];
+
+/// What was true at one time.
+struct Moment {
+    true_ms: i64,
+    /// Of the owner's calendar.
+    error_ms: i64,
+    /// By the shard's clock, until then.
+    lost_ms: i64,
+    holders: BTreeMap<u16, Ipv4Addr>,
+}
+
+struct Shard {
+    plan: Arc<Plan>,
+    pair: Pair<Middlebox>,
+    root: PathBuf,
+    error_ms: i64,
+    lost_ms: i64,
+    has_disks: bool,
+    entries: Vec<Entry>,
+    moments: Vec<Moment>,
+}
+
+impl Shard {
+    fn new(name: &str, error_ms: i64) -> Self {
+        let settings = "subscribers.prefixes = ['100.64.0.0/24']\nlog.directory = 'unused'\nflows.max = 100\n\
+                        timeouts.udp_s = 700\nnat = { pool = ['198.18.0.1'], first_port = 65280, port_rest_s = 1 }";
+        let plan = Arc::new(Plan::new(toml::from_str(settings).unwrap(), 1).unwrap());
+        let (for_store, for_function) = (plan.clone(), plan.clone());
+        let store = move || {
+            Store::new(for_store.records_per_shard(), HashKey([1, 2]), Occupancy::new(for_store.clone()))
+        };
+        let pair = Pair::new(1, || Middlebox::new(for_function.clone(), [1; 32]), store);
+        let root = std::env::temp_dir().join(format!("keel-log-{}-{name}", std::process::id()));
+        let (entries, moments) = Default::default();
+        Self { plan, pair, root, error_ms, lost_ms: 0, has_disks: true, entries, moments }
+    }
+
+    fn true_ms(&self) -> i64 {
+        BEGINNING_MS + self.lost_ms + (self.pair.now().as_nanos() / 1_000_000) as i64
+    }
+
+    fn set_calendar(&mut self, ahead_ms: i64) {
+        let calendar_ms = (self.true_ms() + self.error_ms + ahead_ms) as u64;
+        self.pair.transact(SHARD, |function, _| function.set_calendar(calendar_ms));
+    }
+
+    /// Time passes, each of `hosts` sends a packet, and there is a checkpoint.
+    fn tick(&mut self, ms: i64, hosts: &[u8]) {
+        self.set_calendar(ms);
+        self.pair.advance(Duration::from_millis(ms as u64));
+        self.set_calendar(0);
+        for &host in hosts {
+            let (mut packet, builder) =
+                (Vec::new(), PacketBuilder::ipv4([100, 64, 0, host], [8, 8, 8, 8], 64));
+            builder.udp(5000, 9).write(&mut packet, &[]).unwrap();
+            self.pair.send(Side::Inside, &packet);
+        }
+        self.pair.transact(SHARD, |function, state| function.checkpoint(state, Duration::ZERO));
+        for (_, report) in self.pair.take_reports().into_iter().filter(|_| self.has_disks) {
+            let (entry, _) = LogEntry::from_report(&report).unwrap();
+            self.entries.push((SHARD, entry));
+            if let Some(event) = entry.event() {
+                self.pair.transact(SHARD, |function, state| function.confirm(state, &event, Sinks::DISK));
+            }
+        }
+        let records = self.pair.owner().store(SHARD).unwrap().records_from(Slot(0));
+        let ports = records.map(|(_, record)| record).filter(|record| record.holds_port());
+        let holders = ports.map(|it| (it.external().port() / 64 * 64, *it.inside().ip())).collect();
+        let (true_ms, error_ms, lost_ms) = (self.true_ms() + 100, self.error_ms, self.lost_ms);
+        self.moments.push(Moment { true_ms, error_ms, lost_ms, holders });
+    }
+
+    fn run(&mut self, minutes: i64, hosts: &[u8]) {
+        (0..minutes).for_each(|_| self.tick(MINUTE, hosts));
+    }
+
+    fn files(&self) -> Files {
+        Files::at(self.root.clone(), self.plan.clone())
+    }
+
+    fn write(&mut self) {
+        self.files().prepare().unwrap();
+        self.files().append(&std::mem::take(&mut self.entries)).unwrap();
+    }
+
+    /// As it looks to someone whose own calendar is right.
+    fn present(&mut self) -> Present {
+        let mut checkpoint = None;
+        self.pair.transact(SHARD, |function, state| checkpoint = function.present_checkpoint(state));
+        Present { checkpoint: checkpoint.unwrap(), others_ahead_ms: vec![-self.error_ms] }
+    }
+
+    /// Fails at a wrong answer. Returns for how many of the blocks there is a gap.
+    fn check(&self, moment: &Moment, present: Option<&Present>) -> usize {
+        let times = moment.true_ms as u64..=moment.true_ms as u64;
+        let is_gap = |&port: &u16| {
+            let block = SocketAddrV4::new([198, 18, 0, 1].into(), port);
+            let mut excerpt: Excerpt = self.files().search(SHARD, block, &times).unwrap();
+            excerpt.present.extend(present.cloned());
+            let answer = Answer::new(&excerpt, &times, u64::MAX);
+            let named: Vec<_> = answer.holders.iter().map(|it| it.subscriber).collect();
+            let truth = Vec::from_iter(moment.holders.get(&port).copied());
+            let is_right = named == truth || answer.gap.is_some() && named.is_empty();
+            assert!(is_right, "{:?}: {truth:?} had {port} at {times:?}, but {answer:?}", self.root);
+            answer.gap.is_some()
+        };
+        BLOCKS.into_iter().filter(is_gap).count()
+    }
+
+    /// Of all the moments, by the files alone.
+    fn gaps(&mut self) -> Vec<usize> {
+        self.write();
+        self.moments.iter().map(|moment| self.check(moment, None)).collect()
+    }
+}
+
+impl Drop for Shard {
+    fn drop(&mut self) {
+        let _ = std::fs::remove_dir_all(&self.root);
+    }
+}
+
+#[test]
+fn a_fast_calendar_that_is_put_back_blames_nobody_for_the_next_holders_packets() {
+    let mut shard = Shard::new("put-back", HOUR);
+    shard.run(70, &[]);
+    shard.run(5, &[1, 2, 3, 4]);
+    shard.run(15, &[]);
+    shard.run(5, &[5, 6, 7, 8]);
+    shard.error_ms = 0;
+    shard.run(70, &[5, 6, 7, 8]);
+    assert_eq!(shard.gaps()[160..164], [0; 4], "once the repeated hour is over, there are answers again");
+}
+
+#[test]
+fn a_slow_calendar_that_is_put_forward_does_not_hide_a_block_that_is_held() {
+    let mut shard = Shard::new("put-forward", -2 * HOUR);
+    shard.run(300, &[]);
+    shard.run(2, &[1]);
+    shard.error_ms = 0;
+    shard.run(130, &[1]);
+    assert_eq!(shard.gaps()[425..431], [0; 6]);
+}
+
+/// As when a backup that was paused takes over with the time of an old batch.
+#[test]
+fn a_shards_clock_that_has_lost_hours_does_not_hide_a_block_that_is_held() {
+    let mut shard = Shard::new("lost-hours", 0);
+    shard.run(300, &[]);
+    shard.run(2, &[1]);
+    shard.lost_ms = 2 * HOUR;
+    shard.run(50, &[1]);
+    shard.gaps();
+}
+
+#[test]
+fn a_calendar_that_was_wrong_for_a_while_leaves_the_time_before_it_as_it_was() {
+    let mut shard = Shard::new("for-a-while", 0);
+    for (error_ms, host) in [(0, 1), (365 * 24 * HOUR, 2), (0, 3)] {
+        shard.error_ms = error_ms;
+        shard.run(20, &[host]);
+    }
+    assert_eq!(shard.gaps()[..19], [0; 19]);
+}
+
+#[test]
+fn whatever_the_calendars_do_an_answer_is_right_or_a_gap() {
+    let seeds = std::env::var("KEEL_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
+    let (mut asked, mut gaps) = (0, 0);
+    for seed in 0..seeds {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (is_steady, is_lossy) = (seed % 8 == 0, seed % 2 == 1);
+        let mut shard = Shard::new(&format!("seed-{seed}"), 0);
+        live(&mut shard, &mut random, is_steady, is_lossy);
+        let present = shard.present();
+        // A disk is missing for some of the time, and entries come in any order.
+        let missing = random.random_range(0..shard.entries.len());
+        let missing = missing..missing + if is_lossy { random.random_range(0..30) } else { 0 };
+        let kept = shard.entries.iter().enumerate().filter(|(at, _)| !missing.contains(at));
+        shard.entries = kept.map(|(_, entry)| *entry).collect();
+        shard.entries.shuffle(&mut random);
+        shard.write();
+        for moment in shard.moments[..shard.moments.len() - 1].choose_multiple(&mut random, 25) {
+            let (has_kept_time, was_right) = (moment.lost_ms == shard.lost_ms, moment.error_ms == 0);
+            if has_kept_time {
+                let found = shard.check(moment, Some(&present));
+                assert!(found == 0 || !is_steady, "seed {seed} has a gap for no reason");
+                (asked, gaps) = (asked + BLOCKS.len(), gaps + found);
+            }
+            // The files alone do, if they are whole and the calendar was right then or in the end.
+            if !is_lossy && (was_right || has_kept_time && shard.error_ms == 0) {
+                shard.check(moment, None);
+            }
+        }
+    }
+    assert!(4 * gaps < 3 * asked, "{gaps} of {asked} answers are gaps");
+}
+
+/// Some hours of subscribers who come and go, steps of the calendar, failovers and outages of the disks.
+fn live(shard: &mut Shard, random: &mut StdRng, is_steady: bool, is_lossy: bool) {
+    let longest_tick_ms = *[10 * SECOND, 2 * MINUTE, 10 * MINUTE].choose(random).unwrap();
+    let mut hosts = Vec::new();
+    for tick in 0..200 {
+        let size_ms = *[5 * SECOND, 10 * MINUTE, 3 * HOUR, 400 * 24 * HOUR].choose(random).unwrap();
+        let size_ms = random.random_range(SECOND..size_ms);
+        match if tick == 0 { 0 } else { random.random_range(0..200) } {
+            0..3 if !is_steady => shard.error_ms = if random.random() { size_ms } else { -size_ms },
+            3..9 => shard.error_ms = 0,
+            9 if !is_steady && tick % 3 == 0 => shard.lost_ms += size_ms.min(3 * HOUR),
+            10..14 => shard.pair.take_over(),
+            14..16 if is_lossy => shard.has_disks = false,
+            16..26 => shard.has_disks = true,
+            26..46 => hosts.push(random.random_range(1..200)),
+            46..76 if !hosts.is_empty() => drop(hosts.swap_remove(random.random_range(0..hosts.len()))),
+            _ => {}
+        }
+        shard.tick(random.random_range(SECOND..longest_tick_ms), &hosts);
+    }
+}
