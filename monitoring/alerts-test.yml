@@ -137,6 +137,19 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'keel_drops_total{job="keel",instance="n0",reason="old_policy"}', values: 0x3 9x7 18+9x30}
+    alert_rule_test:
+      - {alertname: KeelOldPolicy, eval_time: 5m}
+      - alertname: KeelOldPolicy
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel, instance: n0, reason: old_policy}
+            exp_annotations:
+              summary: "n0 refuses new flows because it lacks the newest policy"
+              runbook: docs/runbook.md#keeloldpolicy
+
+  - interval: 30s
+    input_series:
       - {series: 'keel_block_log_fullest_ratio{job="keel",instance="n0"}', values: 0.2x10 1x30}
     alert_rule_test:
       - {alertname: KeelBlockLogFull, eval_time: 5m}

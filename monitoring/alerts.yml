@@ -78,6 +78,14 @@ groups:
           summary: "New flows are refused for lack of room in a table"
           runbook: docs/runbook.md#keeltablefull
 
+      - alert: KeelOldPolicy
+        expr: rate(keel_drops_total{reason="old_policy"}[1m]) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses new flows because it lacks the newest policy"
+          runbook: docs/runbook.md#keeloldpolicy
+
       - alert: KeelBlockLogFull
         expr: max by (job) (keel_block_log_fullest_ratio) >= 1
           or sum by (job) (rate(keel_drops_total{reason="backlog_full"}[1m])) > 0

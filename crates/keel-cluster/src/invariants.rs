@@ -28,6 +28,7 @@ pub(crate) fn check_rewrite(
         new.epoch == old.map_or(Epoch(1), |old| old.epoch.next()),
         "each rewrite takes the next epoch (rule 6)",
     );
+    check(old.is_none_or(|old| old.policy <= new.policy), "an entry's policy never falls (rule 17)");
 
     let has_complete_table = standing.is_some_and(Standing::has_complete_table);
     let Some(old) = old.filter(|_| !new.cause.starts_empty()) else {

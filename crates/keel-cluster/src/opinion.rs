@@ -51,6 +51,11 @@ pub trait Opinions {
         false
     }
 
+    /// The version of the policy that `peer` last said it has.
+    fn policy_of(&self, _peer: NodeId) -> Option<u64> {
+        None
+    }
+
     /// The failure timeout that is in force.
     fn timeout(&self) -> Duration {
         Duration::ZERO

@@ -68,6 +68,8 @@ pub enum DropReason {
     SubscribersFull,
     /// It needs a new block of ports, and the log is too far behind to record that.
     BacklogFull,
+    /// It would open a flow, and its node has yet to get the policy that `keel apply` last stored.
+    OldPolicy,
 }
 
 impl Reason for DropReason {

@@ -155,6 +155,7 @@ impl Guess {
             // Calm, and out of patience with any drain: a steward that is neither only does less.
             now: start + Duration::from_secs(60),
             calm: true,
+            policy: 0,
         };
         (steward.steps().pop().map(|(_, step)| step), steward.is_stranded(SHARD, &entry))
     }

@@ -107,8 +107,16 @@ impl World {
             let epoch = Epoch(old.epoch - self.random.random_range(2..8));
             let holder = |node| Member { node: NodeId(node), incarnation: old.incarnation - 2 };
             let (owner, backups, past) = (holder(0), vec![holder(1)], Vec::new());
-            *entry =
-                Some(Entry { epoch, owner, backups, past, cause: Cause::Move, losses: 0, opens_at_ms: 0 });
+            *entry = Some(Entry {
+                epoch,
+                owner,
+                backups,
+                past,
+                cause: Cause::Move,
+                losses: 0,
+                opens_at_ms: 0,
+                policy: 0,
+            });
         }
         self.judge.head_start = old.head_start();
     }

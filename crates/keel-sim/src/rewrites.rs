@@ -34,13 +34,15 @@ impl World {
             Cause::Takeover | Cause::Recovery => (Some(Situation::Takeover), Situation::FaultDuringTakeover),
             Cause::BackupFailed => (Some(Situation::BackupReplaced), Situation::FaultDuringNewCopy),
             Cause::Readmitted => (Some(Situation::KeptCopyReadmitted), Situation::FaultDuringNewCopy),
-            Cause::Move | Cause::Protected if has + dead < had.min(self.setup.control.copies) => {
+            Cause::Move | Cause::Protected | Cause::Policy
+                if has + dead < had.min(self.setup.control.copies) =>
+            {
                 return broken(
                     Promise::Survival,
                     format!("a planned move left shard {shard} with {has} complete copies of {had}"),
                 );
             }
-            Cause::Move | Cause::Protected => {
+            Cause::Move | Cause::Protected | Cause::Policy => {
                 ((new.owner != old.owner).then_some(Situation::Handover), Situation::FaultDuringPlannedMove)
             }
             Cause::Afresh | Cause::Created if had > 0 => {

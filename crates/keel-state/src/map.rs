@@ -25,6 +25,8 @@ pub enum Cause {
     Readmitted,
     /// Every backup was complete again, so the kept copies were let go.
     Protected,
+    /// The owner has a later policy than the entry asked for (rule 17).
+    Policy,
     /// The owner took a step towards the wanted placement.
     Move,
     /// No copy was left that could serve, and the shard started empty (rule 11).
@@ -74,6 +76,9 @@ pub struct Entry {
     pub losses: u32,
     /// The shard forwards nothing until its own clock reads this, so that the ports of lost flows can rest.
     pub opens_at_ms: u64,
+    /// The oldest version of the cluster's policy by which the shard may open flows. It never falls (rule 17).
+    #[serde(default)]
+    pub policy: u64,
 }
 
 impl Entry {

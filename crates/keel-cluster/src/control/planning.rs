@@ -32,6 +32,7 @@ impl Control {
             stopped: &self.stopped,
             now,
             calm: self.is_calm(now),
+            policy: self.policy.held,
         }
     }
 

@@ -5,5 +5,6 @@ mod broken_link;
 mod cluster;
 mod mass_failure;
 mod partition;
+mod policy;
 mod readmission;
 mod unrouted;

@@ -15,6 +15,12 @@ use crate::reserve::Reserve;
 use crate::{DropReason, Flow, Occupancy, State};
 
 impl Middlebox {
+    /// Rules that are known to have been replaced let nothing new through. The sender is not told, so that it tries again.
+    #[inline]
+    pub(super) fn check_policy(&self) -> Result<(), DropReason> {
+        if self.plan.policy().version < self.required_policy { Err(DropReason::OldPolicy) } else { Ok(()) }
+    }
+
     /// Whether `subscriber` may have the flow that a packet from `side` opens, in place of an `ended` one with the same
     /// ends if there is one. Returns what to charge to its rate once the flow has opened.
     #[inline]

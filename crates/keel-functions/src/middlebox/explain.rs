@@ -194,6 +194,7 @@ impl Middlebox {
         // A stand-in, so that this one's counters, allowances and random numbers stay as they are.
         let mut stand_in = Self::new(self.plan.clone(), seed);
         stand_in.rate_limiter = self.rate_limiter.clone();
+        stand_in.require_policy(self.required_policy);
         stand_in.set_infrastructure(self.infrastructure.clone());
         let (mut rewritten, found) = (packet.to_vec(), state.find(class.index, class.key));
         let fate = stand_in.process(state, &class.parsed, found, &mut rewritten);

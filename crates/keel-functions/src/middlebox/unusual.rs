@@ -100,6 +100,7 @@ impl Middlebox {
         if !self.plan.passes_untracked(parsed.side, packet) {
             return Err(DropReason::UnsupportedProtocol);
         }
+        self.check_policy()?;
         let (source, destination) = ipv4::addresses(packet)?;
         self.infrastructure.check(source, destination)?;
         self.check_remote(parsed, remote_of(parsed.side, packet)?)?;

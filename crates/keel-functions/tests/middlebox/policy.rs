@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use keel_functions::DropReason::{NoFlow, NotASubscriber, NotInPool, Quota, Rule};
+use keel_functions::DropReason::{NoFlow, NotASubscriber, NotInPool, OldPolicy, Quota, Rule};
 use keel_functions::{Plan, Policy, Protocol};
+use keel_state::ShardId;
 
 use crate::rig::{Rig, settings};
 use crate::wire::{CLIENT, SERVER, Tcp, ping, pong, subscriber, udp, with_port};
@@ -76,6 +77,33 @@ fn a_pool_that_does_not_suit_the_shards_is_refused() {
         assert!(error.contains(words), "{error}");
     }
     assert_eq!(steps(&running, "nat.pool = ['198.18.0.0/29']").unwrap().len(), 2);
+}
+
+#[test]
+fn a_change_of_the_pool_that_was_cut_short_still_waits_before_it_gives_addresses_out() {
+    let (larger, address) = ("nat.pool = ['198.18.0.0/29']", [198, 18, 0, 7].into());
+    let mut running = Plan::new(settings("nat.pool = ['198.18.0.0/30']"), SHARDS).unwrap();
+    for _ in 0..2 {
+        let steps = steps(&running, larger).unwrap();
+        let gives_out = |step| running.with_policy(step).unwrap().gives_out(address);
+        assert_eq!(steps.iter().map(gives_out).collect::<Vec<_>>(), [false, true]);
+        running = running.with_policy(&steps[0]).unwrap();
+    }
+    running = running.with_policy(&steps(&running, larger).unwrap()[1]).unwrap();
+    assert_eq!(steps(&running, larger).unwrap().len(), 1);
+}
+
+#[test]
+fn a_node_that_knows_of_a_later_policy_keeps_its_flows_and_opens_none_until_it_has_it() {
+    let mut rig = Rig::new("");
+    let external = rig.open(CLIENT).unwrap();
+    rig.open_and_close(CLIENT).unwrap();
+    rig.pair.transact(ShardId(0), |function, _| function.require_policy(1));
+    assert_eq!(rig.inbound(&udp(SERVER, external)), Ok(CLIENT));
+    let openings = [udp(with_port(CLIENT, 1), SERVER), Tcp::syn(900).between(CLIENT, SERVER)];
+    assert_eq!(openings.each_ref().map(|packet| rig.outbound(packet)), [Err(OldPolicy); 2]);
+    rig.apply("");
+    assert!(openings.iter().all(|packet| rig.outbound(packet).is_ok()));
 }
 
 const BYPASS: &str = "nat.bypass = [{ destination = '192.0.2.0/24' }]";

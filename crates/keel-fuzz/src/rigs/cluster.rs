@@ -98,7 +98,11 @@ impl Cluster {
         std::hint::black_box((control.deadline(), control.misplaced(now)));
         while let Some(action) = self.controls[node].poll_action() {
             match action {
-                Action::Provide(_) | Action::Alone | Action::Record(_) | Action::Ping(_) => {}
+                Action::Provide(_)
+                | Action::RequirePolicy(_)
+                | Action::Alone
+                | Action::Record(_)
+                | Action::Ping(_) => {}
                 Action::Place(layout) => {
                     let shards = self.controls[node].map().iter().count();
                     self.controls[node].handle_placement(now, keel_cluster::Placement::new(layout, shards));

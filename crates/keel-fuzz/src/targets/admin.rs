@@ -20,6 +20,7 @@ pub fn run(input: &[u8]) {
 pub fn seeds() -> Vec<Vec<u8>> {
     let filter = Filter {
         forbidden: true,
+        policy: 1,
         subscriber: Some((*CLIENT.ip()).into()),
         external: Some(([198, 18, 0, 1].into(), None)),
         remote: Some((*SERVER.ip(), Some(SERVER.port()))),

@@ -2,10 +2,11 @@
 
 use std::fs;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use keel_lab::addresses::Side;
-use keel_lab::system::wait;
+use keel_lab::system::{command, wait};
 
+use crate::support::nftables::Table;
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::{UdpFlow, deliver, expect_blocked, udp};
 use crate::support::{TestLab, server, subscriber};
@@ -149,4 +150,40 @@ fn a_retired_address_is_released_when_its_ports_have_rested_and_they_are_listed_
     let shown = apply(&lab, &[NEW_POOL], "--yes")?;
     assert!(shown.contains("is retired, but"), "{shown}");
     UdpFlow::open(&lab, subscriber(2, 1), stranger)?.expect_alive()
+}
+
+/// Node 3 hosts no member of etcd. With no TCP it gets the policy from nowhere, but its peers hear it and it keeps its shards.
+#[test]
+fn a_change_is_not_reported_in_force_while_an_owner_lacks_it_and_a_rerun_finishes_it() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let mut mail = Vec::new();
+    for host in 1..=40 {
+        let flow = UdpFlow::open(&lab, subscriber(host, 1), server(host, 25))?;
+        mail.extend((lab.owner_of(flow.inside)? == 3).then_some((host, flow)));
+    }
+    let (host, mail) = mail.pop().context("the node owns none of these subscribers")?;
+    let node = lab.cluster().node_namespace(3);
+    let drop_input = |packets| {
+        Table::new(&node, &format!("chain input {{ type filter hook input priority 0; {packets} drop; }}"))
+    };
+    let file = lab.changed_config(0, &[NO_MAIL], "wanted.toml")?.display().to_string();
+    let rejudge = || lab.keel(&["apply", "--yes", "--rejudge", &file]);
+
+    drop_input("meta l4proto tcp")?;
+    let error = rejudge().expect_err("n3 has the old rules").to_string();
+    assert!(error.contains("no answer from n3"), "{error}");
+    let (client, other) = (udp(&lab, Side::Inside, subscriber(host, 2))?, server(host, 25));
+    expect_blocked(&client, other, &mail.server)?;
+    mail.expect_alive()?;
+
+    // Still without etcd, it takes the policy from its peers, and opens flows again.
+    node.run(command("nft").arg("flush table ip test; add rule ip test input tcp sport 2379 drop"))?;
+    UdpFlow::open(&lab, subscriber(host, 3), server(host, 53))?;
+    let error =
+        lab.keel(&["apply", "--yes", &file]).expect_err("n3's backups could take over with old rules");
+    assert!(error.to_string().contains("etcd is out of reach of n3"), "{error}");
+
+    Table::remove(&node)?;
+    assert!(rejudge()?.contains("40 flows were ended"));
+    expect_blocked(&mail.server, mail.external, &mail.client)
 }

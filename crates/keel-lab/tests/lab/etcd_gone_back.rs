@@ -28,9 +28,12 @@ fn a_wiped_etcd_is_refused_and_mended_with_no_flow_lost() -> Result<()> {
 fn a_snapshot_that_lacks_only_the_policy_is_noticed() -> Result<()> {
     let lab = TestLab::up(3, &with_fixed_timers(&[]))?;
     lab.wait_until_settled()?;
-    lab.cluster().snapshot_etcd()?;
+    let old = lab.cluster().get_from_etcd("policy")?;
     let file = lab.changed_config(0, &["timeouts.udp_s=400"], "new.toml")?;
     lab.keel(&["apply", "--yes", &file.display().to_string()])?;
+    // A change rewrites the map too, so the snapshot is taken after it, with the old policy put back.
+    lab.cluster().put_in_etcd("policy", old.trim().as_bytes())?;
+    lab.cluster().snapshot_etcd()?;
     lab.expect_no_warning()?;
     lab.cluster().restore_etcd()?;
     lab.expect_warning("run `keel restore-map`")?;

@@ -113,3 +113,17 @@ fn a_flow_is_not_reported_ended_until_its_backup_knows() -> Result<()> {
     lab.kill_and_wait(owner)?;
     expect_blocked(&flow.server, flow.external, &flow.client)
 }
+
+#[test]
+fn an_owner_that_was_replaced_unawares_does_not_vouch_for_its_table() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let cluster = lab.cluster();
+    let owner = lab.owner_of(UdpFlow::open(&lab, subscriber(1, 1), server(1, 53))?.inside)?;
+    cluster.cut(owner)?;
+    cluster.wait_until_protected_without(owner)?;
+    let mut keel = cluster.keel()?;
+    keel.env("KEEL_CONFIG", cluster.config_file(owner)).args(["flows", "--subscriber", "100.64.0.1"]);
+    let error = cluster.node_namespace(owner).run(&mut keel).expect_err("its table is old").to_string();
+    assert!(error.contains("flows may be missing"), "{error}");
+    Ok(())
+}

@@ -91,7 +91,7 @@ impl World {
                 );
                 return self.suspicions += 1;
             }
-            Action::Provide(_) | Action::Alone | Action::Record(_) => return,
+            Action::Provide(_) | Action::RequirePolicy(_) | Action::Alone | Action::Record(_) => return,
             Action::Place(layout) => {
                 if *self.placement.layout() != layout {
                     self.placement = Placement::new(layout, self.setup.control.shards);

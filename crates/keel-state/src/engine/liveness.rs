@@ -66,6 +66,16 @@ impl<F: NetworkFunction> Engine<F> {
         })
     }
 
+    /// For how long, at the least, the owner of a shard has waited for one batch to be acknowledged.
+    pub fn commit_wait(&self, now: Time, shard: ShardId) -> Duration {
+        let Shard { role, commits: CommitWatch { timed: (batch, since), .. }, .. } =
+            &self.shards[shard.index()];
+        match role {
+            Role::Owner(owner) if owner.log.committed() < *batch => now.since(*since),
+            _ => Duration::ZERO,
+        }
+    }
+
     pub(super) fn sample_commits(&mut self, now: Time, shard: ShardId) {
         let Shard { role, commits, .. } = &mut self.shards[shard.index()];
         let (log, serving) = match role {

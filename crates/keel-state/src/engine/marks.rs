@@ -12,14 +12,13 @@ pub struct Mark {
 }
 
 impl<F: NetworkFunction> Engine<F> {
-    /// The place after every change so far, if this worker owns the shard.
-    pub fn mark(&self, shard: ShardId) -> Option<Mark> {
-        let Shard { epoch, role: Role::Owner(owner), .. } = self.shards.get(shard.index())? else {
+    /// The place after every change so far, if this worker owns the shard. As for a packet, that is a batch which has not been
+    /// sent yet (rule 1), so an owner that was replaced before this call never commits it.
+    pub fn mark(&mut self, shard: ShardId) -> Option<Mark> {
+        let Shard { epoch, role: Role::Owner(owner), .. } = self.shards.get_mut(shard.index())? else {
             return None;
         };
-        let last = owner.log.last();
-        let batch = if owner.has_unsealed_changes() { last.next() } else { last };
-        Some(Mark { shard, epoch: *epoch, batch })
+        Some(Mark { shard, epoch: *epoch, batch: owner.hasten_next_batch() })
     }
 
     /// Whether every backup has all that came before `mark`. `None` once its epoch is over, when they may never have.

@@ -126,3 +126,16 @@ fn an_owner_whose_batch_is_lost_asks_for_a_round_long_before_the_packet_is_stale
     story.count(0, 7);
     assert!(story.0.engines[0].deadline() <= story.0.now + Settings::new(1).hold / 10);
 }
+
+#[test]
+fn an_owner_that_was_replaced_unawares_commits_no_mark_even_if_it_changed_nothing() {
+    let mut story = Story::new(&[1]);
+    story.run(2);
+    let mark = story.0.engines[0].mark(SHARD).unwrap();
+    story.run(2);
+    assert_eq!(story.0.engines[0].has_committed(mark), Some(true));
+    story.adopt(&[1, 2], 2, &[1, 2]);
+    let mark = story.0.engines[0].mark(SHARD).unwrap();
+    story.run(10);
+    assert_eq!(story.0.engines[0].has_committed(mark), Some(false));
+}

@@ -6,7 +6,7 @@ use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use keel_cluster::Registration;
 use keel_functions::{AddressRange, Flow, Plan, Protocol};
 use keel_state::{Record, ShardId, ShardTime, Slot};
@@ -17,8 +17,8 @@ use zerocopy::FromBytes;
 use super::connection::{Connection, Credentials, Fault};
 use super::gather::{ROUND, ask_all, ask_one};
 use super::{
-    ClusterStatus, Evidence, Filter, Incident, Location, NodeStatus, NodeView, Request, Response, Stalls,
-    Summary, discovery,
+    ClusterStatus, Evidence, Filter, Incident, Lag, Location, NodeStatus, NodeView, Request, Response,
+    Rollout, Stalls, Summary, discovery,
 };
 use crate::block_log::{Excerpt, Present};
 use crate::config::{Config, policy};
@@ -176,6 +176,26 @@ impl Client {
         ask_all(&self.members, &self.key, PATIENCE).await.0
     }
 
+    /// Asks every node how far a version of the policy has come. `None` once it is in force.
+    pub(crate) async fn lag(&self, rollout: &mut Rollout) -> Option<Lag> {
+        rollout.lag(self.shards, &self.members, &ask_all(&self.members, &self.key, PATIENCE).await.0)
+    }
+
+    /// The policy, as it would be stored, of the first node to answer with one that `is_wanted`.
+    pub(crate) async fn find_policy(&self, mut is_wanted: impl FnMut(&str) -> bool) -> Option<String> {
+        let ask =
+            |node: &Registration| timeout(PATIENCE, ask(node.address, self.key.clone(), Request::Policy));
+        let mut asking: JoinSet<_> = self.members.iter().map(ask).collect();
+        while let Some(answer) = asking.join_next().await {
+            if let Ok(Ok(Ok(Response::Policy(text)))) = answer
+                && is_wanted(&text)
+            {
+                return Some(text);
+            }
+        }
+        None
+    }
+
     /// The plan of `config` with the cluster's policy, from the first node to answer. The file's own may have been edited.
     pub async fn plan(&self, config: &Config) -> Result<Arc<Plan>> {
         let (ours, theirs) = (usize::from(config.cluster.shards), self.shards);
@@ -183,15 +203,8 @@ impl Client {
             ours == theirs,
             "`cluster.shards` is {ours} here, but the cluster has {theirs}; use that value"
         );
-        let ask =
-            |node: &Registration| timeout(PATIENCE, ask(node.address, self.key.clone(), Request::Policy));
-        let mut asking: JoinSet<_> = self.members.iter().map(ask).collect();
-        while let Some(answer) = asking.join_next().await {
-            if let Ok(Ok(Ok(Response::Policy(text)))) = answer {
-                return policy::plan(&config.plan, text.as_bytes());
-            }
-        }
-        bail!("no node answers; see `keel status`")
+        let text = self.find_policy(|_| true).await.context("no node answers; see `keel status`")?;
+        policy::plan(&config.plan, text.as_bytes())
     }
 
     /// Shows `visit` the flows of `shards` that pass `filter`, until it breaks off. Returns the shards that could
@@ -202,8 +215,7 @@ impl Client {
         filter: &Filter,
         visit: impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
     ) -> Vec<ShardId> {
-        let request = |shard, from| Request::Flows { shard, from, filter: filter.clone(), kill: false };
-        self.walk(shards, Duration::ZERO, request, visit).await
+        self.walk(shards, filter, false, visit).await
     }
 
     /// Shows `visit` every flow of one shard, in one try with the owner that `summary` names. Returns whether that
@@ -230,29 +242,35 @@ impl Client {
         filter: &Filter,
         visit: impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
     ) -> Vec<ShardId> {
-        let request = |shard, from| Request::Flows { shard, from, filter: filter.clone(), kill: true };
-        self.walk(shards, TAKEOVER_PATIENCE, request, visit).await
+        self.walk(shards, filter, true, visit).await
     }
 
-    /// `patience` is how long it may wait, in all, for shards that have no owner in reach.
     async fn walk(
         &self,
         shards: impl Fn(ShardId) -> bool,
-        mut patience: Duration,
-        request: impl Fn(ShardId, Slot) -> Request,
+        filter: &Filter,
+        kill: bool,
         mut visit: impl FnMut(FoundFlow<'_>) -> ControlFlow<()>,
     ) -> Vec<ShardId> {
         let mut summary = self.summary().await;
-        let mut missing = Vec::new();
+        let filter = Filter { policy: filter.policy.max(summary.newest_policy), ..filter.clone() };
+        let request = |shard, from| Request::Flows { shard, from, filter: filter.clone(), kill };
+        // How long it may wait, in all, for shards that have no owner in reach.
+        let mut patience = if kill { TAKEOVER_PATIENCE } else { Duration::ZERO };
+        // An owner that has failed every try at one shard gets only one at each of its others.
+        let (mut missing, mut failed) = (Vec::new(), HashSet::new());
         for shard in (0..self.shards as u16).map(ShardId).filter(|&shard| shards(shard)) {
             // Every copy has a flow in the same slot, so a new owner can go on where the old one stopped.
             let (mut listed, mut cursor) = (None, Cursor::new());
             for tries in 1.. {
                 let owner = self.owner(&summary, shard);
                 if let Some(owner) = owner {
-                    listed = self.list(owner, shard, &mut cursor, &request, &mut visit).await;
+                    listed = self.list(owner, shard, &mut cursor, request, &mut visit).await;
                 }
-                if listed.is_some() || patience.is_zero() && (owner.is_none() || tries > OWNERS_TRIED) {
+                let owner = owner.map(|owner| owner.member);
+                failed.extend(owner.filter(|_| listed.is_none() && tries > OWNERS_TRIED));
+                let is_hopeless = tries > OWNERS_TRIED || owner.is_none_or(|owner| failed.contains(&owner));
+                if listed.is_some() || patience.is_zero() && is_hopeless {
                     break;
                 }
                 let began = Instant::now();

@@ -73,7 +73,7 @@ pub enum Request {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Response {
     Status(Box<NodeStatus>),
-    /// `None` if the node does not own the shard.
+    /// `None` if the node does not own the shard, cannot be sure that it does, or has too old a policy for the filter.
     Flows(Option<FlowPage>),
     Policy(String),
     /// The passes that have begun.
@@ -234,6 +234,8 @@ pub struct NodeView {
     pub reaches_etcd: bool,
     /// Whether etcd holds an older map than it does.
     pub etcd_is_behind: bool,
+    /// The latest version of the policy that it has, or has heard of.
+    pub newest_policy: u64,
     /// The routers with which its BFD is down.
     pub routers_down: Vec<SocketAddrV4>,
     /// The paths from other nodes' workers to its own that do not work well.
@@ -277,6 +279,7 @@ impl NodeView {
             failovers: 0,
             reaches_etcd: true,
             etcd_is_behind: false,
+            newest_policy: 0,
             routers_down: Vec::new(),
             bad_paths: Vec::new(),
             slow_round: None,
@@ -338,6 +341,8 @@ pub struct Filter {
     pub resting: bool,
     /// The rules would no longer let it open.
     pub forbidden: bool,
+    /// The oldest version of the policy that may judge that.
+    pub policy: u64,
 }
 
 impl Filter {

@@ -10,6 +10,7 @@ mod messages;
 mod outlook;
 mod queue;
 mod recall;
+mod rollout;
 mod server;
 mod stalls;
 mod summary;
@@ -25,6 +26,7 @@ pub(crate) use self::messages::{Location, Prospect, Recollection, Response, Role
 pub(crate) use self::outlook::{Copies, Outlook};
 pub use self::queue::Queue;
 pub(crate) use self::recall::{Recall, Repairs, addresses_to_ask};
+pub(crate) use self::rollout::{Lag, Rollout};
 pub(crate) use self::server::{Responder, serve};
 pub use self::stalls::{Stall, Stalls};
 pub use self::summary::{ClusterStatus, NodeSummary, ShardSummary, Summary};

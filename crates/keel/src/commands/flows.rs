@@ -19,6 +19,9 @@ use crate::process::block_on;
 /// A subscriber stays on a retired address if it opens a flow while its others are being ended.
 const PASSES_OVER_RETIRED: usize = 20;
 
+/// Why a shard may be missing.
+const NO_WORD: &str = "did not answer, have no word from their backups, or lack the newest rules";
+
 /// The arguments of `keel flows`.
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -72,7 +75,7 @@ struct Choice {
 impl Choice {
     fn filter(self, resting: bool) -> Filter {
         let Self { subscriber, external, remote, protocol, forbidden } = self;
-        Filter { subscriber, external, remote, protocol, resting, forbidden }
+        Filter { subscriber, external, remote, protocol, resting, forbidden, ..Filter::default() }
     }
 
     /// Says which shards may have such flows.
@@ -126,7 +129,7 @@ pub(super) async fn show_count(
     let missing = client.flows(shards, filter, count).await.len();
     say!("{flows} flows of {} subscribers would be ended.", subscribers.len());
     if missing > 0 {
-        say!("There may be many more, since the owners of {missing} shards did not answer.");
+        say!("There may be many more, since the owners of {missing} shards {NO_WORD}.");
     }
     flows + missing > 0
 }
@@ -145,7 +148,7 @@ pub(super) async fn kill(
     let missing = client.kill_flows(shards, filter, count).await;
     ensure!(
         missing.is_empty(),
-        "{ended} flows were ended, but the owners of {} shards did not answer; try again",
+        "{ended} flows were ended, but the owners of {} shards {NO_WORD}; try again",
         missing.len()
     );
     Ok(ended)
@@ -189,7 +192,7 @@ impl Flows {
         written = written.and_then(|()| out.flush());
         ensure!(
             missing.is_empty(),
-            "the owners of shards {numbers} did not answer, so flows may be missing; try again, or see `keel status`"
+            "the owners of shards {numbers} {NO_WORD}, so flows may be missing; try again, or see `keel status`"
         );
         Ok(written?)
     }

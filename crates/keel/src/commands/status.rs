@@ -220,6 +220,7 @@ mod tests {
             ..NodeSummary::default()
         };
         let summary = Summary {
+            newest_policy: 1,
             flows: 0,
             shards: 288,
             shards_unprotected: 0,

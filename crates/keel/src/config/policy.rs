@@ -27,7 +27,7 @@ pub(crate) fn parse(text: &[u8]) -> Result<Policy> {
     serde_json::from_slice(text).context("the cluster's policy cannot be read")
 }
 
-fn check_version(old: &Policy, new: &Policy) -> Result<()> {
+pub(crate) fn check_version(old: &Policy, new: &Policy) -> Result<()> {
     ensure!(
         new.version.saturating_sub(old.version) <= LONGEST_JUMP,
         "the cluster's policy has version {}, which is too far ahead for `keel apply` to have made it",

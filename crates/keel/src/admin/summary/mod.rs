@@ -5,7 +5,7 @@ mod culprits;
 mod large_tests;
 mod paths;
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 mod timers;
 mod warnings;
 
@@ -45,6 +45,8 @@ pub struct Summary {
     pub failovers: usize,
     /// Events of the port-block log that have yet to reach two disks, or the collector.
     pub log_backlog: usize,
+    /// The latest version of the policy that any node has, or has heard of.
+    pub newest_policy: u64,
     /// What an operator should know, with one warning for each cause.
     pub warnings: Vec<String>,
     /// The same with nothing folded: one for each node, or pair of nodes, that the cause affects.
@@ -138,6 +140,7 @@ impl Summary {
             shards_moving: answers.iter().map(|answer| answer.view.misplaced).sum(),
             failovers: answers.iter().map(|answer| answer.view.failovers).max().unwrap_or(0),
             log_backlog: answers.iter().map(|answer| answer.log_backlog).sum(),
+            newest_policy: all.newest_policy(),
             warnings: all.warnings(Detail::Folded),
             warnings_in_full: all.warnings(Detail::Full),
             nodes,
@@ -165,6 +168,10 @@ impl Summary {
 impl Answers<'_> {
     fn of(&self, member: Member) -> Option<&NodeStatus> {
         self.answers.iter().find(|answer| answer.view.me.member == member)
+    }
+
+    fn newest_policy(&self) -> u64 {
+        self.answers.iter().map(|answer| answer.policy.max(answer.view.newest_policy)).max().unwrap_or(0)
     }
 
     fn name(&self, member: Member) -> String {

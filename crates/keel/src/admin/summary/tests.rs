@@ -7,7 +7,7 @@ use super::*;
 use crate::admin::NodeView;
 
 /// The answer of a node that has no shard and no trouble.
-pub(super) fn answer(view: NodeView) -> NodeStatus {
+pub(in crate::admin) fn answer(view: NodeView) -> NodeStatus {
     NodeStatus {
         view,
         room: 0,

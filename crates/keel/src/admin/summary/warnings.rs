@@ -50,12 +50,12 @@ impl Answers<'_> {
         );
         let damage: BTreeSet<_> = self.answers.iter().flat_map(|answer| &answer.etcd_damage).collect();
         damage.into_iter().for_each(|warning| warn(true, warning.clone()));
-        let newest = self.answers.iter().map(|answer| answer.policy).max();
-        let outdated = nodes(&|answer| Some(answer.policy) < newest);
+        let newest = self.newest_policy();
+        let outdated = nodes(&|answer| answer.policy < newest);
         warn(
             !outdated.is_empty(),
             format!(
-                "the last `keel apply` has not reached {outdated}; see their logs, and whether they reach etcd"
+                "the last `keel apply` has not reached {outdated}, whose shards open no flow until it has; see their logs, and whether they reach etcd. If no node has that policy, run `keel apply` again"
             ),
         );
         // After a `keel apply` the files are expected to be out of date.

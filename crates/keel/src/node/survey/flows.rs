@@ -14,9 +14,12 @@ use crate::admin::FlowPage;
 const PAGE: usize = 4096;
 /// Looks at whether the backups have caught up, a millisecond apart. After that the command asks again.
 const LOOKS: usize = 500;
+/// Backups that have not answered for this long are not waited for, or listing many stalled shards would take minutes.
+const HOPELESS_AFTER: Duration = Duration::from_secs(1);
 
 impl Survey {
-    /// With `kill`, it ends the flows and lists those that were live. The inner `None` means that this node does not own the shard.
+    /// With `kill`, it ends the flows and lists those that were live. The inner `None` means that this node does not own the shard,
+    /// or cannot be sure that it does.
     pub async fn flows(
         &self,
         shard: ShardId,
@@ -32,6 +35,11 @@ impl Survey {
         };
         let worker = shard.worker(self.workers.len());
         let Some((now, mut flows, next)) = self.drive(worker, copy_out).await? else { return Some(None) };
+        // An owner that has been replaced may not know it, and still has its table. The first page shows that this one had not
+        // been when the listing began, and the last that it had not been when it ended.
+        if !kill && (from == Slot(0) || next.is_none()) && !self.wait_for_backups(worker, shard).await? {
+            return Some(None);
+        }
         flows.retain(is_chosen);
         let doomed = if kill { std::mem::take(&mut flows) } else { Vec::new() };
         let mut repeat = false;
@@ -61,14 +69,22 @@ impl Survey {
                 let plan = Some(engine.function().plan()).filter(|plan| plan.policy().version == policy)?;
                 Some(engine.store(shard)?.derived().vacated(plan, shard))
             };
-            vacated.extend(self.drive(shard.worker(self.workers.len()), look).await?.into_iter().flatten());
+            let worker = shard.worker(self.workers.len());
+            let found = self.drive(worker, look).await?.unwrap_or_default();
+            // The table of an owner that has been replaced says nothing of who is on an address now.
+            if !found.is_empty() && self.wait_for_backups(worker, shard).await? {
+                vacated.extend(found);
+            }
         }
         Some(vacated)
     }
 
-    /// Until they have it, a flow that was ended would come back with a takeover.
+    /// Whether they still follow this node, and have its changes. Until then, a flow that was ended would come back with a takeover.
     async fn wait_for_backups(&self, worker: usize, shard: ShardId) -> Option<bool> {
-        let Some(mark) = self.drive(worker, move |engine, _| engine.mark(shard)).await? else {
+        let mark = move |engine: &mut Engine<Middlebox>, now| {
+            engine.mark(shard).filter(|_| engine.commit_wait(now, shard) < HOPELESS_AFTER)
+        };
+        let Some(mark) = self.drive(worker, mark).await? else {
             return Some(false);
         };
         for _ in 0..LOOKS {

@@ -1,0 +1,38 @@
+//! Which version of the cluster's policy this node has, and which it must have to open flows (rule 17).
+
+use keel_state::Time;
+
+use super::{Action, Control};
+
+#[derive(Default)]
+pub(super) struct Versions {
+    pub held: u64,
+    /// The latest that an entry or a peer has named.
+    required: u64,
+}
+
+impl Control {
+    /// Takes in the version of the policy that the workers have been given.
+    pub fn handle_policy(&mut self, now: Time, version: u64) {
+        if version > self.policy.held {
+            (self.policy.held, self.plan_at) = (version, now);
+        }
+    }
+
+    /// The latest version of the policy that this node has, or has heard of.
+    pub fn newest_policy(&self) -> u64 {
+        self.policy.held.max(self.policy.required)
+    }
+
+    /// Whether it has heard of a later policy than it has, and so opens no flow.
+    pub fn lacks_policy(&self) -> bool {
+        self.policy.held < self.policy.required
+    }
+
+    pub(super) fn hear_of_policy(&mut self, version: u64) {
+        if version > self.newest_policy() {
+            self.policy.required = version;
+            self.actions.push_back(Action::RequirePolicy(version));
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Nodes that have missed a change of the policy (rule 17).
+
+use keel_cluster::{Action, Control, Readiness};
+use keel_state::testing::member;
+use keel_state::{Entry, ShardId};
+
+use crate::cluster::Cluster;
+
+fn give_policy(cluster: &mut Cluster, nodes: std::ops::Range<usize>, version: u64) {
+    cluster.nodes[nodes].iter_mut().for_each(|node| node.handle_policy(cluster.now, version));
+}
+
+#[test]
+fn a_node_that_is_behind_gets_no_shard_and_stays_out_of_the_routes_until_it_has_caught_up() {
+    let mut cluster = Cluster::new(3, 2, 12);
+    give_policy(&mut cluster, 0..3, 2);
+    cluster.add_node();
+    cluster.run(3000);
+    assert!(cluster.map.iter().flatten().all(|entry| entry.policy == 2 && !entry.lists(member(3))));
+    assert_eq!(cluster.nodes[3].readiness(), Readiness::Unsure);
+    give_policy(&mut cluster, 3..4, 2);
+    cluster.run(3000);
+    assert!(cluster.map.iter().flatten().any(|entry| entry.owner == member(3)));
+    assert_eq!(cluster.nodes[3].readiness(), Readiness::Ready);
+}
+
+#[test]
+fn a_takeover_by_a_node_that_is_behind_does_not_lower_the_entrys_policy() {
+    let mut cluster = Cluster::new(4, 2, 12);
+    give_policy(&mut cluster, 3..4, 2);
+    cluster.run(100);
+    assert!(cluster.nodes[..3].iter().all(Control::lacks_policy));
+    let its_own: Vec<_> =
+        (0..12).filter(|&at| cluster.map[at].as_ref().unwrap().owner == member(3)).collect();
+    cluster.broken = vec![[0, 3], [1, 3], [2, 3]];
+    cluster.run(1000);
+    let mut entries = its_own.iter().map(|&at| cluster.map[at].as_ref().unwrap());
+    assert!(!its_own.is_empty() && entries.all(|entry| entry.owner != member(3) && entry.policy == 2));
+}
+
+#[test]
+fn workers_hear_of_an_entrys_policy_before_they_adopt_it() {
+    let mut cluster = Cluster::new(3, 2, 1);
+    let old = cluster.map[0].clone().unwrap();
+    let node = &mut cluster.nodes[0];
+    node.handle_entry(cluster.now, ShardId(0), &Entry { epoch: old.epoch.next(), policy: 5, ..old });
+    let actions = [node.poll_action(), node.poll_action()];
+    assert!(matches!(actions, [Some(Action::RequirePolicy(5)), Some(Action::Adopt(..))]), "{actions:?}");
+}
