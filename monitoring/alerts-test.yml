@@ -189,6 +189,19 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'keel_etcd_alarms{job="keel",instance="n0"}', values: 0x10 1x30}
+    alert_rule_test:
+      - {alertname: KeelEtcdFull, eval_time: 5m}
+      - alertname: KeelEtcdFull
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: keel}
+            exp_annotations:
+              summary: "etcd refuses writes, so a failure now would stall shards"
+              runbook: docs/runbook.md#keeletcdfull
+
+  - interval: 30s
+    input_series:
       - {series: 'keel_etcd_members_out{job="keel",instance="n0"}', values: 0x10 1x30}
     alert_rule_test:
       - {alertname: KeelEtcdMemberOut, eval_time: 8m}

@@ -111,6 +111,14 @@ groups:
           summary: "{{ $labels.instance }} cannot reach etcd, so a failure now would stall shards"
           runbook: docs/runbook.md#keeletcdunreachable
 
+      - alert: KeelEtcdFull
+        expr: max by (job) (keel_etcd_alarms) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd refuses writes, so a failure now would stall shards"
+          runbook: docs/runbook.md#keeletcdfull
+
       - alert: KeelEtcdMemberOut
         expr: max by (job) (keel_etcd_members_out) > 0
         for: 5m

@@ -1,5 +1,6 @@
 //! The connections to etcd's members, and the race between them.
 
+use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -90,6 +91,10 @@ impl Etcd {
             Ok(read_with(&client, &layout, options()).await?.0)
         })
         .await
+    }
+
+    pub(crate) fn member_at(&self, host: Ipv4Addr) -> Option<&Member> {
+        self.members.iter().map(Arc::as_ref).find(|member| member.endpoint.contains(&format!("//{host}:")))
     }
 
     /// Asks every member, and returns the first answer. It sits out an election.

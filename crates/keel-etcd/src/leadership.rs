@@ -17,8 +17,7 @@ pub struct Peer {
 impl Etcd {
     /// If the member at `host` is etcd's leader, has it hand over to another.
     pub async fn step_down(&self, host: Ipv4Addr) -> Result<(), Error> {
-        let local = self.members.iter().find(|member| member.endpoint.contains(&format!("//{host}:")));
-        let Some(mut client) = local.map(|member| Member::client(member)) else { return Ok(()) };
+        let Some(mut client) = self.member_at(host).map(Member::client) else { return Ok(()) };
         in_time(async move {
             let status = client.status().await?;
             if status.header().is_none_or(|header| header.member_id() != status.leader()) {

@@ -10,6 +10,7 @@
 mod client;
 mod error;
 mod follow;
+mod health;
 mod layout;
 mod leadership;
 mod membership;

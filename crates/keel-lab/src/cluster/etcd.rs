@@ -71,10 +71,16 @@ impl Cluster {
 
     /// Starts the node's member, if it hosts one, through its guard as the package does.
     pub fn start_etcd(&self, node: usize) -> Result<()> {
+        self.start_etcd_with(node, &[])
+    }
+
+    /// The same, with further arguments for etcd.
+    pub fn start_etcd_with(&self, node: usize, arguments: &[&str]) -> Result<()> {
         let Some(daemon) = self.etcd_daemon(node) else { return Ok(()) };
         let mut words = self.etcd_command_line(node);
         let program = words.iter().position(|word| word == "etcd").context("no etcd is run")?;
         words.splice(program..program, self.etcd_guard());
+        words.extend(arguments.iter().map(|&word| word.to_owned()));
         daemon.start(&self.node_namespace(node), &words)
     }
 

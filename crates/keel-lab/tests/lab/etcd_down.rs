@@ -1,7 +1,7 @@
 //! etcd is never on the packet path, so its troubles only hold up changes of the map.
 
 use anyhow::Result;
-use keel_lab::system::wait;
+use keel_lab::system::{command, wait};
 
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::{QUIET, TestLab};
@@ -46,4 +46,32 @@ fn a_member_that_returns_with_an_empty_disk_carries_the_next_failover() -> Resul
     expect_service(&traffic)?;
     assert!(!cluster.node_daemon(replaced).log().contains("older map"), "it was taken for a restored etcd");
     expect_promises_kept(&lab, traffic)
+}
+
+/// etcd raises no alarm until it has refused a write, and the first must not be a failover's.
+#[test]
+fn an_etcd_that_has_filled_up_is_warned_of_before_a_failover_needs_it() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let cluster = lab.cluster();
+    cluster.kill_etcd(0)?;
+    cluster.start_etcd_with(0, &["--quota-backend-bytes=4096"])?;
+    lab.expect_warning("etcd refuses writes with the alarm NOSPACE")?;
+
+    cluster.kill_etcd(0)?;
+    cluster.start_etcd(0)?;
+    let disarm = ["--endpoints=192.0.2.11:2379", "alarm", "disarm"];
+    wait::until("the alarm to end", || cluster.admin().run(command("etcdctl").args(disarm)))?;
+    lab.expect_no_warning()
+}
+
+/// Only the members are parted, as they still are for a while after their servers were.
+#[test]
+fn a_member_that_has_lost_the_others_is_named() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let rules = "table ip parted { chain input { type filter hook input priority 0; \
+                 tcp dport 2380 drop; tcp sport 2380 drop; }; }";
+    lab.cluster().node_namespace(0).run(command("nft").arg(rules))?;
+    lab.expect_warning("the member of etcd at http://192.0.2.10:2379 does not answer")?;
+    lab.cluster().node_namespace(0).run(command("nft").arg("delete table ip parted"))?;
+    lab.expect_no_warning()
 }

@@ -131,6 +131,8 @@ pub struct NodeStatus {
     pub etcd_damage: BTreeSet<String>,
     /// The members of etcd that it cannot use, by URL.
     pub etcd_members_out: BTreeMap<String, Absence>,
+    /// A warning for each alarm with which etcd refuses writes.
+    pub etcd_alarms: BTreeSet<String>,
     /// How many more shards it has the memory for.
     pub room: usize,
     /// Events of the port-block log that wait in the shards that it owns.

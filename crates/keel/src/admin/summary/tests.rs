@@ -14,6 +14,7 @@ pub(in crate::admin) fn answer(view: NodeView) -> NodeStatus {
         policy: 0,
         file_differs: false,
         etcd_damage: BTreeSet::new(),
+        etcd_alarms: BTreeSet::new(),
         etcd_members_out: Default::default(),
         log_backlog: 0,
         log_troubles: Vec::new(),

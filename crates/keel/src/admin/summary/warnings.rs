@@ -48,7 +48,8 @@ impl Answers<'_> {
                 "etcd holds an older map than {ahead}, or an older policy: it was restored or wiped, and a failure now may stall shards; run `keel restore-map`, which loses no flow"
             ),
         );
-        let damage: BTreeSet<_> = self.answers.iter().flat_map(|answer| &answer.etcd_damage).collect();
+        let damage: BTreeSet<_> =
+            self.answers.iter().flat_map(|it| it.etcd_alarms.iter().chain(&it.etcd_damage)).collect();
         damage.into_iter().for_each(|warning| warn(true, warning.clone()));
         let newest = self.newest_policy();
         let outdated = nodes(&|answer| answer.policy < newest);
