@@ -23,6 +23,8 @@ pub enum Note {
     PacketsFragmented,
     /// A packet of one of `firewall.pass_protocols` was passed on.
     PacketsUntracked,
+    /// A packet was passed on, but did not prolong its flow, since the outside keeps as many flows alive as it may.
+    RefreshesWithheld,
 }
 
 impl Reason for Note {

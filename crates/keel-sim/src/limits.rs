@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use keel_functions::{Flow, Occupancy, Plan};
+use keel_functions::{Flow, Occupancy, Plan, Protocol};
 use keel_state::{Side, Slot, Store};
 
 /// A table with fewer vacancies may have no room for all the records that a new flow brings.
@@ -64,7 +64,12 @@ impl TableReserve {
 
 /// Whether flows from outside have their share of something that one more to `external` would need.
 /// `records` are all those of the shard.
-pub fn inbound_has_its_share(records: &[Flow], external: SocketAddrV4, plan: &Plan) -> bool {
+pub fn inbound_has_its_share(
+    records: &[Flow],
+    protocol: Protocol,
+    external: SocketAddrV4,
+    plan: &Plan,
+) -> bool {
     let block_of = |end: SocketAddrV4| Some((*end.ip(), plan.block_around(end.port())?));
     let is_translated = plan.shard_of_external(*external.ip()).is_some();
     let mapping = records.iter().find(|it| it.holds_port() && it.external() == external);
@@ -82,14 +87,43 @@ pub fn inbound_has_its_share(records: &[Flow], external: SocketAddrV4, plan: &Pl
         true => plan.subscribers_per_shard(),
         false => kept + plan.subscribers_per_shard() - known.len(),
     };
-    let of_subscribers = held == 0 && INBOUND_PART * kept >= entries;
+    let of_subscribers = INBOUND_PART * (kept - usize::from(held > 0)) >= entries;
 
     let on_address = inbound.iter().map(|it| it.external()).filter(|it| it.ip() == external.ip());
     let blocks: BTreeSet<_> = on_address.map(block_of).collect();
     let [first, last] = plan.first_block().expect("there is a NAT").map(usize::from);
-    let of_blocks = is_translated
-        && !blocks.contains(&block_of(external))
-        && INBOUND_PART * blocks.len() >= (65_536 - first) / (last - first + 1);
+    let other_blocks = blocks.iter().filter(|&&block| block != block_of(external)).count();
+    let of_blocks = is_translated && INBOUND_PART * other_blocks >= (65_536 - first) / (last - first + 1);
 
-    of_table || of_subscribers || of_blocks
+    // Neither of those may keep anyone from an end that its subscriber is using.
+    let is_in_use = records.iter().any(|it| {
+        let is_own =
+            it.is_flow() && !it.is_resting() && it.opener() == Side::Inside && !it.is_kept_by_outside();
+        is_own
+            && if is_translated {
+                it.external() == external && it.protocol() == protocol
+            } else {
+                *it.inside().ip() == subscriber
+            }
+    });
+
+    of_table || !is_in_use && (of_subscribers || of_blocks)
+}
+
+/// Whether a packet from outside with these ends may leave its flow's deadline alone. The outside must keep some other
+/// flow already, and a connection that the subscriber opened is never treated so.
+pub fn may_withhold_refresh(
+    records: &[Flow],
+    is_tcp: bool,
+    external: SocketAddrV4,
+    remote: SocketAddrV4,
+) -> bool {
+    let is_itself = |it: &&Flow| {
+        (it.protocol() == Protocol::Tcp, it.external(), it.remote()) == (is_tcp, external, remote)
+    };
+    let mut others = records.iter().filter(|it| !is_itself(it));
+    match is_tcp {
+        true => records.iter().filter(is_itself).any(is_inbound) && others.any(is_inbound),
+        false => others.any(Flow::is_kept_by_outside),
+    }
 }

@@ -30,7 +30,7 @@ pub enum Deed {
     /// an owner kept a fragment to wait for the others,
     Kept(PacketId, ShardTime),
     /// and an owner judged one that was whole, or that it had put together.
-    /// If it refused for the inbound share, the shard's records at that moment come too.
+    /// If it refused for the inbound share or withheld a refresh, the shard's records at that moment come too.
     Decided(Decision, Vec<Flow>),
     /// With bulk traffic there are these two: an owner judged a packet,
     Processed(Outcome),
@@ -57,6 +57,8 @@ pub struct Decision {
     pub shard: ShardId,
     pub time: ShardTime,
     pub verdict: Result<(), DropReason>,
+    /// The packet passed, but was not allowed to prolong its flow.
+    pub is_withheld: bool,
 }
 
 pub type Notebook = Rc<RefCell<Vec<Deed>>>;
@@ -119,18 +121,24 @@ impl Spy {
         let (id, is_fragment, before) = (mixed::id_of(packet), mixed::is_fragment(packet), reassembled(self));
         let assigned = |spy: &Self| spy.middlebox.notes().get(Note::BlocksAssigned);
         let assigned_before = assigned(self);
+        let withheld = |spy: &Self| spy.middlebox.notes().get(Note::RefreshesWithheld);
+        let withheld_before = withheld(self);
         let verdict = self.middlebox.process(state, parsed, found, packet);
+        let is_withheld = withheld(self) > withheld_before;
         if let Some(old) = self.old.filter(|_| assigned(self) > assigned_before) {
             old::age_log(state, old);
         }
         if !is_fragment || verdict.is_err() || reassembled(self) > before {
-            let decision =
-                Decision { id, shard: state.shard(), time: state.now(), verdict: verdict.map(drop) };
-            let records = match verdict {
-                Err(DropReason::InboundShare) => {
-                    table_of(state).records_from(Slot(0)).map(|(_, it)| *it).collect()
-                }
-                _ => Vec::new(),
+            let decision = Decision {
+                id,
+                shard: state.shard(),
+                time: state.now(),
+                verdict: verdict.map(drop),
+                is_withheld,
+            };
+            let records = match is_withheld || verdict.err() == Some(DropReason::InboundShare) {
+                true => table_of(state).records_from(Slot(0)).map(|(_, it)| *it).collect(),
+                false => Vec::new(),
             };
             self.notebook.borrow_mut().push(Deed::Decided(decision, records));
         } else {
@@ -208,7 +216,9 @@ impl NetworkFunction for Spy {
         let side = self.middlebox.process_in_place(lent, &class.parsed, packet)?;
         let after = *found.record;
         self.notebook.borrow_mut().push(match (mixed_id, self.traffic) {
-            (Some(id), _) => Deed::Decided(Decision { id, shard, time, verdict: Ok(()) }, Vec::new()),
+            (Some(id), _) => {
+                Deed::Decided(Decision { id, shard, time, verdict: Ok(()), is_withheld: false }, Vec::new())
+            }
             // The room in the table only matters to a packet that is refused.
             (_, Traffic::Bulk(_)) => Deed::Processed(Outcome {
                 flow: bulk::flow_of(packet),

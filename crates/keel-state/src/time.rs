@@ -50,6 +50,14 @@ pub struct ShardTime(pub u32);
 #[derive(Clone, Copy, Debug)]
 pub struct Timeout(u32);
 
+impl Timeout {
+    /// In milliseconds.
+    #[inline]
+    pub fn millis(self) -> u32 {
+        self.0
+    }
+}
+
 impl From<Duration> for Timeout {
     #[inline]
     fn from(duration: Duration) -> Self {

@@ -12,7 +12,7 @@ use super::Middlebox;
 use crate::occupancy::FlowCounts;
 use crate::rate_limiter::Metered;
 use crate::reserve::Reserve;
-use crate::{DropReason, Flow, Occupancy, State};
+use crate::{DropReason, Flow, Occupancy, State, mapping};
 
 impl Middlebox {
     /// Rules that are known to have been replaced let nothing new through. The sender is not told, so that it tries again.
@@ -51,8 +51,7 @@ impl Middlebox {
             if ended.is_none() && state.vacancies() == 0 {
                 return Err(DropReason::TableFull);
             }
-            let has_room =
-                replaced.is_some() || self.inbound_has_room(state, headers.destination, subscriber);
+            let has_room = replaced.is_some() || self.inbound_has_room(state, subscriber);
             return if has_room { Ok(None) } else { Err(DropReason::InboundShare) };
         }
         self.check_quota(own, limits.live_flows, headers, replaced)?;
@@ -104,13 +103,11 @@ impl Middlebox {
     }
 
     #[inline(never)]
-    fn inbound_has_room(&self, state: &State<'_>, external: SocketAddrV4, subscriber: Ipv4Addr) -> bool {
+    fn inbound_has_room(&self, state: &State<'_>, subscriber: Ipv4Addr) -> bool {
         let (occupancy, limit) = (state.derived(), self.inbound_limit(state));
         let held = occupancy.inbound().of(subscriber).total() as usize;
         // A flood at some subscribers must leave the others reachable.
         Reserve::new(limit, 0.0).admits(held, limit.saturating_sub(occupancy.inbound().flows()))
-            && (held > 0 || self.inbound_may_keep_subscriber(occupancy, subscriber))
-            && self.inbound_may_keep_block(occupancy, external)
     }
 
     /// Each of a subscriber's flows from outside may keep another of its ports, and `nat.block_limit` may allow it few.
@@ -119,23 +116,51 @@ impl Middlebox {
         (held.total() as usize) < nat.block_limit.saturating_mul(nat.port_block) / 2
     }
 
-    fn inbound_may_keep_subscriber(&self, occupancy: &Occupancy, subscriber: Ipv4Addr) -> bool {
-        let kept = occupancy.inbound().subscribers();
-        match occupancy.own_flows_and_records(subscriber) {
-            (_, Some(_)) => self.inbound_may_keep(kept, self.plan.subscribers_per_shard()),
+    /// Whether a flow from outside may open to `inside`, whose entry and block of ports it would keep in use.
+    ///
+    /// It always may if the subscriber is using them anyway, or else one scan would shut out everybody else. The flow then
+    /// goes no further than its first timeout unless the subscriber answers, or it passes a [review](Self::review).
+    #[inline(never)]
+    pub(super) fn inbound_may_reach(
+        &self,
+        state: &mut State<'_>,
+        headers: &Headers,
+        inside: SocketAddrV4,
+    ) -> bool {
+        let (subscriber, external, protocol) = (*inside.ip(), headers.destination, headers.protocol());
+        let mapping = (external != inside).then(|| mapping::of(state, protocol, inside)).flatten();
+        let occupancy = state.derived();
+        let (own, records) = occupancy.own_flows_and_records(subscriber);
+        if records.is_none() {
             // Where nothing is translated, a scan of the subscribers' prefixes would make an entry for each address.
-            (_, None) => kept < self.inbound_share_of(kept, occupancy.vacant_subscribers()),
+            let kept = occupancy.inbound().subscribers();
+            return kept < self.inbound_share_of(kept, occupancy.vacant_subscribers());
         }
+        let is_in_use = match mapping {
+            Some((_, mapping)) => mapping.tally > occupancy.unattended().on_port(protocol, external).into(),
+            None => {
+                own.total() + occupancy.inbound().of(subscriber).total()
+                    > occupancy.unattended().of(subscriber)
+            }
+        };
+        is_in_use || self.inbound_is_within_shares(occupancy, subscriber, external)
     }
 
-    fn inbound_may_keep_block(&self, occupancy: &Occupancy, external: SocketAddrV4) -> bool {
-        let Some(nat) = self.plan.nat.as_ref().filter(|nat| nat.has(*external.ip())) else { return true };
+    /// Whether flows from outside would have no more than their share of entries and of blocks, with one to these.
+    pub(super) fn inbound_is_within_shares(
+        &self,
+        occupancy: &Occupancy,
+        subscriber: Ipv4Addr,
+        external: SocketAddrV4,
+    ) -> bool {
         let (inbound, blocks) = (occupancy.inbound(), occupancy.ports().free_blocks().per_address());
-        inbound.is_in_block(nat.block_of(external))
-            || self.inbound_may_keep(inbound.blocks_on(*external.ip()), blocks)
+        let nat = self.plan.nat.as_ref().filter(|nat| nat.has(*external.ip()));
+        self.inbound_may_keep(inbound.subscribers_but(subscriber), self.plan.subscribers_per_shard())
+            && nat.is_none_or(|nat| {
+                self.inbound_may_keep(inbound.blocks_beside(nat.block_of(external)), blocks)
+            })
     }
 
-    /// A flow from outside keeps its subscriber's entry and its block of ports in use for as long as the outsider likes.
     fn inbound_may_keep(&self, kept: usize, all: usize) -> bool {
         (kept as f64) < self.plan.limits.inbound_share * all as f64
     }

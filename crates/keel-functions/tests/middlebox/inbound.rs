@@ -108,8 +108,9 @@ fn an_outsider_keeps_only_its_share_of_the_blocks_and_entries_of_subscribers_who
     for (limit, (share, kept)) in limits.into_iter().flat_map(|limit| shares.map(|share| (limit, share))) {
         let mut rig = Rig::new(&format!("{OPEN}{limit}\n{share}"));
         let victims = open_all(&mut rig, 0..20);
-        for _ in 0..4 {
-            assert_eq!(flood(&mut rig, &victims, 1).0, kept, "{limit}");
+        // All are reached for as long as their own flows last.
+        for reached in [20, 20, kept, kept] {
+            assert_eq!(flood(&mut rig, &victims, 1).0, reached, "{limit}");
             rig.wait(250.0);
             rig.take_over();
         }

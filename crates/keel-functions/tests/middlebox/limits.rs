@@ -58,6 +58,7 @@ fn a_pool_gives_out_every_port_once_and_then_refuses() {
     rig.wait(200.0);
     for flow in (0..64_512).filter(|&flow| flow != 777) {
         assert_eq!(rig.inbound(&udp(SERVER, externals[flow as usize])), Ok(inside(flow)));
+        assert_eq!(rig.open(inside(flow)), Ok(externals[flow as usize]));
     }
     rig.wait(200.0);
     assert_eq!(rig.open(inside(64_512)), Ok(externals[777]));

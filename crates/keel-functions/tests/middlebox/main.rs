@@ -17,6 +17,7 @@ mod overdue;
 mod overload;
 mod parking;
 mod policy;
+mod refresh;
 mod retired;
 mod rig;
 mod rules;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use etherparse::Icmpv4Type;
 use etherparse::icmpv4::{DestUnreachableHeader, TimeExceededCode};
-use keel_functions::{DropReason, Flow, Plan};
+use keel_functions::{DropReason, Flow, Plan, Protocol};
 use keel_state::{Member, ShardTime, Side};
 
 use super::copies::{self, Subject};
@@ -13,7 +13,7 @@ use super::letter::{IP_HEADER, Letter, Piece, TRANSPORT_HEADER, id_of};
 use super::ports::{ANYONE, Ends, Moment};
 use super::segment::Kind;
 use super::{Mixed, Use, is_in_pool};
-use crate::limits::inbound_has_its_share;
+use crate::limits::{inbound_has_its_share, may_withhold_refresh};
 use crate::scene::Scene;
 use crate::setup::{ICMP_SOURCE, MTU};
 use crate::spy::{Decision, Deed};
@@ -191,6 +191,13 @@ impl Mixed {
         let is_right = match verdict {
             // Not even an ICMP error may answer it.
             Ok(()) | Err(DropReason::TtlExpired | DropReason::TooBig) if is_forged => false,
+            Ok(())
+                if decision.is_withheld
+                    && !(leg.from == Side::Outside
+                        && (is_tcp && is_opener || may_withhold_refresh(records, is_tcp, local, remote))) =>
+            {
+                false
+            }
             Ok(()) => leg.obstacle().is_none() && (is_opener || ports.may_let_in(None, remote, &now)),
             Err(reason) if Some(reason) == leg.obstacle() => true,
             // Its state may be out of date, and dropping is all that it is entitled to do.
@@ -200,7 +207,8 @@ impl Mixed {
                 kind.is_some_and(|kind| !handshake.unwrap_or_default().admits(leg.from, kind, may_open))
             }
             Err(DropReason::InboundShare) => {
-                live.is_none() && is_knock && inbound_has_its_share(records, local, scene.plan)
+                let protocol = if is_tcp { Protocol::Tcp } else { Protocol::Udp };
+                live.is_none() && is_knock && inbound_has_its_share(records, protocol, local, scene.plan)
             }
             Err(reason) => live.is_none() && is_lack_of_room(reason),
         };
@@ -341,10 +349,10 @@ impl Mixed {
         if decision.verdict.is_err() {
             return Ok(());
         }
-        let wrote_at = came.error.is_none().then_some(decision.time);
+        let wrote_at = (came.error.is_none() && !decision.is_withheld).then_some(decision.time);
         self.check_output_commit(ends, &moment, wrote_at, scene)?;
         let ports = &mut self.ports[usize::from(is_tcp)];
-        ports.check(ends, moment, came.error.is_some())?;
+        ports.check(ends, moment, wrote_at.is_none())?;
         if wrote_at.is_some() {
             ports.note_use(ends, from, came.segment, moment, scene.coverage);
         }

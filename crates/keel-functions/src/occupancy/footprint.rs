@@ -1,4 +1,4 @@
-//! What the flows that were opened from outside keep in use: records, subscribers' entries and blocks of ports.
+//! What some of a shard's flows, such as those that were opened from outside, keep in use: records, subscribers' entries and blocks of ports.
 //!
 //! Most shards have few such flows or none, so these are maps, and not columns of the tables that every flow touches.
 
@@ -10,7 +10,7 @@ use super::FlowCounts;
 use crate::Flow;
 
 #[derive(Default)]
-pub(crate) struct Inbound {
+pub(crate) struct Footprint {
     flows: usize,
     by_subscriber: BTreeMap<Ipv4Addr, FlowCounts>,
     /// The flows in each block, by its address and first port.
@@ -19,7 +19,7 @@ pub(crate) struct Inbound {
     blocks_by_address: BTreeMap<Ipv4Addr, u32>,
 }
 
-impl Inbound {
+impl Footprint {
     /// Live and closed.
     pub fn flows(&self) -> usize {
         self.flows
@@ -34,13 +34,15 @@ impl Inbound {
         self.by_subscriber.len()
     }
 
-    pub fn is_in_block(&self, block: SocketAddrV4) -> bool {
-        self.by_block.contains_key(&block)
+    /// The same, not counting this one.
+    pub fn subscribers_but(&self, subscriber: Ipv4Addr) -> usize {
+        self.subscribers() - usize::from(self.by_subscriber.contains_key(&subscriber))
     }
 
-    /// How many of an address's blocks have any.
-    pub fn blocks_on(&self, address: Ipv4Addr) -> usize {
-        self.blocks_by_address.get(&address).map_or(0, |&blocks| blocks as usize)
+    /// How many of the other blocks on this one's address have any.
+    pub fn blocks_beside(&self, block: SocketAddrV4) -> usize {
+        let on_address = self.blocks_by_address.get(block.ip()).map_or(0, |&blocks| blocks as usize);
+        on_address - usize::from(self.by_block.contains_key(&block))
     }
 
     /// Counts a flow in, with a `step` of 1, or out, with -1. It has a `block` if it is translated.
@@ -61,7 +63,7 @@ impl Inbound {
 }
 
 /// Changes a count, keeps none that is zero, and returns whether the key came or went.
-fn add<K: Ord>(counts: &mut BTreeMap<K, u32>, key: K, step: i32) -> bool {
+pub(super) fn add<K: Ord>(counts: &mut BTreeMap<K, u32>, key: K, step: i32) -> bool {
     match counts.entry(key) {
         Entry::Vacant(entry) => _ = entry.insert(0u32.strict_add_signed(step)),
         Entry::Occupied(mut entry) => match entry.get().strict_add_signed(step) {

@@ -1,0 +1,128 @@
+//! A sweep from outside keeps few flows, and a stream that only the far end sends on goes on.
+
+use std::net::SocketAddrV4;
+
+use keel_functions::DropReason::InboundShare;
+
+use crate::rig::{Connection, PASS, Rig};
+use crate::wire::{SERVER, Tcp, ping, pong, subscriber, udp, with_port};
+
+/// 128 blocks of 8 ports.
+const SMALL_POOL: &str = "nat = { first_port = 64512, port_block = 8, port_rest_s = 10 }\n";
+const OPEN: &str =
+    "nat.mapping = 'endpoint-independent'\nnat.filtering = 'endpoint-independent'\nnat.first_port = 64256\n";
+const NO_NAT: &str =
+    "nat.enabled = false\nfirewall.rules = [{ action = 'accept', direction = 'in' }]\nsubscribers.max = 20\n";
+const STRANGER: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::new(192, 0, 2, 66), 66);
+
+fn sweep(rig: &mut Rig, packet: fn(SocketAddrV4, SocketAddrV4) -> Vec<u8>) {
+    for port in 64512..=u16::MAX {
+        _ = rig.inbound(&packet(SERVER, SocketAddrV4::new([198, 18, 0, 1].into(), port)));
+    }
+}
+
+#[test]
+fn a_sweep_leaves_room_for_everybody_and_a_faster_stream_outlasts_it() {
+    type Packet = fn(SocketAddrV4, SocketAddrV4) -> Vec<u8>;
+    for (query, answer) in [(udp as Packet, udp as Packet), (ping, pong)] {
+        let mut rig = Rig::new(&format!("{SMALL_POOL}timeouts.icmp_s = 300"));
+        let mut stream = None;
+        for round in 0..40 {
+            for n in 0..30 {
+                assert!(rig.outbound(&query(subscriber(n, 1000 + round), SERVER)).is_ok(), "round {round}");
+            }
+            // It begins when the sweep has all that it can get, and is one of its victims'.
+            stream = stream.or((round == 20).then(|| rig.open(subscriber(0, 1)).unwrap()));
+            sweep(&mut rig, answer);
+            for _ in 0..10 {
+                rig.wait(12.0);
+                stream.inspect(|&to| assert_eq!(rig.inbound(&udp(SERVER, to)), Ok(subscriber(0, 1))));
+            }
+            if round % 8 == 0 {
+                rig.take_over();
+            }
+        }
+        (100..140).for_each(|n| assert!(rig.open(subscriber(n, 1)).is_ok(), "bystander {n}"));
+    }
+}
+
+#[test]
+fn a_sweep_leaves_a_subscriber_its_quota_and_the_shard_its_table() {
+    for (limit, subscribers) in [("subscribers.flow_limit = 16", 1), ("flows.max = 160", 10)] {
+        let (mut rig, mut opened) = (Rig::new(&format!("nat.enabled = false\n{limit}")), Vec::new());
+        for round in 0..40 {
+            opened.extend((0..subscribers).map(|n| rig.open(subscriber(n, round + 1)).expect(limit)));
+            opened.iter().for_each(|&to| _ = rig.inbound(&udp(SERVER, to)));
+            rig.wait(200.0);
+        }
+    }
+}
+
+#[test]
+fn streams_go_on_though_they_have_every_block_and_so_does_a_trickle_among_full_blocks() {
+    let mut rig = Rig::new(&format!("{SMALL_POOL}timeouts.udp_s = 2"));
+    let ends: Vec<_> = (0..128).map(|n| rig.open(subscriber(n, 1)).unwrap()).collect();
+    for _ in 0..50 {
+        rig.wait(0.19);
+        ends.iter().for_each(|&to| assert!(rig.inbound(&udp(SERVER, to)).is_ok()));
+    }
+    for _ in 0..10 {
+        (1..128).for_each(|n| assert!(rig.open(subscriber(n, 1)).is_ok()));
+        assert!(rig.inbound(&udp(SERVER, ends[0])).is_ok());
+        rig.wait(1.9);
+    }
+}
+
+#[test]
+fn a_scan_keeps_nobody_from_subscribers_who_are_there_and_few_of_those_who_have_left() {
+    type Knock = fn(SocketAddrV4, SocketAddrV4) -> Vec<u8>;
+    let syn: Knock = |from, to| Tcp::syn(0).between(from, to);
+    // The scanner repeats its packets, or opens a new flow each time.
+    for (way, knock, step) in [OPEN, NO_NAT]
+        .into_iter()
+        .flat_map(|way| [(way, udp as Knock, 0), (way, udp, 1), (way, syn, 0), (way, syn, 1)])
+    {
+        let mut rig = Rig::new(way);
+        let ends: Vec<_> = (0..20).map(|n| rig.outbound(&knock(subscriber(n, 1), SERVER)).unwrap()).collect();
+        let reached =
+            |rig: &mut Rig, from| ends.iter().filter(|&&to| rig.inbound(&knock(from, to)).is_ok()).count();
+        assert_eq!([STRANGER, with_port(SERVER, 9)].map(|from| reached(&mut rig, from)), [20, 20], "{way}");
+        for round in 1..10 {
+            rig.wait(110.0);
+            rig.take_over();
+            reached(&mut rig, with_port(STRANGER, 66 + step * round));
+        }
+        // The scanner has a quarter of the 20, and one more for sending twice in a timeout.
+        (20..34)
+            .for_each(|n| assert!(rig.open(subscriber(n, 1)).is_ok(), "{way}, step {step}: subscriber {n}"));
+    }
+}
+
+#[test]
+fn an_end_is_in_use_for_as_long_as_its_subscriber_answers() {
+    let mut rig = Rig::new(&format!("{OPEN}flows.inbound_share = 0.05"));
+    let [talker, scanned @ ..] = [0, 1, 2].map(|n| rig.open(subscriber(n, 1)).unwrap());
+    for _ in 0..3 {
+        rig.wait(140.0);
+        assert!(
+            rig.inbound(&udp(STRANGER, talker)).is_ok()
+                && rig.outbound(&udp(subscriber(0, 1), STRANGER)).is_ok()
+        );
+        scanned.iter().for_each(|&to| _ = rig.inbound(&udp(STRANGER, to)));
+    }
+    let peer = with_port(SERVER, 9);
+    assert_eq!(
+        [talker, scanned[0]].map(|to| rig.inbound(&udp(peer, to))),
+        [Ok(subscriber(0, 1)), Err(InboundShare)]
+    );
+}
+
+#[test]
+fn without_the_firewall_a_blind_segment_passes_but_prolongs_nothing_nor_does_its_refusal() {
+    let mut tcp = Connection::established("firewall.enabled = false");
+    assert_eq!(tcp.client(Tcp::rst(1_000_001)), PASS);
+    tcp.rig.wait(200.0);
+    assert_eq!((tcp.server(Tcp::at(1 << 31).ack(1 << 30)), tcp.client(Tcp::rst(1 << 30))), (PASS, PASS));
+    tcp.rig.wait(41.0);
+    assert_eq!(tcp.rig.live_flows(), 0);
+}
