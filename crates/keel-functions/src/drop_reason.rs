@@ -26,7 +26,7 @@ pub enum DropReason {
     SourceRoute,
     /// It is a fragment that overlaps or contradicts the others of its datagram, which are dropped with it.
     BadFragment,
-    /// It is an ICMP error that is damaged, or quotes too little or the wrong packet.
+    /// It is an ICMP error that is damaged, quotes too little or the wrong packet, or is about another subscriber's flow.
     BadIcmpError,
     /// It is not TCP, UDP, an ICMP echo or an ICMP error.
     UnsupportedProtocol,

@@ -9,6 +9,7 @@ use keel_packet::{Headers, Refusal, ipv4};
 use keel_state::{Exit, Side};
 
 use super::{Middlebox, Parsed, check_checksum, is_live};
+use crate::pacer::Budget;
 use crate::{DropReason, Note, State, flow};
 
 impl Middlebox {
@@ -51,11 +52,12 @@ impl Middlebox {
                 let found = state.find(flow::index_for(side), flow::key_for(side, &headers));
                 if let Some((complaint, reason)) = self.obstacle(packet) {
                     // Only a packet that would have passed is answered, so that a scan learns nothing.
-                    match found.map(|slot| state.get(slot)).filter(|flow| is_live(state, flow)) {
-                        Some(mut flow) => _ = self.follow(&mut flow, side, &headers)?,
-                        None => _ = self.inside_end(state, side, &headers)?,
-                    }
-                    self.complain(state, side, packet, complaint);
+                    let live = found.map(|slot| state.get(slot)).filter(|flow| is_live(state, flow));
+                    let inside = match live {
+                        Some(mut flow) => self.follow(&mut flow, side, &headers).map(|_| flow.inside())?,
+                        None => self.inside_end(state, side, &headers)?,
+                    };
+                    self.complain(state, side, packet, complaint, *inside.ip(), live.is_some());
                     return Err(reason);
                 }
                 self.forward(state, side, &headers, found, packet)?;
@@ -77,6 +79,10 @@ impl Middlebox {
         self.check_remote(parsed, remote)?;
         let flow = state.find(flow::index_for(side), key).map(|slot| state.get(slot));
         let flow = flow.filter(|flow| is_live(state, flow)).ok_or(DropReason::NoFlow)?;
+        let (sender, _) = ipv4::addresses(packet)?;
+        if side == Side::Inside && sender != *flow.inside().ip() && self.is_no_router(sender) {
+            return Err(DropReason::BadIcmpError);
+        }
         if let Some((_, reason)) = self.obstacle(packet) {
             return Err(reason);
         }
@@ -88,6 +94,12 @@ impl Middlebox {
         }
         self.notes.count(Note::IcmpErrorsForwarded);
         Ok(())
+    }
+
+    /// Whether an address is a subscriber's, and so not on the way to another. A firewall alone cannot tell, since its
+    /// prefixes may be a whole network's; but it does not lend the sender an address of the pool either.
+    fn is_no_router(&self, address: Ipv4Addr) -> bool {
+        self.plan.nat.is_some() && self.plan.is_subscriber(address) && !self.infrastructure.contains(address)
     }
 
     /// A protocol with no ports has no flows. It passes if the operator says so, and needs no translation.
@@ -105,7 +117,8 @@ impl Middlebox {
         self.infrastructure.check(source, destination)?;
         self.check_remote(parsed, remote_of(parsed.side, packet)?)?;
         if let Some((complaint, reason)) = self.obstacle(packet) {
-            self.complain(state, parsed.side, packet, complaint);
+            let subscriber = if parsed.side == Side::Inside { source } else { destination };
+            self.complain(state, parsed.side, packet, complaint, subscriber, false);
             return Err(reason);
         }
         ipv4::decrement_ttl(packet);
@@ -136,7 +149,7 @@ impl Middlebox {
         }
     }
 
-    /// Answers a packet that came from `side` with an ICMP error, unless its sender has had too many.
+    /// Answers a packet that came from `side` with an ICMP error, unless there have been too many about that `subscriber`.
     #[cold]
     pub(super) fn complain(
         &mut self,
@@ -144,11 +157,17 @@ impl Middlebox {
         side: Side,
         packet: &[u8],
         complaint: Complaint,
+        subscriber: Ipv4Addr,
+        has_flow: bool,
     ) {
-        let Ok((sender, destination)) = ipv4::addresses(packet) else { return };
-        let local = if side == Side::Inside { sender } else { destination };
+        let Ok((_, destination)) = ipv4::addresses(packet) else { return };
+        let budget = match complaint {
+            Complaint::TooBig(_) if has_flow => Budget::MtuOfFlow,
+            Complaint::TooBig(_) => Budget::MtuWithoutFlow,
+            _ => Budget::Other,
+        };
         let Some(own) = self.plan.path.icmp_source else { return };
-        if !self.pacer.allows(state.shard(), side, local, state.now()) {
+        if !self.pacer.allows(state.shard(), side, budget, subscriber, state.now()) {
             return self.notes.count(Note::IcmpErrorsWithheld);
         }
         // The Internet can neither reach nor make sense of an address of the inside.

@@ -155,3 +155,35 @@ fn the_segment_size_is_clamped_wherever_it_lies() {
         }
     }
 }
+
+#[test]
+fn a_subscriber_cannot_send_an_error_about_anothers_flow() {
+    for settings in ["", "nat.bypass = [{ destination = '192.0.2.0/24' }]"] {
+        let mut rig = Rig::new(settings);
+        let external = rig.open(CLIENT).unwrap();
+        let came = rig.send(Outside, &udp(SERVER, external)).unwrap();
+        for kind in [PORT_UNREACHABLE, [3, 4]] {
+            let forged = error(*subscriber(99, 0).ip(), kind, 2, &came, TTL);
+            assert_eq!(rig.outcome(Inside, &forged), (vec![], Some(BadIcmpError)));
+        }
+    }
+}
+
+#[test]
+fn a_flood_uses_up_nobody_elses_errors_nor_those_that_tell_the_mtu() {
+    for side in [Inside, Outside] {
+        let mut rig = Rig::new("path.mtu = 1280");
+        let ends: Vec<_> = (0..300)
+            .map(|n| (subscriber(n, 1), rig.open(subscriber(n, 1)).unwrap()))
+            .map(|(inside, external)| if side == Inside { (inside, SERVER) } else { (SERVER, external) })
+            .collect();
+        let old = |(from, to)| edit_ip(&udp(from, to), |ip| ip.time_to_live = 1);
+        let big = |(from, to)| udp_with(from, to, &[0; 1253]);
+        let mut answers =
+            |packet: Vec<u8>, times| (0..times).map(|_| rig.outcome(side, &packet).0.len()).sum::<usize>();
+        assert_eq!([answers(old(ends[0]), 500), answers(big(ends[0]), 500)], [50, 50]);
+        for &other in &ends[1..] {
+            assert_eq!([answers(old(other), 1), answers(big(other), 1)], [1, 1], "{other:?}");
+        }
+    }
+}

@@ -1,0 +1,22 @@
+# nat-icmp-error-about-anothers-flow
+
+## How it showed
+
+A subscriber sent "port unreachable" from its own address, quoting another subscriber's flow. It left with the pool's address as its source, and the server's socket got ECONNREFUSED.
+
+## Cause
+
+An error from inside was steered and judged by its quote alone, since a router on the way to a subscriber complains from its own address.
+
+## Fix
+
+With the NAT on, an error from inside is dropped as `drop_bad_icmp_error` if its source is in `subscribers.prefixes`, unless that is the flow's subscriber or a router of the cluster's. A source outside the prefixes is still believed to be a
+router's, and only the access network can stop a subscriber from forging one. A firewall alone is unchanged: its prefixes may include its routers, and the error leaves with its sender's own address.
+
+## Test
+
+`icmp_errors::a_subscriber_cannot_send_an_error_about_anothers_flow`, which failed on the old code. The lead had no case of its own.
+
+## Cost
+
+An access router that is numbered within `subscribers.prefixes` loses its errors, "fragmentation needed" included. Its address must be left out of the prefixes.
