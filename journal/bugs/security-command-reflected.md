@@ -11,7 +11,7 @@ A node's first sealed message gives its cluster's name, its id and the address t
 The log's sink also compares the id. `keel status` names a node in whose place another answers.
 
 ## Test
-`admin::server::tests::a_call_that_is_steered_to_another_node_or_cluster_fails`, which failed with the comparisons taken out. The case says `mended`: the events stayed in their shards, with a warning from each node.
+`admin::server::tests::a_call_that_is_steered_to_another_node_or_cluster_fails`, and `block_log::disk_tests::a_node_that_is_reached_in_anothers_place_is_no_second_disk`. Both failed with the comparisons taken out. The case says `mended`: the events stayed in their shards, with a warning from each node.
 In `only_the_key_gets_an_answer` the node now goes by the address of the tap in front of it, since the client would refuse it otherwise. What it asserts is the same.
 
 ## Cost

@@ -104,7 +104,11 @@ pub(crate) fn renew(state: &mut State<'_>, now_ms: u64, slot: Slot) {
 /// Reports an event again.
 pub(crate) fn repeat(state: &mut State<'_>, log: &LogPlan, now_ms: u64, slot: Slot) {
     let mut record = state.get(slot);
-    record.deadline = state.now().after(age(&record, now_ms).clamp(REPEAT[0], REPEAT[1]));
+    // Only the collector can wait. A report may be lost in every failover, however old the event is by then, and
+    // `keel who` has a gap until the disks have it.
+    let is_on_disks = !Sinks(record.tally).has(Sinks::DISK);
+    let wait = if is_on_disks { age(&record, now_ms).clamp(REPEAT[0], REPEAT[1]) } else { REPEAT[0] };
+    record.deadline = state.now().after(wait);
     // The operator may have taken the collector out of the configuration.
     if keep_for(state, slot, record, log.sinks.0) {
         state.emit(Exit::Report, record.as_bytes());

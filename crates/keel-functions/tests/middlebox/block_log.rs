@@ -69,6 +69,19 @@ fn an_event_is_repeated_by_any_owner_until_every_sink_has_it() {
 }
 
 #[test]
+fn an_event_that_the_disks_lack_is_repeated_within_ten_seconds_however_old_it_is() {
+    let mut rig = rig("");
+    rig.open(CLIENT).unwrap();
+    let [report] = reported(&mut rig)[..] else { panic!("there is not exactly one event") };
+    for turn in 1..=10 {
+        let now_ms = CALENDAR_MS + turn * 10_000;
+        rig.pair.transact(Default::default(), |function, _| function.set_calendar(now_ms));
+        rig.wait(10.0);
+        assert!(reported(&mut rig).contains(&report));
+    }
+}
+
+#[test]
 fn with_the_backlog_full_only_new_blocks_are_refused() {
     let mut rig = rig("log.backlog = 2");
     let opened = [0, 1, 2].map(|n| rig.open(subscriber(n, 1)).err());

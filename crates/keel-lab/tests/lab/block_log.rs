@@ -126,6 +126,23 @@ fn events_are_written_once_while_no_other_disk_works() -> Result<()> {
 }
 
 #[test]
+fn a_node_that_comes_back_with_an_empty_disk_gets_its_events_back() -> Result<()> {
+    let lab = TestLab::of(&Spec { pool: "198.18.0.0/32".parse()?, ..spec(3, &["log.directory=blocks"])? })?;
+    UdpFlow::open(&lab, subscriber(1, 5000), server(1, 53))?;
+    wait_for_empty_backlog(&lab)?;
+    let (owner, blocks) = (owner_of_first_shard(&lab)?, lab.cluster().site().path("blocks"));
+    lab.cluster().kill(owner)?;
+    fs::remove_dir_all(blocks.join(node_name(owner)))?;
+    lab.cluster().restart(owner)?;
+    wait::until("the event to be on two disks", || {
+        let files = run(command("grep").args(["-rlF", r#""100.64.0.1""#]).arg(&blocks))?;
+        ensure!(files.lines().count() >= 2, "it is only in {files}");
+        Ok(())
+    })?;
+    lab.expect_no_warning()
+}
+
+#[test]
 fn nobody_is_an_answer_only_while_the_log_is_whole() -> Result<()> {
     let lab = TestLab::of(&Spec { pool: "198.18.0.0/32".parse()?, ..spec(3, &["log.directory=blocks"])? })?;
     let owner = owner_of_first_shard(&lab)?;
@@ -159,7 +176,11 @@ fn nobody_is_an_answer_only_while_the_log_is_whole() -> Result<()> {
     // Every node answers, but the two that had the subscriber's event have lost it.
     let mut delete = command("find");
     delete.arg(lab.cluster().site().path("blocks")).args(["-name", "*.jsonl"]);
-    run(delete.args(["-exec", "sed", "-i", r#"/"100.64.0.1"/d"#, "{}", "+"]))?;
+    delete.args(["-exec", "sed", "-i", r#"/"100.64.0.1"/d"#, "{}", "+"]);
+    // Twice, since a scrub could restore it from the second disk just after it has gone from the first.
+    run(&mut delete)?;
+    wait::sleep(Duration::from_millis(500))?;
+    run(&mut delete)?;
     expect(flow.external, now, (4, "gap"))
 }
 

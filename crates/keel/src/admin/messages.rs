@@ -12,7 +12,7 @@ use keel_functions::{AddressRange, Checkpoint, Explanation, Flow, LogEntry, Plan
 use keel_state::{Entry, Epoch, Findings, Liveness, Member, NodeId, Pass, Report, ShardId, Side, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::block_log::Excerpt;
+use crate::block_log::{Excerpt, Query, Reply};
 
 /// A command's question.
 #[derive(Serialize, Deserialize)]
@@ -57,6 +57,8 @@ pub enum Request {
     Checkpoint(ShardId),
     /// What the node can see of whether shards forward.
     Evidence,
+    /// Another node compares its files of the port-block log with this one's.
+    Scrub(Query),
     /// Which retired addresses nobody is left on.
     Vacated {
         /// Whose addresses. Only those that the node owns count,
@@ -86,6 +88,7 @@ pub(crate) enum Response {
     History(Vec<super::Sighting>),
     Checkpoint,
     Evidence(Box<Evidence>),
+    Scrub(Result<Reply, String>),
     Vacated(Vec<AddressRange>),
     Locate(Location),
     /// In milliseconds since 1970.

@@ -1,11 +1,13 @@
-//! What the sinks' tests send.
+//! What the sinks' tests send, and to whom.
 
+use std::net::SocketAddrV4;
 use std::sync::Arc;
 
+use keel_cluster::Registration;
 use keel_functions::{BlockEvent, Happening, LogEntry, Plan, Serial};
-use keel_state::ShardId;
+use keel_state::{Member, NodeId, ShardId};
 
-use super::Entry;
+use super::{Contacts, Entry};
 
 const LOG_MS: u64 = 1_700_000_000_000;
 
@@ -20,4 +22,17 @@ pub fn event(number: u64) -> Entry {
     let subscriber = [100, 64, 0, 1].into();
     let event = BlockEvent { time_ms, happening: Happening::Assigned, since_ms: time_ms, subscriber, block };
     (ShardId(0), LogEntry::Event(event, Serial { log_ms: LOG_MS, number }))
+}
+
+/// A dot is no zone.
+pub fn registration(id: u8, zone: char, address: SocketAddrV4) -> Registration {
+    let member = Member { node: NodeId(id.into()), incarnation: 1 };
+    let zone = (zone != '.').then(|| zone.to_string());
+    Registration { zone, ..Registration::new(member, &format!("n{id}"), address, 1) }
+}
+
+pub fn contacts(nodes: &[Registration], me: usize, away: &[usize]) -> Contacts {
+    let others = nodes.iter().filter(|node| **node != nodes[me]).cloned();
+    let (absent, present) = others.partition(|node| away.contains(&node.member.node.0.into()));
+    Contacts { me: nodes[me].clone(), present, absent }
 }

@@ -61,6 +61,10 @@ impl Hung {
 }
 
 impl Progress {
+    pub fn note(&self) {
+        _ = self.0.try_send(());
+    }
+
     /// Each read that returns is progress.
     pub fn of(self, file: impl Read) -> impl Read {
         Watched(file, self)
@@ -71,7 +75,7 @@ struct Watched<R>(R, Progress);
 
 impl<R: Read> Read for Watched<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Self(file, Progress(progress)) = self;
-        file.read(buffer).inspect(|_| _ = progress.try_send(()))
+        let Self(file, progress) = self;
+        file.read(buffer).inspect(|_| progress.note())
     }
 }

@@ -103,6 +103,12 @@ fn trailer(shard: ShardId, before: &[u8]) -> [u8; TRAILER_LEN] {
     trailer
 }
 
+/// Whether a line, without its line feed, is as it was written. One of an earlier version has no checksum to tell by.
+pub(super) fn is_sound(shard: ShardId, line: &[u8]) -> bool {
+    line.ends_with(b"Z\"}")
+        || line.split_last_chunk().is_some_and(|(before, end)| *end == trailer(shard, before))
+}
+
 /// What a line means to a search for one block.
 pub(super) enum Line {
     Event(BlockEvent, Option<Serial>),

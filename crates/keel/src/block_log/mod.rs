@@ -6,8 +6,11 @@
 mod answer;
 mod calendar;
 mod collector;
+mod contacts;
 mod delivery;
 mod disk;
+#[cfg(test)]
+mod disk_tests;
 mod excerpt;
 mod expiry;
 mod files;
@@ -16,6 +19,8 @@ mod fixtures;
 mod hung;
 mod ipfix;
 mod line;
+mod local;
+mod scrub;
 mod steps;
 #[cfg(test)]
 mod tests;
@@ -33,11 +38,16 @@ use keel_state::ShardId;
 
 pub use self::answer::{Answer, Holding};
 pub use self::calendar::Present;
+pub(crate) use self::contacts::Contacts;
+use self::disk::DiskSink;
 pub use self::excerpt::Excerpt;
 pub use self::files::Files;
+pub(crate) use self::local::LocalDisk;
+use self::scrub::{Debt, Scrubber};
+pub(crate) use self::scrub::{Query, Reply};
 pub(crate) use self::troubles::Troubles;
 use crate::config::Config;
-use crate::process::spawn;
+use crate::process::{calendar_ms, now, spawn};
 
 /// Events that may wait for one sink.
 const QUEUE: usize = 1 << 16;
@@ -45,6 +55,7 @@ const QUEUE: usize = 1 << 16;
 const GATHER: Duration = Duration::from_millis(250);
 /// Between two checkpoints of a shard. A copy of the files proves nothing about the time after its last.
 pub(crate) const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
+const EXPIRE_EVERY: Duration = Duration::from_secs(600);
 const LAPSE_MS: u64 = LAPSE.as_millis() as u64;
 
 /// An event or a checkpoint, and its shard.
@@ -61,8 +72,8 @@ pub(crate) trait Host: Clone + Send + 'static {
     /// The newest plan.
     fn plan(&self) -> Arc<Plan>;
 
-    /// The other nodes that are in contact.
-    async fn peers(&self) -> Vec<Registration>;
+    /// `None` if the node is too busy to say.
+    async fn contacts(&self) -> Option<Contacts>;
 }
 
 /// Where the workers put their reports.
@@ -94,23 +105,46 @@ impl Reports {
 }
 
 impl Queues {
-    /// Starts a thread for each sink, since either may be stuck for a long time.
+    /// Starts a thread for each sink and each chore, since any may be stuck for a long time.
     pub fn start(
         self,
         config: &Config,
         me: &Registration,
         host: &impl Host,
+        disk: Option<&LocalDisk>,
         troubles: &Troubles,
     ) -> Result<()> {
         for (sink, queue) in self.0 {
             let (config, me, host, troubles) = (config.clone(), me.clone(), host.clone(), troubles.clone());
-            match sink {
-                Sinks::DISK => spawn("log-disk", move || disk::run(&config, &me, &queue, &host, &troubles))?,
-                _ => spawn("log-ipfix", move || collector::run(&config, &me, &queue, &host, &troubles))?,
+            let Some(disk) = disk.filter(|_| sink == Sinks::DISK).cloned() else {
+                spawn("log-ipfix", move || collector::run(&config, &me, &queue, &host, &troubles))?;
+                continue;
+            };
+            let (files, debt) = (disk.files.clone(), Debt::new(troubles.clone()));
+            let scrubber = Scrubber::new(disk.clone(), config.credentials(), troubles.clone(), debt.clone());
+            let sink = DiskSink::new(host.clone(), disk, config.credentials(), troubles, debt);
+            spawn("log-disk", move || sink.run(&queue))?;
+            spawn("log-scrub", move || scrubber.run(&host))?;
+            if let Some(days) = config.log.keep_days {
+                spawn("log-expiry", move || expire(&files, days))?;
             }
         }
         Ok(())
     }
+}
+
+fn expire(files: &Files, days: u32) {
+    let expiry = files.expiry(now());
+    loop {
+        expiry
+            .delete_older_than(days, now(), calendar_ms())
+            .unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        std::thread::sleep(EXPIRE_EVERY);
+    }
+}
+
+fn runtime() -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().expect("it needs only descriptors")
 }
 
 /// Waits a moment, and returns the events that have come.

@@ -1,0 +1,353 @@
+//! Several nodes' disks, with their sinks and scrubs, which talk over loopback and run only when a test says so.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::RangeInclusive;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use keel_functions::{BlockEvent, Checkpoint, Era, Serial};
+use tokio::net::TcpListener;
+
+use super::fixtures::{contacts, event, plan, registration};
+use super::*;
+use crate::admin::{Credentials, Identity, Request, Responder, Response, serve};
+
+#[derive(Clone)]
+struct Server {
+    disk: LocalDisk,
+    pages_read: Arc<AtomicUsize>,
+}
+
+impl Responder for Server {
+    async fn respond(&self, request: Request) -> Option<Response> {
+        let words = |error: anyhow::Error| error.to_string();
+        match request {
+            Request::Store(entries) => {
+                Some(Response::Stored(self.disk.append(plan(), entries).await.map_err(words)))
+            }
+            Request::Scrub(query) => {
+                self.pages_read.fetch_add(matches!(query, Query::Digests(..)).into(), Ordering::Relaxed);
+                Some(Response::Scrub(self.disk.answer(query).await.map_err(words)))
+            }
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+struct View(Arc<Mutex<Option<Contacts>>>);
+
+impl Host for View {
+    fn confirm(&self, _: Vec<Entry>, _: Sinks) {}
+
+    fn checkpoint(&self) {}
+
+    fn plan(&self) -> Arc<Plan> {
+        plan()
+    }
+
+    async fn contacts(&self) -> Option<Contacts> {
+        self.0.lock().unwrap().clone()
+    }
+}
+
+struct Node {
+    view: View,
+    disk: LocalDisk,
+    sink: DiskSink<View>,
+    debt: Debt,
+    troubles: Troubles,
+}
+
+struct Cluster {
+    root: PathBuf,
+    members: Vec<Registration>,
+    nodes: Vec<Node>,
+    pages_read: Arc<AtomicUsize>,
+}
+
+fn credentials() -> Credentials {
+    Credentials { cluster: "east".to_owned(), keys: "a".repeat(64).parse().unwrap() }
+}
+
+impl Cluster {
+    /// A letter for each node's zone, or a dot.
+    async fn new(name: &str, zones: &str) -> Self {
+        Self::keeping(name, zones, |_| None).await
+    }
+
+    async fn keeping(name: &str, zones: &str, keep_days: fn(u8) -> Option<u32>) -> Self {
+        let root = std::env::temp_dir().join(format!("keel-disks-{}-{name}", std::process::id()));
+        let mut cluster = Self { root, members: Vec::new(), nodes: Vec::new(), pages_read: Arc::default() };
+        for (id, zone) in (0..).zip(zones.chars()) {
+            let ip = Ipv4Addr::new(127, 0, 0, 1 + id);
+            let listener = TcpListener::bind((ip, 0)).await.unwrap();
+            let me = registration(id, zone, SocketAddrV4::new(ip, listener.local_addr().unwrap().port()));
+            let (view, troubles) = (View::default(), Troubles::default());
+            let debt = Debt::new(troubles.clone());
+            let files = Files::at(cluster.folder(id.into()), plan());
+            files.prepare().unwrap();
+            let disk = LocalDisk::new(files, keep_days(id), troubles.clone());
+            let identity =
+                Identity { cluster: credentials().cluster, node: me.member.node, address: me.address };
+            let server = Server { disk: disk.clone(), pages_read: cluster.pages_read.clone() };
+            tokio::spawn(serve(listener, credentials().keys, identity, server));
+            let sink =
+                DiskSink::new(view.clone(), disk.clone(), credentials(), troubles.clone(), debt.clone());
+            cluster.members.push(me);
+            cluster.nodes.push(Node { view, disk, sink, debt, troubles });
+        }
+        cluster.cut_off(&[]);
+        cluster
+    }
+
+    fn cut_off(&self, away: &[usize]) {
+        for (me, node) in self.nodes.iter().enumerate().take(self.members.len()) {
+            *node.view.0.lock().unwrap() = Some(contacts(&self.members, me, away));
+        }
+    }
+
+    /// Returns whether they are confirmed.
+    async fn store(&mut self, node: usize, numbers: RangeInclusive<u64>) -> bool {
+        self.nodes[node].sink.store(&numbers.map(event).collect::<Vec<_>>()).await
+    }
+
+    /// As when the node starts.
+    fn scrubber(&self, node: usize) -> Scrubber {
+        let Node { disk, debt, troubles, .. } = &self.nodes[node];
+        Scrubber::new(disk.clone(), credentials(), troubles.clone(), debt.clone())
+    }
+
+    async fn look(&self, node: usize, scrubber: &mut Scrubber) {
+        scrubber.look(&self.nodes[node].view.contacts().await.unwrap(), Duration::ZERO).await;
+    }
+
+    async fn scrub(&self, nodes: &[usize]) {
+        for &node in nodes {
+            self.look(node, &mut self.scrubber(node)).await;
+        }
+    }
+
+    fn folder(&self, node: usize) -> PathBuf {
+        self.root.join(format!("n{node}"))
+    }
+
+    fn paths(&self, node: usize) -> Vec<PathBuf> {
+        let within =
+            |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().path());
+        within(self.folder(node)).flat_map(within).collect()
+    }
+
+    /// Sorted, with any repeats.
+    fn lines(&self, node: usize) -> Vec<String> {
+        let text: String = self.paths(node).iter().map(|path| fs::read_to_string(path).unwrap()).collect();
+        let mut lines: Vec<_> = text.lines().map(str::to_owned).collect();
+        lines.sort();
+        lines
+    }
+
+    fn counts(&self) -> Vec<usize> {
+        (0..self.nodes.len()).map(|node| self.lines(node).len()).collect()
+    }
+
+    fn break_disk(&self, node: usize) {
+        fs::remove_dir_all(self.folder(node)).and_then(|()| fs::write(self.folder(node), "")).unwrap();
+    }
+
+    fn warnings(&self, node: usize) -> String {
+        self.nodes[node].troubles.list().concat()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(&self.root);
+    }
+}
+
+#[tokio::test]
+async fn a_zone_that_was_away_gets_the_next_event_and_those_that_it_missed() {
+    let mut cluster = Cluster::new("zone", "abab").await;
+    let mut scrubber = cluster.scrubber(0);
+    cluster.look(0, &mut scrubber).await;
+    cluster.cut_off(&[1, 3]);
+    assert!(cluster.store(0, 1..=5).await);
+    cluster.look(0, &mut scrubber).await;
+    cluster.cut_off(&[]);
+    assert!(cluster.store(0, 6..=6).await);
+    assert_eq!(cluster.counts(), [6, 1, 5, 0]);
+    assert!(cluster.warnings(0).contains("does not reach a second zone"));
+
+    cluster.look(0, &mut scrubber).await;
+    assert_eq!(cluster.counts(), [6, 1, 5, 5]);
+    assert_eq!(cluster.warnings(0), "");
+}
+
+#[tokio::test]
+async fn nothing_is_confirmed_within_one_zone_while_another_is_in_contact() {
+    let mut cluster = Cluster::new("strict", "aaabbbbb").await;
+    (3..7).for_each(|node| cluster.break_disk(node));
+    for node in 0..3 {
+        assert!(cluster.store(node, 1..=1).await);
+    }
+    assert_eq!(cluster.counts(), [1, 1, 1, 0, 0, 0, 0, 3]);
+    cluster.break_disk(7);
+    assert!(!cluster.store(0, 2..=2).await);
+    assert!(!cluster.store(7, 2..=2).await);
+}
+
+#[tokio::test]
+async fn a_node_without_a_disk_finds_two_in_different_zones() {
+    let mut cluster = Cluster::new("diskless", "aabb").await;
+    cluster.break_disk(0);
+    assert!(cluster.store(0, 1..=1).await);
+    assert_eq!(cluster.counts(), [0, 1, 1, 0]);
+}
+
+#[tokio::test]
+async fn a_node_that_is_reached_in_anothers_place_is_no_second_disk() {
+    let mut cluster = Cluster::new("reflected", "..").await;
+    cluster.members[1].address = cluster.members[0].address;
+    cluster.cut_off(&[]);
+    assert!(!cluster.store(0, 1..=1).await);
+}
+
+#[tokio::test]
+async fn warnings_end_with_their_cause_though_there_is_nothing_more_to_write() {
+    let mut cluster = Cluster::new("mended", "..").await;
+    (0..2).for_each(|node| cluster.break_disk(node));
+    assert!(!cluster.store(0, 1..=1).await);
+    cluster.nodes[0].sink.try_again().await;
+    assert_eq!(cluster.nodes[0].troubles.list().len(), 2);
+    (0..2).for_each(|node| fs::remove_file(cluster.folder(node)).unwrap());
+    cluster.nodes[0].sink.try_again().await;
+    assert_eq!(cluster.warnings(0) + &cluster.warnings(1), "");
+}
+
+#[tokio::test]
+async fn a_disk_that_hangs_counts_as_broken() {
+    let mut cluster = Cluster::new("hung", "...").await;
+    assert!(cluster.store(0, 1..=1).await);
+    let lock = File::open(&cluster.paths(0)[0]).unwrap();
+    lock.lock().unwrap();
+    for number in [2, 3] {
+        assert!(cluster.store(0, number..=number).await);
+    }
+    assert_eq!(cluster.counts(), [1, 3, 2]);
+    assert!(cluster.warnings(0).contains("does not answer"));
+}
+
+#[tokio::test]
+async fn a_disk_that_comes_back_empty_or_old_gets_back_all_that_it_had() {
+    let mut cluster = Cluster::new("refill", "....").await;
+    for node in 0..4 {
+        assert!(cluster.store(node, 100 * node as u64..=100 * node as u64 + 99).await);
+    }
+    cluster.scrub(&[0, 1, 2, 3]).await;
+    let had = cluster.lines(1);
+    let halve = |path: &PathBuf| {
+        let text = fs::read_to_string(path).unwrap();
+        fs::write(path, text.split_inclusive('\n').take(text.lines().count() / 2).collect::<String>())
+            .unwrap();
+    };
+    // The same disk can be lost in the same way twice.
+    for is_empty in [true, true, false] {
+        match is_empty {
+            true => fs::remove_dir_all(cluster.folder(1)).unwrap(),
+            false => cluster.paths(1).iter().for_each(halve),
+        }
+        cluster.scrub(&[0, 1, 2, 3]).await;
+        let copies = |line: &String| (0..4).filter(|&node| cluster.lines(node).contains(line)).count();
+        assert!(had.iter().step_by(7).all(|line| copies(line) == 2));
+        assert!(cluster.lines(1) == had, "{:?}", cluster.counts());
+        assert_eq!(cluster.counts(), [200; 4]);
+    }
+}
+
+#[tokio::test]
+async fn a_file_of_many_pages_is_compared_whole_and_its_damage_is_not_copied() {
+    let mut cluster = Cluster::new("pages", "..").await;
+    let numbered = |number| match event(1) {
+        (shard, LogEntry::Event(it, serial)) => (shard, LogEntry::Event(it, Serial { number, ..serial })),
+        _ => unreachable!(),
+    };
+    assert!(cluster.nodes[0].sink.store(&(0..15_000).map(numbered).collect::<Vec<_>>()).await);
+    let sound: BTreeSet<_> = cluster.lines(0).into_iter().collect();
+    for (node, number) in [(0, r#""number":7,"#), (1, r#""number":14999,"#)] {
+        let path = &cluster.paths(node)[0];
+        fs::write(path, fs::read_to_string(path).unwrap().replace(number, r#""number":0,"#)).unwrap();
+    }
+    cluster.scrub(&[0, 1]).await;
+    assert_eq!(cluster.counts(), [15_001; 2]);
+    assert!([0, 1].iter().all(|&node| sound.is_subset(&cluster.lines(node).into_iter().collect())));
+}
+
+#[tokio::test]
+async fn what_a_node_had_is_copied_once_it_is_forgotten_but_not_while_it_is_away() {
+    let mut cluster = Cluster::new("forgotten", "...").await;
+    assert!(cluster.store(1, 1..=100).await);
+    cluster.scrub(&[1]).await;
+    let read = cluster.pages_read.load(Ordering::Relaxed);
+    let mut scrubber = cluster.scrubber(1);
+    cluster.scrub(&[1]).await;
+    cluster.cut_off(&[2]);
+    cluster.look(1, &mut scrubber).await;
+    assert_eq!((cluster.counts(), cluster.pages_read.load(Ordering::Relaxed)), (vec![0, 100, 100], read));
+
+    cluster.members.pop();
+    cluster.cut_off(&[]);
+    cluster.look(1, &mut scrubber).await;
+    assert_eq!(cluster.counts(), [100; 3]);
+}
+
+#[tokio::test]
+async fn a_cluster_that_starts_node_by_node_does_not_double_an_old_log() {
+    let mut cluster = Cluster::new("cold", "...").await;
+    assert!(cluster.store(0, 1..=100).await);
+    cluster.cut_off(&[1]);
+    cluster.scrub(&[0]).await;
+    assert!(cluster.warnings(0).contains("n1 is away"));
+    cluster.cut_off(&[]);
+    cluster.scrub(&[0]).await;
+    assert_eq!((cluster.counts(), cluster.warnings(0)), (vec![100, 100, 0], String::new()));
+}
+
+#[tokio::test]
+async fn the_steps_of_the_calendar_are_restored_too() {
+    let mut cluster = Cluster::new("steps", "..").await;
+    let (shard, LogEntry::Event(BlockEvent { time_ms, .. }, last)) = event(1) else { unreachable!() };
+    let step =
+        Checkpoint { time_ms, last, punctual_from_ms: 0, era: Era::first(last.log_ms), skew_ms: 60_000 };
+    assert!(cluster.nodes[0].sink.store(&[(shard, LogEntry::Checkpoint(step))]).await);
+    for lost in [cluster.folder(1).join("steps"), cluster.folder(1)] {
+        fs::remove_dir_all(lost).unwrap();
+        cluster.scrub(&[0]).await;
+        assert_eq!(cluster.counts(), [2, 2]);
+    }
+}
+
+#[tokio::test]
+async fn hours_that_a_node_has_expired_are_not_sent_to_it_again() {
+    let mut cluster = Cluster::keeping("expired", "..", |node| (node == 1).then_some(1)).await;
+    assert!(cluster.store(0, 1..=1).await);
+    fs::remove_dir_all(cluster.folder(1)).unwrap();
+    cluster.scrub(&[0]).await;
+    assert_eq!((cluster.counts(), cluster.warnings(0)), (vec![1, 0], String::new()));
+}
+
+#[tokio::test]
+async fn every_folder_on_the_way_to_a_new_file_is_synced() {
+    let cluster = Cluster::new("synced", ".").await;
+    let (hour, mut synced) = (cluster.folder(0).join("hour"), Vec::new());
+    fs::create_dir(&hour).unwrap();
+    files::sync_folders(&hour, |folder| folder.metadata().map(|it| synced.push(it.ino()))).unwrap();
+    assert!(
+        synced.starts_with(
+            &hour.ancestors().take(4).map(|it| it.metadata().unwrap().ino()).collect::<Vec<_>>()
+        )
+    );
+}

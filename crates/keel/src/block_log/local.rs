@@ -1,0 +1,53 @@
+//! This node's disk, as its own sink and the other nodes use it.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use anyhow::Result;
+use keel_functions::Plan;
+use tokio::task::spawn_blocking;
+
+use super::scrub::{Query, Reply};
+use super::{Entry, Files, Troubles};
+
+/// The work is done on other threads. [`Files`] gives up on a file that hangs.
+#[derive(Clone)]
+pub(crate) struct LocalDisk {
+    pub(super) files: Files,
+    pub(super) keep_days: Option<u32>,
+    troubles: Troubles,
+    /// One entry of the last write, if that failed.
+    failed: Arc<Mutex<Option<Entry>>>,
+}
+
+impl LocalDisk {
+    pub fn new(files: Files, keep_days: Option<u32>, troubles: Troubles) -> Self {
+        Self { files, keep_days, troubles, failed: Arc::default() }
+    }
+
+    /// Succeeds once the entries are on the disk.
+    pub async fn append(&self, plan: Arc<Plan>, entries: Vec<Entry>) -> Result<()> {
+        // To write nothing says nothing of the disk.
+        let Some(&last) = entries.last() else { return Ok(()) };
+        let files = self.files.with_plan(plan);
+        let outcome = spawn_blocking(move || files.append(&entries)).await?;
+        *self.failed() = outcome.is_err().then_some(last);
+        self.troubles.note("this node's disk", "two other nodes are asked to keep it", &outcome);
+        outcome
+    }
+
+    /// Finds out whether a disk that failed works again. A node that has been drained may have nothing else to write.
+    pub(super) async fn try_again(&self, plan: Arc<Plan>) {
+        let failed = *self.failed();
+        let _ = self.append(plan, failed.into_iter().collect()).await;
+    }
+
+    /// For another node's scrub.
+    pub async fn answer(&self, query: Query) -> Result<Reply> {
+        let (files, keep_days) = (self.files.clone(), self.keep_days);
+        spawn_blocking(move || query.answer(&files, keep_days)).await?
+    }
+
+    fn failed(&self) -> MutexGuard<'_, Option<Entry>> {
+        self.failed.lock().expect("nothing panics under this lock")
+    }
+}

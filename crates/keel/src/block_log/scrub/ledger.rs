@@ -1,0 +1,53 @@
+//! Remembers which hours have been compared, so that a scrub reads only those that have changed, here or elsewhere.
+//!
+//! It is only a cache. If its file is lost or old, more is read.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::block_log::Files;
+
+/// Every line of an hour was found on the disks of these witnesses.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Proof {
+    /// The hour's stamp on this disk.
+    pub stamp: u64,
+    /// By name, with its stamp on theirs.
+    pub witnesses: BTreeMap<String, u64>,
+}
+
+pub(super) struct Ledger {
+    path: PathBuf,
+    proofs: BTreeMap<u64, Proof>,
+    is_saved: bool,
+}
+
+impl Ledger {
+    pub fn load(files: &Files) -> Self {
+        let path = files.root().join("scrubbed.json");
+        let proofs = fs::read(&path).ok().and_then(|text| serde_json::from_slice(&text).ok());
+        Self { path, proofs: proofs.unwrap_or_default(), is_saved: true }
+    }
+
+    pub fn get(&self, hour: u64) -> Option<&Proof> {
+        self.proofs.get(&hour)
+    }
+
+    pub fn insert(&mut self, hour: u64, proof: Proof) {
+        self.proofs.insert(hour, proof);
+        self.is_saved = false;
+    }
+
+    pub fn retain(&mut self, is_kept: impl Fn(&u64) -> bool) {
+        self.proofs.retain(|hour, _| is_kept(hour));
+    }
+
+    pub fn save(&mut self) {
+        let draft = self.path.with_extension("new");
+        let write = || fs::write(&draft, serde_json::to_vec(&self.proofs)?);
+        self.is_saved = self.is_saved || write().and_then(|()| fs::rename(&draft, &self.path)).is_ok();
+    }
+}

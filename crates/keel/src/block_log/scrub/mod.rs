@@ -1,0 +1,161 @@
+//! Keeps events on two disks after they were confirmed.
+//!
+//! Each node compares its own files with those of the nodes that are [apart](Contacts::are_apart) from it, and sends one
+//! of them the lines that none has. So it does not matter how a copy was lost, nor whether its node knows: a disk came
+//! back empty or old, a node was forgotten, or a zone was away when the event was written. Nothing is ever taken away.
+
+mod inventory;
+mod ledger;
+mod pass;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use keel_state::Member;
+use tokio::time::sleep;
+
+use self::inventory::Listing;
+pub use self::inventory::Query;
+pub(crate) use self::inventory::Reply;
+use self::ledger::Ledger;
+use self::pass::Pass;
+use super::{Contacts, Host, LocalDisk, Troubles, runtime};
+use crate::admin::Credentials;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// For lines that have just been written here to reach their second disk in the usual way.
+const GRACE: Duration = Duration::from_secs(1);
+/// A disk can also be swapped under a node that keeps running. So a pass is followed by another, after a rest that is
+/// so many times as long, within these bounds.
+const REST_FACTOR: u32 = 100;
+const REST: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(600)];
+/// The longest rest after a pass that left something undone.
+const RETRY: Duration = Duration::from_secs(60);
+const SAVE_EVERY: Duration = Duration::from_secs(60);
+
+/// Whether events have been confirmed within one zone since the last pass that could reach another.
+#[derive(Clone)]
+pub(super) struct Debt {
+    is_owed: Arc<AtomicBool>,
+    troubles: Troubles,
+}
+
+impl Debt {
+    pub fn new(troubles: Troubles) -> Self {
+        Self { is_owed: Arc::default(), troubles }
+    }
+
+    pub fn incur(&self) {
+        self.is_owed.store(true, Ordering::Relaxed);
+        self.note(&Err(anyhow!("none was in contact")));
+    }
+
+    /// Returns whether there is any, for a pass that can reach another zone. The warning stays until it is settled.
+    fn take(&self) -> bool {
+        self.is_owed.swap(false, Ordering::Relaxed)
+    }
+
+    /// After that pass, which has its own warning for what it could not copy.
+    fn settle(&self) {
+        if !self.is_owed.load(Ordering::Relaxed) {
+            self.note(&Ok(()));
+        }
+    }
+
+    fn note(&self, outcome: &Result<()>) {
+        self.troubles.note("a second zone", "events are kept in this one until they can be copied", outcome);
+    }
+}
+
+pub(super) struct Scrubber {
+    disk: LocalDisk,
+    credentials: Credentials,
+    troubles: Troubles,
+    debt: Debt,
+    /// Read in the first pass, since the disk may hang.
+    ledger: Option<Ledger>,
+    /// Those that were in contact at the last look, and how many nodes there were.
+    seen: (BTreeSet<Member>, usize),
+    due_at: Instant,
+}
+
+impl Scrubber {
+    pub fn new(disk: LocalDisk, credentials: Credentials, troubles: Troubles, debt: Debt) -> Self {
+        Self {
+            disk,
+            credentials,
+            troubles,
+            debt,
+            ledger: None,
+            seen: Default::default(),
+            due_at: Instant::now(),
+        }
+    }
+
+    pub fn run(mut self, host: &impl Host) {
+        runtime().block_on(async {
+            loop {
+                sleep(LOOK_EVERY).await;
+                if let Some(contacts) = host.contacts().await {
+                    self.look(&contacts, GRACE).await;
+                }
+            }
+        })
+    }
+
+    /// Makes a pass if one is due: at once if a node has come back, or has been forgotten.
+    pub async fn look(&mut self, contacts: &Contacts, grace: Duration) {
+        let seen = (contacts.present.iter().map(|node| node.member).collect(), contacts.others().count());
+        let (present, count) = std::mem::replace(&mut self.seen, seen);
+        let mut is_due =
+            !self.seen.0.is_subset(&present) || self.seen.1 < count || Instant::now() >= self.due_at;
+        let is_one_zone = contacts.are_other_zones_away();
+        is_due |= !is_one_zone && self.debt.take();
+        if !is_due {
+            return;
+        }
+        let began = Instant::now();
+        let outcome = self.pass(contacts, grace).await;
+        let longest = if matches!(outcome, Ok(true)) { REST[1] } else { RETRY };
+        self.due_at =
+            Instant::now() + (began.elapsed().saturating_sub(grace) * REST_FACTOR).clamp(REST[0], longest);
+        note_copies(&self.troubles, &outcome);
+        if !is_one_zone {
+            self.debt.settle();
+        }
+    }
+
+    /// Newest hours first. Returns whether every node that is in contact took part.
+    async fn pass(&mut self, contacts: &Contacts, grace: Duration) -> Result<bool> {
+        let files = &self.disk.files;
+        let own = Listing::read(files, self.disk.keep_days)?;
+        let ledger = self.ledger.get_or_insert_with(|| Ledger::load(files));
+        ledger.retain(|hour| own.hours.contains_key(hour));
+        sleep(grace).await;
+        let pass = Pass::begin(files, &self.credentials, contacts).await;
+        let found_short = || note_copies(&self.troubles, &Err::<(), _>(anyhow!("they are being copied")));
+        let (mut failure, mut saved_at) = (None, Instant::now());
+        for (&hour, listed) in own.hours.iter().rev() {
+            if ledger.get(hour).is_some_and(|proof| pass.upholds(proof, hour, listed)) {
+                continue;
+            }
+            match pass.scrub(hour, listed, ledger.get(hour), found_short).await {
+                Ok(proof) => proof.into_iter().for_each(|proof| ledger.insert(hour, proof)),
+                Err(error) => failure = Some(error),
+            }
+            if saved_at.elapsed() >= SAVE_EVERY {
+                ledger.save();
+                saved_at = Instant::now();
+            }
+        }
+        ledger.save();
+        failure.map_or(Ok(!pass.has_silent_peer()), Err)
+    }
+}
+
+fn note_copies<T>(troubles: &Troubles, outcome: &Result<T>) {
+    troubles.note("a second disk with earlier events", "this node may have their only safe copy", outcome);
+}
