@@ -90,7 +90,7 @@ impl Registration {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Willingness {
     Ready,
-    /// It can still keep copies, which one that is about to stop cannot.
+    /// It can still keep copies, which one that is about to stop cannot. So it is preferred for a second zone.
     Unrouted,
     Draining,
 }
@@ -135,6 +135,12 @@ impl Members {
     /// Whether a node is to give up its shards.
     pub fn is_draining(&self, node: NodeId) -> bool {
         self.get(node).is_some_and(|node| node.duty != Duty::Serve)
+    }
+
+    /// Whether two nodes may fail together. A node with no zone is one by itself.
+    pub(crate) fn share_zone(&self, one: NodeId, other: NodeId) -> bool {
+        let zone = |node| self.get(node)?.zone.as_ref();
+        one == other || zone(one).is_some_and(|its| Some(its) == zone(other))
     }
 
     pub(crate) fn willingness(&self, node: NodeId) -> Willingness {

@@ -34,6 +34,8 @@ pub enum Situation {
     WorkersCutOneWay,
     LargeDatagramsLost,
     LossyPath,
+    NodeLostRouters,
+    ZoneLostRouters,
     JunkFlood,
     NewFlowRefusedInOverload,
     Overload,

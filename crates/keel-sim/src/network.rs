@@ -59,6 +59,8 @@ pub struct Network {
     /// From one node to another. A pair is listed once for each fault that cuts it.
     pub cuts: Vec<(usize, usize)>,
     pub path_faults: Vec<PathFault>,
+    /// Nodes that are cut off from the routers, once for each fault.
+    pub unrouted: Vec<usize>,
     /// Those whose log or handed-off packets such a fault has lost, each as it then stood with the routers.
     pub senders_on_bad_paths: Vec<(NodeId, Readiness)>,
     /// How many have been sent, and their bytes.
@@ -76,6 +78,7 @@ impl Network {
             storms: Vec::new(),
             cuts: Vec::new(),
             path_faults: Vec::new(),
+            unrouted: Vec::new(),
             senders_on_bad_paths: Vec::new(),
             heartbeats: [0; 2],
         }

@@ -54,6 +54,7 @@ impl World {
         let careless = self.now < self.faults.until && self.random.random_ratio(1, 3);
         let processes = self.nodes.iter().flat_map(|node| &node.process);
         let process = processes
+            .filter(|process| !self.network.unrouted.contains(&process.member.node.index()))
             .filter(|process| careless || process.control.readiness() != Readiness::Withdrawn)
             .choose(&mut self.random)?;
         Some((process.member, self.random.random_range(0..process.workers.len())))

@@ -38,6 +38,7 @@ pub enum Event {
     Remedy(Remedy),
     /// The operator's next step with this node.
     Upkeep(usize),
+    WatchExposure,
 }
 
 pub struct World {
@@ -122,6 +123,7 @@ impl World {
         // With any number of crashes, a shard may rightly wait for a dead node to say that it has lost its copy.
         self.faults.keeps_down = !self.setup.chaos && self.random.random_ratio(1, 3);
         self.schedule(SECOND, Event::Fault);
+        self.schedule(SECOND, Event::WatchExposure);
         if let Some(old) = self.setup.old {
             // Until the backups have heard of the leap, their clocks and the owner's disagree.
             self.schedule(LEAP_AT + SECOND / 10, Event::Traffic);
@@ -152,6 +154,7 @@ impl World {
                 Event::Fault => self.next_fault(),
                 Event::Ambush(node, blow, situation) => self.ambush(node, blow, situation),
                 Event::Upkeep(node) => self.tend(node),
+                Event::WatchExposure => self.watch_exposure()?,
                 Event::Remedy(remedy) => self.remedy(remedy),
             }
         }

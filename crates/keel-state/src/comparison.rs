@@ -96,7 +96,12 @@ impl Comparison {
 
     /// Takes a digest from the log. A copy that is not `complete` has nothing to compare it with.
     #[cold]
-    pub fn compare<R: Record, D: Derived<R>>(&mut self, theirs: Digest, store: &Store<R, D>, complete: bool) {
+    pub fn compare<R: Record, D: Derived<R>>(
+        &mut self,
+        theirs: Digest,
+        store: &mut Store<R, D>,
+        complete: bool,
+    ) {
         let next = theirs.number.saturating_add(1);
         if !complete {
             self.digests = next..next;
@@ -113,6 +118,7 @@ impl Comparison {
             return;
         }
         self.differences += 1;
+        store.note_difference();
         if self.differing.insert((first, last)) && self.differing.len() <= ANNOUNCED {
             self.news.push(first..=last);
         }

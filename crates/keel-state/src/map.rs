@@ -70,6 +70,10 @@ pub struct Entry {
     pub backups: Vec<Member>,
     /// The epochs since the shard was last known to be protected, oldest first (rule 15).
     pub past: Vec<PastEpoch>,
+    /// The holders are too few, or all in one zone, and a kept copy would mend that. So the log is retained for the kept
+    /// copies even when every backup is complete (rule 18).
+    #[serde(default)]
+    pub awaits_kept: bool,
     /// Why this entry replaced the last.
     pub cause: Cause,
     /// How many times the shard has lost all its state.

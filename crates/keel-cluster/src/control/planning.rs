@@ -16,8 +16,6 @@ const SLOW_RETRY: Duration = Duration::from_millis(500);
 const OPERATIONS_AT_ONCE: usize = 127;
 /// The most rewrites in one proposal.
 pub const REWRITES_AT_ONCE: usize = 48;
-/// So that a heartbeat fits in one datagram.
-const STRANDED_IN_HEARTBEAT: usize = 32;
 
 impl Control {
     pub(super) fn steward(&self, now: Time) -> Steward<'_> {
@@ -62,7 +60,7 @@ impl Control {
         let stranded = |(shard, entry): (ShardId, Option<&Entry>)| {
             entry.filter(|entry| steward.is_stranded(shard, entry)).map(|entry| (shard, entry.epoch))
         };
-        let stranded = self.map.iter().filter_map(stranded).take(STRANDED_IN_HEARTBEAT).collect();
+        let stranded = self.map.iter().filter_map(stranded).collect();
         // Against a store that went backwards, a node with an old map would find its swaps succeed.
         let trusted = self.store_is_behind == Some(false)
             && self.is_current()

@@ -92,23 +92,10 @@ impl Placement {
         &self,
         chosen: &mut Vec<T>,
         count: usize,
-        mut candidates: impl Iterator<Item = T>,
+        candidates: impl Iterator<Item = T>,
         node: impl Fn(T) -> NodeId,
     ) {
-        let mut passed_over = Vec::new();
-        while chosen.len() < count
-            && let Some(candidate) = candidates.next()
-        {
-            let shares = |what: &dyn Fn(NodeId) -> usize| {
-                chosen.iter().any(|&it| what(node(it)) == what(node(candidate)))
-            };
-            if !shares(&|node| self.zone(node)) {
-                chosen.push(candidate);
-            } else if !shares(&NodeId::index) && passed_over.len() < count {
-                passed_over.push(candidate);
-            }
-        }
-        chosen.extend(passed_over.into_iter().take(count.saturating_sub(chosen.len())));
+        spread(chosen, count, candidates, node, |one, other| self.zone(one) == self.zone(other));
     }
 
     /// How many shards `me` would hold if the nodes that are `up` were all, and how many more at most if any one
@@ -135,4 +122,25 @@ impl Placement {
         }
         (held, inherited.into_values().max().unwrap_or(0))
     }
+}
+
+/// [`Placement::fill`], for a caller that knows the zones.
+pub(crate) fn spread<T: Copy>(
+    chosen: &mut Vec<T>,
+    count: usize,
+    mut candidates: impl Iterator<Item = T>,
+    node: impl Fn(T) -> NodeId,
+    share_zone: impl Fn(NodeId, NodeId) -> bool,
+) {
+    let mut passed_over = Vec::new();
+    while chosen.len() < count
+        && let Some(candidate) = candidates.next()
+    {
+        if !chosen.iter().any(|&it| share_zone(node(it), node(candidate))) {
+            chosen.push(candidate);
+        } else if chosen.iter().all(|&it| node(it) != node(candidate)) && passed_over.len() < count {
+            passed_over.push(candidate);
+        }
+    }
+    chosen.extend(passed_over.into_iter().take(count.saturating_sub(chosen.len())));
 }

@@ -14,6 +14,10 @@ pub struct Cluster {
     settings: Settings,
     /// Pairs that do not hear each other. The second's writes are lost too, so it never wins a race with the first.
     pub broken: Vec<[usize; 2]>,
+    /// A node that is at fault for every broken pair. Only its writes are lost then.
+    pub mute: Option<usize>,
+    /// Nodes take turns among this many.
+    zones: Option<usize>,
     /// Whether nodes that ask for a placement are still waiting for it.
     pub placement_is_slow: bool,
 }
@@ -24,27 +28,38 @@ pub fn registration(node: usize) -> Registration {
 
 impl Cluster {
     pub fn new(nodes: usize, copies: usize, shards: usize) -> Self {
+        Self::in_zones(nodes, copies, shards, None)
+    }
+
+    pub fn in_zones(nodes: usize, copies: usize, shards: usize, zones: Option<usize>) -> Self {
         let [heartbeat, min_timeout, max_timeout, rest] = [10, 25, 150, 0].map(Duration::from_millis);
         let (settings, now) =
             (Settings { shards, copies, heartbeat, min_timeout, max_timeout, rest }, Time::default());
-        let controls = (0..nodes).map(|node| Control::new(&registration(node), settings, now));
         let mut cluster = Self {
-            nodes: controls.collect(),
+            nodes: Vec::new(),
             map: vec![None; shards],
             now,
             settings,
             broken: Vec::new(),
+            mute: None,
+            zones,
             placement_is_slow: false,
         };
-        (0..nodes).for_each(|node| cluster.register(&registration(node)));
+        cluster.nodes =
+            (0..nodes).map(|node| Control::new(&cluster.registration(node), settings, now)).collect();
+        (0..nodes).for_each(|node| cluster.register(&cluster.registration(node)));
         cluster.nodes.iter_mut().for_each(|node| node.handle_snapshot(now, now, &[]));
         cluster.run(2000);
         cluster
     }
 
+    pub fn registration(&self, node: usize) -> Registration {
+        Registration { zone: self.zones.map(|zones| (node % zones).to_string()), ..registration(node) }
+    }
+
     pub fn add_node(&mut self) {
-        self.nodes.push(Control::new(&registration(self.nodes.len()), self.settings, self.now));
-        (0..self.nodes.len()).for_each(|node| self.register(&registration(node)));
+        self.nodes.push(Control::new(&self.registration(self.nodes.len()), self.settings, self.now));
+        (0..self.nodes.len()).for_each(|node| self.register(&self.registration(node)));
         let entries: Vec<_> = (0..).map(ShardId).zip(self.map.iter().flatten().cloned()).collect();
         self.nodes.last_mut().unwrap().handle_snapshot(self.now, self.now, &entries);
     }
@@ -80,7 +95,9 @@ impl Cluster {
             Action::Place(layout) if !self.placement_is_slow => {
                 self.nodes[node].handle_placement(self.now, Placement::new(layout, self.map.len()))
             }
-            Action::Propose(proposal) if self.broken.iter().all(|&[_, slow]| node != slow) => {
+            Action::Propose(proposal)
+                if self.broken.iter().all(|&[_, slow]| node != self.mute.unwrap_or(slow)) =>
+            {
                 self.swap(proposal)
             }
             _ => {}

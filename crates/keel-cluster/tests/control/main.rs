@@ -3,8 +3,10 @@
 mod bad_paths;
 mod broken_link;
 mod cluster;
+mod exposure;
 mod mass_failure;
 mod partition;
 mod policy;
 mod readmission;
+mod stranded;
 mod unrouted;

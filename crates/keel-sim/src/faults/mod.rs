@@ -2,6 +2,8 @@
 
 mod bad_path;
 mod detection;
+#[cfg(test)]
+mod exposure;
 mod lasting;
 mod remedy;
 #[cfg(test)]
@@ -67,7 +69,7 @@ impl Faults {
         self.trap.is_some()
     }
 
-    fn is_quiet(&self) -> bool {
+    pub fn is_quiet(&self) -> bool {
         self.pending == 0
     }
 }
@@ -185,7 +187,7 @@ impl World {
         let lasts = self.spread(10 * MILLISECOND, 2 * SECOND);
         // The few crashes that a run without chaos may have are mostly saved for ambushes.
         let crashes = self.may_crash(node) && (self.setup.chaos || self.random.random_ratio(1, 3));
-        match self.random.random_range(0..29) {
+        match self.random.random_range(0..30) {
             0..=1 if is_first && self.can_lose_a_zone() => self.lose_zone(node),
             0..=6 if crashes => self.crash(node),
             0..=6 => self.stall(node),
@@ -204,7 +206,14 @@ impl World {
                 self.network.path_faults.push(fault);
                 self.later(lasts, Remedy::MendPath(fault));
             }
-            _ => self.flood(node, lasts),
+            28 => self.flood(node, lasts),
+            _ => {
+                let nodes = match self.setup.zones.filter(|_| self.random.random()) {
+                    Some(zones) => (node % zones..self.nodes.len()).step_by(zones).collect(),
+                    None => vec![node],
+                };
+                self.take_routers(nodes, lasts);
+            }
         }
     }
 
@@ -296,6 +305,16 @@ impl World {
         if let Some(process) = &mut self.nodes[node].process {
             process.workers[0].sockets.flood = flood;
         }
+    }
+
+    /// The routers send these nodes nothing, and the nodes know it. What they release is judged all the same.
+    fn take_routers(&mut self, nodes: Vec<usize>, lasts: Nanos) {
+        self.reach(
+            if nodes.len() > 1 { Situation::ZoneLostRouters } else { Situation::NodeLostRouters },
+            &nodes,
+        );
+        self.network.unrouted.extend(&nodes);
+        self.later(lasts, Remedy::ReturnRouters(nodes));
     }
 
     fn cut(&mut self, node: usize, lasts: Nanos) {

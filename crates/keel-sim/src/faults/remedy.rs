@@ -16,6 +16,7 @@ pub enum Remedy {
     Flap(usize, u32),
     MendPath(PathFault),
     EndFlood(usize),
+    ReturnRouters(Vec<usize>),
     Calm,
     EtcdUp,
     EtcdQuick,
@@ -66,6 +67,10 @@ impl World {
                 remove_one(&mut self.network.path_faults, &fault);
             }
             Remedy::EndFlood(node) => self.set_flood(node, None),
+            Remedy::ReturnRouters(nodes) => {
+                self.note(format!("{nodes:?} have their routers again"));
+                nodes.iter().for_each(|node| remove_one(&mut self.network.unrouted, node));
+            }
             Remedy::Calm => _ = self.network.storms.remove(0),
             Remedy::EtcdUp => self.etcd.down -= 1,
             Remedy::EtcdQuick => self.etcd.slow -= 1,

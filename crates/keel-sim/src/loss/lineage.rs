@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use keel_state::{Epoch, Member};
 
-use crate::Situation;
+use crate::{Nanos, Situation};
 
 #[derive(Clone, Default)]
 pub struct Lineage {
@@ -18,6 +18,8 @@ pub struct Lineage {
     protected_in: Option<Epoch>,
     /// The newest epoch in which a judge has seen anything of the shard leave a gate.
     pub released_in: Option<Epoch>,
+    /// Since when it has had too few holders, with no fault to keep it from another.
+    pub had_spare_since: Option<Nanos>,
     /// Holders that were replaced while they ran, since the shard was last protected. Each has what recovering from its
     /// copy would be a case of.
     pub replaced: Vec<(Member, Vec<Situation>)>,

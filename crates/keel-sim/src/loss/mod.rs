@@ -3,6 +3,7 @@
 //!
 //! The judges of the traffic excuse the flows of an earlier *era*, and no others. An era begins only here.
 
+mod exposure;
 mod ledger;
 mod lineage;
 
@@ -17,7 +18,9 @@ use crate::{Promise, Situation, Verdict, broken};
 impl World {
     /// Follows a change of the map. It may give up the shard's flows, or run it on too few holders, only if the faults
     /// left no choice.
-    pub fn check_for_loss(&mut self, Rewrite { shard, old, new }: &Rewrite) -> Verdict {
+    pub fn check_for_loss(&mut self, rewrite: &Rewrite) -> Verdict {
+        let Rewrite { shard, old, new } = rewrite;
+        self.check_exposure(rewrite)?;
         let is_first = self.timeline.is_unwritten(*shard);
         let is_empty = matches!(new.cause, Cause::Afresh | Cause::Created);
         if is_empty && !is_first {

@@ -40,9 +40,8 @@ impl Stores<Flow, Occupancy> for Recycler {
         self.spare.take().unwrap_or_else(make)
     }
 
-    fn retire(&mut self, mut store: Store<Flow, Occupancy>) {
-        store.clear();
-        self.spare = Some(store);
+    fn retire(&mut self, store: Store<Flow, Occupancy>) {
+        self.spare = Some(store.recycle().expect("nothing here damages a table"));
     }
 }
 

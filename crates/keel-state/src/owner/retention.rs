@@ -50,7 +50,10 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         if !self.kept.is_empty() && self.is_protected() {
             // One that has caught up may be about to be readmitted, so it stays for as long as that costs little.
             let (committed, is_short) = (self.log.committed(), self.is_short_of_log());
-            for kept in self.kept.iter_mut().filter(|kept| is_short || !has_caught_up(kept, committed)) {
+            // So does one that the shard lacks (rule 18). Half the bound is left for a failover that may come meanwhile.
+            let is_awaited = self.awaits_kept && self.log.retained_bytes() < self.retention_bound / 2;
+            let stays = |kept: &Follower| is_awaited || !is_short && has_caught_up(kept, committed);
+            for kept in self.kept.iter_mut().filter(|kept| !stays(kept)) {
                 kept.let_go();
             }
         }

@@ -6,6 +6,7 @@ use proptest::prelude::*;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::*;
+use crate::comparison::Comparison;
 
 #[derive(Clone, Copy, Debug, PartialEq, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -190,4 +191,37 @@ fn every_bit_of_a_key_helps_to_choose_its_bucket() {
     let store = Store::<Item, ()>::new(1, HashKey([0x243f_6a88_85a3_08d3, 0x1319_8a2e_0370_7344]), ());
     let buckets = BTreeSet::from_iter((0..128).map(|bit| store.hash(Key(1 << bit)) >> 32));
     assert_eq!(buckets.len(), 128);
+}
+
+/// Counts on seeing each record go as it came, as the NAT's table of ports does.
+struct Deadlines(BTreeSet<u32>);
+
+impl Derived<Item> for Deadlines {
+    fn observe(&mut self, old: Option<&Item>, new: Option<&Item>) {
+        assert!(old.is_none_or(|old| self.0.remove(&old.deadline.0)));
+        self.0.extend(new.map(|new| new.deadline.0));
+    }
+}
+
+fn hundred_items() -> Store<Item, Deadlines> {
+    let mut store = Store::new(200, HashKey([1, 2]), Deadlines(BTreeSet::new()));
+    (0..100).for_each(|name| store.put(Slot(name), &Item { name, deadline: ShardTime(1 + name) }));
+    store
+}
+
+#[test]
+fn a_store_with_a_damaged_key_is_not_recycled() {
+    assert_eq!(hundred_items().recycle().map(|store| store.flows()), Some(0));
+    let mut store = hundred_items();
+    store.records[7].name ^= 1 << 20;
+    assert!(store.recycle().is_none());
+}
+
+#[test]
+fn a_store_that_has_differed_from_its_owners_is_not_recycled() {
+    let (digest, _) = Comparison::default().next(&hundred_items());
+    let mut store = hundred_items();
+    store.records[7].deadline.0 ^= 1 << 20;
+    Comparison::default().compare(digest, &mut store, true);
+    assert!(store.recycle().is_none());
 }

@@ -76,6 +76,7 @@ pub fn first_entry(holders: &[usize]) -> Entry {
         cause: Cause::Created,
         losses: 0,
         opens_at_ms: 0,
+        awaits_kept: false,
         policy: 0,
     }
 }

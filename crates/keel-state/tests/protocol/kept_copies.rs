@@ -1,6 +1,7 @@
 //! Rules 7 and 12 to 14: a holder that was replaced keeps its copy, catches up by difference, and can save the shard.
 
-use keel_state::{Epoch, Event, Settings, Standing};
+use keel_state::testing::next_entry;
+use keel_state::{Entry, Epoch, Event, Settings, Standing};
 
 use crate::counting::{NOTHING, SHARD, Story};
 
@@ -429,4 +430,33 @@ fn a_copy_that_is_overdue_waits_while_its_owner_has_stopped() {
     story.0.engines[0].stop(story.0.now, SHARD, Epoch(2));
     story.run(20);
     assert_eq!(story.events(0, Event::RecordsCopied), 0);
+}
+
+/// Node 2 stalls with no node to take its place, and the entry says that the shard lacks it.
+fn with_awaited_copy() -> Story {
+    let mut story = Story::with(Settings { copy_rate: 1, log_bytes: 10_000, ..Settings::new(1) }, &[1, 2]);
+    send(&mut story, 0, 0..FLOWS);
+    story.0.down = vec![2];
+    story.1.push(Entry { awaits_kept: true, ..next_entry(&story.1[0], &[0, 1]) });
+    story.adopt(&[0, 1], 2, &[]);
+    story
+}
+
+#[test]
+fn an_awaited_copy_catches_up_from_the_log_although_every_backup_is_complete() {
+    let mut story = with_awaited_copy();
+    send(&mut story, 0, 0..100);
+    story.0.down.clear();
+    story.adopt(&[0, 1, 2], 3, &[0, 1, 2]);
+    story.run(1);
+    story.0.down = vec![0, 1];
+    story.adopt(&[2, 3], 4, &[2, 3]);
+    assert_recovered(&mut story, 2);
+}
+
+#[test]
+fn an_awaited_copy_is_let_go_before_it_costs_a_packet() {
+    let mut story = with_awaited_copy();
+    send(&mut story, 0, 0..FLOWS);
+    assert!(story.0.engines[0].progress(SHARD).unwrap().retained_bytes < 200);
 }

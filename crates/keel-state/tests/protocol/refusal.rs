@@ -34,3 +34,30 @@ fn an_owner_refuses_them_for_a_backup_that_is_behind_until_it_stops_saying_so() 
     story.run(11);
     assert_eq!(admitted(&mut story, 3000), 640);
 }
+
+#[test]
+fn it_refuses_none_for_a_kept_copy_that_is_behind() {
+    let mut story = Story::new(&[1]);
+    story.adopt(&[0, 1, 2], 2, &[0, 2]);
+    story.0.engines[1].set_load(Load::Behind);
+    assert_eq!([0, 1000, 2000].map(|first| admitted(&mut story, first)), [640; 3]);
+}
+
+#[test]
+fn it_refuses_none_for_what_a_backup_said_in_an_earlier_epoch() {
+    let mut story = Story::new(&[1]);
+    assert_eq!(admitted(&mut story, 0), 640);
+    story.0.engines[1].set_load(Load::Behind);
+    story.count(0, 0);
+    let mut late = Vec::new();
+    story.0.settle_with(|message| {
+        late.extend((message.from == 1).then(|| message.clone()));
+        message.from != 1
+    });
+    story.0.down = vec![1];
+    story.adopt(&[0, 2], 2, &[0, 2]);
+    story.0.settle();
+    story.emitted();
+    late.iter().for_each(|ack| story.0.deliver(ack));
+    assert_eq!((late.len(), admitted(&mut story, 1000)), (1, 640));
+}

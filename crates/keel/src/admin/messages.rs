@@ -229,6 +229,8 @@ pub struct NodeView {
     pub health: BTreeMap<NodeId, Health>,
     /// The newest entry that it knows for each shard.
     pub map: Vec<Option<Entry>>,
+    /// How many complete copies each shard should have.
+    pub copies: usize,
     /// Shards that it owns and that have yet to reach their place.
     pub misplaced: usize,
     /// The most shards that one more failure would bring it.
@@ -281,6 +283,7 @@ impl NodeView {
             map: Vec::new(),
             misplaced: 0,
             to_inherit: 0,
+            copies: 2,
             failovers: 0,
             reaches_etcd: true,
             etcd_is_behind: false,

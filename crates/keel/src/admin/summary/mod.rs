@@ -37,7 +37,7 @@ pub struct Summary {
     pub flows: usize,
     /// Shards in the cluster.
     pub shards: usize,
-    /// Shards that lack two complete copies on nodes that answered and hear each other.
+    /// Shards that lack `cluster.copies` complete copies on nodes that answered and hear each other.
     pub shards_unprotected: usize,
     /// Shards that are on their way to another node.
     pub shards_moving: usize,
@@ -101,7 +101,7 @@ pub struct ShardSummary {
     pub kept: Vec<String>,
     /// The memory of the log that is retained for those, by its owner or else by another node that answered.
     pub retained_log_bytes: usize,
-    /// Whether it would survive a failure now.
+    /// Whether it has as many complete copies as `cluster.copies`.
     pub protected: bool,
     /// How many times it has lost all its state.
     pub losses: u32,
@@ -172,6 +172,11 @@ impl Answers<'_> {
 
     fn newest_policy(&self) -> u64 {
         self.answers.iter().map(|answer| answer.policy.max(answer.view.newest_policy)).max().unwrap_or(0)
+    }
+
+    /// Every node has the same setting, or it could not have joined.
+    fn copies(&self) -> usize {
+        self.answers.first().map_or(2, |answer| answer.view.copies)
     }
 
     fn name(&self, member: Member) -> String {
@@ -250,7 +255,8 @@ impl Answers<'_> {
             kept: kept.map(|member| self.name(member)).collect(),
             retained_log_bytes: retained.unwrap_or(0),
             protected: complete(entry.owner)
-                && entry.backups.iter().filter(heard).any(|&backup| complete(backup)),
+                && entry.backups.iter().filter(heard).filter(|&&backup| complete(backup)).count() + 1
+                    >= self.copies(),
             losses: entry.losses,
         }
     }

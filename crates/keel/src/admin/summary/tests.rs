@@ -44,3 +44,28 @@ fn neither_a_kept_copy_nor_a_recovering_owner_is_a_backup() {
     assert_eq!(lines, [("serving", 1, 0, 0), ("serving", 0, 1, 0), ("draining", 0, 0, 1)]);
     assert_eq!((&summary.map[0].kept[..], summary.shards_unprotected), (&["n2".to_owned()][..], 1));
 }
+
+#[test]
+fn with_three_copies_two_complete_ones_do_not_protect_a_shard() {
+    let summary = |holders: &[usize], third| {
+        let entry = first_entry(holders);
+        let owner =
+            Standing::Owner { complete_backups: 1, caught_up_kept: 0, drained: false, resting: false };
+        let answer_of = |(n, standing)| {
+            let report = Report { shard: ShardId(0), epoch: entry.epoch, standing };
+            let shards = vec![ShardCopy { report, flows: 7, log_epoch: Epoch(1), retained_bytes: 0 }];
+            let view = NodeView { map: vec![Some(entry.clone())], copies: 3, ..NodeView::among(n, 3) };
+            NodeStatus { shards, ..answer(view) }
+        };
+        let answers: Vec<_> =
+            [owner, Standing::Complete, third].into_iter().enumerate().map(answer_of).collect();
+        let summary = Summary::new(1, &answers[0].view.members, &answers);
+        (
+            summary.shards_unprotected,
+            summary.warnings.iter().any(|warning| warning.contains("`cluster.copies`")),
+        )
+    };
+    assert_eq!(summary(&[0, 1, 2], Standing::Complete), (0, false));
+    assert_eq!(summary(&[0, 1, 2], Standing::Filling), (1, false));
+    assert_eq!(summary(&[0, 1], Standing::Bystander), (1, true));
+}

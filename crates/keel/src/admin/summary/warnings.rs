@@ -72,6 +72,14 @@ impl Answers<'_> {
             !cramped.is_empty(),
             format!("one more failure would not fit in the memory of {cramped}; add memory or nodes"),
         );
+        let copies = self.copies();
+        let short = shards(&|_, entry| entry.holders().count() < copies);
+        warn(
+            short > 0,
+            format!(
+                "{short} shards are on fewer nodes than the {copies} of `cluster.copies`, and would be lost with those; bring up another node, or mend its links"
+            ),
+        );
         let zone =
             |holder: Member| self.members.iter().find(|node| node.member.node == holder.node)?.zone.as_ref();
         let together = shards(&|_, entry| {
@@ -80,7 +88,7 @@ impl Answers<'_> {
         warn(
             together > 0,
             format!(
-                "{together} shards have every copy in one zone, and would be lost with it; bring up a node in another"
+                "{together} shards have every copy in one zone, and would be lost with it; bring up or undrain a node in another, or mend its links"
             ),
         );
         let overloaded = nodes(&|answer| answer.view.overloaded);

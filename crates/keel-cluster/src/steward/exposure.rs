@@ -1,0 +1,109 @@
+//! What the steward does about an *exposed* shard: one that has fewer holders than copies, or all of them in one zone.
+//!
+//! A failover leaves a shard so when too few nodes are in reach. Whatever leaves it then is less safe than was promised, so
+//! the first node that can end that is made a backup, whatever its probation says (rule 18).
+
+use std::time::Duration;
+
+use keel_state::{Cause, Entry, MAX_BACKUPS, Member, ShardId};
+
+use super::{Steward, all_complete, is_in};
+use crate::members::Willingness;
+
+/// How long a kept copy that has woken is left to catch up, before it is made a backup and packets wait for it.
+const HEAD_START: Duration = Duration::from_millis(100);
+/// A backup that still hears a node so long after the owner has lost it is not merely slow to notice.
+const LASTING_CUT: Duration = Duration::from_millis(500);
+
+impl Steward<'_> {
+    fn is_exposed(&self, holders: &[Member]) -> bool {
+        holders.len() < self.settings.copies
+            || holders.iter().all(|holder| self.members.share_zone(holder.node, holders[0].node))
+    }
+
+    /// Whether a shard with these `holders` is exposed, and would be less so if `member` were one too.
+    pub(super) fn would_cover(&self, member: Member, holders: &[Member]) -> bool {
+        let adds_zone = || {
+            !self.members.share_zone(member.node, holders[0].node) && !self.members.is_draining(member.node)
+        };
+        self.is_exposed(holders)
+            && holders.iter().all(|holder| holder.node != member.node)
+            && (holders.len() < self.settings.copies || adds_zone())
+    }
+
+    /// Adds a node of another zone to `holders` that are all in one, if one that is `fit` is in reach.
+    pub(super) fn span_zones(&self, shard: ShardId, holders: &mut Vec<Member>, fit: impl Fn(Member) -> bool) {
+        if (self.settings.copies..=MAX_BACKUPS).contains(&holders.len()) && self.is_exposed(holders) {
+            let other =
+                self.reachable(shard).find(|&member| self.would_cover(member, holders) && fit(member));
+            holders.extend(other);
+        }
+    }
+
+    /// The holder that should own a shard which has too few, because it reaches another node. That is this one if it does.
+    pub(super) fn best_connected(&self, entry: &Entry) -> Option<Member> {
+        if entry.holders().count() >= self.settings.copies {
+            return None;
+        }
+        let others = || {
+            let nodes = self.members.iter().filter(|node| !entry.is_holder(node.member));
+            nodes.filter_map(|node| self.detector.peer(node.member.node))
+        };
+        let reaches_another = |holder: Member| {
+            others().any(|other| match holder == self.me {
+                true => other.health.in_contact(),
+                false => {
+                    self.now.since(other.since) >= LASTING_CUT
+                        && !self.detector.is_cut_from(holder.node, other.member.node)
+                }
+            })
+        };
+        let can_serve = |holder: Member| self.members.willingness(holder.node) == Willingness::Ready;
+        entry.holders().find(|&holder| can_serve(holder) && reaches_another(holder))
+    }
+
+    /// Gives an exposed shard one more backup. A kept copy comes first, since it needs only what it has missed.
+    pub(super) fn cover(
+        &self,
+        shard: ShardId,
+        entry: &Entry,
+        complete: u8,
+        caught_up: u32,
+        moves: &mut usize,
+    ) -> Option<Entry> {
+        let holders: Vec<_> = entry.holders().collect();
+        if !self.is_exposed(&holders) {
+            return None;
+        }
+        let is_short = holders.len() < self.settings.copies;
+        // Only the owner sends to a backup. But a holder that is cut off from another keeps the shard from being handed
+        // over, and for a second zone alone that is too much: see `may_join`.
+        let is_fit = |&member: &Member| {
+            self.would_cover(member, &holders)
+                && self.health(member).in_contact()
+                && self.may_list(entry, member)
+                && (is_short || self.hears_all(member, entry.holders()))
+        };
+        let with = |member, cause| {
+            let backups = entry.backups.iter().copied().chain([member]).collect();
+            (entry.backups.len() < MAX_BACKUPS)
+                .then(|| self.next_entry(shard, entry, self.me, backups, cause))
+        };
+        let ready = entry.kept().enumerate().find(|(at, member)| is_in(caught_up, *at) && is_fit(member));
+        if let Some((_, member)) = ready {
+            return with(member, Cause::Readmitted);
+        }
+        let member = entry.kept().chain(self.by_willingness(shard)).find(is_fit)?;
+        let peer = self.detector.peer(member.node)?;
+        let is_catching_up = entry.lists(member) && self.now.since(peer.since) < HEAD_START;
+        // Each rewrite makes a backup that is filling begin again, so a node that comes and goes could keep it from ending.
+        let would_starve = peer.flaps && !all_complete(entry, complete);
+        if is_catching_up || would_starve || self.must_hand_over(entry) {
+            return None;
+        }
+        if !is_short {
+            *moves = moves.checked_sub(1)?;
+        }
+        with(member, Cause::Move)
+    }
+}

@@ -1,0 +1,156 @@
+//! A shard has as many holders as copies, in more than one zone, whenever the nodes in reach allow it.
+
+use keel_cluster::{Duty, Health, Registration, Routers};
+use keel_state::testing::{first_entry, member};
+use keel_state::{Entry, Epoch, NodeId, ShardId};
+
+use crate::cluster::{Cluster, registration};
+
+/// Enough for a probation of several seconds.
+const STALLS: usize = 4;
+
+fn entries(cluster: &Cluster) -> impl Iterator<Item = &Entry> {
+    cluster.map.iter().flatten()
+}
+
+/// Even nodes are in one zone, and odd ones in the other.
+fn spans_zones(entry: &Entry) -> bool {
+    entry.backups.iter().any(|backup| backup.node.0 % 2 != entry.owner.node.0 % 2)
+}
+
+fn cut_off(cluster: &mut Cluster, node: usize) {
+    cluster.broken = (0..node).map(|other| [other, node]).collect();
+    cluster.run(300);
+    assert!(entries(cluster).all(|entry| !entry.is_holder(member(node))));
+}
+
+fn put(cluster: &mut Cluster, entry: Entry) {
+    cluster.nodes.iter_mut().for_each(|node| node.handle_entry(cluster.now, ShardId(0), &entry));
+    cluster.map[0] = Some(entry);
+}
+
+#[test]
+fn a_third_holder_that_stalls_keeps_its_copy_and_returns_without_a_probation() {
+    let mut cluster = Cluster::new(3, 3, 12);
+    for stall in 0..STALLS {
+        cut_off(&mut cluster, 2);
+        assert!(entries(&cluster).all(|entry| entry.lists(member(2))), "let go in stall {stall}");
+        cluster.broken.clear();
+        cluster.run(200);
+        assert!(entries(&cluster).all(|entry| entry.backups.len() == 2), "short after stall {stall}");
+    }
+}
+
+#[test]
+fn a_third_holder_that_has_ended_is_let_go() {
+    let mut cluster = Cluster::new(3, 3, 12);
+    cut_off(&mut cluster, 2);
+    cluster.register(&Registration { gone: true, ..registration(2) });
+    cluster.run(100);
+    assert!(entries(&cluster).all(|entry| entry.past.is_empty()));
+}
+
+#[test]
+fn a_third_node_need_only_hear_the_owner() {
+    let mut cluster = Cluster::new(3, 3, 1);
+    cluster.broken = vec![[1, 2]];
+    put(&mut cluster, Entry { epoch: Epoch(100), ..first_entry(&[0, 1, 2]) });
+    cluster.run(300);
+    put(&mut cluster, Entry { epoch: Epoch(200), ..first_entry(&[0, 1]) });
+    cluster.run(100);
+    assert!(entries(&cluster).all(|entry| entry.backups.len() == 2));
+}
+
+#[test]
+fn with_one_link_of_three_cut_the_node_between_owns_every_shard_and_both_ends_hold_it() {
+    for (link, between) in [([0, 1], 2), ([0, 2], 1), ([1, 2], 0)] {
+        let mut cluster = Cluster::new(3, 3, 12);
+        cluster.broken = vec![link];
+        cluster.run(1000);
+        assert!(entries(&cluster).all(|entry| entry.owner == member(between) && entry.backups.len() == 2));
+    }
+}
+
+#[test]
+fn a_zone_that_stalls_keeps_its_copies_and_returns_without_a_probation() {
+    let mut cluster = Cluster::in_zones(3, 2, 12, Some(2));
+    for stall in 0..STALLS {
+        cluster.broken = vec![[0, 1], [1, 2]];
+        cluster.mute = Some(1);
+        cluster.run(300);
+        assert!(entries(&cluster).all(|entry| !spans_zones(entry)));
+        assert!(entries(&cluster).all(|entry| entry.lists(member(1))), "let go in stall {stall}");
+        cluster.broken.clear();
+        cluster.run(400);
+        assert!(entries(&cluster).all(spans_zones), "in one zone after stall {stall}");
+    }
+}
+
+#[test]
+fn a_zone_that_loses_its_routers_keeps_its_copies() {
+    for (nodes, copies) in [(4, 2), (6, 3)] {
+        let mut cluster = Cluster::in_zones(nodes, copies, 24, Some(2));
+        cluster.nodes.iter_mut().skip(1).step_by(2).for_each(|node| node.set_routers(Routers::Lost));
+        for _ in 0..3000 {
+            cluster.run(1);
+            assert!(entries(&cluster).all(spans_zones));
+        }
+        assert!(entries(&cluster).all(|entry| entry.owner.node.0 % 2 == 0));
+        assert!(cluster.nodes.iter().all(|node| node.misplaced(cluster.now) == 0));
+    }
+}
+
+#[test]
+fn a_failover_knows_the_zone_of_a_node_that_the_placement_does_not_know_yet() {
+    let mut cluster = Cluster::in_zones(2, 2, 4, Some(2));
+    cluster.placement_is_slow = true;
+    cluster.add_node();
+    cluster.add_node();
+    cluster.run(2000);
+    cluster.register(&Registration { gone: true, ..cluster.registration(1) });
+    cluster.run(100);
+    assert!(entries(&cluster).all(|entry| entry.owner == member(0) && entry.backups == [member(3)]));
+}
+
+/// A planned move had added node 2, so two holders are left and none is missing.
+#[test]
+fn a_failover_during_a_move_does_not_leave_every_copy_in_one_zone() {
+    let mut cluster = Cluster::in_zones(4, 2, 1, Some(2));
+    cluster.register(&Registration { gone: true, ..cluster.registration(1) });
+    put(&mut cluster, Entry { epoch: Epoch(100), ..first_entry(&[0, 1, 2]) });
+    for _ in 0..1000 {
+        cluster.run(1);
+        assert!(entries(&cluster).all(spans_zones));
+    }
+    assert!(entries(&cluster).all(|entry| !entry.lists(member(1))));
+}
+
+#[test]
+fn a_drain_moves_copies_within_their_zone_even_to_a_node_on_probation() {
+    let mut cluster = Cluster::in_zones(4, 2, 12, Some(2));
+    for _ in 0..STALLS {
+        cut_off(&mut cluster, 3);
+        cluster.broken.clear();
+        cluster.run(100);
+    }
+    cluster.register(&cluster.registration(1).with_duty(Duty::Drain));
+    for _ in 0..1000 {
+        cluster.run(1);
+        assert!(entries(&cluster).all(spans_zones));
+    }
+    assert_eq!(cluster.nodes[0].health(NodeId(3)), Some(Health::Returning));
+    assert!(entries(&cluster).all(|entry| !entry.lists(member(1))));
+}
+
+/// The copies that are kept for a zone that is down must not hold up the rest.
+#[test]
+fn a_node_drains_while_the_other_zone_is_down() {
+    let mut cluster = Cluster::in_zones(5, 2, 12, Some(2));
+    cluster.register(&Registration { gone: true, ..cluster.registration(3) });
+    cluster.run(2000);
+    (cluster.broken, cluster.mute) = (vec![[0, 1], [1, 2], [1, 4]], Some(1));
+    cluster.run(300);
+    cluster.register(&cluster.registration(0).with_duty(Duty::Drain));
+    cluster.run(2000);
+    assert!(cluster.nodes[0].is_drained());
+}
