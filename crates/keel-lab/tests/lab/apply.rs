@@ -167,10 +167,10 @@ fn a_change_is_not_reported_in_force_while_an_owner_lacks_it_and_a_rerun_finishe
         Table::new(&node, &format!("chain input {{ type filter hook input priority 0; {packets} drop; }}"))
     };
     let file = lab.changed_config(0, &[NO_MAIL], "wanted.toml")?.display().to_string();
-    let rejudge = || lab.keel(&["apply", "--yes", "--rejudge", &file]);
+    let apply = || lab.keel(&["apply", "--yes", &file]);
 
     drop_input("meta l4proto tcp")?;
-    let error = rejudge().expect_err("n3 has the old rules").to_string();
+    let error = apply().expect_err("n3 has the old rules").to_string();
     assert!(error.contains("no answer from n3"), "{error}");
     let (client, other) = (udp(&lab, Side::Inside, subscriber(host, 2))?, server(host, 25));
     expect_blocked(&client, other, &mail.server)?;
@@ -179,11 +179,10 @@ fn a_change_is_not_reported_in_force_while_an_owner_lacks_it_and_a_rerun_finishe
     // Still without etcd, it takes the policy from its peers, and opens flows again.
     node.run(command("nft").arg("flush table ip test; add rule ip test input tcp sport 2379 drop"))?;
     UdpFlow::open(&lab, subscriber(host, 3), server(host, 53))?;
-    let error =
-        lab.keel(&["apply", "--yes", &file]).expect_err("n3's backups could take over with old rules");
+    let error = apply().expect_err("n3's entries do not ask for the new rules");
     assert!(error.to_string().contains("etcd is out of reach of n3"), "{error}");
 
     Table::remove(&node)?;
-    assert!(rejudge()?.contains("40 flows were ended"));
+    assert!(lab.keel(&["apply", "--yes", "--rejudge", &file])?.contains("40 flows were ended"));
     expect_blocked(&mail.server, mail.external, &mail.client)
 }
