@@ -1,5 +1,9 @@
 # 0003: Tracking TCP in 24 bytes
 
+> How RSTs, FINs and SYNs on a held connection are weighed has changed since: see
+> [`bugs/nat-forged-rst-ends-quiet-flow`](bugs/nat-forged-rst-ends-quiet-flow.md) and
+> [`bugs/nat-inbound-reuse-hangs`](bugs/nat-inbound-reuse-hangs.md). The bounds are as described here.
+
 ## Problem
 The firewall must drop segments that do not fit their connection, as strictly after a takeover as before. It must also
 never wedge a real connection, which is the harder half. The tracker sees a segment before its receiver does, and may

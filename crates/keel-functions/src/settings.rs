@@ -91,9 +91,9 @@ impl Default for FlowSettings {
 pub struct Timeouts {
     /// UDP. The default is that of RFC 4787, REQ-5.
     pub udp_s: f64,
-    /// Established TCP. The default is that of RFC 5382, REQ-5.
+    /// Established TCP, even if closed one way. The default is that of RFC 5382, REQ-5.
     pub tcp_s: f64,
-    /// TCP that is half open or has seen a FIN or an RST. The default is that of RFC 5382, REQ-5.
+    /// TCP that is half open or has seen both FINs or an RST. The default is that of RFC 5382, REQ-5.
     pub tcp_transitory_s: f64,
     /// ICMP echo. The default is that of RFC 5508, REQ-2.
     pub icmp_s: f64,

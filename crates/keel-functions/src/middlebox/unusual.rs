@@ -54,7 +54,9 @@ impl Middlebox {
                     // Only a packet that would have passed is answered, so that a scan learns nothing.
                     let live = found.map(|slot| state.get(slot)).filter(|flow| is_live(state, flow));
                     let inside = match live {
-                        Some(mut flow) => self.follow(&mut flow, side, &headers).map(|_| flow.inside())?,
+                        Some(mut flow) => {
+                            self.follow(state, &mut flow, side, &headers).map(|_| flow.inside())?
+                        }
                         None => self.inside_end(state, side, &headers)?,
                     };
                     self.complain(state, side, packet, complaint, *inside.ip(), live.is_some());

@@ -43,7 +43,7 @@ fn a_connection_outlives_an_rst_that_its_end_ignores() {
     let mut tcp = Connection::established("");
     assert_eq!(tcp.server(Tcp::rst(5_000_900)), PASS);
     assert_eq!(tcp.client(Tcp::at(1_000_001).ack(5_000_001)), PASS);
-    assert_eq!(tcp.state(), "reset", "one end's packets may just have been on their way");
+    assert_eq!(tcp.state(), "established", "a server that had gone would answer that challenge");
     assert_eq!(tcp.server(Tcp::at(5_000_001).ack(1_000_001).data(10)), PASS);
     assert_eq!(tcp.state(), "established");
 }
@@ -85,7 +85,7 @@ fn state_after(tcp: &mut Connection, segments: &[(bool, Tcp)]) -> &'static str {
 }
 
 #[test]
-fn segments_that_an_rst_has_overtaken_do_not_undo_it_in_any_order() {
+fn an_rst_that_overtakes_segments_in_any_order_ends_the_connection_once_its_receiver_would_obey() {
     for server_resets in [true, false] {
         let (own, other) = if server_resets { (5_000_001, 1_000_001) } else { (1_000_001, 5_000_001) };
         let late = [
@@ -104,6 +104,17 @@ fn segments_that_an_rst_has_overtaken_do_not_undo_it_in_any_order() {
                 choice /= left;
             }
             segments.insert(order % late.len(), (server_resets, Tcp::rst(own + 20)));
+            let is_data = |(from, segment): &(bool, Tcp)| *from == server_resets && segment.len > 0;
+            let data = segments.iter().enumerate().filter(|(_, it)| is_data(it));
+            let is_in_order = data.clone().map(|(_, (_, it))| it.header.sequence_number).is_sorted();
+            let bare =
+                segments.iter().position(|(from, it)| *from == server_resets && it.header.ack && it.len == 0);
+            let first_data = data.clone().map(|(at, _)| at).min();
+            if !is_in_order || bare < first_data || data.map(|(at, _)| at).max() > Some(order % late.len()) {
+                // The receiver acknowledges the data, and the end that has gone answers as it must.
+                segments.push((!server_resets, Tcp::at(other + 7).ack(own + 20)));
+                segments.push((server_resets, Tcp::rst(own + 20)));
+            }
             let mut tcp = Connection::established("flows.max = 8\nsubscribers.max = 1");
             assert_eq!(state_after(&mut tcp, &segments), "reset", "{server_resets}, order {order}");
         }
@@ -118,7 +129,7 @@ fn an_rst_that_was_taken_for_forged_is_made_good_by_the_next() {
         (false, Tcp::at(1_000_001).ack(5_000_001)),
         (true, Tcp::at(5_000_001).ack(1_000_001).data(10)),
     ];
-    let rest_of_the_data = [(true, Tcp::at(5_000_011).ack(1_000_001).data(10))];
+    let rest_of_the_data = [(true, Tcp::at(5_000_011).ack(1_000_001).data(10)), (true, Tcp::rst(5_000_021))];
     // An end that has closed answers each acknowledgement with an RST of that number.
     let first_answer = [(true, Tcp::rst(5_000_001))];
     let second_answer = [(false, Tcp::at(1_000_001).ack(5_000_011)), (true, Tcp::rst(5_000_011))];
@@ -129,7 +140,29 @@ fn an_rst_that_was_taken_for_forged_is_made_good_by_the_next() {
 }
 
 #[test]
-fn a_whole_window_that_an_rst_has_overtaken_does_not_undo_it() {
+fn an_rst_that_answers_a_challenge_ends_a_connection_whose_last_data_was_lost() {
+    let segments = [
+        (true, Tcp::at(5_000_001).ack(1_000_001).data(10)),
+        (true, Tcp::at(5_000_021).ack(1_000_001).data(10)),
+        (true, Tcp::rst(5_000_031)),
+        (false, Tcp::at(1_000_001).ack(5_000_011).window(700)),
+        (true, Tcp::rst(5_000_011)),
+    ];
+    assert_eq!(state_after(&mut Connection::established(""), &segments), "reset");
+}
+
+#[test]
+fn a_fin_that_overtakes_data_closes_once_it_is_acknowledged() {
+    let mut tcp = Connection::established("");
+    let fins = [(false, Tcp::fin(1_000_001).ack(5_000_001)), (true, Tcp::fin(5_000_011).ack(1_000_002))];
+    assert_eq!(state_after(&mut tcp, &fins), "closing");
+    let rest =
+        [(true, Tcp::at(5_000_001).ack(1_000_002).data(10)), (false, Tcp::at(1_000_002).ack(5_000_012))];
+    assert_eq!(state_after(&mut tcp, &rest), "closed");
+}
+
+#[test]
+fn an_rst_that_has_overtaken_a_whole_window_ends_the_connection_when_it_comes_again() {
     let mut tcp = Connection::new("");
     let mut segments = vec![
         (false, Tcp::syn(0).scale(7)),
@@ -140,6 +173,8 @@ fn a_whole_window_that_an_rst_has_overtaken_does_not_undo_it() {
     for sent in (1..1_000_001).step_by(50_000) {
         segments.extend([(true, Tcp::at(sent).ack(1).data(50_000)), (false, Tcp::at(1).ack(sent + 50_000))]);
     }
+    // The answer to the last acknowledgement. The client ignored the first.
+    segments.push((true, Tcp::rst(1_000_001)));
     assert_eq!(state_after(&mut tcp, &segments), "reset");
     tcp.rig.wait(241.0);
     assert_eq!(tcp.state(), "resting");
@@ -252,9 +287,9 @@ fn a_connection_outlives_an_rst_once_both_ends_have_shown_that_they_live_and_no_
         // What the server said before its own RST shows nothing.
         (
             &[
-                rst(false, 999_000),
+                rst(false, 1_000_001),
                 server(5_000_001, 0),
-                rst(true, 4_999_000),
+                rst(true, 5_000_001),
                 client(),
                 server(5_000_001, 0),
             ],

@@ -125,7 +125,7 @@ fn the_firewall_alone_tracks_a_connection_opened_from_outside() {
     // A SYN alone replaces nothing. It takes the inside's answer to show that the old connection is gone.
     assert_eq!([(); 2].map(|()| tcp.server(Tcp::syn(900_000_000))), [PASS; 2]);
     assert_eq!(tcp.server(Tcp::at(501).ack(101)), PASS);
-    assert_eq!(tcp.client(Tcp::syn(300_000_000).ack(900_000_001)), PASS);
+    assert_eq!(tcp.client(Tcp::syn(300_000_000).ack(900_000_001)), OUT_OF_WINDOW);
     assert_eq!(tcp.server(Tcp::syn(900_000_000)), PASS);
     assert_eq!(tcp.client(Tcp::syn(300_000_000).ack(900_000_001)), PASS);
     assert_eq!(tcp.server(Tcp::at(900_000_001).ack(300_000_001)), PASS);

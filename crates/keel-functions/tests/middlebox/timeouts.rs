@@ -21,8 +21,14 @@ fn each_kind_of_flow_has_its_own_timeout() {
         assert_lives_for(&mut rig, seconds);
     }
     assert_lives_for(&mut Connection::established("").rig, 7440.0);
+    let mut half_closed = Connection::established("");
+    assert_eq!(half_closed.server(Tcp::fin(5_000_001).ack(1_000_001)), PASS);
+    assert_lives_for(&mut half_closed.rig, 7440.0);
     for ending in [Tcp::fin(5_000_001).ack(1_000_001), Tcp::rst(5_000_001)] {
         let mut tcp = Connection::established("timeouts.tcp_transitory_s = 0.25");
+        if ending.header.fin {
+            assert_eq!(tcp.client(Tcp::fin(1_000_001).ack(5_000_001)), PASS);
+        }
         assert_eq!(tcp.server(ending), PASS);
         assert_lives_for(&mut tcp.rig, 0.25);
     }

@@ -91,6 +91,8 @@ pub(super) struct Flow {
     /// A FIN or RST has been sent, from the outside if `closed_by_server`.
     pub closing: bool,
     pub closed_by_server: bool,
+    /// A segment has arrived out of order, so an RST may have been inexact, and rightly ignored.
+    pub disordered: bool,
     /// By side: whether anything has been delivered from it.
     pub heard: [bool; 2],
     pub data_left: u32,
@@ -178,6 +180,8 @@ impl Flow {
     pub fn receive(&mut self, from: Side, packet: &Packet) {
         let later = |old: u32, new: u32| if new.wrapping_sub(old) as i32 > 0 { new } else { old };
         let theirs = &mut self.streams[from as usize];
+        let ahead = packet.sequence.wrapping_sub(theirs.received) as i32;
+        self.disordered |= packet.flags & flag::SYN == 0 && (ahead > 0 || ahead < 0 && self.closing);
         theirs.received = later(theirs.received, packet.sequence.wrapping_add(packet.span()));
         if packet.flags & flag::ACK != 0 {
             let window = if packet.flags & flag::SYN != 0 { frame::SYN_WINDOW } else { frame::WINDOW };

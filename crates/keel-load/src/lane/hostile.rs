@@ -68,11 +68,13 @@ impl Hostility {
     }
 
     /// Takes note of a flow that has just timed out. If any of its packets was lost, the middlebox may rightly
-    /// be counting from a later one, so only flows that lost none will do.
+    /// be counting from a later one, so only flows that lost none will do. Nor will one that ended out of order: these
+    /// hosts answer no challenge, so the middlebox may rightly doubt their RST.
     #[inline]
     pub fn remember(&mut self, flow: &Flow) {
         let is_time = self.expired.back().is_none_or(|&(last, _)| flow.live_until >= last + REMEMBER_EVERY);
-        if is_time && flow.sent == flow.delivered && !flow.floods {
+        let is_sure = flow.sent == flow.delivered && !(flow.closing && flow.disordered);
+        if is_time && is_sure && !flow.floods {
             self.expired.push_back((
                 flow.live_until,
                 flow.packet(Side::Outside, flag::ACK | flag::PSH, frame::SMALLEST),

@@ -23,8 +23,8 @@ enum Phase {
     Udp,
     SynSent,
     SynAnswered,
+    /// The hosts close only one way, which leaves a connection established (RFC 5382, section 5).
     Established,
-    Closing,
     /// Data within the window was let in before the handshake's last step, as happens when a held-up handshake
     /// opens a connection again. A tracker may take it for open or not, but forged segments must still be dropped.
     Confused,
@@ -128,7 +128,6 @@ impl Flow {
                 Phase::SynAnswered
             }
             (Phase::SynAnswered, Kind::Ack) => Phase::Established,
-            (_, Kind::Fin) => Phase::Closing,
             (phase, _) => phase,
         };
         self

@@ -1,0 +1,88 @@
+//! Whether a segment belongs to the connection that its flow holds, or to a new one on the same ports.
+
+use keel_packet::{Headers, Transport};
+use keel_state::Side;
+
+use super::Middlebox;
+use crate::tcp::Verdict;
+use crate::{DropReason, Flow, State};
+
+/// What is counted for a SYN that was only noted: its headers, without options.
+const SYN_LEN: u16 = 40;
+
+/// What a packet that may pass is to the live flow that it found.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Sequel {
+    GoesOn,
+    /// It is a SYN that replaces the connection.
+    Opens,
+    /// It is a SYN-ACK that does.
+    Answers,
+}
+
+impl Middlebox {
+    /// Judges a packet of a live flow, and updates the flow for it if that goes on.
+    #[inline]
+    pub(super) fn follow(
+        &self,
+        state: &State<'_>,
+        flow: &mut Flow,
+        side: Side,
+        headers: &Headers,
+    ) -> Result<Sequel, DropReason> {
+        let Transport::Tcp(segment) = &headers.transport else { return Ok(Sequel::GoesOn) };
+        let is_invited = flow.shares_port();
+        match flow.tcp.track(side, segment) {
+            Verdict::Fits => Ok(Sequel::GoesOn),
+            Verdict::NewConnection if self.admit(side, headers, is_invited).is_ok() => Ok(Sequel::Opens),
+            Verdict::StraySyn if self.admit(side, headers, is_invited).is_ok() => {
+                self.check_policy()?;
+                // A connection that needs another external end cannot wait for an answer that goes to the old one.
+                let is_meant = flow.tcp.note_syn(side, segment) && side == Side::Inside;
+                if is_meant && !self.may_inherit(state, side, headers, flow) {
+                    return Ok(Sequel::Opens);
+                }
+                if flow.is_closed() {
+                    self.check_room(state, side, headers, *flow.inside().ip(), Some(flow))?;
+                }
+                Ok(Sequel::GoesOn)
+            }
+            Verdict::NewAnswer => Ok(Sequel::Answers),
+            _ if self.plan.firewall.is_some() => Err(DropReason::OutOfWindow),
+            _ => Ok(Sequel::GoesOn),
+        }
+    }
+
+    /// The flow that takes the place of `old` once a SYN-ACK from `side` answers its pending SYN. That SYN is judged now
+    /// as any first packet is, since only now does it open anything.
+    #[cold]
+    pub(super) fn open_by_answer(
+        &mut self,
+        state: &mut State<'_>,
+        side: Side,
+        headers: &Headers,
+        old: &Flow,
+    ) -> Result<Flow, DropReason> {
+        let Transport::Tcp(answer) = &headers.transport else { return Err(DropReason::NoFlow) };
+        let (opener, mut syn) = (side.opposite(), *headers);
+        syn.transport = Transport::Tcp(old.tcp.pending_syn(answer).ok_or(DropReason::NoFlow)?);
+        (syn.source, syn.destination) = match opener {
+            Side::Inside => (old.inside(), old.remote()),
+            Side::Outside => (old.remote(), old.external()),
+        };
+        self.admit(opener, &syn, old.shares_port())?;
+        self.check_policy()?;
+        if !self.may_inherit(state, opener, &syn, old) {
+            return Err(DropReason::NoFlow);
+        }
+        let metered = self.check_room(state, opener, &syn, *old.inside().ip(), Some(old))?;
+        if opener == Side::Outside && !self.inbound_may_reach(state, &syn, old.inside()) {
+            return Err(DropReason::InboundShare);
+        }
+        metered.inspect(|&metered| self.rate_limiter.spend(metered));
+        let mut flow = old.reopened_by(opener, &syn);
+        flow.count(opener, SYN_LEN.into());
+        flow.tcp.answered_by(side, answer, old.tcp);
+        Ok(flow)
+    }
+}

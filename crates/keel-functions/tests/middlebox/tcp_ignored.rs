@@ -1,0 +1,180 @@
+//! No segment that both ends ignore ends a live connection.
+
+use crate::rig::{Connection, OUT_OF_WINDOW, PASS};
+use crate::wire::Tcp;
+
+const REACHABLE: &str = "nat.enabled = false\nfirewall.rules = [{ action = 'accept' }]";
+/// Each end's next number, once [established](Connection::established).
+const NEXT: [u32; 2] = [1_000_001, 5_000_001];
+
+fn send(tcp: &mut Connection, from_server: bool, segment: Tcp) {
+    let verdict = if from_server { tcp.server(segment.clone()) } else { tcp.client(segment.clone()) };
+    assert_eq!(verdict, PASS, "{segment:?}");
+    tcp.rig.take_over();
+}
+
+fn numbers(of_server: bool) -> (u32, u32) {
+    (NEXT[usize::from(of_server)], NEXT[usize::from(!of_server)])
+}
+
+/// It carries data after two quiet hours, and is as strict as before.
+fn assert_lives(tcp: &mut Connection, [client, server]: [u32; 2]) {
+    tcp.rig.wait(7200.0);
+    assert_eq!(tcp.server(Tcp::at(server + 200_000).ack(client)), OUT_OF_WINDOW);
+    assert_eq!(tcp.server(Tcp::rst(server + 200_000)), OUT_OF_WINDOW);
+    send(tcp, true, Tcp::at(server).ack(client).data(10));
+    send(tcp, false, Tcp::at(client).ack(server + 10));
+}
+
+#[test]
+fn an_inexact_rst_does_not_end_a_quiet_connection_whether_or_not_it_is_challenged() {
+    for from_server in [true, false] {
+        let (own, other) = numbers(from_server);
+        for (number, is_challenged) in
+            [(own - 30_000, false), (own - 1, false), (own + 1, true), (own + 9000, false)]
+        {
+            let mut tcp = Connection::established("");
+            for _ in 0..2 {
+                send(&mut tcp, from_server, Tcp::rst(number));
+                if is_challenged {
+                    send(&mut tcp, !from_server, Tcp::at(other).ack(own));
+                }
+            }
+            assert_lives(&mut tcp, NEXT);
+        }
+    }
+}
+
+#[test]
+fn an_rst_and_a_syn_from_outside_do_not_replace_a_connection() {
+    for rst in [4_970_000, 5_000_001, 5_000_900] {
+        let mut tcp = Connection::established(REACHABLE);
+        for forged in [Tcp::rst(rst), Tcp::syn(1 << 30), Tcp::syn(1 << 30)] {
+            send(&mut tcp, true, forged);
+        }
+        send(&mut tcp, false, Tcp::at(1_000_001).ack(5_000_001).data(1));
+        send(&mut tcp, true, Tcp::at(5_000_001).ack(1_000_002));
+        assert_lives(&mut tcp, [1_000_002, 5_000_001]);
+    }
+}
+
+#[test]
+fn a_forger_cannot_make_its_rst_exact_by_moving_the_end_first() {
+    let bare = Tcp::at(5_009_000).ack(1_000_001);
+    for (mover, end) in [(bare, 5_009_000), (Tcp::syn(4_999_999).ack(1_000_001).data(100), 5_000_100)] {
+        let mut tcp = Connection::established("");
+        send(&mut tcp, true, mover);
+        send(&mut tcp, true, Tcp::rst(end));
+        assert_lives(&mut tcp, NEXT);
+    }
+}
+
+#[test]
+fn an_rst_at_the_end_of_data_that_was_lost_is_undone_by_its_retransmission() {
+    let mut tcp = Connection::established("");
+    let data = || Tcp::at(5_000_001).ack(1_000_001).data(10);
+    for segment in [data(), Tcp::rst(5_000_011), data()] {
+        send(&mut tcp, true, segment);
+    }
+    send(&mut tcp, false, Tcp::at(1_000_001).ack(5_000_011));
+    assert_lives(&mut tcp, [1_000_001, 5_000_011]);
+}
+
+#[test]
+fn an_rst_that_answers_a_challenge_is_undone_by_a_later_acknowledgement() {
+    let mut tcp = Connection::established("");
+    send(&mut tcp, true, Tcp::rst(5_000_900));
+    send(&mut tcp, false, Tcp::at(1_000_001).ack(5_000_001));
+    send(&mut tcp, true, Tcp::at(5_000_001).ack(1_000_001).data(10));
+    send(&mut tcp, true, Tcp::rst(5_000_001));
+    assert_eq!(tcp.state(), "reset");
+    send(&mut tcp, false, Tcp::at(1_000_001).ack(5_000_011));
+    assert_lives(&mut tcp, [1_000_001, 5_000_011]);
+}
+
+#[test]
+fn no_rst_but_the_exact_one_ends_a_connection_whose_window_has_shrunk() {
+    for is_challenged in [false, true] {
+        let mut tcp = Connection::established("");
+        let acknowledgement = || Tcp::at(1_000_001).ack(5_000_101).window(50);
+        send(&mut tcp, true, Tcp::at(5_000_001).ack(1_000_001).data(100));
+        send(&mut tcp, false, acknowledgement());
+        for number in (4_999_900..5_000_300).filter(|&number| number != 5_000_101) {
+            assert_eq!((tcp.server(Tcp::rst(number)), tcp.state()), (PASS, "established"), "{number}");
+            if is_challenged {
+                assert_eq!(tcp.client(acknowledgement()), PASS);
+            }
+        }
+        send(&mut tcp, true, Tcp::rst(5_000_101));
+        assert_eq!(tcp.state(), "reset");
+    }
+}
+
+#[test]
+fn a_half_closed_connection_lasts_as_an_open_one_does_and_no_misplaced_fin_closes_it() {
+    for forged in [None, Some(4_999_000), Some(5_000_000), Some(5_000_005), Some(5_009_000)] {
+        let mut tcp = Connection::established("");
+        send(&mut tcp, false, Tcp::fin(1_000_001).ack(5_000_001));
+        forged.inspect(|&number| send(&mut tcp, true, Tcp::fin(number).ack(1_000_002)));
+        assert_lives(&mut tcp, [1_000_002, 5_000_001]);
+        assert_lives(&mut tcp, [1_000_002, 5_000_011]);
+    }
+}
+
+#[test]
+fn syns_that_nobody_accepts_replace_nothing() {
+    for from_server in [true, false] {
+        let mut tcp = Connection::established(REACHABLE);
+        for number in [300_000_000, 300_000_000, 600_000_000] {
+            send(&mut tcp, from_server, Tcp::syn(number).scale(14));
+        }
+        send(&mut tcp, false, Tcp::at(1_000_001).ack(5_000_001));
+        assert_lives(&mut tcp, NEXT);
+    }
+}
+
+#[test]
+fn late_copies_of_a_long_connections_handshake_replace_nothing() {
+    let mut tcp = Connection::established("");
+    let mut next = NEXT;
+    for from_server in [true, false].repeat(20) {
+        let (own, other) = (usize::from(from_server), usize::from(!from_server));
+        send(&mut tcp, from_server, Tcp::at(next[own]).ack(next[other]).data(10_000));
+        next[own] += 10_000;
+    }
+    send(&mut tcp, false, Tcp::syn(1_000_000));
+    assert_eq!(tcp.server(Tcp::syn(5_000_000).ack(1_000_001)), OUT_OF_WINDOW);
+    send(&mut tcp, true, Tcp::at(next[1]).ack(next[0]));
+    assert_lives(&mut tcp, next);
+}
+
+#[test]
+fn a_new_cookie_for_a_late_copy_of_the_syn_leaves_the_client_its_first() {
+    for copies in [1, 2] {
+        let mut tcp = Connection::established("");
+        (0..copies).for_each(|_| send(&mut tcp, false, Tcp::syn(1_000_000)));
+        _ = tcp.server(Tcp::syn(700_000_000).ack(1_000_001));
+        send(&mut tcp, false, Tcp::at(1_000_001).ack(5_000_001));
+        assert_lives(&mut tcp, NEXT);
+    }
+}
+
+#[test]
+fn a_cookie_for_a_late_syn_of_the_connection_before_replaces_nothing() {
+    let mut tcp = Connection::established("");
+    send(&mut tcp, false, Tcp::syn(500_000));
+    assert_eq!(tcp.server(Tcp::syn(700_000_000).ack(500_001)), OUT_OF_WINDOW);
+    send(&mut tcp, false, Tcp::at(1_000_001).ack(5_000_001));
+    assert_lives(&mut tcp, NEXT);
+}
+
+#[test]
+fn a_syn_from_outside_does_not_cut_off_the_last_retransmission() {
+    let mut tcp = Connection::established(REACHABLE);
+    let last = || Tcp::fin(5_000_001).ack(1_000_002).data(10);
+    send(&mut tcp, false, Tcp::fin(1_000_001).ack(5_000_001));
+    for segment in [last(), Tcp::syn(1 << 30), last()] {
+        send(&mut tcp, true, segment);
+    }
+    send(&mut tcp, false, Tcp::at(1_000_002).ack(5_000_012));
+}

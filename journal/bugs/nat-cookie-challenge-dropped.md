@@ -1,0 +1,27 @@
+# nat-cookie-challenge-dropped
+
+## How it showed
+It was a lead: with SYN cookies and heavy loss, 12 of 11,900 connections hung. The runs described in
+[`nat-inbound-reuse-hangs`](nat-inbound-reuse-hangs.md), with `tcp_syncookies = 2`, show two kinds of hang.
+
+| Opened from inside | Connections | The client's SYN is never accepted | The ends disagree |
+|---|---|---|---|
+| Control, with no Keel | 7,913 | 0 | 39 |
+| Before | 4,537 | 4 | 10 |
+| After | 5,951 | 0 | 25 |
+
+Where the ends disagree, each is established, but in another connection, and they ignore each other. That is Linux's own, since it happens with no Keel between them.
+
+## Cause
+Keel saw the SYN-ACK, which was then lost. A late segment of the last connection passed for a cookie at the server, which took that connection up again. It
+challenged each repeated SYN with the old numbers, and Keel dropped the challenge, because it allowed unknown numbers only before the first SYN-ACK.
+
+## Fix
+A repeated SYN is noted too. While it is, the other end's bare acknowledgement and the opener's RST pass with any numbers, and move no bound
+(`Connection::track_stranger`). From outside they pass only if the inside has asked for them, by its SYN or by its own challenge.
+
+## Test
+`tcp_reuse::a_server_that_has_answered_may_still_challenge_the_syn_and_be_reset`, seen to fail without the fix.
+
+## Cost
+A forged bare acknowledgement reaches a subscriber whose last segment was a SYN. Before, it did so only until the first SYN-ACK.
