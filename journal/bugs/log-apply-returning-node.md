@@ -14,7 +14,7 @@ What makes it safe is rule 17, which [log-apply-skips-owner](log-apply-skips-own
 The rest keeps that from costing service, and narrows the time before `keel apply` has succeeded:
 
 - Heartbeats carry the sender's version. A node that hears of a later one is behind at once. It refuses new flows and untracked protocols (`drop_old_policy`), and does not enter the routes.
-- No planned move gives a copy or a shard to a node with an older version than the owner's. A failover takes it as a backup only if there is no other, and it may still take over, since open flows need no policy.
+- No planned move gives a copy or a shard to a node with an older version than the owner's. A failover takes it as a backup only if there is no other, an exposed shard (rule 18) takes it too, and it may still take over, since open flows need no policy.
 - A node that is behind for 100 ms asks its peers for the policy, and checks it as it would etcd's. Otherwise a node without etcd would refuse new flows for as long as that lasted.
 - `keel status` warns of a node that is behind, and so does the alert `KeelOldPolicy`.
 
