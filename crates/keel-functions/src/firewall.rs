@@ -1,5 +1,7 @@
 //! The firewall: which flows may open. A flow that has a record was accepted, and is not judged again.
 
+mod index;
+
 use std::net::SocketAddrV4;
 
 use ipnet::Ipv4Net;
@@ -7,7 +9,13 @@ use keel_packet::{Headers, Protocol};
 use keel_state::Side;
 use serde::{Deserialize, Serialize};
 
+use self::index::Index;
 use crate::{DropReason, PortRange};
+
+/// Anyone can send packets that have no flow, and each is put to the rules. This bounds what one can cost.
+pub(crate) const MOST_RULES: usize = 65_536;
+/// So few rules are quicker to try one by one than to look up.
+const FEW_RULES: usize = 16;
 
 /// What a rule does with the flows that it matches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,10 +78,16 @@ impl Rule {
 /// The rules, in order.
 #[derive(Debug)]
 pub(crate) struct Firewall {
-    pub rules: Vec<Rule>,
+    rules: Vec<Rule>,
+    /// Unless they are few.
+    index: Option<Index>,
 }
 
 impl Firewall {
+    pub fn new(rules: Vec<Rule>) -> Self {
+        Self { index: (rules.len() > FEW_RULES).then(|| Index::new(&rules)), rules }
+    }
+
     /// Whether a packet that came from `side` may open a flow. If the NAT's filtering has invited it, it takes a rule
     /// to keep it out.
     pub fn admit(&self, side: Side, headers: &Headers, is_invited: bool) -> Result<(), DropReason> {
@@ -99,6 +113,9 @@ impl Firewall {
     #[inline]
     pub fn first_match(&self, side: Side, protocol: Protocol, ends: [SocketAddrV4; 2]) -> Option<usize> {
         let direction = if side == Side::Inside { Direction::Out } else { Direction::In };
-        self.rules.iter().position(|rule| rule.matches(direction, protocol, ends))
+        match &self.index {
+            Some(index) => index.first_match(direction, protocol, ends),
+            None => self.rules.iter().position(|rule| rule.matches(direction, protocol, ends)),
+        }
     }
 }

@@ -96,6 +96,10 @@ pub struct PortRange {
 }
 
 impl PortRange {
+    pub(crate) fn numbers(self) -> std::ops::RangeInclusive<u32> {
+        self.first.into()..=self.last.into()
+    }
+
     pub(crate) fn contains(&self, port: u16) -> bool {
         (self.first..=self.last).contains(&port)
     }

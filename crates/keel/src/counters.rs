@@ -28,7 +28,7 @@ pub enum Counter {
     DropSendFailed,
     /// The queue to another worker of this node was full, or the node stalled before the packet was put in it.
     DropWorkerBehind,
-    /// A frame came to the wrong thread, which could not pass it on.
+    /// A frame came to the wrong thread, which could not pass it on, or had passed on too many.
     DropMisdirected,
     /// Bytes of batches and acknowledgements sent, with the padding and all the headers of their datagrams.
     LogBytes,

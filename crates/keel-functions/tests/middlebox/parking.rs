@@ -1,11 +1,15 @@
 //! A packet fares the same whether its owner is sent all of it, or only its headers.
 
+use std::sync::Arc;
+
+use keel_functions::{Middlebox, Occupancy, Plan};
 use keel_state::Side::{self, Inside, Outside};
-use keel_state::{Event, NetworkFunction};
+use keel_state::testing::{Network, first_entry};
+use keel_state::{Event, HashKey, NetworkFunction, Settings, ShardId, Store};
 use proptest::prelude::*;
 
 use crate::fragments::pieces;
-use crate::rig::Rig;
+use crate::rig::{Rig, settings};
 use crate::wire::{CLIENT, SERVER, Tcp, edit_ip, ends, subscriber, udp, udp_with};
 
 /// Two clusters that are given the same packets.
@@ -43,6 +47,26 @@ fn what_needs_its_payload_goes_whole() {
         twins.send(Inside, &packet);
     }
     assert_eq!(twins.0[1].pair.owner().events().get(Event::MessagesMalformed), 0);
+}
+
+#[test]
+fn a_parked_packet_need_fit_only_the_mtu_of_the_node_that_it_leaves_from() {
+    let plan = |mtu| Arc::new(Plan::new(settings(&format!("path = {{ mtu = {mtu} }}")), 1).unwrap());
+    let (mut plans, narrow) = ([1436, 1500].map(plan).into_iter(), plan(1436));
+    let mut network = Network::new(
+        2,
+        Settings { park_from: Some(256), ..Settings::new(1) },
+        || Middlebox::new(plans.next().unwrap(), [1; 32]),
+        move || Store::new(narrow.records_per_shard(), HashKey([1, 2]), Occupancy::new(narrow.clone())),
+    );
+    (0..2).for_each(|node| network.adopt(node, ShardId(0), &first_entry(&[0, 1])));
+    network.finish_work();
+
+    network.inject(1, Inside, &udp_with(CLIENT, SERVER, &[1; 1452]));
+    network.finish_work();
+    let left: Vec<_> =
+        network.emitted.iter().map(|(node, side, packet)| (*node, *side, packet.len())).collect();
+    assert_eq!(left, [(1, Outside, 1480)]);
 }
 
 #[test]

@@ -1,8 +1,12 @@
 //! Which flows may open.
 
-use keel_functions::DropReason::{NoFlow, Rule};
+use std::net::Ipv4Addr;
+use std::sync::Arc;
 
-use crate::rig::Rig;
+use keel_functions::DropReason::{NoFlow, Rule};
+use keel_functions::{Action, Plan};
+
+use crate::rig::{Rig, settings};
 use crate::wire::{CLIENT, SERVER, Tcp, ping, pong, subscriber, udp, with_port};
 
 #[test]
@@ -102,4 +106,25 @@ fn between_two_subscribers_each_has_its_own_flow_and_verdict() {
         assert_eq!(there_and_in(CLIENT, closed), Err(Rule));
         assert_eq!(rig.live_flows(), 3);
     }
+}
+
+#[test]
+fn the_most_rules_that_are_allowed_still_decide_in_order() {
+    let with_rules = |count: u32| {
+        let mut settings = settings("firewall.rules = [{ action = 'drop' }]");
+        let drop_all = settings.firewall.rules.remove(0);
+        let accept = |n: u32| keel_functions::Rule {
+            action: Action::Accept,
+            destination: Some(Ipv4Addr::from_bits(11 << 24 | n).into()),
+            ..drop_all.clone()
+        };
+        settings.firewall.rules = (1..count).map(accept).chain([drop_all.clone()]).collect();
+        Plan::new(settings, 1)
+    };
+    assert!(with_rules(65_537).unwrap_err().to_string().contains("`firewall.rules` has 65537 rules"));
+    let mut rig = Rig::new("");
+    let plan = Arc::new(with_rules(65_536).unwrap());
+    rig.pair.owner_mut().function_mut().set_plan(plan);
+    assert!(rig.outbound(&udp(CLIENT, "11.0.255.255:9".parse().unwrap())).is_ok());
+    assert_eq!(rig.outbound(&udp(CLIENT, "11.1.0.0:9".parse().unwrap())), Err(Rule));
 }

@@ -32,7 +32,7 @@ fn frames_never_look_newer_than_they_are_nor_older_than_the_ring_allows() -> Res
     let mut rig = Rig::new()?;
     let (mut inbox, mut clock) = (Inbox::default(), ArrivalClock::default());
     let mut ingress = Ingress::new(&rig.config.wire);
-    ingress.set_next_hops(&[NextHop { mac: Some(INTRUDER), up: true }; 2]);
+    ingress.set_next_hops(&[NextHop { mac: Some(INTRUDER), up: true, discriminator: 1 }; 2]);
     // When each read began, and by when each frame had come.
     let (mut reads, mut came_by) = (vec![now()], Vec::<Time>::new());
     assert!(!rig.port.inlet.receive_timed(&mut inbox, &mut clock, true).1);

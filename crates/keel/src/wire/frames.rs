@@ -16,6 +16,8 @@ pub struct NextHop {
     pub mac: Option<Mac>,
     /// Whether the BFD session with it is up.
     pub up: bool,
+    /// This node's in that session, which only the router has been told.
+    pub discriminator: u32,
 }
 
 /// A node's Ethernet address on the network where it has `address`. It is the same after a restart, so a router

@@ -1,4 +1,4 @@
-//! Connections that have yet to show the key. They are few, and a stranger's own are the first to make room.
+//! Connections that have shown no key. They are few, and a stranger's own are the first to make room.
 
 use std::collections::{HashMap, VecDeque};
 use std::net::IpAddr;
@@ -20,7 +20,7 @@ struct Caller {
 
 /// The oldest first.
 #[derive(Default)]
-pub(super) struct Lobby(VecDeque<Caller>);
+pub(crate) struct Lobby(VecDeque<Caller>);
 
 impl Lobby {
     /// Runs `admit`, until it ends or its place is needed.

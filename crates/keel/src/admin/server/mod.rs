@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use self::lobby::Lobby;
+pub(crate) use self::lobby::Lobby;
 use super::connection::{Connection, Fault, Identity};
 use super::messages::{Request, Response};
 

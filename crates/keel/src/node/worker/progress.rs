@@ -30,6 +30,10 @@ impl SharedProgress {
         self.overloaded_until.store(time.as_nanos(), Ordering::Relaxed);
     }
 
+    pub fn set_step_ended(&self, time: Time) {
+        self.step_ended.store(time.as_nanos(), Ordering::Relaxed);
+    }
+
     pub fn set(&self, Progress { round_began, step_ended }: Progress) {
         self.round_began.store(round_began.as_nanos(), Ordering::Relaxed);
         self.step_ended.store(step_ended.as_nanos(), Ordering::Relaxed);

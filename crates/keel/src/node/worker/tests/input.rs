@@ -3,14 +3,17 @@
 use std::net::{SocketAddrV4, UdpSocket};
 use std::ops::Range;
 use std::os::fd::AsFd;
+use std::sync::mpsc;
 use std::thread::sleep;
 use std::time::Duration;
 
+use keel_packet::bfd::{Control, Permit, Session};
+use keel_packet::ethernet;
 use keel_state::{Channel, Event, Member, Output, ShardId, Side, Time};
 use keel_worker::{Io, Read};
 
-use super::rig::{End, HOLD, Node, expect_input, packet, pair};
-use crate::wire::Inlet;
+use super::rig::{End, HOLD, Node, PATIENCE, expect_input, packet, pair};
+use crate::wire::{self, Inlet, NextHop};
 use crate::{Counter, now};
 
 /// For converting between the kernel's clock and the node's.
@@ -177,6 +180,53 @@ fn only_a_routers_packets_come_from_the_wire_and_the_rest_are_counted() {
     let read = io.read_wire(inbox);
     assert_eq!(read.items, [(Side::Inside, &packet(b"from a router")[..])]);
     assert_eq!(read.rejected, 2);
+}
+
+#[test]
+fn a_wire_that_is_in_use_cannot_be_bound_again() {
+    let [node, _] = pair(2);
+    let error = wire::bind(&node.config).err().expect("it has joined the first one's sockets");
+    assert!(error.to_string().contains("`wire.listen` must be a free port"), "{error}");
+}
+
+/// The kernel sorts a train by its first frame, so whatever follows a packet comes to a worker.
+#[test]
+fn of_a_flood_behind_a_packet_only_the_sessions_own_bfd_is_sure_to_reach_the_pulse_thread() {
+    const DISCRIMINATOR: u32 = 77;
+    let [mut node, _] = pair(1);
+    let (network, listen) = (&node.config.wire.inside, node.config.wire.listen.unwrap());
+    let (router, mac) = (network.routers[0].address, wire::mac_for(network.address));
+    let frame = |ether_type, payload: &[u8]| {
+        let mut frame = [&wire::framing(network, mac, ether_type), payload].concat();
+        frame.resize(100, 0);
+        frame
+    };
+    let bfd = |your_discriminator| {
+        let mut session = Session::new(1, GAP, 3);
+        session.permit(Permit::Up);
+        let control = Control { your_discriminator, ..session.poll(PATIENCE).unwrap() };
+        frame(ethernet::IPV4, &control.to_ip(router, network.address, 49_152))
+    };
+    let flood = [frame(ethernet::ARP, &[]), bfd(0), bfd(DISCRIMINATOR + 1)].concat().repeat(20);
+    let train = [frame(ethernet::IPV4, &packet(b"first")), flood, bfd(DISCRIMINATOR)].concat();
+    let sender = keel_io::Socket::bind(SocketAddrV4::new(*listen.ip(), 0), 1 << 16).unwrap();
+    sender.send(listen, &train, 100).unwrap();
+
+    let (End { io, inbox }, (tell, told)) = (&mut node.workers[0], mpsc::channel());
+    io.tell_pulse = Box::new(move |news| tell.send(news).is_ok());
+    io.link_frames.set_next_hops(&[NextHop { discriminator: DISCRIMINATOR, ..NextHop::default() }]);
+    expect_input(&inbox.inlet);
+    assert_eq!(io.read_wire(inbox).items.len(), 1);
+    assert_eq!((told.try_iter().count(), io.tally.get(Counter::DropMisdirected)), (4 + 1, 60 - 4));
+}
+
+#[test]
+fn a_worker_shows_progress_among_the_packets_of_one_call() {
+    let [mut node, _] = pair(1);
+    let (mut round, packet, began) = (node.round(), packet(b"one of many"), now());
+    let io = &mut node.workers[0].io;
+    round.engine.handle_packets(began, [(Side::Inside, &packet[..]); 64], io);
+    assert!(io.progress.get().step_ended >= began);
 }
 
 /// The worker never stalls, so only the age of its input can tell it what to drop.

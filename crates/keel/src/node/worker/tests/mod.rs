@@ -7,4 +7,5 @@
 mod input;
 mod io_thread;
 mod output;
+mod pieces;
 mod rig;

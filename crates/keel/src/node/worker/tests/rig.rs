@@ -88,9 +88,10 @@ impl Node {
                 log: Reports::default(),
                 commit_latency: Histogram::with_opts(HistogramOpts::new("unused", "unused")).unwrap().local(),
                 tally: Tally::default(),
+                link_frames: Default::default(),
                 verdicts: Default::default(),
             };
-            io.egress.set_next_hops(&[NextHop { mac: Some([2; 6]), up: true }; 2]);
+            io.egress.set_next_hops(&[NextHop { mac: Some([2; 6]), up: true, discriminator: 1 }; 2]);
             io.siblings.set_deadline(crate::now() + 10 * PATIENCE);
             End { io, inbox: Inbox::new(inlet) }
         };

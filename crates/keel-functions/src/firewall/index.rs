@@ -1,0 +1,171 @@
+//! Finds the first rule that matches without trying each, so that a long block list does not make a flood dear.
+//!
+//! This is the bit-vector scheme of Lakshman and Stiliadis (1998). The rules cut each field's values into intervals, and each
+//! interval has a bit for every rule that holds there. The first bit that all of a packet's fields have in common is the match.
+//! Its memory grows with the square of the number of rules, so they are indexed in groups.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::SocketAddrV4;
+use std::ops::RangeInclusive;
+
+use ipnet::Ipv4Net;
+use keel_packet::Protocol;
+
+use super::{Direction, Rule};
+use crate::PortRange;
+
+const GROUP: usize = 1024;
+const WORD: usize = u64::BITS as usize;
+const ANY: RangeInclusive<u32> = 0..=u32::MAX;
+/// The direction, the protocol, and both addresses and ports.
+const FIELDS: usize = 6;
+
+/// A bit for each rule of a group.
+type RuleSet = [u64; GROUP / WORD];
+
+/// One field of one group of rules.
+struct Field {
+    /// The first value of each interval, rising from 0.
+    starts: Vec<u32>,
+    holding: Vec<RuleSet>,
+}
+
+impl Field {
+    /// From the values that each rule allows.
+    fn new(allowed: impl Iterator<Item = RangeInclusive<u32>>) -> Self {
+        let mut changes = BTreeMap::from([(0, Vec::new())]);
+        for (rule, values) in allowed.enumerate() {
+            for edge in [Some(*values.start()), values.end().checked_add(1)].into_iter().flatten() {
+                changes.entry(edge).or_default().push(rule);
+            }
+        }
+        let mut holding = RuleSet::default();
+        let after = |changed: &Vec<usize>| {
+            changed.iter().for_each(|rule| holding[rule / WORD] ^= 1 << (rule % WORD));
+            holding
+        };
+        Self { starts: changes.keys().copied().collect(), holding: changes.values().map(after).collect() }
+    }
+
+    fn holding_at(&self, value: u32) -> &RuleSet {
+        &self.holding[self.starts.partition_point(|&start| start <= value) - 1]
+    }
+}
+
+pub(super) struct Index(Vec<[Field; FIELDS]>);
+
+impl Index {
+    pub fn new(rules: &[Rule]) -> Self {
+        let group = |rules: &[Rule]| {
+            std::array::from_fn(|field| Field::new(rules.iter().map(|rule| allowed_by(rule)[field].clone())))
+        };
+        Self(rules.chunks(GROUP).map(group).collect())
+    }
+
+    #[inline(never)]
+    pub fn first_match(
+        &self,
+        direction: Direction,
+        protocol: Protocol,
+        ends: [SocketAddrV4; 2],
+    ) -> Option<usize> {
+        let [source, destination] = ends.map(|end| end.ip().to_bits());
+        // ICMP has no ports, so it gets a value that no range of them contains.
+        let [source_port, destination_port] =
+            ends.map(|end| if protocol == Protocol::Icmp { u32::MAX } else { end.port().into() });
+        let values = [direction as u32, protocol as u32, source, destination, source_port, destination_port];
+        self.0.iter().enumerate().find_map(|(group, fields)| {
+            let mut matching: RuleSet = [u64::MAX; _];
+            for (field, value) in fields.iter().zip(values) {
+                matching.iter_mut().zip(field.holding_at(value)).for_each(|(all, these)| *all &= these);
+            }
+            let word = matching.iter().position(|&bits| bits != 0)?;
+            Some(group * GROUP + word * WORD + matching[word].trailing_zeros() as usize)
+        })
+    }
+}
+
+impl fmt::Debug for Index {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Index").finish_non_exhaustive()
+    }
+}
+
+fn allowed_by(rule: &Rule) -> [RangeInclusive<u32>; FIELDS] {
+    let only = |value: u32| value..=value;
+    let addresses = |prefix: Ipv4Net| prefix.network().to_bits()..=prefix.broadcast().to_bits();
+    let conditions = [
+        rule.direction.map(|direction| only(direction as u32)),
+        rule.protocol.map(|protocol| only(protocol as u32)),
+        rule.source.map(addresses),
+        rule.destination.map(addresses),
+        rule.source_ports.map(PortRange::numbers),
+        rule.destination_ports.map(PortRange::numbers),
+    ];
+    conditions.map(|values| values.unwrap_or(ANY))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use rand::rngs::StdRng;
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::firewall::Action;
+
+    const DIRECTIONS: [Direction; 2] = [Direction::Out, Direction::In];
+    const PROTOCOLS: [Protocol; 3] = [Protocol::Tcp, Protocol::Udp, Protocol::Icmp];
+
+    /// Near the least value or the greatest, so that packets often fall on the edges of rules.
+    fn end(random: &mut StdRng) -> SocketAddrV4 {
+        let [address, port] = [(); 2].map(|()| random.random_range(-12..12_i32));
+        SocketAddrV4::new(Ipv4Addr::from_bits(address as u32), port as u16)
+    }
+
+    fn rule(random: &mut StdRng) -> Rule {
+        let [source, destination] = [(); 2].map(|()| {
+            let prefix = Ipv4Net::new_assert(*end(random).ip(), random.random_range(29..=32)).trunc();
+            random.random_bool(0.97).then_some(prefix)
+        });
+        let [source_ports, destination_ports] = [(); 2].map(|()| {
+            let first = end(random).port();
+            let ports = format!("{first}-{}", first.saturating_add(random.random_range(0..4)));
+            random.random_bool(0.8).then(|| ports.parse().unwrap())
+        });
+        let direction = DIRECTIONS.choose(random).copied().filter(|_| random.random());
+        let protocol = PROTOCOLS.choose(random).copied().filter(|_| random.random());
+        Rule {
+            action: Action::Drop,
+            direction,
+            protocol,
+            source,
+            destination,
+            source_ports,
+            destination_ports,
+        }
+    }
+
+    #[test]
+    fn it_finds_what_trying_each_rule_would() {
+        let random = &mut StdRng::seed_from_u64(1);
+        let rules: Vec<_> = (0..2 * GROUP + 100).map(|_| rule(random)).collect();
+        let (index, mut groups) = (Index::new(&rules), std::collections::BTreeSet::new());
+        for _ in 0..20_000 {
+            let (direction, protocol) =
+                (*DIRECTIONS.choose(random).unwrap(), *PROTOCOLS.choose(random).unwrap());
+            let ends = [end(random), end(random)];
+            let first = rules.iter().position(|rule| rule.matches(direction, protocol, ends));
+            assert_eq!(
+                index.first_match(direction, protocol, ends),
+                first,
+                "{direction:?} {protocol} {ends:?}"
+            );
+            groups.insert(first.map(|at| at / GROUP));
+        }
+        assert_eq!(Vec::from_iter(groups), [None, Some(0), Some(1), Some(2)]);
+    }
+}

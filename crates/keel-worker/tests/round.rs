@@ -1,0 +1,194 @@
+//! Rounds on a clock that only work moves, with input that the simulator's hosts would not send.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keel_state::testing::{Network, Refused, first_entry, member};
+use keel_state::*;
+use keel_worker::{Datagram, Io, Progress, Read, Worker};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+const MS: Duration = Duration::from_millis(1);
+const PACKET_TAKES: Duration = Duration::from_micros(4);
+
+#[derive(Clone, Copy, Debug, PartialEq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Unused(u32, ShardTime);
+
+impl Record for Unused {
+    const INDEXES: usize = 1;
+
+    fn key(&self, _: usize) -> Key {
+        Key(self.0.into())
+    }
+
+    fn deadline(&self) -> ShardTime {
+        self.1
+    }
+}
+
+/// Takes its time over each packet. It drops those from inside, and forwards the rest.
+struct Slow(Rc<Cell<Time>>);
+
+impl NetworkFunction for Slow {
+    type Record = Unused;
+    type Derived = ();
+    type Parsed = Side;
+    type Drop = Refused;
+
+    fn steer(&self, _: Side, _: &[u8]) -> Result<ShardId, Refused> {
+        Ok(ShardId(0))
+    }
+
+    fn classify(&self, side: Side, _: &[u8]) -> Result<Classified<Side>, Refused> {
+        Ok(Classified { index: 0, key: Key(0), parsed: side })
+    }
+
+    fn process(
+        &mut self,
+        _: &mut Transaction<'_, Unused, ()>,
+        &side: &Side,
+        _: Option<Slot>,
+        _: &mut [u8],
+    ) -> Result<Fate, Refused> {
+        self.0.set(self.0.get() + PACKET_TAKES);
+        if side == Side::Inside { Err(Refused::Full) } else { Ok(Fate::Leaves(Side::Inside)) }
+    }
+}
+
+#[derive(Default)]
+struct Queues {
+    peers: Vec<u8>,
+    siblings: Vec<u8>,
+    is_flooded_with_junk: bool,
+    clock: Rc<Cell<Time>>,
+    /// When it showed progress, and when it flushed its messages.
+    shown: Vec<Time>,
+    flushed: Vec<Time>,
+}
+
+impl Queues {
+    fn read<T>(&self, item: Option<T>) -> Read<T> {
+        Read { items: item.into_iter().collect(), rejected: 0, arrived: self.now(), more: false }
+    }
+}
+
+impl Output for Queues {
+    fn send(&mut self, _: Member, _: ShardId, _: Channel, _: &[u8], _: &[u8]) {}
+
+    fn transmit(&mut self, _: Released<'_>) {}
+}
+
+impl Io for Queues {
+    type Inbox = Vec<u8>;
+
+    fn now(&self) -> Time {
+        self.clock.get()
+    }
+
+    fn show_progress(&mut self, progress: Progress) {
+        self.shown.push(progress.step_ended);
+    }
+
+    fn read_peers<'a>(&mut self, inbox: &'a mut Vec<u8>) -> Read<Datagram<'a>> {
+        *inbox = std::mem::take(&mut self.peers);
+        let datagram = Datagram { from: member(1), worker: 0, sequence: 0, payload: inbox };
+        let read = self.read((!inbox.is_empty()).then_some(datagram));
+        if self.is_flooded_with_junk { Read { rejected: 32, more: true, ..read } } else { read }
+    }
+
+    fn read_siblings<'a>(&mut self, inbox: &'a mut Vec<u8>) -> Read<&'a [u8]> {
+        *inbox = std::mem::take(&mut self.siblings);
+        self.read((!inbox.is_empty()).then_some(inbox))
+    }
+
+    fn read_wire<'a>(&mut self, _: &'a mut Vec<u8>) -> Read<(Side, &'a [u8])> {
+        self.read(None)
+    }
+
+    fn discard_wire<'a>(&mut self, inbox: &'a mut Vec<u8>) -> Read<(Side, &'a [u8])> {
+        self.read_wire(inbox)
+    }
+
+    fn set_send_deadline(&mut self, _: Time) {}
+
+    fn flush_messages(&mut self) {
+        self.flushed.push(self.now());
+    }
+
+    fn flush_log(&mut self) -> bool {
+        false
+    }
+
+    fn flush_wire(&mut self) {}
+
+    fn send_probe(&mut self, _: Member, _: usize, _: &[u8], _: bool) {}
+
+    fn datagrams_sent(&self, _: Member, _: usize) -> u64 {
+        0
+    }
+
+    fn socket_drops(&self) -> u64 {
+        0
+    }
+}
+
+/// The worker of a shard's owner, whose backup has been so far away; and a packet from inside, as that backup would hand it off.
+fn owner(round_trip: Duration) -> (Worker<Slow>, Queues, Vec<u8>) {
+    let queues = Queues::default();
+    let (function, store) = (|| Slow(queues.clock.clone()), || Store::new(100, HashKey([1, 2]), ()));
+    let mut network = Network::new(2, Settings::new(1), function, store);
+    (0..2).for_each(|node| network.adopt(node, ShardId(0), &first_entry(&[0, 1])));
+    network.finish_work();
+    for _ in 0..50 {
+        network.inject(0, Side::Outside, b"packet");
+        network.now = network.now + round_trip;
+        network.settle();
+    }
+    network.inject(1, Side::Inside, b"packet");
+    let hand_off = network.in_flight.pop_back().unwrap().bytes;
+    queues.clock.set(network.now);
+    (Worker::new(network.engines.remove(0), 100 * MS, network.now), queues, hand_off)
+}
+
+fn run_round(worker: &mut Worker<Slow>, queues: &mut Queues) {
+    worker.receive(queues, &mut Vec::new());
+    worker.flush(queues);
+}
+
+#[test]
+fn a_read_of_very_many_packets_is_worked_through_in_steps_until_it_is_stale() {
+    const PACKETS: u64 = 200_000;
+    for is_from_sibling in [false, true] {
+        let (mut worker, mut queues, hand_off) = owner(Duration::ZERO);
+        let (began, hold) = (queues.now(), worker.engine.settings().hold);
+        *if is_from_sibling { &mut queues.siblings } else { &mut queues.peers } =
+            hand_off.repeat(PACKETS as usize);
+        queues.flushed.push(began);
+        run_round(&mut worker, &mut queues);
+
+        let longest_gap = |times: &[Time]| times.windows(2).map(|pair| pair[1].since(pair[0])).max().unwrap();
+        assert!(longest_gap(&queues.shown) < 20 * MS, "it seemed hung for {:?}", longest_gap(&queues.shown));
+        assert!(
+            longest_gap(&queues.flushed) < hold / 4,
+            "it sent nothing for {:?}",
+            longest_gap(&queues.flushed)
+        );
+        assert!((hold..hold + 20 * MS).contains(&queues.now().since(began)));
+        let (processed, shed) =
+            (worker.engine.drops().get(Refused::Full), worker.engine.events().get(Event::DropShed));
+        assert_eq!(processed + shed, PACKETS);
+    }
+}
+
+/// To wait would make acknowledgements later, the round trip longer, and so the next wait too.
+#[test]
+fn a_worker_does_not_wait_for_more_input_while_junk_fills_its_reads() {
+    let (mut worker, mut queues, _) = owner(2 * MS);
+    for is_flooded in [false, true, false] {
+        queues.is_flooded_with_junk = is_flooded;
+        run_round(&mut worker, &mut queues);
+        assert_eq!(worker.gathering_time().is_zero(), is_flooded);
+    }
+}
