@@ -132,8 +132,9 @@ impl Setup {
             plan: Arc::new(Plan::new(settings, shards as u16).expect("the settings are valid")),
             control: keel_cluster::Settings { shards, copies, heartbeat, min_timeout, max_timeout, rest },
             engine: bulk.map(|bulk| bulk.engine_settings()).unwrap_or(keel_state::Settings {
-                // Little more than the largest transaction. With shared ports and a log that has eight whole records in it.
-                message_bytes: pick(&[if is_mixed { 640 } else { 280 }, 1400]) as usize,
+                // Little more than the largest transaction. With shared ports and a log that has eight whole records in it,
+                // and two deltas that come to 88 bytes if the calendar has just made a step.
+                message_bytes: pick(&[if is_mixed { 680 } else { 280 }, 1400]) as usize,
                 held_bytes: pick(&[600, 1 << 20, 1 << 20]) as usize,
                 log_bytes: pick(&[400, 1 << 20, 1 << 20]) as usize,
                 // Slow enough for a fault to land in the middle of a copy.

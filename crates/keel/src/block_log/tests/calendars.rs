@@ -169,8 +169,9 @@ fn a_slow_calendar_that_is_put_forward_does_not_hide_a_block_that_is_held() {
 #[test]
 fn a_shards_clock_that_has_lost_hours_does_not_hide_a_block_that_is_held() {
     let mut shard = Shard::new("lost-hours", 0);
-    shard.run(300, &[]);
-    shard.run(2, &[1]);
+    // The assignment is just before the hour, so a search that begins with that hour does not see it.
+    shard.run(297, &[]);
+    shard.run(5, &[1]);
     shard.lost_ms = 2 * HOUR;
     shard.run(50, &[1]);
     shard.gaps();
