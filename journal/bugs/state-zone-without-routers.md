@@ -21,6 +21,10 @@ In `keel-cluster`, `exposure::a_zone_that_loses_its_routers_keeps_its_copies`, `
 
 The simulator now takes the routers from a node or a zone as one of its random faults, and fails any planned move that leaves a shard in one zone. So each seed draws other faults than before.
 
+A random search on the real engine and steward, with zones, found a fault in the first fix, in 2 seeds of 5,636. If a zone's node failed during a drain that was then called off, its entries kept their past
+without saying that it was awaited, and no planned move could add a backup. Such an entry is now rewritten. `a_node_drains_while_the_other_zone_is_down_that_failed_in_a_drain_since_called_off` was seen to fail before that.
+Both seeds then passed, and so did 1,975 more.
+
 The first case says `mended`: 200 of 200 flows outlived the loss of the zone.
 
 ## Cost

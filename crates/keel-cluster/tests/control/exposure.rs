@@ -154,3 +154,19 @@ fn a_node_drains_while_the_other_zone_is_down() {
     cluster.run(2000);
     assert!(cluster.nodes[0].is_drained());
 }
+
+/// Its copies were not awaited when it failed, since it was to give them up.
+#[test]
+fn a_node_drains_while_the_other_zone_is_down_that_failed_in_a_drain_since_called_off() {
+    let mut cluster = Cluster::in_zones(5, 2, 12, Some(2));
+    cluster.register(&Registration { gone: true, ..cluster.registration(3) });
+    cluster.run(2000);
+    (cluster.broken, cluster.mute) = (vec![[0, 1], [1, 2], [1, 4]], Some(1));
+    cluster.run(300);
+    let entry = cluster.map[0].clone().unwrap();
+    let drained = entry.backups[0].node.index();
+    put(&mut cluster, Entry { epoch: entry.epoch.next(), awaits_kept: false, ..entry });
+    cluster.register(&cluster.registration(drained).with_duty(Duty::Drain));
+    cluster.run(2000);
+    assert!(cluster.nodes[drained].is_drained());
+}
