@@ -8,7 +8,7 @@ It was a lead: with SYN cookies and heavy loss, 12 of 11,900 connections hung. T
 |---|---|---|---|
 | Control, with no Keel | 7,913 | 0 | 39 |
 | Before | 4,537 | 4 | 10 |
-| After | 5,951 | 0 | 25 |
+| After | 3,903 | 0 | 10 |
 
 Where the ends disagree, each is established, but in another connection, and they ignore each other. That is Linux's own, since it happens with no Keel between them.
 

@@ -33,8 +33,12 @@ retransmission every second, and its client then stopped.
 
 | Opened from | Hung before | Hung after |
 |---|---|---|
-| inside | 228 of 2,193 | 0 of 4,342 |
-| outside | 247 of 1,330 | 0 of 4,601 |
+| inside | 228 of 2,193 | 0 of 4,127 |
+| outside | 247 of 1,330 | 0 of 3,948 |
+
+In one more run the relay was overloaded, and 3 of 1,049 had no answer in 30 s. In one the ends disagreed ([`nat-cookie-challenge-dropped`](nat-cookie-challenge-dropped.md)).
+In the other two the server held a half-open connection for a late SYN. Keel dropped its SYN-ACKs, which acknowledge the wrong number, but passed its challenges and the
+client's RSTs, and the true SYN-ACK came after about 30 s.
 
 ## Cost
 - Reuse of forgotten ports from inside always cost a SYN retransmission. From either side it now does in the two cases in docs/tcp-verdicts.md.
