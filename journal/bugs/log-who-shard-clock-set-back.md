@@ -1,0 +1,18 @@
+# log-who-shard-clock-set-back
+
+## How it showed
+From reading: a backup that is paused for hours takes its shard's clock from an old batch (`Replica::accept`). If it then takes over, hourly events are hours late by the calendar, and `keel who` may say "nobody".
+It was not run with a paused node. The test gives a shard what the log would see of it: hours that pass in truth and by the calendar, and not by the shard's clock.
+
+## Cause
+That of [log-who-calendar-put-forward](log-who-calendar-put-forward.md).
+
+## Fix
+The same: the loss begins an era. The backup's clock is left as it is. To keep its own later reading would let flows expire early after an owner whose clock really stood still.
+
+## Test
+`a_shards_clock_that_has_lost_hours_does_not_hide_a_block_that_is_held`, and the randomised test, which draws such losses too.
+Each was seen to fail with the search made blind to eras and skew.
+
+## Cost
+The log cannot tell this from a calendar that had been slow. So earlier questions about that shard are widened by the time that was lost, and many become gaps.
