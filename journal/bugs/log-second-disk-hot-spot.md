@@ -12,8 +12,9 @@ A node that has failed is asked last for 30 s, and then gets its share back.
 
 ## Test
 `block_log::contacts::tests::second_copies_are_spread_evenly_however_the_nodes_were_numbered`, which failed with the old order put back. `nothing_is_confirmed_within_one_zone_while_another_is_in_contact` has four of five disks broken.
-Two runs of the case on an overloaded machine stopped before the test proper, at its demand that 750 of 800 flows answer within 0.6 s (the unfixed programs got 766 there).
-A copy that printed that number instead, and was otherwise the same, got 800 and said `mended`: each disk has two nodes' events, and none lacks a second disk. With the unfixed programs it said `PRESENT`.
+All three runs of the case, on an overloaded machine, stopped before the test proper, at its demand that 750 of 800 flows answer within 0.6 s (the unfixed programs got 766 there).
+A copy that printed that number instead, and was otherwise the same, said `mended` in both its runs, with numbers from 633 to 800: each disk has two nodes' events, and none lacks a second disk. With the unfixed programs it said `PRESENT`.
+The case itself is yet to be run to its end on a quiet machine.
 
 ## Cost
 None.
