@@ -25,6 +25,7 @@ These were seen to fail without the fix:
 
 ## Cost
 
-A reading of the clock for each 64 packets.
+A reading of the clock for each 64 packets. This fix was not counted by itself. With it and the other fixes up to `2deda44`, `keel-count` gives 2,223 instructions for the average
+packet, against the record of 2,122. A hand-off takes 450 against 452, and a round with no input 8,770 against 8,760. The rise is in the rows for processing and logging a packet.
 
 The index takes at most about 1 kB for each rule, and the number of rules now has a limit. `nat.bypass` has no index, so a very long one still makes a first packet dear, though it cannot make a worker seem hung.
