@@ -38,3 +38,5 @@ Tests that pinned the old behaviour:
 ## Cost
 
 A UDP or ICMP packet writes a time or a count in bytes of its record that only TCP used, which adds two bytes to its change in the log. One packet in half a timeout leaves the fast path, as does each one while a flow fails its review.
+
+`keel-count` gives 2,204 instructions for the average packet at `63c0ce4`, against the record of 2,122: 3.9% more. That tree has other fixes too, and this one was not counted alone.
