@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::chores::IDLE_TURN;
 use super::{Engine, Role, Shard};
+use crate::log::Log;
 use crate::owner::IDLE_BATCH;
 use crate::{NetworkFunction, Seq, ShardId, Time};
 
@@ -37,10 +38,31 @@ pub struct Liveness {
 pub(super) struct CommitWatch {
     committed: Seq,
     advanced_at: Option<Time>,
-    /// An owner times one batch at a time: this one, from then.
-    timed: (Seq, Time),
-    /// How long the one before took.
+    /// The end of the log, and when that was first seen.
+    newest: (Seq, Time),
+    /// An owner times one batch at a time.
+    timed: Option<Timed>,
+    /// How long the one before took. It stands until another has been timed: a lightly loaded shard has nothing
+    /// unacknowledged for much of the time, however late its acknowledgements are.
     last_wait: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Timed {
+    batch: Seq,
+    since: Time,
+    /// When it was last seen to be uncommitted. The next sample may come much later, since the owner may be idle by then.
+    waited_until: Time,
+}
+
+impl Timed {
+    fn is_waiting(&self, log: &Log) -> bool {
+        log.committed() < self.batch.min(log.last())
+    }
+
+    fn wait(&self, log: &Log, now: Time) -> Duration {
+        if self.is_waiting(log) { now } else { self.waited_until }.since(self.since)
+    }
 }
 
 impl<F: NetworkFunction> Engine<F> {
@@ -51,8 +73,8 @@ impl<F: NetworkFunction> Engine<F> {
             let Shard { role, commits, .. } = &self.shards[shard.index()];
             let committing = match role {
                 Role::Owner(owner) => {
-                    let caught_up = owner.is_serving() && owner.log.uncommitted() == 0;
-                    caught_up || now.since(commits.timed.1).max(commits.last_wait) <= limit
+                    commits.last_wait <= limit
+                        && commits.timed.is_none_or(|timed| timed.wait(&owner.log, now) <= limit)
                 }
                 Role::Recovering(_) => false,
                 Role::Backup(backup) if backup.is_backup() => {
@@ -68,32 +90,36 @@ impl<F: NetworkFunction> Engine<F> {
 
     /// For how long, at the least, the owner of a shard has waited for one batch to be acknowledged.
     pub fn commit_wait(&self, now: Time, shard: ShardId) -> Duration {
-        let Shard { role, commits: CommitWatch { timed: (batch, since), .. }, .. } =
-            &self.shards[shard.index()];
-        match role {
-            Role::Owner(owner) if owner.log.committed() < *batch => now.since(*since),
+        let Shard { role, commits, .. } = &self.shards[shard.index()];
+        match (role, commits.timed) {
+            (Role::Owner(owner), Some(timed)) if timed.is_waiting(&owner.log) => now.since(timed.since),
             _ => Duration::ZERO,
         }
     }
 
     pub(super) fn sample_commits(&mut self, now: Time, shard: ShardId) {
         let Shard { role, commits, .. } = &mut self.shards[shard.index()];
-        let (log, serving) = match role {
+        let (log, owns) = match role {
             Role::Bystander | Role::Recovering(_) => return,
-            Role::Owner(owner) => (&owner.log, Some(owner.is_serving())),
-            Role::Backup(backup) => (&backup.replica.log, None),
+            Role::Owner(owner) => (&owner.log, true),
+            Role::Backup(backup) => (&backup.replica.log, false),
         };
-        if std::mem::replace(&mut commits.committed, log.committed()) < log.committed() {
+        let has_advanced = std::mem::replace(&mut commits.committed, log.committed()) < log.committed();
+        if has_advanced {
             commits.advanced_at = Some(now);
         }
-        let (batch, since) = commits.timed;
-        commits.last_wait = match serving {
-            Some(false) => return,
-            Some(true) if log.uncommitted() == 0 => Duration::ZERO,
-            Some(true) if log.committed() < batch => return,
-            Some(true) => now.since(since),
-            None => Duration::ZERO,
+        if commits.newest.0 != log.last() {
+            commits.newest = (log.last(), now);
+        }
+        commits.last_wait = match &mut commits.timed {
+            _ if !owns => Duration::ZERO,
+            Some(timed) if timed.is_waiting(log) => return timed.waited_until = now,
+            Some(timed) => timed.wait(log, now),
+            // A batch was both sealed and committed since the last sample.
+            None if has_advanced => Duration::ZERO,
+            None => commits.last_wait,
         };
-        commits.timed = (log.last(), now);
+        let (batch, since) = commits.newest;
+        commits.timed = (owns && log.uncommitted() > 0).then_some(Timed { batch, since, waited_until: now });
     }
 }

@@ -59,3 +59,40 @@ fn an_owner_whose_acknowledgements_all_come_too_late_says_so() {
     }
     assert!(story.emitted().is_empty());
 }
+
+/// What the owner says after each step of four seconds in which acknowledgements take `delay` steps, and a packet comes
+/// at every so many.
+fn watch_delayed(story: &mut Story, delay: usize, packet_every: usize) -> Vec<bool> {
+    let mut on_the_way = std::collections::VecDeque::new();
+    let step = |step: usize| {
+        if (step + 1).is_multiple_of(packet_every) {
+            story.count(0, 7);
+        }
+        story.0.advance(STEP);
+        let mut acknowledgements = Vec::new();
+        story.0.settle_with(|message| {
+            acknowledgements.extend((message.to == 0).then(|| message.clone()));
+            message.to != 0
+        });
+        on_the_way.push_back(acknowledgements);
+        if on_the_way.len() > delay {
+            on_the_way.pop_front().into_iter().flatten().for_each(|message| story.0.deliver(&message));
+        }
+        story.0.engines[0].liveness(story.0.now).all(|copy| copy.committing)
+    };
+    (0..4 * STEPS_IN_SECOND).map(step).collect()
+}
+
+/// Such a shard has nothing unacknowledged between two batches, or only a batch that is nearly due.
+#[test]
+fn so_does_one_that_is_idle_or_lightly_loaded_until_they_are_in_time_again() {
+    for packet_every in [usize::MAX, 170, 70, 45, 25] {
+        let mut story = Story::new(&[1]);
+        let said = watch_delayed(&mut story, 60, packet_every);
+        assert!(!said[STEPS_IN_SECOND..].contains(&true), "with a packet at every {packet_every} steps");
+        assert!(story.emitted().is_empty());
+
+        let said = watch_delayed(&mut story, 30, packet_every);
+        assert!(!said[STEPS_IN_SECOND..].contains(&false), "with a packet at every {packet_every} steps");
+    }
+}
