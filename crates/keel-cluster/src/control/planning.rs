@@ -113,11 +113,9 @@ impl Control {
     fn evictions(&self, rewrite: &Rewrite) -> Vec<Failover> {
         let evicts = rewrite.new.cause.is_failover();
         let holders = rewrite.old.iter().flat_map(Entry::holders);
-        let life = |member: Member| {
-            self.detector
-                .peer(member.node)
-                .filter(|peer| peer.member == member)
-                .map_or(0, |peer| peer.view.life)
+        let life = |member: Member| match self.detector.peer(member.node) {
+            Some(peer) if peer.member == member => peer.view.life,
+            _ => self.ended.get(&member.node).filter(|run| run.member == member).map_or(0, |run| run.life),
         };
         let evicted = holders.filter(|&member| evicts && !rewrite.new.is_holder(member));
         evicted.map(|member| Failover { member, life: life(member) }).collect()

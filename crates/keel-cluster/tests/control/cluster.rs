@@ -1,9 +1,10 @@
 //! Real `Control`s, for which heartbeats, etcd and copies take no time.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keel_cluster::testing::prove_paths;
-use keel_cluster::{Action, Control, Placement, Proposal, Registration, Settings};
+use keel_cluster::{Action, Control, Failover, Placement, Proposal, Registration, Settings};
 use keel_state::testing::member;
 use keel_state::{Entry, Report, ShardId, Standing, Time};
 
@@ -20,6 +21,10 @@ pub struct Cluster {
     zones: Option<usize>,
     /// Whether nodes that ask for a placement are still waiting for it.
     pub placement_is_slow: bool,
+    /// Nodes that etcd tells of no entry.
+    pub not_watching: Vec<usize>,
+    /// The evictions that etcd has noted.
+    pub failovers: BTreeSet<Failover>,
 }
 
 pub fn registration(node: usize) -> Registration {
@@ -44,6 +49,8 @@ impl Cluster {
             mute: None,
             zones,
             placement_is_slow: false,
+            not_watching: Vec::new(),
+            failovers: BTreeSet::new(),
         };
         cluster.nodes =
             (0..nodes).map(|node| Control::new(&cluster.registration(node), settings, now)).collect();
@@ -121,10 +128,11 @@ impl Cluster {
         // Each entry is written and read back, and each eviction is noted.
         assert!(2 * rewrites.len() + failovers.len() <= 128, "etcd refuses so many operations at once");
         if rewrites.iter().all(|rewrite| self.map[rewrite.shard.index()] == rewrite.old) {
+            self.failovers.extend(failovers);
             for rewrite in rewrites {
-                self.nodes
-                    .iter_mut()
-                    .for_each(|node| node.handle_entry(self.now, rewrite.shard, &rewrite.new));
+                for node in (0..self.nodes.len()).filter(|node| !self.not_watching.contains(node)) {
+                    self.nodes[node].handle_entry(self.now, rewrite.shard, &rewrite.new);
+                }
                 self.map[rewrite.shard.index()] = Some(rewrite.new);
             }
         }

@@ -4,6 +4,7 @@ mod bad_paths;
 mod broken_link;
 mod cluster;
 mod exposure;
+mod failover_count;
 mod mass_failure;
 mod partition;
 mod policy;
