@@ -1,5 +1,6 @@
 //! The middlebox's own account of its flows.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::frame::End;
@@ -25,6 +26,8 @@ pub struct Listing {
     pub flows: Vec<ListedFlow>,
     /// By shard: when its last flow had been read, or `None` if it could not be read in full.
     pub read_by: Vec<Option<Nanos>>,
+    /// The shards that by the middlebox's own account were forwarding nothing just afterwards, each with the reason.
+    pub stalled: BTreeMap<usize, String>,
     /// The shard that has the flows of a subscriber's address.
     pub shard_of: Arc<dyn Fn(u32) -> usize + Send + Sync>,
 }
@@ -32,7 +35,13 @@ pub struct Listing {
 impl Listing {
     /// Of a middlebox that has a single table.
     pub fn whole(flows: Vec<ListedFlow>, began: Nanos, read_by: Nanos) -> Self {
-        Self { began, flows, read_by: vec![Some(read_by)], shard_of: Arc::new(|_| 0) }
+        Self {
+            began,
+            flows,
+            read_by: vec![Some(read_by)],
+            stalled: BTreeMap::new(),
+            shard_of: Arc::new(|_| 0),
+        }
     }
 
     /// When the last shard that could be read had been.

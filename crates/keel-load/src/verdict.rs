@@ -65,6 +65,7 @@ impl Verdict {
         let (ours, theirs) = (&mut self.survival, other.survival);
         ours.flows_listed += theirs.flows_listed;
         ours.flows_unjudged += theirs.flows_unjudged;
+        ours.flows_stalled += theirs.flows_stalled;
         ours.flows_swept += theirs.flows_swept;
         ours.flows_with_probes_dropped += theirs.flows_with_probes_dropped;
         ours.lost_flows_still_listed += theirs.lost_flows_still_listed;

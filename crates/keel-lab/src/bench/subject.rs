@@ -77,6 +77,11 @@ pub trait Subject: Sync {
         Some((Duration::ZERO, 0))
     }
 
+    /// What is wrong with it, in words. A rare failure may never come again, and its logs go with the lab.
+    fn troubles(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     /// All its flows, as quickly as they can be had, with times by the generator's clock. `None` if it keeps none.
     fn list(&self, generator: &Generator) -> Result<Option<Listing>>;
 }

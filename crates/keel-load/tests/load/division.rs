@@ -47,10 +47,10 @@ fn judge_on_each_machine(Outcome { scenario, mut record, listings, .. }: Outcome
     let dealt = record.deal_flows(PARTS, |_, address| home_of(address));
     let (conditions, mut verdict) = (Conditions::new(&scenario, &record, 0), Verdict::default());
     for (part, flows) in dealt.into_iter().enumerate() {
-        let own = |Listing { began, mut flows, read_by, .. }| {
+        let own = |Listing { began, mut flows, read_by, stalled, .. }| {
             flows.retain(|flow| home_of(flow.key.inside.0) == part);
             let read_by = (0..PARTS).map(|home| read_by[0].filter(|_| home == part)).collect();
-            Listing { began, flows, read_by, shard_of: Arc::new(home_of) }
+            Listing { began, flows, read_by, stalled, shard_of: Arc::new(home_of) }
         };
         verdict.merge(Verdict::new(flows, Some(listings.clone().map(own)), &conditions));
     }

@@ -398,3 +398,53 @@ fn so_are_those_that_expire_while_a_slow_listing_keeps_them_waiting() {
     assert_eq!(findings.breaches, NONE);
     assert!(findings.survival.flows_unjudged > 500);
 }
+
+/// The odd subscribers' shard forwards nothing after the load, while the other goes on. `spoil` is given its listings.
+fn with_a_hung_shard(spoil: impl FnOnce(&mut [Listing; 2])) -> Findings {
+    let shard_of = |address: u32| address as usize % 2;
+    let mut outcome = Rig::new(QUIET).play(|nat, frame| {
+        // The sweep sends from inside only once a probe from outside has come through.
+        let is_hung = |out: &Frame| {
+            out.side == Side::Inside && shard_of(Parsed::new(&out.bytes).unwrap().destination.0) == 1
+        };
+        nat.forward(frame).filter(|out| !(out.is_in(AFTER_LOAD) && is_hung(out)))
+    });
+    for listing in &mut outcome.listings {
+        (listing.read_by, listing.shard_of) = (listing.read_by.repeat(2), Arc::new(shard_of));
+    }
+    spoil(&mut outcome.listings);
+    outcome.findings()
+}
+
+fn stall(listing: &mut Listing, shard: usize) {
+    listing.stalled.insert(shard, "its owner is down".to_owned());
+}
+
+#[test]
+fn the_silent_flows_of_a_stalled_shard_are_not_called_lost_and_still_fail_the_run() {
+    // It must be that very shard which the middlebox says is stalled.
+    let silent = with_a_hung_shard(|listings| stall(&mut listings[1], 0)).survival.lost;
+    assert!(silent.len() > 100);
+    for (which, is_listed) in [(0, true), (1, true), (1, false)] {
+        let Findings { breaches, survival, .. } = with_a_hung_shard(|listings| {
+            stall(&mut listings[which], 1);
+            listings.iter_mut().for_each(|listing| _ = listing.read_by[1].take_if(|_| !is_listed));
+        });
+        assert_eq!((breaches, survival.flows_stalled), (NONE, silent.len()));
+        assert!(silent.iter().all(|flow| survival.unjudged.contains(flow)));
+        assert!(!is_listed || survival.unjudged_example.unwrap().ends_with("its owner is down"));
+    }
+}
+
+#[test]
+fn a_stall_excuses_no_flow_that_is_missing_or_miscounted() {
+    let findings = with_a_hung_shard(|[first, last]| {
+        stall(last, 1);
+        let mut hung = (0..last.flows.len()).filter(|&at| last.flows[at].key.inside.0 % 2 == 1);
+        let (miscounted, missing) = (hung.next().unwrap(), hung.next().unwrap());
+        last.flows[miscounted].packets = 0;
+        last.flows.remove(missing);
+        stall(first, 1);
+    });
+    assert_eq!(findings.breaches, Breaches { lost_flows: 1, counter_behind: 1, ..NONE });
+}

@@ -47,8 +47,17 @@ pub async fn list(
         }
         sleep(ASK_AGAIN).await;
     }
+    let stalled = stalled_shards(&client).await;
     let shard_of = Arc::new(move |subscriber: u32| plan.shard_of_subscriber(subscriber.into()).index());
-    Listing { began, flows: parts.concat(), read_by, shard_of }
+    Listing { began, flows: parts.concat(), read_by, stalled, shard_of }
+}
+
+async fn stalled_shards(client: &Client) -> BTreeMap<usize, String> {
+    let stalls = client.status().await.stalls.stalls;
+    stalls
+        .iter()
+        .flat_map(|stall| stall.shards.iter().map(|shard| (shard.index(), stall.why.clone())))
+        .collect()
 }
 
 /// Those of `shards` that could be read in full, each with the time at which that was done.

@@ -71,6 +71,14 @@ impl Subject for Local {
         (0..self.cluster.nodes()).map(pids).collect()
     }
 
+    fn troubles(&self) -> Vec<String> {
+        let powered_off = self.cluster.switch().links().map(|links| links.powered_off).unwrap_or_default();
+        let powered = (0..self.cluster.nodes()).filter(|node| !powered_off.contains(node));
+        let daemons = powered.flat_map(|node| self.cluster.daemons(node));
+        let exits = daemons.filter_map(|daemon| daemon.check_alive().err()).map(|exit| exit.to_string());
+        exits.chain(self.operator.warnings()).collect()
+    }
+
     fn list(&self, generator: &Generator) -> Result<Option<Listing>> {
         self.operator.list(generator, |_| true).map(Some)
     }

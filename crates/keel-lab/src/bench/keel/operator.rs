@@ -120,6 +120,12 @@ impl Operator {
         Some(self.health_in(&self.run(async move { client.summary().await })))
     }
 
+    /// Those of `keel status`.
+    pub fn warnings(&self) -> Vec<String> {
+        let status = |client: Arc<Client>| self.run(async move { client.status().await });
+        self.client().map(status).map_or(Vec::new(), |status| status.summary.warnings)
+    }
+
     fn health_in(&self, summary: &Summary) -> Health {
         let holders = summary.map.iter().map(|shard| {
             shard.owner.iter().chain(&shard.backups).filter_map(|name| number_of(name)).collect()

@@ -62,6 +62,8 @@ pub struct Report {
     pub reprotect_s: f64,
     pub false_failovers: usize,
     pub faults: Vec<FaultReport>,
+    /// After a run on one machine: the processes that had exited, each with the end of its log, and the subject's warnings.
+    pub troubles: Vec<String>,
     /// The subject's own, summed over its nodes, from time 0 to the end.
     pub counters: BTreeMap<String, u64>,
     /// For plots: seconds from time 0, the share of state that was unprotected, and resident memory.
@@ -160,6 +162,7 @@ impl Report {
             reprotect_s: faults.iter().map(|fault| fault.reprotect_s).fold(0.0, f64::max),
             false_failovers,
             faults,
+            troubles: Vec::new(),
             counters,
             health: observed
                 .samples

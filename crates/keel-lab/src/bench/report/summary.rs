@@ -157,6 +157,13 @@ pub fn rows(report: &Report) -> Vec<(String, String)> {
         ),
     );
     survival.unjudged_example.iter().for_each(|example| row("", example.clone()));
+    if survival.flows_stalled > 0 {
+        row(
+            "",
+            format!("{} of the unjudged flows were in shards that forwarded nothing", survival.flows_stalled),
+        );
+    }
+    report.troubles.iter().for_each(|trouble| row("at the end", trouble.clone()));
     row("subscribers", format!("{} on several addresses", traffic.subscribers_on_several_addresses));
     row(
         "generator",
