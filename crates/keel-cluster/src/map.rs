@@ -7,6 +7,11 @@ use keel_state::{Entry, Member, NodeId, ShardId, Time};
 pub struct Map {
     /// Each with the time it was learnt.
     entries: Vec<Option<(Entry, Time)>>,
+    /// For each, a time by which it had surely been learnt. The time that came with it is not one: the caller reads its
+    /// clock once in a round, and may stall before it takes the entry in. So this is the time of the next round.
+    known_by: Vec<Time>,
+    /// The time of the round in which the newest entries were learnt, until the next has begun.
+    news_at: Option<Time>,
     height: u64,
     known: usize,
 }
@@ -14,11 +19,18 @@ pub struct Map {
 impl Map {
     /// A map with no entries.
     pub fn new(shards: usize) -> Self {
-        Self { entries: vec![None; shards], height: 0, known: 0 }
+        Self {
+            entries: vec![None; shards],
+            known_by: vec![Time::NEVER; shards],
+            news_at: None,
+            height: 0,
+            known: 0,
+        }
     }
 
     /// Takes in a committed entry, and returns whether it was news.
     pub fn learn(&mut self, now: Time, shard: ShardId, entry: &Entry) -> bool {
+        self.note_time(now);
         let Some(known) = self.entries.get_mut(shard.index()) else { return false };
         let epoch = known.as_ref().map_or(0, |(known, _)| known.epoch.0);
         let news = entry.epoch.0 > epoch && entry.is_well_formed();
@@ -26,8 +38,17 @@ impl Map {
             self.height += u64::from(entry.epoch.0 - epoch);
             self.known += usize::from(known.is_none());
             *known = Some((entry.clone(), now));
+            self.known_by[shard.index()] = Time::NEVER;
+            self.news_at = Some(now);
         }
         news
+    }
+
+    /// Call this in every round.
+    pub(crate) fn note_time(&mut self, now: Time) {
+        if self.news_at.take_if(|at| now > *at).is_some() {
+            self.known_by.iter_mut().for_each(|known_by| *known_by = now.min(*known_by));
+        }
     }
 
     /// A shard's entry.
@@ -67,12 +88,12 @@ impl Map {
         for (shard, entry) in stored.iter().filter(|(shard, _)| shard.index() < self.entries.len()) {
             by_shard[shard.index()] = Some(entry);
         }
-        self.entries.iter().zip(by_shard).any(|pair| match pair {
+        self.entries.iter().zip(by_shard).zip(&self.known_by).any(|(pair, &known_by)| match pair {
             (None, _) => false,
             (Some((known, _)), Some(stored)) if stored.epoch >= known.epoch => {
                 stored.epoch == known.epoch && stored != known
             }
-            (Some((_, learnt_at)), _) => *learnt_at < asked_at,
+            (Some(_), _) => known_by < asked_at,
         })
     }
 

@@ -1,17 +1,12 @@
 //! Asks the steward what is to be done, and proposes it to etcd until the map says that it is.
 
-use std::time::Duration;
-
 use keel_state::{Entry, Member, ShardId, Time};
 
+use super::pace::RETRY;
 use super::{Action, Control, Routers};
 use crate::steward::{Step, Steward};
 use crate::{Failover, Layout, Proposal, Rewrite};
 
-/// A write that was sent to a dying etcd leader is never answered, so it is simply sent again, at least this often.
-const RETRY: Duration = Duration::from_millis(20);
-/// Once an election would long be over, retries slow down to this.
-const SLOW_RETRY: Duration = Duration::from_millis(500);
 /// What etcd allows in a transaction that has others inside it. A rewrite takes two, and a failover one.
 const OPERATIONS_AT_ONCE: usize = 127;
 /// The most rewrites in one proposal.
@@ -88,15 +83,9 @@ impl Control {
         if !rewrites.is_empty() {
             self.plan_at = now + retry;
         }
-        let (proposed, first_at, last_at) = &mut self.proposed;
-        let patience = if now.since(*first_at) < 2 * SLOW_RETRY { retry } else { SLOW_RETRY };
-        if rewrites.iter().any(|rewrite| !proposed.contains(rewrite)) {
-            *first_at = now;
-        } else if now.since(*last_at) < patience {
-            return;
+        if self.pace.admits(now, &rewrites, retry) {
+            rewrites.chunks(REWRITES_AT_ONCE).for_each(|rewrites| self.propose_together(rewrites));
         }
-        (*proposed, *last_at) = (rewrites.clone(), now);
-        rewrites.chunks(REWRITES_AT_ONCE).for_each(|rewrites| self.propose_together(rewrites));
     }
 
     fn propose_together(&mut self, rewrites: &[Rewrite]) {

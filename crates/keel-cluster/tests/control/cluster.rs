@@ -23,6 +23,8 @@ pub struct Cluster {
     pub placement_is_slow: bool,
     /// Nodes that etcd tells of no entry.
     pub not_watching: Vec<usize>,
+    /// While this is set etcd does not answer, and it counts the proposals.
+    pub unanswered: Option<usize>,
     /// The evictions that etcd has noted.
     pub failovers: BTreeSet<Failover>,
 }
@@ -50,6 +52,7 @@ impl Cluster {
             zones,
             placement_is_slow: false,
             not_watching: Vec::new(),
+            unanswered: None,
             failovers: BTreeSet::new(),
         };
         cluster.nodes =
@@ -94,7 +97,7 @@ impl Cluster {
         match action {
             Action::Send(to, bytes) => {
                 let to = to.node.index();
-                if !self.broken.contains(&[node.min(to), node.max(to)]) {
+                if !self.broken.contains(&[node, to]) && !self.broken.contains(&[to, node]) {
                     self.nodes[to].handle_heartbeat(self.now, member(node), &bytes);
                 }
             }
@@ -102,6 +105,7 @@ impl Cluster {
             Action::Place(layout) if !self.placement_is_slow => {
                 self.nodes[node].handle_placement(self.now, Placement::new(layout, self.map.len()))
             }
+            Action::Propose(_) if let Some(count) = &mut self.unanswered => *count += 1,
             Action::Propose(proposal)
                 if self.broken.iter().all(|&[_, slow]| node != self.mute.unwrap_or(slow)) =>
             {

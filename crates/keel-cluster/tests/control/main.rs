@@ -9,5 +9,6 @@ mod mass_failure;
 mod partition;
 mod policy;
 mod readmission;
+mod slow_etcd;
 mod stranded;
 mod unrouted;

@@ -1,0 +1,72 @@
+//! How often a node may ask etcd for rewrites.
+//!
+//! A write that was sent to a dying etcd leader is never answered, so it is simply sent again. But an etcd that is only
+//! slow works through every copy, at each of its members, long after the node has given up on it. Until it has, it
+//! answers nothing, and no failover can be made. So a node that sees no result must soon slow down, whatever it wants.
+
+use std::time::Duration;
+
+use keel_state::{Entry, ShardId, Time};
+
+use crate::Rewrite;
+
+/// A failover is asked for at least this often, while an election may be under way.
+pub(super) const RETRY: Duration = Duration::from_millis(20);
+/// Once an election would long be over, retries slow down to this.
+const SLOW_RETRY: Duration = Duration::from_millis(500);
+/// How many proposals in a row may come sooner than that: a second's worth. One is earned back in each [`SLOW_RETRY`].
+const BURST: u32 = 80;
+/// And this many by each rewrite that etcd has made.
+const EARNED_BY_REWRITE: u32 = 10;
+
+pub(super) struct Pace {
+    /// The rewrites last asked for, when that was first done, and when last.
+    proposed: Vec<Rewrite>,
+    first_at: Time,
+    last_at: Time,
+    /// How long after `last_at` the whole burst will have been earned back.
+    debt: Duration,
+}
+
+impl Pace {
+    pub fn new(now: Time) -> Self {
+        Self { proposed: Vec::new(), first_at: now, last_at: now, debt: Duration::ZERO }
+    }
+
+    /// Whether to ask for `rewrites` now. `retry` is the time after which the answer to a failover is overdue.
+    pub fn admits(&mut self, now: Time, rewrites: &[Rewrite], retry: Duration) -> bool {
+        let is_new = rewrites.iter().any(|rewrite| !self.proposed.contains(rewrite));
+        let waited = now.since(self.last_at);
+        if !is_new && waited < self.patience(now, rewrites, retry) {
+            return false;
+        }
+        if rewrites.is_empty() {
+            self.proposed.clear();
+            return false;
+        }
+        let cost = if waited < SLOW_RETRY { SLOW_RETRY } else { Duration::ZERO };
+        let debt = self.debt.saturating_sub(waited) + cost;
+        if debt > BURST * SLOW_RETRY {
+            return false;
+        }
+        let first_at = if is_new { now } else { self.first_at };
+        *self = Self { proposed: rewrites.to_vec(), first_at, last_at: now, debt };
+        true
+    }
+
+    /// Takes in an entry that is news.
+    pub fn note_entry(&mut self, shard: ShardId, entry: &Entry) {
+        if self.proposed.iter().any(|rewrite| rewrite.shard == shard && rewrite.new == *entry) {
+            self.debt = self.debt.saturating_sub(EARNED_BY_REWRITE * SLOW_RETRY);
+        }
+    }
+
+    fn patience(&self, now: Time, rewrites: &[Rewrite], retry: Duration) -> Duration {
+        match rewrites.iter().any(|rewrite| rewrite.new.cause.is_failover()) {
+            true if now.since(self.first_at) < 2 * SLOW_RETRY => retry,
+            true => SLOW_RETRY,
+            // Every node may have shards to move at once, and none of that is urgent. So the wait doubles.
+            false => self.last_at.since(self.first_at).clamp(RETRY, SLOW_RETRY),
+        }
+    }
+}
