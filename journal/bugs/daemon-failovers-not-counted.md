@@ -19,7 +19,7 @@ Its peers remember the life that an ended run was in (`keel-cluster/src/control/
 ## Test
 
 `failover_count::a_node_that_is_cut_off_again_and_again_is_counted_each_time` and `so_is_one_that_has_failed_before_and_whose_run_ends_before_it_is_missed` in keel-cluster. Both were seen to fail without the fix.
-CASE2
+The first case now says `mended: a node was replaced 3 times, and failovers rose by 3`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ batch was still uncommitted, since an idle owner samples only every 50 ms, which
 ## Test
 
 `liveness::so_does_one_that_is_idle_or_lightly_loaded_until_they_are_in_time_again` in keel-state, at five rates from idle to 8 packets/s. It was seen to fail without the fix.
-CASE1
+The first case now says `mended: 0 flows work; shards_stalled is 24 to 24 of 24`.
 
 ## Cost
 
