@@ -67,8 +67,9 @@ Without the limit, the first test's node makes 2,998 proposals in half a minute,
 On the lab, after the fix:
 
 - With etcd frozen as above (scale 0.02, 42 s), the bench reports no lost flow and 65,869 unjudged, 52,227 of them stalled. `troubles` has the node that exited, with its reason, and the stalled shards.
-- The run that had gone 54 s without etcd was made once more. The kill's longest loss was 6.2 s, where it had been 34 s; etcd applied about 15,000 entries in all, where it had applied 41,000; and no flow was lost or unjudged. But etcd was still out of reach
-  for some 20 s, until a few seconds after the freezing ended, and the restarted node still exited. These runs vary much, so one shows little.
+- The run that had gone 54 s without etcd was made three more times. The kill's longest loss was 6.2, 6.9 and 8.2 s, where it had been 34 s. etcd applied 8,000 to 15,000 entries in all, where it had applied 41,000. No flow was lost or unjudged.
+  In the first, etcd was still out of reach for some 20 s, and the restarted node exited. In the other two it rejoined. There were 86 to 242 false failovers, where there had been 21, since etcd now takes them. With only the doubling waits, and no limit, the loss lasted 32 s.
+  These runs vary much, and the code had other changes by then.
 
 ## Cost
 
