@@ -65,6 +65,7 @@ pub enum Situation {
     RecoveredAfterFillingBackupStalled,
     ForwardedWithNodeStillDown,
     TwoHoldersOfThree,
+    OneOfTwoHoldersCrashed,
     LostWithTwoHoldersOfThree,
     // Upkeep.
     Drained,

@@ -26,6 +26,7 @@ impl World {
         self.check_for_loss(rewrite)?;
         self.timeline.note_entry(*shard, new);
         self.follow_failover(rewrite);
+        self.aim_at_two_holders(rewrite);
         let Some(old) = old.as_ref().filter(|_| !is_first) else { return Ok(()) };
         let (had, has) = (self.complete_copies(*shard, old), self.complete_copies(*shard, new));
         // The writer may not have noticed yet, and those copies are the crash's loss and not the move's.

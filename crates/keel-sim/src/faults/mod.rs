@@ -8,6 +8,7 @@ mod lasting;
 mod remedy;
 #[cfg(test)]
 mod slow_worker;
+mod two_holders;
 mod unprotected;
 
 use keel_state::{Entry, Member, ShardId};
@@ -187,6 +188,9 @@ impl World {
         let lasts = self.spread(10 * MILLISECOND, 2 * SECOND);
         // The few crashes that a run without chaos may have are mostly saved for ambushes.
         let crashes = self.may_crash(node) && (self.setup.chaos || self.random.random_ratio(1, 3));
+        if is_first && self.setup.control.copies == 3 && self.random.random_ratio(1, 6) {
+            return self.leave_two_nodes(node);
+        }
         match self.random.random_range(0..30) {
             0..=1 if is_first && self.can_lose_a_zone() => self.lose_zone(node),
             0..=6 if crashes => self.crash(node),
