@@ -25,3 +25,8 @@ A repeated SYN is noted too. While it is, the other end's bare acknowledgement a
 
 ## Cost
 A forged bare acknowledgement reaches a subscriber whose last segment was a SYN. Before, it did so only until the first SYN-ACK.
+
+## Independent check
+The acknowledgements that this lets in also prolonged the flow, without end: see [`nat-pending-syn-never-lapses`](nat-pending-syn-never-lapses.md).
+And the challenge was still dropped if the SYN's number lay within the record's open connection, which hung 1 of the 80,000 histories in [`nat-inbound-reuse-hangs`](nat-inbound-reuse-hangs.md).
+It now passes once that SYN has come twice (`tcp_reuse::a_syn_with_a_number_of_the_open_connection_may_be_challenged_once_it_comes_again`, seen to fail without the fix).

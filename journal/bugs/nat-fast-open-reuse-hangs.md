@@ -17,3 +17,7 @@ The runs with Linux in [`nat-inbound-reuse-hangs`](nat-inbound-reuse-hangs.md) u
 
 ## Cost
 On ports where a client has used Fast Open, a blind answer to its later SYNs hits once in 2^16 tries. It was, and is, once in 2^15 for a SYN with data.
+
+## Independent check
+The runs and the search in [`nat-inbound-reuse-hangs`](nat-inbound-reuse-hangs.md) used Fast Open. The odds of 2^16 were a real hole while the note lasted for hours:
+see [`nat-pending-syn-never-lapses`](nat-pending-syn-never-lapses.md). The case says `mended`. No test was changed for this bug.

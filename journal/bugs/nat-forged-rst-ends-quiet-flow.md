@@ -36,3 +36,12 @@ packet of an expired flow, since its hosts answer no challenge.
 - With the fixes for reuse, Harborline's average packet takes 2,159 instructions against the record of 2,122. A TCP packet of a live flow takes 1,462
   against 1,425, and a close by FIN 6,434 against 5,990.
 - The record is as large as before, but five of its flags mean other things, so nodes from before and after must not be mixed.
+
+## Independent check
+`tcp_forger::` has two honest ends and a forger who knows the windows, with takeovers and parking, and compares the backup's record after each step. It failed, and after the fixes passed 30,000 seeds. It and reading found
+[`nat-straddling-data-makes-rst-exact`](nat-straddling-data-makes-rst-exact.md) and [`nat-forged-segments-walk-the-window`](nat-forged-segments-walk-the-window.md). The case says `mended`.
+
+The five tests in `tcp_close` were rightly changed: each demanded belief in an RST that the tracker cannot tell from a forged one. `keel-load` had become laxer than it need be, since it also left out
+flows that were closed by FINs after disorder. It now leaves out only those that were reset after disorder.
+
+One forged segment in the window, ahead of `end`, can keep the true FIN or RST from being believed, so that the flow waits for `timeouts.tcp_s`. Whoever can send it could always prolong the flow.

@@ -17,3 +17,7 @@ Each was seen to fail without the fix. The case says `mended`.
 
 ## Cost
 None beyond that of the two fixes.
+
+## Independent check
+The search in [`nat-forged-rst-ends-quiet-flow`](nat-forged-rst-ends-quiet-flow.md) mixes forged SYNs, with and without data, among the RSTs, in either end's name. Once its findings were mended,
+none replaced or hindered a connection. The case says `mended`. No test was changed for this bug.

@@ -16,3 +16,7 @@ does not count as the second.
 
 ## Cost
 A connection that is abandoned after one FIN holds its port for `timeouts.tcp_s`, as one that is abandoned before it does.
+
+## Independent check
+A forger could still supply the second FIN: see [`nat-straddling-data-makes-rst-exact`](nat-straddling-data-makes-rst-exact.md). The case says `mended`.
+The timeout test and the simulator's judge were wrong by RFC 5382, and are as strict now: each still demands one exact timeout. An outsider gains nothing, since it could always withhold its FIN.

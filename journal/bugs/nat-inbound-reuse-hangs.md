@@ -50,3 +50,17 @@ client's RSTs, and the true SYN-ACK came after about 30 s.
 - Two late copies of an old SYN and then an answer to it (a late copy too, or a cookie from a server that has not yet had the third segment), with no segment of the
   live connection between them, look like a new connection and replace it. So does one such SYN if its number is ahead of the live connection's.
 - A stream of forged SYNs that the rules admit can keep wiping the note, and so delay reuse of those very ports. It cannot harm a connection that is open.
+
+## Independent check
+It found [`nat-pending-syn-never-lapses`](nat-pending-syn-never-lapses.md). With that mended, the run with Linux was repeated while one node was killed and restarted, and then another killed. None hung of 4,192 connections
+from inside and 3,983 from outside, and the nodes' own comparison of copies found no difference. The case says `mended`. The test in `tcp_open` and the three stories were rightly changed: the old ones
+pinned the bug, and the new ones agree with Linux.
+
+Two model ends then reused one port in 80,000 random histories, with loss, delay, copies, Fast Open and forgetting. Three hung. One is mended ([`nat-cookie-challenge-dropped`](nat-cookie-challenge-dropped.md)). In
+two, a Fast Open SYN lay within 131,070 of the last connection's, and that one's late SYN-ACK and late third segment took the new record.
+
+That, and the first point under "What is left", are real and **open** (docs/known-defects.md). Three remedies were weighed, and none was built. Waiting for the third segment needs the server's scale in a note that
+has no bits left, and a third late copy defeats it. Going back to the numbers of the inside's next segment lets a single late segment wreck a true new connection. Refusing reuse while late copies may
+exist stalls valid connections for minutes. A cure needs room for two connections' numbers in a record that is full.
+
+A stream of forged SYNs is no hole of Keel's: on ports that both ends have forgotten, the first would take the server's socket with no Keel there.

@@ -9,6 +9,9 @@ use crate::{DropReason, Flow, State};
 
 /// What is counted for a SYN that was only noted: its headers, without options.
 const SYN_LEN: u16 = 40;
+/// How long after the inside's last word the outside may answer a pending SYN. Such an answer is easier to guess than a
+/// segment of the connection, and a late copy of a SYN would leave a quiet one open to that for hours. A true SYN comes again.
+const ANSWER_WITHIN_MS: i32 = 10_000;
 
 /// What a packet that may pass is to the live flow that it found.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,6 +35,7 @@ impl Middlebox {
     ) -> Result<Sequel, DropReason> {
         let Transport::Tcp(segment) = &headers.transport else { return Ok(Sequel::GoesOn) };
         let is_invited = flow.shares_port();
+        let in_time = |flow: &Flow| side == Side::Inside || self.idle_ms(state, flow) <= ANSWER_WITHIN_MS;
         match flow.tcp.track(side, segment) {
             Verdict::Fits => Ok(Sequel::GoesOn),
             Verdict::NewConnection if self.admit(side, headers, is_invited).is_ok() => Ok(Sequel::Opens),
@@ -47,10 +51,23 @@ impl Middlebox {
                 }
                 Ok(Sequel::GoesOn)
             }
-            Verdict::NewAnswer => Ok(Sequel::Answers),
+            Verdict::NewAnswer if in_time(flow) => Ok(Sequel::Answers),
+            Verdict::Refusal if in_time(flow) => {
+                flow.tcp.refused_by(side);
+                Ok(Sequel::GoesOn)
+            }
+            Verdict::Stranger if in_time(flow) => {
+                flow.tcp.note_stranger(side, segment);
+                Ok(Sequel::GoesOn)
+            }
             _ if self.plan.firewall.is_some() => Err(DropReason::OutOfWindow),
             _ => Ok(Sequel::GoesOn),
         }
+    }
+
+    /// How long ago a packet last prolonged the flow.
+    fn idle_ms(&self, state: &State<'_>, flow: &Flow) -> i32 {
+        state.now().after(self.plan.idle_timeout(flow)).millis_since(flow.deadline)
     }
 
     /// The flow that takes the place of `old` once a SYN-ACK from `side` answers its pending SYN. That SYN is judged now

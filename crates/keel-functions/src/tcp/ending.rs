@@ -52,13 +52,14 @@ pub fn note_segment(sender: &mut Peer, receiver: &mut Peer, segment: &Segment, a
     }
 
     let advance = sender.ahead(segment.end());
-    if advance > 0 && sender.has(GAP) {
-        // Nothing follows a true FIN.
+    if (advance > 0 || advance == 0 && segment.payload_len > 0) && sender.has(GAP) {
+        // Nothing follows a true FIN, and no data has its number.
         sender.clear(FIN_SENT);
     }
-    // An end that is past its handshake takes no data from a SYN.
+    // Only a segment that begins at the end shows that its sender knew where that was. One that straddles it may be a guess,
+    // which its receiver ignores for an old acknowledgement or timestamp. Nor does an open end take data from a SYN.
     let is_syn = matches!(segment.kind, Kind::Syn { .. });
-    if sender.ahead(segment.sequence) > 0 || is_syn && advance > 0 {
+    if advance > 0 && (sender.ahead(segment.sequence) != 0 || is_syn) {
         sender.set(GAP);
     }
     if segment.kind == Kind::Fin && (advance > 0 || advance == 0 && sender.has(GAP)) {

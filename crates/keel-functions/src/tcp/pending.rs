@@ -6,7 +6,7 @@
 
 use keel_packet::tcp::{Kind, Segment};
 
-use super::peer::UNSCALED;
+use super::peer::{Peer, UNSCALED};
 
 /// The low bits are the shift that was offered, plus one.
 const OFFER: u32 = 0xf;
@@ -57,6 +57,14 @@ impl PendingSyn {
 
     pub fn is_repeated(self) -> bool {
         self.word & REPEATED != 0
+    }
+
+    /// Whether an answer that acknowledges `next` shows that the `opener` has started over.
+    ///
+    /// A SYN that lies behind its sender's end may be a late copy, from this connection or the one before. Its answer may be
+    /// late too, or come from a server that keeps no state for a SYN. A SYN that is meant comes again.
+    pub fn is_meant(self, opener: &Peer, next: u32) -> bool {
+        self.is_repeated() || opener.ahead(next) > 0
     }
 
     /// Whether the outside may speak of a connection whose numbers the record does not have.

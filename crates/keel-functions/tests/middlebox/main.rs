@@ -24,6 +24,7 @@ mod rules;
 mod settings;
 mod sharding;
 mod tcp_close;
+mod tcp_forger;
 mod tcp_ignored;
 mod tcp_lossy;
 mod tcp_open;

@@ -178,3 +178,69 @@ fn a_syn_from_outside_does_not_cut_off_the_last_retransmission() {
     }
     send(&mut tcp, false, Tcp::at(1_000_002).ack(5_000_012));
 }
+
+/// Its receiver ignores the data, whose acknowledgement is older than any window (RFC 5961, section 5).
+#[test]
+fn a_forger_cannot_make_its_rst_or_fin_exact_by_data_that_straddles_the_end() {
+    let straddling = |segment: Tcp| segment.ack(900_000).data(1400);
+    for forged in [
+        vec![straddling(Tcp::at(4_999_500)), Tcp::rst(5_000_900)],
+        vec![straddling(Tcp::at(4_999_500)), Tcp::fin(5_000_900).ack(900_000)],
+        vec![straddling(Tcp::fin(4_999_500))],
+    ] {
+        let mut tcp = Connection::established("");
+        send(&mut tcp, false, Tcp::fin(1_000_001).ack(5_000_001));
+        forged.into_iter().for_each(|segment| send(&mut tcp, true, segment));
+        assert_lives(&mut tcp, [1_000_002, 5_000_001]);
+    }
+}
+
+#[test]
+fn a_forged_fin_is_not_acknowledged_by_true_data_that_takes_its_number() {
+    let mut tcp = Connection::established("");
+    send(&mut tcp, false, Tcp::fin(1_000_001).ack(5_000_001));
+    send(&mut tcp, true, Tcp::fin(5_000_100).ack(900_000));
+    send(&mut tcp, true, Tcp::at(5_000_001).ack(1_000_002).data(100));
+    send(&mut tcp, false, Tcp::at(1_000_002).ack(5_000_101));
+    assert_lives(&mut tcp, [1_000_002, 5_000_101]);
+}
+
+#[test]
+fn forged_syn_acks_cannot_walk_the_window_away_from_the_true_numbers() {
+    let mut tcp = Connection::established("");
+    for step in 0..200 {
+        _ = tcp.server(Tcp::syn(4_999_500 + 1400 * step).ack(1_000_001).data(1400));
+    }
+    assert_lives(&mut tcp, NEXT);
+}
+
+#[test]
+fn forged_fins_cannot_walk_the_window_away_from_the_true_numbers() {
+    let mut tcp = Connection::established("");
+    send(&mut tcp, true, Tcp::at(5_010_000).ack(1_000_001).data(60_000));
+    for number in 5_070_000..5_140_000 {
+        _ = tcp.server(Tcp::fin(number).ack(1_000_001));
+    }
+    assert_lives(&mut tcp, NEXT);
+}
+
+#[test]
+fn a_late_copy_of_an_earlier_attempt_and_its_refusal_end_nothing() {
+    for from_server in [true, false] {
+        let mut tcp = Connection::established(REACHABLE);
+        send(&mut tcp, from_server, Tcp::syn(500_000));
+        send(&mut tcp, !from_server, Tcp::rst(0).ack(500_001));
+        assert_lives(&mut tcp, NEXT);
+    }
+}
+
+/// The record has room for one connection's numbers. `docs/known-defects.md` has the rest.
+#[test]
+#[should_panic = "Err(OutOfWindow)"]
+fn open_bug_late_copies_of_an_earlier_syn_and_its_answer_replace_a_quiet_connection() {
+    let mut tcp = Connection::established("");
+    (0..2).for_each(|_| send(&mut tcp, false, Tcp::syn(500_000)));
+    _ = tcp.server(Tcp::syn(700_000_000).ack(500_001));
+    send(&mut tcp, false, Tcp::at(1_000_001).ack(5_000_001));
+    assert_lives(&mut tcp, NEXT);
+}

@@ -150,3 +150,38 @@ fn a_server_that_has_answered_may_still_challenge_the_syn_and_be_reset() {
         assert_opens(&mut tcp, opener, 0);
     }
 }
+
+#[test]
+fn blind_segments_do_not_prolong_a_dead_connection_whose_syn_is_pending() {
+    let mut tcp = Connection::established("timeouts.tcp_s = 8");
+    assert_eq!(tcp.client(Tcp::syn(SYN)), PASS);
+    tcp.rig.wait(5.0);
+    // The client has given up, and refuses what it is sent.
+    assert_eq!([tcp.server(Tcp::at(77).ack(77)), tcp.client(Tcp::rst(77))], [PASS; 2]);
+    tcp.rig.wait(4.0);
+    assert_eq!(tcp.state(), "resting");
+}
+
+#[test]
+fn the_outside_has_only_seconds_to_guess_at_a_pending_syn() {
+    let mut tcp = Connection::established("");
+    assert_eq!(tcp.client(Tcp::syn(SYN).data(200)), PASS);
+    tcp.rig.wait(9.0);
+    assert_eq!(send(&mut tcp, Side::Outside, Tcp::at(77).ack(77)), PASS);
+    tcp.rig.wait(2.0);
+    for guess in [Tcp::at(77), Tcp::rst(0), Tcp::syn(ANSWER)] {
+        assert_eq!(tcp.server(guess.ack(SYN + 30_000)), OUT_OF_WINDOW);
+    }
+    assert_eq!(tcp.client(Tcp::syn(SYN)), PASS);
+    assert_opens(&mut tcp, Side::Inside, 200);
+}
+
+/// The numbers of quick attempts lie close together, so late segments of one can establish the record of the next.
+#[test]
+fn a_syn_with_a_number_of_the_open_connection_may_be_challenged_once_it_comes_again() {
+    let mut tcp = Connection::established("");
+    for verdict in [OUT_OF_WINDOW, PASS] {
+        assert_eq!(tcp.client(Tcp::syn(1_000_000)), PASS);
+        assert_eq!(tcp.server(Tcp::at(900_000_000).ack(950_000)), verdict);
+    }
+}

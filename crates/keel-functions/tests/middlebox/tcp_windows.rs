@@ -94,10 +94,21 @@ fn the_window_in_a_syn_is_not_scaled() {
 #[test]
 fn data_on_repeated_syn_acks_does_not_open_the_window() {
     let mut tcp = with_offers(None, None);
-    for repeat in 0..3 {
-        assert_eq!(tcp.server(Tcp::syn(5_000_000 + repeat * 60_000).ack(1_000_001).data(60_000)), PASS);
+    for (repeat, verdict) in (0..).zip([PASS, PASS, OUT_OF_WINDOW]) {
+        assert_eq!(tcp.server(Tcp::syn(5_000_000 + repeat * 60_000).ack(1_000_001).data(60_000)), verdict);
     }
     assert_eq!(tcp.server(Tcp::at(1 << 31).ack(1_000_001).data(1)), OUT_OF_WINDOW);
+}
+
+#[test]
+fn data_on_repeated_syns_does_not_open_the_window() {
+    let mut tcp = Connection::new("");
+    assert_eq!(tcp.client(Tcp::syn(1_000_000)), PASS);
+    assert_eq!(tcp.server(Tcp::syn(5_000_000).ack(1_000_001)), PASS);
+    for repeat in 0..5 {
+        assert_eq!(tcp.client(Tcp::syn(1_000_000 + repeat * 60_000).data(60_000)), PASS);
+    }
+    assert_eq!(tcp.client(Tcp::at(1 << 31).ack(5_000_001).data(1)), OUT_OF_WINDOW);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use rand::prelude::*;
 
 use super::arrivals::Poisson;
-use super::flow::Flow;
+use super::flow::{Flow, Step};
 use super::subscribers::Subscribers;
 use super::{Lane, Place, Wire};
 use crate::frame::{self, Packet, Tag, flag};
@@ -68,12 +68,12 @@ impl Hostility {
     }
 
     /// Takes note of a flow that has just timed out. If any of its packets was lost, the middlebox may rightly
-    /// be counting from a later one, so only flows that lost none will do. Nor will one that ended out of order: these
-    /// hosts answer no challenge, so the middlebox may rightly doubt their RST.
+    /// be counting from a later one, so only flows that lost none will do. Nor will one that was reset after
+    /// disorder: these hosts answer no challenge, so the middlebox may rightly doubt their RST.
     #[inline]
     pub fn remember(&mut self, flow: &Flow) {
         let is_time = self.expired.back().is_none_or(|&(last, _)| flow.live_until >= last + REMEMBER_EVERY);
-        let is_sure = flow.sent == flow.delivered && !(flow.closing && flow.disordered);
+        let is_sure = flow.sent == flow.delivered && !(flow.step == Step::Rst && flow.disordered);
         if is_time && is_sure && !flow.floods {
             self.expired.push_back((
                 flow.live_until,
