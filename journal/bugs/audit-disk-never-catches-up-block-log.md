@@ -30,3 +30,16 @@ The case itself judges only etcd. An independent check that swaps both disks of 
 - The warning raises `KeelBlockLogFailing` until the copying is done.
 - An hour that an operator removes from one node comes back. The runbook says what to do instead.
 - There is a new request between nodes (`FORMAT` 10), and a new file, `scrubbed.json`. The log's lines are as they were.
+
+## Independent check
+Three bugs were found and fixed: [log-scrub-bad-sector](log-scrub-bad-sector.md), [log-restored-hours-kept-twice](log-restored-hours-kept-twice.md) and [log-scrub-stale-pass](log-scrub-stale-pass.md).
+By reading, a node also listed all its files once for each node that asked, on a thread for each, and all ask when one comes back. Those who wait now share one listing (`scrub/shared.rs`).
+
+A lab of four nodes on three busy cores refilled 720 hours, which were 5,760 files and 465 MB. That went at about 30 MB/s, or 130 small files a second, and nothing was copied twice. All 100 flows answered
+at every look, and `keel status` took at most 0.14 s. At that rate 180 days of a carrier's log take over a day. A first pass over 35,000 files had not ended after 130 s. A log of terabytes is still unmeasured.
+
+Left as it is: a node in contact whose disk cannot be listed counts as away, so its older hours get no new copy until the disk is replaced or the node forgotten. That node warns when it writes.
+And an hour that a slow calendar dated before `keep_days` is kept, but not restored.
+
+`a_node_that_comes_back_with_an_empty_disk_gets_its_events_back` was seen to fail with the scrub switched off. To delete the event twice in `nobody_is_an_answer_only_while_the_log_is_whole` only made its race
+rarer. It now deletes it before each question, and demands the same answer.

@@ -14,3 +14,6 @@ An assignment or release that the disks lack is reported every 8 s. The wait gro
 
 ## Cost
 While no two disks work, the backlog is reported 7.5 times as often as before: with the default, 125,000 reports a second in the whole cluster. Nothing changes for a packet.
+
+## Independent check
+The case says `mended` on the merged code. Nothing else was tried.

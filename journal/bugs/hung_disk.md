@@ -15,3 +15,6 @@ A node whose disk hung for another's events is asked last for 30 s. Expiry and t
 
 ## Cost
 Events wait 3 s for each file that begins to hang. A disk that needs more than 3 s for a sync counts as broken.
+
+## Independent check
+The case says `mended` on the merged code. Nothing more was found by reading.

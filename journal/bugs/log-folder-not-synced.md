@@ -15,3 +15,6 @@ Folders were made recursively, but only two were synced.
 
 ## Cost
 A few more syncs of unchanged folders, once an hour for each shard.
+
+## Independent check
+By reading only, and nothing was found. Restored lines are written by the same code.

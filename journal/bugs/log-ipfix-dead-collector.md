@@ -15,3 +15,6 @@ the template again. An idle connection has TCP keepalives. The warning ends only
 
 ## Cost
 The collector sees the template again, at most four times a second from a node, and only while events wait and no new one comes. RFC 7011 allows that. The warning ends about five seconds after the collector is back.
+
+## Independent check
+The case says `mended` on the merged code. A collector that dies with unread events is [log-ipfix-hung-collector](log-ipfix-hung-collector.md).

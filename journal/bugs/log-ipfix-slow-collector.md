@@ -22,3 +22,7 @@ Both failed with confirmation by the clock put back. The case says `mended`: 62,
 
 ## Cost
 A collector that is too slow now fills `log.backlog`, and so stops new blocks, where it used to lose events. An event stays about half a second longer in the backlog. Nothing changes for a packet.
+
+## Independent check
+The case says `mended` on the merged code. The count of acknowledged bytes, the probes and the end of the warning were read, and nothing was found there.
+But what a hung collector's kernel acknowledges was lost with it, and that is not wholly beyond a sender's knowledge: see [log-ipfix-hung-collector](log-ipfix-hung-collector.md).

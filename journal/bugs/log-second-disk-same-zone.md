@@ -20,3 +20,8 @@ Also `block_log::contacts::tests::two_nodes_of_one_server_are_not_apart_even_whi
 ## Cost
 With two zones, if every disk of one fails while its nodes run, the backlog fills and new blocks are refused. If that zone has one node, one disk is enough for that. The runbook says to stop the node.
 Events of the time that a zone was away end up on three or four disks.
+
+## Independent check
+The case says `mended` on the merged code. To confirm within one zone while every other is away was judged, by argument, to lose nothing that waiting would save: the backlog would be in that zone alone too.
+That holds only if the copying begins as soon as a zone is back, and a long pass put it off: [log-scrub-stale-pass](log-scrub-stale-pass.md).
+One fault still stops new subscribers, as the cost says: the disk of the only node in the second of two zones.

@@ -15,3 +15,7 @@ Writes for other nodes now begin and end the warning too, so a drained node warn
 
 ## Cost
 A repeated line for each failure. While an idle node has just one disk of the two that it needs, and that is another's, that one gets the line every 2 s.
+
+## Independent check
+The case says `mended` on the merged code. No warning was found that outlasts its cause for good. The scrub's could for a minute after a pass of 0.6 s, which is as long as the lab's tests wait.
+It now tries again after ten times the pass, from 10 to 60 s.

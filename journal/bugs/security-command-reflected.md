@@ -16,3 +16,7 @@ In `only_the_key_gets_an_answer` the node now goes by the address of the tap in 
 
 ## Cost
 The messages between nodes changed: `FORMAT` is 10. A command cannot reach a node through address translation, and one whose file has another `cluster.name` is refused by the nodes as it was by etcd.
+
+## Independent check
+The case says `mended` on the merged code. By reading, the identity is sealed with a key that depends on both greetings, and is compared before any request is sent.
+`only_the_key_gets_an_answer` is as strict as it was: the same wrong key and the same replay, against the same server.

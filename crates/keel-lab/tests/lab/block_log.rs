@@ -177,11 +177,13 @@ fn nobody_is_an_answer_only_while_the_log_is_whole() -> Result<()> {
     let mut delete = command("find");
     delete.arg(lab.cluster().site().path("blocks")).args(["-name", "*.jsonl"]);
     delete.args(["-exec", "sed", "-i", r#"/"100.64.0.1"/d"#, "{}", "+"]);
-    // Twice, since a scrub could restore it from the second disk just after it has gone from the first.
-    run(&mut delete)?;
-    wait::sleep(Duration::from_millis(500))?;
-    run(&mut delete)?;
-    expect(flow.external, now, (4, "gap"))
+    // A scrub could restore it from the second disk just after it has gone from the first, so each try deletes it.
+    wait::until("`keel who` to find a gap", || {
+        run(&mut delete)?;
+        let (status, answer) = who(&lab, flow.external, now)?;
+        ensure!(status == Some(4) && answer["answer"] == "gap", "{status:?}: {answer}");
+        Ok(())
+    })
 }
 
 #[test]

@@ -7,18 +7,30 @@ use std::ops::RangeInclusive;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use keel_functions::{BlockEvent, Checkpoint, Era, Serial};
+use keel_state::Time;
 use tokio::net::TcpListener;
+use tokio::sync::Notify;
 
 use super::fixtures::{contacts, event, plan, registration};
 use super::*;
 use crate::admin::{Credentials, Identity, Request, Responder, Response, serve};
 
+#[derive(Default)]
+struct Faults {
+    /// As with a bad sector: a file cannot be read through, but lines can be added to it.
+    is_unreadable: AtomicBool,
+    /// It never answers a scrub that sends it lines.
+    is_stuck: AtomicBool,
+    has_stuck: Notify,
+}
+
 #[derive(Clone)]
 struct Server {
     disk: LocalDisk,
+    faults: Arc<Faults>,
     pages_read: Arc<AtomicUsize>,
 }
 
@@ -28,6 +40,13 @@ impl Responder for Server {
         match request {
             Request::Store(entries) => {
                 Some(Response::Stored(self.disk.append(plan(), entries).await.map_err(words)))
+            }
+            Request::Scrub(Query::Digests(..)) if self.faults.is_unreadable.load(Ordering::Relaxed) => {
+                Some(Response::Scrub(Err("input/output error".to_owned())))
+            }
+            Request::Scrub(Query::Append(..)) if self.faults.is_stuck.load(Ordering::Relaxed) => {
+                self.faults.has_stuck.notify_one();
+                std::future::pending().await
             }
             Request::Scrub(query) => {
                 self.pages_read.fetch_add(matches!(query, Query::Digests(..)).into(), Ordering::Relaxed);
@@ -58,6 +77,7 @@ impl Host for View {
 struct Node {
     view: View,
     disk: LocalDisk,
+    faults: Arc<Faults>,
     sink: DiskSink<View>,
     debt: Debt,
     troubles: Troubles,
@@ -92,14 +112,16 @@ impl Cluster {
             let files = Files::at(cluster.folder(id.into()), plan());
             files.prepare().unwrap();
             let disk = LocalDisk::new(files, keep_days(id), troubles.clone());
+            let faults = Arc::<Faults>::default();
             let identity =
                 Identity { cluster: credentials().cluster, node: me.member.node, address: me.address };
-            let server = Server { disk: disk.clone(), pages_read: cluster.pages_read.clone() };
+            let server =
+                Server { disk: disk.clone(), faults: faults.clone(), pages_read: cluster.pages_read.clone() };
             tokio::spawn(serve(listener, credentials().keys, identity, server));
             let sink =
                 DiskSink::new(view.clone(), disk.clone(), credentials(), troubles.clone(), debt.clone());
             cluster.members.push(me);
-            cluster.nodes.push(Node { view, disk, sink, debt, troubles });
+            cluster.nodes.push(Node { view, disk, faults, sink, debt, troubles });
         }
         cluster.cut_off(&[]);
         cluster
@@ -337,6 +359,87 @@ async fn hours_that_a_node_has_expired_are_not_sent_to_it_again() {
     fs::remove_dir_all(cluster.folder(1)).unwrap();
     cluster.scrub(&[0]).await;
     assert_eq!((cluster.counts(), cluster.warnings(0)), (vec![1, 0], String::new()));
+}
+
+#[tokio::test]
+async fn lines_are_not_added_to_a_file_that_cannot_be_read() {
+    let mut cluster = Cluster::new("bad-sector", "...").await;
+    assert!(cluster.store(0, 1..=5).await);
+    cluster.scrub(&[0]).await;
+    assert!(cluster.store(0, 6..=6).await);
+    cluster.nodes[1].faults.is_unreadable.store(true, Ordering::Relaxed);
+    cluster.cut_off(&[2]);
+    cluster.scrub(&[0, 0]).await;
+    assert_eq!(cluster.counts(), [6, 6, 0]);
+    assert!(cluster.warnings(0).contains("input/output error"));
+    cluster.cut_off(&[]);
+    cluster.scrub(&[0, 0]).await;
+    assert_eq!((cluster.counts(), cluster.warnings(0)), (vec![6, 6, 6], String::new()));
+}
+
+#[tokio::test]
+async fn a_pass_does_not_go_on_with_nodes_that_have_changed_since_it_began() {
+    let mut cluster = Cluster::new("stale", "...").await;
+    assert!(cluster.store(0, 1..=200).await);
+    cluster.scrub(&[0]).await;
+    fs::remove_dir_all(cluster.folder(1)).unwrap();
+    let (Node { view, .. }, faults) = (&cluster.nodes[0], &cluster.nodes[1].faults);
+    faults.is_stuck.store(true, Ordering::Relaxed);
+    let mut scrubber = cluster.scrubber(0);
+    let fail = async {
+        faults.has_stuck.notified().await;
+        cluster.cut_off(&[1]);
+    };
+    tokio::join!(scrubber.turn(view, Duration::ZERO), fail);
+    assert_eq!(cluster.counts(), [200, 0, 0]);
+
+    faults.is_stuck.store(false, Ordering::Relaxed);
+    cluster.cut_off(&[]);
+    scrubber.turn(view, Duration::ZERO).await;
+    assert_eq!((cluster.counts(), cluster.warnings(0)), (vec![200, 200, 0], String::new()));
+}
+
+#[tokio::test]
+async fn a_node_that_keeps_restarting_does_not_stop_the_scrub() {
+    let mut cluster = Cluster::new("flapping", "...").await;
+    assert!(cluster.store(0, 1..=1).await);
+    fs::remove_dir_all(cluster.folder(1)).unwrap();
+    let (view, mut scrubber) = (cluster.nodes[0].view.clone(), cluster.scrubber(0));
+    tokio::spawn(async move {
+        loop {
+            view.0.lock().unwrap().as_mut().unwrap().present[1].member.incarnation += 1;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+    for _ in 0..8 {
+        if cluster.counts().iter().sum::<usize>() < 2 {
+            scrubber.turn(&cluster.nodes[0].view, Duration::from_millis(700)).await;
+        }
+    }
+    assert!(cluster.counts().iter().sum::<usize>() >= 2);
+}
+
+#[tokio::test]
+async fn an_hour_that_was_restored_expires_with_its_original_and_no_sooner() {
+    let mut cluster = Cluster::new("restored-age", "..").await;
+    let run_for = |cluster: &Cluster, node: usize, days: u64| {
+        let expiry = cluster.nodes[node].disk.files.expiry(Time::default());
+        for now in [0, days].map(|days| Time::default() + Duration::from_secs(days * 86_400)) {
+            expiry.delete_older_than(10, now, calendar_ms()).unwrap();
+        }
+        cluster.paths(node).iter().any(|path| path.ends_with("shard-0.jsonl"))
+    };
+    for is_written_since in [false, true] {
+        assert!(cluster.store(0, 1..=5).await);
+        assert!(run_for(&cluster, 0, 8));
+        fs::remove_dir_all(cluster.folder(1)).unwrap();
+        if is_written_since {
+            cluster.nodes[1].disk.append(plan(), vec![event(6)]).await.unwrap();
+        }
+        cluster.scrub(&[0]).await;
+        assert!(run_for(&cluster, 1, 2));
+        assert_eq!(run_for(&cluster, 1, 1), is_written_since);
+    }
 }
 
 #[tokio::test]

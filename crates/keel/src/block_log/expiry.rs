@@ -4,6 +4,9 @@
 //! clocks agree that it is old: the calendar, and the time for which the node has run since it last wrote there. The
 //! second is summed over the node's runs in the file `uptime`, and a folder's file `idle-since` has a reading of it.
 //! If either file is lost or damaged, the wait begins again.
+//!
+//! A folder that was restored from another node has `idle-before`, the part of the wait that it spent there. Otherwise a
+//! new disk would keep all its old hours for as long again, and need twice the room.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -18,6 +21,7 @@ use super::files::{HOUR_MS, LOOK_BACK_MS};
 
 const UPTIME: &str = "uptime";
 const IDLE_SINCE: &str = "idle-since";
+const IDLE_BEFORE: &str = "idle-before";
 
 /// The expiry of one node's files, through one run of the node.
 pub(super) struct Expiry {
@@ -41,7 +45,7 @@ impl Expiry {
             let mark = folder.join(IDLE_SINCE);
             match read(&mark).and_then(|since| uptime.checked_sub(since)) {
                 None => write(&mark, uptime),
-                Some(idle) if idle < Duration::from_millis(keep_ms) => Ok(()),
+                Some(idle) if idle + idle_before(&folder) < Duration::from_millis(keep_ms) => Ok(()),
                 Some(_) if hour_ms + HOUR_MS + keep_ms > calendar_ms => Ok(()),
                 Some(_) => fs::remove_dir_all(folder),
             }
@@ -55,12 +59,36 @@ impl Expiry {
     }
 }
 
-/// Call this before writing in an hour's folder.
-pub(super) fn begin_again(folder: &Path) -> io::Result<()> {
-    match fs::remove_file(folder.join(IDLE_SINCE)) {
+/// For how long nothing new has been written in an hour's folder, at least.
+pub(super) fn idle_for(folder: &Path) -> Duration {
+    let here = || read(&folder.with_file_name(UPTIME))?.checked_sub(read(&folder.join(IDLE_SINCE))?);
+    here().unwrap_or_default() + idle_before(folder)
+}
+
+/// Call this before writing in an hour's folder, with the time for which another node has had the lines.
+pub(super) fn note_write(folder: &Path, age: Duration) -> io::Result<()> {
+    if age.is_zero() {
+        return begin_again(folder);
+    }
+    // Several nodes may restore one hour at once.
+    let lock = File::open(folder)?;
+    lock.lock()?;
+    if fs::read_dir(folder)?.next().is_none() || age < idle_for(folder) {
+        begin_again(folder)?;
+        write(&folder.join(IDLE_BEFORE), age)?;
+    }
+    Ok(())
+}
+
+fn idle_before(folder: &Path) -> Duration {
+    read(&folder.join(IDLE_BEFORE)).unwrap_or_default()
+}
+
+fn begin_again(folder: &Path) -> io::Result<()> {
+    [IDLE_BEFORE, IDLE_SINCE].iter().try_for_each(|mark| match fs::remove_file(folder.join(mark)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed.and_then(|()| File::open(folder)?.sync_all()),
-    }
+    })
 }
 
 fn hour_ms(folder: &Path) -> Option<u64> {

@@ -6,7 +6,7 @@ use anyhow::Result;
 use keel_functions::Plan;
 use tokio::task::spawn_blocking;
 
-use super::scrub::{Query, Reply};
+use super::scrub::{Listing, Query, Reply, Shared};
 use super::{Entry, Files, Troubles};
 
 /// The work is done on other threads. [`Files`] gives up on a file that hangs.
@@ -17,11 +17,13 @@ pub(crate) struct LocalDisk {
     troubles: Troubles,
     /// One entry of the last write, if that failed.
     failed: Arc<Mutex<Option<Entry>>>,
+    /// Every other node asks for it at once when one comes back, and a thread for each would crowd out the workers.
+    listing: Shared<Listing>,
 }
 
 impl LocalDisk {
     pub fn new(files: Files, keep_days: Option<u32>, troubles: Troubles) -> Self {
-        Self { files, keep_days, troubles, failed: Arc::default() }
+        Self { files, keep_days, troubles, failed: Arc::default(), listing: Shared::new() }
     }
 
     /// Succeeds once the entries are on the disk.
@@ -44,6 +46,10 @@ impl LocalDisk {
     /// For another node's scrub.
     pub async fn answer(&self, query: Query) -> Result<Reply> {
         let (files, keep_days) = (self.files.clone(), self.keep_days);
+        if matches!(query, Query::Listing) {
+            let read = async { spawn_blocking(move || Listing::read(&files, keep_days)).await? };
+            return self.listing.get(read).await.map(Reply::Listing);
+        }
         spawn_blocking(move || query.answer(&files, keep_days)).await?
     }
 

@@ -20,6 +20,7 @@ mod hung;
 mod ipfix;
 mod line;
 mod local;
+mod replay;
 mod scrub;
 mod steps;
 #[cfg(test)]

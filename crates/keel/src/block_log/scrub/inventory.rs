@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keel_state::ShardId;
@@ -31,8 +32,8 @@ pub enum Query {
     Listing,
     /// Of the page that begins at this byte.
     Digests(FileId, u64),
-    /// Add these lines, and sync them.
-    Append(FileId, #[serde(with = "serde_bytes")] Vec<u8>),
+    /// Add these lines, and sync them. The sender has had them for at least so long.
+    Append(FileId, #[serde(with = "serde_bytes")] Vec<u8>, Duration),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,14 +48,14 @@ pub(crate) enum Reply {
     Appended,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Listing {
     /// The node deletes earlier hours, so it is no use to send it any.
     pub keeps_from: u64,
     pub hours: BTreeMap<u64, Hour>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Hour {
     pub lengths: BTreeMap<ShardId, u64>,
     /// Changes with any of the files.
@@ -80,8 +81,8 @@ impl Query {
                 let stamp = files.hung.guard(&files.folder(file.hour), |folder, _| Hour::read(folder))?.stamp;
                 Reply::Digests { digests: page.lines().map(digest).collect(), next: page.next, stamp }
             }
-            Self::Append(file, lines) => {
-                files.restore(file.hour, file.shard, lines)?;
+            Self::Append(file, lines, age) => {
+                files.restore(file.hour, file.shard, lines, age)?;
                 Reply::Appended
             }
         })

@@ -7,6 +7,7 @@
 mod inventory;
 mod ledger;
 mod pass;
+mod shared;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,11 +18,12 @@ use anyhow::{Result, anyhow};
 use keel_state::Member;
 use tokio::time::sleep;
 
-use self::inventory::Listing;
+pub(super) use self::inventory::Listing;
 pub use self::inventory::Query;
 pub(crate) use self::inventory::Reply;
 use self::ledger::Ledger;
 use self::pass::Pass;
+pub(super) use self::shared::Shared;
 use super::{Contacts, Host, LocalDisk, Troubles, runtime};
 use crate::admin::Credentials;
 
@@ -32,8 +34,8 @@ const GRACE: Duration = Duration::from_secs(1);
 /// so many times as long, within these bounds.
 const REST_FACTOR: u32 = 100;
 const REST: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(600)];
-/// The longest rest after a pass that left something undone.
-const RETRY: Duration = Duration::from_secs(60);
+/// The rest is so many times shorter after a pass that left something undone.
+const RETRY_DIVISOR: u32 = 10;
 const SAVE_EVERY: Duration = Duration::from_secs(60);
 
 /// Whether events have been confirmed within one zone since the last pass that could reach another.
@@ -53,6 +55,10 @@ impl Debt {
         self.note(&Err(anyhow!("none was in contact")));
     }
 
+    fn is_owed(&self) -> bool {
+        self.is_owed.load(Ordering::Relaxed)
+    }
+
     /// Returns whether there is any, for a pass that can reach another zone. The warning stays until it is settled.
     fn take(&self) -> bool {
         self.is_owed.swap(false, Ordering::Relaxed)
@@ -60,7 +66,7 @@ impl Debt {
 
     /// After that pass, which has its own warning for what it could not copy.
     fn settle(&self) {
-        if !self.is_owed.load(Ordering::Relaxed) {
+        if !self.is_owed() {
             self.note(&Ok(()));
         }
     }
@@ -77,9 +83,11 @@ pub(super) struct Scrubber {
     debt: Debt,
     /// Read in the first pass, since the disk may hang.
     ledger: Option<Ledger>,
-    /// Those that were in contact at the last look, and how many nodes there were.
+    /// The [`roll`] at the last look.
     seen: (BTreeSet<Member>, usize),
     due_at: Instant,
+    /// Before a pass may be broken off. It doubles each time, or a node that keeps flapping would stop the scrub.
+    at_least: Duration,
 }
 
 impl Scrubber {
@@ -92,6 +100,7 @@ impl Scrubber {
             ledger: None,
             seen: Default::default(),
             due_at: Instant::now(),
+            at_least: LOOK_EVERY,
         }
     }
 
@@ -99,17 +108,33 @@ impl Scrubber {
         runtime().block_on(async {
             loop {
                 sleep(LOOK_EVERY).await;
-                if let Some(contacts) = host.contacts().await {
-                    self.look(&contacts, GRACE).await;
-                }
+                self.turn(host, GRACE).await;
             }
         })
     }
 
+    /// To fill a large disk takes hours. So a pass is broken off when a node comes or goes, and the next turn begins
+    /// another: it would not see a zone that came back, and would wait in vain for a dead node at every file.
+    pub async fn turn(&mut self, host: &impl Host, grace: Duration) {
+        let Some(contacts) = host.contacts().await else { return };
+        let (debt, at_least) = (self.debt.clone(), self.at_least);
+        let is_news =
+            |now: Contacts| roll(&now) != roll(&contacts) || debt.is_owed() && !now.are_other_zones_away();
+        let news = async {
+            sleep(at_least).await;
+            while !host.contacts().await.is_some_and(is_news) {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        self.at_least = tokio::select! {
+            () = self.look(&contacts, grace) => LOOK_EVERY,
+            () = news => (at_least * 2).min(REST[1]),
+        };
+    }
+
     /// Makes a pass if one is due: at once if a node has come back, or has been forgotten.
     pub async fn look(&mut self, contacts: &Contacts, grace: Duration) {
-        let seen = (contacts.present.iter().map(|node| node.member).collect(), contacts.others().count());
-        let (present, count) = std::mem::replace(&mut self.seen, seen);
+        let (present, count) = std::mem::replace(&mut self.seen, roll(contacts));
         let mut is_due =
             !self.seen.0.is_subset(&present) || self.seen.1 < count || Instant::now() >= self.due_at;
         let is_one_zone = contacts.are_other_zones_away();
@@ -118,10 +143,12 @@ impl Scrubber {
             return;
         }
         let began = Instant::now();
+        // In case it is broken off.
+        self.due_at = began;
         let outcome = self.pass(contacts, grace).await;
-        let longest = if matches!(outcome, Ok(true)) { REST[1] } else { RETRY };
-        self.due_at =
-            Instant::now() + (began.elapsed().saturating_sub(grace) * REST_FACTOR).clamp(REST[0], longest);
+        let rest = (began.elapsed().saturating_sub(grace) * REST_FACTOR).clamp(REST[0], REST[1]);
+        let retry = (rest / RETRY_DIVISOR).max(REST[0]);
+        self.due_at = Instant::now() + if matches!(outcome, Ok(true)) { rest } else { retry };
         note_copies(&self.troubles, &outcome);
         if !is_one_zone {
             self.debt.settle();
@@ -154,6 +181,11 @@ impl Scrubber {
         ledger.save();
         failure.map_or(Ok(!pass.has_silent_peer()), Err)
     }
+}
+
+/// Those that are in contact, and how many other nodes there are.
+fn roll(contacts: &Contacts) -> (BTreeSet<Member>, usize) {
+    (contacts.present.iter().map(|node| node.member).collect(), contacts.others().count())
 }
 
 fn note_copies<T>(troubles: &Troubles, outcome: &Result<T>) {

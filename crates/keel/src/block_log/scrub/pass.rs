@@ -104,8 +104,13 @@ impl<'a> Pass<'a> {
             let file = FileId { hour, shard };
             let outcome = async {
                 let mut short = self.own_digests(file, len)?;
+                let (mut targets, mut unread) = (targets.clone(), None);
                 for peer in self.peers.iter().filter(|peer| peer.listing.keeps_from <= hour) {
-                    self.strike_off(peer, file, &mut short, &mut proof).await;
+                    // Lines that are added behind a bad sector are no copy, and each pass would add them again.
+                    if let Err(error) = self.strike_off(peer, file, &mut short, &mut proof).await {
+                        targets.retain(|it| it.node.member != peer.node.member);
+                        unread = Some(error);
+                    }
                 }
                 if short.is_empty() {
                     return Ok(());
@@ -114,6 +119,7 @@ impl<'a> Pass<'a> {
                     self.check_all_heard().inspect_err(|_| self.is_waiting.set(true))?;
                 }
                 proof = None;
+                unread.filter(|_| targets.is_empty()).map_or(Ok(()), Err)?;
                 found_short();
                 self.copy(file, len, short, &targets).await
             };
@@ -160,15 +166,16 @@ impl<'a> Pass<'a> {
         Ok(digests)
     }
 
-    /// Takes the lines that `peer` has out of `short`, and makes it a witness if there are any.
+    /// Takes the lines that `peer` has out of `short`, and makes it a witness if there are any. Fails if its file
+    /// cannot be read through, and the rest of it is then as good as lost.
     async fn strike_off(
         &self,
         peer: &Peer<'_>,
         file: FileId,
         short: &mut HashSet<u64>,
         proof: &mut Option<Proof>,
-    ) {
-        let Some(listed) = peer.listing.hours.get(&file.hour) else { return };
+    ) -> Result<()> {
+        let Some(listed) = peer.listing.hours.get(&file.hour) else { return Ok(()) };
         let mut from = listed.lengths.contains_key(&file.shard).then_some(0);
         while let Some(byte) = from.take().filter(|_| !short.is_empty()) {
             match ask(peer.node, self.credentials, Query::Digests(file, byte)).await {
@@ -180,13 +187,16 @@ impl<'a> Pass<'a> {
                     }
                     from = next;
                 }
-                Err(error) if !error.is::<DiskError>() => {
-                    _ = self.silence.replace(Some(format!("{error:#}")))
+                Ok(_) => bail!("{}: its answer makes no sense", peer.node.name),
+                Err(error) => {
+                    if !error.is::<DiskError>() {
+                        self.silence.replace(Some(format!("{error:#}")));
+                    }
+                    return Err(error);
                 }
-                // A file that cannot be read is as good as lost.
-                _ => {}
             }
         }
+        Ok(())
     }
 
     /// To the first of `targets` that takes them.
@@ -201,9 +211,11 @@ impl<'a> Pass<'a> {
         while let Some(from) = next {
             let page = Page::read(self.files, file, from, len)?;
             let lines = page.lines().filter(|it| short.remove(&digest(it))).collect::<Vec<_>>().concat();
+            // After the lines were read, so that none of them is younger.
+            let age = self.files.idle_for(file.hour);
             while !lines.is_empty()
                 && let Err(error) =
-                    ask(targets[target].node, self.credentials, Query::Append(file, lines.clone())).await
+                    ask(targets[target].node, self.credentials, Query::Append(file, lines.clone(), age)).await
             {
                 target += 1;
                 if target == targets.len() {
