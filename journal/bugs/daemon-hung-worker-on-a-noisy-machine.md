@@ -19,3 +19,7 @@ The watchdog adds up the time that the node has run since each worker's last pro
 ## Cost
 
 None in speed. After one stall a worker has 230 ms to show progress, where it had 250.
+
+## Independent check
+
+The case says mended on the merged code. Both planted bugs were run: `slow-worker-evicted` and `slow-worker-hung-kept` each fail the test that they name, and both tests pass without them. No existing test was changed.

@@ -29,3 +29,11 @@ A reading of the clock for each 64 packets. This fix was not counted by itself. 
 packet, against the record of 2,122. A hand-off takes 450 against 452, and a round with no input 8,770 against 8,760. The rise is in the rows for processing and logging a packet.
 
 The index takes at most about 1 kB for each rule, and the number of rules now has a limit. `nat.bypass` has no index, so a very long one still makes a first packet dear, though it cannot make a worker seem hung.
+
+## Independent check
+
+The case says mended on the merged code, at 163,000 packets/s. With 7,000 rules and a flood of 3 s, other subscribers got 99.99% of their packets through, and no worker was taken for hung.
+
+The index was compared with `Rule::matches` by reading: absent conditions, ICMP against a range of ports, the highest address and port, and a last group that is not full. They agree, and its random test covers all four.
+
+It found that the limit of 65,536 rules could not be reached, and that a list of 6,000 could not be edited: [apply-long-policy-cannot-be-replaced](apply-long-policy-cannot-be-replaced.md). No existing test was changed.

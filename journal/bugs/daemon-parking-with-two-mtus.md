@@ -19,3 +19,7 @@ The owner does not judge a parked packet's length (`Middlebox::classify_headers`
 ## Cost
 
 None.
+
+## Independent check
+
+The case says mended on the merged code. By reading, the length that the owner no longer has was used only for the MTU. Nodes with a `cluster.mtu` of 9,000, 1,500 and 1,280 in one cluster also carried full-size packets, with no parking. No existing test was changed.

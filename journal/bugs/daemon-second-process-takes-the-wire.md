@@ -19,3 +19,8 @@ The first socket is bound alone, and the others then share its port.
 ## Cost
 
 None.
+
+## Independent check
+
+The case says mended on the merged code. A second process was also started with two workers and on AF_XDP: with the same file, with other ports under the same name and under another, and with a wire on `0.0.0.0`.
+Each was refused, and the running node kept its shards and all flows. No existing test was changed.

@@ -19,3 +19,7 @@ The peers are asked in a task of its own, which holds the lock until it has stor
 ## Cost
 
 None.
+
+## Independent check
+
+The code was read, and its test run. A flood of scrapes, most of which the lobby ended, caused no failover, but the questions to peers were not counted. No existing test was changed.

@@ -19,3 +19,8 @@ A worker passes on 4 such frames in 5 ms (`wire/link_frame_limit.rs`). BFD with 
 ## Cost
 
 None for subscribers' packets.
+
+## Independent check
+
+The case says mended on the merged code. BFD that names a session is not limited, so the fix rests on that secret, which `security-discriminator-given-away` can still reveal on AF_XDP.
+Existing tests gained only the new field of `NextHop`.

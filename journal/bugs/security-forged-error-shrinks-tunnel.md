@@ -19,3 +19,7 @@ No source is exempt. Linux does not set "don't fragment" on VXLAN unless told to
 ## Cost
 
 The router's own traffic, other than TCP, has no path MTU discovery within the cluster's networks. It already had none elsewhere. Routers must load the new `routers.nft`.
+
+## Independent check
+
+The case says mended on the merged code. The rule was read, and no other forgery was tried. No existing test was changed.

@@ -19,3 +19,7 @@ The node's own registration has no rule, and a datagram must match both a member
 ## Cost
 
 The program has five instructions for each member, where it had two. The kernel takes 4,096, so the filter now ends at about 800 nodes, or sooner if `net.core.optmem_max` is small. Beyond that the node warns and filters nothing, as before.
+
+## Independent check
+
+The case says mended on the merged code. The filter's jumps were followed by hand, and no other way past it was found. None was tried on a lab. No existing test was changed.

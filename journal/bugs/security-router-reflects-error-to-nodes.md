@@ -19,3 +19,7 @@ The check is made in `prerouting`, for all but ICMP errors, which are never answ
 ## Cost
 
 One more lookup in a set for each packet, on the router. Routers must load the new `routers.nft`.
+
+## Independent check
+
+The case says mended on the merged code. The rules were read for other errors that a router might send a node, and none was found. No existing test was changed.

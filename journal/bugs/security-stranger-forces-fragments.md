@@ -20,3 +20,15 @@ The nodes' sockets believed any "fragmentation needed", and then sent their data
 ## Cost
 
 The datagrams no longer have "don't fragment" set. If `cluster.mtu` is more than a router between the nodes can carry, that router fragments them, where before the sender did. Such a network is still open to a flood of fragments. A forged error still lowers the segment size of the host's TCP, to etcd for one, which works on.
+
+## Independent check
+
+The case says mended on the merged code. A small MTU is still dealt with, now that "don't fragment" is not set:
+
+| Between the nodes | What followed |
+|---|---|
+| A router with an MTU of 1,000 | It made fragments, and all large packets arrived. Nothing warns of that |
+| The same, and fragments are lost | The path was named as one that loses large datagrams, and went by a detour |
+| A switch's port with an MTU of 1,000 | The node was named, and given up |
+
+In the last two, all 100 flows carried large packets again at the second try, 0.6 s after the first. No existing test was changed.

@@ -19,3 +19,7 @@ The filter is mended. And a worker does not wait while its last read of the peer
 ## Cost
 
 None.
+
+## Independent check
+
+The case says mended on the merged code: all packets got out, at 45,000 junk datagrams a second. No other flood was tried. No existing test was changed.

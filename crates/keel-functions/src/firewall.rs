@@ -44,16 +44,22 @@ pub struct Rule {
     /// What to do on a match.
     pub action: Action,
     /// Which way the packet travels.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub direction: Option<Direction>,
     /// Its protocol.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub protocol: Option<Protocol>,
     /// Its source address.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub source: Option<Ipv4Net>,
     /// Its destination address.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub destination: Option<Ipv4Net>,
     /// Its source port. A rule with ports never matches ICMP.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub source_ports: Option<PortRange>,
     /// Its destination port.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub destination_ports: Option<PortRange>,
 }
 

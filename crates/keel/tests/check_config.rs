@@ -95,6 +95,19 @@ fn what_no_machine_could_run_is_refused() {
 }
 
 #[test]
+fn rules_that_etcd_could_not_replace_are_refused() {
+    let with_rules = |count: usize| {
+        let rule =
+            |n| format!("[[firewall.rules]]\naction = 'drop'\nsource = '11.{}.{}.0/24'\n", n / 250, n % 250);
+        file("many-rules", &[("\n[log]", &format!("\n{}[log]", (0..count).map(rule).collect::<String>()))])
+    };
+    keel(&with_rules(15_000), &["check-config", "--other-machine"]).unwrap();
+    for words in [&["check-config", "--other-machine"][..], &["apply"]] {
+        expect_refused(&with_rules(17_000), words, "`firewall.rules` and the other lists would take");
+    }
+}
+
+#[test]
 fn what_this_machine_lacks_is_refused_unless_the_file_is_for_another() {
     for (old, new, named) in [
         ("# cpus = []", "cpus = [1023]", "node.cpus"),

@@ -11,6 +11,18 @@ const POOL: &str = "nat.pool";
 const LONGEST_JUMP: u64 = 1 << 32;
 /// The version under which a cluster's first node stores its file's policy. `keel apply` makes the later ones.
 pub(crate) const FOUNDING: u64 = 1;
+/// etcd takes 1.5 MiB in one request, and a change holds both the old policy and the new. What is left is for added addresses.
+const MOST_BYTES: usize = 700_000;
+
+/// A longer policy might be stored, and could then not be replaced by one like it.
+pub(super) fn check_length(file: &Plan) -> Result<()> {
+    let bytes = text(file.policy()).len();
+    ensure!(
+        bytes <= MOST_BYTES,
+        "`firewall.rules` and the other lists would take {bytes} bytes in etcd, and may take {MOST_BYTES}; join their prefixes"
+    );
+    Ok(())
+}
 
 pub(crate) fn text(policy: &Policy) -> String {
     serde_json::to_string(policy).expect("a policy has nothing that JSON cannot hold")
