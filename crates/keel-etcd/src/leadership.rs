@@ -35,24 +35,41 @@ impl Etcd {
     /// Has the leader hand over to a member at one of the `candidates`' peer URLs, and returns all members once the new
     /// leader has committed an entry. A majority of those that run then holds everything that was ever committed, and the
     /// leader has forgotten how far any other had got.
-    pub async fn elect_anew(&self, candidates: &[String]) -> Result<Vec<Peer>, Error> {
+    ///
+    /// The `joiner` asks until it succeeds, and each change of leader drops writes. So all that could fail every time comes
+    /// before the change.
+    pub async fn elect_anew(&self, joiner: &Peer, candidates: &[String]) -> Result<Vec<Peer>, Error> {
         self.race_once(|Contact { mut client, layout, .. }| {
-            let candidates = candidates.to_vec();
+            let (joiner, candidates) = (joiner.clone(), candidates.to_vec());
             async move {
                 let status = client.status().await?;
                 if status.header().is_none_or(|header| header.member_id() != status.leader()) {
                     return Err(Error::Silent);
                 }
+                // A leader answers a linearizable read only once it has committed an entry of its own term.
+                let mut reader = client.kv_client();
+                let mut committed_term = async || {
+                    let read = reader.get(layout.charter(), None).await?;
+                    read.header().map(|header| header.raft_term()).ok_or(Error::Silent)
+                };
+                let old_term = committed_term().await?;
                 let members = client.member_list().await?;
+                if !members
+                    .members()
+                    .iter()
+                    .flat_map(|it| it.peer_urls())
+                    .any(|url| joiner.urls.contains(url))
+                {
+                    let advice = "this is not one of their members; add it with `etcdctl member add`";
+                    return Err(Error::Refused(advice.to_owned()));
+                }
                 let others = || members.members().iter().filter(|it| it.id() != status.leader());
                 let successor = candidates
                     .iter()
                     .find_map(|url| others().find(|it| !it.is_learner() && it.peer_urls().contains(url)));
                 let successor = successor.ok_or_else(|| Error::Refused("no other member runs".to_owned()))?;
                 client.move_leader(successor.id()).await?;
-                // A leader answers a linearizable read only once it has committed an entry of its own term.
-                let read = client.get(layout.charter(), None).await?;
-                if read.header().is_none_or(|header| header.raft_term() <= status.raft_term()) {
+                if committed_term().await? <= old_term {
                     return Err(Error::Refused("the leader has not changed".to_owned()));
                 }
                 let peer =

@@ -23,6 +23,11 @@ impl Member {
 }
 
 impl Etcd {
+    /// The cluster id. It needs no quorum.
+    pub async fn id(&self) -> Result<u64, Error> {
+        self.race_once(|contact| std::future::ready(Ok(contact.etcd_id))).await
+    }
+
     /// Fails if any member that answers is a stray.
     pub async fn check_for_strays(&self) -> Result<(), Error> {
         for member in self.members.iter() {

@@ -69,6 +69,24 @@ impl Cluster {
         })
     }
 
+    /// Fails while a member that was started has yet to join: etcd answers clients only after that. Its node may be back
+    /// sooner, but until then etcd would not outlast the loss of another server.
+    pub(super) fn check_etcd_members_joined(&self) -> Result<()> {
+        let (port, request, answer) = match self.manifest.etcd_tls {
+            true => (etcd_tls::METRICS_PORT, "GET /health HTTP/1.0\r\n\r\n", r#""health":"true""#),
+            false => (CLIENT_PORT, "GET /version HTTP/1.0\r\n\r\n", "etcdserver"),
+        };
+        let is_running = |&node: &usize| self.etcd_daemon(node).is_some_and(|member| member.is_running());
+        self.etcd_hosts().filter(is_running).try_for_each(|node| {
+            let said = self.admin().enter(|| http(Network::Cluster.node(node), port, request));
+            ensure!(
+                said.is_ok_and(|it| it.contains(answer)),
+                "the member of etcd on node {node} has not joined"
+            );
+            Ok(())
+        })
+    }
+
     /// Starts the node's member, if it hosts one, through its guard as the package does.
     pub fn start_etcd(&self, node: usize) -> Result<()> {
         self.start_etcd_with(node, &[])

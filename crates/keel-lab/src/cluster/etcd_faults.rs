@@ -42,29 +42,36 @@ impl Cluster {
     pub fn replace_etcd_member(&self, node: usize) -> Result<()> {
         let daemon =
             self.etcd_daemon(node).with_context(|| format!("node {node} hosts no member of etcd"))?;
-        self.destroy_etcd_member(node)?;
+        self.remove_etcd_member(node)?;
         let peer_url = url(Network::Cluster.node(node), PEER_PORT);
-        let ask = |words: &[&str]| {
-            self.admin().run(etcdctl(self.wait_for_etcd_leader()?).arg("member").args(words))
-        };
-        let id = || -> Result<Option<String>> {
-            let members = ask(&["list"])?;
-            let line = members.lines().find(|line| line.contains(&peer_url));
-            Ok(line.and_then(|line| line.split(',').next()).map(str::to_owned))
-        };
-        // etcd refuses these until its members have been in contact for some seconds, and may do them unanswered.
-        wait::until("etcd to remove the member", || {
-            id()?.map_or(Ok(()), |id| ask(&["remove", &id]).map(drop))
-        })?;
-        wait::until("etcd to add the member", || match id()? {
+        wait::until("etcd to add the member", || match self.etcd_member_id(node)? {
             Some(_) => Ok(()),
-            None => ask(&["add", "new", "--peer-urls", &peer_url]).map(drop),
+            None => self.etcdctl_member(&["add", "new", "--peer-urls", &peer_url]).map(drop),
         })?;
         self.start_etcd(node)?;
         wait::until("the new member to serve", || {
             daemon.check_alive()?;
             self.admin().run(etcdctl(node).args(["endpoint", "health"])).map(drop)
         })
+    }
+
+    /// Kills a member, destroys its disk, and has the others strike it off their list.
+    pub fn remove_etcd_member(&self, node: usize) -> Result<()> {
+        self.destroy_etcd_member(node)?;
+        // etcd refuses such changes until its members have been in contact for some seconds, and may make them unanswered.
+        wait::until("etcd to remove the member", || {
+            self.etcd_member_id(node)?.map_or(Ok(()), |id| self.etcdctl_member(&["remove", &id]).map(drop))
+        })
+    }
+
+    fn etcd_member_id(&self, node: usize) -> Result<Option<String>> {
+        let members = self.etcdctl_member(&["list"])?;
+        let line = members.lines().find(|line| line.contains(&url(Network::Cluster.node(node), PEER_PORT)));
+        Ok(line.and_then(|line| line.split(',').next()).map(str::to_owned))
+    }
+
+    fn etcdctl_member(&self, words: &[&str]) -> Result<String> {
+        self.admin().run(etcdctl(self.wait_for_etcd_leader()?).arg("member").args(words))
     }
 
     /// Copies a member's disk, as a backup of its server would.

@@ -84,6 +84,47 @@ fn an_operator_can_start_etcd_without_a_member_that_is_gone() -> Result<()> {
     flows.iter().try_for_each(UdpFlow::expect_alive)
 }
 
+/// A new etcd counts its terms from the start, so the log on such a disk seems the latest.
+#[test]
+fn a_disk_from_before_a_wipe_does_not_keep_etcd_down() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let cluster = lab.cluster();
+    // Each start of a member raises the term.
+    for _ in 0..3 {
+        cluster.kill_etcd(1)?;
+        cluster.start_etcd(1)?;
+        cluster.wait_for_etcd_members()?;
+    }
+    cluster.copy_etcd_disk(1)?;
+    cluster.wipe_etcd()?;
+    wait::until("a write", || cluster.put_in_etcd("latest", b"kept"))?;
+    (0..3).try_for_each(|node| cluster.kill_etcd(node))?;
+    cluster.swap_etcd_disk(1, EtcdDisk::Copy)?;
+    (0..3).try_for_each(|node| cluster.start_etcd(node))?;
+    cluster.wait_for_etcd_members()?;
+    assert_eq!(wait::until("a read", || cluster.get_from_etcd("latest"))?.trim(), "kept");
+    Ok(())
+}
+
+#[test]
+fn a_member_that_was_removed_leaves_the_leader_alone() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let cluster = lab.cluster();
+    let handovers = || {
+        let logs = (0..2).filter_map(|node| cluster.etcd_daemon(node)).map(|member| member.log());
+        logs.map(|log| log.matches("leadership transfer starting").count()).sum::<usize>()
+    };
+    // A node that finds itself alone asks for a handover too.
+    Daemon::signal_all(&[0, 1, 2].map(|node| cluster.node_daemon(node)), Signal::SIGKILL)?;
+    cluster.remove_etcd_member(2)?;
+    let before = handovers();
+    assert!(before > 0, "etcd has other words for the handover with which the third member joined");
+    cluster.start_etcd(2)?;
+    expect_guard_to_say(&lab, 2, "this is not one of their members")?;
+    assert_eq!(handovers(), before);
+    Ok(())
+}
+
 #[test]
 fn a_member_is_named_while_it_is_out_and_rejoins_with_any_disk() -> Result<()> {
     let lab = TestLab::up(4, &[])?;
@@ -171,6 +212,7 @@ fn nodes_that_start_on_a_wiped_or_restored_etcd_wait_for_the_operator() -> Resul
     restart_nodes_on(&|| cluster.restore_etcd(), "etcd was restored, and may lack what some node knows")?;
     lab.keel(&["create", "--yes"]).expect_err("a restored etcd was taken for a new one");
     lab.keel(&["restore-map"]).expect_err("no node was known to be off");
+    lab.keel(&["undrain", "n0"]).expect_err("a restored etcd was believed");
     lab.keel(&["restore-map", "--off", "n0", "--off", "n1", "--off", "n2"])?;
     lab.wait_until_settled()?;
 

@@ -15,8 +15,12 @@ use super::wal::Position;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Waiting {
     pub position: Position,
+    /// The cluster id of the etcd that wrote its log.
+    pub etcd_id: u64,
     /// If its disk is freshly restored, the revision of the snapshot. Otherwise 0.
     pub snapshot: u64,
+    /// It has no log because it gave that up to join, when a majority without it had everything. So it has lost nothing.
+    pub has_given_up: bool,
     /// Chosen at random by each run of a guard.
     pub token: u64,
     /// If it has seen a moment at which no member ran or had a log, the token of the one that was to start first.
@@ -45,8 +49,42 @@ pub(super) enum Decision {
     WaitForAbsent,
     WaitForTurn,
     TooManyDisksLost,
+    /// A disk is from before a wipe or a restore. Its log may seem the latest, and it could elect nobody with the others.
+    HistoriesDiffer,
     /// Members that began with different contents would never find that out.
     SnapshotsDiffer,
+}
+
+/// The places of the members that an operator has said to go on without.
+#[derive(Default)]
+pub(super) struct Excuses(Vec<usize>);
+
+impl Excuses {
+    pub fn for_the_absent(roll: &[Presence]) -> Self {
+        Self((0..roll.len()).filter(|&at| matches!(roll[at], Presence::Absent | Presence::Excused)).collect())
+    }
+
+    /// The operator spoke of one absence. Any member is absent for a moment as it starts, and one that has come back may
+    /// go on to learn what no other knows.
+    pub fn apply(&mut self, roll: &mut [Presence]) {
+        self.0.retain(|&at| roll[at] == Presence::Absent);
+        self.0.iter().for_each(|&at| roll[at] = Presence::Excused);
+    }
+}
+
+fn majority(roll: &[Presence]) -> usize {
+    roll.len() / 2 + 1
+}
+
+/// The cluster id of each waiting member that has a log.
+fn histories(roll: &[Presence]) -> Vec<u64> {
+    waiting(roll).filter(|(_, it)| it.position.has_had_a_leader()).map(|(_, it)| it.etcd_id).collect()
+}
+
+/// The cluster id that most members wait with, if there is one.
+pub(super) fn common_history(roll: &[Presence]) -> Option<u64> {
+    let ids = histories(roll);
+    ids.iter().copied().find(|id| ids.iter().filter(|other| *other == id).count() >= majority(roll))
 }
 
 fn waiting(roll: &[Presence]) -> impl Iterator<Item = (usize, &Waiting)> {
@@ -63,18 +101,22 @@ fn next_to_start(roll: &[Presence]) -> Option<(usize, &Waiting)> {
 /// The token for a new history, if all the disks are empty or freshly restored.
 pub(super) fn founding_token(roll: &[Presence]) -> Option<u64> {
     let (_, first) = next_to_start(roll).filter(|(_, first)| !first.position.has_had_a_leader())?;
-    roll.iter().all(|it| matches!(it, Presence::Waiting(_) | Presence::Excused)).then_some(first.token)
+    let are_all_here = roll.iter().all(|it| matches!(it, Presence::Waiting(_) | Presence::Excused));
+    (are_all_here && waiting(roll).count() >= majority(roll)).then_some(first.token)
 }
 
 /// For the waiting member at place `me` in the roll.
 pub(super) fn decide(roll: &[Presence], me: usize) -> Decision {
     let count = |wanted: Presence| roll.iter().filter(|presence| **presence == wanted).count();
-    let majority = roll.len() / 2 + 1;
+    let majority = majority(roll);
     if count(Presence::Running) >= majority {
         return Decision::AskForElection;
     }
     if count(Presence::Absent) > 0 {
         return Decision::WaitForAbsent;
+    }
+    if histories(roll).windows(2).any(|pair| pair[0] != pair[1]) {
+        return Decision::HistoriesDiffer;
     }
     let Some((_, mine)) = next_to_start(roll).filter(|&(place, _)| place == me) else {
         return Decision::WaitForTurn;
@@ -83,12 +125,13 @@ pub(super) fn decide(roll: &[Presence], me: usize) -> Decision {
         return Decision::Resume;
     }
     let all = |test: &dyn Fn(&Waiting) -> bool| waiting(roll).all(|(_, member)| test(member));
+    let lost_disks = waiting(roll).filter(|(_, it)| !it.has_given_up).count() + count(Presence::Excused);
     match (founding_token(roll), mine.founding_token) {
         (Some(_), _) if !all(&|member| member.snapshot == mine.snapshot) => Decision::SnapshotsDiffer,
         // Once this one runs, the others could no longer see that their disks have lost nothing.
         (Some(token), _) if !all(&|member| member.founding_token == Some(token)) => Decision::WaitForTurn,
         (_, Some(token)) => Decision::Found(token),
-        _ if waiting(roll).count() + count(Presence::Excused) < majority => Decision::Join,
+        _ if lost_disks < majority && count(Presence::Running) > 0 => Decision::Join,
         _ => Decision::TooManyDisksLost,
     }
 }
@@ -107,7 +150,9 @@ mod tests {
     fn waits(position: Position) -> Presence {
         Presence::Waiting(Waiting {
             position,
+            etcd_id: 1,
             snapshot: (position == RESTORED).into(),
+            has_given_up: false,
             token: 7,
             founding_token: None,
         })
@@ -174,6 +219,47 @@ mod tests {
         }
         assert_eq!(decide(&[waits(EMPTY), waits(EMPTY), waits(RESTORED)], 2), Decision::SnapshotsDiffer);
         assert_eq!(decide(&[waits(EMPTY); 3], 0), Decision::WaitForTurn, "the others have yet to see it");
+    }
+
+    #[test]
+    fn a_member_that_was_killed_as_it_joined_has_not_lost_its_disk() {
+        let Presence::Waiting(empty) = waits(EMPTY) else { unreachable!() };
+        let joiner = Presence::Waiting(Waiting { has_given_up: true, ..empty });
+        for third in [waits(EMPTY), Excused] {
+            let started = start_all(&mut [joiner, waits(LATEST), third]);
+            assert_eq!(started, [(1, Decision::Resume), (0, Decision::Join)]);
+        }
+    }
+
+    #[test]
+    fn a_log_of_another_etcd_never_starts_first() {
+        let Presence::Waiting(latest) = waits(LATEST) else { unreachable!() };
+        let foreign = Presence::Waiting(Waiting { etcd_id: 2, ..latest });
+        for (other, common) in [(waits(OLD), Some(1)), (Running, None), (waits(EMPTY), None)] {
+            let mut roll = [foreign, waits(BEHIND), other];
+            assert_eq!(common_history(&roll), common);
+            assert_eq!(start_all(&mut roll), []);
+        }
+    }
+
+    #[test]
+    fn an_excuse_covers_only_those_that_were_absent_and_only_until_they_are_back() {
+        let mut excuses = Excuses::for_the_absent(&[Absent, waits(EMPTY), waits(EMPTY)]);
+        let mut apply = |mut roll: [Presence; 3]| {
+            excuses.apply(&mut roll);
+            roll
+        };
+        assert_eq!(apply([Absent, Absent, waits(EMPTY)]), [Excused, Absent, waits(EMPTY)]);
+        assert_eq!(apply([Running, Absent, waits(EMPTY)])[0], Running);
+        assert_eq!(apply([Absent, Absent, waits(EMPTY)])[0], Absent);
+    }
+
+    /// Even if the operator's signal comes just as the first founder starts.
+    #[test]
+    fn no_member_founds_an_etcd_of_its_own() {
+        assert_eq!(start_all(&mut [Excused, Excused, waits(EMPTY)]), []);
+        let founders = start_all(&mut [Excused, waits(EMPTY), waits(EMPTY)]);
+        assert_eq!(founders, [(1, Decision::Found(7)), (2, Decision::Found(7))]);
     }
 
     #[test]

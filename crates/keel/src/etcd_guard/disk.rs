@@ -1,5 +1,6 @@
 //! What the guard does to a member's data directory, in which etcd keeps everything under `member`.
 
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::process::Command;
 use std::{fs, io};
@@ -13,6 +14,8 @@ use super::member::Member;
 const PREVIOUS: &str = "previous";
 const CONTENTS: &str = "member/snap/db";
 const RESTORING: &str = "restoring";
+/// Inside `member`, so that it goes with whatever wipes or replaces that.
+const GIVEN_UP: &str = "member/given-up";
 
 /// Leaves the member with an empty disk. A restored or foreign log could pass for the start of the leader's, whose
 /// entries would then be applied to the wrong contents.
@@ -23,6 +26,21 @@ pub(super) fn put_aside(data_dir: &Path) -> Result<()> {
         moved.with_context(|| format!("cannot move {} aside", current.display()))?;
     }
     Ok(())
+}
+
+/// Empties the disk once it is known that nothing rests on it alone, and notes that, in case the member is killed before
+/// it has a log again.
+pub(super) fn give_up(data_dir: &Path) -> Result<()> {
+    put_aside(data_dir)?;
+    let mut private = fs::DirBuilder::new();
+    let noted = private.recursive(true).mode(0o700).create(data_dir.join("member"));
+    let noted = noted.and_then(|()| fs::write(data_dir.join(GIVEN_UP), ""));
+    noted.with_context(|| format!("cannot write to {}", data_dir.display()))
+}
+
+/// For a disk that has had no leader: whether that is the guard's own doing.
+pub(super) fn was_given_up(data_dir: &Path) -> bool {
+    data_dir.join(GIVEN_UP).exists()
 }
 
 /// For a disk that has had no leader: the revision of the snapshot that it was restored from, or 0 if it holds nothing.

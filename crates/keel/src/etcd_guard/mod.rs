@@ -20,18 +20,21 @@ mod wal;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use keel_etcd::{Etcd, Peer, Tls};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tracing::{info, warn};
 
-use self::admission::{Decision, Presence, Waiting, decide, founding_token};
+use self::admission::{Decision, Excuses, Presence, Waiting, common_history, decide, founding_token};
 use self::member::Member;
+use self::wal::{Log, Position};
 use crate::config::EtcdTls;
 use crate::process::block_on;
 
 const BETWEEN_ROLL_CALLS: Duration = Duration::from_millis(20);
+/// The calls slow down to this in a long wait, since a member that runs with TLS logs each of them.
+const LONGEST_BETWEEN_ROLL_CALLS: Duration = Duration::from_secs(1);
 /// Members that start together wait for each other for a moment, which is no news.
 const COMPLAIN_AFTER: Duration = Duration::from_secs(1);
 
@@ -50,8 +53,10 @@ pub struct GuardEtcd {
 
 /// How the member is to start.
 enum Start {
-    /// With an empty disk, in an etcd of these members.
+    /// With an empty disk, in an etcd of these members, which can do without it.
     Join(Vec<Peer>),
+    /// With a disk that has no log, beside too few to elect a leader without it.
+    Complete { has_given_up: bool },
     /// With its own disk.
     Resume,
     /// As one of the first members of an etcd whose ids come from this token.
@@ -68,8 +73,16 @@ impl GuardEtcd {
         match block_on(self.wait(&member, tls))? {
             Start::Join(peers) => {
                 info!("the guard lets this member join the others, and get etcd's contents from them");
-                disk::put_aside(&member.data_dir)?;
+                disk::give_up(&member.data_dir)?;
                 member.join(&peers)
+            }
+            Start::Complete { has_given_up } => {
+                info!("the guard lets this member start empty, since those that run have the latest log");
+                match has_given_up {
+                    true => disk::give_up(&member.data_dir)?,
+                    false => disk::put_aside(&member.data_dir)?,
+                }
+                member.join(&member.peers)
             }
             Start::Resume => {
                 info!(
@@ -90,20 +103,25 @@ impl GuardEtcd {
         let mut excuse = signal(SignalKind::user_defined1())?;
         // From here on no earlier run of this member is left, and its disk stays as it is.
         let listener = roll_call::listen(&member.listens_at).await?;
-        let position = wal::last_position(&member.data_dir.join("member/wal"))
+        let Log { etcd_id, last: position } = wal::read(&member.data_dir.join("member/wal"))
             .with_context(|| format!("cannot read the log in {}", member.data_dir.display()))?;
+        let has_given_up = !position.has_had_a_leader() && disk::was_given_up(&member.data_dir);
         let snapshot = if position.has_had_a_leader() { 0 } else { disk::snapshot(&member.data_dir) };
-        let (me, told) =
-            watch::channel(Waiting { position, snapshot, token: rand::random(), founding_token: None });
+        let (me, told) = watch::channel(Waiting {
+            position,
+            etcd_id,
+            snapshot,
+            has_given_up,
+            token: rand::random(),
+            founding_token: None,
+        });
         tokio::spawn(roll_call::answer(listener, told));
 
-        let (began, mut is_excusing, mut complaint) = (Instant::now(), false, String::new());
+        let (began, mut excuses, mut complaint) = (Instant::now(), Excuses::default(), String::new());
         loop {
             let myself = *me.borrow();
             let mut roll = roll_call::take(&member.peers, member.place, myself).await;
-            if is_excusing {
-                roll.iter_mut().filter(|it| **it == Presence::Absent).for_each(|it| *it = Presence::Excused);
-            }
+            excuses.apply(&mut roll);
             me.send_modify(|me| me.founding_token = founding_token(&roll).or(me.founding_token));
             let names = |wanted: Presence| {
                 let peers = member.peers.iter().zip(&roll).filter(|(_, presence)| **presence == wanted);
@@ -114,9 +132,19 @@ impl GuardEtcd {
                     Ok(peers) => return Ok(Start::Join(peers)),
                     Err(error) => format!("{} have not elected a leader: {error:#}", names(Presence::Running)),
                 },
-                Decision::Join => return Ok(Start::Join(member.peers.clone())),
+                Decision::Join => return Ok(Start::Complete { has_given_up }),
                 Decision::Resume => return Ok(Start::Resume),
                 Decision::Found(token) => return Ok(Start::Found(token)),
+                Decision::HistoriesDiffer => {
+                    let current = self.current_history(&roll, tls.as_ref()).await;
+                    if myself.position.has_had_a_leader() && current.is_some_and(|id| id != etcd_id) {
+                        warn!("the guard takes this disk for empty, since it is from another etcd than the others'");
+                        me.send_modify(|me| me.position = Position::default());
+                    }
+                    "the waiting members' disks are from different etcds; see \"A member cannot use its disk\" in \
+                     docs/etcd-recovery.md"
+                        .to_owned()
+                }
                 Decision::SnapshotsDiffer => "restore the same snapshot on every member, or on none".to_owned(),
                 Decision::WaitForAbsent => format!(
                     "{} may be alone in knowing etcd's latest writes, and does not answer; start it, or see \"A member is \
@@ -132,13 +160,22 @@ impl GuardEtcd {
                 warn!("the guard holds this member back: {reason}");
                 complaint = reason;
             }
+            let pause = (began.elapsed() / 100).clamp(BETWEEN_ROLL_CALLS, LONGEST_BETWEEN_ROLL_CALLS);
             tokio::select! {
-                () = tokio::time::sleep(BETWEEN_ROLL_CALLS) => {}
+                () = tokio::time::sleep(pause) => {}
                 _ = excuse.recv() => {
                     warn!("the operator says to go on without the members that do not answer");
-                    is_excusing = true;
+                    excuses = Excuses::for_the_absent(&roll);
                 }
             }
+        }
+    }
+
+    /// The cluster id that most members have, or else that of one which runs.
+    async fn current_history(&self, roll: &[Presence], tls: Option<&Tls>) -> Option<u64> {
+        match common_history(roll) {
+            None => Etcd::new(&self.etcd, tls, "").await.ok()?.id().await.ok(),
+            common => common,
         }
     }
 
@@ -152,11 +189,7 @@ impl GuardEtcd {
         let mut candidates: Vec<_> = running.flat_map(|(peer, _)| peer.urls.clone()).collect();
         // One that runs may be unfit to lead, so the next try has another.
         rand::seq::SliceRandom::shuffle(candidates.as_mut_slice(), &mut rand::rng());
-        let peers = Etcd::new(&self.etcd, tls, "").await?.elect_anew(&candidates).await?;
-        ensure!(
-            peers.iter().any(|peer| member.is(peer)),
-            "this is not one of their members; add it with `etcdctl member add`"
-        );
-        Ok(peers)
+        let joiner = &member.peers[member.place];
+        Ok(Etcd::new(&self.etcd, tls, "").await?.elect_anew(joiner, &candidates).await?)
     }
 }

@@ -9,6 +9,7 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 
 // The types of record.
+const METADATA: u64 = 1;
 const ENTRY: u64 = 2;
 const CRC: u64 = 4;
 const SNAPSHOT: u64 = 5;
@@ -27,19 +28,26 @@ impl Position {
     }
 }
 
-/// Zero if there is no log in `directory`.
-pub(super) fn last_position(directory: &Path) -> io::Result<Position> {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Log {
+    /// The cluster id of the etcd that wrote it. Positions in different etcds cannot be compared.
+    pub etcd_id: u64,
+    pub last: Position,
+}
+
+/// All zero if there is no log in `directory`.
+pub(super) fn read(directory: &Path) -> io::Result<Log> {
     let mut files = match fs::read_dir(directory) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         files => files?.map(|file| Ok(file?.path())).collect::<io::Result<_>>()?,
     };
     files.retain(|file| file.extension().is_some_and(|ending| ending == "wal"));
     files.sort();
-    files.iter().try_fold(Position::default(), |last, file| Ok(advance(last, &fs::read(file)?)))
+    files.iter().try_fold(Log::default(), |log, file| Ok(advance(log, &fs::read(file)?)))
 }
 
 /// Goes through one file, up to its zeroed end or to a record that was torn, which etcd too would drop.
-fn advance(mut last: Position, mut file: &[u8]) -> Position {
+fn advance(Log { mut etcd_id, mut last }: Log, mut file: &[u8]) -> Log {
     let mut crc = 0;
     while let Some(record) = next_frame(&mut file).and_then(Message::parse) {
         crc = if record.number(1) == CRC { record.number(2) as u32 } else { crc32c(crc, record.bytes) };
@@ -47,13 +55,14 @@ fn advance(mut last: Position, mut file: &[u8]) -> Position {
             break;
         }
         match (record.number(1), Message::parse(record.bytes)) {
+            (METADATA, Some(ids)) => etcd_id = ids.number(2),
             // A later entry may replace earlier ones with a higher index.
             (ENTRY, Some(entry)) => last = Position { term: entry.number(2), index: entry.number(3) },
             (SNAPSHOT, Some(at)) => last = last.max(Position { term: at.number(2), index: at.number(1) }),
             _ => {}
         }
     }
-    last
+    Log { etcd_id, last }
 }
 
 fn next_frame<'a>(file: &mut &'a [u8]) -> Option<&'a [u8]> {
@@ -126,7 +135,7 @@ mod tests {
     }
 
     fn last(file: &[u8]) -> (u64, u64) {
-        let Position { term, index } = advance(Position::default(), file);
+        let Position { term, index } = advance(Log::default(), file).last;
         (term, index)
     }
 
