@@ -15,3 +15,6 @@ It fails with `variants/broken/etcd-member-unguarded.patch`. The case says `mend
 
 ## Cost
 See there.
+
+## Independent check
+See [there](audit-old-disk-votes.md#independent-check). The loop ran members with no nodes at all.

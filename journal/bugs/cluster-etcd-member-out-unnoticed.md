@@ -15,3 +15,6 @@ Each node reports the members that it cannot follow, which it finds within 2 s. 
 
 ## Cost
 Ten small reads a second for each member. A member that is out for under half a second can still go unmentioned.
+
+## Independent check
+The code was read against this account, and its test was run again, as was the case. Nothing was found. No other way to the bug was tried.

@@ -15,3 +15,6 @@ The range of the old keys is neither read nor watched, so a pile that exists doe
 
 ## Cost
 The layout in etcd changed, and old notes are not counted. Each member is watched with two streams instead of one. A transaction has room for one operation less.
+
+## Independent check
+The code was read against this account, and its test was run again, as was the case. Nothing was found. No other way to the bug was tried.

@@ -16,3 +16,7 @@ Started through the [guard](audit-old-disk-votes.md), such a disk is put aside a
 
 ## Cost
 One more round trip to the member for each request, failovers included. It is answered from memory, with no consensus. A node that lists only one member has nothing to compare it with.
+
+## Independent check
+Disks that were restored as a cluster of one were among those of [the random loop](audit-old-disk-votes.md#independent-check), and none ran alone. A stray's disk that has
+had a leader could have passed for the latest: see [etcd-guard-foreign-log-first](etcd-guard-foreign-log-first.md).

@@ -15,3 +15,6 @@ While a node finds etcd behind, it reads etcd again every second (`store::rechec
 
 ## Cost
 One read a second from each node, for as long as etcd is behind.
+
+## Independent check
+The code was read against this account, and its test was run again. Nothing was found. No other way to the bug was tried.

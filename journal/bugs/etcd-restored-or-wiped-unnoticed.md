@@ -18,3 +18,9 @@ They fail with `variants/broken/etcd-always-confirmed.patch` and `etcd-restored-
 
 ## Cost
 A new step, `keel create`, once for each cluster. After a restore, `keel restore-map` is needed even if nothing was lost. There is one more key in etcd, and the message format is 10.
+
+## Independent check
+Wipes and plain restores were run with all members and with one gone; the latter [failed](etcd-guard-founds-two.md). The commands were read for what they do on an unconfirmed etcd.
+`keel drain` and `undrain` believed one in which the node seemed to have that duty already. They now refuse, which `nodes_that_start_on_a_wiped_or_restored_etcd_wait_for_the_operator` checks.
+`etcd_gone_back::a_snapshot_that_lacks_only_the_policy_is_noticed` had to change, since a new policy now rewrites the map. Any restore now draws the warning that it waits for, but it still demands
+the node's own finding of an older policy, and that only the policy is written back. So it is as strict.

@@ -15,3 +15,6 @@ logs it, and `KeelEtcdFull` fires. Keel's keys no longer grow in number. A failo
 
 ## Cost
 From each node, one request to each member every 2 s, and three entries in etcd's log every 30 s.
+
+## Independent check
+The code was read against this account, and its test was run again, as was the case. Nothing was found. No other way to the bug was tried.

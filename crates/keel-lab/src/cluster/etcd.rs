@@ -76,15 +76,17 @@ impl Cluster {
             true => (etcd_tls::METRICS_PORT, "GET /health HTTP/1.0\r\n\r\n", r#""health":"true""#),
             false => (CLIENT_PORT, "GET /version HTTP/1.0\r\n\r\n", "etcdserver"),
         };
-        let is_running = |&node: &usize| self.etcd_daemon(node).is_some_and(|member| member.is_running());
-        self.etcd_hosts().filter(is_running).try_for_each(|node| {
-            let said = self.admin().enter(|| http(Network::Cluster.node(node), port, request));
-            ensure!(
-                said.is_ok_and(|it| it.contains(answer)),
-                "the member of etcd on node {node} has not joined"
-            );
-            Ok(())
-        })
+        let is_paused = |member: Daemon| member.pid().is_some() && !member.is_running();
+        self.etcd_hosts().filter(|&node| !self.etcd_daemon(node).is_some_and(is_paused)).try_for_each(
+            |node| {
+                let said = self.admin().enter(|| http(Network::Cluster.node(node), port, request));
+                ensure!(
+                    said.is_ok_and(|it| it.contains(answer)),
+                    "the member of etcd on node {node} has not joined"
+                );
+                Ok(())
+            },
+        )
     }
 
     /// Starts the node's member, if it hosts one, through its guard as the package does.
@@ -99,7 +101,8 @@ impl Cluster {
         let program = words.iter().position(|word| word == "etcd").context("no etcd is run")?;
         words.splice(program..program, self.etcd_guard());
         words.extend(arguments.iter().map(|&word| word.to_owned()));
-        daemon.start(&self.node_namespace(node), &words)
+        // etcd exits if the others go just as it joins them, and the package then starts it again.
+        daemon.start_supervised(&self.node_namespace(node), &words)
     }
 
     fn etcd_guard(&self) -> Vec<String> {
