@@ -39,10 +39,10 @@ Real members ran under their own users, with a supervisor as in the package. A r
 also in the middle of the guard's steps. Two clients wrote throughout. LOOPS **No acknowledged write was lost, and no revision was given twice.**
 Also held: peer TLS; a compacted log, with the joiner filled from a snapshot; a plain restore, the signal, and moving a member to another address, as docs/etcd-recovery.md has them. Real systemd was not run.
 
-Four bugs left etcd down or unsteady, and are fixed: [two etcds founded](etcd-guard-founds-two.md), [a foreign log first](etcd-guard-foreign-log-first.md),
-[a good disk counted as lost](etcd-guard-loses-good-disk.md) and [a removed member unseating the leader](etcd-guard-unseats-leader.md). Further costs that were found:
+Five bugs left etcd down or unsteady, and are fixed: [two etcds founded](etcd-guard-founds-two.md), [a foreign log first](etcd-guard-foreign-log-first.md),
+[a good disk counted as lost](etcd-guard-loses-good-disk.md), [a removed member unseating the leader](etcd-guard-unseats-leader.md) and
+[two joiners waiting for each other](etcd-guard-two-joiners.md). Further costs that were found:
 - If most members were down and the latest log lies beside a damaged database, the guards wait until an operator deletes that disk. It is now in docs/etcd-recovery.md.
-- Of five members, two that join together wait for each other inside etcd, for tens of seconds. The other three serve meanwhile.
 - Of two members, one that comes back quickly with an old disk still exits with "tocommit is out of range". It rejoins when the service starts it again.
 
 The changed tests are as strict as before. The lab lacked two things, which could have failed tests by chance. It did not wait for a restarted member to rejoin, which "settled" now includes.

@@ -6,6 +6,8 @@
 //! a leader. The rest join only after that election.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +71,29 @@ impl Excuses {
     pub fn apply(&mut self, roll: &mut [Presence]) {
         self.0.retain(|&at| roll[at] == Presence::Absent);
         self.0.iter().for_each(|&at| roll[at] = Presence::Excused);
+    }
+}
+
+/// Has the members that could join at once do so in turn, which takes five or more. A joining etcd asks every other for its
+/// version before it answers any itself, so two would wait for each other.
+#[derive(Default)]
+pub(super) struct Queue {
+    /// The earlier places whose members were seen to wait, and do not run yet.
+    ahead: BTreeSet<usize>,
+    held_since: Option<Instant>,
+}
+
+impl Queue {
+    /// One that is ahead may be unable to join, or have died.
+    const PATIENCE: Duration = Duration::from_secs(5);
+
+    /// To be called with every roll.
+    pub fn holds(&mut self, roll: &[Presence], me: usize, now: Instant) -> bool {
+        self.ahead.extend(waiting(&roll[..me]).map(|(place, _)| place));
+        self.ahead.retain(|&place| roll[place] != Presence::Running);
+        let is_behind = !self.ahead.is_empty() && decide(roll, me) == Decision::AskForElection;
+        self.held_since = is_behind.then(|| self.held_since.unwrap_or(now));
+        self.held_since.is_some_and(|since| now - since < Self::PATIENCE)
     }
 }
 
@@ -229,6 +254,18 @@ mod tests {
             let started = start_all(&mut [joiner, waits(LATEST), third]);
             assert_eq!(started, [(1, Decision::Resume), (0, Decision::Join)]);
         }
+    }
+
+    #[test]
+    fn two_members_do_not_join_at_once() {
+        let (mut queue, now) = (Queue::default(), Instant::now());
+        let roll = |fourth| [Running, Running, Running, fourth, waits(OLD)];
+        assert!(!Queue::default().holds(&roll(waits(OLD)), 3, now));
+        assert!(!queue.holds(&roll(Absent), 4, now), "that one was never seen");
+        assert!(queue.holds(&roll(waits(OLD)), 4, now));
+        assert!(queue.holds(&roll(Absent), 4, now), "that one is starting");
+        assert!(!queue.holds(&roll(Absent), 4, now + Queue::PATIENCE));
+        assert!(!queue.holds(&roll(Running), 4, now));
     }
 
     #[test]

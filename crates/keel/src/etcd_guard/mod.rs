@@ -26,7 +26,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tracing::{info, warn};
 
-use self::admission::{Decision, Excuses, Presence, Waiting, common_history, decide, founding_token};
+use self::admission::{Decision, Excuses, Presence, Queue, Waiting, common_history, decide, founding_token};
 use self::member::Member;
 use self::wal::{Log, Position};
 use crate::config::EtcdTls;
@@ -118,6 +118,7 @@ impl GuardEtcd {
         tokio::spawn(roll_call::answer(listener, told));
 
         let (began, mut excuses, mut complaint) = (Instant::now(), Excuses::default(), String::new());
+        let mut queue = Queue::default();
         loop {
             let myself = *me.borrow();
             let mut roll = roll_call::take(&member.peers, member.place, myself).await;
@@ -127,7 +128,11 @@ impl GuardEtcd {
                 let peers = member.peers.iter().zip(&roll).filter(|(_, presence)| **presence == wanted);
                 peers.map(|(peer, _)| peer.name.as_str()).collect::<Vec<_>>().join(", ")
             };
-            let reason = match decide(&roll, member.place) {
+            let decision = match queue.holds(&roll, member.place, Instant::now()) {
+                true => Decision::WaitForTurn,
+                false => decide(&roll, member.place),
+            };
+            let reason = match decision {
                 Decision::AskForElection => match self.ask_for_election(member, &roll, tls.as_ref()).await {
                     Ok(peers) => return Ok(Start::Join(peers)),
                     Err(error) => format!("{} have not elected a leader: {error:#}", names(Presence::Running)),
