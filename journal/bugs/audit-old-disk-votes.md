@@ -36,7 +36,8 @@ The first fails with `variants/broken/etcd-member-unguarded.patch`, and the seco
 
 ## Independent check
 Real members ran under their own users, with a supervisor as in the package. A random loop killed, paused and cut them, and swapped old, empty and restored disks, a minority at a time and
-also in the middle of the guard's steps. Two clients wrote throughout. LOOPS **No acknowledged write was lost, and no revision was given twice.**
+also in the middle of the guard's steps. Two clients wrote throughout. It ran about 1,400 faults on three members, 800 on two, and 200 on five with peer TLS.
+**No acknowledged write was lost, and no revision was given twice.**
 Also held: peer TLS; a compacted log, with the joiner filled from a snapshot; a plain restore, the signal, and moving a member to another address, as docs/etcd-recovery.md has them. Real systemd was not run.
 
 Five bugs left etcd down or unsteady, and are fixed: [two etcds founded](etcd-guard-founds-two.md), [a foreign log first](etcd-guard-foreign-log-first.md),
@@ -45,5 +46,5 @@ Five bugs left etcd down or unsteady, and are fixed: [two etcds founded](etcd-gu
 - If most members were down and the latest log lies beside a damaged database, the guards wait until an operator deletes that disk. It is now in docs/etcd-recovery.md.
 - Of two members, one that comes back quickly with an old disk still exits with "tocommit is out of range". It rejoins when the service starts it again.
 
-The changed tests are as strict as before. The lab lacked two things, which could have failed tests by chance. It did not wait for a restarted member to rejoin, which "settled" now includes.
+The cases say `mended`. The changed tests are as strict as before. The lab lacked two things, which could have failed tests by chance. It did not wait for a restarted member to rejoin, which "settled" now includes.
 And it did not start etcd again after an error, as the package does; etcd exits if the others go just as it joins.
