@@ -33,7 +33,7 @@ No step uses a clock, a suspicion, or the answer of a silent node. What a node s
 `--rejudge` begins after the proof, when no more forbidden flows can open, and each of its pages is judged by V or later and confirmed by the backups.
 
 The argument takes from the rest of Keel that etcd's history is one, and that a version's number is used once. A shard that has no entry yet has no owner to ask, so then every registered node must answer.
-If etcd and all nodes have lost a version that the map still asks for, no flow opens, and `keel apply` numbers its next version above it. A number could still be used twice if the stored policy is damaged while the
+If etcd and all nodes have lost a version that the map still asks for, no flow opens, and `keel apply` numbers its next version above it. If the stored policy is damaged while a node is silent, [it leaves a gap](apply-version-used-twice.md).
 only node that ever had it is silent, and no entry or peer has heard of it. That node then warns that the policy "was changed without a new version", but is not held back.
 
 **Considered and left.** Counting a silent owner as behind mends this case, but not a backup or kept copy that takes over later. Versions in heartbeats alone work only if a heartbeat comes before the first packet.
@@ -50,7 +50,6 @@ All were seen to fail with the proof put back to "every node that answers has it
 ## Cost
 
 - **Formats.** An entry has `policy` and may have the cause `policy`; a heartbeat, a node's view and a filter of flows have a version (format 10). `keel status --json` has `newest_policy`.
-  The kept fuzz inputs for heartbeats and commands are in the old layout, and reach less than they did.
 - **Each version gives every shard a new epoch**, as letting a kept copy go does. On a very busy machine, with four nodes and 24 shards, `keel apply` took 0.09 to 0.22 s, against 0.03 to 0.10 s before.
   The first of three runs of 20 changes also had two failovers, which were not explained; the load average was 45 or more, and the other two runs had none.
 - **`keel apply` fails where it used to succeed**: while a shard is stalled, or an owner cannot write to etcd or be asked, or a backup fills for over 10 s with no other progress. The policy is stored all the same.

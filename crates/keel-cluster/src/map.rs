@@ -97,11 +97,20 @@ impl Map {
         })
     }
 
-    /// The `page`th group of entries, most recently learnt first, going round for ever. An entry grows with its past, so
-    /// a group is measured by the `members` that it names. It has at least one entry.
-    pub(crate) fn page(&self, page: usize, members: usize) -> Vec<(ShardId, Entry)> {
-        let mut known: Vec<_> =
-            (0..).zip(&self.entries).filter_map(|(at, known)| Some((at, known.as_ref()?))).collect();
+    /// The `page`th group of the entries that `is_wanted`, which is told when each was learnt. The latest come first, and the
+    /// groups go round for ever. An entry grows with its past, so a group is measured by the `members` that it names. It has at
+    /// least one entry, if any is wanted.
+    pub(crate) fn page(
+        &self,
+        page: usize,
+        members: usize,
+        is_wanted: impl Fn(&Entry, Time) -> bool,
+    ) -> Vec<(ShardId, Entry)> {
+        let mut known: Vec<_> = (0..)
+            .zip(&self.entries)
+            .filter_map(|(at, known)| Some((at, known.as_ref()?)))
+            .filter(|(_, (entry, learnt_at))| is_wanted(entry, *learnt_at))
+            .collect();
         known.sort_by_key(|(_, (_, learnt_at))| std::cmp::Reverse(*learnt_at));
         let (mut pages, mut room) = (Vec::<Vec<_>>::new(), 0);
         for (at, (entry, _)) in known {

@@ -47,3 +47,20 @@ fn workers_hear_of_an_entrys_policy_before_they_adopt_it() {
     let actions = [node.poll_action(), node.poll_action()];
     assert!(matches!(actions, [Some(Action::RequirePolicy(5)), Some(Action::Adopt(..))]), "{actions:?}");
 }
+
+/// A shard stalls while its holders are in different epochs, and its packets go stale after 200 ms.
+#[test]
+fn a_holder_that_does_not_hear_from_etcd_soon_has_its_own_shards_new_entries_however_large_the_map() {
+    let mut cluster = Cluster::new(12, 2, 1200);
+    cluster.not_watching = vec![0];
+    give_policy(&mut cluster, 0..12, 2);
+    cluster.run(100);
+    let lacks = |cluster: &Cluster, is_meant: fn(&Entry) -> bool| {
+        let stored = (0..).map(ShardId).zip(cluster.map.iter().flatten());
+        stored.filter(|&(shard, it)| is_meant(it) && cluster.nodes[0].map().get(shard) != Some(it)).count()
+    };
+    assert!(cluster.map.iter().flatten().all(|entry| entry.policy == 2));
+    assert_eq!(lacks(&cluster, |entry| entry.is_holder(member(0))), 0);
+    cluster.run(2000);
+    assert_eq!(lacks(&cluster, |_| true), 0);
+}

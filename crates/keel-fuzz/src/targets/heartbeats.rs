@@ -20,13 +20,18 @@ pub fn run(input: &[u8]) {
     cluster.round();
 }
 
-/// The heartbeats of a cluster in which one node knows an entry that etcd has told no other.
+/// The second entry names a node that the rig does not have, which once found a bug. Unlike a kept input, it follows the format.
 pub fn seeds() -> Vec<Vec<u8>> {
+    [[0, 1], [0, NODES + 3]].iter().flat_map(|holders| heartbeats_with(holders)).collect()
+}
+
+/// The heartbeats of a cluster in which one node knows an entry that etcd has told no other.
+fn heartbeats_with(holders: &[usize]) -> Vec<Vec<u8>> {
     let mut cluster = Cluster::new();
     cluster.controls[0].handle_entry(
         cluster.network.now,
         ShardId(0),
-        &Entry { epoch: Epoch(9), ..first_entry(&[0, 1]) },
+        &Entry { epoch: Epoch(9), ..first_entry(holders) },
     );
     let round = |_| {
         cluster.round();

@@ -1,6 +1,6 @@
 //! `keel apply` and `keel flows kill`, under load and through failures.
 
-use std::fs;
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use keel_lab::addresses::Side;
@@ -155,7 +155,9 @@ fn a_retired_address_is_released_when_its_ports_have_rested_and_they_are_listed_
 /// Node 3 hosts no member of etcd. With no TCP it gets the policy from nowhere, but its peers hear it and it keeps its shards.
 #[test]
 fn a_change_is_not_reported_in_force_while_an_owner_lacks_it_and_a_rerun_finishes_it() -> Result<()> {
-    let lab = TestLab::up(4, &[])?;
+    // It must keep them for 20 s, and would not get them back after a failover that a busy machine had caused.
+    let lab = TestLab::up(4, &["cluster.failure_timeout_ms=2000", "cluster.max_failure_timeout_ms=2000"])?;
+    lab.wait_until_settled()?;
     let mut mail = Vec::new();
     for host in 1..=40 {
         let flow = UdpFlow::open(&lab, subscriber(host, 1), server(host, 25))?;
@@ -183,6 +185,27 @@ fn a_change_is_not_reported_in_force_while_an_owner_lacks_it_and_a_rerun_finishe
     assert!(error.to_string().contains("etcd is out of reach of n3"), "{error}");
 
     Table::remove(&node)?;
+    lab.expect_no_warning()?;
     assert!(lab.keel(&["apply", "--yes", "--rejudge", &file])?.contains("40 flows were ended"));
     expect_blocked(&mail.server, mail.external, &mail.client)
+}
+
+#[test]
+fn a_change_that_another_overtakes_does_not_blame_etcd() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let mut runs = Vec::new();
+    for seconds in 400..412 {
+        let file =
+            lab.changed_config(0, &[&format!("timeouts.udp_s={seconds}")], &format!("{seconds}.toml"))?;
+        runs.push(file.display().to_string());
+    }
+    let apply = |file: &String| lab.keel(&["apply", "--yes", file]).unwrap_or_else(|error| error.to_string());
+    let said: Vec<_> = thread::scope(|scope| {
+        let start =
+            |files| scope.spawn(move || <[_]>::iter(files).cycle().take(6).map(apply).collect::<Vec<_>>());
+        let operators: Vec<_> = runs.chunks(2).map(start).collect();
+        operators.into_iter().flat_map(|operator| operator.join().unwrap()).collect()
+    });
+    assert!(said.iter().all(|said| !said.contains("restore-map")), "{said:#?}");
+    Ok(())
 }

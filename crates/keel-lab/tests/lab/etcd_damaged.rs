@@ -49,6 +49,21 @@ fn an_unreadable_policy_is_reported_and_replaced_and_never_gives_way_to_a_file()
     expect_no_mail(3)
 }
 
+/// The value that was damaged may have been version 2, and have reached only the node that is now cut off.
+#[test]
+fn an_unreadable_policy_is_replaced_under_a_number_that_no_silent_node_can_have() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let cluster = lab.cluster();
+    cluster.cut(3)?;
+    cluster.wait_until_protected_without(3)?;
+    cluster.put_in_etcd("policy", NOT_EVEN_TEXT)?;
+    let file = lab.changed_config(0, &[NO_MAIL], "wanted.toml")?.display().to_string();
+    let said = lab.keel(&["apply", "--yes", &file])?;
+    assert!(said.contains("Version 10002 is in force"), "{said}");
+    cluster.heal(3)?;
+    lab.expect_logged(3, "in force version=10002")
+}
+
 #[test]
 fn other_unreadable_keys_are_named_and_written_back_with_no_flow_lost() -> Result<()> {
     let lab = TestLab::up(4, &[])?;

@@ -31,10 +31,10 @@ fn a_snapshot_that_lacks_only_the_policy_is_noticed() -> Result<()> {
     let old = lab.cluster().get_from_etcd("policy")?;
     let file = lab.changed_config(0, &["timeouts.udp_s=400"], "new.toml")?;
     lab.keel(&["apply", "--yes", &file.display().to_string()])?;
+    lab.expect_no_warning()?;
     // A change rewrites the map too, so the snapshot is taken after it, with the old policy put back.
     lab.cluster().put_in_etcd("policy", old.trim().as_bytes())?;
     lab.cluster().snapshot_etcd()?;
-    lab.expect_no_warning()?;
     lab.cluster().restore_etcd()?;
     lab.expect_warning("run `keel restore-map`")?;
     lab.expect_logged(0, "older policy")?;
