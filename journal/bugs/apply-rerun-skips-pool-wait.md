@@ -21,3 +21,7 @@ The same steps on a lab now leave 200 of 200 flows working, and a run after the 
 ## Cost
 
 Putting a retired address back takes two versions too, and a rerun ends with a higher version number than one run would have.
+
+## Independent check
+
+The same steps were run again: both runs fail, 200 of 200 flows work, and a run after the fault finishes the change. No existing test was changed.

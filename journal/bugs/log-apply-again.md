@@ -26,3 +26,8 @@ Once they did not, both runs failed without ending any, and `keel flows --forbid
 
 A rerun can fail where it used to succeed. An interrupted `--rejudge` is finished only by running it again with `--rejudge`: the nodes do not go on by themselves.
 One whose proof fails ends no flow at all, and says so; `keel flows kill --forbidden` ends those that it can.
+
+## Independent check
+
+The first case says `mended`. In [the runs under faults](log-apply-skips-owner.md#independent-check), 50 runs with `--rejudge` were killed at random moments, and after each rerun no forbidden packet passed.
+Runs at the same time gave wrong advice: [apply-overtaken-blames-etcd](apply-overtaken-blames-etcd.md). A rerun without `--rejudge` still ends no flow. No existing test was changed.

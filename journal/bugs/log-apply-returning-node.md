@@ -31,3 +31,8 @@ The first two kinds were seen to fail with the checks taken out. The first case 
 In every change, a node may hear of the version just before its own watch brings it, and refuses new flows for that moment. In three runs of 20 changes, 33, 10 and 28 of about 18,000 new flows
 lost their first packet, which is about a millisecond's worth for each change.
 A node that can reach neither etcd nor a peer by TCP, or that cannot use a policy which the others took, keeps its shards and opens no flow until an operator mends, drains or stops it.
+
+## Independent check
+
+The first case says `mended`. Nodes that returned from pauses, cuts and kills, also without etcd or TCP, opened no forbidden flow in [the runs under faults](log-apply-skips-owner.md#independent-check).
+One could after damage to etcd: [apply-version-used-twice](apply-version-used-twice.md). A node with no TCP still keeps its shards and refuses new flows, as the cost says. No existing test was changed.

@@ -54,3 +54,21 @@ All were seen to fail with the proof put back to "every node that answers has it
   The first of three runs of 20 changes also had two failovers, which were not explained; the load average was 45 or more, and the other two runs had none.
 - **`keel apply` fails where it used to succeed**: while a shard is stalled, or an owner cannot write to etcd or be asked, or a backup fills for over 10 s with no other progress. The policy is stored all the same.
 - A flow's first packet, and each packet of an untracked protocol, has one more comparison. Other packets take the same way as before. The instructions were not counted.
+
+## Independent check
+
+The first case says `mended`.
+
+**What held.** Three runs on five nodes had 200 changes with `--rejudge` succeed among 55 faults: stalls, pauses, cuts, isolations, kills, and nodes without etcd or without TCP. 50 more runs of the command were killed part way.
+Between them the labs had two and three copies, zones, two workers, parking and both mappings. No packet that was sent after a success passed the new rule, 300 of 300 other flows kept their mappings, and every shard ended protected.
+With 24 and 256 shards, 127 changes lost no packet of a live flow, and delayed none by more than 56 ms. A drain and its undoing took 0.5 s each, with changes back to back or without. Hairpins and a restored etcd were only read, and not run.
+
+**What was found.** [apply-stalls-large-map](apply-stalls-large-map.md), [apply-version-used-twice](apply-version-used-twice.md) and [apply-overtaken-blames-etcd](apply-overtaken-blames-etcd.md), all fixed.
+The kept fuzz inputs for heartbeats, commands and the map were made anew, by a minute's run that found nothing.
+
+**The two failovers did not come again, and their cause is not proved.** Those 127 changes had none, nor had 60 more under the first workload, nor their controls with `--dry-run`, at load averages of 40 to 80.
+The only ones came with 1,024 shards on three overloaded CPUs, and began in a control. The first count was of the lab's whole life, so it does not tie them to a change either. The machine is the likely cause.
+
+**Changed tests.** The snapshot test had to change, and expects the same. But it looked for no warning after it had put the old policy back, when a node that read etcd again would rightly warn; it now looks before.
+The simulator holds `Cause::Policy` to the same check as any planned rewrite. It never changes the policy, though, so that arm is not reached, and the model does not either.
+The new lab test needed n3 to keep its shards for 20 s under the default timers, and to be back in etcd's reach within the command's patience. It now has a long failure timeout, and waits for that.

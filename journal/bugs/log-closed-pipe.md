@@ -26,3 +26,7 @@ The first was seen to fail with the old program, which also aborts on the second
 ## Cost
 
 None.
+
+## Independent check
+
+The first case says `mended`. The lab test was read for races, and none was found. No other way was tried. No existing test was changed.

@@ -21,3 +21,8 @@ The first was seen to fail with the old program, and the second with the old mar
 ## Cost
 
 A round trip to the backups, and at least a millisecond or two, for each shard that is listed. The flows of a stalled shard can no longer be listed, since its owner cannot tell that from having been replaced.
+
+## Independent check
+
+The first case says `mended`. The other users of a listing were read. The bench asks again for 10 s, and then fails the run with the shard's flows unjudged, so a stalled shard cannot pass for a sound one.
+`keel forget` goes by each copy's count, and needs no listing. The search for flows to the infrastructure tries again. No existing test was changed.
