@@ -25,4 +25,5 @@ A round trip to the backups, and at least a millisecond or two, for each shard t
 ## Independent check
 
 The first case says `mended`. The other users of a listing were read. The bench asks again for 10 s, and then fails the run with the shard's flows unjudged, so a stalled shard cannot pass for a sound one.
-`keel forget` goes by each copy's count, and needs no listing. The search for flows to the infrastructure tries again. No existing test was changed.
+`keel forget` goes by each copy's count, and needs no listing. The search for flows to the infrastructure tries again. No existing test was changed by the fix.
+Its new lab test always failed once a shard that is short of copies no longer counted as protected: it is given three copies, and had two nodes left. It now has four nodes, and expects the same. So do the two older tests beside it that are given three copies and lose a node.

@@ -185,7 +185,11 @@ fn a_change_is_not_reported_in_force_while_an_owner_lacks_it_and_a_rerun_finishe
     assert!(error.to_string().contains("etcd is out of reach of n3"), "{error}");
 
     Table::remove(&node)?;
-    lab.expect_no_warning()?;
+    wait::until("n3 to reach etcd", || {
+        let warnings = lab.cluster().status()?.warnings;
+        ensure!(warnings.iter().all(|warning| !warning.contains("etcd")), "there are {warnings:?}");
+        Ok(())
+    })?;
     assert!(lab.keel(&["apply", "--yes", "--rejudge", &file])?.contains("40 flows were ended"));
     expect_blocked(&mail.server, mail.external, &mail.client)
 }

@@ -10,6 +10,8 @@ use crate::support::sockets::{TcpFlow, UdpFlow, expect_blocked, receive};
 use crate::support::{TestLab, server, subscriber};
 
 const UDP_HEADERS: u64 = 28;
+/// These tests may be given three copies, and shards are to be protected again after a failure.
+const NODES_WITH_A_SPARE: usize = 4;
 
 #[test]
 fn filters_pick_flows() -> Result<()> {
@@ -51,7 +53,7 @@ fn filters_pick_flows() -> Result<()> {
 
 #[test]
 fn counters_follow_the_packets_and_survive_a_takeover() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::up(NODES_WITH_A_SPARE, &[])?;
     let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 53))?;
     let counters = || -> Result<(u64, u64)> {
         let listed = &lab.cluster().flows(&["--subscriber", "100.64.0.1"])?[0];
@@ -102,11 +104,11 @@ fn a_file_with_too_few_shards_does_not_hide_flows() -> Result<()> {
 
 #[test]
 fn a_flow_is_not_reported_ended_until_its_backup_knows() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::up(NODES_WITH_A_SPARE, &[])?;
     let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 53))?;
     let owner = lab.owner_of(flow.inside)?;
     // The owner still answers commands, but reaches no other node.
-    lab.cluster().split(&[owner], &[(owner + 1) % 3, (owner + 2) % 3])?;
+    lab.cluster().split(&[owner], &[1, 2, 3].map(|step| (owner + step) % NODES_WITH_A_SPARE))?;
     let file = lab.cluster().config_file(owner).display().to_string();
     let said = lab.keel(&["flows", "kill", "--yes", "--subscriber", "100.64.0.1", "--config", &file])?;
     assert!(said.starts_with("1 flows"), "{said}");
@@ -116,7 +118,7 @@ fn a_flow_is_not_reported_ended_until_its_backup_knows() -> Result<()> {
 
 #[test]
 fn an_owner_that_was_replaced_unawares_does_not_vouch_for_its_table() -> Result<()> {
-    let lab = TestLab::up(3, &[])?;
+    let lab = TestLab::up(NODES_WITH_A_SPARE, &[])?;
     let cluster = lab.cluster();
     let owner = lab.owner_of(UdpFlow::open(&lab, subscriber(1, 1), server(1, 53))?.inside)?;
     cluster.cut(owner)?;
