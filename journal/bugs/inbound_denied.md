@@ -26,3 +26,10 @@ the end. The simulator's `inbound_has_its_share` no longer excuses a refusal at 
 ## Cost
 
 A scan reaches every open mapping, and may keep its block for up to one and a half timeouts, and its rest, after the subscriber has left. A connection from outside leaves the fast path at most once a second, or for each segment from outside while it is past the share and the subscriber is silent.
+
+## Independent check
+
+The first case says `mended`. `inbound::an_outsider_keeps_only_its_share_of_the_blocks_and_entries_of_subscribers_who_have_left` is rightly changed: the old one expected this very bug in its first two rounds, and the last two still hold the exact share.
+
+**Still open:** many flows to each subscriber fill the table's share, reserve and all, and then nobody is reached from outside. `refresh::open_bug_many_flows_to_each_subscriber_fill_the_tables_share_for_flows_from_outside` shows it.
+No fix was tried. A strict share cannot tell the scanner's flows from a peer's, so a remedy must evict unanswered ones, and nothing evicts today.

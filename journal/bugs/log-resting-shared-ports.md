@@ -19,3 +19,7 @@ Every resting record is listed. One that is no flow's shows `0.0.0.0:0` as its f
 ## Cost
 
 None.
+
+## Independent check
+
+The code was read against this account, and the first case run again. It says `mended`, and nothing was found. No existing test was changed.

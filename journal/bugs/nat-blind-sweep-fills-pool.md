@@ -32,7 +32,7 @@ With the firewall off, the same sweep worked with TCP segments, which pass altho
 
 Tests that pinned the old behaviour:
 - `limits::a_pool_gives_out_every_port_once_and_then_refuses` kept a full pool alive by one packet from outside to each port, which is this sweep. The subscribers now send too.
-- The simulator's plain and bulk traffic expect every packet to prolong its flow, and so run with `flows.inbound_share = 1`, where that is still true. They open no flow from outside. Their judges and workloads are unchanged.
+- The simulator's plain and bulk traffic expect every packet to prolong its flow, and so run with `flows.inbound_share = 1`, where that is still true. They open no flow from outside. Their judges and workloads are unchanged. **That was wrong, and has been undone**: see below.
 - Its mixed traffic keeps the default. Its judge accepts that a packet did not prolong only if it came from outside and the records show other flows that the outside keeps, or it is a SYN.
 
 ## Cost
@@ -40,3 +40,15 @@ Tests that pinned the old behaviour:
 A UDP or ICMP packet writes a time or a count in bytes of its record that only TCP used, which adds two bytes to its change in the log. One packet in half a timeout leaves the fast path, as does each one while a flow fails its review.
 
 `keel-count` gives 2,204 instructions for the average packet at `63c0ce4`, against the record of 2,122: 3.9% more. That tree has other fixes too, and this one was not counted alone.
+
+## Independent check
+
+**The fix had caused a bug**, which the simulator's changed setting hid: [nat-one-way-flows-end-with-room-to-spare](nat-one-way-flows-end-with-room-to-spare.md). It is mended, and the first case still says `mended`.
+
+Changed tests:
+- `flows.inbound_share = 1` in the simulator was a change of workload, and turned the review off. The default is back in every run.
+- The mixed judge accepted a withheld refresh whenever the outside kept any other flow. It now needs the shortage, from the records.
+- `limits::a_pool_gives_out_every_port_once_and_then_refuses` is rightly changed. Its pool was full and kept by one packet from outside to each port, which is the attack. It still checks every answer, and now every mapping too.
+
+A new owner judges alike: the time, count and mark are in the record, and the counts are derived from records alone. The new tests take over before every review.
+The weighing above stands, except that nothing is ended while a third is free. docs/guarantees.md did not mention withheld refreshes beside its "expires early only if", and now does.

@@ -20,3 +20,7 @@ connection and an overdue flow too, with either mapping.
 ## Cost
 
 Such a flow needs one free record, while the old port rests.
+
+## Independent check
+
+The code was read against this account, and the first case run again. It says `mended`, and nothing was found. No existing test was changed.

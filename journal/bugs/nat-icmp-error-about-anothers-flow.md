@@ -20,3 +20,7 @@ router's, and only the access network can stop a subscriber from forging one. A 
 ## Cost
 
 An access router that is numbered within `subscribers.prefixes` loses its errors, "fragmentation needed" included. Its address must be left out of the prefixes.
+
+## Independent check
+
+The code was read for ways round it by a hairpin or by fragments, and none was found; no experiment was made. The cost above is real for a carrier that numbers its access links from the subscribers' prefix: they become black holes for large packets until the prefixes leave them out.

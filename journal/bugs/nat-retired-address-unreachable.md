@@ -26,3 +26,11 @@ Nodes do not release by themselves: only `keel apply` writes the policy. A relea
 
 The policy has a new field, and commands a new request, so the format is 10. A release takes a version of the policy. After one, the test for a stranger searches the ranges
 and no longer uses the steering table, as it does after addresses are added. Other clusters' packets cost the same.
+
+## Independent check
+
+On a lab with `direct` steering, BIRD and a log, a /24 was retired under flows, released in two steps, and put back with a node down. The outside router's routes went from 66 to 41, to none and back to 66, and the flows worked
+while it drained and after it was back. `keel who` named the subscriber of a released address, also after a node was killed, and said "nobody" for the time after. A replaced owner and a flow that opens meanwhile were checked by reading only:
+the owner waits for its backups, and nobody is put on a retired address.
+
+Found: [nat-release-in-pieces-bloats-policy](nat-release-in-pieces-bloats-policy.md). The lab test took one `keel apply` to release, though an owner whose backup is slow rightly declines; it now does as the command says, and runs it again.

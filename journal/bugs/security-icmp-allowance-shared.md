@@ -20,3 +20,7 @@ The secret is each worker's, and does not change while it runs: one subscriber i
 ## Cost
 
 A flood that is spread over many subscribers can draw more errors than before: at most 25,600 a second of each kind, on each side of a shard, and never more than one for each packet.
+
+## Independent check
+
+The code was read against this account, and the first case run again. It says `mended`, and nothing was found. No existing test was changed.

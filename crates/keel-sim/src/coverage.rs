@@ -114,6 +114,7 @@ pub enum Situation {
     QuotaReached,
     TableFull,
     PortReused,
+    RefreshWithheld,
     FlowExpired,
     ForgedSegmentDroppedAfterTakeover,
     // Runs that start old.
@@ -161,6 +162,7 @@ pub enum Situation {
     ReleasedWhileCopyingLargeTable,
     LargeTableFull,
     KeptFromReserve,
+    RefreshWithheldInLargeTable,
     MassExpiry,
     MassExpiryAfterTakeover,
     ManySubscribers,

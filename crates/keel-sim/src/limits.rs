@@ -110,20 +110,52 @@ pub fn inbound_has_its_share(
     of_table || !is_in_use && (of_subscribers || of_blocks)
 }
 
-/// Whether a packet from outside with these ends may leave its flow's deadline alone. The outside must keep some other
-/// flow already, and a connection that the subscriber opened is never treated so.
-pub fn may_withhold_refresh(
-    records: &[Flow],
-    is_tcp: bool,
-    external: SocketAddrV4,
-    remote: SocketAddrV4,
-) -> bool {
-    let is_itself = |it: &&Flow| {
-        (it.protocol() == Protocol::Tcp, it.external(), it.remote()) == (is_tcp, external, remote)
+/// Whether a packet from outside may leave the deadline of `flow` alone. `records` are all those of the shard.
+///
+/// If the subscriber opened the flow, something that it needs must be short, and the outside must keep a part of that
+/// already. Otherwise flows from outside must have their share of the entries or blocks.
+pub fn may_withhold_refresh(records: &[Flow], flow: &Flow, plan: &Plan) -> bool {
+    let (subscriber, external, is_tcp) =
+        (*flow.inside().ip(), flow.external(), flow.protocol() == Protocol::Tcp);
+    let is_rival = |it: &Flow| {
+        let is_kept = if is_tcp { it.is_flow() } else { it.is_kept_by_outside() };
+        is_kept && !it.is_resting() && it.opener() == flow.opener()
     };
-    let mut others = records.iter().filter(|it| !is_itself(it));
-    match is_tcp {
-        true => records.iter().filter(is_itself).any(is_inbound) && others.any(is_inbound),
-        false => others.any(Flow::is_kept_by_outside),
-    }
+    let block_of = |it: &Flow| {
+        let is_here = it.external().ip() == external.ip();
+        plan.block_around(it.external().port()).filter(|_| is_here)
+    };
+    let entries = |is_counted: &dyn Fn(&Flow) -> bool| {
+        records.iter().filter(|it| is_counted(it)).map(|it| *it.inside().ip()).collect::<BTreeSet<_>>().len()
+    };
+    let blocks = |is_counted: &dyn Fn(&Flow) -> bool| {
+        records.iter().filter(|it| is_counted(it)).filter_map(block_of).collect::<BTreeSet<_>>().len()
+    };
+    let flows = |is_counted: &dyn Fn(&Flow) -> bool| records.iter().filter(|it| is_counted(it)).count();
+    let is_limited = |rivals: usize, used: usize, whole: usize| match flow.opener() {
+        Side::Outside => INBOUND_PART * rivals >= whole,
+        Side::Inside => !is_tcp && 3 * whole.saturating_sub(used) < whole && 16 * rivals >= whole,
+    };
+
+    let is_own = |it: &Flow| *it.inside().ip() == subscriber;
+    let of_entries = is_limited(
+        entries(&|it| is_rival(it) && !is_own(it)),
+        entries(&is_a_subscribers),
+        plan.subscribers_per_shard(),
+    );
+    let [first, last] = plan.first_block().expect("there is a NAT").map(usize::from);
+    let of_blocks = plan.shard_of_external(*external.ip()).is_some()
+        && is_limited(
+            blocks(&|it| is_rival(it) && block_of(it) != block_of(flow)),
+            blocks(&Flow::holds_port),
+            (65_536 - first) / (last - first + 1),
+        );
+    let of_table =
+        is_limited(flows(&|it| is_rival(it) && it != flow), records.len(), plan.records_per_shard());
+    let of_quota = is_limited(
+        flows(&|it| is_rival(it) && it != flow && is_own(it)),
+        flows(&|it| it.is_flow() && !it.is_resting() && it.opener() == Side::Inside && is_own(it)),
+        plan.flow_limit() as usize,
+    );
+    of_entries || of_blocks || flow.opener() == Side::Inside && (of_table || of_quota)
 }

@@ -130,18 +130,14 @@ impl Middlebox {
         let (subscriber, external, protocol) = (*inside.ip(), headers.destination, headers.protocol());
         let mapping = (external != inside).then(|| mapping::of(state, protocol, inside)).flatten();
         let occupancy = state.derived();
-        let (own, records) = occupancy.own_flows_and_records(subscriber);
-        if records.is_none() {
+        if let (_, None) = occupancy.own_flows_and_records(subscriber) {
             // Where nothing is translated, a scan of the subscribers' prefixes would make an entry for each address.
             let kept = occupancy.inbound().subscribers();
             return kept < self.inbound_share_of(kept, occupancy.vacant_subscribers());
         }
         let is_in_use = match mapping {
             Some((_, mapping)) => mapping.tally > occupancy.unattended().on_port(protocol, external).into(),
-            None => {
-                own.total() + occupancy.inbound().of(subscriber).total()
-                    > occupancy.unattended().of(subscriber)
-            }
+            None => occupancy.attended(subscriber) > 0,
         };
         is_in_use || self.inbound_is_within_shares(occupancy, subscriber, external)
     }

@@ -126,3 +126,52 @@ fn without_the_firewall_a_blind_segment_passes_but_prolongs_nothing_nor_does_its
     tcp.rig.wait(41.0);
     assert_eq!(tcp.rig.live_flows(), 0);
 }
+
+/// For five timeouts, the far end alone sends on the `ends` of flows, twice in each.
+fn trickle(rig: &mut Rig, ends: &[SocketAddrV4], what: &str, meanwhile: impl Fn(&mut Rig)) {
+    for round in 0..10 {
+        rig.wait(150.0);
+        rig.take_over();
+        meanwhile(rig);
+        let lost = ends.iter().filter(|&&to| rig.inbound(&udp(SERVER, to)).is_err()).count();
+        assert_eq!(lost, 0, "{what}, round {round}");
+    }
+}
+
+#[test]
+fn no_trickle_is_ended_while_there_is_room() {
+    // They have 80 of 128 blocks, entries, records, or flows of a quota.
+    for (limit, subscribers) in [
+        (SMALL_POOL, 80),
+        ("subscribers.max = 128", 80),
+        ("flows.max = 128", 8),
+        ("subscribers.flow_limit = 128", 1),
+    ] {
+        let mut rig = Rig::new(limit);
+        let ends: Vec<_> =
+            (0..80).map(|n| rig.open(subscriber(n % subscribers, n as u16 + 1)).unwrap()).collect();
+        trickle(&mut rig, &ends, limit, |_| {});
+    }
+}
+
+#[test]
+fn no_trickle_is_ended_for_an_entry_or_a_block_that_its_subscriber_uses_anyway() {
+    for limit in [SMALL_POOL, "subscribers.max = 120"] {
+        let mut rig = Rig::new(limit);
+        let ends: Vec<_> = (0..120).map(|n| rig.open(subscriber(n, 1)).unwrap()).collect();
+        trickle(&mut rig, &ends, limit, |rig| {
+            (0..120).for_each(|n| assert!(rig.open(subscriber(n, 2)).is_ok()))
+        });
+    }
+}
+
+#[test]
+#[should_panic = "a peer is kept out"]
+fn open_bug_many_flows_to_each_subscriber_fill_the_tables_share_for_flows_from_outside() {
+    let mut rig = Rig::new(&format!("{}flows.max = 2000", OPEN.replace("64256", "1024")));
+    let ends: Vec<_> = (0..20).map(|n| rig.open(subscriber(n, 1)).unwrap()).collect();
+    for port in 1..50 {
+        ends.iter().for_each(|&to| _ = rig.inbound(&udp(with_port(STRANGER, port), to)));
+    }
+    assert!(ends.iter().all(|&to| rig.inbound(&udp(with_port(SERVER, 9), to)).is_ok()), "a peer is kept out");
+}

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
 
 use keel_functions::DropReason::{NoFlow, PoolFull, SpoofedSource};
-use keel_functions::{Outcome, Plan, Policy};
+use keel_functions::{AddressRange, Outcome, Plan, Policy};
 use keel_state::{ShardId, Side};
 use rand::prelude::*;
 
@@ -128,4 +128,24 @@ fn ports_rest_and_subscribers_keep_to_one_address_however_the_pool_changes() {
         (0..2).for_each(|_| rig.wait(21.0));
         assert_eq!(rig.records(), [], "seed {seed}");
     }
+}
+
+#[test]
+fn a_large_range_that_is_vacated_in_many_pieces_leaves_the_policy_small() {
+    let founded = Plan::new(settings("nat.pool = ['198.18.0.0/15', '198.20.1.0/24']"), 3).unwrap();
+    let steps =
+        Policy::steps(&founded, &Plan::new(settings("nat.pool = ['198.21.0.0/24']"), 3).unwrap()).unwrap();
+    let mut plan = founded.with_policy(steps.last().unwrap()).unwrap();
+    let (whole, pieces) = (plan.draining(), |plan: &Plan| plan.draining().len());
+    let (first, apart) = (whole[0].first().to_bits(), whole[1]);
+    // Two addresses in every four, and then a third.
+    for [from, to] in [[0u32, 1], [2, 2]] {
+        let piece =
+            |n: u32| AddressRange::new((first + 4 * n + from).into(), (first + 4 * n + to).into()).unwrap();
+        let vacated: Vec<_> = (0..1 << 15).map(piece).chain([apart]).collect();
+        plan = plan.with_policy(&Policy::releasing(&plan, &vacated)).unwrap();
+        assert!(pieces(&plan) <= 1025, "{} pieces", pieces(&plan));
+        assert!(!plan.draining().contains(&apart));
+    }
+    assert_eq!(pieces(&plan.with_policy(&Policy::releasing(&plan, &plan.draining())).unwrap()), 0);
 }

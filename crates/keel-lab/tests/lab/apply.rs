@@ -147,8 +147,13 @@ fn a_retired_address_is_released_when_its_ports_have_rested_and_they_are_listed_
         (vec![(flow.inside, flow.external)], 0)
     );
 
-    let shown = apply(&lab, &[NEW_POOL], "--yes")?;
-    assert!(shown.contains("is retired, but"), "{shown}");
+    // An owner whose backup is slow to answer releases nothing, and the command then asks to be run again.
+    wait::until("the unused address to be released", || {
+        let shown = apply(&lab, &[NEW_POOL], "--yes")?;
+        assert!(shown.contains(" is retired, but"), "{shown}");
+        ensure!(!shown.contains(&format!("{}/32 is retired, but", stranger.ip())), "{shown}");
+        Ok(())
+    })?;
     UdpFlow::open(&lab, subscriber(2, 1), stranger)?.expect_alive()
 }
 

@@ -188,13 +188,20 @@ impl Mixed {
             inviter.is_some() && ports.features.shares_ports || is_opener && leg.from == Side::Inside;
         let kind = leg.letter.segment.filter(|_| is_datagram).map(|segment| segment.kind);
         let is_forged = matches!(kind, Some(Kind::Forged(_)));
+        let is_its_flow = |it: &Flow| {
+            it.is_flow()
+                && (it.protocol() == Protocol::Tcp, it.external(), it.remote()) == (is_tcp, local, remote)
+        };
         let is_right = match verdict {
             // Not even an ICMP error may answer it.
             Ok(()) | Err(DropReason::TtlExpired | DropReason::TooBig) if is_forged => false,
             Ok(())
                 if decision.is_withheld
                     && !(leg.from == Side::Outside
-                        && (is_tcp && is_opener || may_withhold_refresh(records, is_tcp, local, remote))) =>
+                        && (is_tcp && is_opener
+                            || records.iter().any(|it| {
+                                is_its_flow(it) && may_withhold_refresh(records, it, scene.plan)
+                            }))) =>
             {
                 false
             }

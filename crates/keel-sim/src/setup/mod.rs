@@ -108,10 +108,6 @@ impl Setup {
             "path": { "icmp_errors": false },
             "firewall": { "rules": [{ "action": "drop", "destination_ports": BLOCKED_PORT.to_string() }] },
         });
-        if !is_mixed {
-            // Every packet from outside then prolongs its flow, so the judge knows each deadline.
-            settings["flows"]["inbound_share"] = 1.into();
-        }
         features.inspect(|features| features.add_to(&mut settings, shards));
         bulk.inspect(|bulk| bulk.add_to(&mut settings));
         let settings = serde_json::from_value(settings).expect("the settings are well formed");
