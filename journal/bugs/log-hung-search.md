@@ -16,4 +16,8 @@ Both were seen to fail with the time limit taken away.
 The first case says `mended`: the 70 questions take 6 s, the node serves, and SIGTERM ends it. Only a FIFO was tried. A process cannot finish exiting while the kernel holds one of its threads in a wait that no signal ends.
 
 ## Cost
-A thread for each file that is opened. A write that takes over three seconds counts as failed, and its events go to other disks. Expiry is not guarded in this way.
+A thread for each file that is opened. A write that takes over three seconds counts as failed, and its events go to other disks.
+
+## Independent check
+**Found and fixed:** one folder that hung stopped the expiry of all the others for good, and the count of uptime. Each folder is now guarded like any file, and is deleted file by file so that a slow disk is not taken to hang.
+`an_hour_that_hangs_does_not_keep_the_others_from_expiring_and_a_link_is_not_followed` was seen to fail without the guard. If `uptime` itself hangs, nothing expires, which is the safe side. The first case still says `mended`.

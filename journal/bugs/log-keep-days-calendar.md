@@ -21,3 +21,10 @@ the same. The second also expects a folder that only the calendar calls old to s
 ## Cost
 Files are kept longer by the time that the node was stopped, and up to ten minutes more for each restart. Folders from before this change, and those that are written to again, are kept for a whole
 `keep_days` from then. There are two new kinds of small file, and one more system call for each append.
+
+## Independent check
+No way to an early deletion was found, by reading. The later change by which a refill passes on an hour's age (`idle-before`) was not attacked.
+The refill copies `steps` (`the_steps_of_the_calendar_are_restored_too`), and sends no node an hour that its calendar calls old. The first case still says `mended`.
+
+Both changed tests were wrong before, since they required deletion on the calendar's word alone. They keep every assertion, and the lab's has one more.
+The lab's now makes its folders after the node is killed, so that the node's first tidying cannot come late and mark them.

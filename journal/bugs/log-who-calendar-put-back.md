@@ -33,3 +33,19 @@ seed 1452 made one of 598 bytes, with room for 597. A node refuses any setting b
 - Formats: the count record and the block record, checkpoints (`skew_ms`, `era_from`, `era_after`), the folder `steps`, and the requests `Locate` and `Calendar`. `FORMAT` is 10.
 - After a step back, a release has the date of its own calendar, in IPFIX too, and so may be dated before its assignment.
 - A packet that takes no block does no more work. One that takes or frees a block does a little more arithmetic on a record that it wrote anyway. That was not counted.
+
+## Independent check
+**Found:** wrong names after a slew, in [log-who-calendar-slewed](log-who-calendar-slewed.md), and needless gaps, in [log-who-skew-of-failovers](log-who-skew-of-failovers.md).
+
+**Held,** on labs of four nodes whose clocks were shifted one by one, asked both live and with `--archive`: calendars from 9 s slow to 6 s fast with two failovers between them (only right names and gaps);
+twelve kills and pauses, also of every node at once, with right calendars (52 of 52 right, no gap). In unit tests: 400 steps of 450 ms (`many_small_steps_blame_nobody`), and the randomised test with 400 seeds.
+The first case still says `mended`, with 60 gaps.
+
+**Left:** from reading, a worker reads the calendar once a round, so one that stalls within a round for over half a second, and stays owner, can log a step back and a step forward. That costs gaps and no wrong answer. The pauses above did not show it.
+
+**Changed tests.**
+- The simulator's 640 bytes was wrong, and 680 is as strict. No node can have such a batch: the smallest `cluster.mtu` is 1200, and `the_largest_transaction_fits_a_batch_at_the_smallest_mtu` requires room there for
+  seven records that are each sent whole and changed in every byte, 952 bytes. The simulator's figure only has to be little more than the largest transaction, so that nearly every batch is cut: 680 leaves 637 bytes
+  for 632. A smaller format cannot restore 640. That leaves 53 bytes for two deltas, of which 16 are their headers, and a step changes the skew, the era's date and number, and the count's date, number and deadline, beside
+  all that turns a block's record into an event.
+- `files_without_numbers_name_only_possible_holders` is stricter than the test that it replaces, which required a name from dates that nothing vouches for.

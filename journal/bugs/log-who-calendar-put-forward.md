@@ -17,3 +17,6 @@ The first case says `mended`: the answer is a gap.
 
 ## Cost
 For up to two hours after a step, some answers are gaps. The formats are in the other file.
+
+## Independent check
+The attacks are in [log-who-calendar-put-back](log-who-calendar-put-back.md), and had slow calendars as well as fast ones. The first case still says `mended`.

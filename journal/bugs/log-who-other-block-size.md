@@ -16,3 +16,6 @@ The first case says `mended`: 150 of 150 right.
 
 ## Cost
 A new request, in place of the one for the policy. `FORMAT` is 10.
+
+## Independent check
+The first case still says `mended`, 150 of 150. By reading, nothing of the operator's file but the way to the cluster reaches a live search. Nothing was found.

@@ -16,3 +16,7 @@ Each was seen to fail with the search made blind to eras and skew.
 
 ## Cost
 The log cannot tell this from a calendar that had been slow. So earlier questions about that shard are widened by the time that was lost, and many become gaps.
+
+## Independent check
+The randomised tests, which draw such losses, were run with hundreds of seeds. On a lab, pauses of up to 1.5 s of the owner and of every node began no era. A backup that is paused for hours was not tried.
+What small losses add up to is in [log-who-skew-of-failovers](log-who-skew-of-failovers.md).

@@ -67,6 +67,9 @@ pub struct Checkpoint {
     pub era: Era,
     /// How much further the calendar has gone than the shard's own clock, since the log began.
     pub skew_ms: i64,
+    /// How far most of the nodes that the owner last asked were ahead of it. The shard does not keep this: the node
+    /// adds it on the way to the disks.
+    pub peers_ahead_ms: i64,
 }
 
 /// A stretch of a log in which the calendar made no [step](super::STEP). Only dates of one era can be compared.
@@ -89,7 +92,7 @@ impl Checkpoint {
     /// What is true of every log as it begins.
     pub fn first(log_ms: u64) -> Self {
         let (last, era) = (Serial { log_ms, number: 0 }, Era::first(log_ms));
-        Self { time_ms: log_ms, last, punctual_from_ms: log_ms, era, skew_ms: 0 }
+        Self { time_ms: log_ms, last, punctual_from_ms: log_ms, era, skew_ms: 0, peers_ahead_ms: 0 }
     }
 
     /// Sorts the checkpoints of one log as they were made, whatever the calendar did.

@@ -20,9 +20,8 @@ use super::{
     ClusterStatus, Evidence, Filter, Incident, Lag, Location, NodeStatus, NodeView, Request, Response,
     Rollout, Stalls, Summary, discovery,
 };
-use crate::block_log::{Excerpt, Present};
+use crate::block_log::{Excerpt, Present, medians, read_calendar};
 use crate::config::{Config, policy};
-use crate::process::calendar_ms;
 
 /// For a node that others can still hear.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -306,23 +305,14 @@ impl Client {
         let read = |node: &Registration| {
             let (address, key) = (node.address, self.key.clone());
             timeout(PATIENCE, async move {
-                let mut connection = Connection::connect(address, &key).await.ok()?;
-                let asked_ms = calendar_ms();
-                let Response::Calendar(read_ms, present) =
-                    connection.ask(&Request::Calendar(shard)).await.ok()?
-                else {
-                    return None;
-                };
-                // It is ahead or behind only by what the time that the question took does not explain.
-                Some((read_ms as i64 - read_ms.max(asked_ms).min(calendar_ms()) as i64, present))
+                read_calendar(&mut Connection::connect(address, &key).await.ok()?, Some(shard)).await
             })
         };
         let asking: JoinSet<_> =
             self.members.iter().filter(|node| summary.answered(&node.name)).map(read).collect();
-        let mut readings: Vec<_> = asking.join_all().await.into_iter().flatten().flatten().collect();
-        readings.sort_unstable_by_key(|(ahead_ms, _)| *ahead_ms);
+        let readings: Vec<_> = asking.join_all().await.into_iter().flatten().flatten().collect();
         // Not every node's, or one wrong calendar would make a gap of every shard's whole log.
-        let medians = || [(readings.len() - 1) / 2, readings.len() / 2].map(|at| readings[at].0);
+        let medians = || medians(readings.iter().map(|(ahead_ms, _)| *ahead_ms).collect());
         let present = |&(owner_ms, checkpoint): &(i64, Option<_>)| {
             let others_ahead_ms = medians().into_iter().chain([0]).map(|ms| ms - owner_ms).collect();
             Some(Present { checkpoint: checkpoint?, others_ahead_ms })

@@ -69,7 +69,7 @@ pub enum Request {
     /// The shard and the block of an external address and port.
     Locate(SocketAddrV4),
     /// What the node's calendar reads, and how this shard's port-block log stands if the node owns it.
-    Calendar(ShardId),
+    Calendar(Option<ShardId>),
 }
 
 #[derive(Serialize, Deserialize)]

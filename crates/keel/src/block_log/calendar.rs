@@ -4,8 +4,8 @@
 //! shows that one of two calendars was wrong, and not which. So an answer must hold whichever of these is right:
 //!
 //! - the calendar that the owner had at that moment. For this, only one era may have passed through the time;
-//! - the last calendar that the log had, or one of the [`Present`]. For this, the time is widened by the difference
-//!   between that calendar and the era's, and must still lie within the era.
+//! - the calendar that its peers had then, the last that the log had, or one of the [`Present`]. For this, the time is
+//!   widened by the difference between that calendar and the era's, and must still lie within the era.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -16,6 +16,8 @@ use super::answer::Gap;
 use super::{CHECKPOINT_EVERY, Excerpt, timestamp};
 
 pub(super) const STEP_MS: u64 = STEP.as_millis() as u64;
+/// Linux changes the pace of its clocks by at most one part in this many.
+const FASTEST_SLEW: u64 = 10;
 
 /// How a shard's calendar stands at the moment of asking.
 #[derive(Clone, Debug)]
@@ -81,13 +83,19 @@ impl Passage {
         let mut checkpoints = excerpt.checkpoints.clone();
         checkpoints.retain(|it| (it.last.log_ms, it.era) == (log_ms, era));
         checkpoints.sort_unstable_by_key(Checkpoint::order);
-        let nearest =
-            checkpoints.iter().min_by_key(|it| it.time_ms.abs_diff(*times.end())).ok_or(Gap::NoLog)?;
+        if checkpoints.is_empty() {
+            return Err(Gap::NoLog);
+        }
         let newest = logs[&log_ms].last().expect("a log is known by its checkpoints");
         let present = excerpt.present.iter().filter(|it| it.checkpoint.last.log_ms == log_ms);
         let others = present.flat_map(|it| it.others_ahead_ms.iter().map(|ms| it.checkpoint.skew_ms + ms));
-        let errors_ms = others.chain([newest.skew_ms]).map(|skew_ms| nearest.skew_ms - skew_ms);
-        let (slow_ms, fast_ms) = errors_ms
+        let by_skew = |skew_ms| {
+            let error_ms = move |it: &Checkpoint| it.skew_ms - skew_ms;
+            around(&checkpoints, times, error_ms).into_iter().map(error_ms)
+        };
+        let by_peers =
+            around(&checkpoints, times, |it| -it.peers_ahead_ms).into_iter().flat_map(|it| slewed(it, times));
+        let (slow_ms, fast_ms) = (others.chain([newest.skew_ms]).flat_map(by_skew).chain(by_peers))
             .filter(|ms| ms.unsigned_abs() > STEP_MS)
             .fold((0, 0), |(slow, fast), ms| (ms.min(slow), ms.max(fast)));
         let dates = times.start().saturating_add_signed(slow_ms)..=times.end().saturating_add_signed(fast_ms);
@@ -102,6 +110,36 @@ impl Passage {
     pub fn last(&self) -> &Checkpoint {
         self.checkpoints.last().expect("there is no passage without one")
     }
+}
+
+/// The checkpoints that enclose `times`, by their own calendar or by one that it is `error_ms` ahead of. That changes
+/// within an era, so no one checkpoint will do.
+fn around<'a>(
+    era: &'a [Checkpoint],
+    times: &RangeInclusive<u64>,
+    error_ms: impl Fn(&Checkpoint) -> i64,
+) -> Vec<&'a Checkpoint> {
+    // What a checkpoint says of the peers is as old as the checkpoint before.
+    let margin_ms = 2 * CHECKPOINT_EVERY.as_millis() as u64;
+    let times = times.start().saturating_sub(margin_ms)..=times.end() + margin_ms;
+    let by_own = |it: &Checkpoint| it.time_ms;
+    let by_other = |it: &Checkpoint| it.time_ms.saturating_add_signed(-error_ms(it));
+    let is_around = |at: usize, date: &dyn Fn(&Checkpoint) -> u64| {
+        let (before, after) = (at.checked_sub(1).map(|at| &era[at]), era.get(at + 1));
+        overlap(&(before.map_or(0, date)..=after.map_or(u64::MAX, date)), &times)
+    };
+    let around = (0..era.len()).filter(|&at| is_around(at, &by_own) || is_around(at, &by_other));
+    around.map(|at| &era[at]).collect()
+}
+
+/// The least and the most that the calendar can have been ahead of its peers' at `times`. One that is wrong may be
+/// being slewed, and the checkpoint may be far from the time, if those between were lost with the disks.
+fn slewed(checkpoint: &Checkpoint, times: &RangeInclusive<u64>) -> [i64; 2] {
+    let error_ms = -checkpoint.peers_ahead_ms;
+    let at_ms = checkpoint.time_ms.saturating_add_signed(-error_ms);
+    let distance_ms = times.start().saturating_sub(at_ms).max(at_ms.saturating_sub(*times.end()));
+    let slew_ms = if error_ms.unsigned_abs() > STEP_MS { (distance_ms / FASTEST_SLEW) as i64 } else { 0 };
+    [error_ms - slew_ms, error_ms + slew_ms]
 }
 
 pub(super) fn overlap(one: &RangeInclusive<u64>, other: &RangeInclusive<u64>) -> bool {

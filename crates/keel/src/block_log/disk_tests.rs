@@ -7,9 +7,9 @@ use std::ops::RangeInclusive;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering};
 
-use keel_functions::{BlockEvent, Checkpoint, Era, Serial};
+use keel_functions::{BlockEvent, Checkpoint, Serial};
 use keel_state::Time;
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
@@ -32,6 +32,7 @@ struct Server {
     disk: LocalDisk,
     faults: Arc<Faults>,
     pages_read: Arc<AtomicUsize>,
+    calendar_ahead_ms: Arc<AtomicI64>,
 }
 
 impl Responder for Server {
@@ -51,6 +52,10 @@ impl Responder for Server {
             Request::Scrub(query) => {
                 self.pages_read.fetch_add(matches!(query, Query::Digests(..)).into(), Ordering::Relaxed);
                 Some(Response::Scrub(self.disk.answer(query).await.map_err(words)))
+            }
+            Request::Calendar(None) => {
+                let ahead_ms = self.calendar_ahead_ms.load(Ordering::Relaxed);
+                Some(Response::Calendar(calendar_ms().saturating_add_signed(ahead_ms), None))
             }
             _ => None,
         }
@@ -81,6 +86,7 @@ struct Node {
     sink: DiskSink<View>,
     debt: Debt,
     troubles: Troubles,
+    calendar_ahead_ms: Arc<AtomicI64>,
 }
 
 struct Cluster {
@@ -115,13 +121,18 @@ impl Cluster {
             let faults = Arc::<Faults>::default();
             let identity =
                 Identity { cluster: credentials().cluster, node: me.member.node, address: me.address };
-            let server =
-                Server { disk: disk.clone(), faults: faults.clone(), pages_read: cluster.pages_read.clone() };
+            let (pages_read, calendar_ahead_ms) = (cluster.pages_read.clone(), Arc::<AtomicI64>::default());
+            let server = Server {
+                disk: disk.clone(),
+                faults: faults.clone(),
+                pages_read,
+                calendar_ahead_ms: calendar_ahead_ms.clone(),
+            };
             tokio::spawn(serve(listener, credentials().keys, identity, server));
             let sink =
                 DiskSink::new(view.clone(), disk.clone(), credentials(), troubles.clone(), debt.clone());
             cluster.members.push(me);
-            cluster.nodes.push(Node { view, disk, faults, sink, debt, troubles });
+            cluster.nodes.push(Node { view, disk, faults, sink, debt, troubles, calendar_ahead_ms });
         }
         cluster.cut_off(&[]);
         cluster
@@ -342,13 +353,32 @@ async fn a_cluster_that_starts_node_by_node_does_not_double_an_old_log() {
 async fn the_steps_of_the_calendar_are_restored_too() {
     let mut cluster = Cluster::new("steps", "..").await;
     let (shard, LogEntry::Event(BlockEvent { time_ms, .. }, last)) = event(1) else { unreachable!() };
-    let step =
-        Checkpoint { time_ms, last, punctual_from_ms: 0, era: Era::first(last.log_ms), skew_ms: 60_000 };
+    let step = Checkpoint { time_ms, last, skew_ms: 60_000, ..Checkpoint::first(last.log_ms) };
     assert!(cluster.nodes[0].sink.store(&[(shard, LogEntry::Checkpoint(step))]).await);
     for lost in [cluster.folder(1).join("steps"), cluster.folder(1)] {
         fs::remove_dir_all(lost).unwrap();
         cluster.scrub(&[0]).await;
         assert_eq!(cluster.counts(), [2, 2]);
+    }
+}
+
+#[tokio::test]
+async fn a_checkpoint_says_how_far_most_calendars_are_from_its_own() {
+    const HOUR_MS: i64 = 3_600_000;
+    let (cluster, peers) = (Cluster::new("calendars", "...").await, PeerCalendars::default());
+    for (ahead, away, expected) in
+        [([0, 5], &[][..], 0), ([-2, -5], &[], -2), ([0, 5], &[1], 5), ([0, 0], &[1, 2], 5), ([0, 0], &[], 0)]
+    {
+        for (node, hours) in cluster.nodes[1..].iter().zip(ahead) {
+            node.calendar_ahead_ms.store(hours * HOUR_MS, Ordering::Relaxed);
+        }
+        peers.compare(&contacts(&cluster.members, 0, away), &credentials()).await;
+        let mut entries = [event(1), (ShardId(0), LogEntry::Checkpoint(Checkpoint::first(1)))];
+        peers.note_in(&mut entries);
+        let [_, (_, LogEntry::Checkpoint(Checkpoint { peers_ahead_ms, .. }))] = entries else {
+            unreachable!()
+        };
+        assert!(peers_ahead_ms.abs_diff(expected * HOUR_MS) < 60_000, "{ahead:?} {away:?}: {peers_ahead_ms}");
     }
 }
 

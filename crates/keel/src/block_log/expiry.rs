@@ -18,6 +18,7 @@ use jiff::Timestamp;
 use keel_state::Time;
 
 use super::files::{HOUR_MS, LOOK_BACK_MS};
+use super::hung::{Hung, Progress};
 
 const UPTIME: &str = "uptime";
 const IDLE_SINCE: &str = "idle-since";
@@ -26,29 +27,36 @@ const IDLE_BEFORE: &str = "idle-before";
 /// The expiry of one node's files, through one run of the node.
 pub(super) struct Expiry {
     root: PathBuf,
+    hung: Hung,
     began: Time,
     /// Of the runs before.
     earlier: Duration,
 }
 
 impl Expiry {
-    pub fn new(root: &Path, now: Time) -> Self {
-        Self { root: root.to_owned(), began: now, earlier: read(&root.join(UPTIME)).unwrap_or_default() }
+    pub fn new(root: &Path, hung: Hung, now: Time) -> Self {
+        Self {
+            root: root.to_owned(),
+            hung,
+            began: now,
+            earlier: read(&root.join(UPTIME)).unwrap_or_default(),
+        }
     }
 
-    /// Keeps what a search of the last `days` could need. A folder that fails does not keep the others.
+    /// Keeps what a search of the last `days` could need. A folder that fails or hangs does not keep the others.
     pub fn delete_older_than(&self, days: u32, now: Time, calendar_ms: u64) -> Result<()> {
         let uptime = self.earlier + now.since(self.began);
         let keep_ms = u64::from(days) * 24 * HOUR_MS + LOOK_BACK_MS;
         let expire = |folder: PathBuf| {
             let Some(hour_ms) = hour_ms(&folder) else { return Ok(()) };
-            let mark = folder.join(IDLE_SINCE);
-            match read(&mark).and_then(|since| uptime.checked_sub(since)) {
-                None => write(&mark, uptime),
-                Some(idle) if idle + idle_before(&folder) < Duration::from_millis(keep_ms) => Ok(()),
-                Some(_) if hour_ms + HOUR_MS + keep_ms > calendar_ms => Ok(()),
-                Some(_) => fs::remove_dir_all(folder),
-            }
+            self.hung.guard(&folder.join(IDLE_SINCE), move |mark, progress| {
+                match read(mark).and_then(|since| uptime.checked_sub(since)) {
+                    None => write(mark, uptime),
+                    Some(idle) if idle + idle_before(&folder) < Duration::from_millis(keep_ms) => Ok(()),
+                    Some(_) if hour_ms + HOUR_MS + keep_ms > calendar_ms => Ok(()),
+                    Some(_) => delete(&folder, &progress),
+                }
+            })
         };
         let failure = || format!("cannot delete old files in {}", self.root.display());
         let folders = fs::read_dir(&self.root).with_context(failure)?.flatten();
@@ -89,6 +97,17 @@ fn begin_again(folder: &Path) -> io::Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed.and_then(|()| File::open(folder)?.sync_all()),
     })
+}
+
+/// File by file, so that a large hour on a slow disk is not taken to hang. Of a symbolic link, only the link goes.
+fn delete(folder: &Path, progress: &Progress) -> io::Result<()> {
+    if !folder.is_symlink() {
+        for file in fs::read_dir(folder)?.flatten().filter(|it| it.file_name() != IDLE_SINCE) {
+            _ = fs::remove_file(file.path());
+            progress.note();
+        }
+    }
+    fs::remove_dir_all(folder)
 }
 
 fn hour_ms(folder: &Path) -> Option<u64> {

@@ -44,6 +44,8 @@ struct CheckpointLine {
     /// and earlier versions did not write this either.
     #[serde(default)]
     skew_ms: i64,
+    #[serde(default)]
+    peers_ahead_ms: i64,
     addresses: Vec<AddressRange>,
     first_port: u16,
     port_block: u32,
@@ -71,7 +73,7 @@ pub(super) fn write(out: &mut Vec<u8>, plan: &Plan, shard: ShardId, entry: LogEn
                 number: Some(serial.number),
             })?
         }
-        LogEntry::Checkpoint(Checkpoint { last, punctual_from_ms, era, skew_ms, .. }) => {
+        LogEntry::Checkpoint(Checkpoint { last, punctual_from_ms, era, skew_ms, peers_ahead_ms, .. }) => {
             let era = Some(era).filter(|&era| era != Era::first(last.log_ms));
             let [first_port, last_port] = plan.first_block().context("there are no blocks")?;
             serde_json::to_vec(&CheckpointLine {
@@ -82,6 +84,7 @@ pub(super) fn write(out: &mut Vec<u8>, plan: &Plan, shard: ShardId, entry: LogEn
                 era_from: era.map(|era| timestamp(era.from_ms)),
                 era_after: era.map(|era| era.after),
                 skew_ms,
+                peers_ahead_ms,
                 addresses: plan.addresses_of(shard),
                 first_port,
                 port_block: u32::from(last_port - first_port) + 1,
@@ -183,6 +186,7 @@ impl From<CheckpointLine> for Checkpoint {
             punctual_from_ms: ms(line.punctual_from),
             era: Era { from_ms: line.era_from.map_or(line.log, ms), after: line.era_after.unwrap_or(0) },
             skew_ms: line.skew_ms,
+            peers_ahead_ms: line.peers_ahead_ms,
         }
     }
 }

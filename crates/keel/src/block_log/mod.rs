@@ -20,6 +20,7 @@ mod hung;
 mod ipfix;
 mod line;
 mod local;
+mod peer_calendars;
 mod replay;
 mod scrub;
 mod steps;
@@ -44,6 +45,8 @@ use self::disk::DiskSink;
 pub use self::excerpt::Excerpt;
 pub use self::files::Files;
 pub(crate) use self::local::LocalDisk;
+use self::peer_calendars::PeerCalendars;
+pub(crate) use self::peer_calendars::{medians, read_calendar};
 use self::scrub::{Debt, Scrubber};
 pub(crate) use self::scrub::{Query, Reply};
 pub(crate) use self::troubles::Troubles;
@@ -124,7 +127,10 @@ impl Queues {
             let (files, debt) = (disk.files.clone(), Debt::new(troubles.clone()));
             let scrubber = Scrubber::new(disk.clone(), config.credentials(), troubles.clone(), debt.clone());
             let sink = DiskSink::new(host.clone(), disk, config.credentials(), troubles, debt);
-            spawn("log-disk", move || sink.run(&queue))?;
+            let calendars = PeerCalendars::default();
+            let (comparer, its_host, credentials) = (calendars.clone(), host.clone(), config.credentials());
+            spawn("log-calendars", move || comparer.run(&its_host, &credentials))?;
+            spawn("log-disk", move || sink.run(&queue, &calendars))?;
             spawn("log-scrub", move || scrubber.run(&host))?;
             if let Some(days) = config.log.keep_days {
                 spawn("log-expiry", move || expire(&files, days))?;

@@ -321,6 +321,27 @@ fn an_hour_is_deleted_only_when_the_calendar_and_the_nodes_uptime_agree_that_it_
 }
 
 #[test]
+fn an_hour_that_hangs_does_not_keep_the_others_from_expiring_and_a_link_is_not_followed() {
+    let story = Story::new("hung-expiry");
+    story.store("a", |_, _| true);
+    let folders: Vec<_> =
+        (0..6).map(|hour| story.files("a").folder(story.ms(60 * hour) / (60 * MINUTE_MS))).collect();
+    assert!(
+        std::process::Command::new("mkfifo").arg(folders[0].join("idle-since")).status().unwrap().success()
+    );
+    let moved = story.root.join("moved");
+    fs::rename(&folders[1], &moved).unwrap();
+    std::os::unix::fs::symlink(&moved, &folders[1]).unwrap();
+    let (expiry, (done, outcomes)) = (story.files("a").expiry(Time::default()), std::sync::mpsc::channel());
+    std::thread::spawn(move || {
+        done.send([0, 2].map(|days| expiry.delete_older_than(1, after_days(days), calendar_ms()).is_ok()))
+    });
+    assert_eq!(outcomes.recv_timeout(Duration::from_secs(60)), Ok([false, false]));
+    assert_eq!(folders.iter().filter(|it| it.exists()).collect::<Vec<_>>(), [&folders[0]]);
+    assert!(moved.join("shard-0.jsonl").exists());
+}
+
+#[test]
 fn a_file_that_hangs_holds_up_only_itself() {
     let story = Story::new("hung");
     story.store("a", |_, _| true);

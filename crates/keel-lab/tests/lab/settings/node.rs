@@ -91,9 +91,9 @@ fn the_log_is_kept_for_as_many_days_as_configured() -> Result<()> {
         lab.cluster().site().path("blocks").join(node_name(0)).join(hour.to_string())
     };
     let (old, recent, misdated) = (folder(4), folder(3), folder(5));
+    lab.cluster().kill(0)?;
     [&old, &recent, &misdated].into_iter().try_for_each(fs::create_dir_all)?;
     // The node has run for four days since it wrote in two of them.
-    lab.cluster().kill(0)?;
     [&old, &recent].into_iter().try_for_each(|folder| fs::write(folder.join("idle-since"), "0\n"))?;
     fs::write(old.with_file_name("uptime"), format!("{}\n", 4 * 86_400))?;
     // A node tidies as it starts, and then only every ten minutes.

@@ -13,6 +13,7 @@ use keel_state::{HashKey, Side, Slot, Store};
 use rand::prelude::*;
 
 use super::SHARD;
+use crate::block_log::answer::Gap;
 use crate::block_log::{Answer, Entry, Excerpt, Files, Present};
 
 const SECOND: i64 = 1000;
@@ -38,6 +39,8 @@ struct Shard {
     root: PathBuf,
     error_ms: i64,
     lost_ms: i64,
+    /// Whether the other nodes' calendars are right. If not, they are as wrong as the owner's.
+    has_right_peers: bool,
     has_disks: bool,
     entries: Vec<Entry>,
     moments: Vec<Moment>,
@@ -55,7 +58,17 @@ impl Shard {
         let pair = Pair::new(1, || Middlebox::new(for_function.clone(), [1; 32]), store);
         let root = std::env::temp_dir().join(format!("keel-log-{}-{name}", std::process::id()));
         let (entries, moments) = Default::default();
-        Self { plan, pair, root, error_ms, lost_ms: 0, has_disks: true, entries, moments }
+        Self {
+            plan,
+            pair,
+            root,
+            error_ms,
+            lost_ms: 0,
+            has_right_peers: false,
+            has_disks: true,
+            entries,
+            moments,
+        }
     }
 
     fn true_ms(&self) -> i64 {
@@ -80,7 +93,10 @@ impl Shard {
         }
         self.pair.transact(SHARD, |function, state| function.checkpoint(state, Duration::ZERO));
         for (_, report) in self.pair.take_reports().into_iter().filter(|_| self.has_disks) {
-            let (entry, _) = LogEntry::from_report(&report).unwrap();
+            let (mut entry, _) = LogEntry::from_report(&report).unwrap();
+            if let (LogEntry::Checkpoint(checkpoint), true) = (&mut entry, self.has_right_peers) {
+                checkpoint.peers_ahead_ms = -self.error_ms;
+            }
             self.entries.push((SHARD, entry));
             if let Some(event) = entry.event() {
                 self.pair.transact(SHARD, |function, state| function.confirm(state, &event, Sinks::DISK));
@@ -95,6 +111,11 @@ impl Shard {
 
     fn run(&mut self, minutes: i64, hosts: &[u8]) {
         (0..minutes).for_each(|_| self.tick(MINUTE, hosts));
+    }
+
+    /// The calendar gains, and the shard's clock with it, as the boot clock does.
+    fn slew(&mut self, ms: i64) {
+        (self.error_ms, self.lost_ms) = (self.error_ms + ms, self.lost_ms - ms);
     }
 
     fn files(&self) -> Files {
@@ -188,6 +209,56 @@ fn a_calendar_that_was_wrong_for_a_while_leaves_the_time_before_it_as_it_was() {
 }
 
 #[test]
+fn a_calendar_that_drifted_and_was_slewed_back_blames_nobody() {
+    for sign in [1, -1] {
+        let mut shard = Shard::new("slewed", 0);
+        shard.has_right_peers = true;
+        for (minute, gain_ms) in (0..).zip([0, 5, 0, -5, 0].into_iter().flat_map(|s| [sign * s * SECOND; 40]))
+        {
+            shard.slew(gain_ms);
+            shard.tick(MINUTE, &[1 + minute / 7]);
+        }
+        let gaps = shard.gaps();
+        assert_eq!([&gaps[..35], &gaps[165..199]].concat(), [0; 69], "while it was right");
+    }
+}
+
+/// Too small to begin an era, but they add up to minutes.
+#[test]
+fn many_small_steps_blame_nobody() {
+    for sign in [1, -1] {
+        let mut shard = Shard::new("small-steps", 0);
+        for tick in 0..400 {
+            shard.error_ms += sign * if tick < 200 { 450 } else { -450 };
+            shard.tick(5 * SECOND, &[1 + (tick / 47) as u8]);
+        }
+        shard.gaps();
+    }
+}
+
+/// A shard's clock loses a little in each failover, and nothing gives that back.
+#[test]
+fn the_skew_of_many_failovers_leaves_an_answer_that_it_cannot_change() {
+    let mut shard = Shard::new("failovers", 0);
+    shard.run(5, &[]);
+    shard.run(1, &[1]);
+    for _ in 0..40 {
+        shard.lost_ms += 20;
+        shard.run(1, &[1]);
+    }
+    shard.write();
+    // The packet that took the block.
+    let Moment { true_ms, holders, .. } = &shard.moments[5];
+    let block = SocketAddrV4::new([198, 18, 0, 1].into(), *holders.keys().next().unwrap());
+    let ask = |tolerance_ms| {
+        let times = (true_ms - tolerance_ms) as u64..=(true_ms + tolerance_ms) as u64;
+        let answer = Answer::new(&shard.files().search(SHARD, block, &times).unwrap(), &times, u64::MAX);
+        (answer.holders.len(), answer.gap)
+    };
+    assert_eq!([0, SECOND, MINUTE].map(ask), [(0, Some(Gap::Calendar)), (1, None), (1, None)]);
+}
+
+#[test]
 fn whatever_the_calendars_do_an_answer_is_right_or_a_gap() {
     let seeds = std::env::var("KEEL_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
     let (mut asked, mut gaps) = (0, 0);
@@ -220,10 +291,27 @@ fn whatever_the_calendars_do_an_answer_is_right_or_a_gap() {
     assert!(4 * gaps < 3 * asked, "{gaps} of {asked} answers are gaps");
 }
 
+#[test]
+fn beside_peers_that_are_right_a_calendar_may_also_be_slewed() {
+    // In the first, the checkpoints of several hours are lost.
+    for seed in
+        [219].into_iter().chain(0..std::env::var("KEEL_SEEDS").map_or(7, |seeds| seeds.parse().unwrap()))
+    {
+        let (mut random, mut shard) = (StdRng::seed_from_u64(seed), Shard::new(&format!("slewed-{seed}"), 0));
+        shard.has_right_peers = true;
+        live(&mut shard, &mut random, false, seed % 2 == 1);
+        shard.write();
+        let present = shard.present();
+        for moment in shard.moments.choose_multiple(&mut random, 25) {
+            shard.check(moment, Some(&present));
+        }
+    }
+}
+
 /// Some hours of subscribers who come and go, steps of the calendar, failovers and outages of the disks.
 fn live(shard: &mut Shard, random: &mut StdRng, is_steady: bool, is_lossy: bool) {
     let longest_tick_ms = *[10 * SECOND, 2 * MINUTE, 10 * MINUTE].choose(random).unwrap();
-    let mut hosts = Vec::new();
+    let (mut hosts, mut gain_percent) = (Vec::new(), 0);
     for tick in 0..200 {
         let size_ms = *[5 * SECOND, 10 * MINUTE, 3 * HOUR, 400 * 24 * HOUR].choose(random).unwrap();
         let size_ms = random.random_range(SECOND..size_ms);
@@ -238,6 +326,12 @@ fn live(shard: &mut Shard, random: &mut StdRng, is_steady: bool, is_lossy: bool)
             46..76 if !hosts.is_empty() => drop(hosts.swap_remove(random.random_range(0..hosts.len()))),
             _ => {}
         }
-        shard.tick(random.random_range(SECOND..longest_tick_ms), &hosts);
+        let tick_ms = random.random_range(SECOND..longest_tick_ms);
+        if shard.has_right_peers && tick % 20 == 0 {
+            // No faster than chrony does it.
+            gain_percent = random.random_range(-8..=8);
+        }
+        shard.slew(tick_ms * gain_percent / 100);
+        shard.tick(tick_ms, &hosts);
     }
 }
