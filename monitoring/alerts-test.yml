@@ -97,6 +97,21 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'keel_shards_short_of_copies{job="keel",instance="n0"}', values: 3x41}
+      - {series: 'keel_shards_with_one_copy{job="keel",instance="n0"}', values: 3x10 0x30}
+      - {series: 'keel_peers_in_contact{job="keel",instance="n0"}', values: 1x41}
+    alert_rule_test:
+      - {alertname: KeelShardsShortOfCopies, eval_time: 5m}
+      - alertname: KeelShardsShortOfCopies
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: keel}
+            exp_annotations:
+              summary: "Some shards have two copies of three"
+              runbook: docs/runbook.md#keelshardsshortofcopies
+
+  - interval: 30s
+    input_series:
       - {series: 'keel_verify_differences_total{job="keel",instance="n0"}', values: 0x10 1x30}
     alert_rule_test:
       - {alertname: KeelCopiesDiffer, eval_time: 5m}

@@ -47,6 +47,15 @@ groups:
           summary: "Some shards have one copy, and another failure would lose their flows"
           runbook: docs/runbook.md#keelflowswithonecopy
 
+      # Only with three copies. A shard with one has the alert above.
+      - alert: KeelShardsShortOfCopies
+        expr: sum by (job) ((keel_shards_short_of_copies - keel_shards_with_one_copy) and keel_peers_in_contact > 0) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some shards have two copies of three"
+          runbook: docs/runbook.md#keelshardsshortofcopies
+
       # The drops may be over between two scrapes, so they count for ten minutes.
       - alert: KeelRetainedLogFull
         expr: increase(keel_drops_total{reason="retained_log_full"}[10m]) > 0

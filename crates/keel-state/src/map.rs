@@ -125,6 +125,12 @@ impl Entry {
         self.past.iter().rfind(|past| !past.holders.contains(&member)).map_or(Epoch(0), |past| past.epoch)
     }
 
+    /// Whether kept copies are awaited that can never serve, since no holder of this epoch is left for them to ask (rule 14).
+    /// Their nodes may have been down for weeks, so the shard does not wait for them to say so.
+    pub fn awaits_in_vain(&self, has_ended: impl Fn(Member) -> bool) -> bool {
+        self.awaits_kept && self.holders().all(has_ended)
+    }
+
     /// The `past` of an entry that replaces this one and lets no kept copy go.
     ///
     /// A member that has ended will never answer, so it is left out. Of two epochs with the same holders only the later

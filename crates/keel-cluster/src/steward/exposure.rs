@@ -62,6 +62,17 @@ impl Steward<'_> {
         entry.holders().find(|&holder| can_serve(holder) && reaches_another(holder))
     }
 
+    /// Whether `member` could be made a backup of an exposed shard now.
+    pub(super) fn may_cover(&self, entry: &Entry, member: Member) -> bool {
+        let holders: Vec<_> = entry.holders().collect();
+        // Only the owner sends to a backup. But a holder that is cut off from another keeps the shard from being handed
+        // over, and for a second zone alone that is too much: see `may_join`.
+        self.would_cover(member, &holders)
+            && self.health(member).in_contact()
+            && self.may_list(entry, member)
+            && (holders.len() < self.settings.copies || self.hears_all(member, entry.holders()))
+    }
+
     /// Gives an exposed shard one more backup. A kept copy comes first, since it needs only what it has missed.
     pub(super) fn cover(
         &self,
@@ -76,14 +87,7 @@ impl Steward<'_> {
             return None;
         }
         let is_short = holders.len() < self.settings.copies;
-        // Only the owner sends to a backup. But a holder that is cut off from another keeps the shard from being handed
-        // over, and for a second zone alone that is too much: see `may_join`.
-        let is_fit = |&member: &Member| {
-            self.would_cover(member, &holders)
-                && self.health(member).in_contact()
-                && self.may_list(entry, member)
-                && (is_short || self.hears_all(member, entry.holders()))
-        };
+        let is_fit = |&member: &Member| self.may_cover(entry, member);
         let with = |member, cause| {
             let backups = entry.backups.iter().copied().chain([member]).collect();
             (entry.backups.len() < MAX_BACKUPS)

@@ -1,7 +1,7 @@
 //! A shard has as many holders as copies, in more than one zone, whenever the nodes in reach allow it.
 
 use keel_cluster::{Duty, Health, Registration, Routers};
-use keel_state::testing::{first_entry, member};
+use keel_state::testing::{first_entry, member, next_entry};
 use keel_state::{Entry, Epoch, NodeId, ShardId};
 
 use crate::cluster::{Cluster, registration};
@@ -169,4 +169,31 @@ fn a_node_drains_while_the_other_zone_is_down_that_failed_in_a_drain_since_calle
     cluster.register(&cluster.registration(drained).with_duty(Duty::Drain));
     cluster.run(2000);
     assert!(cluster.nodes[drained].is_drained());
+}
+
+/// Kept copies never catch up here, as under load they may not in their first moments.
+#[test]
+fn a_zone_that_returns_is_not_robbed_of_its_copies_while_they_catch_up() {
+    let mut cluster = Cluster::in_zones(3, 2, 12, Some(2));
+    (cluster.broken, cluster.mute) = (vec![[0, 1], [1, 2]], Some(1));
+    cluster.run(300);
+    cluster.broken.clear();
+    for millis in 0..400 {
+        cluster.run(1);
+        assert!(entries(&cluster).all(|entry| entry.lists(member(1))), "let go {millis} ms after its return");
+    }
+    assert!(entries(&cluster).all(spans_zones));
+}
+
+/// Node 1 may have been dead for weeks, and could only learn that nobody is left to ask.
+#[test]
+fn a_shard_whose_holders_have_all_ended_does_not_wait_for_an_awaited_copy() {
+    let mut cluster = Cluster::new(3, 3, 1);
+    (cluster.broken, cluster.mute) = (vec![[0, 1], [1, 2]], Some(1));
+    cluster.run(500);
+    [3, 4].into_iter().for_each(|node| cluster.register(&Registration { gone: true, ..registration(node) }));
+    let before = Entry { epoch: Epoch(100), ..first_entry(&[3, 4, 1]) };
+    put(&mut cluster, Entry { awaits_kept: true, ..next_entry(&before, &[3, 4]) });
+    cluster.run(2000);
+    assert!(entries(&cluster).all(|entry| entry.losses == 1));
 }

@@ -18,7 +18,7 @@ pub(crate) enum Outlook {
     OwnerWaitsFor(Vec<Member>),
     /// No node in reach can take over and serve. These are out of reach, and may have the table or log that it needs.
     WaitsFor(Vec<Member>),
-    /// No complete table is left anywhere, so it will start afresh (rule 11).
+    /// No table that could serve is left anywhere, so it will start afresh (rule 11).
     Lost,
 }
 
@@ -73,6 +73,11 @@ impl<'a> Copies<'a> {
             if !needed.is_empty() {
                 return Outlook::OwnerWaitsFor(needed);
             }
+        }
+        let has_ended =
+            |member| self.listed.iter().any(|it| matches!(it, (it, Presence::Ended) if *it == member));
+        if self.entry.awaits_in_vain(has_ended) {
+            return Outlook::Lost;
         }
         if self.has_current_copy() {
             return Outlook::Safe;

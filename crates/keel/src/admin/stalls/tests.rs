@@ -147,7 +147,10 @@ enum Node {
 
 /// The cause and the awaited nodes, for a shard that has had these holders in epochs 1, 2 and so on.
 fn closed(epochs: &[[usize; 2]], nodes: &[Node]) -> (&'static str, String) {
-    let mut entry = epochs[1..].iter().fold(first_entry(&epochs[0]), |old, next| next_entry(&old, next));
+    closed_under(epochs[1..].iter().fold(first_entry(&epochs[0]), |old, next| next_entry(&old, next)), nodes)
+}
+
+fn closed_under(mut entry: keel_state::Entry, nodes: &[Node]) -> (&'static str, String) {
     let is_restarted = |member: &Member| matches!(nodes[usize::from(member.node.0)], Node::Restarted);
     entry.past.iter_mut().for_each(|PastEpoch { holders, .. }| holders.retain(|it| !is_restarted(it)));
     let answer = |(n, node): (usize, &Node)| {
@@ -185,6 +188,17 @@ fn a_shard_with_no_owner_waits_for_the_nodes_that_may_have_a_copy_or_the_log() {
     check([Restarted, Restarted, filling], "no_copy", "");
     // All that a recovery needs is in reach, so it is the takeover that is missing.
     check([OutOfReach, kept, filling], "owner_lost", "");
+}
+
+/// `keel forget` says by the same outlook which shards it gives up.
+#[test]
+fn a_shard_whose_holders_have_all_ended_does_not_wait_for_an_awaited_copy() {
+    use Node::{Has, OutOfReach, Restarted};
+
+    let mut entry = next_entry(&first_entry(&[0, 1, 2]), &[0, 1]);
+    entry.awaits_kept = true;
+    let cause = |n1| closed_under(entry.clone(), &[Restarted, n1, OutOfReach, Has(Standing::Bystander, 0)]).0;
+    assert_eq!([cause(OutOfReach), cause(Restarted)], ["awaiting_copy", "no_copy"]);
 }
 
 #[test]
