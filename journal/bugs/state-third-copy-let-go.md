@@ -33,3 +33,15 @@ The first case says `mended`: 200 of 200 flows outlived the two crashes.
 - An exposed shard's holders each retain up to half the bound of log, which `keel status` already counts as needed.
 - An entry has one more field, in etcd and in heartbeats. The message format is 10. An entry in etcd without the field is still read.
 - Nothing was added to a packet's path.
+
+## Independent check
+- **Held.** The first case still says `mended`. 399 fresh seeds of the simulator on three nodes with three copies, and 598 with lasting cuts on three and four, broke nothing. Nor did 2,513 fresh seeds of a random search on the
+  real engine and steward, with two and three copies, two thirds of them in zones. On a lab of three nodes at 19,000 packets/s, a node was paused for 20 s, four more pauses of 0.3 s followed, and then a kill and a restart. No flow was lost,
+  no outage exceeded 99 ms, and all three copies were back within 0.4 s of each return. That run is void for latency, since the machine was overloaded.
+- **Found and fixed:** [state-awaited-in-vain](state-awaited-in-vain.md) and [state-two-of-three-unmeasured](state-two-of-three-unmeasured.md).
+- **Found and left.** `keel-sim --seeds 7000007..7000008 --nodes 3 --copies 3 --bad-path` fails with "still uses a bad path". The owner goes on sending its log to the awaited copy, one batch in each timeout. No packet waits for that.
+  With sends to an awaited copy left out of that check, in a trial, all 199 seeds held.
+- **The exception to the sixth promise** is needed. The third node cannot tell a flow that changed while it was away from one that did not, so to serve from its table would let state go back. Only a shard that stops with two holders avoids that.
+  The code excepts a little more than the text did: the third holder is added through etcd, and a backup that alone reaches it must be one that may be given shards. docs/guarantees.md now says both. Neither was shown to be unavoidable.
+- **Tests.** No existing check was loosened. The rule made `lost_with_two_holders_of_three` so rare that the fixed seeds missed it, so the simulator now stalls all nodes but two and aims crashes at those (`faults/two_holders.rs`).
+  The same seeds then reached it 40 times. Whatever they reach fewer than 17 times is a shape of bulk traffic, which the seed's number chooses.

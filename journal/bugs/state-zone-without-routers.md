@@ -30,3 +30,9 @@ The first case says `mended`: 200 of 200 flows outlived the loss of the zone.
 ## Cost
 - While a zone has no routers, a failed owner's shards go to backups that cannot forward. They forward again after one copy and a handover, and not after a failover alone.
 - A zone that flaps is taken back every time, so each of its stalls costs a failover.
+
+## Independent check
+The first case still says `mended`. The simulator has zones only on six nodes or more, and then three, so it was run with two zones on three to eight nodes: 665 fresh seeds held, among them lasting cuts and bad paths.
+So did the random search in [state-third-copy-let-go](state-third-copy-let-go.md). Zones were not tried on a lab under load.
+
+Found and fixed: [state-returning-zone-let-go](state-returning-zone-let-go.md), and for a zone that is down, [state-awaited-in-vain](state-awaited-in-vain.md). The changes to the tests' cluster only add zones, and the planted bug keeps its meaning.
