@@ -270,7 +270,7 @@ impl NodeView {
 
     /// The view of node `me` in a healthy cluster of `nodes` with no shards.
     #[cfg(test)]
-    pub(super) fn among(me: usize, nodes: usize) -> Self {
+    pub(crate) fn among(me: usize, nodes: usize) -> Self {
         use keel_state::testing::member;
 
         let node = |n| Registration::new(member(n), &format!("n{n}"), "192.0.2.10:7400".parse().unwrap(), 1);
