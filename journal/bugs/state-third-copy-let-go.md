@@ -40,7 +40,7 @@ The first case says `mended`: 200 of 200 flows outlived the two crashes.
   no outage exceeded 99 ms, and all three copies were back within 0.4 s of each return. That run is void for latency, since the machine was overloaded.
 - **Found and fixed:** [state-awaited-in-vain](state-awaited-in-vain.md) and [state-two-of-three-unmeasured](state-two-of-three-unmeasured.md).
 - **Found and left.** `keel-sim --seeds 7000007..7000008 --nodes 3 --copies 3 --bad-path` fails with "still uses a bad path". The owner goes on sending its log to the awaited copy, one batch in each timeout. No packet waits for that.
-  With sends to an awaited copy left out of that check, in a trial, all 199 seeds held.
+  With sends to an awaited copy left out of that check, in a trial, all 199 seeds held. It is in docs/known-defects.md, with a test that is expected to fail.
 - **The exception to the sixth promise** is needed. The third node cannot tell a flow that changed while it was away from one that did not, so to serve from its table would let state go back. Only a shard that stops with two holders avoids that.
   The code excepts a little more than the text did: the third holder is added through etcd, and a backup that alone reaches it must be one that may be given shards. docs/guarantees.md now says both. Neither was shown to be unavoidable.
 - **Tests.** No existing check was loosened. The rule made `lost_with_two_holders_of_three` so rare that the fixed seeds missed it, so the simulator now stalls all nodes but two and aims crashes at those (`faults/two_holders.rs`).

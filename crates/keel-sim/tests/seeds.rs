@@ -49,6 +49,13 @@ fn a_bad_path_is_worked_round_and_named() {
     expect_promises_to_hold(0, 150, &["--bad-path"]);
 }
 
+/// The owner goes on trying to feed the copy that it awaits (rule 18).
+#[test]
+#[should_panic = "still uses a bad path"]
+fn open_bug_the_log_for_an_awaited_copy_still_takes_a_bad_path() {
+    expect_promises_to_hold(0, 150, &["--bad-path", "--nodes", "3", "--copies", "3"]);
+}
+
 #[test]
 fn what_a_node_sends_and_a_crash_writes_does_not_grow_with_the_cluster() {
     let [small, large] = [20, 60].map(|nodes| keel_sim::census(nodes).unwrap());
