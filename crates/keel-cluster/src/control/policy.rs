@@ -1,6 +1,6 @@
 //! Which version of the cluster's policy this node has, and which it must have to open flows (rule 17).
 
-use keel_state::Time;
+use keel_state::{NodeId, Time};
 
 use super::{Action, Control};
 
@@ -27,6 +27,12 @@ impl Control {
     /// Whether it has heard of a later policy than it has, and so opens no flow.
     pub fn lacks_policy(&self) -> bool {
         self.policy.held < self.policy.required
+    }
+
+    /// The peers in contact whose heartbeats name an older version. They open no flow, and may have no other way to say so.
+    pub fn peers_lacking_policy(&self) -> Vec<NodeId> {
+        let behind = self.detector.in_contact().filter(|peer| peer.view.policy < self.newest_policy());
+        behind.map(|peer| peer.member.node).collect()
     }
 
     pub(super) fn hear_of_policy(&mut self, version: u64) {

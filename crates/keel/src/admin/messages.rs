@@ -243,6 +243,9 @@ pub struct NodeView {
     pub etcd_is_behind: bool,
     /// The latest version of the policy that it has, or has heard of.
     pub newest_policy: u64,
+    /// The nodes that it hears, and that have an older one.
+    #[serde(default)]
+    pub peers_lacking_policy: Vec<NodeId>,
     /// The routers with which its BFD is down.
     pub routers_down: Vec<SocketAddrV4>,
     /// The paths from other nodes' workers to its own that do not work well.
@@ -288,6 +291,7 @@ impl NodeView {
             reaches_etcd: true,
             etcd_is_behind: false,
             newest_policy: 0,
+            peers_lacking_policy: Vec::new(),
             routers_down: Vec::new(),
             bad_paths: Vec::new(),
             slow_round: None,

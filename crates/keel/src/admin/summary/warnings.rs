@@ -51,8 +51,7 @@ impl Answers<'_> {
         let damage: BTreeSet<_> =
             self.answers.iter().flat_map(|it| it.etcd_alarms.iter().chain(&it.etcd_damage)).collect();
         damage.into_iter().for_each(|warning| warn(true, warning.clone()));
-        let newest = self.newest_policy();
-        let outdated = nodes(&|answer| answer.policy < newest);
+        let outdated = detail.sorted_list(self.lacking_policy());
         warn(
             !outdated.is_empty(),
             format!(
@@ -114,6 +113,18 @@ impl Answers<'_> {
             ),
         );
         warnings
+    }
+
+    /// A node with no TCP can neither fetch the policy nor be asked, so for one that is silent its peers speak.
+    fn lacking_policy(&self) -> Vec<&str> {
+        let newest = self.newest_policy();
+        let by_peers: BTreeSet<_> =
+            self.answers.iter().flat_map(|it| &it.view.peers_lacking_policy).collect();
+        let silent = self.members.iter().filter(|node| {
+            by_peers.contains(&node.member.node) && self.answers.iter().all(|it| it.view.me.name != node.name)
+        });
+        let asked = self.answers.iter().filter(|answer| answer.policy < newest).map(|answer| &answer.view.me);
+        asked.chain(silent).map(|node| node.name.as_str()).collect()
     }
 
     fn etcd_members_out(&self, detail: Detail) -> Vec<String> {
@@ -211,5 +222,15 @@ mod tests {
             Summary::new(0, &[], &[answer]).warnings.iter().any(|warning| warning.contains("memory of n0"))
         };
         assert_eq!([warns(3, 4), warns(4, 4)], [true, false]);
+    }
+
+    #[test]
+    fn a_node_that_lacks_the_policy_is_named_even_if_it_cannot_be_asked() {
+        // n1's last heartbeat is older than its own answer.
+        let peers_lacking_policy = [1, 3].map(keel_state::NodeId).into();
+        let views = [NodeView { peers_lacking_policy, ..NodeView::among(0, 4) }, NodeView::among(1, 4)];
+        let answers = views.map(|view| NodeStatus { policy: 2, ..answer(view) });
+        let warnings = Summary::new(0, &answers[0].view.members, &answers).warnings;
+        assert!(warnings.iter().any(|it| it.contains("has not reached n3, whose")), "{warnings:?}");
     }
 }
