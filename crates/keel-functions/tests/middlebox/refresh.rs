@@ -74,6 +74,22 @@ fn streams_go_on_though_they_have_every_block_and_so_does_a_trickle_among_full_b
 }
 
 #[test]
+fn with_every_block_taken_no_trickle_is_ended_unless_its_own_far_end_guesses_ports() {
+    type Packet = fn(SocketAddrV4, SocketAddrV4) -> Vec<u8>;
+    for (query, answer) in [(udp as Packet, udp as Packet), (ping, pong)] {
+        let mut rig = Rig::new(&format!("{SMALL_POOL}timeouts.icmp_s = 300"));
+        let ends: Vec<_> =
+            (0..128).map(|n| rig.outbound(&query(subscriber(n, 1), SERVER)).unwrap()).collect();
+        for round in 0..10 {
+            rig.wait(200.0);
+            assert!(rig.inbound(&answer(STRANGER, ends[0])).is_err());
+            let lost = ends.iter().filter(|&&to| rig.inbound(&answer(SERVER, to)).is_err()).count();
+            assert_eq!(lost, 0, "round {round}");
+        }
+    }
+}
+
+#[test]
 fn a_scan_keeps_nobody_from_subscribers_who_are_there_and_few_of_those_who_have_left() {
     type Knock = fn(SocketAddrV4, SocketAddrV4) -> Vec<u8>;
     let syn: Knock = |from, to| Tcp::syn(0).between(from, to);

@@ -1,0 +1,93 @@
+//! The remote ends that have lately sent a UDP or ICMP packet for which there was no flow.
+//!
+//! That is what tells a sweep from streams: one who has to guess the ports must miss. The ends are kept in a Bloom filter, so a flood
+//! takes no more memory, and can only make more of them seem to have missed. It is not replicated, since a sweep soon misses again.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
+
+use keel_packet::Protocol;
+use keel_state::{ShardId, ShardTime};
+
+/// One bit for each value of a `u16`.
+type Filter = [u64; 1024];
+
+/// Whose packet it was.
+#[derive(Clone, Copy)]
+pub(crate) struct Sender {
+    pub shard: ShardId,
+    pub protocol: Protocol,
+    pub remote: SocketAddrV4,
+}
+
+#[derive(Default)]
+pub(crate) struct Misses(BTreeMap<(ShardId, u8), Box<Generations>>);
+
+struct Generations {
+    newer_since: ShardTime,
+    newer: Filter,
+    older: Filter,
+}
+
+impl Misses {
+    /// Remembers `sender` for `timeout_ms` at least.
+    #[inline(never)]
+    pub fn note(&mut self, sender: Sender, now: ShardTime, timeout_ms: u32) {
+        let fresh = || Box::new(Generations { newer_since: now, newer: [0; _], older: [0; _] });
+        let seen = self.0.entry((sender.shard, sender.protocol as u8)).or_insert_with(fresh);
+        let age = seen.age(now, timeout_ms);
+        if age > 0 {
+            seen.older = if age == 1 { seen.newer } else { [0; _] };
+            (seen.newer, seen.newer_since) = ([0; _], now);
+        }
+        bits(sender.remote).into_iter().for_each(|(word, bit)| seen.newer[word] |= bit);
+    }
+
+    /// Whether `sender` may have missed within the last `timeout_ms`.
+    pub fn has(&self, sender: Sender, now: ShardTime, timeout_ms: u32) -> bool {
+        let is_in = |filter: &Filter| bits(sender.remote).iter().all(|&(word, bit)| filter[word] & bit != 0);
+        self.0.get(&(sender.shard, sender.protocol as u8)).is_some_and(|seen| {
+            let age = seen.age(now, timeout_ms);
+            age <= 1 && is_in(&seen.newer) || age == 0 && is_in(&seen.older)
+        })
+    }
+}
+
+impl Generations {
+    /// In whole timeouts. A time in the future dates from before the shard's time began again, and counts as long ago.
+    fn age(&self, now: ShardTime, timeout_ms: u32) -> u32 {
+        now.0.wrapping_sub(self.newer_since.0) / timeout_ms.max(1)
+    }
+}
+
+/// The hash needs no secret: whoever could aim at an end's bits could as well miss in its name.
+fn bits(end: SocketAddrV4) -> [(usize, u64); 3] {
+    let mix = |hash: u64| (hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let hash = mix(mix(u64::from(end.ip().to_bits()) << 16 | u64::from(end.port())));
+    [16, 32, 48].map(|shift| (hash >> shift) as u16).map(|place| (usize::from(place / 64), 1 << (place % 64)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sender(port: u16) -> Sender {
+        let remote = SocketAddrV4::new([192, 0, 2, 1].into(), port);
+        Sender { shard: ShardId(0), protocol: Protocol::Udp, remote }
+    }
+
+    #[test]
+    fn a_miss_is_remembered_for_a_timeout_and_forgotten_within_three() {
+        for others_every in [1, 7, 99, 101, 1000] {
+            let mut misses = Misses::default();
+            for now in 0..800 {
+                if now % others_every == 0 || now == 399 {
+                    misses.note(sender(u16::from(now == 399)), ShardTime(now), 100);
+                }
+                let has = misses.has(sender(1), ShardTime(now), 100);
+                assert!(has || !(399..=499).contains(&now), "{others_every}, {now}");
+                assert!(!has || (399..699).contains(&now), "{others_every}, {now}");
+            }
+        }
+    }
+}
