@@ -1,0 +1,26 @@
+# nat-stream-ended-with-no-sweep
+
+## How it showed
+
+In the [check of the promises](../audit.md#the-check-after-the-fixes), the scenario `tight` has a pool that is nearly used up, and no attack. Live UDP and ICMP flows vanished with no fault, and their ports went to
+other flows: 1,162 were missing from a listing, and 1,068 ports were given out again while the clients still used them. The same seed had no breach with `flows.inbound_share = 1`, at which every review passes.
+
+## Cause
+
+The fix for [nat-blind-sweep-fills-pool](nat-blind-sweep-fills-pool.md) went by a flow's rate alone. So where many subscribers each had a slow stream, it took those for a sweep, and their packets prolonged nothing.
+
+## Fix
+
+A sweep has to guess ports, and so sends packets that have no flow. A stream does not. Each owner remembers for a timeout or more which remote ends have sent such a packet (`misses.rs`). A flow that a subscriber opened
+is held to a part of the blocks and the subscribers' entries only if its own far end is among those.
+
+## Test
+
+`refresh::with_every_block_taken_no_trickle_is_ended_unless_its_own_far_end_guesses_ports` and `misses::tests` in `keel-functions`. The tests of the sweep pass unchanged.
+
+## Cost
+
+- A UDP or ICMP packet from outside that has no flow sets three bits. That takes 16 kB for each shard and protocol. The instructions were not counted.
+- A far end that knows its flows, and never misses, can keep their blocks at any rate, as it could before the sweep was dealt with.
+- **A slow stream can still be ended with no attack**: if its far end has also sent a packet that came too late, or the filter is crowded by tens of thousands of other ends; if its subscriber's quota or the shard's table is short;
+  or if it was opened from outside. [docs/limits.md](../../docs/limits.md#flows-that-only-the-far-end-sends-on) has the figures.
