@@ -1,6 +1,6 @@
-//! The remote ends that have lately sent a UDP or ICMP packet for which there was no flow.
+//! The remote ends that have lately sent many UDP or ICMP packets for which there was no flow.
 //!
-//! That is what tells a sweep from streams: one who has to guess the ports must miss. The ends are kept in a Bloom filter, so a flood
+//! That is what tells a sweep from streams: one who has to guess the ports must miss. The misses are kept in a count-min sketch, so a flood
 //! takes no more memory, and can only make more of them seem to have missed. It is not replicated, since a sweep soon misses again.
 
 use std::collections::BTreeMap;
@@ -9,8 +9,11 @@ use std::net::SocketAddrV4;
 use keel_packet::Protocol;
 use keel_state::{ShardId, ShardTime};
 
-/// One bit for each value of a `u16`.
-type Filter = [u64; 1024];
+/// Fewer may be late answers. With so few guesses in a timeout, and no way to learn which hit, a sweep gains nothing.
+const MANY: u8 = 16;
+const COUNTS: usize = 1 << 14;
+
+type Sketch = [u8; COUNTS];
 
 /// Whose packet it was.
 #[derive(Clone, Copy)]
@@ -25,12 +28,12 @@ pub(crate) struct Misses(BTreeMap<(ShardId, u8), Box<Generations>>);
 
 struct Generations {
     newer_since: ShardTime,
-    newer: Filter,
-    older: Filter,
+    newer: Sketch,
+    older: Sketch,
 }
 
 impl Misses {
-    /// Remembers `sender` for `timeout_ms` at least.
+    /// Remembers a miss for `timeout_ms` at least.
     #[inline(never)]
     pub fn note(&mut self, sender: Sender, now: ShardTime, timeout_ms: u32) {
         let fresh = || Box::new(Generations { newer_since: now, newer: [0; _], older: [0; _] });
@@ -40,15 +43,18 @@ impl Misses {
             seen.older = if age == 1 { seen.newer } else { [0; _] };
             (seen.newer, seen.newer_since) = ([0; _], now);
         }
-        bits(sender.remote).into_iter().for_each(|(word, bit)| seen.newer[word] |= bit);
+        places(sender.remote).into_iter().for_each(|at| seen.newer[at] = seen.newer[at].saturating_add(1));
     }
 
-    /// Whether `sender` may have missed within the last `timeout_ms`.
-    pub fn has(&self, sender: Sender, now: ShardTime, timeout_ms: u32) -> bool {
-        let is_in = |filter: &Filter| bits(sender.remote).iter().all(|&(word, bit)| filter[word] & bit != 0);
+    /// Whether `sender` may have missed many times within the last `timeout_ms`.
+    pub fn are_many(&self, sender: Sender, now: ShardTime, timeout_ms: u32) -> bool {
         self.0.get(&(sender.shard, sender.protocol as u8)).is_some_and(|seen| {
-            let age = seen.age(now, timeout_ms);
-            age <= 1 && is_in(&seen.newer) || age == 0 && is_in(&seen.older)
+            let count = |at: usize| match seen.age(now, timeout_ms) {
+                0 => seen.newer[at].saturating_add(seen.older[at]),
+                1 => seen.newer[at],
+                _ => 0,
+            };
+            places(sender.remote).into_iter().all(|at| count(at) >= MANY)
         })
     }
 }
@@ -60,11 +66,11 @@ impl Generations {
     }
 }
 
-/// The hash needs no secret: whoever could aim at an end's bits could as well miss in its name.
-fn bits(end: SocketAddrV4) -> [(usize, u64); 3] {
+/// The hash needs no secret: whoever could aim at an end's counts could as well miss in its name.
+fn places(end: SocketAddrV4) -> [usize; 3] {
     let mix = |hash: u64| (hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let hash = mix(mix(u64::from(end.ip().to_bits()) << 16 | u64::from(end.port())));
-    [16, 32, 48].map(|shift| (hash >> shift) as u16).map(|place| (usize::from(place / 64), 1 << (place % 64)))
+    [18, 34, 50].map(|shift| (hash >> shift) as usize % COUNTS)
 }
 
 #[cfg(test)]
@@ -77,14 +83,17 @@ mod tests {
     }
 
     #[test]
-    fn a_miss_is_remembered_for_a_timeout_and_forgotten_within_three() {
+    fn misses_are_remembered_for_a_timeout_and_forgotten_within_three() {
         for others_every in [1, 7, 99, 101, 1000] {
             let mut misses = Misses::default();
             for now in 0..800 {
-                if now % others_every == 0 || now == 399 {
-                    misses.note(sender(u16::from(now == 399)), ShardTime(now), 100);
+                if now % others_every == 0 {
+                    misses.note(sender(0), ShardTime(now), 100);
                 }
-                let has = misses.has(sender(1), ShardTime(now), 100);
+                if now == 399 {
+                    (0..MANY).for_each(|_| misses.note(sender(1), ShardTime(now), 100));
+                }
+                let has = misses.are_many(sender(1), ShardTime(now), 100);
                 assert!(has || !(399..=499).contains(&now), "{others_every}, {now}");
                 assert!(!has || (399..699).contains(&now), "{others_every}, {now}");
             }
