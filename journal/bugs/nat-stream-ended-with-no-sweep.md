@@ -18,7 +18,7 @@ The first version took one such packet as enough. The same seed then still had 1
 
 ## Test
 
-`refresh::with_every_block_taken_no_trickle_is_ended_unless_its_own_far_end_guesses_ports` and `misses::tests` in `keel-functions`. The tests of the sweep pass unchanged.
+`refresh::with_every_block_taken_no_trickle_is_ended_unless_its_own_far_end_guesses_ports` and `misses::tests` in `keel-functions`. The first was seen to fail without the fix. The tests of the sweep pass unchanged.
 
 ## Cost
 

@@ -92,6 +92,17 @@ fn with_every_block_taken_no_trickle_is_ended_unless_its_own_far_end_guesses_por
 }
 
 #[test]
+#[should_panic = "a stream was ended"]
+fn open_bug_trickles_that_fill_a_subscribers_quota_are_ended() {
+    let mut rig = Rig::new("subscribers.flow_limit = 16");
+    let ends: Vec<_> = (1..=16).map(|port| rig.open(subscriber(0, port)).unwrap()).collect();
+    for _ in 0..10 {
+        rig.wait(200.0);
+        assert!(ends.iter().all(|&to| rig.inbound(&udp(SERVER, to)).is_ok()), "a stream was ended");
+    }
+}
+
+#[test]
 fn a_scan_keeps_nobody_from_subscribers_who_are_there_and_few_of_those_who_have_left() {
     type Knock = fn(SocketAddrV4, SocketAddrV4) -> Vec<u8>;
     let syn: Knock = |from, to| Tcp::syn(0).between(from, to);
