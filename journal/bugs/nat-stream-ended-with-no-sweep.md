@@ -11,10 +11,11 @@ The fix for [nat-blind-sweep-fills-pool](nat-blind-sweep-fills-pool.md) went by 
 
 ## Fix
 
-A sweep has to guess ports, and so sends packets that have no flow. A stream does not. Each owner remembers for a timeout or more which remote ends have sent 16 such packets (`misses.rs`). A flow that a subscriber opened
+A sweep has to guess ports, and so sends packets that have no flow. A stream does not. Each owner remembers for a timeout or more which remote ends have sent such packets to 16 ports (`misses.rs`). A flow that a subscriber opened
 is held to a part of the blocks and the subscribers' entries only if its own far end is among those.
 
 The first version took one such packet as enough. The same seed then still had 11 flows missing, and the three that were traced had each had one stray packet in the far end's name.
+The second counted every miss, and still lost one flow. A split had just dropped some 20 of its packets, which a deposed owner with no record of it presumably took for misses. So a run of misses at one port now counts once.
 
 ## Test
 
@@ -22,7 +23,7 @@ The first version took one such packet as enough. The same seed then still had 1
 
 ## Cost
 
-- A UDP or ICMP packet from outside that has no flow raises three counts. They take 32 kB for each shard and protocol. The instructions were not counted.
+- A UDP or ICMP packet from outside that has no flow raises three counts. They take 64 kB for each shard and protocol. The instructions were not counted.
 - A far end that knows its flows, and never misses, can keep their blocks at any rate, as it could before the sweep was dealt with.
-- **A slow stream can still be ended with no attack**: if its far end has also sent 16 packets too late, or some 50,000 misses of others crowd the shard's counts; if its subscriber's quota or the shard's table is short;
+- **A slow stream can still be ended with no attack**: if its far end has also sent too late to 16 ports, or some 50,000 misses of others crowd the shard's counts; if its subscriber's quota or the shard's table is short;
   or if it was opened from outside. [docs/limits.md](../../docs/limits.md#flows-that-only-the-far-end-sends-on) has the figures.

@@ -30,20 +30,27 @@ struct Generations {
     newer_since: ShardTime,
     newer: Sketch,
     older: Sketch,
+    /// For each count, a digest of the end that was last missed.
+    targets: [u16; COUNTS],
 }
 
 impl Misses {
-    /// Remembers a miss for `timeout_ms` at least.
+    /// Remembers a miss for `timeout_ms` at least. Another at the same `target` is no new guess: a deposed owner sees a stream so.
     #[inline(never)]
-    pub fn note(&mut self, sender: Sender, now: ShardTime, timeout_ms: u32) {
-        let fresh = || Box::new(Generations { newer_since: now, newer: [0; _], older: [0; _] });
+    pub fn note(&mut self, sender: Sender, target: SocketAddrV4, now: ShardTime, timeout_ms: u32) {
+        let fresh =
+            || Box::new(Generations { newer_since: now, newer: [0; _], older: [0; _], targets: [0; _] });
         let seen = self.0.entry((sender.shard, sender.protocol as u8)).or_insert_with(fresh);
         let age = seen.age(now, timeout_ms);
         if age > 0 {
             seen.older = if age == 1 { seen.newer } else { [0; _] };
             (seen.newer, seen.newer_since) = ([0; _], now);
         }
-        places(sender.remote).into_iter().for_each(|at| seen.newer[at] = seen.newer[at].saturating_add(1));
+        let target = target.port() ^ target.ip().to_bits() as u16;
+        for at in places(sender.remote) {
+            let is_new = std::mem::replace(&mut seen.targets[at], target) != target;
+            seen.newer[at] = seen.newer[at].saturating_add(is_new.into());
+        }
     }
 
     /// Whether `sender` may have missed many times within the last `timeout_ms`.
@@ -88,10 +95,12 @@ mod tests {
             let mut misses = Misses::default();
             for now in 0..800 {
                 if now % others_every == 0 {
-                    misses.note(sender(0), ShardTime(now), 100);
+                    misses.note(sender(0), sender(0).remote, ShardTime(now), 100);
                 }
                 if now == 399 {
-                    (0..MANY).for_each(|_| misses.note(sender(1), ShardTime(now), 100));
+                    (100..)
+                        .take(MANY.into())
+                        .for_each(|port| misses.note(sender(1), sender(port).remote, ShardTime(now), 100));
                 }
                 let has = misses.are_many(sender(1), ShardTime(now), 100);
                 assert!(has || !(399..=499).contains(&now), "{others_every}, {now}");

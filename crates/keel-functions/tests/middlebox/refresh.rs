@@ -82,9 +82,9 @@ fn with_every_block_taken_no_trickle_is_ended_unless_its_own_far_end_guesses_por
             (0..128).map(|n| rig.outbound(&query(subscriber(n, 1), SERVER)).unwrap()).collect();
         for round in 0..10 {
             rig.wait(200.0);
-            // Someone else scans, and the far end itself sends one stray packet.
+            // Someone else scans, and the far end itself streams to one port that has no flow.
             ends.iter().for_each(|&to| assert!(rig.inbound(&answer(STRANGER, to)).is_err()));
-            assert!(rig.inbound(&answer(SERVER, with_port(ends[0], 9))).is_err());
+            (0..20).for_each(|_| assert!(rig.inbound(&answer(SERVER, with_port(ends[0], 9))).is_err()));
             let lost = ends.iter().filter(|&&to| rig.inbound(&answer(SERVER, to)).is_err()).count();
             assert_eq!(lost, 0, "round {round}");
         }

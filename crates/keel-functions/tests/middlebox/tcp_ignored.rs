@@ -244,3 +244,16 @@ fn open_bug_late_copies_of_an_earlier_syn_and_its_answer_replace_a_quiet_connect
     send(&mut tcp, false, Tcp::at(1_000_001).ack(5_000_001));
     assert_lives(&mut tcp, NEXT);
 }
+
+/// Its receiver obeys this RST, and so sends no challenge.
+#[test]
+#[should_panic = "it outlives its RST"]
+fn open_bug_an_exact_rst_after_a_longer_retransmission_ends_nothing() {
+    let (mut tcp, [client, server]) = (Connection::established(""), NEXT);
+    for segment in [10, 20].map(|len| Tcp::at(server).ack(client).data(len)) {
+        send(&mut tcp, true, segment);
+    }
+    send(&mut tcp, true, Tcp::rst(server + 20));
+    tcp.rig.wait(242.0);
+    assert_eq!(tcp.rig.live_flows(), 0, "it outlives its RST");
+}
