@@ -131,3 +131,77 @@ The load was light between the floods, about 55,000 packets/s. **It found no bre
 - **Floods cost other subscribers much**, which led to [a change](0046-parking.md#what-failed-and-wrong-guesses). One lab, with 12 workers and a flood on 8 CPUs, also had three failovers with no fault.
 
 It did not cover hairpins, ICMP, three copies, zones, I/O threads, or delay between nodes.
+
+## The check after the fixes
+This was independent: `audit/run`, against the frozen [list of promises](../audit/promises.md). It had 34 labs, 231 episodes and 30 M packets, of which the client missed none. Two or three labs ran at once, on a
+busy machine. Fixes were still being made, and **no run was on the last commit**.
+
+| Programs | Commit |
+|---|---|
+| A | `bbe7b4e` |
+| B | `0bb501d`, with the warning below |
+| C | B, with the first version of the fix for streams |
+| D | `f9b56d3`, with the warning and the second version |
+| E | `7ef51e3`, with the warning and the third version, which stands |
+
+### Every breach
+
+| Promise | What happened | Now |
+|---|---|---|
+| B2 B3 B4 G6 L1 C4, in `tight` | With no attack, the defence against sweeps ended live streams, and their ports went to other flows | [Mended](bugs/nat-stream-ended-with-no-sweep.md) for blocks and entries. It is open for a full quota or table |
+| M1, in `no_tcp` | A node without the policy refused new flows, and nothing warned | [Mended](bugs/status-silent-node-lacks-policy.md) |
+| G5, on D and E | Up to 4% of the packets sent to expired flows got in. All that were looked at were TCP, and the seven that were traced followed a retransmission with new data in it. Since `c3fcbf9` no FIN or RST is believed until that is acknowledged | **Open**, in [known defects](../docs/known-defects.md#found-by-the-checks-of-the-fixes). The client never acknowledges a FIN, which a real end would, but an exact RST is truly missed |
+| G5, on A | Four packets got in. The three that were traced followed an RST beyond lost data, which a real end would have challenged | The client was wrong: see below |
+| U2, once | A member of etcd with an empty disk had the leader's snapshot in 0.2 s, but answered clients only after 5.2 s, where the check allows about 5. etcd's announcement of itself got no answer, and it repeats that only after 5 s | **Open**, with no test, since it is by chance. The limit was not changed |
+| W and M1, in `defects` | Four outages lasted too long, and 19 statuses told of no loss | Known: `cluster-partition-both-sides-stay`, `router_mtu`, `slow_path` and `no_route` |
+
+No takeover took over 300 ms. No mapping changed, no port was held twice and no forbidden packet passed, but for the first row.
+
+### Changes to the checker
+The judge, its limits and the scenarios are as they were.
+- **A TCP connection that has lost a segment, or had one out of order, ends as a real one does.** What is missing is sent and acknowledged before a FIN, and an RST is challenged and repeated. It must then expire as before. That is about one in 25 of those that end by an RST.
+  All others must still end at their first RST. On A, `votes`, `disks`, `overlap` and both runs of `takeover` had the old client.
+- **A `keel apply` that failed is run again** once the cluster has settled, as its message says. Otherwise P1 went unjudged in `no_tcp`. D and E had this.
+- Nothing was needed for `keel guard-etcd`, or for the files of the block log.
+
+`audit/run --selftest` was run twice, and **both times it missed the planted breach of B1**, and noticed all others. That plant is 40 ms over the limit, and the judge takes off the client's own stalls, which were many. That
+may be why, but was not shown. So the result for B1 is weaker than the rest, and the selftest should be repeated on a quiet machine.
+
+### The runs
+
+| Programs | Arguments | Seed | Episodes | Packets | Breaches |
+|---|---|---|---|---|---|
+| A | `votes` | 1133865997 | 1 | 470,182 |  |
+| A | `disks` | 511313868 | 2 | 300,357 |  |
+| A | `takeover` | 1442884176 | 11 | 1,053,961 | G5 1 |
+| A | `overlap` | 1836062018 | 7 | 996,732 | G5 1 |
+| A | `takeover --episodes no_tcp,fault_without_etcd,quick_restart,quick_reboot --seconds 70` | 179413471 | 7 | 1,107,798 | G5 2, M1 16 |
+| A | `defects --episodes hung_log_disk,etcd_full,old_disk,empty_disk` | 105004216 | 4 | 770,875 | U2 1 |
+| A | `hairpins` | 1735903992 | 9 | 784,537 |  |
+| A | `tight` | 845748683 | 8 | 1,015,733 | B2 29, B3 1,271, B4 1,068, G6 1,893, L1 94, C4 963 |
+| A | `zones --episodes lost_routers,zones,stall_then_crash --seconds 70` | 1635338174 | 12 | 1,249,633 |  |
+| A | `xdp` | 538078876 | 9 | 815,667 |  |
+| A | `direct` | 1096140776 | 3 | 852,430 |  |
+| A | `three --episodes storm,two_crashes,chaos --seconds 70` | 1567902812 | 6 | 1,308,153 |  |
+| A | `three` | 1698543152 | 8 | 864,520 |  |
+| A | `zones` | 1951108607 | 7 | 711,970 |  |
+| A | `tight --set flows.inbound_share=1` | 845748683 | 9 | 1,077,017 |  |
+| A | `io` | 313430161 | 6 | 907,664 |  |
+| A | `defects` | 931155160 | 11 | 1,852,646 | W1 4, M1 19 |
+| B | `takeover --episodes no_tcp,quick_restart,quick_reboot,fault_without_etcd --seconds 70` | 142505830 | 10 | 1,213,412 |  |
+| B | `hairpins --episodes network,storm,kill --seconds 70 --set cluster.mtu=1280 --set path.mtu=1500 --set node.park_from_bytes=0` | 2096897026 | 6 | 1,166,854 |  |
+| C | `tight` | 845748683 | 9 | 1,218,889 | B3 11, B4 19, G6 42, L1 1, C4 37 |
+| C | `tight` | 1389637560 | 2 | 1,222,782 | B3 4, B4 32, G6 41, C4 3 |
+| D | `tight` | 845748683 | 9 | 1,171,925 | G6 1, G5 140, C4 2 |
+| D | `tight` | 499032422 | 11 | 1,340,210 | G5 107 |
+| D | `votes` | 352303986 | 1 | 468,127 |  |
+| D | `disks` | 828145216 | 2 | 294,236 | G5 2 |
+| D | `takeover` | 602879410 | 8 | 831,970 | G5 50 |
+| D | `overlap` | 1032075224 | 5 | 948,635 | G5 6 |
+| D | `hairpins` | 824360691 | 9 | 785,999 |  |
+| D | `three --episodes storm,two_crashes` | 51319187 | 4 | 686,360 |  |
+| D | `takeover --episodes no_tcp,quick_restart,hung_log_disk --seconds 0` | 1118333480 | 3 | 944,014 | G5 75 |
+| D | `zones --episodes lost_routers,zones` | 1131583760 | 8 | 500,823 |  |
+| D | `xdp` | 691438140 | 8 | 461,075 | G5 15 |
+| E | `tight` | 845748683 | 9 | 599,643 | G5 154 |
+| E | `tight` | 551080019 | 7 | 460,430 | G5 146 |
