@@ -17,7 +17,7 @@ accepted fit in one request.
 
 ## Test
 
-`check_config::rules_that_etcd_could_not_replace_are_refused` in `keel`. On a lab, the old program failed at the step from 6,000 rules to 6,001. The new one took that step, and then went through 14,000, 14,001
+`check_config::rules_that_etcd_could_not_replace_are_refused` in `keel`. The old program accepts its file of 17,000 rules. On a lab, the old program failed at the step from 6,000 rules to 6,001. The new one took that step, and then went through 14,000, 14,001
 and 14,002.
 
 ## Cost

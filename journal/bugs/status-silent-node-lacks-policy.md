@@ -17,7 +17,7 @@ Each node's view lists the peers whose heartbeats name an older version (`Contro
 ## Test
 
 `warnings::tests::a_node_that_lacks_the_policy_is_named_even_if_it_cannot_be_asked` in `keel`, and one more assertion in the lab's `apply::a_change_is_not_reported_in_force_while_an_owner_lacks_it_and_a_rerun_finishes_it`.
-The episode `no_tcp` had 16 breaches without the fix. With it, three such episodes had none, though as many flows were refused.
+That assertion was seen to fail with the old program. The episode `no_tcp` had 16 breaches without the fix. With it, three such episodes had none, though as many flows were refused.
 
 ## Cost
 
