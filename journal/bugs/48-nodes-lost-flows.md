@@ -81,3 +81,14 @@ Each listing of the bench ends with one more `keel status`.
 - The 48-node run itself was not repeated. On the 7 CPUs at hand 48 nodes did not start, even with almost no traffic. In one of the two tries etcd was electing three times a second, and a node gave up on it.
 - While etcd is starved no shard changes hands, whatever the nodes do. Their reads are not paced: each node reads the whole again from a member whenever that has been silent for a second. Pacing those as well made no difference in a trial with 48 clients.
 - The copies of one proposal still go to all three members.
+
+## Independent check
+**Pacing.** One way to make a takeover late was found and mended: [cluster-pace-spent-by-false-alarm](cluster-pace-spent-by-false-alarm.md). The rest was judged by reading. A proposal costs the same however many
+shards it has, and each rewrite earns ten, so many shards or the loss of a zone leave more of the burst, and not less. In a long outage the slow retries are free, so the burst is earned back while it lasts.
+A first request half a second after the last is never refused.
+
+**Dating.** By reading, a regression is newly missed only by a read that began between the round in which the entry was learnt and the next. The next read finds it, and a restored or wiped etcd is caught by rule 16 whatever it holds.
+
+**The judge is as strict.** A flow that the stall excuses always ends as a breach or as unjudged, and either gives exit status 1, before any other. `make stalls` and `make soak` accept only 0 and 3,
+`scripts/number` counts unjudged flows as a failure, and each lab test that demands no breach of a bench also demands that status or no unjudged flow. This was traced through the code, and those targets were not run.
+One thing is less: `--lost` does not list such flows.

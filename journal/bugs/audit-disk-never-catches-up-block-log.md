@@ -38,8 +38,8 @@ By reading, a node also listed all its files once for each node that asked, on a
 A lab of four nodes on three busy cores refilled 720 hours, which were 5,760 files and 465 MB. That went at about 30 MB/s, or 130 small files a second, and nothing was copied twice. All 100 flows answered
 at every look, and `keel status` took at most 0.14 s. At that rate 180 days of a carrier's log take over a day. A first pass over 35,000 files had not ended after 130 s. A log of terabytes is still unmeasured.
 
-Left as it is: a node in contact whose disk cannot be listed counts as away, so its older hours get no new copy until the disk is replaced or the node forgotten. That node warns when it writes.
-And an hour that a slow calendar dated before `keep_days` is kept, but not restored.
+Two more were mended after a second check: [log-scrub-unlisted-disk](log-scrub-unlisted-disk.md) and [log-scrub-slow-calendar](log-scrub-slow-calendar.md).
 
 `a_node_that_comes_back_with_an_empty_disk_gets_its_events_back` was seen to fail with the scrub switched off. To delete the event twice in `nobody_is_an_answer_only_while_the_log_is_whole` only made its race
-rarer. It now deletes it before each question, and demands the same answer.
+rarer. It now deletes it before each question, and demands the same answer. The second check found that as strict as before. But both forms would have
+retried past a wrong `nobody`, which now fails the test at once.

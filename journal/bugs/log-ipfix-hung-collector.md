@@ -19,3 +19,8 @@ mend that too. It was not tried: it needs a new connection every few seconds, an
 
 ## Cost
 Up to about 20 MB on each node. After a reset or a time-out the collector gets up to 300,000 repeats from each node, at up to 8,000 a second. Nothing changes for a packet.
+
+## Independent check
+The replay was read for each way in which a connection ends, also in the middle of a replay, and nothing new was found. Its tests pass.
+The restart that is described above is **still open**, and no fix was tried. It now has an entry in docs/known-defects.md, and the test `open_bug_what_a_hung_collector_has_not_read_outlasts_a_restart_of_the_node`.
+A collector whose receive buffer is over 6 MB can also hold more than is replayed.

@@ -15,3 +15,7 @@ The sender says for how long its folder has been idle, by its own uptime. The re
 
 ## Cost
 One more field in a request between nodes (`FORMAT` 10), and one small file in each restored hour. A sender without `keep_days` keeps no count, so its lines begin the wait again.
+
+## Independent check
+Read for a way to expire an hour early, and its test rerun. A crash between the marks only lengthens the wait, and the calendar must still agree.
+The count that it sends also mends [log-scrub-slow-calendar](log-scrub-slow-calendar.md).

@@ -15,3 +15,6 @@ A node whose file could not be read in this pass is not sent lines for it. If th
 
 ## Cost
 None.
+
+## Independent check
+Read, and its test rerun: it holds. A disk that cannot even be listed was left as if it were away, which is now mended: [log-scrub-unlisted-disk](log-scrub-unlisted-disk.md).

@@ -17,3 +17,6 @@ On a lab, a node that was killed while it was being filled got the rest when it 
 
 ## Cost
 While that node is away, the hours that it lacks have one copy, and the scrub does not warn of them: it takes them to be on that node's disk, as with any node that is away.
+
+## Independent check
+Read, and its tests rerun: it holds. The lack of a warning, under Cost, is now mended: [log-scrub-half-filled](log-scrub-half-filled.md).

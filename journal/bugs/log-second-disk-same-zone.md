@@ -25,3 +25,5 @@ Events of the time that a zone was away end up on three or four disks.
 The case says `mended` on the merged code. To confirm within one zone while every other is away was judged, by argument, to lose nothing that waiting would save: the backlog would be in that zone alone too.
 That holds only if the copying begins as soon as a zone is back, and a long pass put it off: [log-scrub-stale-pass](log-scrub-stale-pass.md).
 One fault still stops new subscribers, as the cost says: the disk of the only node in the second of two zones.
+A second check left that so, since no design avoids it. With no storage in that zone, and the backlog full, a new block is either refused or is recorded in one zone alone. Unlike with a zone that is away,
+waiting does save something here, since that node has a copy of the backlog. Keel refuses, and docs/logging.md says how the operator can choose otherwise.

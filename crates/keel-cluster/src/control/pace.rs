@@ -14,7 +14,12 @@ use crate::Rewrite;
 pub(super) const RETRY: Duration = Duration::from_millis(20);
 /// Once an election would long be over, retries slow down to this.
 const SLOW_RETRY: Duration = Duration::from_millis(500);
-/// How many proposals in a row may come sooner than that: a second's worth. One is earned back in each [`SLOW_RETRY`].
+/// A failover that has been wanted for this long is late anyway, and is asked for no more often than [`LATE_RETRY`].
+/// So one that comes to nothing leaves enough of the burst for the next.
+const URGENT_FOR: Duration = Duration::from_millis(300);
+/// A little under [`RETRY`], since a round may come late.
+const LATE_RETRY: Duration = Duration::from_millis(18);
+/// How many proposals in a row may come sooner than [`SLOW_RETRY`]. One is earned back in each such time.
 const BURST: u32 = 80;
 /// And this many by each rewrite that etcd has made.
 const EARNED_BY_REWRITE: u32 = 10;
@@ -54,6 +59,11 @@ impl Pace {
         true
     }
 
+    /// How soon to come back with the rewrites that were last asked for.
+    pub fn interval(&self, now: Time, retry: Duration) -> Duration {
+        if now.since(self.first_at) < URGENT_FOR { retry } else { retry.max(LATE_RETRY) }
+    }
+
     /// Takes in an entry that is news.
     pub fn note_entry(&mut self, shard: ShardId, entry: &Entry) {
         if self.proposed.iter().any(|rewrite| rewrite.shard == shard && rewrite.new == *entry) {
@@ -63,7 +73,7 @@ impl Pace {
 
     fn patience(&self, now: Time, rewrites: &[Rewrite], retry: Duration) -> Duration {
         match rewrites.iter().any(|rewrite| rewrite.new.cause.is_failover()) {
-            true if now.since(self.first_at) < 2 * SLOW_RETRY => retry,
+            true if now.since(self.first_at) < 2 * SLOW_RETRY => self.interval(now, retry),
             true => SLOW_RETRY,
             // Every node may have shards to move at once, and none of that is urgent. So the wait doubles.
             false => self.last_at.since(self.first_at).clamp(RETRY, SLOW_RETRY),

@@ -80,11 +80,11 @@ impl Control {
     fn propose(&mut self, now: Time, rewrites: Vec<Rewrite>) {
         // Where heartbeats are punctual etcd is too, and an answer is overdue sooner.
         let retry = RETRY.min(self.timers().timeout() / 2);
-        if !rewrites.is_empty() {
-            self.plan_at = now + retry;
-        }
         if self.pace.admits(now, &rewrites, retry) {
             rewrites.chunks(REWRITES_AT_ONCE).for_each(|rewrites| self.propose_together(rewrites));
+        }
+        if !rewrites.is_empty() {
+            self.plan_at = now + self.pace.interval(now, retry);
         }
     }
 

@@ -84,3 +84,20 @@ fn a_node_that_keeps_changing_its_mind_does_not_flood_an_etcd_that_is_silent() {
     cut_off(&mut cluster, next.backups[0]);
     assert!(proposals(&mut cluster, [250])[0] >= 10);
 }
+
+/// No rewrite came of the earlier trouble, so nothing was earned back.
+#[test]
+fn a_takeover_soon_after_a_false_alarm_in_an_outage_of_etcd_is_still_asked_for_throughout_an_election() {
+    let mut cluster = Cluster::new(3, 2, 1);
+    let owner = cluster.map[0].as_ref().unwrap().owner;
+    cut_off(&mut cluster, owner);
+    proposals(&mut cluster, [1200]);
+    cluster.broken.clear();
+    proposals(&mut cluster, [1000]);
+    cluster.run(500);
+    assert_eq!(cluster.map[0].as_ref().unwrap().owner, owner);
+
+    cut_off(&mut cluster, owner);
+    let tries = proposals(&mut cluster, [50; 6]);
+    assert!(tries[3..].iter().all(|&tries| tries >= 2), "{tries:?}");
+}

@@ -181,6 +181,7 @@ fn nobody_is_an_answer_only_while_the_log_is_whole() -> Result<()> {
     wait::until("`keel who` to find a gap", || {
         run(&mut delete)?;
         let (status, answer) = who(&lab, flow.external, now)?;
+        assert_ne!(answer["answer"], "nobody", "no later try makes up for a wrong answer");
         ensure!(status == Some(4) && answer["answer"] == "gap", "{status:?}: {answer}");
         Ok(())
     })

@@ -430,6 +430,65 @@ async fn a_pass_does_not_go_on_with_nodes_that_have_changed_since_it_began() {
 }
 
 #[tokio::test]
+async fn hours_that_wait_for_a_node_which_left_while_it_was_being_filled_are_warned_of() {
+    let mut cluster = Cluster::new("half-filled", "...").await;
+    assert!(cluster.store(0, 1..=200).await);
+    cluster.scrub(&[0]).await;
+    fs::remove_dir_all(cluster.folder(1)).unwrap();
+    let faults = &cluster.nodes[1].faults;
+    faults.is_stuck.store(true, Ordering::Relaxed);
+    tokio::select! {
+        () = cluster.scrub(&[0]) => unreachable!(),
+        () = faults.has_stuck.notified() => cluster.cut_off(&[1]),
+    }
+    cluster.scrub(&[0]).await;
+    assert_eq!(cluster.counts(), [200, 0, 0]);
+    assert!(cluster.warnings(0).contains("n1 is away"), "{}", cluster.warnings(0));
+
+    faults.is_stuck.store(false, Ordering::Relaxed);
+    cluster.cut_off(&[]);
+    cluster.scrub(&[0, 0]).await;
+    cluster.cut_off(&[1]);
+    cluster.scrub(&[0]).await;
+    assert_eq!((cluster.counts(), cluster.warnings(0)), (vec![200, 200, 0], String::new()));
+}
+
+#[tokio::test]
+async fn what_a_disk_had_is_copied_once_it_has_been_unreadable_for_long() {
+    let mut cluster = Cluster::new("written-off", "...").await;
+    assert!(cluster.store(0, 1..=100).await);
+    cluster.scrub(&[0]).await;
+    cluster.break_disk(1);
+    cluster.scrub(&[0]).await;
+    assert_eq!(cluster.counts(), [100, 0, 0]);
+
+    cluster.cut_off(&[2]);
+    let mut scrubber = cluster.scrubber(0);
+    scrubber.write_off_after = Duration::ZERO;
+    cluster.look(0, &mut scrubber).await;
+    assert!(cluster.warnings(0).contains("n1"));
+    cluster.cut_off(&[]);
+    cluster.look(0, &mut scrubber).await;
+    assert_eq!((cluster.counts(), cluster.warnings(0)), (vec![100, 0, 100], String::new()));
+}
+
+/// The events are dated years ago.
+#[tokio::test]
+async fn an_hour_that_a_slow_calendar_dated_long_ago_is_restored_for_as_long_as_it_is_kept() {
+    let mut cluster = Cluster::keeping("slow-calendar", "..", |node| Some([10, 2][usize::from(node)])).await;
+    assert!(cluster.store(0, 1..=1).await);
+    let expiry = cluster.nodes[0].disk.files.expiry(Time::default());
+    for (days, restored) in [(0, 1), (1, 1), (2, 0)] {
+        let now = Time::default() + Duration::from_secs(days * 86_400);
+        expiry.delete_older_than(10, now, calendar_ms()).unwrap();
+        fs::remove_dir_all(cluster.folder(1)).unwrap();
+        cluster.scrub(&[0]).await;
+        let has = |node| cluster.paths(node).iter().filter(|it| it.ends_with("shard-0.jsonl")).count();
+        assert_eq!([has(0), has(1)], [1, restored], "after {days} days");
+    }
+}
+
+#[tokio::test]
 async fn a_node_that_keeps_restarting_does_not_stop_the_scrub() {
     let mut cluster = Cluster::new("flapping", "...").await;
     assert!(cluster.store(0, 1..=1).await);

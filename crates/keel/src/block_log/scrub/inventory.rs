@@ -50,8 +50,9 @@ pub(crate) enum Reply {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Listing {
-    /// The node deletes earlier hours, so it is no use to send it any.
-    pub keeps_from: u64,
+    /// The node deletes earlier hours, once they have also been idle for `keep_days`.
+    keeps_from: u64,
+    keep_days: Option<u32>,
     pub hours: BTreeMap<u64, Hour>,
 }
 
@@ -106,7 +107,14 @@ impl Listing {
             Err(error) if error.kind() == ErrorKind::NotFound => BTreeMap::new(),
             hours => hours.with_context(|| format!("cannot read {}", files.root().display()))?,
         };
-        Ok(Self { keeps_from: keep_days.map_or(0, oldest_hour), hours })
+        Ok(Self { keeps_from: keep_days.map_or(0, oldest_hour), keep_days, hours })
+    }
+
+    /// Whether it is any use to send the node an hour. One that a slow calendar dated is younger than its name, which
+    /// only `idle` shows.
+    pub fn keeps(&self, hour: u64, idle: Option<Duration>) -> bool {
+        let is_young = |(idle, days)| idle < Duration::from_secs(86_400) * days;
+        self.keeps_from <= hour || idle.zip(self.keep_days).is_some_and(is_young)
     }
 
     pub fn bytes_of(&self, hour: u64) -> u64 {

@@ -17,6 +17,8 @@ pub(super) struct Proof {
     pub stamp: u64,
     /// By name, with its stamp on theirs.
     pub witnesses: BTreeMap<String, u64>,
+    /// One whose files have since been seen to differ. If it goes away, it cannot be taken to have the lines.
+    pub doubted: Option<String>,
 }
 
 pub(super) struct Ledger {
@@ -39,6 +41,14 @@ impl Ledger {
     pub fn insert(&mut self, hour: u64, proof: Proof) {
         self.proofs.insert(hour, proof);
         self.is_saved = false;
+    }
+
+    /// `differs` names a witness whose files are no longer as a proof has them.
+    pub fn doubt(&mut self, differs: impl Fn(u64, &Proof) -> Option<String>) {
+        for (&hour, proof) in self.proofs.iter_mut().filter(|(_, proof)| proof.doubted.is_none()) {
+            proof.doubted = differs(hour, proof);
+            self.is_saved &= proof.doubted.is_none();
+        }
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(&u64) -> bool) {

@@ -9,7 +9,7 @@ mod ledger;
 mod pass;
 mod shared;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -36,6 +36,8 @@ const REST_FACTOR: u32 = 100;
 const REST: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(600)];
 /// The rest is so many times shorter after a pass that left something undone.
 const RETRY_DIVISOR: u32 = 10;
+/// A disk that cannot be listed for so long counts as lost. One that only hangs for a while is not worth copying whole.
+const WRITE_OFF_AFTER: Duration = Duration::from_secs(600);
 const SAVE_EVERY: Duration = Duration::from_secs(60);
 
 /// Whether events have been confirmed within one zone since the last pass that could reach another.
@@ -88,6 +90,9 @@ pub(super) struct Scrubber {
     due_at: Instant,
     /// Before a pass may be broken off. It doubles each time, or a node that keeps flapping would stop the scrub.
     at_least: Duration,
+    /// By name, the nodes that have said in every pass since then that their disk cannot be listed.
+    unlisted_since: BTreeMap<String, Instant>,
+    pub write_off_after: Duration,
 }
 
 impl Scrubber {
@@ -101,6 +106,8 @@ impl Scrubber {
             seen: Default::default(),
             due_at: Instant::now(),
             at_least: LOOK_EVERY,
+            unlisted_since: BTreeMap::new(),
+            write_off_after: WRITE_OFF_AFTER,
         }
     }
 
@@ -162,11 +169,23 @@ impl Scrubber {
         let ledger = self.ledger.get_or_insert_with(|| Ledger::load(files));
         ledger.retain(|hour| own.hours.contains_key(hour));
         sleep(grace).await;
-        let pass = Pass::begin(files, &self.credentials, contacts).await;
+        let earlier = &self.unlisted_since;
+        let (now, mut unlisted_since) = (Instant::now(), BTreeMap::new());
+        let is_written_off = |name: &str| {
+            let since = earlier.get(name).copied().unwrap_or(now);
+            unlisted_since.insert(name.to_owned(), since);
+            now - since >= self.write_off_after
+        };
+        let pass = Pass::begin(&self.disk, &self.credentials, contacts, is_written_off).await;
+        self.unlisted_since = unlisted_since;
+        // For all hours at once, since the pass may be broken off, and the next may be unable to ask.
+        ledger.doubt(|hour, proof| pass.changed_witness(proof, hour));
+        ledger.save();
         let found_short = || note_copies(&self.troubles, &Err::<(), _>(anyhow!("they are being copied")));
         let (mut failure, mut saved_at) = (None, Instant::now());
         for (&hour, listed) in own.hours.iter().rev() {
-            if ledger.get(hour).is_some_and(|proof| pass.upholds(proof, hour, listed)) {
+            if let Some(proof) = ledger.get(hour).filter(|proof| pass.upholds(proof, hour, listed)) {
+                failure = pass.check_doubt(proof).err().or(failure);
                 continue;
             }
             match pass.scrub(hour, listed, ledger.get(hour), found_short).await {

@@ -14,7 +14,7 @@ use super::ledger::Proof;
 use crate::admin::{Credentials, Request, Response};
 use crate::block_log::disk::{PATIENCE, connect};
 use crate::block_log::files::oldest_hour;
-use crate::block_log::{Contacts, Files, line};
+use crate::block_log::{Contacts, Files, LocalDisk, line};
 
 /// For a listing of every file, which may not be in the cache.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(60);
@@ -32,10 +32,14 @@ struct Peer<'a> {
 
 pub(super) struct Pass<'a> {
     files: &'a Files,
+    /// Whether this node counts for how long each hour has been idle.
+    counts_idle: bool,
     credentials: &'a Credentials,
     contacts: &'a Contacts,
     /// Best first.
     peers: Vec<Peer<'a>>,
+    /// By name, the nodes whose disks count as lost, and why.
+    written_off: BTreeMap<&'a str, String>,
     /// Why some node that is in contact has not answered.
     silence: RefCell<Option<String>>,
     /// Whether an hour waits for a node that cannot be asked. To read the others like it would only show the same.
@@ -43,8 +47,13 @@ pub(super) struct Pass<'a> {
 }
 
 impl<'a> Pass<'a> {
-    /// Asks the others for their listings.
-    pub async fn begin(files: &'a Files, credentials: &'a Credentials, contacts: &'a Contacts) -> Self {
+    /// Asks the others for their listings, and `is_written_off` about each that says its disk has failed.
+    pub async fn begin(
+        disk: &'a LocalDisk,
+        credentials: &'a Credentials,
+        contacts: &'a Contacts,
+        mut is_written_off: impl FnMut(&str) -> bool,
+    ) -> Self {
         let mut nodes = contacts.ranked();
         nodes.retain(|node| contacts.are_apart(&contacts.me, node));
         let list = |(rank, &node): (usize, &&Registration)| {
@@ -54,16 +63,21 @@ impl<'a> Pass<'a> {
         let mut replies = nodes.iter().enumerate().map(list).collect::<JoinSet<_>>().join_all().await;
         replies.sort_by_key(|(rank, _)| *rank);
         let mut pass = Self {
-            files,
+            files: &disk.files,
+            counts_idle: disk.keep_days.is_some(),
             credentials,
             contacts,
             peers: Vec::new(),
+            written_off: BTreeMap::new(),
             silence: RefCell::default(),
             is_waiting: Cell::default(),
         };
         for (node, (_, reply)) in nodes.into_iter().zip(replies) {
             match reply {
                 Ok(Reply::Listing(listing)) => pass.peers.push(Peer { node, listing }),
+                Err(error) if error.is::<DiskError>() && is_written_off(&node.name) => {
+                    pass.written_off.insert(&node.name, format!("{error:#}"));
+                }
                 other => pass.silence = other.err().map(|error| format!("{error:#}")).into(),
             }
         }
@@ -73,14 +87,34 @@ impl<'a> Pass<'a> {
     /// Whether nothing that the proof rests on has changed. A witness that is away is taken to have its disk still, or
     /// each restart of a node would have all its files copied.
     pub fn upholds(&self, proof: &Proof, hour: u64, own: &Hour) -> bool {
-        let stands = |(name, stamp): (&String, &u64)| {
+        let stands = |name: &String| {
             let witness = self.contacts.others().find(|node| node.name == *name);
-            let listed = self.peers.iter().find(|peer| peer.node.name == *name);
             witness.is_some_and(|witness| self.contacts.are_apart(&self.contacts.me, witness))
-                && listed
-                    .is_none_or(|peer| peer.listing.hours.get(&hour).is_some_and(|it| it.stamp == *stamp))
+                && !self.written_off.contains_key(name.as_str())
         };
-        proof.stamp == own.stamp && proof.witnesses.iter().all(stands)
+        proof.stamp == own.stamp
+            && proof.witnesses.keys().all(stands)
+            && self.changed_witness(proof, hour).is_none()
+    }
+
+    /// One whose listing does not have the hour as the proof does.
+    pub fn changed_witness(&self, proof: &Proof, hour: u64) -> Option<String> {
+        let has_changed = |Peer { node, listing }: &&Peer<'_>| {
+            let listed = listing.hours.get(&hour).map(|it| it.stamp);
+            proof.witnesses.get(&node.name).is_some_and(|&stamp| listed != Some(stamp))
+        };
+        self.peers.iter().find(has_changed).map(|peer| peer.node.name.clone())
+    }
+
+    /// Fails if a proof is upheld only because a witness that had lost the hour cannot be asked. The hour waits for it,
+    /// since no other disk is sized for what it had.
+    pub fn check_doubt(&self, proof: &Proof) -> Result<()> {
+        match proof.doubted.as_ref().filter(|&name| self.peers.iter().all(|peer| peer.node.name != *name)) {
+            Some(name) => {
+                bail!("{name} is away, and was still being filled; `keel forget` it if it will not be back")
+            }
+            None => Ok(()),
+        }
     }
 
     /// Sees to it that every line of an hour is on a second disk, and calls `found_short` before it copies any. There is
@@ -95,17 +129,22 @@ impl<'a> Pass<'a> {
         // Nothing says that a copy of such an hour was lost, so a node that cannot be asked may well have it. If it
         // were copied, a cluster that starts node by node and has no ledgers would double its whole log.
         let can_wait = earlier.is_none() && hour < oldest_hour(0);
-        let targets = self.targets(hour, earlier);
+        let keepers = self.keepers(hour);
+        let targets = Self::targets(keepers.clone(), hour, earlier);
+        if let Some(why) = self.written_off.values().next().filter(|_| self.peers.is_empty()) {
+            bail!("{why}");
+        }
         if can_wait && self.is_waiting.get() || self.peers.is_empty() && self.has_silent_peer() {
             return self.check_all_heard().map(|()| None);
         }
-        let (mut proof, mut failure) = (Some(Proof { stamp: own.stamp, witnesses: BTreeMap::new() }), None);
+        let (mut proof, mut failure) =
+            (Some(Proof { stamp: own.stamp, witnesses: BTreeMap::new(), doubted: None }), None);
         for (&shard, &len) in own.lengths.iter().filter(|_| !targets.is_empty()) {
             let file = FileId { hour, shard };
             let outcome = async {
                 let mut short = self.own_digests(file, len)?;
                 let (mut targets, mut unread) = (targets.clone(), None);
-                for peer in self.peers.iter().filter(|peer| peer.listing.keeps_from <= hour) {
+                for peer in &keepers {
                     // Lines that are added behind a bad sector are no copy, and each pass would add them again.
                     if let Err(error) = self.strike_off(peer, file, &mut short, &mut proof).await {
                         targets.retain(|it| it.node.member != peer.node.member);
@@ -142,10 +181,15 @@ impl<'a> Pass<'a> {
         self.silence.borrow().clone().map_or(Ok(()), |why| Err(anyhow!(why)))
     }
 
+    /// Those that would not delete the hour.
+    fn keepers(&self, hour: u64) -> Vec<&Peer<'a>> {
+        let idle = self.counts_idle.then(|| self.files.idle_for(hour));
+        self.peers.iter().filter(|peer| peer.listing.keeps(hour, idle)).collect()
+    }
+
     /// In such an order that a disk which has come back empty or old gets back what it had, and no other fills up in
     /// its place.
-    fn targets(&self, hour: u64, earlier: Option<&Proof>) -> Vec<&Peer<'a>> {
-        let mut targets: Vec<_> = self.peers.iter().filter(|peer| peer.listing.keeps_from <= hour).collect();
+    fn targets<'p>(mut targets: Vec<&'p Peer<'a>>, hour: u64, earlier: Option<&Proof>) -> Vec<&'p Peer<'a>> {
         targets.sort_by_key(|Peer { node, listing }| {
             let was_witness = earlier.is_some_and(|proof| proof.witnesses.contains_key(&node.name));
             (!was_witness, listing.bytes_of(hour), listing.hours.range(..hour).next().is_some())
