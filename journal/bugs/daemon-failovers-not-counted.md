@@ -24,3 +24,6 @@ The first case now says `mended: a node was replaced 3 times, and failovers rose
 ## Cost
 
 None, and no format changes. As before, one eviction counts twice if the node begins a new life just as it fails, and only some of its partners hear of that.
+
+## Independent check
+The change of life and the memory of ended runs were read. Nothing was found beyond the double count under Cost, and no new experiment was made. The first case was run again on the merged code, and says `mended`.

@@ -14,3 +14,6 @@ It does so only while the worker is still refusing new flows, which stalls alone
 
 ## Cost
 None.
+
+## Independent check
+By reading, shedding can neither begin nor be prolonged once new flows are admitted again. No new experiment was made. The first case was run again on the merged code, and says `mended`.

@@ -14,3 +14,6 @@ The label keeps the time at which the packet goes stale, and `Engine::loop_back`
 
 ## Cost
 Eight bytes and one comparison for each hairpin.
+
+## Independent check
+Only the head of the queue is looked at, which is enough, since the gate fills it in order of age. No new experiment was made. The first case was run again on the merged code, and says `mended`.

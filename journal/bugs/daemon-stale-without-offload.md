@@ -14,3 +14,6 @@ The clock was read once for a train, which then took up to 128 system calls. So 
 
 ## Cost
 Without the offload, a read of the clock for each datagram. A train that is cut short counts wholly as `drop_stale_at_wire`, though some of it left in time.
+
+## Independent check
+By reading, the halves of a refused train and its single datagrams each ask too. No new experiment was made. The first case was run again on the merged code, and says `mended`.

@@ -24,3 +24,6 @@ The first case now says `mended: 0 flows work; shards_stalled is 24 to 24 of 24`
 ## Cost
 
 Nothing for a packet, and no format. After one late acknowledgement an idle shard is shown as stalled until its next batch, which is at most 300 ms longer than before with the default hold.
+
+## Independent check
+The timing was read for a wait that could stand for ever. An idle batch replaces it, and a backup clears it. Nothing was found, and no new experiment was made. The first case was run again on the merged code, and says `mended`.
