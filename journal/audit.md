@@ -150,7 +150,7 @@ busy machine. Fixes were still being made, and **no run was on the last commit**
 |---|---|---|
 | B2 B3 B4 G6 L1 C4, in `tight` | With no attack, the defence against sweeps ended live streams, and their ports went to other flows | [Mended](bugs/nat-stream-ended-with-no-sweep.md) for blocks and entries. It is open for a full quota or table |
 | M1, in `no_tcp` | A node without the policy refused new flows, and nothing warned | [Mended](bugs/status-silent-node-lacks-policy.md) |
-| G5, on D and E | Up to 4% of the packets sent to expired flows got in. All that were looked at were TCP, and the seven that were traced followed a retransmission with new data in it. Since `c3fcbf9` no FIN or RST is believed until that is acknowledged | **Open**, in [known defects](../docs/known-defects.md#found-by-the-checks-of-the-fixes). The client never acknowledges a FIN, which a real end would, but an exact RST is truly missed |
+| G5, on D and E | Up to 4% of the packets sent to expired flows got in. All that were looked at were TCP, and the seven that were traced followed a retransmission with new data in it. Since `c3fcbf9` no FIN or RST is believed until that is acknowledged | [Mended](bugs/nat-rst-after-longer-retransmission.md) afterwards. The client never acknowledges a FIN, which a real end would, but an exact RST was truly missed |
 | G5, on A | Four packets got in. The three that were traced followed an RST beyond lost data, which a real end would have challenged | The client was wrong: see below |
 | U2, once | A member of etcd with an empty disk had the leader's snapshot in 0.2 s, but answered clients only after 5.2 s, where the check allows about 5. etcd's announcement of itself got no answer, and it repeats that only after 5 s | **Open**, with no test, since it is by chance. The limit was not changed |
 | W and M1, in `defects` | Four outages lasted too long, and 19 statuses told of no loss | Known: `cluster-partition-both-sides-stay`, `router_mtu`, `slow_path` and `no_route` |

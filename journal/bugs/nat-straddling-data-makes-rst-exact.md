@@ -10,6 +10,7 @@ Only a segment that began beyond `end` made a `GAP`, so a guess within one segme
 
 ## Fix
 Whatever moves `end` without beginning there makes a `GAP`. Data that has a doubted FIN's own number disproves that FIN.
+That was too much: see [nat-rst-after-longer-retransmission](nat-rst-after-longer-retransmission.md), which narrows it to segments whose acknowledgement is too old.
 
 ## Test
 `tcp_ignored::a_forger_cannot_make_its_rst_or_fin_exact_by_data_that_straddles_the_end`, `a_forged_fin_is_not_acknowledged_by_true_data_that_takes_its_number` and the

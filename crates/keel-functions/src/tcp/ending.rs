@@ -56,10 +56,14 @@ pub fn note_segment(sender: &mut Peer, receiver: &mut Peer, segment: &Segment, a
         // Nothing follows a true FIN, and no data has its number.
         sender.clear(FIN_SENT);
     }
-    // Only a segment that begins at the end shows that its sender knew where that was. One that straddles it may be a guess,
-    // which its receiver ignores for an old acknowledgement or timestamp. Nor does an open end take data from a SYN.
-    let is_syn = matches!(segment.kind, Kind::Syn { .. });
-    if advance > 0 && (sender.ahead(segment.sequence) != 0 || is_syn) {
+    // A segment that begins at the end shows that its sender knew where that was. One that straddles it, as a retransmission
+    // with new data does, shows as much by its acknowledgement. An open end takes no data from a SYN.
+    let is_in_order = match sender.ahead(segment.sequence) {
+        0 => true,
+        ..0 => receiver.takes_acknowledgement(sender, acknowledgement),
+        _ => false,
+    };
+    if advance > 0 && (!is_in_order || matches!(segment.kind, Kind::Syn { .. })) {
         sender.set(GAP);
     }
     if segment.kind == Kind::Fin && (advance > 0 || advance == 0 && sender.has(GAP)) {

@@ -247,8 +247,7 @@ fn open_bug_late_copies_of_an_earlier_syn_and_its_answer_replace_a_quiet_connect
 
 /// Its receiver obeys this RST, and so sends no challenge.
 #[test]
-#[should_panic = "it outlives its RST"]
-fn open_bug_an_exact_rst_after_a_longer_retransmission_ends_nothing() {
+fn an_exact_rst_after_a_longer_retransmission_ends_the_connection() {
     let (mut tcp, [client, server]) = (Connection::established(""), NEXT);
     for segment in [10, 20].map(|len| Tcp::at(server).ack(client).data(len)) {
         send(&mut tcp, true, segment);
@@ -256,4 +255,14 @@ fn open_bug_an_exact_rst_after_a_longer_retransmission_ends_nothing() {
     send(&mut tcp, true, Tcp::rst(server + 20));
     tcp.rig.wait(242.0);
     assert_eq!(tcp.rig.live_flows(), 0, "it outlives its RST");
+}
+
+/// The tracker reads no timestamps, so it cannot tell this from the retransmission above.
+#[test]
+#[should_panic]
+fn open_bug_data_with_an_old_timestamp_that_straddles_the_end_makes_an_rst_exact() {
+    let (mut tcp, [client, server]) = (Connection::established(""), NEXT);
+    send(&mut tcp, true, Tcp::at(server - 500).ack(client).data(1400));
+    send(&mut tcp, true, Tcp::rst(server + 900));
+    assert_lives(&mut tcp, NEXT);
 }
