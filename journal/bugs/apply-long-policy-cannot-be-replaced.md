@@ -23,4 +23,4 @@ and 14,002.
 ## Cost
 
 A list may have some 14,000 rules with one condition, or 4,000 with all six. Of the latter kind, about twice as many could be stored before, but could then not be edited.
-Policies that were stored before are read as ever. Addresses that are added to the pool later are not counted, and have 86 kB of each policy to themselves.
+Policies that were stored before are read as ever. Addresses that are added to the pool later have 40 kB of each policy to themselves, and whatever the rules leave. [A second review](../second-review.md) added that limit.

@@ -64,3 +64,43 @@ fn a_holder_that_does_not_hear_from_etcd_soon_has_its_own_shards_new_entries_how
     cluster.run(2000);
     assert_eq!(lacks(&cluster, |_| true), 0);
 }
+
+/// Rules 17 and 18 at once.
+#[test]
+fn a_change_of_the_policy_keeps_an_awaited_copy_and_its_node_is_a_backup_again_though_behind() {
+    for (copies, zones) in [(3, None), (2, Some(2))] {
+        let mut cluster = Cluster::in_zones(3, copies, 12, zones);
+        (cluster.broken, cluster.mute) = (vec![[0, 1], [1, 2]], Some(1));
+        cluster.run(500);
+        give_policy(&mut cluster, 0..1, 2);
+        give_policy(&mut cluster, 2..3, 2);
+        cluster.run(500);
+        for entry in cluster.map.iter().flatten() {
+            assert!(entry.policy == 2 && entry.awaits_kept && entry.lists(member(1)), "{entry:?}");
+        }
+        cluster.broken.clear();
+        cluster.run(3000);
+        for entry in cluster.map.iter().flatten() {
+            assert!(entry.policy == 2 && entry.backups.contains(&member(1)), "{entry:?}");
+        }
+    }
+}
+
+/// The entries of a change take three beats in four for half a second. `docs/known-defects.md` has the rest.
+#[test]
+#[should_panic = "after a change: true"]
+fn open_bug_a_holder_that_does_not_hear_from_etcd_learns_of_a_failover_late_just_after_a_change() {
+    for has_changed in [false, true] {
+        let mut cluster = Cluster::new(12, 3, 48);
+        cluster.not_watching = vec![0];
+        if has_changed {
+            give_policy(&mut cluster, 0..12, 2);
+        }
+        cluster.run(100);
+        (cluster.broken, cluster.mute) = ((0..11).map(|node| [node, 11]).collect(), Some(11));
+        cluster.run(100);
+        let mut known = (0..48).filter_map(|shard| cluster.nodes[0].map().get(ShardId(shard)));
+        let is_stalled = known.any(|entry| entry.is_holder(member(0)) && entry.is_holder(member(11)));
+        assert!(!is_stalled, "after a change: {has_changed}");
+    }
+}

@@ -35,7 +35,10 @@ impl Middlebox {
     ) -> Result<Sequel, DropReason> {
         let Transport::Tcp(segment) = &headers.transport else { return Ok(Sequel::GoesOn) };
         let is_invited = flow.shares_port();
-        let in_time = |flow: &Flow| side == Side::Inside || self.idle_ms(state, flow) <= ANSWER_WITHIN_MS;
+        let in_time = |flow: &Flow| {
+            side == Side::Inside
+                || (-ANSWER_WITHIN_MS..=ANSWER_WITHIN_MS).contains(&self.idle_ms(state, flow))
+        };
         match flow.tcp.track(side, segment) {
             Verdict::Fits => Ok(Sequel::GoesOn),
             Verdict::NewConnection if self.admit(side, headers, is_invited).is_ok() => Ok(Sequel::Opens),
@@ -65,7 +68,7 @@ impl Middlebox {
         }
     }
 
-    /// How long ago a packet last prolonged the flow.
+    /// How long ago a packet last prolonged the flow. It is too little, and may be negative, if the timeout was shortened since.
     fn idle_ms(&self, state: &State<'_>, flow: &Flow) -> i32 {
         state.now().after(self.plan.idle_timeout(flow)).millis_since(flow.deadline)
     }

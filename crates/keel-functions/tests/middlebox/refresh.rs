@@ -194,6 +194,23 @@ fn no_trickle_is_ended_for_an_entry_or_a_block_that_its_subscriber_uses_anyway()
     }
 }
 
+/// The simulator's judges ask only whether room was short, and not for how long the subscriber had been silent.
+#[test]
+fn an_answer_within_half_a_timeout_prolongs_its_flow_however_short_room_is() {
+    for (silent_s, is_prolonged) in [(149.0, true), (151.0, false)] {
+        let mut rig = Rig::new(SMALL_POOL);
+        let ends: Vec<_> = (0..128).map(|n| rig.open(subscriber(n, 1)).unwrap()).collect();
+        trickle(&mut rig, &ends[..8], "the first few", |rig| {
+            (8..128).for_each(|n| assert!(rig.open(subscriber(n, 1)).is_ok()))
+        });
+        rig.wait(silent_s);
+        sweep(&mut rig, udp);
+        rig.wait(299.0);
+        let lives = ends[8..].iter().all(|&to| rig.inbound(&udp(SERVER, to)).is_ok());
+        assert_eq!(lives, is_prolonged, "after {silent_s} s");
+    }
+}
+
 #[test]
 #[should_panic = "a peer is kept out"]
 fn open_bug_many_flows_to_each_subscriber_fill_the_tables_share_for_flows_from_outside() {

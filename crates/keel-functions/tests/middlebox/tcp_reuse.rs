@@ -185,3 +185,13 @@ fn a_syn_with_a_number_of_the_open_connection_may_be_challenged_once_it_comes_ag
         assert_eq!(tcp.server(Tcp::at(900_000_000).ack(950_000)), verdict);
     }
 }
+
+/// The flow keeps its old deadline until its next packet, and so seems to have been prolonged in the future.
+#[test]
+fn a_shorter_timeout_does_not_give_the_outside_longer_to_guess_at_a_pending_syn() {
+    let mut tcp = Connection::established("");
+    assert_eq!(tcp.client(Tcp::syn(SYN).data(200)), PASS);
+    tcp.rig.apply("timeouts.tcp_s = 1800");
+    tcp.rig.wait(600.0);
+    assert_eq!(tcp.server(Tcp::rst(0).ack(SYN + 30_000)), OUT_OF_WINDOW);
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 use std::sync::{Mutex, MutexGuard};
 use std::thread;
@@ -18,11 +18,18 @@ use super::{Namespace, command};
 const LOG_TAIL_LINES: usize = 12;
 /// After so many, a supervised daemon is taken to be beyond help.
 const RESTARTS: usize = 10;
+/// How a program exits that has given up by itself. A panic, in Go or in Rust, has another code.
+const GAVE_UP: i32 = 1;
 
 /// The daemons that this process will start again if they fail: their process files, and their present ids.
 fn supervised() -> MutexGuard<'static, BTreeMap<PathBuf, u32>> {
     static SUPERVISED: Mutex<BTreeMap<PathBuf, u32>> = Mutex::new(BTreeMap::new());
     SUPERVISED.lock().expect("nothing panics under this lock")
+}
+
+/// Once this has returned, no daemon of the lab in `directory` is being started again, or will be.
+pub(super) fn end_supervision(directory: &Path) {
+    supervised().retain(|file, _| !file.starts_with(directory));
 }
 
 /// A daemon of a lab, running or not. Its log and its process id are files in the lab's directory.
@@ -46,14 +53,14 @@ impl Daemon {
     }
 
     /// The same, and for as long as this process lives, starts it again when it exits with an error, as a service manager
-    /// would. One that is killed stays dead.
+    /// would. One that is killed stays dead, and so does one that panics, since no test should outlive that.
     pub fn start_supervised(&self, namespace: &Namespace, words: &[String]) -> Result<()> {
         let mut child = self.spawn(namespace, words)?;
         supervised().insert(self.process_file.clone(), child.id());
         let (daemon, namespace, words) = (self.clone(), namespace.clone(), words.to_vec());
         thread::spawn(move || {
             for restarts in 0.. {
-                let has_failed = child.wait().is_ok_and(|end| end.code().is_some_and(|code| code != 0));
+                let has_failed = child.wait().is_ok_and(|end| end.code() == Some(GAVE_UP));
                 let mut supervised = supervised();
                 if supervised.get(&daemon.process_file) != Some(&child.id()) {
                     return;

@@ -135,7 +135,8 @@ fn a_retired_address_is_released_when_its_ports_have_rested_and_they_are_listed_
     let lab = TestLab::up(3, &["nat.mapping='endpoint-independent'", "nat.port_rest_s=3600"])?;
     let (cluster, stranger) = (lab.cluster(), server(9, 7000));
     let flow = UdpFlow::open(&lab, subscriber(1, 1), server(1, 53))?;
-    apply(&lab, &[&format!("nat.pool=['198.18.0.0/24', '{}']", stranger.ip())], "--yes")?;
+    let add = || apply(&lab, &[&format!("nat.pool=['198.18.0.0/24', '{}']", stranger.ip())], "--yes");
+    add()?;
     lab.keel(&["flows", "kill", "--subscriber", "100.64.0.1", "--yes"])?;
     let resting: Vec<_> = cluster
         .flows(&["--resting", "--subscriber", "100.64.0.1"])?
@@ -147,8 +148,10 @@ fn a_retired_address_is_released_when_its_ports_have_rested_and_they_are_listed_
         (vec![(flow.inside, flow.external)], 0)
     );
 
-    // An owner whose backup is slow to answer releases nothing, and the command then asks to be run again.
+    // An owner whose backup is slow to answer releases nothing, so there may be several tries. But in each, one command
+    // must both retire the address and release it.
     wait::until("the unused address to be released", || {
+        add()?;
         let shown = apply(&lab, &[NEW_POOL], "--yes")?;
         assert!(shown.contains(" is retired, but"), "{shown}");
         ensure!(!shown.contains(&format!("{}/32 is retired, but", stranger.ip())), "{shown}");

@@ -13,6 +13,8 @@ const LONGEST_JUMP: u64 = 1 << 32;
 pub(crate) const FOUNDING: u64 = 1;
 /// etcd takes 1.5 MiB in one request, and a change holds both the old policy and the new. What is left is for added addresses.
 const MOST_BYTES: usize = 700_000;
+/// The same with the addresses that have been added and retired. What is left then is for the released ones.
+const MOST_BYTES_GROWN: usize = 740_000;
 
 /// A longer policy might be stored, and could then not be replaced by one like it.
 pub(super) fn check_length(file: &Plan) -> Result<()> {
@@ -22,6 +24,20 @@ pub(super) fn check_length(file: &Plan) -> Result<()> {
         "`firewall.rules` and the other lists would take {bytes} bytes in etcd, and may take {MOST_BYTES}; join their prefixes"
     );
     Ok(())
+}
+
+/// [`Policy::steps`], unless one is too long to be replaced. No added address is ever forgotten, so that could be for good.
+pub(crate) fn steps(running: &Plan, wanted: &Plan) -> Result<Vec<Policy>> {
+    let steps = Policy::steps(running, wanted)?;
+    for step in &steps {
+        let bytes = text(step).len() - serde_json::to_value(step)?["nat"]["released"].to_string().len();
+        ensure!(
+            bytes <= MOST_BYTES_GROWN,
+            "with all the addresses that were ever added to `nat.pool`, the policy would take {bytes} bytes in etcd, and may take \
+             {MOST_BYTES_GROWN}; add fewer, or shorten `firewall.rules`"
+        );
+    }
+    Ok(steps)
 }
 
 pub(crate) fn text(policy: &Policy) -> String {
@@ -123,6 +139,23 @@ mod tests {
             let verdicts = [successor(&file, stored.as_bytes()), first(&file, stored.as_bytes(), None)];
             assert_eq!(verdicts.map(|it| it.is_ok()), [is_good; 2], "{stored}");
         }
+    }
+
+    #[test]
+    fn the_pool_never_grows_until_etcd_could_not_replace_the_policy() {
+        const ETCD_REQUEST: usize = 3 << 19;
+        let file = |ranges: usize| {
+            let pool: Vec<_> = (0..ranges).map(|n| format!("198.{}.0.0/20", 100 + n)).collect();
+            let settings = format!("subscribers.prefixes = ['100.64.0.0/10']\nnat.pool = {pool:?}");
+            Plan::new(toml::from_str(&settings).unwrap(), 4096).unwrap()
+        };
+        let (mut running, mut ranges) = (file(1), 1);
+        while let Ok(steps) = steps(&running, &file(ranges + 1)) {
+            assert!(steps.iter().all(|step| 2 * text(step).len() < ETCD_REQUEST), "after {ranges} additions");
+            (running, ranges) = (running.with_policy(steps.last().unwrap()).unwrap(), ranges + 1);
+        }
+        assert!(ranges > 5, "only {ranges} ranges");
+        steps(&running, &file(ranges)).expect("other changes can still be made");
     }
 
     #[test]
