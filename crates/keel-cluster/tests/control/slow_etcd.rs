@@ -101,3 +101,22 @@ fn a_takeover_soon_after_a_false_alarm_in_an_outage_of_etcd_is_still_asked_for_t
     let tries = proposals(&mut cluster, [50; 6]);
     assert!(tries[3..].iter().all(|&tries| tries >= 2), "{tries:?}");
 }
+
+/// Expected to fail: see docs/known-defects.md.
+#[test]
+#[should_panic = "the takeover is not asked for"]
+fn open_bug_a_takeover_after_several_false_alarms_in_an_outage_of_etcd_waits_out_an_election() {
+    let mut cluster = Cluster::new(3, 2, 1);
+    let owner = cluster.map[0].as_ref().unwrap().owner;
+    for _ in 0..3 {
+        cut_off(&mut cluster, owner);
+        proposals(&mut cluster, [1200]);
+        cluster.broken.clear();
+        proposals(&mut cluster, [1000]);
+    }
+    cluster.run(500);
+
+    cut_off(&mut cluster, owner);
+    let tries = proposals(&mut cluster, [50; 6]);
+    assert!(tries[3..].iter().all(|&tries| tries >= 2), "the takeover is not asked for: {tries:?}");
+}
