@@ -221,3 +221,18 @@ fn open_bug_many_flows_to_each_subscriber_fill_the_tables_share_for_flows_from_o
     }
     assert!(ends.iter().all(|&to| rig.inbound(&udp(with_port(SERVER, 9), to)).is_ok()), "a peer is kept out");
 }
+
+/// The sketch tells a miss only from the one before it, so two ports in turn pass for many.
+#[test]
+#[should_panic = "a trickle is ended"]
+fn open_bug_a_far_end_that_goes_on_sending_to_two_ports_is_taken_for_a_sweep() {
+    let mut rig = Rig::new(SMALL_POOL);
+    let ends: Vec<_> = (0..126).map(|n| rig.open(subscriber(n, 1)).unwrap()).collect();
+    let unused = (64512..=u16::MAX).map(|port| with_port(ends[0], port)).filter(|end| !ends.contains(end));
+    let gone: Vec<_> = unused.take(2).collect();
+    for _ in 0..30 {
+        rig.wait(20.0);
+        gone.iter().for_each(|&to| assert!(rig.inbound(&udp(SERVER, to)).is_err()));
+        assert!(ends.iter().all(|&to| rig.inbound(&udp(SERVER, to)).is_ok()), "a trickle is ended");
+    }
+}

@@ -259,10 +259,39 @@ fn an_exact_rst_after_a_longer_retransmission_ends_the_connection() {
 
 /// The tracker reads no timestamps, so it cannot tell this from the retransmission above.
 #[test]
-#[should_panic]
+#[should_panic = "it was ended"]
 fn open_bug_data_with_an_old_timestamp_that_straddles_the_end_makes_an_rst_exact() {
     let (mut tcp, [client, server]) = (Connection::established(""), NEXT);
     send(&mut tcp, true, Tcp::at(server - 500).ack(client).data(1400));
     send(&mut tcp, true, Tcp::rst(server + 900));
+    tcp.rig.wait(242.0);
+    assert_eq!(tcp.rig.live_flows(), 1, "it was ended");
     assert_lives(&mut tcp, NEXT);
+}
+
+/// The server sends a retransmission with new data, and then an exact RST, while so much of an upload is on its way to it.
+fn flows_left_by_an_rst_amid_an_upload(on_its_way: u32) -> usize {
+    let (mut tcp, [client, server]) = (Connection::new(""), NEXT);
+    send(&mut tcp, false, Tcp::syn(client - 1).scale(7));
+    send(&mut tcp, true, Tcp::syn(server - 1).ack(client).scale(7));
+    send(&mut tcp, false, Tcp::at(client).ack(server));
+    send(&mut tcp, true, Tcp::at(server).ack(client).data(10));
+    for sent in (0..on_its_way).step_by(1000) {
+        send(&mut tcp, false, Tcp::at(client + sent).ack(server).data(1000));
+    }
+    send(&mut tcp, true, Tcp::at(server).ack(client).data(20));
+    send(&mut tcp, true, Tcp::rst(server + 20));
+    tcp.rig.wait(242.0);
+    tcp.rig.live_flows()
+}
+
+#[test]
+fn an_exact_rst_after_a_longer_retransmission_ends_a_slow_upload() {
+    assert_eq!(flows_left_by_an_rst_amid_an_upload(65_000), 0);
+}
+
+#[test]
+#[should_panic = "it outlives its RST"]
+fn open_bug_an_exact_rst_after_a_longer_retransmission_does_not_end_a_fast_upload() {
+    assert_eq!(flows_left_by_an_rst_amid_an_upload(66_000), 0, "it outlives its RST");
 }
