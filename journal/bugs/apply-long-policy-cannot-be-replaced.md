@@ -24,3 +24,9 @@ and 14,002.
 
 A list may have some 14,000 rules with one condition, or 4,000 with all six. Of the latter kind, about twice as many could be stored before, but could then not be edited.
 Policies that were stored before are read as ever. Addresses that are added to the pool later have 40 kB of each policy to themselves, and whatever the rules leave. [A second review](../second-review.md) added that limit.
+
+## Independent check
+
+- **Found, as the second review did at the same time:** at `35bd227`, added addresses outgrew their room. In a unit test with 256 shards and 15,500 rules, every file was accepted, and the 15th added /24 made a policy
+  of over half a request. By reading, that review's limit refuses this too.
+- **Held, by reading:** the compare-and-swap uses etcd's own bytes, so a policy in the older, longer form can be replaced if the two fit in a request.

@@ -30,4 +30,11 @@ The second counted every miss, and still lost one flow. A split had just dropped
 
 ## The first case
 
-With the fix, `tight` on the same seed had no such breach, and the case of the sweep still says mended. Nobody but its author has tried to break this fix.
+With the fix, `tight` on the same seed had no such breach, and the case of the sweep still says mended.
+
+## Independent check
+
+- **Held:** `tight` on [fresh seeds](../audit.md#the-check-of-the-last-fixes). By reading, misses are counted and judged by the same timeout, and a sweep that pauses or meets a takeover gains only its hits before 16 more misses.
+- **Found, and open:** it does not take 16 ports. A miss is compared only with the one before, so a far end that goes on sending to two dead ports in turn is taken for a sweep, and with blocks short its live trickles are ended
+  (`refresh::open_bug_a_far_end_that_goes_on_sending_to_two_ports_is_taken_for_a_sweep`). With one dead port the same test lost nothing. A fix must count distinct ports under a secret hash, and was not tried.
+- **By reading only:** the digest of a target is its port XOR its address, so a sweep can try one port of each of a shard's addresses for one miss. That is 15 free guesses for each address, and not for each shard.

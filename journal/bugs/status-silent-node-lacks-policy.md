@@ -22,3 +22,8 @@ That assertion was seen to fail with the old program. The episode `no_tcp` had 1
 ## Cost
 
 A node's view has one more field. The node still keeps its shards, and refuses their new flows, until an operator mends or stops it.
+
+## Independent check
+
+By reading only, and nothing was found. A peer out of contact is not named, and a node's own answer overrules an older heartbeat. A node that was given the policy an instant ago, and cannot be asked,
+is named until its next heartbeat. The change to the lab's test only adds an assertion.
