@@ -205,3 +205,41 @@ may be why, but was not shown. So the result for B1 is weaker than the rest, and
 | D | `xdp` | 691438140 | 8 | 461,075 | G5 15 |
 | E | `tight` | 845748683 | 9 | 599,643 | G5 154 |
 | E | `tight` | 551080019 | 7 | 460,430 | G5 146 |
+
+## The check of the last fixes
+This was independent too, with the programs of `35bd227` and fresh seeds: 11 labs, 70 episodes and 8.0 M packets, of which the client missed none. Two or three labs ran at once, and the machine's host took up to 42% of its time.
+The few changes after that commit were not checked so. **No run broke one of the six promises.**
+
+| Client | Scenario | Seed | Episodes | Packets | The client's stalls | Packets to expired flows | Breaches |
+|---|---|---|---|---|---|---|---|
+| At `35bd227` | `takeover` | 2132949635 | 12 | 754,543 | 89 | 1,548 | |
+| | `tight` | 175554175 | 10 | 1,085,268 | 395 | 6,086 | |
+| | `overlap` | 185485012 | 6 | 833,053 | 28 | 54 | |
+| | `votes` | 958742968 | 1 | 626,337 | 21 | 0 | U1 1 |
+| | `disks` | 37490957 | 2 | 292,217 | 9 | 154 | |
+| | `three` | 680521835 | 4 | 753,109 | 215 | 0 | |
+| | `zones` | 774482697 | 7 | 790,774 | 789 | 0 | |
+| | `xdp` | 1044071935 | 7 | 636,152 | 404 | 1,712 | |
+| The first, unchanged | `takeover` | 1357676460 | 7 | 419,047 | 649 | 551 | G5 2 |
+| Stricter, as below | `tight` | 111461995 | 4 | 1,020,578 | 908 | 1,076 | |
+| | `takeover` | 1137674110 | 10 | 753,025 | 233 | 1,426 | |
+
+- **G5 holds**: none of 12,056 packets got in. The first client's two were traced. In each, a longer segment was lost and a shorter one sent in its place, and the RST or FIN then came after the longer one's end.
+  No real end obeys those, so Keel was right to keep the connection. [One rare way](bugs/nat-rst-after-longer-retransmission.md#independent-check) to outlive a true RST is still open.
+- **U1 was broken once, and is open** (`daemon-start-gives-up-on-etcd`). A node was restarted while etcd had no majority, and exited after its 10 s of patience. The partition lasted 8 of those, and etcd took 3.1 s more to reconnect
+  the stream that carries its log. The packaged service would have started the node again after 2 s. The lab has none, so 16 shards waited until the check did, 10 s later. No flow was lost.
+  `start_up_errors::an_unreachable_etcd_is_named` expects that exit, and no change was tried.
+- **The results that depend on time are weak**, since the judge takes off the client's stalls: B1, which was checked 33 times, the outages, and whatever is judged only when all is well.
+
+### The selftest
+It ran twice, and **failed both times**. The first missed five plants (B1, B3 when all is well, B6, G8's order, and the outages), and one of the three signs of a lost shard. The plant for B1 had two flaws. It went into the
+first episode, which half the time is not the kill and has no limit, and stalls excused it: in one record they took 200 ms off its 360. Both are mended, with the same 360 ms, and the second run noticed it.
+
+The second run missed the other four again, and M1. Those are planted after the last episode, where its client had stalled for 7.6 of 8.3 s. Planted in the record of `votes`, which has few stalls, all four were noticed, and the
+first run had noticed M1. So each check was seen to fail, but **no whole selftest has passed since the fixes**.
+
+### The changes to the checker
+The judge, its limits and the scenarios are unchanged. Running a failed `keel apply` again only lets more be judged, and the failure is still recorded. The first client was wrong, as its two breaches show.
+
+**Its replacement was laxer than it had to be.** After any loss, even one long repaired, it challenged and repeated an exact RST, so it could not have seen Keel miss the first. It now does that only while the RST's sender has
+unacknowledged data, where Keel cannot know whether the RST is exact.
