@@ -238,6 +238,9 @@ first episode, which half the time is not the kill and has no limit, and stalls 
 The second run missed the other four again, and M1. Those are planted after the last episode, where its client had stalled for 7.6 of 8.3 s. Planted in the record of `votes`, which has few stalls, all four were noticed, and the
 first run had noticed M1. So each check was seen to fail, but **no whole selftest has passed since the fixes**.
 
+**The second run's sound record also had a breach of L1, which was not traced**, since the selftest deletes its records. The block log was first seen whole 19 s after the last fault, where 11 are allowed. No event was lost.
+The check cannot tell a late event from its own reading taking over 2 s, and its client was stalled most of that time, but that this was the cause was not shown. L1 held in all 11 labs above.
+
 ### The changes to the checker
 The judge, its limits and the scenarios are unchanged. Running a failed `keel apply` again only lets more be judged, and the failure is still recorded. The first client was wrong, as its two breaches show.
 
