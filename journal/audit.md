@@ -246,3 +246,8 @@ The judge, its limits and the scenarios are unchanged. Running a failed `keel ap
 
 **Its replacement was laxer than it had to be.** After any loss, even one long repaired, it challenged and repeated an exact RST, so it could not have seen Keel miss the first. It now does that only while the RST's sender has
 unacknowledged data, where Keel cannot know whether the RST is exact.
+
+## The suite on a machine that stalls
+One run of the lab's tests at `e966569` shared a machine with a build, while its host took up to 39% of the CPU time. Three of 185 failed, each by a failover where none was allowed: `overload::it_sheds_packets_and_causes_no_failover`,
+`slow_worker::a_slow_worker_is_warned_of_and_not_replaced`, and `peer::the_peer_carries_a_small_workload_and_is_judged`. The last runs no Keel node: keepalived failed over. In the second, BFD also fell on the two nodes that were not slowed.
+So stalls of the machine, longer than those tests' fixed 40 ms, are the likely cause; that was not shown. They had passed at `0bb501d` under as much load. Nothing in them was changed.
