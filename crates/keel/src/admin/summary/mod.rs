@@ -7,7 +7,7 @@ mod paths;
 #[cfg(test)]
 pub(super) mod tests;
 mod timers;
-mod warnings;
+pub(super) mod warnings;
 
 use std::collections::BTreeMap;
 

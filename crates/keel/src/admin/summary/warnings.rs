@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use keel_state::{Entry, Member, ShardId, Standing};
 
 use super::Answers;
-use crate::admin::{Absence, Detail, NodeStatus};
+use crate::admin::{Absence, Detail, NodeStatus, NodeView};
 use crate::config::policy;
 
 impl Answers<'_> {
@@ -97,7 +97,8 @@ impl Answers<'_> {
                 "new flows are being refused because of overload on {overloaded}; add workers or nodes, or filter the flood"
             ),
         );
-        let of_nodes = [self.own_words(detail), self.slow_workers(detail), self.kernel_drops(detail)];
+        let slow = slow_workers(self.answers.iter().map(|answer| &answer.view), detail);
+        let of_nodes = [self.own_words(detail), slow, self.kernel_drops(detail)];
         of_nodes.into_iter().flatten().for_each(|warning| warn(true, warning));
         self.path_warnings(detail).into_iter().for_each(|warning| warn(true, warning));
         let unrouted = nodes(&|answer| answer.view.serving && !answer.view.routers_down.is_empty());
@@ -179,20 +180,6 @@ impl Answers<'_> {
         by_words.into_iter().map(warning).collect()
     }
 
-    fn slow_workers(&self, detail: Detail) -> Vec<String> {
-        let views = self.answers.iter().map(|answer| &answer.view);
-        let mut slow: Vec<_> = views.filter_map(|view| Some((&*view.me.name, view.slow_round?))).collect();
-        slow.sort_by_key(|&(_, round)| Reverse(round));
-        let warning = |(node, round): (_, std::time::Duration)| {
-            let millis = round.as_millis();
-            let warning = format!(
-                "a worker on {node} is slow, and took {millis} ms over one round; give it a CPU that nothing else uses, or run `keel drain {node}` if the other nodes have room"
-            );
-            (node, warning)
-        };
-        detail.fold(slow.into_iter().map(warning).collect())
-    }
-
     fn kernel_drops(&self, detail: Detail) -> Vec<String> {
         let mut all = Vec::new();
         for NodeStatus { view, recent_drops, .. } in self.answers {
@@ -208,11 +195,27 @@ impl Answers<'_> {
     }
 }
 
+pub(in crate::admin) fn slow_workers<'a>(
+    views: impl Iterator<Item = &'a NodeView>,
+    detail: Detail,
+) -> Vec<String> {
+    let mut slow: Vec<_> = views.filter_map(|view| Some((&*view.me.name, view.slow_round?))).collect();
+    slow.sort_by_key(|&(_, round)| Reverse(round));
+    let warning = |(node, round): (_, std::time::Duration)| {
+        let millis = round.as_millis();
+        let warning = format!(
+            "a worker on {node} is slow, and took {millis} ms over one round; give it a CPU that nothing else uses, or run `keel drain {node}` if the other nodes have room"
+        );
+        (node, warning)
+    };
+    detail.fold(slow.into_iter().map(warning).collect())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::admin::Summary;
     use crate::admin::summary::tests::answer;
-    use crate::admin::{NodeView, Summary};
 
     #[test]
     fn warns_when_one_more_failure_would_not_fit() {
