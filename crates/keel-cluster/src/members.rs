@@ -36,6 +36,9 @@ pub struct Registration {
     /// The addresses of the node, of its routers and of etcd, to which no node may forward.
     #[serde(default)]
     pub infrastructure: Vec<Ipv4Addr>,
+    /// The prefixes that lie behind its inside routers, each with its length.
+    #[serde(default)]
+    pub inside_routes: Vec<(Ipv4Addr, u8)>,
 }
 
 /// Whether a node is to have shards. One that is not gives them up, unless too few others are left.
@@ -65,6 +68,7 @@ impl Registration {
             revision: 0,
             keys: Vec::new(),
             infrastructure: Vec::new(),
+            inside_routes: Vec::new(),
         }
     }
 

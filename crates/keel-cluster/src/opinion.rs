@@ -51,6 +51,11 @@ pub trait Opinions {
         false
     }
 
+    /// Whether `peer` says that it is fit to be given shards.
+    fn is_ready(&self, _peer: NodeId) -> bool {
+        true
+    }
+
     /// The version of the policy that `peer` last said it has.
     fn policy_of(&self, _peer: NodeId) -> Option<u64> {
         None

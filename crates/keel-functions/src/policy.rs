@@ -62,6 +62,11 @@ pub(crate) struct Nat {
 }
 
 impl Policy {
+    /// `subscribers.prefixes`.
+    pub fn subscriber_prefixes(&self) -> &[Ipv4Net] {
+        &self.subscribers.prefixes
+    }
+
     pub(crate) fn of(Settings { subscribers, flows, timeouts, nat, firewall, .. }: &Settings) -> Self {
         Self {
             version: 0,

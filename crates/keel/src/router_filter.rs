@@ -16,7 +16,7 @@ const TEMPLATE: &str = include_str!("router_filter.nft");
 #[derive(Default)]
 pub struct RouterFilter {
     infrastructure: BTreeSet<Ipv4Net>,
-    vxlan_peers: BTreeSet<Ipv4Addr>,
+    vxlan_peers: BTreeSet<String>,
     bfd_peers: BTreeSet<Ipv4Addr>,
 }
 
@@ -24,7 +24,8 @@ impl RouterFilter {
     /// Lets a node talk to the routers, and protects every address that its configuration names.
     pub fn add_node(&mut self, config: &Config) {
         self.protect(config.infrastructure().into_iter().map(Ipv4Net::from));
-        self.vxlan_peers.extend(config.wire.listen.map(|listen| *listen.ip()));
+        self.vxlan_peers
+            .extend(config.wire.listen.map(|listen| format!("{} . {}", listen.ip(), listen.port())));
         self.bfd_peers.extend(config.wire.networks().map(|(_, network)| network.address));
     }
 

@@ -64,6 +64,12 @@ fn what_no_machine_could_run_is_refused() {
         ("198.51.100.1:4789", LISTEN, "wire.inside.routers.tunnel"),
         ("198.51.100.1:4789", "198.51.100.1:0", "wire.inside.routers.tunnel"),
         (r#"# routes = ["0.0.0.0/0"]"#, "routes = []", "wire.inside.routers.routes"),
+        (
+            r#"# routes = ["0.0.0.0/0"]"#,
+            "routes = ['10.0.0.0/8']",
+            "10.0.0.0/8, which does not cover 100.64.0.0/10",
+        ),
+        (r#"# routes = ["0.0.0.0/0"]"#, "routes = ['100.64.0.0/11']", "does not cover 100.64.0.0/10"),
         (r#"# http = "127.0.0.1:9740""#, "http = '0.0.0.0:7400'", "node.http"),
         (r#"# http = "127.0.0.1:9740""#, "http = '0.0.0.0:2379'", "cluster.etcd"),
         ("# port = 7400", "port = 2379", "node.port"),

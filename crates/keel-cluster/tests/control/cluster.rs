@@ -25,6 +25,8 @@ pub struct Cluster {
     pub not_watching: Vec<usize>,
     /// While this is set etcd does not answer, and it counts the proposals.
     pub unanswered: Option<usize>,
+    /// Nodes whose copies never become complete.
+    pub slow_to_fill: Vec<usize>,
     /// The evictions that etcd has noted.
     pub failovers: BTreeSet<Failover>,
 }
@@ -53,6 +55,7 @@ impl Cluster {
             placement_is_slow: false,
             not_watching: Vec::new(),
             unanswered: None,
+            slow_to_fill: Vec::new(),
             failovers: BTreeSet::new(),
         };
         cluster.nodes =
@@ -116,7 +119,9 @@ impl Cluster {
     }
 
     fn report(&mut self, node: usize, shard: ShardId, entry: &Entry) {
-        let complete_backups = (1 << entry.backups.len()) - 1;
+        let complete =
+            entry.backups.iter().enumerate().filter(|(_, it)| !self.slow_to_fill.contains(&it.node.index()));
+        let complete_backups = complete.map(|(at, _)| 1 << at).sum();
         let standing = match member(node) {
             me if me == entry.owner => {
                 Standing::Owner { complete_backups, caught_up_kept: 0, drained: true, resting: false }

@@ -41,3 +41,49 @@ fn they_hand_every_shard_to_its_backup_before_any_copy_is_made() {
         assert!(cluster.nodes.iter().all(|node| node.misplaced(cluster.now) == 0), "misplaced: {case}");
     }
 }
+
+#[test]
+fn the_handover_waits_for_no_newcomer_and_no_copy() {
+    for millis in (0..1500).step_by(100) {
+        let mut cluster = Cluster::new(3, 2, 24);
+        cluster.slow_to_fill.push(3);
+        cluster.add_node();
+        cluster.run(millis);
+        cluster.nodes[1].set_routers(Routers::Lost);
+        cluster.run(25);
+        let owners: Vec<_> = cluster.map.iter().flatten().map(|entry| entry.owner).collect();
+        assert!(
+            !owners.contains(&member(1)) && !owners.contains(&member(3)),
+            "{millis} ms after a node started"
+        );
+    }
+}
+
+#[test]
+fn nothing_moves_when_all_lose_their_routers_at_about_the_same_time() {
+    let mut cluster = Cluster::new(4, 2, 24);
+    let owners =
+        |cluster: &Cluster| cluster.map.iter().flatten().map(|entry| entry.owner).collect::<Vec<_>>();
+    let before = owners(&cluster);
+    for routers in [Routers::Awaited, Routers::Lost] {
+        for node in 0..4 {
+            cluster.nodes[node].set_routers(routers);
+            cluster.run(15);
+        }
+    }
+    assert_eq!(owners(&cluster), before);
+}
+
+#[test]
+fn a_link_is_compared_with_those_of_the_better_half() {
+    let mut cluster = Cluster::new(4, 2, 12);
+    let mut usual = |losses: [u8; 4], third: Routers| {
+        cluster.nodes.iter_mut().zip(losses).for_each(|(node, loss)| node.set_router_loss(loss));
+        cluster.nodes[2].set_routers(third);
+        cluster.run(20);
+        cluster.nodes[0].usual_router_loss(cluster.now)
+    };
+    assert_eq!(usual([200, 200, 1, 0], Routers::Up), Some(1));
+    assert_eq!(usual([200, 200, 150, 0], Routers::Up), Some(150));
+    assert_eq!(usual([200, 200, 0, 0], Routers::Lost), Some(200));
+}

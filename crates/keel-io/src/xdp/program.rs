@@ -19,6 +19,7 @@ const PROG_TYPE_XDP: u32 = 6;
 const ATTACH_TYPE_XDP: u32 = 37;
 const PSEUDO_MAP_FD: u8 = 1;
 const PSEUDO_MAP_VALUE: u8 = 2;
+const MAP_LOOKUP_ELEM: u32 = 1;
 const KTIME_GET_NS: u32 = 5;
 const REDIRECT_MAP: u32 = 51;
 const XDP_DROP: u32 = 1;
@@ -29,6 +30,7 @@ const LOAD_WORD: u8 = 0x61;
 const LOAD_SHORT: u8 = 0x69;
 const LOAD_BYTE: u8 = 0x71;
 const LOAD_WIDE: u8 = 0x79;
+const STORE_WORD: u8 = 0x63;
 const STORE_WIDE: u8 = 0x7b;
 const LOAD_WIDE_CONSTANT: u8 = 0x18;
 const SET: u8 = 0xb7;
@@ -36,6 +38,8 @@ const COPY: u8 = 0xbf;
 const ADD: u8 = 0x07;
 const JUMP: u8 = 0x05;
 const JUMP_IF_ABOVE_REGISTER: u8 = 0x2d;
+const JUMP_IF_EQUAL_REGISTER: u8 = 0x1e;
+const JUMP_IF_WIDE_EQUAL: u8 = 0x15;
 const JUMP_IF_EQUAL: u8 = 0x16;
 const JUMP_UNLESS_EQUAL: u8 = 0x56;
 const JUMP_IF_ANY_BIT: u8 = 0x46;
@@ -71,6 +75,8 @@ pub enum Mode {
 /// this also limits broadcasts, and drops or limits what is for a station's IP address and is not its BFD.
 pub struct Program {
     sockets: OwnedFd,
+    /// The map of discriminators, and their number.
+    sessions: (OwnedFd, usize),
     _link: OwnedFd,
 }
 
@@ -85,7 +91,9 @@ impl Program {
     ) -> io::Result<Self> {
         let sockets = create(MAP_CREATE, &[MAP_TYPE_XSKMAP, 4, 4, interface.receive_queues as u32])?;
         let allowance = create(MAP_CREATE, &[MAP_TYPE_ARRAY, 4, 8, 1])?;
-        let code = assemble(stations, sessions, &sockets, &allowance);
+        let known = create(MAP_CREATE, &[MAP_TYPE_ARRAY, 4, size_of_val(sessions) as u32, 1])?;
+        store_sessions(&known, sessions)?;
+        let code = assemble(stations, (&known, sessions.len()), &sockets, &allowance);
         let ([code_0, code_1], [licence_0, licence_1]) = (words(&code[0]), words(c"Apache-2.0".as_ptr()));
         let program =
             create(PROG_LOAD, &[PROG_TYPE_XDP, code.len() as u32, code_0, code_1, licence_0, licence_1])?;
@@ -93,7 +101,13 @@ impl Program {
             LINK_CREATE,
             &[program.as_raw_fd() as u32, interface.index, ATTACH_TYPE_XDP, mode as u32],
         )?;
-        Ok(Self { sockets, _link: link })
+        Ok(Self { sockets, sessions: (known, sessions.len()), _link: link })
+    }
+
+    /// Replaces the discriminators with as many others.
+    pub fn set_sessions(&self, sessions: &[u32]) -> io::Result<()> {
+        assert_eq!(sessions.len(), self.sessions.1, "the kernel reads as many as it was told of at first");
+        store_sessions(&self.sessions.0, sessions)
     }
 
     /// Sends the frames of `queue` to the socket that is bound to it.
@@ -102,6 +116,12 @@ impl Program {
         let ([key_0, key_1], [value_0, value_1]) = (words(&queue), words(&socket));
         bpf(MAP_UPDATE_ELEM, &[self.sockets.as_raw_fd() as u32, 0, key_0, key_1, value_0, value_1]).map(drop)
     }
+}
+
+fn store_sessions(map: &OwnedFd, sessions: &[u32]) -> io::Result<()> {
+    let (key, as_on_wire) = (0_u32, sessions.iter().map(|session| session.to_be()).collect::<Vec<_>>());
+    let ([key_0, key_1], [value_0, value_1]) = (words(&key), words(as_on_wire.as_ptr()));
+    bpf(MAP_UPDATE_ELEM, &[map.as_raw_fd() as u32, 0, key_0, key_1, value_0, value_1]).map(drop)
 }
 
 /// `struct bpf_insn`.
@@ -118,7 +138,12 @@ fn op(code: u8, target: u8, source: u8, offset: i16, constant: u32) -> Op {
     Op { code, registers, offset, constant }
 }
 
-fn assemble(stations: &[Station], sessions: &[u32], sockets: &OwnedFd, allowance: &OwnedFd) -> Vec<Op> {
+fn assemble(
+    stations: &[Station],
+    (sessions, count): (&OwnedFd, usize),
+    sockets: &OwnedFd,
+    allowance: &OwnedFd,
+) -> Vec<Op> {
     // Stand-ins for the offsets of jumps, until their targets are known.
     const OURS: i16 = -1;
     const TAKE: i16 = -2;
@@ -126,6 +151,7 @@ fn assemble(stations: &[Station], sessions: &[u32], sockets: &OwnedFd, allowance
     const LIMIT: i16 = -4;
     const FOR_STATION: i16 = -5;
     const DROP: i16 = -6;
+    const KNOWN: i16 = -7;
     let ether_type = |value: libc::c_int| u32::from((value as u16).to_be());
     // Register 1 is `struct xdp_md`, which has the frame's start at 0, its end at 4 and its queue at 16.
     let mut code = vec![
@@ -161,16 +187,36 @@ fn assemble(stations: &[Station], sessions: &[u32], sockets: &OwnedFd, allowance
     ]);
     let for_station = code.len();
     code.extend([
-        // BFD has a TTL of 255 (RFC 5881, 5), and the receiver's discriminator at byte 50.
-        op(LOAD_BYTE, 3, 2, 22, 0),
-        op(JUMP_UNLESS_EQUAL, 3, 0, DROP, 255),
+        // BFD has a TTL of 255 (RFC 5881, 5), and an echo one less. Both have the receiver's discriminator at byte 50.
+        op(LOAD_BYTE, 5, 2, 22, 0),
+        op(JUMP_IF_EQUAL, 5, 0, 1, 254),
+        op(JUMP_UNLESS_EQUAL, 5, 0, DROP, 255),
         op(LOAD_WORD, 3, 1, 4, 0),
         op(COPY, 4, 2, 0, 0),
         op(ADD, 4, 0, 0, 54),
         op(JUMP_IF_ABOVE_REGISTER, 4, 3, DROP, 0),
         op(LOAD_WORD, 3, 2, 50, 0),
+        op(LOAD_WIDE_CONSTANT, 2, PSEUDO_MAP_VALUE, 0, sessions.as_raw_fd() as u32),
+        op(0, 0, 0, 0, 0),
     ]);
-    code.extend(sessions.iter().map(|session| op(JUMP_IF_EQUAL, 3, 0, PASS, session.to_be())));
+    for at in 0..count as i16 {
+        code.extend([op(LOAD_WORD, 4, 2, 4 * at, 0), op(JUMP_IF_EQUAL_REGISTER, 3, 4, KNOWN, 0)]);
+    }
+    code.extend([op(JUMP_IF_EQUAL, 5, 0, LIMIT, 255), op(JUMP, 0, 0, DROP, 0)]);
+    let known = code.len();
+    code.extend([
+        op(JUMP_IF_EQUAL, 5, 0, PASS, 255),
+        // An echo shares the fate of the packets in its queue, which are dropped if that has no socket.
+        op(LOAD_WORD, 2, 1, 16, 0),
+        op(STORE_WORD, 10, 2, -8, 0),
+        op(COPY, 2, 10, 0, 0),
+        op(ADD, 2, 0, 0, (-8_i32).cast_unsigned()),
+        op(LOAD_WIDE_CONSTANT, 1, PSEUDO_MAP_FD, 0, sockets.as_raw_fd() as u32),
+        op(0, 0, 0, 0, 0),
+        op(CALL, 0, 0, 0, MAP_LOOKUP_ELEM),
+        op(JUMP_IF_WIDE_EQUAL, 0, 0, DROP, 0),
+        op(JUMP, 0, 0, PASS, 0),
+    ]);
     let limit = code.len();
     code.extend(spend(allowance, DROP));
     let pass = code.len();
@@ -185,6 +231,7 @@ fn assemble(stations: &[Station], sessions: &[u32], sockets: &OwnedFd, allowance
             LIMIT => limit,
             FOR_STATION => for_station,
             DROP => drop,
+            KNOWN => known,
             _ => continue,
         };
         op.offset = (target - at - 1) as i16;

@@ -22,7 +22,7 @@ impl Tap {
     pub fn open(interface: &Interface, stations: &[Station], filter: &[Instruction]) -> io::Result<Self> {
         // With no protocol it hears nothing until it is bound, and by then it has its filter.
         let tap = Self(Socket::new(Domain::PACKET, Type::RAW.nonblocking(), None)?);
-        attach(tap.as_fd(), libc::SO_ATTACH_FILTER, filter)?;
+        tap.set_filter(filter)?;
         set(&tap.0, libc::SOL_PACKET, libc::PACKET_IGNORE_OUTGOING, &1)?;
         for &Station { mac: [a, b, c, d, e, f], .. } in stations {
             let membership = libc::packet_mreq {
@@ -42,6 +42,11 @@ impl Tap {
             libc::bind(tap.0.as_raw_fd(), (&raw const address).cast(), size_of_val(&address) as u32)
         })?;
         Ok(tap)
+    }
+
+    /// Replaces its filter.
+    pub fn set_filter(&self, filter: &[Instruction]) -> io::Result<()> {
+        attach(self.as_fd(), libc::SO_ATTACH_FILTER, filter)
     }
 
     /// As much of the next frame as fits in `buffer`, if one is waiting.

@@ -11,9 +11,9 @@ use keel_lab::system::{command, wait};
 use keel_packet::{ethernet, vxlan};
 
 use crate::support::intruder::{Edge, expect_routers_closed};
-use crate::support::packets::Sniffer;
+use crate::support::packets::{INTRUDER, Sniffer, udp_packet};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::sockets::{UdpFlow, expect_blocked, udp};
+use crate::support::sockets::{UdpFlow, expect_blocked, receive, udp};
 use crate::support::{QUIET, TestLab, server, spec, subscriber};
 
 /// With `direct` steering the routers are on etcd's network too, so there is most to reach.
@@ -50,6 +50,31 @@ fn routers_let_nobody_into_the_tunnels_and_learn_nothing_from_them() -> Result<(
     }
     expect_service(&traffic)?;
     expect_promises_kept(&lab, traffic)
+}
+
+/// While Keel runs, no other user of its server can have its port. `deploy_guide` tests the rule for when it does not.
+#[test]
+fn routers_take_no_vxlan_from_another_port_of_a_node() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let (router, victim) = (lab.router(Side::Inside), subscriber(1, 5000));
+    let receiver = udp(&lab, Side::Inside, victim)?;
+    let user = lab.cluster().node_namespace(0).enter(|| Ok(UdpSocket::bind("0.0.0.0:0")?))?;
+    router.ip("link set overlay address 02:00:00:00:00:01")?;
+    let header = ethernet::header([2, 0, 0, 0, 0, 1], INTRUDER, ethernet::IPV4);
+    let packet = udp_packet(server(1, 53), victim, b"smuggled")?;
+    let gets_in = || -> Result<bool> {
+        user.send_to(
+            &[&vxlan::header(Side::Inside.vni())[..], &header, &packet].concat(),
+            router_tunnel(Side::Inside),
+        )?;
+        Ok(receive(&receiver, b"smuggled").is_some())
+    };
+    assert!(!gets_in()? && !gets_in()?, "a packet went round the firewall");
+    router.run(command("nft").arg("delete table inet keel_filter"))?;
+    wait::until("the attack to work on a router with no filter", || {
+        ensure!(gets_in()?, "it does not");
+        Ok(())
+    })
 }
 
 /// BIRD reads all BFD on one thread, so a flood over IPv6 would end the nodes' sessions over IPv4.

@@ -335,10 +335,15 @@ fn listen(setup: &Setup) -> Result<(Vec<Socket>, Socket)> {
     let (inputs, control) = ((0..setup.lanes).map(|_| bind()).collect::<Result<_>>()?, bind()?);
     let program = [
         Instruction::Short(FRAMING as u32 - 2),
-        Instruction::SkipIfEqual(keel_packet::ethernet::ARP.into(), 6),
+        Instruction::SkipIfEqual(keel_packet::ethernet::ARP.into(), 10),
         Instruction::Word(FRAMING as u32 + 16),
-        Instruction::SkipIfEqual(setup.networks[0].address.into(), 4),
-        Instruction::SkipIfEqual(setup.networks[1].address.into(), 3),
+        Instruction::SkipIfEqual(setup.networks[0].address.into(), 8),
+        Instruction::SkipIfEqual(setup.networks[1].address.into(), 7),
+        // A node's echo is from and to one address.
+        Instruction::Save,
+        Instruction::Word(FRAMING as u32 + 12),
+        Instruction::XorSaved,
+        Instruction::SkipIfEqual(0, 3),
         Instruction::SourceAddress,
         Instruction::Modulo(setup.lanes as u32),
         Instruction::ChooseLoaded,

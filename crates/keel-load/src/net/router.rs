@@ -1,4 +1,4 @@
-//! What routers do besides forwarding: find their next hops with ARP, and watch them with BFD.
+//! What routers do besides forwarding: find their next hops with ARP, watch them with BFD, and return their echoes.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsFd;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keel_io::{Inbox, Socket, uptime, wait_readable};
 use keel_packet::arp::{Arp, Operation};
-use keel_packet::bfd::{Control, Permit, Session};
+use keel_packet::bfd::{Control, Echo, Permit, RETURNED_TTL, Session};
 use keel_packet::{Mac, ethernet, vxlan};
 
 use super::peers::Peers;
@@ -124,6 +124,11 @@ impl Router {
             self.next_hops.iter().position(|hop| hop.side as usize == side && hop.address == address)
         };
         if frame.ether_type != ethernet::ARP {
+            if let Some(echo) = Echo::parse_ip(frame.payload).filter(|echo| echo.len >= Echo::SHORTEST) {
+                let to = self.next_hops[next_hop(echo.address)?].found?;
+                self.send(&self.setup.networks[side], to, ethernet::IPV4, &echo.to_ip(RETURNED_TTL));
+                return Some(());
+            }
             let (source, _, control) = Control::parse_ip(frame.payload)?;
             let at = next_hop(source)?;
             self.next_hops[at].session.as_mut()?.handle(now, &control);

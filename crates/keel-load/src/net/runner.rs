@@ -7,6 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use keel_io::{Inbox, Socket, wait_readable};
+use keel_packet::bfd::Echo;
 use keel_packet::{ethernet, ipv4, vxlan};
 use rtrb::{Consumer, Producer, RingBuffer};
 
@@ -233,6 +234,8 @@ impl Runner {
         };
         if frame.ether_type != ethernet::IPV4
             || ipv4::destination(frame.payload) == Some(self.setup.networks[network].address)
+            || Echo::parse_ip(frame.payload)
+                .is_some_and(|it| self.setup.networks[network].next_hops.contains(&it.address))
         {
             return drop(self.frames.try_send((from, datagram.to_vec())));
         }

@@ -16,7 +16,7 @@ const VERSION: u8 = 1;
 /// A packet that has passed a router cannot have this TTL, so only a neighbour can speak.
 pub const TTL: u8 = 255;
 /// Class selector 6, for network control (RFC 4594, section 3.2).
-const NETWORK_CONTROL: u8 = 0xc0;
+pub(super) const NETWORK_CONTROL: u8 = 0xc0;
 
 const POLL: u8 = 0x20;
 const FINAL: u8 = 0x10;

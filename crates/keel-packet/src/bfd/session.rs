@@ -84,6 +84,11 @@ impl Session {
         self.state == State::Up
     }
 
+    /// How many of the other end's packets may be missed in a row, while it is heard.
+    pub fn remote_multiplier(&self) -> Option<u8> {
+        self.heard.map(|heard| heard.control.multiplier)
+    }
+
     /// Says whether the session may be up. Repeating the last permit does nothing.
     pub fn permit(&mut self, permit: Permit) {
         if std::mem::replace(&mut self.permit, permit) == permit {

@@ -248,6 +248,9 @@ pub struct NodeView {
     pub peers_lacking_policy: Vec<NodeId>,
     /// The routers with which its BFD is down.
     pub routers_down: Vec<SocketAddrV4>,
+    /// What else is wrong with its links to the routers, or with its routes.
+    #[serde(default)]
+    pub router_warnings: Vec<String>,
     /// The paths from other nodes' workers to its own that do not work well.
     pub bad_paths: Vec<keel_cluster::BadPath>,
     /// If one of its workers has lately been slow, its longest round.
@@ -293,6 +296,7 @@ impl NodeView {
             newest_policy: 0,
             peers_lacking_policy: Vec::new(),
             routers_down: Vec::new(),
+            router_warnings: Vec::new(),
             bad_paths: Vec::new(),
             slow_round: None,
             overloaded: false,

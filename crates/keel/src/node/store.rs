@@ -63,7 +63,7 @@ pub(super) fn follow(config: &Config, etcd: &Etcd, me: &Registration, survey: &S
                 // Every node checks the pool against every node's addresses, so that all decide alike.
                 let nodes: Vec<_> = known.members.iter().cloned().collect();
                 etcd_damage.note_policy(member, policy, plan.learn(policy, &config, &nodes, &workers));
-                pulse.send(Input::Policy(plan.get().policy().version));
+                pulse.send(Input::Policy(plan.get()));
             }
         }
         if let Update::Whole(asked_at, stored) = &update {

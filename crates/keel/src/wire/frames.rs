@@ -20,6 +20,11 @@ pub struct NextHop {
     pub discriminator: u32,
 }
 
+/// A discriminator for a BFD session. It is random, so that nobody can forge it without seeing it.
+pub(super) fn new_discriminator() -> u32 {
+    rand::random_range(1..=u32::MAX)
+}
+
 /// A node's Ethernet address on the network where it has `address`. It is the same after a restart, so a router
 /// need not ask again.
 pub fn mac_for(address: Ipv4Addr) -> Mac {

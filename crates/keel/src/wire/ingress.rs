@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 
 use keel_io::Train;
 use keel_packet::arp::Arp;
-use keel_packet::bfd::Control;
+use keel_packet::bfd::{Control, Echo};
 use keel_packet::ethernet::Frame;
 use keel_packet::{Mac, ethernet, ipv4, vxlan};
 use keel_state::{Side, Tally};
@@ -16,7 +16,7 @@ use crate::config::Wire;
 /// The EtherType of IPv6 (RFC 2464).
 const IPV6: u16 = 0x86dd;
 
-/// An ARP packet, or a BFD packet for the node itself.
+/// An ARP packet, or a BFD packet or an echo for the node itself.
 #[derive(Debug)]
 pub struct LinkFrame {
     pub(super) side: Side,
@@ -200,6 +200,7 @@ impl Network {
         let ours = frame.destination == self.mac;
         match frame.ether_type {
             ethernet::IPV4 if ours && Control::parse_ip(frame.payload).is_some() => {}
+            ethernet::IPV4 if ours && Echo::parse_ip(frame.payload).is_some() => {}
             // The kernel sees only the first frame of a train, so the rest must not be able to flood the pulse thread.
             ethernet::IPV4 if ours => return Err(Counter::FramesIgnored),
             ethernet::ARP => {}

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use keel_packet::bfd::Control;
+use keel_packet::bfd::{Control, Echo};
 use keel_packet::ethernet;
 use keel_state::Time;
 
@@ -28,10 +28,11 @@ impl LinkFrameLimit {
         self.discriminators = next_hops.iter().map(|hop| hop.discriminator).collect();
     }
 
-    /// BFD that names a session always passes, so that a flood cannot crowd it out.
+    /// BFD and echoes that name a session always pass, so that a flood cannot crowd them out.
     pub fn admits(&mut self, arrived: Time, frame: &LinkFrame) -> bool {
-        let bfd = Control::parse_ip(&frame.payload).filter(|_| frame.ether_type == ethernet::IPV4);
-        if bfd.is_some_and(|(.., control)| self.discriminators.contains(&control.your_discriminator)) {
+        let in_bfd = Control::parse_ip(&frame.payload).map(|(.., control)| control.your_discriminator);
+        let named = in_bfd.or_else(|| Some(Echo::parse_ip(&frame.payload)?.discriminator));
+        if frame.ether_type == ethernet::IPV4 && named.is_some_and(|it| self.discriminators.contains(&it)) {
             return true;
         }
         if arrived.since(self.renewed_at) >= INTERVAL {

@@ -8,9 +8,12 @@ mod drops;
 mod egress;
 mod frames;
 mod ingress;
+mod link_check;
 mod link_frame_limit;
 mod neighbour_sockets;
 mod neighbours;
+#[cfg(test)]
+mod neighbours_tests;
 mod read_ahead;
 mod sockets;
 mod xdp;

@@ -9,6 +9,7 @@ use keel_state::Time;
 
 use super::ingress::{Ingress, LinkFrame};
 use super::sockets::LinkSocket;
+use crate::config::Wire;
 
 /// Discovery is read no more often than this, and no more than so many frames are taken each time. The pulse thread
 /// runs ahead of the workers, so a flood must not be able to keep it busy.
@@ -17,7 +18,9 @@ const DISCOVERY_FRAMES: usize = 64;
 
 /// Where [`Neighbours`](super::Neighbours) sends and receives.
 pub struct NeighbourSockets {
-    /// For BFD that carries one of `discriminators`, which only the router has been told. Frames also leave by it.
+    wire: Wire,
+    workers: usize,
+    /// For BFD and echoes that carry one of `discriminators`, which only the router has been told. Frames also leave by it.
     pub(super) sessions: LinkSocket,
     /// For ARP, and for BFD with no discriminator. Anyone on the routers' network can forge these.
     pub(super) discovery: LinkSocket,
@@ -32,12 +35,33 @@ pub struct NeighbourSockets {
 
 impl NeighbourSockets {
     pub(super) fn new(
+        wire: &Wire,
+        workers: usize,
         sockets: [LinkSocket; 2],
         ignored: Option<Socket>,
         discriminators: Vec<u32>,
     ) -> io::Result<Self> {
         let (both, [sessions, discovery]) = (Watch::new(&sockets)?, sockets);
-        Ok(Self { sessions, discovery, ignored, discriminators, both, paused_until: None })
+        Ok(Self {
+            wire: wire.clone(),
+            workers,
+            sessions,
+            discovery,
+            ignored,
+            discriminators,
+            both,
+            paused_until: None,
+        })
+    }
+
+    /// Tells the kernel of these, unless it knows them.
+    pub(super) fn set_discriminators(&mut self, new: impl Iterator<Item = u32> + Clone) -> io::Result<()> {
+        if !new.clone().eq(self.discriminators.iter().copied()) {
+            let new: Vec<_> = new.collect();
+            super::bind::set_discriminators(&self.wire, self.workers, &self.sessions, &new)?;
+            self.discriminators = new;
+        }
+        Ok(())
     }
 
     /// The frames that are waiting, and how many packets among them were meant for a worker.

@@ -9,7 +9,7 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use keel_io::xdp::{BURST, Program, READS_IN_RING, Receiver, Sender, Tap};
-use keel_io::{Outbox, Watch};
+use keel_io::{Instruction, Outbox, Watch};
 use keel_packet::{ipv4, vxlan};
 use keel_state::{Tally, Time};
 
@@ -19,7 +19,7 @@ use crate::Counter;
 
 /// Of one tap in one round: a limit under a flood.
 const TAP_READS: usize = 64;
-/// Enough for ARP and for BFD.
+/// Enough for ARP, for BFD, and for an echo without its padding.
 pub(super) const LINK_FRAME_BYTES: usize = 256;
 
 /// The queues that one worker reads.
@@ -88,12 +88,17 @@ pub(super) fn send(sender: &mut Sender, outbox: &Outbox, stale_at: Time, tally: 
 pub struct Taps {
     pub(super) taps: Vec<Tap>,
     watch: Watch,
-    _programs: Vec<Program>,
+    programs: Vec<Program>,
 }
 
 impl Taps {
     pub(super) fn new(taps: Vec<Tap>, programs: Vec<Program>) -> io::Result<Self> {
-        Ok(Self { watch: Watch::new(&taps)?, taps, _programs: programs })
+        Ok(Self { watch: Watch::new(&taps)?, taps, programs })
+    }
+
+    pub(super) fn set_sessions(&self, filter: &[Instruction], discriminators: &[u32]) -> io::Result<()> {
+        self.taps.iter().try_for_each(|tap| tap.set_filter(filter))?;
+        self.programs.iter().try_for_each(|program| program.set_sessions(discriminators))
     }
 
     pub(super) fn receive(&self, ingress: &mut Ingress, mut link: impl FnMut(LinkFrame)) -> usize {

@@ -62,6 +62,16 @@ fn follow(wire: &str, capabilities: u64) -> Result<()> {
         }
     }
 
+    let n0 = hosts.get_mut("n0").context("no n0")?;
+    n0.run("keel status >status; test $(grep -c -e 'no echo' -e 'full-size' status) = 0")?;
+    if wire == "VXLAN" {
+        n0.run(
+            "send() { setpriv --reuid $1 bash -c 'echo >/dev/udp/198.51.100.1/4789' && echo sent || echo refused; }
+             test $(send keel) = sent
+             test $(send nobody) = refused",
+        )?;
+    }
+
     let edge = |router, host, [a, b]: [u8; 2]| Edge {
         router: site.namespace(router),
         router_address: [a, b, 0, 1].into(),

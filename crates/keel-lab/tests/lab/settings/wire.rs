@@ -9,11 +9,11 @@ use keel_lab::Spec;
 use keel_lab::addresses::{Network, Side, host, router_tunnel};
 use keel_lab::system::wait;
 use keel_packet::arp::{Arp, Operation};
-use keel_packet::bfd::{Control, State};
+use keel_packet::bfd::{Control, Echo, RETURNED_TTL, State};
 use keel_packet::{Mac, ethernet, ipv4, vxlan};
 
 use crate::support::packets::{Injector, Sniffer, udp_packet};
-use crate::support::sockets::{UdpFlow, deliver, expect_blocked, udp};
+use crate::support::sockets::{UdpFlow, expect_blocked, udp};
 use crate::support::{TestLab, server, spec, subscriber};
 
 const NODES: usize = 3;
@@ -43,7 +43,11 @@ fn datagrams_are_as_long_as_the_mtu_and_the_offload_allow() -> Result<()> {
     wait::until("each node to send as much at once as it may", || {
         for (flow, injector) in flows.iter().flat_map(|flow| injectors.iter().map(move |it| (flow, it))) {
             injector.send_train(&udp_packet(flow.inside, flow.remote, &PAYLOAD)?, 32)?;
-            for packet in sniffers.iter().flat_map(Sniffer::take).filter(|packet| packet.tcp.is_none()) {
+            for packet in sniffers
+                .iter()
+                .flat_map(Sniffer::take)
+                .filter(|it| it.tcp.is_none() && !is_one_echo(&it.payload))
+            {
                 let longest = longest.entry(*packet.from.ip()).or_default();
                 *longest = packet.payload.len().max(*longest);
             }
@@ -64,6 +68,11 @@ fn datagrams_are_as_long_as_the_mtu_and_the_offload_allow() -> Result<()> {
     })
 }
 
+fn is_one_echo(datagram: &[u8]) -> bool {
+    let packet = datagram.get(keel::wire::FRAMING..).unwrap_or_default();
+    Echo::parse_ip(packet).is_some_and(|echo| usize::from(echo.len) == packet.len())
+}
+
 #[test]
 fn a_second_router_gets_its_routes_and_the_configured_bfd() -> Result<()> {
     let (first, second) = (router_tunnel(Side::Outside), SecondRouter::tunnel());
@@ -81,7 +90,14 @@ fn a_second_router_gets_its_routes_and_the_configured_bfd() -> Result<()> {
     );
     let lab = TestLab::up(
         NODES,
-        &[&routers, &inside, "wire.bfd_interval_ms=37", "wire.bfd_min_rx_ms=41", "wire.bfd_multiplier=7"],
+        &[
+            &routers,
+            &inside,
+            "subscribers.prefixes=['100.64.0.0/25', '100.127.0.0/16']",
+            "wire.bfd_interval_ms=37",
+            "wire.bfd_min_rx_ms=41",
+            "wire.bfd_multiplier=7",
+        ],
     )?;
     let mut router = SecondRouter::new(&lab)?;
     let (client, beyond_second) = (udp(&lab, Side::Inside, subscriber(1, 1000))?, server(200, 1000));
@@ -104,15 +120,17 @@ fn a_second_router_gets_its_routes_and_the_configured_bfd() -> Result<()> {
     let unrouted_server = SocketAddrV4::new(Ipv4Addr::new(198, 19, 1, 1), 1000);
     let receiver = udp(&lab, Side::Outside, unrouted_server)?;
     lab.expect_counted("drop_no_route", || expect_blocked(&client, unrouted_server, &receiver))?;
-    let unrouted_subscriber = udp(&lab, Side::Inside, subscriber(200, 1000))?;
-    let external = deliver(&unrouted_subscriber, flow.remote, &flow.server)?;
-    expect_blocked(&flow.server, external, &unrouted_subscriber)?;
+    // A subscriber with no route is refused with the settings, so an address beyond the inside routes is not one.
+    let unrouted_host = udp(&lab, Side::Inside, subscriber(200, 1000))?;
+    lab.expect_counted("drop_not_a_subscriber", || {
+        expect_blocked(&unrouted_host, flow.remote, &flow.server)
+    })?;
     router.serve()?;
     assert!(router.destinations.iter().all(|to| to == beyond_second.ip()), "{:?}", router.destinations);
     Ok(())
 }
 
-/// A tunnel's end on another port of the outside router, which answers ARP and BFD and forwards nothing.
+/// A tunnel's end on another port of the outside router, which answers ARP and BFD and forwards nothing but echoes.
 struct SecondRouter {
     socket: UdpSocket,
     /// The last BFD packet of each node.
@@ -160,6 +178,9 @@ impl SecondRouter {
             let reply =
                 Arp { operation: Operation::Reply, sender_mac: Self::MAC, sender, target_mac, target };
             return (sender == Self::address()).then(|| reply.to_bytes().to_vec());
+        }
+        if let Some(echo) = Echo::parse_ip(frame.payload) {
+            return Some(echo.to_ip(RETURNED_TTL));
         }
         let Some((node, _, theirs)) = Control::parse_ip(frame.payload) else {
             self.destinations.push(ipv4::addresses(frame.payload).ok()?.1);

@@ -172,7 +172,7 @@ impl Answers<'_> {
     fn own_words(&self, detail: Detail) -> Vec<String> {
         let mut by_words = BTreeMap::<_, Vec<_>>::new();
         for NodeStatus { view, log_troubles, .. } in self.answers {
-            for words in view.other_format.iter().chain(log_troubles) {
+            for words in view.other_format.iter().chain(log_troubles).chain(&view.router_warnings) {
                 by_words.entry(words).or_default().push(view.me.name.as_str());
             }
         }

@@ -82,6 +82,7 @@ pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<bool
         );
     }
     config.plan = plan;
+    config.check_routes().context("this node cannot serve the cluster's policy")?;
     Ok(file_differs)
 }
 
@@ -117,6 +118,12 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
         let me = Registration {
             keys: config.key.fingerprints(),
             infrastructure: config.infrastructure().into_iter().collect(),
+            inside_routes: config
+                .wire
+                .inside_routes()
+                .iter()
+                .map(|it| (it.network(), it.prefix_len()))
+                .collect(),
             zone: config.node.zone.clone(),
             duty: if stays_drained { Duty::Drain } else { Duty::Serve },
             ..Registration::new(member, &config.node.name, config.address(), config.node.workers)

@@ -11,20 +11,19 @@ pub(super) struct Classifier<'a> {
     wire: &'a Wire,
     /// Where a frame's payload starts.
     payload: u32,
-    /// Of this node's BFD session with each router. They are random, so nobody can forge them without seeing them.
-    pub discriminators: Vec<u32>,
 }
 
 impl<'a> Classifier<'a> {
     pub fn new(wire: &'a Wire, payload: usize) -> Self {
-        let discriminators = wire.routers().map(|_| rand::random_range(1..=u32::MAX)).collect();
-        Self { wire, payload: payload as u32, discriminators }
+        Self { wire, payload: payload as u32 }
     }
 
-    /// Chooses `choice` for BFD that names one of the sessions. Other frames go on to the next instruction.
-    pub fn sessions(&self, choice: u32) -> Vec<Instruction> {
-        let routers = self.wire.routers().zip(&self.discriminators);
-        routers.flat_map(|((_, network, router), &ours)| self.bfd(network, router, ours, choice)).collect()
+    /// Chooses `choice` for BFD and echoes that name one of the sessions. Other frames go on to the next instruction.
+    pub fn sessions(&self, discriminators: &[u32], choice: u32) -> Vec<Instruction> {
+        let both = |((_, network, router), &ours)| {
+            [self.bfd(network, router, ours, choice), self.echo(network, router, ours, choice)].concat()
+        };
+        self.wire.routers().zip(discriminators).flat_map(both).collect()
     }
 
     /// The same for a router's ARP, and for BFD from a router that does not know the session yet.
@@ -58,6 +57,16 @@ impl<'a> Classifier<'a> {
             (Word(ip + 16), network.address.into()),
             (Short(udp + 2), bfd::PORT.into()),
             (Word(control + 8), your_discriminator),
+        ];
+        self.frame_from(router, ethernet::IPV4, &fields, choice)
+    }
+
+    fn echo(&self, network: &Network, router: &Router, discriminator: u32, choice: u32) -> Vec<Instruction> {
+        let (ip, udp, echo) = (self.payload, self.payload + 20, self.payload + 28);
+        let fields = [
+            (Word(ip + 16), network.address.into()),
+            (Short(udp + 2), bfd::ECHO_PORT.into()),
+            (Word(echo + 8), discriminator),
         ];
         self.frame_from(router, ethernet::IPV4, &fields, choice)
     }

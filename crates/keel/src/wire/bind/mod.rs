@@ -4,16 +4,33 @@ mod classify;
 mod vxlan;
 mod xdp;
 
+use std::io;
+
 use anyhow::Result;
 
 pub(crate) use self::xdp::{check_interfaces, wait_for_last_run};
-use super::{NeighbourSockets, Port};
-use crate::config::Config;
+use super::{LinkSocket, NeighbourSockets, Port};
+use crate::config::{Config, Wire};
 
 /// Opens a port for each worker, and the sockets for [`Neighbours`](super::Neighbours).
 pub fn bind(config: &Config) -> Result<(Vec<Port>, NeighbourSockets)> {
     match config.wire.listen {
         Some(listen) => vxlan::bind(config, listen),
         None => xdp::bind(&config.wire, config.node.workers),
+    }
+}
+
+/// Has the kernel give the socket for `sessions` the frames that carry these discriminators, and no longer those of the old ones.
+pub(super) fn set_discriminators(
+    wire: &Wire,
+    workers: usize,
+    sessions: &LinkSocket,
+    discriminators: &[u32],
+) -> io::Result<()> {
+    match sessions {
+        LinkSocket::Vxlan(socket) => vxlan::steer(wire, socket, workers, discriminators),
+        LinkSocket::Xdp(taps) => {
+            taps.set_sessions(&xdp::sessions_filter(wire, discriminators), discriminators)
+        }
     }
 }

@@ -13,7 +13,7 @@ use tracing::{info, warn};
 use super::classify::Classifier;
 use crate::config::{Config, Network, Wire};
 use crate::wire::NeighbourSockets;
-use crate::wire::frames::mac_for;
+use crate::wire::frames::{mac_for, new_discriminator};
 use crate::wire::sockets::{Inlet, LinkSocket, Outlet, Port};
 use crate::wire::xdp::{LINK_FRAME_BYTES, Queues, Taps};
 
@@ -33,8 +33,7 @@ pub fn wait_for_last_run(config: &Config) {
 /// Worker `w` of `n` reads queues `w`, `w + n` and so on of each interface, and sends on queue `w`.
 pub(super) fn bind(wire: &Wire, workers: usize) -> Result<(Vec<Port>, NeighbourSockets)> {
     let (mut sessions, mut discovery, mut programs) = (Vec::new(), Vec::new(), Vec::new());
-    // A tap's filter chooses how many of a frame's bytes to keep.
-    let (classifier, keep) = (Classifier::new(wire, ethernet::HEADER_LEN), LINK_FRAME_BYTES as u32);
+    let discriminators: Vec<_> = wire.routers().map(|_| new_discriminator()).collect();
     let mut shares: Vec<(Vec<Receiver>, Vec<usize>, Vec<Sender>)> =
         (0..workers).map(|_| Default::default()).collect();
     let sides = [("wire.inside", &wire.inside), ("wire.outside", &wire.outside)];
@@ -46,14 +45,10 @@ pub(super) fn bind(wire: &Wire, workers: usize) -> Result<(Vec<Port>, NeighbourS
             |(_, side): &(_, &Network)| Station { mac: mac_for(side.address), address: side.address };
         let stations: Vec<_> = sides.iter().map(station).collect();
         let explain = |error| explain(name, error);
-        let tap = |mut filter: Vec<_>| {
-            filter.push(Instruction::Choose(0));
-            Tap::open(&interface, &stations, &filter).map_err(explain)
-        };
-        sessions.push(tap(classifier.sessions(keep))?);
-        discovery.push(tap(classifier.discovery(keep))?);
-        let (program, mode) =
-            attach(name, &interface, &stations, &classifier.discriminators).map_err(explain)?;
+        let tap = |filter: Vec<_>| Tap::open(&interface, &stations, &filter).map_err(explain);
+        sessions.push(tap(sessions_filter(wire, &discriminators))?);
+        discovery.push(tap(discovery_filter(wire))?);
+        let (program, mode) = attach(name, &interface, &stations, &discriminators).map_err(explain)?;
         let mut zero_copy = true;
         for queue in 0..interface.receive_queues {
             let (receiver, sender) =
@@ -79,7 +74,18 @@ pub(super) fn bind(wire: &Wire, workers: usize) -> Result<(Vec<Port>, NeighbourS
         ports.push(Port { inlet: Inlet::Xdp(queues), outlet: Outlet::Xdp(senders) });
     }
     let sockets = [Taps::new(sessions, programs)?, Taps::new(discovery, Vec::new())?].map(LinkSocket::Xdp);
-    Ok((ports, NeighbourSockets::new(sockets, None, classifier.discriminators)?))
+    Ok((ports, NeighbourSockets::new(wire, workers, sockets, None, discriminators)?))
+}
+
+/// A tap's filter chooses how many of a frame's bytes to keep.
+pub(super) fn sessions_filter(wire: &Wire, discriminators: &[u32]) -> Vec<Instruction> {
+    let rules = Classifier::new(wire, ethernet::HEADER_LEN).sessions(discriminators, LINK_FRAME_BYTES as u32);
+    [rules, vec![Instruction::Choose(0)]].concat()
+}
+
+fn discovery_filter(wire: &Wire) -> Vec<Instruction> {
+    let rules = Classifier::new(wire, ethernet::HEADER_LEN).discovery(LINK_FRAME_BYTES as u32);
+    [rules, vec![Instruction::Choose(0)]].concat()
 }
 
 /// Checks the interfaces, if the wire is AF_XDP, as far as can be done without taking hold of them.

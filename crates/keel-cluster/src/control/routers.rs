@@ -1,0 +1,38 @@
+//! What a node and its peers tell each other of their links to the routers.
+
+use keel_state::Time;
+use tracing::warn;
+
+use super::{Control, Routers};
+
+/// A fault that all nodes share shows at all of them at once, so older news than this would make it seem one node's own.
+const FRESH_BEATS: u32 = 3;
+
+impl Control {
+    /// Takes in the state of BFD with the routers.
+    pub fn set_routers(&mut self, routers: Routers) {
+        if std::mem::replace(&mut self.routers, routers) != routers && routers == Routers::Lost {
+            warn!("no router answers on one side, so this node's shards will move to nodes that have one");
+            self.plan_at = Time::default();
+        }
+    }
+
+    /// Takes in how many of its last 256 full-size echoes were lost, on this node's worst link to a router.
+    pub fn set_router_loss(&mut self, loss: u8) {
+        self.router_loss = loss;
+    }
+
+    /// The loss that half of the serving nodes do not exceed, not counting this one as among that half. A node gives up a link only if
+    /// it loses far more, so that enough nodes are always left to take its place.
+    pub fn usual_router_loss(&self, now: Time) -> Option<u8> {
+        let serving = self.detector.in_contact().filter(|peer| {
+            now.since(peer.heard_at) <= self.settings.heartbeat * FRESH_BEATS
+                && !self.members.is_draining(peer.member.node)
+        });
+        let mut losses: Vec<_> = serving
+            .map(|peer| if peer.view.ready && !peer.view.unrouted { peer.view.router_loss } else { u8::MAX })
+            .collect();
+        losses.sort_unstable();
+        losses.get(losses.len() / 2).copied()
+    }
+}

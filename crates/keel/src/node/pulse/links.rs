@@ -1,0 +1,72 @@
+//! Joins what the node finds of its way to the routers to what the cluster knows.
+
+use std::time::Duration;
+
+use ipnet::Ipv4Net;
+use keel_cluster::{Control, Routers};
+use keel_functions::{PathSettings, Plan};
+use keel_state::Time;
+use tracing::error;
+
+use crate::config::{Config, check_routes};
+use crate::wire::Neighbours;
+
+pub(super) struct Links {
+    /// Echoes go by the heartbeats' pace, since those bring the loss that they are compared with.
+    beat: Duration,
+    echo_at: Time,
+    echo_len: u16,
+    inside_routes: Vec<Ipv4Net>,
+    /// Set if the policy has subscribers that those leave out. `keel apply` refuses that, but a node can register just after it has looked.
+    missing_route: Option<String>,
+}
+
+impl Links {
+    pub fn new(config: &Config) -> Self {
+        // The longest that the node sends, or that hosts would usually send it.
+        let len = config.plan.mtu().max(PathSettings::USUAL_MTU).min(config.wire.packet_mtu());
+        Self {
+            beat: config.control_settings().heartbeat,
+            echo_at: Time::default(),
+            echo_len: len.try_into().expect("`wire.mtu` was checked"),
+            inside_routes: config.wire.inside_routes(),
+            missing_route: None,
+        }
+    }
+
+    pub fn follow(&mut self, plan: &Plan) {
+        let missing =
+            check_routes(&self.inside_routes, plan).err().map(|it| format!("{it}, and restart the node"));
+        if let Some(words) = missing.as_ref().filter(|_| missing != self.missing_route) {
+            error!("{words}; until then it gives up its shards");
+        }
+        self.missing_route = missing;
+    }
+
+    pub fn run(
+        &mut self,
+        now: Time,
+        neighbours: &mut Neighbours,
+        control: &mut Control,
+        is_overloaded: bool,
+    ) {
+        if now >= self.echo_at {
+            self.echo_at = now + self.beat;
+            let usual = control.usual_router_loss(now);
+            control.set_router_loss(neighbours.check_links(now, self.echo_len, usual, is_overloaded));
+        }
+        control.set_routers(if self.missing_route.is_some() {
+            Routers::Lost
+        } else {
+            neighbours.routers(now)
+        });
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.echo_at
+    }
+
+    pub fn warnings(&self, neighbours: &Neighbours) -> Vec<String> {
+        neighbours.link_warnings().chain(self.missing_route.clone()).collect()
+    }
+}

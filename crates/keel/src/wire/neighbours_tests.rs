@@ -1,0 +1,177 @@
+//! [`Neighbours`] against routers that keep real BFD sessions, on a clock of the test's own.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use keel_cluster::Routers;
+use keel_packet::arp::{Arp, Operation};
+use keel_packet::bfd::{Control, Permit, Session, State};
+use keel_packet::{Mac, ethernet, vxlan};
+use keel_state::{Side, Time};
+
+use super::{LinkFrame, Neighbours, NextHop};
+use crate::config::{Config, Router, Wire};
+
+const ROUTER: Mac = [2, 0, 0, 0, 0, 1];
+const THIEF: Mac = [2, 0, 0, 0, 0, 0x99];
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+struct Rig {
+    wire: Wire,
+    node: Neighbours,
+    hops: Vec<NextHop>,
+    tunnel: UdpSocket,
+    routers: [Session; 2],
+    now: Time,
+    failure_timeout: Duration,
+    is_cut: bool,
+    /// All that the node has sent: to whom, its EtherType, and its payload.
+    sent: Vec<(Mac, u16, Vec<u8>)>,
+}
+
+impl Rig {
+    fn new() -> Self {
+        Self::with(|_| {})
+    }
+
+    fn with(change: impl FnOnce(&mut Wire)) -> Self {
+        let example = include_str!("../../../../examples/keel.toml");
+        let mut config = Config::parse(example, |_| Ok("0".repeat(64).parse()?)).unwrap();
+        let tunnel = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let SocketAddr::V4(end) = tunnel.local_addr().unwrap() else { unreachable!() };
+        config.wire.listen = "127.0.0.1:0".parse().ok();
+        for network in [&mut config.wire.inside, &mut config.wire.outside] {
+            network.routers[0].tunnel = Some(end);
+        }
+        change(&mut config.wire);
+        let mut routers = [1, 2].map(|discriminator| Session::new(discriminator, 10 * MILLISECOND, 6));
+        routers.iter_mut().for_each(|router| router.permit(Permit::Up));
+        let node = Neighbours::new(&config.wire, super::bind(&config).unwrap().1);
+        let (hops, sent, failure_timeout) = (Vec::new(), Vec::new(), 25 * MILLISECOND);
+        Self {
+            wire: config.wire,
+            node,
+            hops,
+            tunnel,
+            routers,
+            now: crate::now(),
+            failure_timeout,
+            is_cut: false,
+            sent,
+        }
+    }
+
+    fn run(&mut self, millis: u32) {
+        for _ in 0..millis {
+            self.now = self.now + MILLISECOND;
+            let elapsed = self.now.since(Time::default());
+            self.node.follow(self.failure_timeout);
+            if let Some(hops) = self.node.run(self.now, Permit::Up) {
+                self.hops = hops;
+            }
+            for (side, to, ether_type, payload) in self.take_sent() {
+                let control = Control::parse_ip(&payload).filter(|_| to == ROUTER && !self.is_cut);
+                control.inspect(|(.., control)| self.routers[side].handle(elapsed, control));
+                self.sent.push((to, ether_type, payload));
+            }
+            for side in [Side::Inside, Side::Outside] {
+                while let Some(control) = self.routers[side as usize].poll(elapsed) {
+                    if !self.is_cut {
+                        self.send_bfd(side, ROUTER, &control);
+                    }
+                }
+            }
+        }
+    }
+
+    /// An empty datagram behind the node's shows when all have come.
+    fn take_sent(&self) -> Vec<(usize, Mac, u16, Vec<u8>)> {
+        self.tunnel.send_to(&[], self.tunnel.local_addr().unwrap()).unwrap();
+        let mut bytes = [0; 2048];
+        let next = || {
+            let len = self.tunnel.recv(&mut bytes).unwrap();
+            let (vni, frame) = vxlan::parse(&bytes[..len])?;
+            let (side, frame) = (usize::from(Some(vni) != self.wire.inside.vni), ethernet::parse(frame)?);
+            Some((side, frame.destination, frame.ether_type, frame.payload.to_vec()))
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    fn send_bfd(&mut self, side: Side, source: Mac, control: &Control) {
+        let (_, network) = self.wire.networks()[side as usize];
+        let payload = control.to_ip(network.routers[0].address, network.address, 49_152).to_vec();
+        self.node.handle(self.now, &LinkFrame { side, source, ether_type: ethernet::IPV4, payload });
+    }
+}
+
+#[test]
+fn a_discriminator_that_went_to_an_impostor_is_of_no_use_later() {
+    let mut rig = Rig::new();
+    let (sender, target) = (rig.wire.inside.routers[0].address, rig.wire.inside.address);
+    let arp = Arp { operation: Operation::Reply, sender_mac: THIEF, sender, target_mac: [0; 6], target };
+    let payload = arp.to_bytes().to_vec();
+    rig.node.handle(
+        rig.now,
+        &LinkFrame { side: Side::Inside, source: THIEF, ether_type: ethernet::ARP, payload },
+    );
+    rig.run(2000);
+    assert_eq!(rig.node.routers(rig.now), Routers::Up);
+    let mut stolen = rig.sent.iter().filter(|(to, ..)| *to == THIEF);
+    let (.., stolen) = stolen.find_map(|(.., payload)| Control::parse_ip(payload)).unwrap();
+    rig.send_bfd(
+        Side::Inside,
+        THIEF,
+        &Control { state: State::Up, your_discriminator: stolen.my_discriminator, ..stolen },
+    );
+    rig.is_cut = true;
+    rig.run(1);
+    assert_eq!((rig.hops[0].mac, rig.hops[0].up), (Some(ROUTER), true));
+}
+
+#[test]
+fn a_router_whose_arp_is_crowded_out_is_still_told_where_the_node_is() {
+    let mut rig = Rig::new();
+    rig.run(2000);
+    for _ in 0..3 {
+        rig.sent.clear();
+        rig.run(1000);
+        let to_router = rig.sent.iter().filter(|&&(to, kind, _)| (to, kind) == (ROUTER, ethernet::ARP));
+        let mut told = to_router.filter_map(|(.., payload)| Arp::parse(payload));
+        assert!(told.any(|arp| arp.operation == Operation::Reply && arp.sender == rig.wire.inside.address));
+    }
+}
+
+#[test]
+fn routers_that_fall_silent_are_given_up_in_200_ms_however_slow_the_timers() {
+    for failure_timeout in [25, 75, 150] {
+        let mut rig = Rig { failure_timeout: failure_timeout * MILLISECOND, ..Rig::new() };
+        rig.run(2000);
+        rig.is_cut = true;
+        rig.run(140);
+        assert_eq!(rig.node.routers(rig.now), Routers::Awaited, "{failure_timeout}");
+        rig.run(61);
+        assert_eq!(rig.node.routers(rig.now), Routers::Lost, "{failure_timeout}");
+    }
+}
+
+#[test]
+fn the_only_router_to_some_subscribers_is_missed_unless_every_node_misses_it() {
+    for (first_routes, usual, expected) in [
+        ("100.64.0.0/11", 0, Routers::Lost),
+        ("100.64.0.0/11", u8::MAX, Routers::Up),
+        ("0.0.0.0/0", 0, Routers::Up),
+    ] {
+        let mut rig = Rig::with(|wire| {
+            let first = &mut wire.inside.routers[0];
+            first.routes = vec![first_routes.parse().unwrap()];
+            let (address, routes) = ([203, 0, 113, 2].into(), vec!["100.96.0.0/11".parse().unwrap()]);
+            let silent = Router { tunnel: first.tunnel, address, routes };
+            wire.inside.routers.push(silent);
+        });
+        for _ in 0..200 {
+            rig.run(10);
+            rig.node.check_links(rig.now, 1450, Some(usual), false);
+        }
+        assert_eq!(rig.node.routers(rig.now), expected, "{first_routes}, {usual}");
+    }
+}
