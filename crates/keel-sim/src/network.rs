@@ -59,6 +59,8 @@ pub struct Network {
     /// From one node to another. A pair is listed once for each fault that cuts it.
     pub cuts: Vec<(usize, usize)>,
     pub path_faults: Vec<PathFault>,
+    /// What one of these would lose, it holds up for so long instead.
+    pub slow_paths: Vec<(PathFault, Nanos)>,
     /// Nodes that are cut off from the routers, once for each fault.
     pub unrouted: Vec<usize>,
     /// Those whose log or handed-off packets such a fault has lost, each as it then stood with the routers.
@@ -78,6 +80,7 @@ impl Network {
             storms: Vec::new(),
             cuts: Vec::new(),
             path_faults: Vec::new(),
+            slow_paths: Vec::new(),
             unrouted: Vec::new(),
             senders_on_bad_paths: Vec::new(),
             heartbeats: [0; 2],
@@ -125,6 +128,7 @@ impl World {
         {
             return;
         }
+        let queued = self.wait_on_slow_path(from, to, thread, &input);
         // The protocol must not mind a repeat. A handed-off packet would be processed twice, as after any
         // duplicating link, but the real network between nodes rejects replays.
         let repeat = self.random.random_bool(weather.duplication).then(|| match &input {
@@ -141,7 +145,7 @@ impl World {
                 0
             };
             let delay = self.network.latency + self.random.random_range(0..self.network.jitter) + held_up;
-            self.schedule(delay, Event::Input(to, thread, input));
+            self.schedule(queued + delay, Event::Input(to, thread, input));
         }
     }
 
@@ -159,7 +163,21 @@ impl World {
         };
         let is_lost =
             self.network.path_faults.iter().filter(is_hit).any(|it| self.random.random_bool(it.loss));
-        if is_lost && datagram.is_some_and(|datagram| datagram.channel.is_some()) {
+        if is_lost {
+            self.note_sender_on_bad_path(from, input);
+        }
+        is_lost
+    }
+
+    fn wait_on_slow_path(&mut self, from: Member, to: Member, thread: Option<usize>, input: &Input) -> Nanos {
+        let mut slow = self.network.slow_paths.iter().filter(|(it, _)| it.covers(from.node, to.node, thread));
+        let Some(&(_, wait)) = slow.find(|(it, _)| self.random.random_bool(it.loss)) else { return 0 };
+        self.note_sender_on_bad_path(from, input);
+        wait
+    }
+
+    fn note_sender_on_bad_path(&mut self, from: Member, input: &Input) {
+        if matches!(input, Input::Datagram(datagram) if datagram.channel.is_some()) {
             let process = self.process(from).expect("it has just sent");
             let readiness = match process.control.readiness() {
                 // It is still in the routes.
@@ -168,6 +186,5 @@ impl World {
             };
             self.network.senders_on_bad_paths.push((from.node, readiness));
         }
-        is_lost
     }
 }

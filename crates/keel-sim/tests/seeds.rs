@@ -49,10 +49,9 @@ fn a_bad_path_is_worked_round_and_named() {
     expect_promises_to_hold(0, 150, &["--bad-path"]);
 }
 
-/// The owner goes on trying to feed the copy that it awaits (rule 18).
+/// With no node to spare, the owner awaits the copy that it has replaced (rule 18).
 #[test]
-#[should_panic = "still uses a bad path"]
-fn open_bug_the_log_for_an_awaited_copy_still_takes_a_bad_path() {
+fn the_log_for_an_awaited_copy_takes_no_bad_path() {
     expect_promises_to_hold(0, 150, &["--bad-path", "--nodes", "3", "--copies", "3"]);
 }
 

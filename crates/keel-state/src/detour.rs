@@ -15,6 +15,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use crate::message::{ENVELOPE, Malformed, take};
 use crate::{Channel, Member, NodeId, Output, Released, ShardId, Side};
 
+/// The most relays that a handed-off packet may pass. That is enough for eight nodes in a line.
+pub const MAX_RELAYS: usize = 6;
 /// What a message of the log grows by on a detour.
 pub const ENVELOPE_HEAD: usize = size_of::<Head>();
 
@@ -82,11 +84,13 @@ impl<'a> Envelope<'a> {
 pub(crate) struct Detours {
     me: Member,
     pub relays: Vec<(NodeId, Member)>,
+    /// The nodes to which no relay would help.
+    pub unreachable: Vec<NodeId>,
 }
 
 impl Detours {
     pub fn none(me: Member) -> Self {
-        Self { me, relays: Vec::new() }
+        Self { me, relays: Vec::new(), unreachable: Vec::new() }
     }
 
     #[inline]

@@ -50,7 +50,7 @@ mod time;
 mod transaction;
 
 pub use comparison::{Findings, Pass};
-pub use detour::ENVELOPE_HEAD;
+pub use detour::{ENVELOPE_HEAD, MAX_RELAYS};
 pub use engine::{Engine, Liveness, Load, Mark, Post, Progress, Report, Standing, Stores};
 pub use event::Event;
 pub use function::{Classified, Fate, NetworkFunction};

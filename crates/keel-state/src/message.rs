@@ -210,8 +210,8 @@ pub(crate) struct Arrival {
 }
 
 impl Arrival {
-    /// To another worker, to a node that no longer owns the shard, to a relay, to the owner, and one to spare.
-    const MAX_HOPS: u8 = 5;
+    /// To another worker, to a node that no longer owns the shard, to each relay, and to the owner.
+    const MAX_HOPS: u8 = crate::MAX_RELAYS as u8 + 3;
 
     /// What came is only the packet's headers, and a [`Ticket`](crate::parking::Ticket).
     const PARKED: u8 = 0x20;

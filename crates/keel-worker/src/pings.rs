@@ -82,7 +82,8 @@ impl Tally {
     fn judge(&mut self) {
         let [lost, by_witnesses @ ..] =
             self.answers.map(|answers| i64::from(self.sent.saturating_sub(answers)));
-        let excess = lost - FACTOR * by_witnesses.into_iter().min().unwrap_or(lost);
+        let by_witness = by_witnesses.into_iter().min().unwrap_or(lost);
+        let excess = (lost - FACTOR * by_witness).max(shortfall(self.sent.into(), lost, by_witness));
         let ends_window = self.sent > 0 && self.sent.is_multiple_of(WINDOW);
         if excess >= FAILS_AT {
             self.outcome = Some(Outcome::Failed);
@@ -90,6 +91,12 @@ impl Tally {
             self.outcome = Some(Outcome::Passed);
         }
     }
+}
+
+/// The excess where all paths lose so much that no suspect could lose [`FACTOR`] times more: the answers that a way with twice
+/// the witness's legs would have brought, less four times those that did come.
+fn shortfall(sent: i64, lost: i64, lost_by_witness: i64) -> i64 {
+    (sent - lost_by_witness).pow(2) / sent.max(1) - 4 * (sent - lost)
 }
 
 pub(crate) struct Pings {

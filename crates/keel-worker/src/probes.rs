@@ -4,14 +4,22 @@ use std::time::Duration;
 
 use keel_cluster::{PathCounts, PathReport, Received, Registration, Sent, worker_pairs};
 use keel_state::{NodeId, Settings, Time};
+use zerocopy::little_endian::U64;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::pings::Pings;
 use crate::{Datagram, Io, Read};
 
-/// Paths that are probed at a time. In a large cluster they take turns, so that the cost does not grow with it.
-const PATHS_IN_TURN: usize = 32;
-/// The same for full-size probes. With jumbo frames, 32 of those at a time took as much of the network as the log.
+/// Paths that are probed at a time. In a larger cluster they take turns, so that the cost does not grow with it.
+const PATHS_IN_TURN: usize = 96;
+/// Full-size probes take turns sooner, since with jumbo frames they could take as much of the network as the log. There are
+/// this many at a time, or as many more as it takes to go round [`PATHS_IN_TURN`] in [`FULL_SIZE_TURNS`].
 const FULL_SIZE_IN_TURN: usize = 8;
+const FULL_SIZE_TURNS: usize = 3;
+/// A worker that has missed a full-size probe asks for one at every turn, until it has missed more than any verdict takes.
+const ASKS_UNTIL_MISSED: u64 = 20;
+/// A datagram is as good as lost if a later one had come so many reports before it. No stall of a node changes their order.
+const OVERTAKEN_FOR: usize = 3;
 /// No socket is so small that it overflows before one read can take this much from it.
 const BACKLOG_BYTES: usize = 64 << 10;
 /// How each kind of probe begins. To an engine a zero is padding, so no datagram of messages begins with one.
@@ -19,12 +27,79 @@ const PROBE: [u8; 2] = [0, 0];
 pub(crate) const PING: [u8; 2] = [0, 1];
 pub(crate) const ANSWER: [u8; 2] = [0, 2];
 
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Probe {
+    kind: [u8; 2],
+    /// The full-size probes that have been sent on this path, with this one if it is such.
+    number: U64,
+    /// The sender's clock. It is 0 if the sender is running late, and may take its time over sending too.
+    stamp: U64,
+    is_full_size: u8,
+    /// Not 0 if the sender has missed a full-size probe on the path back.
+    asks: u8,
+}
+
+/// The two paths between this worker and one of a peer's.
+struct Path {
+    counts: PathCounts,
+    full_size_is_due: bool,
+    /// What was [expected](Received::expected) at the last reports, oldest first.
+    expected_before: [u64; OVERTAKEN_FOR],
+}
+
+impl Path {
+    fn count(&mut self, sequence: u64) {
+        let received = &mut self.counts.received;
+        received.datagrams += u64::from(sequence >= self.expected_before[0]);
+        received.expected = received.expected.max(sequence.saturating_add(1));
+    }
+
+    /// It did not come before `arrived`.
+    #[cold]
+    fn handle_probe(&mut self, payload: &[u8], arrived: Time) {
+        let Ok((probe, _)) = Probe::read_from_prefix(payload) else { return };
+        let received = &mut self.counts.received;
+        received.probes_sent = received.probes_sent.max(probe.number.get());
+        if probe.is_full_size != 0 {
+            received.probe = received.probe.max(probe.number.get());
+        }
+        if probe.stamp != 0 {
+            let transit = arrived.as_nanos().wrapping_sub(probe.stamp.get()) as i64;
+            received.transit = Some(received.transit.map_or(transit, |least| least.min(transit)));
+        }
+        self.full_size_is_due |= probe.asks != 0;
+    }
+
+    fn send_probe(&mut self, is_full_size: bool, is_punctual: bool, io: &mut impl Io) {
+        let PathCounts { peer, peer_worker, sent, received } = &mut self.counts;
+        sent.probes += u64::from(is_full_size);
+        let probe = Probe {
+            kind: PROBE,
+            number: sent.probes.into(),
+            stamp: if is_punctual { io.now().as_nanos() } else { 0 }.into(),
+            is_full_size: is_full_size.into(),
+            asks: (1..=ASKS_UNTIL_MISSED).contains(&(received.probes_sent - received.probe)).into(),
+        };
+        io.send_probe(*peer, *peer_worker, probe.as_bytes(), is_full_size);
+    }
+
+    fn report(&mut self, io: &impl Io) -> PathCounts {
+        self.counts.sent.datagrams = io.datagrams_sent(self.counts.peer, self.counts.peer_worker);
+        self.expected_before.rotate_left(1);
+        self.expected_before[OVERTAKEN_FOR - 1] = self.counts.received.expected;
+        let counts = self.counts;
+        self.counts.received.transit = None;
+        counts
+    }
+}
+
 pub(crate) struct Probes {
     interval: Duration,
     due_at: Time,
     pub pings: Pings,
     /// In the order of [`key`].
-    paths: Vec<PathCounts>,
+    paths: Vec<Path>,
     turn: usize,
     full_size_turn: usize,
     /// Whether the socket has held a backlog since the last report, and its count of drops when it last had.
@@ -32,8 +107,8 @@ pub(crate) struct Probes {
     overflows: u64,
 }
 
-fn key(path: &PathCounts) -> (NodeId, usize) {
-    (path.peer.node, path.peer_worker)
+fn key(path: &Path) -> (NodeId, usize) {
+    (path.counts.peer.node, path.counts.peer_worker)
 }
 
 impl Probes {
@@ -53,14 +128,18 @@ impl Probes {
     /// Starts afresh with a new run of a peer, or forgets one that is gone.
     pub fn meet(&mut self, node: &Registration, settings: &Settings) {
         self.pings.meet(node);
-        self.paths.retain(|path| path.peer.node != node.member.node);
+        self.paths.retain(|path| path.counts.peer.node != node.member.node);
         let pairs = worker_pairs(settings.shards, settings.workers, node.usable_workers()).into_iter();
         let ours = pairs.filter(|&(worker, _)| worker == settings.worker && !node.gone);
-        self.paths.extend(ours.map(|(_, peer_worker)| PathCounts {
-            peer: node.member,
-            peer_worker,
-            sent: Sent::default(),
-            received: Received::default(),
+        self.paths.extend(ours.map(|(_, peer_worker)| Path {
+            counts: PathCounts {
+                peer: node.member,
+                peer_worker,
+                sent: Sent::default(),
+                received: Received::default(),
+            },
+            full_size_is_due: false,
+            expected_before: [0; OVERTAKEN_FOR],
         }));
         self.paths.sort_by_key(key);
     }
@@ -71,16 +150,12 @@ impl Probes {
             read.more || read.items.iter().map(|it| it.payload.len()).sum::<usize>() >= BACKLOG_BYTES;
         for run in read.items.chunk_by(|one, next| (one.from, one.worker) == (next.from, next.worker)) {
             let found = self.paths.binary_search_by_key(&(run[0].from.node, run[0].worker), key).ok();
-            let path = found.map(|at| &mut self.paths[at]).filter(|path| path.peer == run[0].from);
-            let Some(PathCounts { received, .. }) = path else { continue };
+            let path = found.map(|at| &mut self.paths[at]).filter(|path| path.counts.peer == run[0].from);
+            let Some(path) = path else { continue };
             for datagram in run {
-                received.datagrams += 1;
-                received.expected = received.expected.max(datagram.sequence.saturating_add(1));
+                path.count(datagram.sequence);
                 match datagram.payload.split_first_chunk() {
-                    Some((&PROBE, number)) => {
-                        let number = number.first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes));
-                        received.probe = received.probe.max(number);
-                    }
+                    Some((&PROBE, _)) => path.handle_probe(datagram.payload, read.arrived),
                     Some((&PING | &ANSWER, _)) => self.pings.handle(datagram.payload, io),
                     _ => {}
                 }
@@ -98,40 +173,45 @@ impl Probes {
     }
 
     /// If it is time to, sends the next probes and returns the counts. A failed ping test is reported at once.
-    pub fn run(&mut self, worker: usize, read_up_to: Time, io: &mut impl Io) -> Option<PathReport> {
+    pub fn run(&mut self, settings: &Settings, read_up_to: Time, io: &mut impl Io) -> Option<PathReport> {
         let now = io.now();
         if !self.pings.run(now, io) && now < self.due_at {
             return None;
         }
+        self.send_probes(now.since(self.due_at) < self.interval / 2, io);
         // On a multiple of the interval, so that an idle worker's wake-ups do not drift later and later.
         let interval = self.interval.as_nanos() as u64;
         self.due_at = Time::from_nanos((now.as_nanos() + 1).next_multiple_of(interval));
-        for _ in 0..self.paths.len().min(PATHS_IN_TURN) {
-            self.turn = (self.turn + 1) % self.paths.len();
-            let PathCounts { peer, peer_worker, .. } = self.paths[self.turn];
-            // The small one tells a path that fails for large datagrams from one that fails for all.
-            io.send_probe(peer, peer_worker, &PROBE, false);
-        }
-        for _ in 0..self.paths.len().min(FULL_SIZE_IN_TURN) {
-            self.full_size_turn = (self.full_size_turn + 1) % self.paths.len();
-            let PathCounts { peer, peer_worker, sent, .. } = &mut self.paths[self.full_size_turn];
-            sent.probes += 1;
-            io.send_probe(*peer, *peer_worker, &[&PROBE[..], &sent.probes.to_le_bytes()].concat(), true);
-        }
-        for path in &mut self.paths {
-            path.sent.datagrams = io.datagrams_sent(path.peer, path.peer_worker);
-        }
         // The kernel counts corrupted datagrams with those that found no room, and they are the path's fault.
         if std::mem::take(&mut self.had_backlog) {
             self.overflows = io.socket_drops();
         }
         Some(PathReport {
-            worker,
+            worker: settings.worker,
             read_up_to,
             socket_drops: self.overflows,
-            paths: self.paths.clone(),
+            hold: settings.hold,
+            paths: self.paths.iter_mut().map(|path| path.report(io)).collect(),
             detours: self.pings.detours.clone(),
             unreachable: self.pings.failed(),
         })
+    }
+
+    fn send_probes(&mut self, is_punctual: bool, io: &mut impl Io) {
+        let (paths, in_turn) = (self.paths.len(), self.paths.len().min(PATHS_IN_TURN));
+        for _ in 0..in_turn.div_ceil(FULL_SIZE_TURNS).max(FULL_SIZE_IN_TURN).min(paths) {
+            self.full_size_turn = (self.full_size_turn + 1) % paths;
+            self.paths[self.full_size_turn].full_size_is_due = true;
+        }
+        for path in &mut self.paths {
+            if std::mem::take(&mut path.full_size_is_due) {
+                path.send_probe(true, is_punctual, io);
+            }
+        }
+        // The small one comes second, so that it tells at once of a path that fails for large datagrams alone.
+        for _ in 0..in_turn {
+            self.turn = (self.turn + 1) % paths;
+            self.paths[self.turn].send_probe(false, is_punctual, io);
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! What workers count on their paths, and pass to the control thread.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use keel_state::{Member, NodeId, ShardId, Time};
 use serde::{Deserialize, Serialize};
@@ -23,12 +24,16 @@ pub struct Sent {
 /// What has come out of a path since it began.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Received {
-    /// Datagrams of every kind.
+    /// Datagrams of every kind, but for those that came long after later ones.
     pub datagrams: u64,
     /// How many there would be with no loss: one more than the highest sequence number among them.
     pub expected: u64,
     /// The number of the newest full-size probe. They count from 1.
     pub probe: u64,
+    /// How many of those the newest probe of either size says have been sent.
+    pub probes_sent: u64,
+    /// For the quickest probe since the last report: this node's clock when it came, less the sender's when it left, in nanoseconds.
+    pub transit: Option<i64>,
 }
 
 /// The two paths between a worker and one worker of a peer.
@@ -53,6 +58,8 @@ pub struct PathReport {
     pub read_up_to: Time,
     /// Grows whenever its socket overflows. Such loss is the worker's own, and no path's.
     pub socket_drops: u64,
+    /// How long it lets a packet wait for the log.
+    pub hold: Duration,
     /// All its paths.
     pub paths: Vec<PathCounts>,
     /// The detours that it is using.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use keel_state::Time;
 use serde::{Deserialize, Serialize};
 
+use super::delay::DelayMeter;
 use super::{Received, Sent};
 
 /// A path that loses more than this share of its datagrams is avoided, if there is a better one.
@@ -14,6 +15,11 @@ const LOSSY: Threshold = Threshold { share: 0.01, alarm_at: 4.0 };
 const DOWN: Threshold = Threshold { share: 0.04, alarm_at: 8.0 };
 /// The most that one report counts for, in datagrams. A single burst of loss, however long, raises no alarm.
 const WEIGHT_OF_REPORT: f64 = 2.0;
+/// By that measure a busy path makes up for a burst in one clean report. So loss is also added up as time, in reports' worth of
+/// datagrams. This much beyond the allowed share raises the alarm, and one burst counts for no more than [`MISSES`].
+const OUTAGE_ALARM_AT: f64 = 10.0;
+/// A path's usual rate is a moving average over about so many reports.
+const RATE_OVER: f64 = 8.0;
 /// A path recovers only once its loss is below this part of the threshold, so that one near it does not flap.
 const HYSTERESIS: f64 = 0.6;
 /// How many reports in a row must find that more was sent and none of it came.
@@ -40,11 +46,11 @@ pub enum Grade {
     /// No probe has come or been missed yet.
     #[default]
     Untested,
-    /// It loses everything, or all full-size datagrams.
+    /// It loses everything, or all full-size datagrams, or is too slow to carry the log.
     Dead,
     /// It loses more than 4%, or was dead a moment ago.
     Down,
-    /// It loses more than 1%.
+    /// It loses more than 1%, or is slow.
     Lossy,
     /// It loses less.
     Sound,
@@ -59,6 +65,8 @@ pub enum PathFault {
     LargeDatagrams,
     /// It loses this share of its datagrams.
     Loss(f64),
+    /// Datagrams take this long.
+    Slow(Duration),
     /// It failed not long ago, and has yet to work for long enough.
     Recovering,
 }
@@ -70,6 +78,7 @@ impl fmt::Display for PathFault {
             Self::Silent => write!(f, "are all lost"),
             Self::LargeDatagrams => write!(f, "are lost if they are large"),
             Self::Loss(share) => write!(f, "are lost at a rate of {:.1}%", 100.0 * share),
+            Self::Slow(delay) => write!(f, "take {} ms", delay.as_millis()),
             Self::Recovering => write!(f, "were being lost until a moment ago"),
         }
     }
@@ -81,12 +90,24 @@ struct Threshold {
     alarm_at: f64,
 }
 
+/// The loss beyond a threshold's share, as two CUSUM tests add it up.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Excess {
+    datagrams: f64,
+    /// In reports.
+    outage: f64,
+}
+
 impl Threshold {
-    /// One step of a CUSUM test: `excess` adds up the loss beyond the allowed share. Returns whether it is too much.
-    fn is_exceeded(&self, excess: &mut f64, loss: Loss) -> bool {
-        let step = (loss.lost - self.share * loss.sent).clamp(-WEIGHT_OF_REPORT, WEIGHT_OF_REPORT);
-        *excess = (*excess + step).clamp(0.0, self.alarm_at);
-        *excess == self.alarm_at
+    /// One step of each test, but of the second only if the datagrams in a report, the `rate`, are given. Returns whether either
+    /// finds too much.
+    fn is_exceeded(&self, excess: &mut Excess, loss: Loss, rate: Option<f64>) -> bool {
+        let beyond = loss.lost - self.share * loss.sent;
+        let step = beyond.clamp(-WEIGHT_OF_REPORT, WEIGHT_OF_REPORT);
+        excess.datagrams = (excess.datagrams + step).clamp(0.0, self.alarm_at);
+        let step = rate.map_or(0.0, |rate| beyond / rate).min(MISSES.into());
+        excess.outage = (excess.outage + step).clamp(0.0, OUTAGE_ALARM_AT);
+        excess.datagrams == self.alarm_at || excess.outage == OUTAGE_ALARM_AT
     }
 }
 
@@ -131,11 +152,14 @@ impl Misses {
 pub(super) struct Meter {
     /// From the sender's newest heartbeat that spoke of this path.
     pub sent: Sent,
+    pub delay: DelayMeter,
     received: Received,
+    /// The datagrams that are usually sent between two reports.
+    rate: f64,
     datagrams: Misses,
     probes: Misses,
     /// For [`LOSSY`] and for [`DOWN`].
-    excess: [f64; 2],
+    excess: [Excess; 2],
     /// Whether it has been found dead, and no full-size probe has come since.
     is_dead: bool,
     /// The grade that it is held down to: `Dead` or better.
@@ -150,10 +174,12 @@ impl Meter {
     pub fn new() -> Self {
         Self {
             sent: Sent::default(),
+            delay: DelayMeter::default(),
             received: Received::default(),
+            rate: 0.0,
             datagrams: Misses::default(),
             probes: Misses::default(),
-            excess: [0.0; 2],
+            excess: Default::default(),
             is_dead: false,
             grade: Grade::Sound,
             trial: Default::default(),
@@ -168,7 +194,7 @@ impl Meter {
             (false, true) => Grade::Blocked,
             (true, true) => Grade::Dead,
             // While it is held down it is avoided, but it is still better than a path that is dead now.
-            (true, false) => self.grade.max(Grade::Down),
+            (true, false) => self.grade.max(Grade::Down).min(self.delay.grade()),
         }
     }
 
@@ -178,6 +204,7 @@ impl Meter {
             Grade::Sound | Grade::Untested => return None,
             _ if self.datagrams.in_a_row >= MISSES => PathFault::Silent,
             _ if self.is_dead => PathFault::LargeDatagrams,
+            _ if let Some(delay) = self.delay.excessive() => PathFault::Slow(delay),
             _ if share >= HYSTERESIS * LOSSY.share => PathFault::Loss(share),
             _ => PathFault::Recovering,
         })
@@ -189,38 +216,42 @@ impl Meter {
         (self.received, self.trial) = (received, (now, received));
     }
 
-    /// Takes in new counts.
-    pub fn update(&mut self, now: Time, read_up_to: Time, received: Received) {
+    /// Takes in new counts. They are not `steady` just after this node has stalled.
+    pub fn update(&mut self, now: Time, read_up_to: Time, received: Received, is_steady: bool) {
         let was_working = self.received.probe > 0 && !self.is_dead;
         self.is_dead &= received.probe == self.received.probe;
         let loss = Loss::between(std::mem::replace(&mut self.received, received), received);
         self.datagrams.update(now, read_up_to, self.sent.datagrams, received.expected);
-        self.probes.update(now, read_up_to, self.sent.probes, received.probe);
+        self.probes.update(now, read_up_to, self.sent.probes.max(received.probes_sent), received.probe);
         if self.has_missed_too_many() {
             self.is_dead = true;
             self.degrade(now, Grade::Dead);
         }
         if self.is_dead || !was_working {
             // What was lost before it worked says nothing about how it works.
-            (self.trial, self.excess) = ((now, received), [0.0; 2]);
+            (self.trial, self.excess) = ((now, received), Default::default());
             return;
         }
+        self.rate += (loss.sent - self.rate) / RATE_OVER;
+        let rate = is_steady.then_some(self.rate.max(loss.sent - loss.lost).max(WEIGHT_OF_REPORT));
         let alarms = [(LOSSY, Grade::Lossy), (DOWN, Grade::Down)];
         for (at, (threshold, grade)) in alarms.into_iter().enumerate() {
-            if threshold.is_exceeded(&mut self.excess[at], loss) {
+            if threshold.is_exceeded(&mut self.excess[at], loss, rate) {
                 self.degrade(now, grade);
             }
         }
-        if self.grade == Grade::Sound && self.excess[0] == 0.0 {
+        self.degrade(now, self.delay.grade());
+        let is_as_slow_as_graded = self.grade < Grade::Sound && self.grade == self.delay.grade();
+        if is_as_slow_as_graded || self.grade == Grade::Sound && self.excess[0] == Excess::default() {
             self.trial = (now, received);
         } else if self.grade < Grade::Sound && now.since(self.trial.0) >= self.hold_down {
             self.end_trial(now);
         }
     }
 
-    /// Whether something that was sent has yet to turn up.
+    /// Whether something that was sent has yet to turn up, or seems to have been slow to.
     pub fn is_in_doubt(&self) -> bool {
-        !self.is_dead && self.misses() > 0
+        !self.is_dead && (self.misses() > 0 || self.delay.is_in_doubt())
     }
 
     fn misses(&self) -> u32 {
@@ -257,8 +288,9 @@ impl Meter {
             share if share < DOWN.share => Grade::Lossy,
             _ => Grade::Down,
         };
+        let earned = earned.min(self.delay.grade());
         if earned > self.grade {
-            (self.grade, self.excess, self.improved_at) = (earned, [0.0; 2], Some(now));
+            (self.grade, self.excess, self.improved_at) = (earned, Default::default(), Some(now));
         }
         self.trial = (now, self.received);
     }

@@ -5,15 +5,17 @@
 //!
 //! Each path is judged at its receiving end. Gaps in the datagrams' sequence numbers give its loss. The sender's
 //! heartbeats say how much it has sent, so that a dead path can be told from an idle or stalled sender. Workers also
-//! send probes, small and full-size, so that a path is tested before it is needed and while it is avoided.
+//! send probes, small and full-size, so that a path is tested before it is needed and while it is avoided. They also give its delay.
 //!
 //! | | |
 //! |---|---|
 //! | `counts` | what the workers count |
+//! | `delay` | from the probes' times to how slow a path is |
 //! | `meter` | from counts to a grade for one path |
 //! | `routes` | from every node's grades to detours, and to the peers that the workers are to put to a ping test |
 
 mod counts;
+mod delay;
 mod meter;
 mod routes;
 #[cfg(test)]
@@ -26,6 +28,7 @@ use keel_state::{Member, NodeId, Time};
 use serde::{Deserialize, Serialize};
 
 pub use self::counts::{PathCounts, PathReport, Received, Sent, worker_pairs};
+use self::delay::{ClockOffset, DelayLimits};
 use self::meter::Meter;
 pub use self::meter::{Grade, PathFault};
 pub(crate) use self::routes::{Connection, Routes};
@@ -69,6 +72,7 @@ struct Peer {
     /// By this node's worker, and then the peer's.
     pairs: BTreeMap<(usize, usize), Pair>,
     heartbeats: usize,
+    clock: Option<ClockOffset>,
 }
 
 /// What one of this node's workers last reported of itself.
@@ -78,6 +82,9 @@ struct Worker {
     socket_drops: u64,
     /// Up to when the gaps that those drops left may still be turning up.
     excused_until: Time,
+    reported_at: Time,
+    /// Whether that report came after a stall.
+    had_stalled: bool,
     detours: Vec<(NodeId, Member)>,
 }
 
@@ -88,6 +95,7 @@ pub(crate) struct Paths {
     workers: Vec<Worker>,
     /// Time for a worker's next report, even if it is late.
     grace: Duration,
+    probe_interval: Duration,
 }
 
 impl Paths {
@@ -97,6 +105,7 @@ impl Paths {
             peers: BTreeMap::new(),
             workers: vec![Worker::default(); workers],
             grace: 2 * settings.probe_interval(),
+            probe_interval: settings.probe_interval(),
         }
     }
 
@@ -106,7 +115,7 @@ impl Paths {
         if !node.gone {
             let pairs = worker_pairs(self.shards, self.workers.len(), node.usable_workers()).into_iter();
             let pairs = pairs.map(|pair| (pair, Pair { outbound: Sent::default(), inbound: Meter::new() }));
-            let peer = Peer { member: node.member, pairs: pairs.collect(), heartbeats: 0 };
+            let peer = Peer { member: node.member, pairs: pairs.collect(), heartbeats: 0, clock: None };
             self.peers.insert(node.member.node, peer);
         }
     }
@@ -119,13 +128,21 @@ impl Paths {
         }
         (worker.read_up_to, worker.detours) = (report.read_up_to, report.detours.clone());
         let (overflowed, mut changed) = (report.read_up_to < worker.excused_until, Vec::new());
+        // What reaches a machine that is frozen is stamped when it wakes, or is dropped by its network card just before.
+        let has_stalled = now.since(std::mem::replace(&mut worker.reported_at, now)) > self.grace;
+        let is_steady = !std::mem::replace(&mut worker.had_stalled, has_stalled) && !has_stalled;
+        let limits = DelayLimits::new(report.hold, self.probe_interval);
         for counts in &report.paths {
+            let clock = self.peers.get(&counts.peer.node).and_then(|peer| peer.clock);
             let Some(pair) = self.pair(counts.peer, (report.worker, counts.peer_worker)) else { continue };
             let before = pair.inbound.grade();
             pair.outbound = counts.sent;
+            if let Some((transit, clock)) = counts.received.transit.zip(clock).filter(|_| !has_stalled) {
+                pair.inbound.delay.update(now, transit, clock, limits);
+            }
             match overflowed {
                 true => pair.inbound.excuse(now, counts.received),
-                false => pair.inbound.update(now, report.read_up_to, counts.received),
+                false => pair.inbound.update(now, report.read_up_to, counts.received, is_steady),
             }
             changed.extend(
                 (pair.inbound.grade() != before || pair.inbound.is_in_doubt()).then_some(counts.peer.node),
@@ -165,6 +182,14 @@ impl Paths {
             if let Some(pair) = self.pair(from, (report.to_worker, report.from_worker)) {
                 pair.inbound.sent = report.sent;
             }
+        }
+    }
+
+    /// Takes in the `stamp` of a peer's heartbeat, and the stamp of this node's that it echoes.
+    pub fn compare_clocks(&mut self, now: Time, peer: NodeId, stamp: u64, echo: Option<u64>) {
+        let echo = echo.map(Time::from_nanos).filter(|&echo| echo <= now);
+        if let Some((peer, echo)) = self.peers.get_mut(&peer).zip(echo) {
+            peer.clock = Some(ClockOffset::after(peer.clock, now, stamp, echo));
         }
     }
 

@@ -7,13 +7,17 @@
 
 use std::cell::LazyCell;
 
-use keel_state::{Member, NodeId};
+use keel_state::{MAX_RELAYS, Member, NodeId};
 
 use super::Grade;
 use crate::detector::{Detector, Peer};
+use crate::heartbeat::NodeSet;
 
 /// How many other peers are pinged along with a suspect. One of them may be in trouble too.
 pub const WITNESSES: usize = 2;
+
+/// How many peers a node asks for a heartbeat at every beat because of their paths.
+const MOST_WATCHED: usize = 4;
 
 /// What a node remembers of its paths to and from one peer.
 #[derive(Clone, Copy, Default)]
@@ -41,6 +45,13 @@ pub struct Suspect {
 pub(crate) struct Route {
     pub relay: Option<Member>,
     grade: Grade,
+}
+
+/// The way that hand-offs take to a peer that is out of contact. The log can use no more than one relay.
+struct Chain {
+    to: NodeId,
+    first: Member,
+    relays: usize,
 }
 
 /// Every node grades the paths that lead to it, and tells the others in its heartbeats. This joins their accounts.
@@ -81,18 +92,63 @@ impl Routes<'_> {
 
     /// The relay for each peer that needs one.
     pub fn detours(&self) -> Vec<(NodeId, Member)> {
+        let detour = |peer: &Peer| Some((peer.member.node, self.route(self.me, peer.member.node).relay?));
+        let mut detours: Vec<_> = self.detector.in_contact().filter_map(detour).collect();
+        detours.extend(self.chains().into_iter().map(|chain| (chain.to, chain.first)));
+        detours.sort_unstable_by_key(|&(to, _)| to);
+        detours
+    }
+
+    /// The peers that are out of contact but that hand-offs reach: by one relay, by two, and so on.
+    pub fn beyond(&self) -> Vec<NodeSet> {
+        let chains = self.chains();
+        let longest = chains.iter().map(|chain| chain.relays).max().unwrap_or(0).min(MAX_RELAYS - 1);
+        let with = |relays| chains.iter().filter(|it| it.relays == relays).map(|it| it.to).collect();
+        (1..=longest).map(with).collect()
+    }
+
+    /// The peers that are out of contact, and to which the last leg of the log's way is unfit for use.
+    pub fn unreachable(&self, detours: &[(NodeId, Member)]) -> Vec<NodeId> {
+        let last_leg = |to| {
+            let relay = detours.binary_search_by_key(&to, |&(to, _)| to).map(|at| detours[at].1.node);
+            self.grade(relay.unwrap_or(self.me), to)
+        };
+        let lost =
+            self.detector.peers().filter(|peer| !peer.health.in_contact()).map(|peer| peer.member.node);
+        lost.filter(|&to| matches!(last_leg(to), Grade::Blocked | Grade::Dead | Grade::Down)).collect()
+    }
+
+    /// The shortest chain of relays to each peer that is out of contact, as in distance-vector routing. Each relay is nearer to
+    /// the peer than the last, so a packet goes round in a circle only while the nodes disagree.
+    fn chains(&self) -> Vec<Chain> {
         // Graded once, and only if needed: while hundreds of nodes start together, most peers are out of contact.
         let first_legs = LazyCell::new(|| self.relays(|relay| self.grade(self.me, relay), Grade::Dead));
-        let detour = |peer: &Peer| {
+        let chain = |peer: &Peer| {
             let to = peer.member.node;
-            let relay = match peer.health.in_contact() {
-                true => self.route(self.me, to).relay,
-                // Only hand-offs go to it, and they may make several hops. Whoever is in contact with it has a way.
-                false => best_relay(&first_legs, to).and_then(|route| route.relay),
-            };
-            Some((to, relay?))
+            let offers = first_legs.iter().filter_map(|&(relay, grade)| {
+                Some((relay.view.relays_to(to).filter(|&it| it < MAX_RELAYS)? + 1, relay.member, grade))
+            });
+            let (relays, first, _) =
+                offers.min_by_key(|&(relays, first, grade)| (relays, preference(first.node, grade, to)))?;
+            Some(Chain { to, first, relays })
         };
-        self.detector.peers().filter_map(detour).collect()
+        self.detector.peers().filter(|peer| !peer.health.in_contact()).filter_map(chain).collect()
+    }
+
+    /// The peers in contact to which the direct path is dead.
+    pub fn dead_outbound(&self) -> NodeSet {
+        let peers = self.detector.in_contact().map(|peer| peer.member.node);
+        peers.filter(|&to| self.grade(self.me, to) == Grade::Dead).collect()
+    }
+
+    /// The peers in contact with a dead path to or from them, whose other paths may be dying too. News of those cannot wait for
+    /// a turn. If there are many, the fault is this node's own or the whole network's, and their news would add nothing.
+    pub fn to_watch(&self) -> Vec<NodeId> {
+        let has_dead_path =
+            |peer: &&Peer| self.ends(peer).iter().any(|&(from, to)| self.grade(from, to) == Grade::Dead);
+        let peers = self.detector.in_contact().filter(has_dead_path).map(|peer| peer.member.node);
+        let peers: Vec<_> = peers.take(MOST_WATCHED + 1).collect();
+        if peers.len() > MOST_WATCHED { Vec::new() } else { peers }
     }
 
     /// The peers whose direct path to this node is known to be sound.
@@ -111,7 +167,11 @@ impl Routes<'_> {
             return direct;
         }
         let far_end = if from == self.me { to } else { from };
-        let worse_leg = |relay| self.grade(from, relay).min(self.grade(relay, to));
+        let sender = self.detector.peer(from);
+        let worse_leg = |relay| match sender.is_some_and(|it| it.view.dead_outbound.contains(relay)) {
+            true => Grade::Dead,
+            false => self.grade(from, relay).min(self.grade(relay, to)),
+        };
         best_relay(&self.relays(worse_leg, direct.grade.max(Grade::Dead)), far_end).unwrap_or(direct)
     }
 

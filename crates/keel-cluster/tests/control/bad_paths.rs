@@ -8,7 +8,8 @@ use crate::cluster::Cluster;
 /// Every node reports that every path has lost nine datagrams in ten.
 fn storm(cluster: &mut Cluster) {
     for report in 2..12 {
-        let received = Received { datagrams: 10 * report, expected: 100 * report, probe: report };
+        let received =
+            Received { datagrams: 10 * report, expected: 100 * report, probe: report, ..Received::default() };
         let path = |peer| PathCounts { peer: member(peer), peer_worker: 0, sent: Sent::default(), received };
         let paths = (0..cluster.nodes.len()).map(path).collect();
         let report = PathReport { read_up_to: cluster.now, paths, ..PathReport::default() };

@@ -112,6 +112,7 @@ impl Cluster {
                     self.heartbeats.push((node, to.node.index(), heartbeat));
                 }
                 Action::Send(..) => {}
+                Action::Unreachable(nodes) => self.network.engines[node].set_unreachable(nodes),
                 Action::ParkFor(owners) => self.network.engines[node].park_for(owners),
                 Action::Adopt(shard, entry) => self.network.adopt(node, shard, &entry),
                 Action::Abandon(shard, epoch) => self.network.engines[node].abandon(shard, epoch),

@@ -108,6 +108,7 @@ impl World {
             Action::Stop(shard, epoch) => (Command::Stop(shard, epoch), Some(shard)),
             Action::Abandon(shard, epoch) => (Command::Abandon(shard, epoch), Some(shard)),
             Action::Ping(suspects) => (Command::Ping(suspects), None),
+            Action::Unreachable(nodes) => (Command::Unreachable(nodes), None),
             Action::ParkFor(owners) => (Command::ParkFor(owners), None),
             Action::Detour(detours) => {
                 self.coverage.add(Situation::DetourUsed, detours.len() as u64);

@@ -241,6 +241,11 @@ impl<F: NetworkFunction> Engine<F> {
         (0..self.shards.len()).for_each(|shard| self.route(ShardId(shard as u16)));
     }
 
+    /// Names the nodes to which the log has no working way. A kept copy there is sent nothing until it has one.
+    pub fn set_unreachable(&mut self, nodes: Vec<NodeId>) {
+        self.detours.unreachable = nodes;
+    }
+
     /// Names the owners for which packets may be parked. Each must have a sound direct path to this node, which must have its routers.
     pub fn park_for(&mut self, owners: Vec<NodeId>) {
         self.parks_for = owners;
@@ -311,7 +316,7 @@ impl<F: NetworkFunction> Engine<F> {
         };
         match &mut self.shards[shard.index()].role {
             Role::Bystander => {}
-            Role::Owner(owner) => owner.flush(&mut context),
+            Role::Owner(owner) => owner.flush(&self.detours.unreachable, &mut context),
             Role::Recovering(recovery) => recovery.flush(&mut context),
             Role::Backup(backup) => backup.flush(self.refusal.load == Load::Behind, context.output),
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Follower, Owner};
 use crate::log::WINDOW;
 use crate::output::Context;
-use crate::{Derived, Output, Record, Seq, Slot, Time, fill};
+use crate::{Derived, NodeId, Output, Record, Seq, Slot, Time, fill};
 
 /// Most stalls have ended this long after the failover that they caused.
 const USUAL_STALL: Duration = Duration::from_millis(200);
@@ -65,9 +65,15 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         self.log_room = if self.log.retained_bytes() < self.retention_bound { log_bytes } else { 0 };
     }
 
-    pub(super) fn feed_kept_copies(&mut self, context: &mut Context<'_, impl Output>) {
+    pub(super) fn feed_kept_copies(
+        &mut self,
+        unreachable: &[NodeId],
+        context: &mut Context<'_, impl Output>,
+    ) {
         for kept in self.kept.iter_mut().filter(|kept| !kept.is_let_go) {
-            kept.feed(&self.log, self.term, context);
+            if !unreachable.contains(&kept.member.node) {
+                kept.feed(&self.log, self.term, context);
+            }
         }
     }
 }

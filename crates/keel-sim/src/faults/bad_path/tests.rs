@@ -1,5 +1,8 @@
 //! Faults that random seeds took thousands of runs to hit on, made on purpose.
 
+mod hard_to_see;
+mod slow;
+
 use keel_state::{Entry, Member};
 use rayon::prelude::*;
 

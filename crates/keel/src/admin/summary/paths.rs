@@ -115,6 +115,7 @@ fn typical_fault<'a>(links: impl Iterator<Item = &'a BadLink<'a>>) -> PathFault 
     let order = |fault: &PathFault| match *fault {
         PathFault::Loss(share) => share,
         PathFault::LargeDatagrams => 2.0,
+        PathFault::Slow(delay) => 4.0 + delay.as_secs_f64(),
         _ => 3.0,
     };
     faults.sort_by(|one, other| order(one).total_cmp(&order(other)));
@@ -139,6 +140,7 @@ fn remedy(fault: PathFault, place: &str) -> String {
         PathFault::Silent => format!("check firewall rules and link bundles {place}"),
         PathFault::LargeDatagrams => format!("check that every link {place} carries `cluster.mtu`"),
         PathFault::Loss(_) => format!("check the links {place} for errors and congestion"),
+        PathFault::Slow(_) => format!("check the links {place} for congestion and long queues"),
         PathFault::Recovering => "a path is used again once it has worked for some seconds".to_owned(),
     }
 }

@@ -1,0 +1,114 @@
+//! Paths that lose nothing, but are slow; and nodes that are slow, whose paths are not.
+
+use keel_cluster::PathFault::Slow;
+
+use super::*;
+use crate::node::Flood;
+
+impl World {
+    fn slow_down(&mut self, paths: PathFault, wait: Nanos) {
+        self.network.slow_paths.push((paths, wait));
+        self.timeline.note_delay(wait);
+    }
+
+    fn named(&self) -> Vec<(BadPath, NodeId)> {
+        let processes = self.nodes.iter().flat_map(|node| &node.process);
+        processes
+            .flat_map(|it| it.control.bad_paths().into_iter().map(|path| (path, it.member.node)))
+            .collect()
+    }
+
+    /// For longer than a hold-down.
+    fn expect_avoided_for_good(&mut self, within: Nanos) -> Verdict {
+        self.run_for(within)?;
+        self.network.senders_on_bad_paths.clear();
+        self.expect_bad_paths_unused(WATCHED_FOR, None)
+    }
+}
+
+#[test]
+fn a_slow_path_is_worked_round_and_named_until_it_is_mended() {
+    check(4, 12, |world| {
+        let wait = *[70, 120, 300, 2000].choose(&mut world.random).expect("there are some") * MILLISECOND;
+        world.expect_map_kept(|world| {
+            world.slow_down(between(0, 3, 1.0), wait);
+            world.expect_avoided_for_good(WORKED_ROUND_WITHIN)
+        })?;
+        let named = world.named();
+        let is_right = |(path, to): &(BadPath, NodeId)| {
+            (path.from, *to) == (NodeId(0), NodeId(3))
+                && matches!(path.fault, Slow(delay) if (delay.as_nanos() as Nanos).abs_diff(wait) < 12 * MILLISECOND)
+        };
+        assert!(!named.is_empty() && named.iter().all(is_right), "{wait} ns: {named:?}");
+        world.network.slow_paths.clear();
+        world.run_for(wait + WATCHED_FOR)?;
+        assert_eq!(world.named(), []);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_queue_that_holds_up_heartbeats_too_is_worked_round() {
+    check(4, 12, |world| {
+        let wait = *[70, 120, 300].choose(&mut world.random).expect("there are some") * MILLISECOND;
+        for port in [Port::Workers, Port::Heartbeats] {
+            world.slow_down(PathFault { port, ..between(0, 3, 1.0) }, wait);
+        }
+        world.expect_avoided_for_good(SECOND)
+    });
+}
+
+#[test]
+fn a_path_that_holds_up_a_share_of_its_datagrams_is_worked_round() {
+    check(4, 8, |world| {
+        world.slow_down(between(0, 3, 0.3), 300 * MILLISECOND);
+        world.expect_avoided_for_good(LOSS_WORKED_ROUND_WITHIN)
+    });
+}
+
+#[test]
+fn a_node_all_of_whose_paths_are_slow_is_given_up() {
+    check(4, 12, |world| {
+        let (from, to) = if world.random.random() { (Some(1), None) } else { (None, Some(1)) };
+        let wait = *[120, 300, 2000].choose(&mut world.random).expect("there are some") * MILLISECOND;
+        world.slow_down(PathFault { from, to, ..DEAD }, wait);
+        world.expect_avoided_for_good(WORKED_ROUND_WITHIN.max(wait + 200 * MILLISECOND).min(SECOND))
+    });
+}
+
+#[test]
+fn a_network_that_is_slow_everywhere_evicts_nobody() {
+    check(5, 8, |world| {
+        world.expect_map_kept(|world| {
+            world.slow_down(DEAD, 120 * MILLISECOND);
+            world.run_for(5 * SECOND)
+        })
+    });
+}
+
+#[test]
+fn a_node_that_stalls_or_is_overloaded_has_no_slow_path() {
+    let scenario = |world: &mut World| {
+        for _ in 0..40 {
+            let (node, lasts) =
+                (world.random.random_range(0..2), world.spread(5 * MILLISECOND, 600 * MILLISECOND));
+            let kinds = [Situation::Pause, Situation::PauseOfOneWorker, Situation::PauseWithClockStopped];
+            let kind = kinds.get(world.random.random_range(0..=kinds.len()));
+            let flood = |world: &mut World, flood| {
+                world.nodes[node].process.as_mut().expect("it has started").workers[0].sockets.flood = flood;
+            };
+            match kind {
+                Some(&kind) => world.pause_for(node, kind, lasts),
+                None => flood(world, Some(Flood::Overload)),
+            }
+            for _ in 0..(lasts + world.spread(MILLISECOND, 200 * MILLISECOND)) / MILLISECOND {
+                world.run_for(MILLISECOND)?;
+                assert_eq!(world.named(), []);
+            }
+            flood(world, None);
+        }
+        Ok(())
+    };
+    check(4, 16, scenario);
+    check(20, 2, scenario);
+}
