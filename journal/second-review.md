@@ -32,11 +32,11 @@ Run: `tcp_reuse::a_shorter_timeout_does_not_give_the_outside_longer_to_guess_at_
 before it stores any, which leaves room for [1,024 released ranges](bugs/nat-release-in-pieces-bloats-policy.md). Such a pool can then grow no further.
 Run: `config::policy::tests::the_pool_never_grows_until_etcd_could_not_replace_the_policy` failed without the limit. It compares lengths, and asks no etcd.
 
-**The fix of [apply-stalls-large-map](bugs/apply-stalls-large-map.md) delays the news of a failover**, for a node that does not hear from etcd. **Still open**: [known-defects](../docs/known-defects.md#found-by-the-checks-of-the-fixes) has the test and the figures.
+**The fix of [apply-stalls-large-map](bugs/apply-stalls-large-map.md) delays the news of a failover**, for a node that does not hear from etcd. It has since been [mended](bugs/cluster-map-told-slowly.md).
 Run: the test passes its assertion with `shared_news` turned off. Sending a failover's entries along with those of the change gained only 30 ms with 48 shards, and nothing with 240, so that was not kept.
 The rig's node can write but is not told even of its own writes, which may make the figures worse than a real node's.
 
-Two weaknesses of [etcd's guard](bugs/etcd-guard-loses-good-disk.md) were seen but not reproduced. Both matter only once most disks are lost:
+Two weaknesses of [etcd's guard](bugs/etcd-guard-loses-good-disk.md) were seen but not reproduced. Both matter only once most disks are lost, and have since been [mended](bugs/etcd-guard-stale-note.md):
 - The note `member/given-up` stays after the member has a log again. If only `member/wal` is then lost, that disk is not counted as lost.
 - A second try at joining replaces `previous`, the disk that was put aside, with the empty one of the first try.
 

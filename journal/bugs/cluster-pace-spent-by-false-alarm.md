@@ -14,4 +14,4 @@ After its first 300 ms a failover is repeated every 18 ms, where it was every 12
 `slow_etcd::a_takeover_soon_after_a_false_alarm_in_an_outage_of_etcd_is_still_asked_for_throughout_an_election` in keel-cluster, which failed without the fix. There is no case on a lab.
 
 ## Cost
-A takeover that is already late comes up to 6 ms later. Two or more such alarms within about half a minute still spend the burst, which is what it is for: a takeover that meets an election just after them may take 500 ms more. That is in docs/known-defects.md, with a test that is expected to fail.
+A takeover that is already late comes up to 6 ms later. Two or more such alarms within about half a minute still spend the burst, which is what it is for: a takeover that meets an election just after them may take 500 ms more. That has since been [mended](cluster-pace-stays-spent.md).

@@ -97,15 +97,13 @@ impl Map {
         })
     }
 
-    /// The `page`th group of the entries that `is_wanted`, which is told when each was learnt. The latest come first, and the
-    /// groups go round for ever. An entry grows with its past, so a group is measured by the `members` that it names. It has at
-    /// least one entry, if any is wanted.
-    pub(crate) fn page(
+    /// The entries that `is_wanted`, which is told when each was learnt, in groups. The latest come first. An entry grows
+    /// with its past, so a group is measured by the `members` that it names.
+    pub(crate) fn pages(
         &self,
-        page: usize,
         members: usize,
         is_wanted: impl Fn(&Entry, Time) -> bool,
-    ) -> Vec<(ShardId, Entry)> {
+    ) -> Vec<Vec<(ShardId, &Entry)>> {
         let mut known: Vec<_> = (0..)
             .zip(&self.entries)
             .filter_map(|(at, known)| Some((at, known.as_ref()?)))
@@ -123,7 +121,6 @@ impl Map {
             room = room.saturating_sub(named);
             pages.last_mut().expect("there is no room before the first").push((ShardId(at), entry));
         }
-        let chosen = pages.get(page % pages.len().max(1)).into_iter().flatten();
-        chosen.map(|&(shard, entry)| (shard, entry.clone())).collect()
+        pages
     }
 }

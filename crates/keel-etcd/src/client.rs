@@ -79,6 +79,13 @@ impl Etcd {
         Self { is_repairing: true, ..self.clone() }
     }
 
+    /// Connects to every member anew, since the kernel tries ever more rarely to reach one that does not answer.
+    pub async fn reconnect(&self) {
+        for member in self.members.iter() {
+            member.reconnect().await;
+        }
+    }
+
     /// Everything that the cluster has stored, by a linearizable read.
     pub async fn read(&self) -> Result<Contents, Error> {
         self.race(|Contact { client, layout, .. }| async move { Ok(read(&client, &layout).await?.0) }).await

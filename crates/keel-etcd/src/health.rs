@@ -29,6 +29,14 @@ impl Etcd {
         .await
     }
 
+    /// A linearizable read that costs etcd next to nothing.
+    pub async fn probe(&self) -> Result<(), Error> {
+        self.race_once(|Contact { mut client, layout, .. }| async move {
+            Ok(client.get(layout.identity(), None).await.map(drop)?)
+        })
+        .await
+    }
+
     /// The URL of the member at `host`, if there is one, and whether it hears from a leader within `patience`.
     pub async fn check_member_at(&self, host: Ipv4Addr, patience: Duration) -> Option<(&str, bool)> {
         let member = self.member_at(host)?;

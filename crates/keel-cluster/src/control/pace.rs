@@ -3,6 +3,7 @@
 //! A write that was sent to a dying etcd leader is never answered, so it is simply sent again. But an etcd that is only
 //! slow works through every copy, at each of its members, long after the node has given up on it. Until it has, it
 //! answers nothing, and no failover can be made. So a node that sees no result must soon slow down, whatever it wants.
+//! It has its full pace back once etcd has shown that it has worked through them.
 
 use std::time::Duration;
 
@@ -23,6 +24,8 @@ const LATE_RETRY: Duration = Duration::from_millis(18);
 const BURST: u32 = 80;
 /// And this many by each rewrite that etcd has made.
 const EARNED_BY_REWRITE: u32 = 10;
+/// How often a node that has spent much of its burst looks whether etcd has caught up.
+const PROBE_EVERY: Duration = Duration::from_millis(100);
 
 pub(super) struct Pace {
     /// The rewrites last asked for, when that was first done, and when last.
@@ -31,11 +34,12 @@ pub(super) struct Pace {
     last_at: Time,
     /// How long after `last_at` the whole burst will have been earned back.
     debt: Duration,
+    probed_at: Time,
 }
 
 impl Pace {
     pub fn new(now: Time) -> Self {
-        Self { proposed: Vec::new(), first_at: now, last_at: now, debt: Duration::ZERO }
+        Self { proposed: Vec::new(), first_at: now, last_at: now, debt: Duration::ZERO, probed_at: now }
     }
 
     /// Whether to ask for `rewrites` now. `retry` is the time after which the answer to a failover is overdue.
@@ -55,7 +59,7 @@ impl Pace {
             return false;
         }
         let first_at = if is_new { now } else { self.first_at };
-        *self = Self { proposed: rewrites.to_vec(), first_at, last_at: now, debt };
+        *self = Self { proposed: rewrites.to_vec(), first_at, last_at: now, debt, ..*self };
         true
     }
 
@@ -68,6 +72,23 @@ impl Pace {
     pub fn note_entry(&mut self, shard: ShardId, entry: &Entry) {
         if self.proposed.iter().any(|rewrite| rewrite.shard == shard && rewrite.new == *entry) {
             self.debt = self.debt.saturating_sub(EARNED_BY_REWRITE * SLOW_RETRY);
+        }
+    }
+
+    /// Whether to probe etcd now: nothing is being asked for, and the next failover might lack retries.
+    pub fn probes(&mut self, now: Time) -> bool {
+        let is_spent = self.debt.saturating_sub(now.since(self.last_at)) > BURST / 2 * SLOW_RETRY;
+        let is_due = is_spent && self.proposed.is_empty() && now.since(self.probed_at) >= PROBE_EVERY;
+        if is_due {
+            self.probed_at = now;
+        }
+        is_due
+    }
+
+    /// Takes in that etcd has answered a linearizable read, for which it must have applied all that was committed before.
+    pub fn note_answer(&mut self, asked_at: Time) {
+        if asked_at > self.last_at {
+            self.debt = Duration::ZERO;
         }
     }
 

@@ -83,6 +83,7 @@ impl Control {
         if self.pace.admits(now, &rewrites, retry) {
             rewrites.chunks(REWRITES_AT_ONCE).for_each(|rewrites| self.propose_together(rewrites));
         }
+        self.actions.extend(self.pace.probes(now).then_some(Action::ProbeStore));
         if !rewrites.is_empty() {
             self.plan_at = now + self.pace.interval(now, retry);
         }

@@ -108,6 +108,7 @@ impl Cluster {
             Action::Place(layout) if !self.placement_is_slow => {
                 self.nodes[node].handle_placement(self.now, Placement::new(layout, self.map.len()))
             }
+            Action::ProbeStore if self.unanswered.is_none() => self.nodes[node].handle_probe_answer(self.now),
             Action::Propose(_) if let Some(count) = &mut self.unanswered => *count += 1,
             Action::Propose(proposal)
                 if self.broken.iter().all(|&[_, slow]| node != self.mute.unwrap_or(slow)) =>

@@ -86,10 +86,8 @@ fn a_change_of_the_policy_keeps_an_awaited_copy_and_its_node_is_a_backup_again_t
     }
 }
 
-/// The entries of a change take three beats in four for half a second. `docs/known-defects.md` has the rest.
 #[test]
-#[should_panic = "after a change: true"]
-fn open_bug_a_holder_that_does_not_hear_from_etcd_learns_of_a_failover_late_just_after_a_change() {
+fn a_holder_that_does_not_hear_from_etcd_soon_learns_of_a_failover_just_after_a_change() {
     for has_changed in [false, true] {
         let mut cluster = Cluster::new(12, 3, 48);
         cluster.not_watching = vec![0];
@@ -103,4 +101,14 @@ fn open_bug_a_holder_that_does_not_hear_from_etcd_learns_of_a_failover_late_just
         let is_stalled = known.any(|entry| entry.is_holder(member(0)) && entry.is_holder(member(11)));
         assert!(!is_stalled, "after a change: {has_changed}");
     }
+}
+
+/// Eleven peers that all sent the same entries would be no quicker than one.
+#[test]
+fn the_peers_of_a_node_that_does_not_hear_from_etcd_each_tell_it_another_part_of_the_map() {
+    let mut cluster = Cluster::new(12, 3, 240);
+    cluster.not_watching = vec![0];
+    give_policy(&mut cluster, 0..12, 2);
+    cluster.run(200);
+    assert_eq!(cluster.nodes[0].map().height(), cluster.nodes[1].map().height());
 }

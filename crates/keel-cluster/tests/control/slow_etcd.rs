@@ -102,10 +102,8 @@ fn a_takeover_soon_after_a_false_alarm_in_an_outage_of_etcd_is_still_asked_for_t
     assert!(tries[3..].iter().all(|&tries| tries >= 2), "{tries:?}");
 }
 
-/// Expected to fail: see docs/known-defects.md.
 #[test]
-#[should_panic = "the takeover is not asked for"]
-fn open_bug_a_takeover_after_several_false_alarms_in_an_outage_of_etcd_waits_out_an_election() {
+fn a_takeover_after_several_false_alarms_in_an_outage_of_etcd_is_asked_for_throughout_an_election() {
     let mut cluster = Cluster::new(3, 2, 1);
     let owner = cluster.map[0].as_ref().unwrap().owner;
     for _ in 0..3 {
@@ -119,4 +117,18 @@ fn open_bug_a_takeover_after_several_false_alarms_in_an_outage_of_etcd_waits_out
     cut_off(&mut cluster, owner);
     let tries = proposals(&mut cluster, [50; 6]);
     assert!(tries[3..].iter().all(|&tries| tries >= 2), "the takeover is not asked for: {tries:?}");
+}
+
+#[test]
+fn false_alarms_do_not_flood_an_etcd_that_stays_silent() {
+    let mut cluster = Cluster::new(3, 2, 1);
+    let owner = cluster.map[0].as_ref().unwrap().owner;
+    let false_alarm = |_| {
+        cut_off(&mut cluster, owner);
+        let [tries] = proposals(&mut cluster, [500]);
+        cluster.broken.clear();
+        tries + proposals(&mut cluster, [1500])[0]
+    };
+    let in_half_a_minute: usize = (0..15).map(false_alarm).sum();
+    assert!((80..=200).contains(&in_half_a_minute), "{in_half_a_minute}");
 }

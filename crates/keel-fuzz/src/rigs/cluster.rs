@@ -100,6 +100,7 @@ impl Cluster {
             match action {
                 Action::Provide(_)
                 | Action::RequirePolicy(_)
+                | Action::ProbeStore
                 | Action::Alone
                 | Action::Record(_)
                 | Action::Ping(_) => {}

@@ -20,17 +20,29 @@ fn a_wrong_key_is_named() -> Result<()> {
     let key_file = lab.cluster().site().path("wrong-key");
     fs::copy(lab.cluster().site().path("key"), &key_file)?;
     fs::write(&key_file, "5a".repeat(32))?;
-    expect_named(&lab, "cluster.key_file", &key_file.display().to_string())
+    let commands = [(lab.cluster().node_namespace(NODE), "node"), (lab.cluster().admin(), "status")];
+    expect_named(&lab, "cluster.key_file", &key_file.display().to_string(), &commands)
 }
 
 #[test]
 fn an_unreachable_etcd_is_named() -> Result<()> {
     let lab = TestLab::up(4, &[])?;
-    expect_named(&lab, "cluster.etcd", r#"["http://192.0.2.250:2379"]"#)
+    let cluster = lab.cluster();
+    expect_named(&lab, "cluster.etcd", r#"["http://192.0.2.250:2379"]"#, &[(cluster.admin(), "status")])?;
+
+    // A node cannot tell that from an outage, so it waits.
+    (0..NODE).try_for_each(|member| cluster.kill_etcd(member))?;
+    cluster.start_stopped(NODE)?;
+    lab.expect_logged(NODE, "check `cluster.etcd`")?;
+    (0..NODE).try_for_each(|member| cluster.start_etcd(member))?;
+    lab.wait_until_settled()?;
+    let log = cluster.node_daemon(NODE).log();
+    assert_eq!(log.lines().filter(|line| line.contains("`cluster.etcd`")).count(), 1, "{log}");
+    Ok(())
 }
 
 /// Stops the one node that hosts no etcd member, and tries its configuration with `key` spoiled.
-fn expect_named(lab: &TestLab, key: &str, value: &str) -> Result<()> {
+fn expect_named(lab: &TestLab, key: &str, value: &str, commands: &[(Namespace, &str)]) -> Result<()> {
     let cluster = lab.cluster();
     let config = lab.changed_config(NODE, &[&format!("{key}={value}")], "spoiled.toml")?;
     let pid = cluster.node_daemon(NODE).pid().expect("the node is running");
@@ -38,10 +50,10 @@ fn expect_named(lab: &TestLab, key: &str, value: &str) -> Result<()> {
     kill(Pid::from_raw(pid.cast_signed()), Signal::SIGKILL)?;
     cluster.wait_until_protected_without(NODE)?;
 
-    for (namespace, subcommand) in [(cluster.node_namespace(NODE), "node"), (cluster.admin(), "status")] {
+    for (namespace, subcommand) in commands {
         let mut keel = command("timeout");
         keel.arg("60").arg(spec(3, &[])?.keel).args([subcommand, "--config"]).arg(&config);
-        let errors = expect_failure(&namespace, &mut keel)?;
+        let errors = expect_failure(namespace, &mut keel)?;
         let mentions = errors.lines().filter(|line| line.contains(key)).count();
         assert_eq!(mentions, 1, "`keel {subcommand}` should name {key} once, but said:\n{errors}");
     }

@@ -93,7 +93,11 @@ impl World {
                 );
                 return self.suspicions += 1;
             }
-            Action::Provide(_) | Action::RequirePolicy(_) | Action::Alone | Action::Record(_) => return,
+            Action::ProbeStore
+            | Action::Provide(_)
+            | Action::RequirePolicy(_)
+            | Action::Alone
+            | Action::Record(_) => return,
             Action::Place(layout) => {
                 if *self.placement.layout() != layout {
                     self.placement = Placement::new(layout, self.setup.control.shards);

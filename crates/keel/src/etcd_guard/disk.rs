@@ -14,8 +14,9 @@ use super::member::Member;
 const PREVIOUS: &str = "previous";
 const CONTENTS: &str = "member/snap/db";
 const RESTORING: &str = "restoring";
-/// Inside `member`, so that it goes with whatever wipes or replaces that.
-const GIVEN_UP: &str = "member/given-up";
+/// Beside the contents, since it stays when the member has joined. A disk that later loses its log then has either
+/// contents or no note, and is known to have lost something.
+const GIVEN_UP: &str = "member/snap/given-up";
 
 /// Leaves the member with an empty disk. A restored or foreign log could pass for the start of the leader's, whose
 /// entries would then be applied to the wrong contents.
@@ -29,18 +30,34 @@ pub(super) fn put_aside(data_dir: &Path) -> Result<()> {
 }
 
 /// Empties the disk once it is known that nothing rests on it alone, and notes that, in case the member is killed before
-/// it has a log again.
-pub(super) fn give_up(data_dir: &Path) -> Result<()> {
-    put_aside(data_dir)?;
+/// it has a log again. What such a try left is worth nothing, and must not replace the disk that was put aside.
+pub(super) fn give_up(data_dir: &Path, has_tried: bool) -> Result<()> {
+    match has_tried {
+        true => {
+            clear_all_but_note(data_dir).with_context(|| format!("cannot empty {}", data_dir.display()))?
+        }
+        false => put_aside(data_dir)?,
+    }
     let mut private = fs::DirBuilder::new();
-    let noted = private.recursive(true).mode(0o700).create(data_dir.join("member"));
+    let noted = private.recursive(true).mode(0o700).create(data_dir.join("member/snap"));
     let noted = noted.and_then(|()| fs::write(data_dir.join(GIVEN_UP), ""));
     noted.with_context(|| format!("cannot write to {}", data_dir.display()))
 }
 
-/// For a disk that has had no leader: whether that is the guard's own doing.
-pub(super) fn was_given_up(data_dir: &Path) -> bool {
-    data_dir.join(GIVEN_UP).exists()
+fn clear_all_but_note(data_dir: &Path) -> io::Result<()> {
+    remove(&data_dir.join("member/wal"))?;
+    for file in fs::read_dir(data_dir.join("member/snap"))? {
+        let path = file?.path();
+        if path != data_dir.join(GIVEN_UP) {
+            fs::remove_file(path)?;
+        }
+    }
+    Ok(())
+}
+
+/// For a disk that has had no leader, and holds this [`snapshot`]: whether that is the guard's own doing.
+pub(super) fn was_given_up(data_dir: &Path, snapshot: u64) -> bool {
+    snapshot == 0 && data_dir.join(GIVEN_UP).exists()
 }
 
 /// For a disk that has had no leader: the revision of the snapshot that it was restored from, or 0 if it holds nothing.
@@ -87,5 +104,55 @@ fn remove(directory: &Path) -> io::Result<()> {
     match fs::remove_dir_all(directory) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Scratch(std::path::PathBuf);
+
+    impl Scratch {
+        fn new(name: &str) -> Self {
+            Self(std::env::temp_dir().join(format!("keel-guard-{}-{name}", std::process::id())))
+        }
+    }
+
+    impl Drop for Scratch {
+        fn drop(&mut self) {
+            let _ = remove(&self.0);
+        }
+    }
+
+    /// Has the member store something, as etcd does once it runs.
+    fn run(data_dir: &Path, contents: &str) {
+        for directory in ["member/wal", "member/snap"] {
+            fs::create_dir_all(data_dir.join(directory)).unwrap();
+        }
+        fs::write(data_dir.join(CONTENTS), contents).unwrap();
+    }
+
+    #[test]
+    fn a_disk_that_loses_its_log_after_it_has_joined_was_not_given_up() {
+        let Scratch(data_dir) = &Scratch::new("loses");
+        give_up(data_dir, false).unwrap();
+        assert!(was_given_up(data_dir, snapshot(data_dir)));
+        run(data_dir, "the leader's");
+        for lost in ["member/wal", "member/snap"] {
+            remove(&data_dir.join(lost)).unwrap();
+            assert!(!was_given_up(data_dir, snapshot(data_dir)), "without {lost}");
+        }
+    }
+
+    #[test]
+    fn a_second_try_at_joining_keeps_the_disk_that_was_put_aside() {
+        let Scratch(data_dir) = &Scratch::new("second");
+        run(data_dir, "its own");
+        give_up(data_dir, false).unwrap();
+        run(data_dir, "");
+        give_up(data_dir, true).unwrap();
+        assert_eq!(fs::read_to_string(data_dir.join("previous/snap/db")).unwrap(), "its own");
+        assert!(was_given_up(data_dir, snapshot(data_dir)) && !data_dir.join("member/wal").exists());
     }
 }

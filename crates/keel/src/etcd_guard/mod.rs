@@ -54,7 +54,7 @@ pub struct GuardEtcd {
 /// How the member is to start.
 enum Start {
     /// With an empty disk, in an etcd of these members, which can do without it.
-    Join(Vec<Peer>),
+    Join { peers: Vec<Peer>, has_given_up: bool },
     /// With a disk that has no log, beside too few to elect a leader without it.
     Complete { has_given_up: bool },
     /// With its own disk.
@@ -71,15 +71,15 @@ impl GuardEtcd {
         let member = Member::new(&self.command, |name| std::env::var(name).ok())?;
         tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).with_target(false).init();
         match block_on(self.wait(&member, tls))? {
-            Start::Join(peers) => {
+            Start::Join { peers, has_given_up } => {
                 info!("the guard lets this member join the others, and get etcd's contents from them");
-                disk::give_up(&member.data_dir)?;
+                disk::give_up(&member.data_dir, has_given_up)?;
                 member.join(&peers)
             }
             Start::Complete { has_given_up } => {
                 info!("the guard lets this member start empty, since those that run have the latest log");
                 match has_given_up {
-                    true => disk::give_up(&member.data_dir)?,
+                    true => disk::give_up(&member.data_dir, true)?,
                     false => disk::put_aside(&member.data_dir)?,
                 }
                 member.join(&member.peers)
@@ -105,8 +105,8 @@ impl GuardEtcd {
         let listener = roll_call::listen(&member.listens_at).await?;
         let Log { etcd_id, last: position } = wal::read(&member.data_dir.join("member/wal"))
             .with_context(|| format!("cannot read the log in {}", member.data_dir.display()))?;
-        let has_given_up = !position.has_had_a_leader() && disk::was_given_up(&member.data_dir);
         let snapshot = if position.has_had_a_leader() { 0 } else { disk::snapshot(&member.data_dir) };
+        let has_given_up = !position.has_had_a_leader() && disk::was_given_up(&member.data_dir, snapshot);
         let (me, told) = watch::channel(Waiting {
             position,
             etcd_id,
@@ -134,7 +134,7 @@ impl GuardEtcd {
             };
             let reason = match decision {
                 Decision::AskForElection => match self.ask_for_election(member, &roll, tls.as_ref()).await {
-                    Ok(peers) => return Ok(Start::Join(peers)),
+                    Ok(peers) => return Ok(Start::Join { peers, has_given_up }),
                     Err(error) => format!("{} have not elected a leader: {error:#}", names(Presence::Running)),
                 },
                 Decision::Join => return Ok(Start::Complete { has_given_up }),

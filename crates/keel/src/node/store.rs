@@ -107,6 +107,17 @@ pub(super) async fn propose(etcd: &Etcd, mut proposed: Receiver<Proposal>, pulse
     }
 }
 
+/// Probes etcd whenever that is `wanted`. One read at a time cannot bury it.
+pub(super) async fn probe(etcd: Etcd, wanted: Arc<Notify>, pulse: Sender<Input>) {
+    loop {
+        wanted.notified().await;
+        let asked_at = Instant::now();
+        if etcd.probe().await.is_ok() {
+            pulse.send(Input::ProbeAnswered(asked_at));
+        }
+    }
+}
+
 /// Whenever the node finds itself `alone`, has etcd's leader step down if that is on the same server.
 ///
 /// If the server has stopped receiving, the other members still hear their leader. They would elect no other for several

@@ -15,8 +15,8 @@ use crate::admin::{Recall, addresses_to_ask};
 use crate::config::{Config, policy};
 use crate::process::calendar_ms;
 
-/// etcd may be starting at the same moment, on the same server.
-const ETCD_PATIENCE: Duration = Duration::from_secs(10);
+/// etcd may be starting at the same moment, on the same server, which is no news.
+const COMPLAIN_AFTER: Duration = Duration::from_secs(10);
 /// One running node is enough to show that etcd is behind, and each answers with a whole map.
 const WITNESSES: usize = 8;
 /// Every start waits this long if a node is down.
@@ -28,7 +28,7 @@ const WITNESS_PATIENCE: Duration = Duration::from_millis(250);
 pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<bool> {
     let mut has_complained = false;
     let (plan, charter) = loop {
-        let stored = persist(config, async || etcd.read().await).await?;
+        let stored = persist(config, etcd, async || etcd.read().await).await?;
         if !stored.is_confirmed() {
             check_etcd_is_current(config, etcd).await?;
             continue;
@@ -91,8 +91,8 @@ async fn found_cluster(config: &Config, etcd: &Etcd) -> Result<()> {
     check_etcd_is_current(config, etcd).await?;
     config.check_pool(&[])?;
     let (charter, policy) = (config.charter(), policy::text(&policy::founding(&config.plan)));
-    config.check_fixed_settings(&persist(config, async || etcd.establish(&charter).await).await?)?;
-    persist(config, async || etcd.set_policy(None, &policy).await).await.map(drop)
+    config.check_fixed_settings(&persist(config, etcd, async || etcd.establish(&charter).await).await?)?;
+    persist(config, etcd, async || etcd.set_policy(None, &policy).await).await.map(drop)
 }
 
 /// Checks this node against the cluster's charter, and registers it. Also returns how many nodes there now are.
@@ -101,12 +101,13 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
     config.check_pool(&[])?;
     let ours = config.charter();
     loop {
-        let charter = persist(config, async || etcd.establish(&ours).await).await?;
+        let charter = persist(config, etcd, async || etcd.establish(&ours).await).await?;
         config.check_fixed_settings(&charter)?;
-        let others = persist(config, async || etcd.read().await).await?.registrations;
+        let others = persist(config, etcd, async || etcd.read().await).await?.registrations;
         let key_fingerprint = keys::common_key(config, &charter.key_fingerprint, &others)?;
         let amended = Charter { key_fingerprint, ..charter.clone() };
-        if amended != charter && !persist(config, async || etcd.amend(&charter, &amended).await).await? {
+        if amended != charter && !persist(config, etcd, async || etcd.amend(&charter, &amended).await).await?
+        {
             continue;
         }
         let old = others.iter().find(|other| other.name == config.node.name);
@@ -128,7 +129,7 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
             duty: if stays_drained { Duty::Drain } else { Duty::Serve },
             ..Registration::new(member, &config.node.name, config.address(), config.node.workers)
         };
-        if persist(config, async || etcd.register(old, &me).await).await? {
+        if persist(config, etcd, async || etcd.register(old, &me).await).await? {
             let nodes = 1 + others.iter().filter(|other| other.member.node != node && !other.gone).count();
             if nodes < 3 {
                 warn!(
@@ -145,7 +146,7 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
 /// back, it could take another's id, or help to found a second cluster on the same pool. That none answers proves
 /// nothing, so it also waits until an operator has confirmed this etcd (rule 16).
 async fn check_etcd_is_current(config: &Config, etcd: &Etcd) -> Result<()> {
-    let read = async || persist(config, async || etcd.read().await).await;
+    let read = async || persist(config, etcd, async || etcd.read().await).await;
     let (name, mut is_waiting) = (&config.node.name, false);
     loop {
         let recall = ask_witnesses(config, &read().await?, WITNESSES).await;
@@ -203,15 +204,26 @@ fn next_incarnation(old: Option<&Registration>) -> u64 {
     calendar.max(after_old) << u32::BITS | u64::from(rand::random::<u32>())
 }
 
-async fn persist<T>(config: &Config, request: impl AsyncFn() -> Result<T, keel_etcd::Error>) -> Result<T> {
-    let give_up_at = Instant::now() + ETCD_PATIENCE;
+/// Asks until etcd answers. An outage cannot be told from a wrong `cluster.etcd`, so the log names that setting.
+async fn persist<T>(
+    config: &Config,
+    etcd: &Etcd,
+    request: impl AsyncFn() -> Result<T, keel_etcd::Error>,
+) -> Result<T> {
+    let mut complain_at = Some(Instant::now() + COMPLAIN_AFTER);
     loop {
-        match request().await {
-            Err(error) if Instant::now() < give_up_at && !matches!(error, keel_etcd::Error::Format(_)) => {
-                sleep(Duration::from_millis(50)).await
-            }
-            answer => return answer.map_err(|error| config.etcd_failure(error)),
+        let error = match request().await {
+            Ok(answer) => return Ok(answer),
+            Err(error @ keel_etcd::Error::Format(_)) => return Err(config.etcd_failure(error)),
+            Err(error) => error,
+        };
+        if complain_at.take_if(|at| Instant::now() >= *at).is_some() {
+            error!("{:#}; this node waits until it can", config.etcd_failure(error));
         }
+        if complain_at.is_none() {
+            etcd.reconnect().await;
+        }
+        sleep(Duration::from_millis(if complain_at.is_none() { 500 } else { 50 })).await;
     }
 }
 
