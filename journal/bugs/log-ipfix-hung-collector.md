@@ -24,3 +24,5 @@ Up to about 20 MB on each node. After a reset or a time-out the collector gets u
 The replay was read for each way in which a connection ends, also in the middle of a replay, and nothing new was found. Its tests pass.
 The restart that is described above is **still open**, and no fix was tried. It now has an entry in docs/known-defects.md, and the test `open_bug_what_a_hung_collector_has_not_read_outlasts_a_restart_of_the_node`.
 A collector whose receive buffer is over 6 MB can also hold more than is replayed.
+
+The restart has since been mended: [log-ipfix-hung-collector-restart](log-ipfix-hung-collector-restart.md).

@@ -1,6 +1,7 @@
 //! What the sinks' tests send, and to whom.
 
 use std::net::SocketAddrV4;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use keel_cluster::Registration;
@@ -35,4 +36,23 @@ pub fn contacts(nodes: &[Registration], me: usize, away: &[usize]) -> Contacts {
     let others = nodes.iter().filter(|node| **node != nodes[me]).cloned();
     let (absent, present) = others.partition(|node| away.contains(&node.member.node.0.into()));
     Contacts { me: nodes[me].clone(), present, absent }
+}
+
+/// A folder that goes with the test.
+pub struct Scratch(PathBuf);
+
+impl Scratch {
+    pub fn new() -> Self {
+        Self(std::env::temp_dir().join(format!("keel-scratch-{:x}", rand::random::<u64>())))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        let _ = std::fs::remove_dir_all(&self.0);
+    }
 }

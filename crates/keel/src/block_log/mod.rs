@@ -23,6 +23,7 @@ mod local;
 mod peer_calendars;
 mod replay;
 mod scrub;
+mod spool;
 mod steps;
 #[cfg(test)]
 mod tests;

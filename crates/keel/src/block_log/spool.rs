@@ -1,0 +1,118 @@
+//! The file `NODE/sent-to-collector`: a copy of what the [replay](super::replay) keeps, for the node's next run.
+//!
+//! The log's own files have the same events, but cannot tell which of them this node delivered, nor when.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use keel_functions::{BlockEvent, Plan};
+use twox_hash::XxHash3_64;
+
+use super::Files;
+use super::files::{HOUR_MS, make_folder, oldest_hour, sync_folders};
+use super::hung::{Hung, Progress};
+
+/// An event, padding and a checksum. All have one length, so that a damaged one does not spoil the next.
+const RECORD_LEN: usize = 40;
+const SUM_LEN: usize = 4;
+/// So much is synced at a time, so that a slow disk is not taken to hang.
+const SYNC_BYTES: usize = 1 << 20;
+
+pub(super) struct Spool {
+    path: PathBuf,
+    hung: Hung,
+    /// Of the checksums. An event names only its block's first port, so it is of no use with blocks of another size.
+    seed: u64,
+    keep_days: Option<u32>,
+    /// The events in the file, and the earliest hour of any.
+    len: usize,
+    oldest_hour: u64,
+}
+
+impl Spool {
+    pub fn new(files: &Files, plan: &Plan, keep_days: Option<u32>) -> Self {
+        let [first, last] = plan.first_block().unwrap_or_default().map(u64::from);
+        let (path, hung) = (files.root().join("sent-to-collector"), files.hung.clone());
+        Self { path, hung, seed: first << 16 | last, keep_days, len: 0, oldest_hour: u64::MAX }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Whether it has events that `log.keep_days` says to delete.
+    pub fn is_overdue(&self) -> bool {
+        self.oldest_hour < self.keeps_from()
+    }
+
+    /// Oldest first.
+    pub fn read(&self) -> Result<VecDeque<BlockEvent>> {
+        let read = |path: &Path, progress: Progress| {
+            let mut bytes = Vec::new();
+            match File::open(path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(bytes),
+                file => progress.of(file?).read_to_end(&mut bytes).map(|_| bytes),
+            }
+        };
+        let bytes = self.hung.guard(&self.path, read);
+        let bytes = bytes.with_context(|| format!("cannot read {}", self.path.display()))?;
+        let records = bytes.chunks_exact(RECORD_LEN).map(|record| record.split_at(RECORD_LEN - SUM_LEN));
+        let sound = records.filter(|(event, sum)| self.sum(event) == **sum);
+        Ok(sound.filter_map(|(event, _)| postcard::from_bytes(event).ok()).collect())
+    }
+
+    /// Returns once they are on the disk. After a failure the file must be [replaced](Self::replace).
+    pub fn append<'a>(&mut self, events: impl Iterator<Item = &'a BlockEvent>) -> Result<()> {
+        let bytes = self.encode(events);
+        self.write(move |path, progress| write(File::options().append(true).open(path)?, &bytes, &progress))
+    }
+
+    /// A crash leaves either the old events or these.
+    pub fn replace<'a>(&mut self, events: impl Iterator<Item = &'a BlockEvent>) -> Result<()> {
+        (self.len, self.oldest_hour) = (0, u64::MAX);
+        let bytes = self.encode(events);
+        self.write(move |path, progress| {
+            let (folder, new) = (path.parent().expect("a file is in a folder"), path.with_extension("new"));
+            make_folder(folder)?;
+            let written = write(File::create(&new)?, &bytes, &progress).and_then(|()| fs::rename(&new, path));
+            // On a full disk the log needs the room more.
+            written.inspect_err(|_| _ = fs::remove_file(&new))?;
+            sync_folders(folder, File::sync_all)
+        })
+    }
+
+    fn write(&self, work: impl FnOnce(&Path, Progress) -> io::Result<()> + Send + 'static) -> Result<()> {
+        self.hung.guard(&self.path, work).with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    fn encode<'a>(&mut self, events: impl Iterator<Item = &'a BlockEvent>) -> Vec<u8> {
+        let (keeps_from, mut bytes) = (self.keeps_from(), Vec::new());
+        for event in events.filter(|event| event.time_ms / HOUR_MS >= keeps_from) {
+            let mut record = [0; RECORD_LEN - SUM_LEN];
+            postcard::to_slice(event, &mut record).expect("the longest takes 32 bytes");
+            bytes.extend(record.into_iter().chain(self.sum(&record)));
+            (self.len, self.oldest_hour) = (self.len + 1, self.oldest_hour.min(event.time_ms / HOUR_MS));
+        }
+        bytes
+    }
+
+    fn sum(&self, event: &[u8]) -> [u8; SUM_LEN] {
+        (XxHash3_64::oneshot_with_seed(self.seed, event) as u32).to_be_bytes()
+    }
+
+    fn keeps_from(&self) -> u64 {
+        self.keep_days.map_or(0, oldest_hour)
+    }
+}
+
+fn write(mut file: File, bytes: &[u8], progress: &Progress) -> io::Result<()> {
+    for piece in bytes.chunks(SYNC_BYTES) {
+        file.write_all(piece)?;
+        file.sync_data()?;
+        progress.note();
+    }
+    Ok(())
+}
