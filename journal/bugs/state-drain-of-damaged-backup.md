@@ -17,3 +17,5 @@ otherwise take over with it. That costs a failover and no flow.
 
 ## Cost
 One more look-up for each record and index of a table that is given up, on the thread that keeps the spares.
+
+The stop has since been mended: [state-damaged-backup-stops-node](state-damaged-backup-stops-node.md).

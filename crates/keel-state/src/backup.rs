@@ -81,9 +81,11 @@ impl<R: Record, D: Derived<R>> Backup<R, D> {
             return Err(Event::MessagesFenced);
         }
         match message {
+            Message::Batch(_) if self.replica.has_lost_table() => Ok(()),
             Message::Batch(batch) => {
                 self.reader = None;
                 let accepted = self.accept(context.now, &batch, supplies, context.tally);
+                self.replica.discard_if_damaged(supplies.stores);
                 self.replica.comparison.tell(self.term.shard, context);
                 accepted
             }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::output::Context;
-use crate::{Derived, Epoch, Event, Output, Record, ShardId, Store};
+use crate::{Derived, Epoch, Event, Output, Record, ShardId, Slot, Store};
 
 /// Slots in one digest: a few microseconds' work.
 pub(crate) const DIGEST_SLOTS: usize = 256;
@@ -122,6 +122,13 @@ impl Comparison {
         if self.differing.insert((first, last)) && self.differing.len() <= ANNOUNCED {
             self.news.push(first..=last);
         }
+    }
+
+    /// Takes in a difference that the copy has found by itself.
+    #[cold]
+    pub fn note_damage(&mut self, slot: Slot) {
+        self.differences += 1;
+        self.news.push(slot.0..=slot.0);
     }
 
     /// Counts and announces what has been found since the last call.

@@ -19,7 +19,7 @@ pub enum Cause {
     Takeover,
     /// A kept copy took the place of an owner that failed, because no backup could.
     Recovery,
-    /// The owner replaced a backup that failed.
+    /// The owner replaced a backup that failed, or that backup's damaged table.
     BackupFailed,
     /// A kept copy had caught up, and took the place of a backup that was still filling.
     Readmitted,

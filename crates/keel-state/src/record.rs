@@ -22,6 +22,14 @@ pub trait Record: FromBytes + IntoBytes + Immutable + Copy + Send + 'static {
         false
     }
 
+    /// The bits that the keys and [`Derived`] depend on, folded by exclusive or. Records that are [alike](Self::is_alike)
+    /// must have the same. A copy notes it as it writes a record, and so can tell if its memory has damaged those bits.
+    fn likeness(&self) -> u64 {
+        let keys =
+            (0..Self::INDEXES).fold(0, |folded: u128, index| folded.rotate_left(1) ^ self.key(index).0);
+        keys as u64 ^ (keys >> 64) as u64
+    }
+
     /// When [`expire`](crate::NetworkFunction::expire) is due for this record.
     fn deadline(&self) -> ShardTime;
 }

@@ -79,8 +79,10 @@ impl<R: Record, D: Derived<R>> Recovery<R, D> {
             Message::Ack(ack) => (peer.end, peer.unanswered) = (Some(ack.position), 0),
             Message::Batch(batch) if self.source == Some(from) && self.replica.is_complete() => {
                 peer.unanswered = 0;
-                let is_new = self.replica.accept(context.now, &batch, None, supplies, context.tally)?;
-                context.tally.add(Event::BatchesCaughtUp, is_new.into());
+                let is_new = self.replica.accept(context.now, &batch, None, supplies, context.tally);
+                self.replica.discard_if_damaged(supplies.stores);
+                self.replica.comparison.tell(self.term.shard, context);
+                context.tally.add(Event::BatchesCaughtUp, is_new?.into());
             }
             Message::Batch(_) => {}
             Message::Probe => return Err(Event::MessagesMalformed),

@@ -29,3 +29,18 @@ fn shards_that_wait_for_a_node_do_not_keep_lost_ones_closed() {
     let losses: Vec<_> = cluster.map.iter().flatten().map(|entry| entry.losses).collect();
     assert_eq!(losses, [[0; WAITING], [1; WAITING]].concat());
 }
+
+#[test]
+fn a_backup_that_gives_up_its_table_gets_a_new_epoch_to_be_filled_in_and_is_not_evicted() {
+    let mut cluster = Cluster::new(3, 2, 6);
+    let (shard, before) = (ShardId(0), cluster.map.clone());
+    let old = before[0].clone().unwrap();
+    let report = Report { shard, epoch: old.epoch, standing: Standing::LogOnly };
+    cluster.nodes[old.backups[0].node.index()].handle_report(cluster.now, report);
+    cluster.run(50);
+    let new = cluster.map[0].clone().unwrap();
+    assert!(new.epoch > old.epoch && new.holders().eq(old.holders()), "{new:?}");
+    cluster.run(2000);
+    assert_eq!((cluster.map[0].as_ref(), &cluster.map[1..]), (Some(&new), &before[1..]));
+    assert!(cluster.failovers.is_empty());
+}

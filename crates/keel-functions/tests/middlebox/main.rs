@@ -3,6 +3,7 @@
 mod backup;
 mod block_log;
 mod blocks;
+mod damage;
 mod explain;
 mod fairness;
 mod fast_path;

@@ -3,7 +3,8 @@
 use std::hash::{Hash, Hasher};
 
 use super::{Engine, Role, Shard};
-use crate::{LogPosition, NetworkFunction, Seq, ShardId, Time};
+use crate::replica::Table;
+use crate::{LogPosition, NetworkFunction, Seq, ShardId, Slot, Time};
 
 /// How far one copy of a shard has come.
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +55,15 @@ impl<F: NetworkFunction> Engine<F> {
         self.shards[shard.index()].role.log().is_some_and(|log| {
             log.contains(batch) && (batch.seq > log.forgotten().seq || batch.epoch == log.forgotten().epoch)
         })
+    }
+
+    /// For tests: damages a record of a copy that follows the log, as bad memory would.
+    pub fn flip_bit(&mut self, shard: ShardId, slot: Slot, bit: usize) {
+        if let Role::Backup(backup) = &mut self.shards[shard.index()].role
+            && let Table::Filling(store, _) | Table::Complete(store) = &mut backup.replica.table
+        {
+            store.flip_bit(slot, bit);
+        }
     }
 
     /// Hashes all that decides what the engine does next, as long as no record expires, no packet goes stale

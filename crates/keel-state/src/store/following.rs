@@ -20,6 +20,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
     /// Creates, replaces or removes the record in `slot`. A backup that is filling may be told to remove one that it never had.
     #[inline(always)]
     pub(crate) fn follow(&mut self, slot: Slot, new: Option<&R>) {
+        self.check(slot);
         let old = self.write(slot, new);
         self.leave_unsettled(slot, old.as_ref(), new);
     }
@@ -32,8 +33,7 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         if changes_nothing_else(record, &new) {
             *record = new;
         } else {
-            let old = std::mem::replace(record, new);
-            self.leave_unsettled(slot, Some(&old), Some(&new));
+            self.follow(slot, Some(&new));
         }
     }
 

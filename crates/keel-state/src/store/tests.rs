@@ -225,3 +225,29 @@ fn a_store_that_has_differed_from_its_owners_is_not_recycled() {
     Comparison::default().compare(digest, &mut store, true);
     assert!(store.recycle().is_none());
 }
+
+#[test]
+fn a_store_with_a_damaged_vacancy_is_not_recycled() {
+    let mut store = hundred_items();
+    store.flip_bit(Slot(150), 3);
+    assert!(store.recycle().is_none());
+}
+
+#[test]
+fn a_record_that_is_damaged_while_its_store_is_filling_is_never_indexed() {
+    let mut store = Store::new(30, HashKey([1, 2]), Shown(0));
+    store.put_off_indexing();
+    (0..30).for_each(|name| store.follow(Slot(name), Some(&Item { name, deadline: ShardTime(1) })));
+    store.flip_bit(Slot(20), 0);
+    store.index_before(Slot(30), &mut { usize::MAX });
+    assert_eq!((store.damage(), store.is_indexed(), store.flows()), (Some(Slot(20)), false, 0));
+}
+
+#[test]
+fn a_change_of_a_damaged_record_is_not_undone_in_the_index() {
+    let (mut store, mut changes) = (hundred_items(), crate::changes::Changes::default());
+    changes.insert(Slot(7), store.get(Slot(7)).unwrap());
+    store.flip_bit(Slot(7), 20);
+    crate::changes::undo(&changes.bytes, &mut store);
+    assert_eq!(store.damage(), Some(Slot(7)));
+}

@@ -93,6 +93,22 @@ impl<F: NetworkFunction> Pair<F> {
         &self.network.engines[self.holder(1)]
     }
 
+    /// The same, for damage.
+    pub fn backup_mut(&mut self) -> &mut Engine<F> {
+        let backup = self.holder(1);
+        &mut self.network.engines[backup]
+    }
+
+    /// The holders stay, in a later epoch, so that a backup without a table is filled.
+    pub fn begin_epoch(&mut self) {
+        // The holders' places follow from the epoch, and come round again after three.
+        for _ in 0..3 {
+            self.entry =
+                next_entry(&self.entry, &self.entry.holders().map(|it| it.node.index()).collect::<Vec<_>>());
+            self.publish();
+        }
+    }
+
     fn holder(&self, place: usize) -> usize {
         (self.entry.epoch.0 as usize + place) % 3
     }

@@ -1,0 +1,52 @@
+//! Bad memory in a backup's table costs that table, and not the node.
+
+use std::time::Duration;
+
+use keel_state::{Event, ShardId, Side, Slot};
+
+use crate::rig::Rig;
+use crate::wire::{SERVER, Tcp, subscriber, udp};
+
+const SHARD: ShardId = ShardId(0);
+const BITS: usize = 512;
+/// The first bit of a record's addresses. From here on every bit matters but one.
+const ADDRESSES: usize = 44 * 8;
+
+/// Slot 0 has a UDP flow, slot 1 a TCP one, and slot 2 is the next to be used.
+fn two_flows() -> Rig {
+    let mut rig = Rig::new("flows.max = 64\nsubscribers.max = 8\nnat.port_rest_s = 1");
+    rig.open(subscriber(1, 1000)).unwrap();
+    rig.outbound(&Tcp::syn(0).between(subscriber(2, 1000), SERVER)).unwrap();
+    rig
+}
+
+#[test]
+fn no_flipped_bit_in_a_backups_table_stops_its_node() {
+    for (slot, bit) in (0..3).flat_map(|slot| (0..BITS).map(move |bit| (slot, bit))) {
+        let mut rig = two_flows();
+        rig.pair.backup_mut().flip_bit(SHARD, Slot(slot), bit);
+        rig.pair.send(Side::Inside, &udp(subscriber(3, 1000), SERVER));
+        // Each flow rests, and then goes.
+        (0..4).for_each(|_| rig.pair.advance(Duration::from_secs(400)));
+        rig.pair.begin_epoch();
+        (0..4).for_each(|_| rig.pair.advance(Duration::from_secs(400)));
+        rig.open(subscriber(4, 1000)).unwrap();
+        let [owner, backup] = [rig.pair.owner(), rig.pair.backup()]
+            .map(|engine| Vec::from_iter(engine.store(SHARD).unwrap().records_from(Slot(0))));
+        assert_eq!(owner, backup, "bit {bit} of slot {slot}");
+    }
+}
+
+#[test]
+fn a_backup_without_its_table_lets_nothing_leave_until_it_is_being_filled_again() {
+    let mut rig = two_flows();
+    rig.pair.backup_mut().flip_bit(SHARD, Slot(1), ADDRESSES);
+    let kept = rig.open(subscriber(1, 1000)).unwrap();
+    rig.pair.transact(SHARD, |_, state| state.remove(Slot(1)));
+    assert!(rig.pair.backup().store(SHARD).is_none());
+    assert_eq!(rig.pair.backup().events().get(Event::VerifyDifferences), 1);
+    assert_eq!(rig.pair.send(Side::Inside, &udp(subscriber(1, 1000), SERVER)), []);
+    rig.pair.begin_epoch();
+    rig.pair.take_over();
+    assert_eq!(rig.inbound(&udp(SERVER, kept)), Ok(subscriber(1, 1000)));
+}

@@ -1,0 +1,50 @@
+//! Finds a record that bad memory has changed, before anything that follows from the records is changed for it.
+//!
+//! The indexes and the derived state must see each record go as it came. Shown another, they would stop the node, with
+//! all its other shards. So each slot has a parity of its record's [likeness](Record::likeness), and a copy that follows
+//! the log checks that first. Damage to the other bits can stop nothing, and is left to the digests.
+
+use super::Store;
+use crate::{Derived, Record, Slot};
+
+/// It is zero only for a vacant slot, and changes with any one byte of the likeness.
+#[inline(always)]
+pub(super) fn parity<R: Record>(record: Option<&R>) -> u16 {
+    record.map_or(0, |record| {
+        let folded = [30, 15].into_iter().fold(record.likeness(), |bits, shift| bits ^ bits >> shift);
+        (folded ^ record.likeness() >> 60) as u16 | 1 << 15
+    })
+}
+
+impl<R: Record, D: Derived<R>> Store<R, D> {
+    /// The first slot in which damage was found. Such a store indexes nothing more, and is only fit to be dropped.
+    #[inline]
+    pub(crate) fn damage(&self) -> Option<Slot> {
+        self.damage
+    }
+
+    /// Call this before a change of `slot` that reaches beyond its record.
+    #[inline(always)]
+    pub(crate) fn check(&mut self, slot: Slot) {
+        if !self.is_intact(slot) {
+            self.note_damage(slot);
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn is_intact(&self, slot: Slot) -> bool {
+        parity(self.get(slot)) == self.parities[slot.index()]
+    }
+
+    #[cold]
+    fn note_damage(&mut self, slot: Slot) {
+        self.damage.get_or_insert(slot);
+        self.indexed = 0;
+        self.unsettled.clear();
+    }
+
+    /// Does what bad memory would.
+    pub(crate) fn flip_bit(&mut self, slot: Slot, bit: usize) {
+        self.records[slot.index()].as_mut_bytes()[bit / 8] ^= 1 << (bit % 8);
+    }
+}
