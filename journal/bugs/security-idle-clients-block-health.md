@@ -24,3 +24,5 @@ Up to 96 more open files. Answers are still 10 ms apart, so a flood of real requ
 
 The case says mended on the merged code. With 300 real requests at a time from one address, `/healthz` answered another in 0.05 s. With idle connections from 150 addresses it answered in 0.1 s, and once in 2.2 s.
 **With real requests from 150 addresses, four of five others were cut off with no answer.** That is the limit of the lobby, which SECURITY.md stated for commands and now states for this port too. No existing test was changed.
+
+The flood from many addresses has since been mended: [security-many-addresses-crowd-out-health](security-many-addresses-crowd-out-health.md).

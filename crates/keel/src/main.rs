@@ -81,7 +81,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { config, place } = Arguments::parse();
+    let Arguments { config, place } = Arguments::try_parse().unwrap_or_else(|error| refuse(&error));
     let command = match place {
         Place::Cluster(command) => command,
         Place::CheckConfig(command) => return report(command.run(&config)),
@@ -94,6 +94,16 @@ fn main() -> ExitCode {
         Ok(config) => run(command, config),
         Err(error) => report(Err(error)),
     }
+}
+
+/// The parser quotes what it does not understand, which may be a key.
+fn refuse(error: &clap::Error) -> ! {
+    let text = error.to_string();
+    match keel::config::without_secrets(&text) {
+        shown if shown == text => error.exit(),
+        shown => output::complain(shown.trim_end()),
+    }
+    std::process::exit(error.exit_code())
 }
 
 fn run(command: Command, config: Config) -> ExitCode {

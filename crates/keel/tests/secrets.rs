@@ -66,3 +66,16 @@ fn a_key_that_anyone_can_read_gets_a_warning() {
     let (accepted, complaints) = check(&folder, EXAMPLE, KEY, 0o644);
     assert!(accepted && complaints.contains("chmod o-rw"), "{complaints}");
 }
+
+#[test]
+fn a_key_that_is_given_as_an_argument_is_not_quoted() {
+    let option = format!("--{KEY}");
+    for arguments in [&[KEY][..], &["status", KEY], &["status", &option], &["flows", "--limit", KEY]] {
+        let output = Command::new(env!("CARGO_BIN_EXE_keel")).args(arguments).output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(
+            output.status.code() == Some(2) && said.contains("error") && !said.contains(&KEY[..12]),
+            "{said}"
+        );
+    }
+}

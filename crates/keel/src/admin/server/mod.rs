@@ -1,18 +1,18 @@
 //! A node's end: takes connections, and answers those that show the key.
 
 mod lobby;
+mod places;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use keel_seal::KeyRing;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::lobby::Lobby;
+use self::places::{Place, Places};
 use super::connection::{Connection, Fault, Identity};
 use super::messages::{Request, Response};
 
@@ -29,7 +29,7 @@ pub(crate) trait Responder: Clone + Send + Sync + 'static {
 }
 
 pub(crate) async fn serve(listener: TcpListener, keys: KeyRing, me: Identity, responder: impl Responder) {
-    let (places, mut lobby) = (Arc::new(Semaphore::new(CONNECTIONS)), Lobby::default());
+    let (places, mut lobby) = (Places::new(CONNECTIONS), Lobby::new(1));
     loop {
         let Ok((stream, from)) = listener.accept().await else {
             // Out of descriptors, most likely. Trying again at once would only spin.
@@ -42,10 +42,9 @@ pub(crate) async fn serve(listener: TcpListener, keys: KeyRing, me: Identity, re
             if let Ok(Ok((connection, request))) =
                 timeout(FIRST_REQUEST, authenticate(stream, &keys, &me)).await
             {
-                tokio::spawn(async move {
-                    let _place = places.acquire().await;
-                    let _ = converse(connection, request, &responder).await;
-                });
+                tokio::spawn(
+                    async move { converse(connection, request, &places.take().await, &responder).await },
+                );
             }
         };
         lobby.enter(from.ip(), admit).await;
@@ -66,11 +65,15 @@ async fn authenticate(
 async fn converse(
     mut connection: Connection,
     mut request: Request,
+    place: &Place<'_>,
     responder: &impl Responder,
-) -> Result<(), Fault> {
-    while let Some(response) = responder.respond(request).await {
-        timeout(NEXT_REQUEST, connection.send(&response)).await??;
-        request = timeout(NEXT_REQUEST, connection.receive()).await??;
+) -> Option<()> {
+    loop {
+        let response = responder.respond(request).await?;
+        let exchange = async {
+            timeout(NEXT_REQUEST, connection.send(&response)).await??;
+            timeout(NEXT_REQUEST, connection.receive()).await?
+        };
+        request = place.unless_wanted(exchange).await?.ok()?;
     }
-    Ok(())
 }

@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use keel_cluster::Registration;
@@ -146,4 +147,17 @@ async fn a_call_that_is_steered_to_another_node_or_cluster_fails() {
     let peer = |id| Registration::new(Member { node: NodeId(id), incarnation: 1 }, "n", address, 1);
     assert!(matches!(Connection::connect_to(&peer(1), &key("a")).await, Err(Fault::OtherNode(_))));
     Connection::connect_to(&peer(0), &key("a")).await.unwrap();
+}
+
+#[tokio::test]
+async fn clients_whose_fins_are_hidden_do_not_keep_their_places() {
+    let ((address, _), mut gone) = (node().await, Vec::new());
+    for _ in 0..2 * CONNECTIONS {
+        let mut client = Connection::connect(address, &key("a")).await.unwrap();
+        let answer = timeout(Duration::from_secs(30), client.ask(&Request::Status)).await;
+        answer.expect("it got no place").unwrap();
+        gone.push(client);
+    }
+    assert!(gone[0].ask(&Request::Status).await.is_err());
+    gone.last_mut().unwrap().ask(&Request::Status).await.unwrap();
 }
