@@ -20,3 +20,5 @@ If the stored policy is unusable or missing, and a node does not answer, the com
 ## Cost
 
 A gap in the numbers. One could still be used twice if the replacement too reached only a node that then fell silent, and was damaged in its turn.
+
+That has since been mended: [apply-version-repeats-after-two-damages](apply-version-repeats-after-two-damages.md).

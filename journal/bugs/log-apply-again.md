@@ -31,3 +31,5 @@ One whose proof fails ends no flow at all, and says so; `keel flows kill --forbi
 
 The first case says `mended`. In [the runs under faults](log-apply-skips-owner.md#independent-check), 50 runs with `--rejudge` were killed at random moments, and after each rerun no forbidden packet passed.
 Runs at the same time gave wrong advice: [apply-overtaken-blames-etcd](apply-overtaken-blames-etcd.md). A rerun without `--rejudge` still ends no flow. No existing test was changed.
+
+That has since been mended: [apply-rejudge-forgotten](apply-rejudge-forgotten.md).

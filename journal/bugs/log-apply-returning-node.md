@@ -36,3 +36,5 @@ A node that can reach neither etcd nor a peer by TCP, or that cannot use a polic
 
 The first case says `mended`. Nodes that returned from pauses, cuts and kills, also without etcd or TCP, opened no forbidden flow in [the runs under faults](log-apply-skips-owner.md#independent-check).
 One could after damage to etcd: [apply-version-used-twice](apply-version-used-twice.md). A node with no TCP still keeps its shards and refuses new flows, as the cost says. No existing test was changed.
+
+The node with no TCP has since been mended: [apply-node-without-tcp](apply-node-without-tcp.md).

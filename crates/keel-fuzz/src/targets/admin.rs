@@ -21,6 +21,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let filter = Filter {
         forbidden: true,
         policy: 1,
+        last_policy: None,
         subscriber: Some((*CLIENT.ip()).into()),
         external: Some(([198, 18, 0, 1].into(), None)),
         remote: Some((*SERVER.ip(), Some(SERVER.port()))),

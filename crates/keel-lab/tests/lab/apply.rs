@@ -176,10 +176,14 @@ fn a_change_is_not_reported_in_force_while_an_owner_lacks_it_and_a_rerun_finishe
     let drop_input = |packets| {
         Table::new(&node, &format!("chain input {{ type filter hook input priority 0; {packets} drop; }}"))
     };
-    let file = lab.changed_config(0, &[NO_MAIL], "wanted.toml")?.display().to_string();
+    // Enough rules for the policy to take several datagrams, which are then longer than any heartbeat.
+    let more: String =
+        (1..=30).map(|port| format!(", {{action='drop', destination_ports='{}'}}", 9000 + port)).collect();
+    let rules = NO_MAIL.replace(']', &format!("{more}]"));
+    let file = lab.changed_config(0, &[&rules], "wanted.toml")?.display().to_string();
     let apply = || lab.keel(&["apply", "--yes", &file]);
 
-    drop_input("meta l4proto tcp")?;
+    drop_input("udp dport 7400 udp length > 1100 drop; meta l4proto tcp")?;
     let error = apply().expect_err("n3 has the old rules").to_string();
     assert!(error.contains("no answer from n3"), "{error}");
     let (client, other) = (udp(&lab, Side::Inside, subscriber(host, 2))?, server(host, 25));
@@ -188,7 +192,12 @@ fn a_change_is_not_reported_in_force_while_an_owner_lacks_it_and_a_rerun_finishe
     let status = lab.keel(&["status"])?;
     assert!(status.contains("has not reached n3, whose shards open no flow"), "{status}");
 
-    // Still without etcd, it takes the policy from its peers, and opens flows again.
+    // Still without TCP, it takes the policy from its peers, and opens flows again.
+    node.run(command("nft").arg("flush table ip test; add rule ip test input meta l4proto tcp drop"))?;
+    lab.expect_logged(3, "in force version=2")?;
+    UdpFlow::open(&lab, subscriber(host, 4), server(host, 54))?;
+    expect_blocked(&client, other, &mail.server)?;
+
     node.run(command("nft").arg("flush table ip test; add rule ip test input tcp sport 2379 drop"))?;
     UdpFlow::open(&lab, subscriber(host, 3), server(host, 53))?;
     let error = apply().expect_err("n3's entries do not ask for the new rules");
@@ -222,4 +231,42 @@ fn a_change_that_another_overtakes_does_not_blame_etcd() -> Result<()> {
     });
     assert!(said.iter().all(|said| !said.contains("restore-map")), "{said:#?}");
     Ok(())
+}
+
+#[test]
+fn a_rejudge_that_was_cut_short_is_finished_by_any_later_apply_or_else_by_the_nodes() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let [mail, news, web] =
+        [25, 119, 80].map(|port| UdpFlow::open(&lab, subscriber(1, port), server(1, port)));
+    let (mail, news, web) = (mail?, news?, web?);
+    let drops = |ports: &[u16]| {
+        let rules: Vec<_> =
+            ports.iter().map(|port| format!("{{action='drop', destination_ports='{port}'}}")).collect();
+        let file =
+            lab.changed_config(0, &[&format!("firewall.rules=[{}]", rules.join(","))], "wanted.toml")?;
+        anyhow::Ok(file.display().to_string())
+    };
+    // The command stores its policy, and then waits in vain for the node that it cannot ask.
+    let cut_short = |ports: &[u16]| {
+        let node = lab.cluster().node_namespace(3);
+        Table::new(&node, "chain input { type filter hook input priority 0; tcp dport 7400 drop; }")?;
+        let error =
+            lab.keel(&["apply", "--yes", "--rejudge", &drops(ports)?]).expect_err("n3 does not answer");
+        assert!(error.to_string().contains("no flow was ended"), "{error}");
+        Table::remove(&node)
+    };
+
+    cut_short(&[25])?;
+    lab.keel(&["apply", "--yes", &drops(&[25, 119])?])?;
+    expect_blocked(&mail.server, mail.external, &mail.client)?;
+    news.expect_alive()?;
+
+    cut_short(&[25, 119, 6667])?;
+    wait::until("the nodes to finish", || {
+        let note = lab.cluster().get_from_etcd("applied")?;
+        ensure!(note.contains("false"), "etcd has {note}");
+        Ok(())
+    })?;
+    expect_blocked(&news.server, news.external, &news.client)?;
+    web.expect_alive()
 }

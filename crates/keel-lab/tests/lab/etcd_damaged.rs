@@ -143,3 +143,24 @@ fn values_that_were_put_back_in_other_bytes_can_still_be_replaced() -> Result<()
     expect_service(&traffic)?;
     expect_promises_kept(&lab, traffic)
 }
+
+#[test]
+fn a_number_that_only_a_silent_node_has_is_not_used_again_however_the_policy_was_damaged() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let cluster = lab.cluster();
+    cluster.cut(3)?;
+    cluster.wait_until_protected_without(3)?;
+    let file = lab.changed_config(0, &[NO_MAIL], "wanted.toml")?.display().to_string();
+    // What is left when a replacement has reached only the silent node, and is then damaged in its turn.
+    cluster.put_in_etcd("policy", NOT_EVEN_TEXT)?;
+    cluster.put_in_etcd("applied", br#"{"version":10002,"owes_rejudge":false}"#)?;
+    let said = lab.keel(&["apply", "--yes", &file])?;
+    assert!(said.contains("Version 20003 is in force"), "{said}");
+    assert!(cluster.get_from_etcd("applied")?.contains("20003"));
+
+    // The same if the key is put back to a value that can be read.
+    cluster.put_in_etcd("applied", br#"{"version":20004,"owes_rejudge":false}"#)?;
+    let said = lab.keel(&["apply", "--yes", &file])?;
+    assert!(said.contains("Version 30005 is in force"), "{said}");
+    Ok(())
+}

@@ -359,6 +359,8 @@ pub struct Filter {
     pub forbidden: bool,
     /// The oldest version of the policy that may judge that.
     pub policy: u64,
+    /// The newest, if there is a limit.
+    pub last_policy: Option<u64>,
 }
 
 impl Filter {

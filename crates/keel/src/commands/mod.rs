@@ -20,6 +20,7 @@ mod who;
 use std::io;
 
 pub use self::apply::Apply;
+pub(crate) use self::apply::finish_rejudge;
 pub use self::check_config::CheckConfig;
 pub use self::create::Create;
 pub use self::drain::Drain;

@@ -8,7 +8,7 @@ use keel_functions::{Plan, Policy};
 
 const POOL: &str = "nat.pool";
 /// More versions than a node can have missed, and few enough that the numbers never run out.
-const LONGEST_JUMP: u64 = 1 << 32;
+pub(crate) const LONGEST_JUMP: u64 = 1 << 32;
 /// The version under which a cluster's first node stores its file's policy. `keel apply` makes the later ones.
 pub(crate) const FOUNDING: u64 = 1;
 /// etcd takes 1.5 MiB in one request, and a change holds both the old policy and the new. What is left is for added addresses.
