@@ -1,14 +1,16 @@
 //! The ping test, which a peer must fail before this node gives it up for its paths.
 //!
 //! As in SWIM, a suspicion is checked at once and by more than one way. The worker sends bursts of full-size pings to
-//! the suspect and, at the same moments, to other peers as witnesses. The suspect's pings and answers take whatever
-//! detours the log would. It fails only if it loses far more than the best witness, so a fault that has ended convicts
-//! nobody, and neither does a fault of the whole network or of this node.
+//! the suspect and, at the same moments, to other peers as witnesses. The suspect's pings and answers take the relays
+//! that the log would, and those are pinged too. It fails only if it loses far more than the best witness and than its
+//! relays, so a fault that has ended convicts nobody, and neither does a fault of the whole network, of a relay or of this
+//! node. What follows from a test is for the control thread to say (`keel-cluster/src/paths/rejections.rs`).
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use keel_cluster::{Registration, Suspect, WITNESSES};
+use keel_cluster::{Finding, Registration, Suspect, WITNESSES};
 use keel_state::{Member, NodeId, Settings, ShardId, Time};
 use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -19,8 +21,8 @@ use crate::probes::{ANSWER, PING};
 /// Pings to each peer in a burst, and bursts in a probe interval.
 const BURST: u32 = 4;
 const BURSTS_IN_INTERVAL: u32 = 4;
-/// A suspect's *excess* is the pings that it has lost, less this many times the best witness's loss. The factor allows
-/// for a detour, which has twice the legs.
+/// A suspect's *excess* is the pings that it has lost, less this many times the best witness's loss, or less a relay's if
+/// that is more. The factor allows for a detour, which has twice the legs.
 const FACTOR: i64 = 4;
 /// It fails once its excess reaches this. Even loss gets there about once in a million tests at worst, and a dead path
 /// in three probe intervals (journal/0033).
@@ -29,10 +31,18 @@ const FAILS_AT: i64 = 48;
 /// still going on can make it fail.
 const WINDOW: u32 = 100;
 const LEAST_RISE: i64 = 3;
-/// In probe intervals: how long a suspect that has passed is left alone, unless its grade changes.
+/// A peer that is rejected is *clean* if, of this many pings, it loses no more than twice what the best witness does and
+/// [`CHANCE_LOSSES`]. That is far stricter than a pass, so that one which is near the limit does not come and go.
+const SAMPLE: u32 = 400;
+const CHANCE_LOSSES: i64 = 4;
+/// In probe intervals: how long a suspect is left alone after a test, unless its grade changes.
 const RETEST_AFTER: u32 = 100;
 /// While a fault of the whole network begins, nearly every peer is a suspect, and pings must not add much to the trouble.
 const TESTS_AT_ONCE: usize = 4;
+
+/// Who is pinged in a test, by place: the suspect, its relay each way, and the witnesses.
+const RELAYS: Range<usize> = 1..3;
+const PINGED: usize = RELAYS.end + WITNESSES;
 
 /// A ping or its answer.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -44,8 +54,10 @@ struct Ping {
     shard: U16,
     from: U16,
     to: U16,
-    /// Not 0 for a witness, which is pinged directly. Its detour might lead through the suspect.
-    direct: u8,
+    /// The first hop of the answer. All but the suspect are pinged directly, since a detour might lead through it.
+    back: U16,
+    /// The place of the node that is pinged.
+    place: u8,
 }
 
 /// Of the paths between this worker and one of a suspect's.
@@ -54,41 +66,48 @@ struct Test {
     shard: ShardId,
     starts_at: Time,
     tally: Tally,
+    /// When it ran, if the suspect has failed it.
+    failed: Option<Range<Time>>,
+    clean_in_a_row: u32,
 }
 
 #[derive(Default)]
 struct Tally {
     /// Tells this test's answers from late ones to an earlier test.
     number: u32,
-    /// The suspect, and then the witnesses.
-    pinged: Vec<NodeId>,
-    /// To each of those.
-    sent: u32,
-    /// From each.
-    answers: [u32; 1 + WITNESSES],
+    began_at: Time,
+    /// By place. The node in a place may change during a test.
+    sent: [u32; PINGED],
+    answers: [u32; PINGED],
     /// When the current window began.
     excess_before: i64,
-    outcome: Option<Outcome>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Outcome {
     Passed,
     Failed,
+    Clean,
 }
 
 impl Tally {
     /// Call this before each burst. An answer that is on its way counts as lost until it comes.
-    fn judge(&mut self) {
-        let [lost, by_witnesses @ ..] =
-            self.answers.map(|answers| i64::from(self.sent.saturating_sub(answers)));
-        let by_witness = by_witnesses.into_iter().min().unwrap_or(lost);
-        let excess = (lost - FACTOR * by_witness).max(shortfall(self.sent.into(), lost, by_witness));
-        let ends_window = self.sent > 0 && self.sent.is_multiple_of(WINDOW);
+    fn judge(&mut self, is_rejected: bool) -> Option<Outcome> {
+        let lost = |at: usize| i64::from(self.sent[at].saturating_sub(self.answers[at]));
+        let sent = self.sent[0];
+        // One that joined late has had less to lose.
+        let by_witness = (RELAYS.end..PINGED).filter(|&at| self.sent[at] == sent).map(lost).min()?;
+        let excess = (lost(0) - FACTOR * by_witness).max(shortfall(sent.into(), lost(0), by_witness));
+        let excess = RELAYS.map(|relay| lost(0) - lost(relay)).fold(excess, i64::min);
         if excess >= FAILS_AT {
-            self.outcome = Some(Outcome::Failed);
-        } else if ends_window && excess - std::mem::replace(&mut self.excess_before, excess) < LEAST_RISE {
-            self.outcome = Some(Outcome::Passed);
+            Some(Outcome::Failed)
+        } else if is_rejected {
+            let is_clean = lost(0) <= 2 * by_witness + CHANCE_LOSSES;
+            (sent >= SAMPLE).then_some(if is_clean { Outcome::Clean } else { Outcome::Failed })
+        } else {
+            let ends_window = sent > 0 && sent.is_multiple_of(WINDOW);
+            (ends_window && excess - std::mem::replace(&mut self.excess_before, excess) < LEAST_RISE)
+                .then_some(Outcome::Passed)
         }
     }
 }
@@ -104,7 +123,6 @@ pub(crate) struct Pings {
     probe_interval: Duration,
     /// Each with its number of workers.
     peers: BTreeMap<NodeId, (Member, usize)>,
-    pub detours: Vec<(NodeId, Member)>,
     /// In the order in which they start.
     tests: Vec<Test>,
     tests_begun: u32,
@@ -113,8 +131,8 @@ pub(crate) struct Pings {
 
 impl Pings {
     pub fn new(me: NodeId, probe_interval: Duration) -> Self {
-        let (peers, detours, tests, tests_begun, next_burst_at) = Default::default();
-        Self { me, probe_interval, peers, detours, tests, tests_begun, next_burst_at }
+        let (peers, tests, tests_begun, next_burst_at) = Default::default();
+        Self { me, probe_interval, peers, tests, tests_begun, next_burst_at }
     }
 
     pub fn meet(&mut self, node: &Registration) {
@@ -129,8 +147,7 @@ impl Pings {
             if suspect.grade < old.grade {
                 test.starts_at = test.starts_at.min(now);
             }
-            // A better way to it must not be judged by what the last one lost.
-            suspect.grade <= old.grade
+            suspect.attempt == old.attempt
         });
         for suspect in suspects {
             let is_new = self.tests.iter().all(|test| test.suspect.node != suspect.node);
@@ -138,8 +155,14 @@ impl Pings {
             let shards =
                 (settings.worker..settings.shards).step_by(settings.workers).map(|it| ShardId(it as u16));
             let by_worker: BTreeMap<_, _> = shards.map(|shard| (shard.worker(workers), shard)).collect();
-            let test =
-                |shard| Test { suspect: suspect.clone(), shard, starts_at: now, tally: Tally::default() };
+            let test = |shard| Test {
+                suspect: suspect.clone(),
+                shard,
+                starts_at: now,
+                tally: Tally::default(),
+                failed: None,
+                clean_in_a_row: 0,
+            };
             self.tests.extend(by_worker.into_values().map(test));
         }
         self.tests.sort_by_key(|test| test.starts_at);
@@ -148,15 +171,19 @@ impl Pings {
     /// Answers a ping, counts an answer, or passes on either if this node is only its relay.
     pub fn handle(&mut self, payload: &[u8], io: &mut impl Io) {
         let Ok((ping, _)) = Ping::read_from_prefix(payload) else { return };
-        let (from, to) = (NodeId(ping.from.get()), NodeId(ping.to.get()));
+        let to = NodeId(ping.to.get());
         if to != self.me {
-            self.send_to(to, ping, io);
+            self.send(to, ping, io);
         } else if ping.kind == PING {
-            self.send(Ping { kind: ANSWER, from: ping.to, to: ping.from, ..ping }, io);
+            self.send(
+                NodeId(ping.back.get()),
+                Ping { kind: ANSWER, from: ping.to, to: ping.from, ..ping },
+                io,
+            );
         } else if let Some(test) = self.tests.iter_mut().find(|test| test.tally.number == ping.test.get())
-            && let Some(at) = test.tally.pinged.iter().position(|&node| node == from)
+            && let Some(answers) = test.tally.answers.get_mut(usize::from(ping.place))
         {
-            test.tally.answers[at] += 1;
+            *answers = answers.saturating_add(1);
         }
     }
 
@@ -173,48 +200,59 @@ impl Pings {
         self.next_burst_at = now + self.probe_interval / BURSTS_IN_INTERVAL;
         let (mut tests, mut has_failed) = (std::mem::take(&mut self.tests), false);
         for test in tests.iter_mut().take(TESTS_AT_ONCE).filter(|test| test.starts_at <= now) {
-            if test.tally.outcome.is_some() || test.tally.sent == 0 {
+            if test.tally.sent[0] == 0 {
                 self.tests_begun = self.tests_begun.wrapping_add(1);
-                let pinged = [&[test.suspect.node], &test.suspect.witnesses[..]].concat();
-                test.tally = Tally { number: self.tests_begun, pinged, ..Tally::default() };
+                test.tally = Tally { number: self.tests_begun, began_at: now, ..Tally::default() };
             }
-            test.tally.judge();
-            match test.tally.outcome {
-                None => self.send_burst(test, io),
-                Some(outcome) => {
-                    has_failed |= outcome == Outcome::Failed;
-                    test.starts_at = now + RETEST_AFTER * self.probe_interval;
-                }
-            }
+            let Some(outcome) = test.tally.judge(test.suspect.is_rejected) else {
+                self.send_burst(test, io);
+                continue;
+            };
+            let began_at = std::mem::take(&mut test.tally).began_at;
+            test.failed = (outcome == Outcome::Failed).then_some(began_at..now);
+            test.clean_in_a_row = if outcome == Outcome::Clean { test.clean_in_a_row + 1 } else { 0 };
+            test.starts_at = now + RETEST_AFTER * self.probe_interval;
+            has_failed |= test.failed.is_some();
         }
         tests.sort_by_key(|test| test.starts_at);
         self.tests = tests;
         has_failed
     }
 
-    /// The suspects that have failed their latest test.
-    pub fn failed(&self) -> Vec<NodeId> {
-        let failed = self.tests.iter().filter(|test| test.tally.outcome == Some(Outcome::Failed));
-        failed.map(|test| test.suspect.node).collect()
+    /// For each suspect, the worst that any of its workers' latest tests have shown.
+    pub fn findings(&self) -> Vec<Finding> {
+        let mut findings = BTreeMap::new();
+        for Test { suspect, failed, clean_in_a_row, .. } in &self.tests {
+            let (node, attempt) = (suspect.node, suspect.attempt);
+            let finding = findings.entry(node).or_insert(Finding {
+                node,
+                attempt,
+                failed: None,
+                clean_tests: u32::MAX,
+            });
+            finding.failed = finding.failed.take().or(failed.clone());
+            finding.clean_tests = finding.clean_tests.min(*clean_in_a_row);
+        }
+        findings.into_values().collect()
     }
 
     fn send_burst(&self, test: &mut Test, io: &mut impl Io) {
+        let Suspect { node, relays: [out, back], ref witnesses, .. } = test.suspect;
+        let pinged = [Some(node), out, back.filter(|_| back != out)].into_iter();
+        let pinged = pinged.chain(witnesses.iter().copied().map(Some)).zip(0..PINGED as u8);
         let (number, shard, from) = (test.tally.number.into(), test.shard.0.into(), self.me.0.into());
         // Turn by turn, so that a queue that overflows on the way drops some of each.
-        for &to in (0..BURST).flat_map(|_| &test.tally.pinged) {
-            let direct = u8::from(to != test.suspect.node);
-            self.send(Ping { kind: PING, test: number, shard, from, to: to.0.into(), direct }, io);
+        for (to, place) in (0..BURST).flat_map(|_| pinged.clone()) {
+            let Some(to) = to else { continue };
+            let [out, back] = if place == 0 { [out, back] } else { [None; 2] };
+            let back = back.unwrap_or(self.me).0.into();
+            let ping = Ping { kind: PING, test: number, shard, from, to: to.0.into(), back, place };
+            self.send(out.unwrap_or(to), ping, io);
+            test.tally.sent[usize::from(place)] += 1;
         }
-        test.tally.sent += BURST;
     }
 
-    fn send(&self, ping: Ping, io: &mut impl Io) {
-        let to = NodeId(ping.to.get());
-        let detour = self.detours.iter().find(|(node, _)| *node == to && ping.direct == 0);
-        self.send_to(detour.map_or(to, |(_, relay)| relay.node), ping, io);
-    }
-
-    fn send_to(&self, next_hop: NodeId, ping: Ping, io: &mut impl Io) {
+    fn send(&self, next_hop: NodeId, ping: Ping, io: &mut impl Io) {
         if let Some(&(member, workers)) = self.peers.get(&next_hop) {
             io.send_probe(member, ShardId(ping.shard.get()).worker(workers), ping.as_bytes(), true);
         }

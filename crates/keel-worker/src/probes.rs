@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_cluster::{PathCounts, PathReport, Received, Registration, Sent, worker_pairs};
-use keel_state::{NodeId, Settings, Time};
+use keel_state::{Member, NodeId, Settings, Time};
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -98,6 +98,8 @@ pub(crate) struct Probes {
     interval: Duration,
     due_at: Time,
     pub pings: Pings,
+    /// Those that the engine has been given.
+    pub detours: Vec<(NodeId, Member)>,
     /// In the order of [`key`].
     paths: Vec<Path>,
     turn: usize,
@@ -117,6 +119,7 @@ impl Probes {
             interval,
             due_at: Time::default(),
             pings: Pings::new(me, interval),
+            detours: Vec::new(),
             paths: Vec::new(),
             turn: 0,
             full_size_turn: 0,
@@ -192,8 +195,8 @@ impl Probes {
             socket_drops: self.overflows,
             hold: settings.hold,
             paths: self.paths.iter_mut().map(|path| path.report(io)).collect(),
-            detours: self.pings.detours.clone(),
-            unreachable: self.pings.failed(),
+            detours: self.detours.clone(),
+            findings: self.pings.findings(),
         })
     }
 

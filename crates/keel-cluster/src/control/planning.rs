@@ -51,6 +51,7 @@ impl Control {
         let me = (self.routers == Routers::Lost).then_some(self.me.node);
         self.members.set_unrouted(unrouted.chain(me).collect());
         self.detector.set_partners(self.map.partners_of(self.me));
+        self.rejections.indispensable = self.indispensable();
         let steward = self.steward(now);
         let stranded = |(shard, entry): (ShardId, Option<&Entry>)| {
             entry.filter(|entry| steward.is_stranded(shard, entry)).map(|entry| (shard, entry.epoch))

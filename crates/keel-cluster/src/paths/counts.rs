@@ -6,6 +6,8 @@ use std::time::Duration;
 use keel_state::{Member, NodeId, ShardId, Time};
 use serde::{Deserialize, Serialize};
 
+use super::Finding;
+
 /// The pairs of workers, one on each of two nodes, that run a shard in common and so send to each other.
 pub fn worker_pairs(shards: usize, workers: usize, peer_workers: usize) -> BTreeSet<(usize, usize)> {
     let shards = (0..shards.min(workers * peer_workers)).map(|shard| ShardId(shard as u16));
@@ -64,6 +66,6 @@ pub struct PathReport {
     pub paths: Vec<PathCounts>,
     /// The detours that it is using.
     pub detours: Vec<(NodeId, Member)>,
-    /// The [suspects](super::Suspect) that have failed its ping test.
-    pub unreachable: Vec<NodeId>,
+    /// What its pings have shown of each [suspect](super::Suspect).
+    pub findings: Vec<Finding>,
 }

@@ -12,11 +12,13 @@
 //! | `counts` | what the workers count |
 //! | `delay` | from the probes' times to how slow a path is |
 //! | `meter` | from counts to a grade for one path |
-//! | `routes` | from every node's grades to detours, and to the peers that the workers are to put to a ping test |
+//! | `routes` | from every node's grades to detours |
+//! | `rejections` | from ping tests to the peers that this node does without |
 
 mod counts;
 mod delay;
 mod meter;
+mod rejections;
 mod routes;
 #[cfg(test)]
 mod tests;
@@ -31,8 +33,9 @@ pub use self::counts::{PathCounts, PathReport, Received, Sent, worker_pairs};
 use self::delay::{ClockOffset, DelayLimits};
 use self::meter::Meter;
 pub use self::meter::{Grade, PathFault};
+pub(crate) use self::rejections::Rejections;
+pub use self::rejections::{Finding, Suspect, WITNESSES};
 pub(crate) use self::routes::{Connection, Routes};
-pub use self::routes::{Suspect, WITNESSES};
 use crate::{Registration, Settings};
 
 /// So that a heartbeat fits in one datagram. Further paths take turns.
@@ -96,6 +99,8 @@ pub(crate) struct Paths {
     /// Time for a worker's next report, even if it is late.
     grace: Duration,
     probe_interval: Duration,
+    /// When a worker was last seen to lag.
+    lagged_at: Time,
 }
 
 impl Paths {
@@ -106,6 +111,7 @@ impl Paths {
             workers: vec![Worker::default(); workers],
             grace: 2 * settings.probe_interval(),
             probe_interval: settings.probe_interval(),
+            lagged_at: Time::default(),
         }
     }
 
@@ -122,6 +128,9 @@ impl Paths {
 
     /// Takes in a worker's counts, and returns the peers whose [grade](Self::grade) may have changed, or may be about to.
     pub fn handle_report(&mut self, now: Time, report: &PathReport) -> Vec<NodeId> {
+        if self.workers_lag(now) {
+            self.lagged_at = now;
+        }
         let worker = &mut self.workers[report.worker];
         if std::mem::replace(&mut worker.socket_drops, report.socket_drops) != report.socket_drops {
             worker.excused_until = now + self.grace;
@@ -154,6 +163,11 @@ impl Paths {
     /// Whether a worker is far behind with its socket, or has just let it overflow.
     pub fn workers_lag(&self, now: Time) -> bool {
         self.workers.iter().any(|it| now.since(it.read_up_to) > self.grace || now < it.excused_until)
+    }
+
+    /// For how long no worker has lagged.
+    pub fn kept_up_for(&self, now: Time) -> Duration {
+        if self.workers_lag(now) { Duration::ZERO } else { now.since(self.lagged_at) }
     }
 
     /// Whether every worker has said that it uses these detours.

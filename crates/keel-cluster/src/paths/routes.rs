@@ -1,20 +1,15 @@
 //! What to do about bad paths: go round them by a relay if possible, and otherwise do without the peer.
 //!
 //! A detour changes nothing in the map and costs no copy, so grades are enough to choose one. They are not enough to
-//! give up a peer: each is held down for seconds, may rest on a handful of probes, and was made at its own time. A peer
-//! that the grades show no good way to is therefore only a [`Suspect`], which the workers put to a ping test. If it
-//! fails that it is *rejected*, and the detector treats it as if its heartbeats had stopped.
+//! give up a peer: see `rejections`.
 
 use std::cell::LazyCell;
 
 use keel_state::{MAX_RELAYS, Member, NodeId};
 
-use super::Grade;
+use super::{Grade, WITNESSES};
 use crate::detector::{Detector, Peer};
 use crate::heartbeat::NodeSet;
-
-/// How many other peers are pinged along with a suspect. One of them may be in trouble too.
-pub const WITNESSES: usize = 2;
 
 /// How many peers a node asks for a heartbeat at every beat because of their paths.
 const MOST_WATCHED: usize = 4;
@@ -26,19 +21,8 @@ pub(crate) struct Connection {
     pub inbound: Grade,
     /// Whether both directions had a grade when the peer was last judged.
     pub tested: bool,
-    /// If it is rejected, the grade of the worst way to it since then.
-    pub rejected: Option<Grade>,
-}
-
-/// A peer that the workers are to ping.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Suspect {
-    /// The peer.
-    pub node: NodeId,
-    /// The peers to compare it with.
-    pub witnesses: Vec<NodeId>,
-    /// That of the way to it or from it, whichever is worse.
-    pub grade: Grade,
+    /// Whether this node does without it.
+    pub rejected: bool,
 }
 
 /// The way that datagrams take from one node to another, and the grade of its worse leg.
@@ -61,33 +45,12 @@ pub(crate) struct Routes<'a> {
 }
 
 impl Routes<'_> {
-    /// Ends a rejection once the grades show a better way to the peer than they did. A new peer needs no ping test to
-    /// be rejected, since it has to prove its paths.
+    /// A peer whose paths have failed their first probes is rejected in the same step that finds them tested.
     pub fn review(&self, peer: &Peer) -> Connection {
         let Connection { inbound, rejected, .. } = peer.connection;
         let tested = self.ends(peer).iter().all(|&(from, to)| self.grade(from, to) != Grade::Untested);
-        let rejected = self.worst_way(peer).and_then(|way| match rejected {
-            _ if way == Grade::Blocked => Some(way),
-            // A peer that loses a share of its datagrams is better than no peer at all.
-            Some(_) if way >= Grade::Down && self.detector.in_contact().next().is_none() => None,
-            Some(worst) if way <= worst.max(Grade::Down) => Some(worst.min(way)),
-            _ => None,
-        });
+        let rejected = rejected || self.worst_way(peer) == Some(Grade::Blocked);
         Connection { inbound, tested, rejected }
-    }
-
-    /// The peers to ping. If no other peer's paths look better, the fault is this node's own or the whole network's.
-    /// A worker that has fallen behind answers late however good its paths are, so none that is on the way may have.
-    pub fn suspects(&self) -> Vec<Suspect> {
-        let keeps_up = |node| self.detector.peer(node).is_some_and(|peer| !peer.view.workers_lag);
-        let suspect = |peer: &Peer| {
-            let (node, grade) = (peer.member.node, self.worst_way(peer)?);
-            let witnesses = self.witnesses(grade);
-            let relays = self.ends(peer).into_iter().filter_map(|(from, to)| self.route(from, to).relay);
-            let mut on_the_way = relays.map(|relay| relay.node).chain([node]);
-            (!witnesses.is_empty() && on_the_way.all(keeps_up)).then_some(Suspect { node, witnesses, grade })
-        };
-        self.detector.in_contact().filter_map(suspect).collect()
     }
 
     /// The relay for each peer that needs one.
@@ -182,14 +145,15 @@ impl Routes<'_> {
     }
 
     /// If a path to or from the peer is unfit for use and has no sound detour, the grade of the way that is left.
-    fn worst_way(&self, peer: &Peer) -> Option<Grade> {
+    pub fn worst_way(&self, peer: &Peer) -> Option<Grade> {
         let is_unfit =
             |&(from, to): &_| matches!(self.grade(from, to), Grade::Blocked | Grade::Dead | Grade::Down);
         let ways = self.ends(peer).into_iter().filter(is_unfit).map(|(from, to)| self.route(from, to).grade);
         ways.min().filter(|&grade| grade < Grade::Sound)
     }
 
-    fn witnesses(&self, better_than: Grade) -> Vec<NodeId> {
+    /// The peers in contact that a suspect is best compared with.
+    pub fn witnesses(&self, better_than: Grade) -> Vec<NodeId> {
         let grade = |node| self.grade(self.me, node).min(self.grade(node, self.me));
         let others = self.detector.in_contact().map(|peer| peer.member.node);
         let mut others: Vec<_> = others.filter(|&node| grade(node) > better_than).collect();
@@ -199,7 +163,7 @@ impl Routes<'_> {
     }
 
     /// To the peer, and from it.
-    fn ends(&self, peer: &Peer) -> [(NodeId, NodeId); 2] {
+    pub fn ends(&self, peer: &Peer) -> [(NodeId, NodeId); 2] {
         [(self.me, peer.member.node), (peer.member.node, self.me)]
     }
 

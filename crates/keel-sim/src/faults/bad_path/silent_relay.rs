@@ -1,6 +1,4 @@
 //! The ping test must not blame a suspect for the silence of its relay, nor for a stall that the timers ride out.
-//!
-//! Both tests are expected to fail: `sim-ping-test-blames-silence` in docs/known-defects.md.
 
 use super::*;
 
@@ -33,8 +31,7 @@ fn testing_node_0(seed: u64) -> World {
 }
 
 #[test]
-#[should_panic = "it took"]
-fn open_bug_a_relay_that_crashes_during_a_ping_test_is_replaced_in_time() {
+fn a_relay_that_crashes_during_a_ping_test_is_replaced_in_time() {
     let time = |seed| {
         let mut world = testing_node_0(seed);
         let (relay, began) = (world.nodes[1].process.as_ref().expect("it runs").member, world.now);
@@ -50,8 +47,7 @@ fn open_bug_a_relay_that_crashes_during_a_ping_test_is_replaced_in_time() {
 }
 
 #[test]
-#[should_panic = "with these seeds and stalled nodes"]
-fn open_bug_a_short_stall_during_a_ping_test_evicts_nobody() {
+fn a_short_stall_during_a_ping_test_evicts_nobody() {
     let evicts = |&(seed, node): &(u64, usize)| {
         let mut world = testing_node_0(seed);
         let before = world.etcd.contents.entries.clone();
@@ -61,4 +57,19 @@ fn open_bug_a_short_stall_during_a_ping_test_evicts_nobody() {
     };
     let evictions: Vec<_> = (0..8).flat_map(|seed| [(seed, 0), (seed, 1)]).filter(evicts).collect();
     assert!(evictions.is_empty(), "with these seeds and stalled nodes: {evictions:?}");
+}
+
+/// Its heartbeats go on, and say that its workers keep up.
+#[test]
+fn a_relay_whose_own_paths_die_during_a_ping_test_is_the_only_node_given_up() {
+    let blames_suspect = |&(seed, is_inbound): &(u64, bool)| {
+        let mut world = testing_node_0(seed);
+        let (from, to) = if is_inbound { (None, Some(1)) } else { (Some(1), None) };
+        world.network.path_faults.push(PathFault { from, to, ..DEAD });
+        world.run_for(SECOND).unwrap();
+        world.etcd.failovers.iter().any(|failover| failover.member.node != NodeId(1))
+    };
+    let blamed: Vec<_> =
+        (0..8).flat_map(|seed| [(seed, false), (seed, true)]).filter(blames_suspect).collect();
+    assert!(blamed.is_empty(), "with these seeds and directions: {blamed:?}");
 }

@@ -1,0 +1,235 @@
+//! Decides which peers this node does without because of their paths, and for how long.
+//!
+//! Grades are enough to choose a detour, but not to give up a peer: each is held down for seconds, may rest on a handful
+//! of probes, and was made at its own time. A peer that they show no good way to is therefore only a [`Suspect`], which
+//! the workers put to a ping test. One that is *rejected* is treated by the detector as if its heartbeats had stopped.
+//!
+//! A rejection is worked out afresh at every tick, and stands only while all of these are so:
+//!
+//! - **The paths were at fault.** A failed test counts once the suspect and every relay that it used have said that their
+//!   workers kept up throughout. A node that is dead or paused loses pings too, and is the detector's business.
+//! - **They still are.** The probes show a dead way to be dead. Any other is pinged again until it is clean.
+//! - **The cluster is better off without the peer.** One that loses a share of its datagrams is better than a shard that
+//!   nobody can lead, and better than no peer at all.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use keel_state::{NodeId, Time};
+
+use super::Grade;
+use crate::detector::{Detector, Peer};
+
+/// How many other peers are pinged along with a suspect. One of them may be in trouble too.
+pub const WITNESSES: usize = 2;
+/// A peer that is rejected again within this time needs twice as many clean tests as before. Pings cannot show a fault
+/// that comes and goes, or one that only load brings out.
+const FORGIVEN_AFTER: Duration = Duration::from_secs(60);
+/// Those take longer than the longest hold-down, after which the grades end the rejection.
+const MOST_CLEAN_TESTS: u32 = 256;
+
+/// A peer that the workers are to ping.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Suspect {
+    /// The peer.
+    pub node: NodeId,
+    /// Changes whenever the pings so far are to be forgotten.
+    pub attempt: u32,
+    /// Whether it is rejected, and so has to show that it is clean.
+    pub is_rejected: bool,
+    /// The relay for the pings and the one for their answers, if they need any.
+    pub relays: [Option<NodeId>; 2],
+    /// The peers to compare it with.
+    pub witnesses: Vec<NodeId>,
+    /// That of the way to it or from it, whichever is worse.
+    pub grade: Grade,
+}
+
+/// What one worker's pings have shown of a suspect.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Finding {
+    /// The suspect.
+    pub node: NodeId,
+    /// See [`Suspect::attempt`].
+    pub attempt: u32,
+    /// If it has failed its latest test, from when to when that ran.
+    pub failed: Option<Range<Time>>,
+    /// How many tests in a row have found a rejected peer clean.
+    pub clean_tests: u32,
+}
+
+/// The tests of one suspect that may still count.
+struct Attempt {
+    suspect: Suspect,
+    /// Every relay that the pings have taken, and until when.
+    relays: BTreeMap<NodeId, Time>,
+    failed: Option<Range<Time>>,
+    /// By worker.
+    clean_tests: Vec<u32>,
+}
+
+impl Attempt {
+    /// The nodes that must have been running for a failed test to say anything of the paths.
+    fn on_the_way(&self, test: &Range<Time>) -> impl Iterator<Item = NodeId> {
+        let relays = self.relays.iter().filter(|&(_, &until)| until >= test.start);
+        relays.map(|(&relay, _)| relay).chain([self.suspect.node])
+    }
+
+    /// Whether a failed test counts. `None` if there is none, or if not all have answered yet.
+    fn is_upheld(&self, detector: &Detector) -> Option<bool> {
+        let test = self.failed.as_ref()?;
+        let words = || self.on_the_way(test).map(|node| detector.peer(node).map(|it| it.kept_up(test)));
+        match words().any(|word| matches!(word, None | Some(Some(false)))) {
+            true => Some(false),
+            false => words().all(|word| word == Some(Some(true))).then_some(true),
+        }
+    }
+}
+
+/// What is known against one peer.
+#[derive(Default)]
+struct Case {
+    attempt: Option<Attempt>,
+    /// The grade of the way to it, unless that is good.
+    way: Option<Grade>,
+    /// If it is rejected, the grade of the worst way to it since then.
+    rejected: Option<Grade>,
+    /// When its last rejection ended, and how many clean tests end this one.
+    readmitted_at: Option<Time>,
+    clean_tests_due: u32,
+}
+
+impl Case {
+    fn judge(&mut self, now: Time, is_spared: bool, detector: &Detector) {
+        let is_upheld = self.attempt.as_ref().and_then(|attempt| attempt.is_upheld(detector));
+        let is_clean = |it: &Attempt| it.clean_tests.iter().all(|&tests| tests >= self.clean_tests_due);
+        let rejected = self.way.filter(|_| !is_spared).and_then(|way| match self.rejected {
+            // A new peer needs no ping test, since it has to prove its paths.
+            _ if way == Grade::Blocked => Some(way),
+            None => (is_upheld == Some(true)).then_some(way),
+            Some(worst) if way > worst.max(Grade::Down) => None,
+            Some(_) if self.attempt.as_ref().is_some_and(is_clean) => None,
+            Some(worst) => Some(worst.min(way)),
+        });
+        match (std::mem::replace(&mut self.rejected, rejected), rejected) {
+            (None, Some(_)) => {
+                let has_relapsed = self.readmitted_at.is_some_and(|at| now.since(at) < FORGIVEN_AFTER);
+                self.clean_tests_due =
+                    if has_relapsed { (2 * self.clean_tests_due).min(MOST_CLEAN_TESTS) } else { 1 };
+            }
+            (Some(_), None) => self.readmitted_at = Some(now),
+            _ if is_upheld == Some(false) => {}
+            _ => return,
+        }
+        self.attempt = None;
+    }
+}
+
+/// The cases of all the peers that have had no good way to them.
+pub(crate) struct Rejections {
+    /// Those of this node's that run a shard, and so ping.
+    workers: usize,
+    cases: BTreeMap<NodeId, Case>,
+    attempts: u32,
+    /// The peers without which some shard has nobody to lead it.
+    pub indispensable: Vec<NodeId>,
+}
+
+impl Rejections {
+    pub fn new(workers: usize) -> Self {
+        Self { workers, cases: BTreeMap::new(), attempts: 0, indispensable: Vec::new() }
+    }
+
+    /// Nothing is held against a new run of a peer.
+    pub fn forget(&mut self, node: NodeId) {
+        self.cases.remove(&node);
+    }
+
+    /// Takes in what a worker has found. If that is a failure, returns the nodes whose word it now waits for.
+    pub fn handle_finding(&mut self, worker: usize, finding: &Finding) -> Vec<NodeId> {
+        let attempt = self.cases.get_mut(&finding.node).and_then(|case| case.attempt.as_mut());
+        let Some(attempt) = attempt.filter(|it| it.suspect.attempt == finding.attempt) else {
+            return Vec::new();
+        };
+        if let Some(tests) = attempt.clean_tests.get_mut(worker) {
+            *tests = finding.clean_tests;
+        }
+        match &finding.failed {
+            Some(test) if attempt.failed.is_none() && !attempt.suspect.is_rejected => {
+                attempt.failed = Some(test.clone());
+                attempt.on_the_way(test).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether a failed test waits for a heartbeat.
+    pub fn awaits_word(&self) -> bool {
+        self.cases.values().flat_map(|case| &case.attempt).any(|attempt| attempt.failed.is_some())
+    }
+
+    /// Whether a peer is rejected and its way is dead, so that it could not be called on.
+    pub fn is_cut_off(&self, node: NodeId) -> bool {
+        self.cases.get(&node).is_some_and(|case| case.rejected.is_some() && case.way < Some(Grade::Down))
+    }
+
+    /// The peers to ping.
+    pub fn suspects(&self) -> Vec<Suspect> {
+        self.cases.values().flat_map(|case| &case.attempt).map(|attempt| attempt.suspect.clone()).collect()
+    }
+
+    /// Judges every peer again. Returns those that have been rejected or readmitted, each with whether it is now rejected.
+    pub fn review(&mut self, now: Time, detector: &Detector) -> Vec<(NodeId, bool)> {
+        let (is_alone, mut changes) = (detector.in_contact().next().is_none(), Vec::new());
+        for peer in detector.peers() {
+            let (node, way) = (peer.member.node, detector.routes().worst_way(peer));
+            if way.is_none() && !self.cases.contains_key(&node) {
+                continue;
+            }
+            let is_spared = way >= Some(Grade::Down) && (is_alone || self.indispensable.contains(&node));
+            let case = self.cases.entry(node).or_default();
+            case.way = way;
+            case.judge(now, is_spared, detector);
+            let is_rejected = case.rejected.is_some();
+            changes.extend((is_rejected != peer.connection.rejected).then_some((node, is_rejected)));
+
+            let suspect =
+                way.filter(|_| !is_spared).and_then(|way| suspect(detector, peer, way, is_rejected));
+            // A better way to it must not be judged by what the last one lost.
+            let earlier = case.attempt.take().filter(|it| way <= Some(it.suspect.grade));
+            case.attempt = suspect.map(|suspect| {
+                let mut attempt = earlier.unwrap_or_else(|| {
+                    self.attempts = self.attempts.wrapping_add(1);
+                    let suspect = Suspect { attempt: self.attempts, ..suspect.clone() };
+                    let clean_tests = vec![0; self.workers];
+                    Attempt { suspect, relays: BTreeMap::new(), failed: None, clean_tests }
+                });
+                // Once a test has failed, later relays have no part in it.
+                if attempt.failed.is_none() {
+                    let relays = attempt.suspect.relays.iter().chain(&suspect.relays).flatten();
+                    attempt.relays.extend(relays.map(|&relay| (relay, now)));
+                }
+                attempt.suspect = Suspect { attempt: attempt.suspect.attempt, ..suspect };
+                attempt
+            });
+        }
+        changes
+    }
+}
+
+/// How to ping a peer whose way has this `grade`, if a test would say anything.
+fn suspect(detector: &Detector, peer: &Peer, grade: Grade, is_rejected: bool) -> Option<Suspect> {
+    let (routes, node) = (detector.routes(), peer.member.node);
+    let witnesses = match is_rejected {
+        true if peer.answers && grade >= Grade::Down => routes.witnesses(Grade::Dead),
+        // If no other peer's paths look better, the fault is this node's own or the whole network's.
+        false if peer.health.in_contact() => routes.witnesses(grade),
+        _ => return None,
+    };
+    let relays = routes.ends(peer).map(|(from, to)| routes.route(from, to).relay.map(|relay| relay.node));
+    // A worker that has fallen behind answers late however good its paths are.
+    let keeps_up = |&node: &NodeId| detector.peer(node).is_some_and(|peer| !peer.view.workers_lag);
+    let is_fair = !witnesses.is_empty() && relays.iter().flatten().chain([&node]).all(keeps_up);
+    is_fair.then_some(Suspect { node, attempt: 0, is_rejected, relays, witnesses, grade })
+}
