@@ -1,7 +1,7 @@
 //! What the tables must hold once a round's faults are over, and at the end of the run.
 
 use keel_functions::Flow;
-use keel_state::{ShardId, Side, Slot};
+use keel_state::{Member, ShardId, Side, Slot, Standing};
 
 use super::hosts::Hosts;
 use crate::world::World;
@@ -81,19 +81,36 @@ impl World {
         }
     }
 
-    /// What each copy has derived from its records agrees with them.
-    fn check_counts(&self, shard: ShardId) -> Verdict {
-        let holders = self.etcd.contents.entries[shard.index()].iter().flat_map(|entry| entry.holders());
-        for store in holders.filter_map(|holder| self.process(holder)?.store(shard)) {
-            let live = store.records_from(Slot(0)).filter(|(_, record)| is_live(record)).count();
-            if store.flows() != live {
-                return broken(
-                    Promise::Survival,
-                    format!("a copy of shard {shard} counts {} flows, and has {live}", store.flows()),
-                );
+    /// What each copy has derived from its records agrees with them. A new backup takes its records in first and derives from
+    /// them afterwards, so one that is caught between the two is given the time to finish.
+    fn check_counts(&mut self, shard: ShardId) -> Verdict {
+        let give_up_at = self.now + PATIENCE;
+        loop {
+            let is_filling = |holder| {
+                let report = self.process(holder).and_then(|process| process.standing(shard));
+                report.is_some_and(|report| report.standing == Standing::Filling)
+            };
+            let is_final =
+                |&(holder, ..): &(Member, usize, usize)| !is_filling(holder) || self.now >= give_up_at;
+            if let Some((_, counted, live)) = self.miscounts(shard).find(is_final) {
+                let what = format!("a copy of shard {shard} counts {counted} flows, and has {live}");
+                return broken(Promise::Survival, what);
             }
+            if self.miscounts(shard).next().is_none() {
+                return Ok(());
+            }
+            self.run_for(MILLISECOND)?;
         }
-        Ok(())
+    }
+
+    /// The holders whose count of flows is wrong, each with that and the right one.
+    fn miscounts(&self, shard: ShardId) -> impl Iterator<Item = (Member, usize, usize)> {
+        let holders = self.etcd.contents.entries[shard.index()].iter().flat_map(|entry| entry.holders());
+        holders.filter_map(move |holder| {
+            let store = self.process(holder)?.store(shard)?;
+            let live = store.records_from(Slot(0)).filter(|(_, record)| is_live(record)).count();
+            (store.flows() != live).then_some((holder, store.flows(), live))
+        })
     }
 }
 

@@ -97,7 +97,7 @@ impl World {
         }
     }
 
-    pub(super) fn converse(&mut self, subscriber: u32, tcp: bool, port: u16) -> usize {
+    pub fn converse(&mut self, subscriber: u32, tcp: bool, port: u16) -> usize {
         let at = self.hosts.conversations.len();
         let first_numbers = [self.first_sequence_number(), self.first_sequence_number()];
         self.hosts.conversations.push(Conversation {
@@ -118,7 +118,7 @@ impl World {
     }
 
     /// Sends a conversation's next packet: from the side that it has to come from, or else from `side`.
-    pub(super) fn speak(&mut self, at: usize, side: Side) -> Option<PacketId> {
+    pub fn speak(&mut self, at: usize, side: Side) -> Option<PacketId> {
         let conversation = &mut self.hosts.conversations[at];
         let from = match conversation.next {
             Kind::Syn | Kind::Ack => Side::Inside,
