@@ -10,9 +10,12 @@ The relay for a peer that was out of contact had to be in contact with it itself
 Distance-vector routing, in `Routes::chains`. A heartbeat says which nodes its sender reaches by one relay, by two and so on, and a node takes the neighbour that is nearest to the owner.
 A chain may have six relays, which joins any eight nodes that are connected at all. The limit on a packet's hops went from five to nine for that.
 
+At first the nodes offered each other ever longer chains to one that had died. So a way to a silent peer is offered only once the relay has had time to miss it too.
+
 ## Test
-`hand_offs_go_along_a_line_of_nodes` in `keel-sim`, with 4, 5 and 8 nodes. The test of the limit on hops now expects nine.
+`hand_offs_go_along_a_line_of_nodes` in `keel-sim`, with 4, 5 and 8 nodes, and `no_chain_of_relays_leads_to_a_node_that_all_have_lost`. Each was seen to fail without its fix.
+The test of the limit on hops now expects nine. The first case has 200 of 200 flows working.
 
 ## Cost
-One byte in a heartbeat while all are in contact. When a node dies, the others offer each other ever longer chains to it for up to six heartbeats. A packet for one of its shards that has not failed over by then
-can make nine hops before it is dropped.
+One byte in a heartbeat while all are in contact. If a node dies while others reach it by a chain, they may offer each other ever longer ones for up to six heartbeats.
+A packet for one of its shards that has not failed over by then can make nine hops before it is dropped. An owner that is more than six relays away is not reached, and `keel status` does not count its shards as stalled.

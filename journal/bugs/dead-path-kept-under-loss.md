@@ -11,7 +11,7 @@ The excess is also reckoned by what arrives (`shortfall` in `keel-worker/src/pin
 drifts down, by three for each answer. For a dead way it reaches the limit after about 100 ms at 13%, and 250 ms at 30%. Those times are worked out, not measured.
 
 ## Test
-`a_node_whose_paths_are_dead_is_given_up_although_all_others_lose_much` in `keel-sim`, at 13, 20 and 30%. `even_loss_on_every_path_evicts_nobody` still passes.
+`a_node_whose_paths_are_dead_is_given_up_although_all_others_lose_much` in `keel-sim`, at 13, 20 and 30%, was seen to fail without the fix. `even_loss_on_every_path_evicts_nobody` still passes.
 
 ## Cost
 None while all is well. Under such loss a path is found dead only after 16 missed probes, so this takeover is later than 300 ms. The test allows a second.

@@ -11,8 +11,8 @@ A second CUSUM test in `paths/meter.rs` adds up the same loss as time: in report
 One burst counts for four reports at most and the alarm is at ten, so it takes three bursts. The two reports after a stall of the receiver are left out, since a frozen machine's network card drops in bursts too.
 
 ## Test
-`a_path_that_keeps_dying_for_moments_is_bad_however_busy_it_is` is the first case. It was an expected failure, and now passes. `outages_are_graded_by_their_share_of_the_time` has 0.6%, 2% and 7.5%,
-and `what_a_frozen_machine_drops_is_no_outage_of_a_busy_path` guards against the false alarm.
+`a_path_that_keeps_dying_for_moments_is_bad_however_busy_it_is` is the first case. It was an expected failure, and now passes. `outages_are_graded_by_their_share_of_the_time` has 0.6%, 2% and 7.5%.
+Both were seen to fail without the fix. `what_a_frozen_machine_drops_is_no_outage_of_a_busy_path` guards against the false alarm.
 
 ## Cost
 Three outages of 70 ms within a few seconds now cost a detour on a busy path, as they did on a quiet one.

@@ -15,7 +15,8 @@ news also waited for a heartbeat's turn, twice: that the node's other paths were
 
 ## Test
 `a_small_mtu_is_worked_round_in_time_among_24_nodes` is the first case. It was an expected failure, and now passes. `a_small_mtu_either_way_is_worked_round_in_time_among_48_nodes` took 227 to 273 ms when it was written.
-`one_narrow_path_is_worked_round_in_time_among_48_nodes` has single paths.
+`one_narrow_path_is_worked_round_in_time_among_48_nodes` has single paths. Both were seen to fail with the probes as they were, the first with 671 to 1,056 ms.
+The seeds 38122915803, 23884517401 and 38968537200 hold with `--nodes 12 --bad-path`.
 
 ## Cost
 Nothing changes up to 24 paths a worker. With 47 it sends 47 small and 16 full-size probes in 20 ms, and not 32 and 8. From 96 on it sends 96 and 32, which with an MTU of 9,000 is 115 Mbit/s and was 29.

@@ -19,7 +19,10 @@ A path that holds up only some datagrams is found without clocks: one that comes
 A round trip between the workers was the other way. It would blame both directions, and say nothing while the way back is dead.
 
 ## Test
-`bad_path::tests::slow` in `keel-sim`, whose network can now hold datagrams up.
+`bad_path::tests::slow` in `keel-sim`, whose network can now hold datagrams up. The four tests that have a slow path were seen to fail without the fix. The other two guard against false alarms: on a network that is slow everywhere,
+and among nodes that stall, are overloaded or whose clocks stop. The first case has 200 of 200 flows working.
+
+A lab of four nodes on four busy CPUs was offered many times what it could carry for 45 s, and for half of that time two nodes were paused in turn for 20 to 250 ms. No path was graded bad.
 
 ## Cost
 A probe has 20 bytes and not 2 or 10, and `FORMAT` is 11. One more comparison for each datagram, and none for each packet. A node whose paths all take over 80 ms is now given up, though

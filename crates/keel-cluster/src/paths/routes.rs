@@ -5,7 +5,7 @@
 
 use std::cell::LazyCell;
 
-use keel_state::{MAX_RELAYS, Member, NodeId};
+use keel_state::{MAX_RELAYS, Member, NodeId, Time};
 
 use super::{Grade, WITNESSES};
 use crate::detector::{Detector, Peer};
@@ -63,8 +63,19 @@ impl Routes<'_> {
     }
 
     /// The peers that are out of contact but that hand-offs reach: by one relay, by two, and so on.
-    pub fn beyond(&self) -> Vec<NodeSet> {
-        let chains = self.chains();
+    ///
+    /// When a node dies, some notice a moment before the rest. Were they to offer a way through those, all would go on offering each
+    /// other ever longer ones. So a way to a silent peer is offered only once the relay has had time to miss it too.
+    pub fn beyond(&self, now: Time) -> Vec<NodeSet> {
+        let timers = self.detector.timers();
+        let missed_within = timers.timeout() + self.detector.slack() + 3 * timers.heartbeat();
+        let heard_at = |node| self.detector.peer(node).map_or(now, |peer| peer.heard_at);
+        let mut chains = self.chains();
+        chains.retain(|it| {
+            self.detector.peer(it.to).is_some_and(|peer| peer.answers)
+                || now.since(heard_at(it.to)) < timers.timeout()
+                || heard_at(it.first.node).since(heard_at(it.to)) >= missed_within
+        });
         let longest = chains.iter().map(|chain| chain.relays).max().unwrap_or(0).min(MAX_RELAYS - 1);
         let with = |relays| chains.iter().filter(|it| it.relays == relays).map(|it| it.to).collect();
         (1..=longest).map(with).collect()

@@ -16,11 +16,13 @@ fn hand_offs_go_along_a_line_of_nodes() {
                 );
             }
             world.run_for(WORKED_ROUND_WITHIN)?;
-            let is_chained = |world: &World| {
-                let mut processes = world.nodes.iter().flat_map(|node| &node.process);
-                processes.all(|it| it.control.detours().len() >= nodes - 3)
-            };
-            assert!(is_chained(world), "some node among {nodes} has no way to another");
+            for process in world.nodes.iter().flat_map(|node| &node.process) {
+                let me = process.member.node.index();
+                let towards = |to: usize| (to, if to < me { me - 1 } else { me + 1 });
+                let due = (0..nodes).filter(|to| to.abs_diff(me) > 1).map(towards);
+                let detours = process.control.detours().iter().map(|(to, by)| (to.index(), by.node.index()));
+                assert!(detours.eq(due), "node {me} of {nodes} has {:?}", process.control.detours());
+            }
             world.run_for(SETTLES_WITHIN)?;
             world.faults.until = world.now;
             world.conclude_plain()
@@ -57,6 +59,24 @@ fn one_narrow_path_is_worked_round_in_time_among_48_nodes() {
         for (from, to) in ends {
             let detours = world.nodes[from].process.as_ref().expect("it has started").control.detours();
             assert!(detours.iter().any(|(node, _)| node.index() == to), "{from} has no detour to {to}");
+        }
+        Ok(())
+    });
+}
+
+/// Packets for its shards would go round in a circle.
+#[test]
+fn no_chain_of_relays_leads_to_a_node_that_all_have_lost() {
+    check(6, 8, |world| {
+        world.network.make_punctual(MILLISECOND / 10);
+        world.end(0);
+        let mut lost_for = 0;
+        while lost_for < 100 {
+            world.run_for(MILLISECOND)?;
+            let controls = || world.nodes.iter().flat_map(|node| &node.process).map(|it| &it.control);
+            let is_heard = controls().any(|it| it.health(NodeId(0)).is_some_and(|it| it.in_contact()));
+            lost_for += usize::from(!is_heard);
+            assert!(lost_for < 2 || controls().all(|it| it.detours().is_empty()), "after {lost_for} ms");
         }
         Ok(())
     });
