@@ -91,3 +91,19 @@ impl DelayMeter {
         self.late.is_some() && self.verdict.is_none()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic = "passes for sound"]
+    fn open_bug_a_path_that_is_slower_than_a_very_short_hold_is_bad() {
+        let [hold, delay, probe_interval] = [10, 15, 20].map(Duration::from_millis);
+        let (now, mut meter) = (Time::default(), DelayMeter::default());
+        let (offset, limits) =
+            (ClockOffset::after(None, now, 0, now), DelayLimits::new(hold, probe_interval));
+        (0..100).for_each(|_| meter.update(now, delay.as_nanos() as i64, offset, limits));
+        assert!(meter.grade() < Grade::Sound, "it passes for sound");
+    }
+}

@@ -5,7 +5,17 @@ use super::*;
 /// Only neighbours in a line hear each other, so a packet may need every other node as a relay.
 #[test]
 fn hand_offs_go_along_a_line_of_nodes() {
-    for nodes in [4, 5, 8] {
+    expect_chains_in_lines_of(&[4, 5, 8]);
+}
+
+#[test]
+#[should_panic = "of 9 has"]
+fn open_bug_hand_offs_go_along_a_line_of_nine_nodes() {
+    expect_chains_in_lines_of(&[9]);
+}
+
+fn expect_chains_in_lines_of(lengths: &[usize]) {
+    for &nodes in lengths {
         check(nodes, 4, |world| {
             let nodes = world.nodes.len();
             let pairs = (0..nodes).flat_map(|from| (0..nodes).map(move |to| (from, to)));
@@ -32,18 +42,28 @@ fn hand_offs_go_along_a_line_of_nodes() {
 
 #[test]
 fn a_node_whose_paths_are_dead_is_given_up_although_all_others_lose_much() {
-    check(4, 12, |world| {
-        let loss = *[0.13, 0.2, 0.3].choose(&mut world.random).expect("there are some");
-        world.network.path_faults.push(PathFault { loss, ..DEAD });
-        world.run_for(2 * SECOND)?;
-        world.network.path_faults.push(PathFault { from: Some(2), ..DEAD });
-        world.run_for(SECOND)?;
-        let holders = world.etcd.contents.entries.iter().flatten().flat_map(Entry::holders);
+    check(4, 12, |world| world.expect_given_up_under_loss(SECOND));
+}
+
+#[test]
+#[should_panic = "a dead path is kept"]
+fn open_bug_a_dead_node_is_given_up_in_time_although_all_others_lose_much() {
+    check(4, 12, |world| world.expect_given_up_under_loss(WORKED_ROUND_WITHIN));
+}
+
+impl World {
+    fn expect_given_up_under_loss(&mut self, within: Nanos) -> Verdict {
+        let loss = *[0.13, 0.2, 0.3].choose(&mut self.random).expect("there are some");
+        self.network.path_faults.push(PathFault { loss, ..DEAD });
+        self.run_for(2 * SECOND)?;
+        self.network.path_faults.push(PathFault { from: Some(2), ..DEAD });
+        self.run_for(within)?;
+        let holders = self.etcd.contents.entries.iter().flatten().flat_map(Entry::holders);
         match holders.into_iter().any(|holder| holder.node == NodeId(2)) {
             true => broken(Promise::Recovery, format!("at a loss of {loss} a dead path is kept")),
             false => Ok(()),
         }
-    });
+    }
 }
 
 /// Few of the simulator's datagrams are large, so this goes by the detours and not by what is lost.
