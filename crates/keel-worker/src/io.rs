@@ -12,7 +12,7 @@ pub struct Read<T> {
     pub rejected: usize,
     /// None of it reached the queue before this time, and whatever reached the queue earlier has now been read.
     pub arrived: Time,
-    /// Whether the queue may hold more.
+    /// Whether the queue may hold more. The wire's may do so even if this read brought nothing.
     pub more: bool,
 }
 

@@ -5,8 +5,8 @@ use std::path::Path;
 
 use anyhow::{Result, anyhow};
 
-use crate::config::Config;
 use crate::config::machine::{self, Network};
+use crate::config::{Config, shard_limit};
 use crate::output::complain;
 
 /// The arguments of `keel check-config`.
@@ -40,6 +40,9 @@ impl CheckConfig {
         }
         for (setting, value) in config.charter().settings {
             writeln!(out, "  {setting} = {value}")?;
+        }
+        if let Some(nodes) = shard_limit::nodes_needed(config.cluster.shards.into(), config.cluster.copies) {
+            writeln!(out, "With so many shards, a new cluster starts only once it has {nodes} nodes.")?;
         }
         writeln!(out, "It forwards packets of up to {} bytes whole.", config.plan.mtu())?;
         Ok(unchecked.iter().try_for_each(|unchecked| writeln!(out, "Not checked: {unchecked}."))?)

@@ -14,6 +14,8 @@ const MAX_CPU: usize = 1023;
 /// In bytes, as the kernel limits them.
 const LONGEST_INTERFACE_NAME: usize = 15;
 const LONGEST_SOCKET_PATH: usize = 107;
+/// A packet waits for a round of its backup and two of its owner, and rounds come late.
+const ROUNDS_IN_HOLD: u64 = 8;
 
 pub(super) fn node(node: &Node) -> Result<()> {
     name("node.name", &node.name)?;
@@ -95,6 +97,18 @@ pub(super) fn cluster(cluster: &Cluster) -> Result<()> {
     )?;
     within("cluster.max_failure_timeout_ms", cluster.max_failure_timeout_ms, 1..=60_000)?;
     within("cluster.hold_ms", cluster.hold_ms, 10..=900)
+}
+
+pub(super) fn rounds_in_hold(node: &Node, cluster: &Cluster) -> Result<()> {
+    let (round_us, hold_ms) = (node.round_us.unwrap_or(0), cluster.hold_ms);
+    let longest = hold_ms * 1000 / ROUNDS_IN_HOLD;
+    ensure!(
+        round_us <= longest,
+        "`node.round_us` is {round_us} and `cluster.hold_ms` is {hold_ms}, so packets would go stale between rounds; set the first \
+         to {longest} or less, or the second to {} or more",
+        (round_us * ROUNDS_IN_HOLD).div_ceil(1000)
+    );
+    Ok(())
 }
 
 pub(super) fn wire(wire: &Wire) -> Result<()> {

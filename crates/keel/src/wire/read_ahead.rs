@@ -1,6 +1,7 @@
 //! A worker's socket for the routers' frames, which its I/O thread reads for it while it is under pressure.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use keel_io::{ArrivalClock, Inbox, Socket, Train};
@@ -22,11 +23,28 @@ struct Filled {
     arrived: Time,
 }
 
+/// What the last turn at reading left in the socket. An I/O thread that is busy sending leaves the ring short or empty, however
+/// full the socket is, so the ring alone would hide an overload.
+#[derive(Default)]
+struct Backlog(AtomicU64);
+
+impl Backlog {
+    fn set(&self, from: Option<Time>) {
+        self.0.store(from.map_or(0, Time::as_nanos), Ordering::Relaxed);
+    }
+
+    /// If it left anything, a time before which none of that had arrived.
+    fn from(&self) -> Option<Time> {
+        Some(self.0.load(Ordering::Relaxed)).filter(|&nanos| nanos > 0).map(Time::from_nanos)
+    }
+}
+
 /// The worker's end. Frames come out in the order that they reached the socket, whichever thread read them.
 pub struct ReadAhead {
     socket: Socket,
     /// Whoever holds this may read the socket.
     clock: Arc<Mutex<ArrivalClock>>,
+    backlog: Arc<Backlog>,
     filled: Consumer<Filled>,
     emptied: Producer<Inbox>,
     /// What was last received, if it came from the I/O thread. Otherwise it is in the worker's own inbox.
@@ -37,6 +55,7 @@ pub struct ReadAhead {
 pub(crate) struct Reader {
     socket: Socket,
     clock: Arc<Mutex<ArrivalClock>>,
+    backlog: Arc<Backlog>,
     filled: Producer<Filled>,
     emptied: Consumer<Inbox>,
     next: Option<Inbox>,
@@ -46,6 +65,7 @@ pub(crate) struct Reader {
 pub(crate) struct Reading<'a> {
     socket: &'a Socket,
     clock: MutexGuard<'a, ArrivalClock>,
+    backlog: &'a Backlog,
     filled: &'a mut Producer<Filled>,
     emptied: &'a mut Consumer<Inbox>,
     next: &'a mut Option<Inbox>,
@@ -58,15 +78,16 @@ impl ReadAhead {
         while !emptied.is_full() {
             _ = emptied.push(Inbox::with_room_for(TRAINS_IN_INBOX));
         }
-        let clock = Arc::<Mutex<ArrivalClock>>::default();
+        let (clock, backlog) = (Arc::<Mutex<ArrivalClock>>::default(), Arc::<Backlog>::default());
         let reader = Reader {
             socket: socket.try_clone()?,
             clock: clock.clone(),
+            backlog: backlog.clone(),
             filled: to_worker,
             emptied: from_worker,
             next: None,
         };
-        Ok((Self { socket: socket.try_clone()?, clock, filled, emptied, taken: Vec::new() }, reader))
+        Ok((Self { socket: socket.try_clone()?, clock, backlog, filled, emptied, taken: Vec::new() }, reader))
     }
 
     pub(super) fn socket(&self) -> &Socket {
@@ -90,6 +111,7 @@ impl ReadAhead {
                 if keep { self.socket.receive(inbox) } else { self.socket.discard(inbox) }
             };
             let (arrived, more) = clock.receive(inbox, read);
+            self.backlog.set(more.then_some(Time::default() + arrived));
             return (Time::default() + arrived, more);
         }
         // The I/O thread may add to the ring at any moment, so the age must come from what is taken out of it.
@@ -102,7 +124,10 @@ impl ReadAhead {
             trains += inbox.len();
             self.taken.push(inbox);
         }
-        (oldest, trains >= TRAINS_IN_READ)
+        match self.backlog.from() {
+            Some(from) if self.taken.is_empty() => (from, true),
+            backlog => (oldest, trains >= TRAINS_IN_READ || backlog.is_some()),
+        }
     }
 
     pub(super) fn trains<'a>(&'a mut self, inbox: &'a mut Inbox) -> impl Iterator<Item = Train<'a>> {
@@ -112,10 +137,11 @@ impl ReadAhead {
 
 impl Reader {
     pub fn begin(&mut self) -> Reading<'_> {
-        let Self { socket, clock, filled, emptied, next } = self;
+        let Self { socket, clock, backlog, filled, emptied, next } = self;
         Reading {
             socket,
             clock: clock.lock().expect("nothing panics under this lock"),
+            backlog,
             filled,
             emptied,
             next,
@@ -126,8 +152,9 @@ impl Reader {
 impl Reading<'_> {
     /// Reads until the socket is empty, or it has taken as much as a worker would in a round, or the worker has all the inboxes.
     pub fn read(&mut self) {
+        let mut read_up_to = self.backlog.from();
         for _ in 0..READS_IN_TURN {
-            let Some(mut inbox) = self.next.take().or_else(|| self.emptied.pop().ok()) else { return };
+            let Some(mut inbox) = self.next.take().or_else(|| self.emptied.pop().ok()) else { break };
             let (arrived, more) = self.clock.receive(&mut inbox, |inbox| self.socket.receive(inbox));
             if inbox.is_empty() {
                 *self.next = Some(inbox);
@@ -135,10 +162,12 @@ impl Reading<'_> {
                 let filled = Filled { inbox, arrived: Time::default() + arrived };
                 assert!(self.filled.push(filled).is_ok(), "the ring has room for every inbox");
             }
+            read_up_to = more.then_some(Time::default() + arrived);
             if !more {
-                return;
+                break;
             }
         }
+        self.backlog.set(read_up_to);
     }
 }
 

@@ -139,7 +139,7 @@ impl Outlet {
         match (self, to) {
             (Self::Vxlan(queue), Exit::Tunnel(to)) => {
                 let (contents, (bytes, stride)) = (Contents::Frames(outbox.frames()), outbox.train());
-                queue.send(Departure { to, stride, stale_at, contents, has_verdicts: false }, bytes, tally);
+                queue.send(Departure { to, stride, stale_at, contents, follows_frames: false }, bytes, tally);
             }
             (Self::Xdp(senders), Exit::Interface(at)) => xdp::send(&mut senders[at], outbox, stale_at, tally),
             _ => unreachable!("a checked configuration has one kind of wire"),

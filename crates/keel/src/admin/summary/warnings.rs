@@ -8,6 +8,7 @@ use keel_state::{Entry, Member, ShardId, Standing};
 use super::Answers;
 use crate::admin::{Absence, Detail, NodeStatus, NodeView};
 use crate::config::policy;
+use crate::config::shard_limit::MOST_COPIES_ON_NODE;
 
 impl Answers<'_> {
     pub(super) fn warnings(&self, detail: Detail) -> Vec<String> {
@@ -70,6 +71,15 @@ impl Answers<'_> {
         warn(
             !cramped.is_empty(),
             format!("one more failure would not fit in the memory of {cramped}; add memory or nodes"),
+        );
+        let crowded =
+            nodes(&|answer| shards(&|_, entry| entry.is_holder(answer.view.me.member)) > MOST_COPIES_ON_NODE);
+        warn(
+            !crowded.is_empty(),
+            format!(
+                "{crowded} hold over {MOST_COPIES_ON_NODE} shards each, of the {} in `cluster.shards`, and a takeover of so many may take over 300 ms; bring up or undrain more nodes",
+                self.map.len()
+            ),
         );
         let copies = self.copies();
         let short = shards(&|_, entry| entry.holders().count() < copies);
@@ -225,6 +235,16 @@ mod tests {
             Summary::new(0, &[], &[answer]).warnings.iter().any(|warning| warning.contains("memory of n0"))
         };
         assert_eq!([warns(3, 4), warns(4, 4)], [true, false]);
+    }
+
+    #[test]
+    fn warns_when_a_node_has_come_to_hold_more_shards_than_can_be_taken_over_in_time() {
+        let warns = |shards| {
+            let map = vec![Some(keel_state::testing::first_entry(&[0, 1])); shards];
+            let answer = answer(NodeView { map, ..NodeView::among(0, 2) });
+            Summary::new(shards, &[], &[answer]).warnings.iter().any(|it| it.contains("`cluster.shards`"))
+        };
+        assert_eq!([warns(256), warns(257)], [false, true]);
     }
 
     #[test]

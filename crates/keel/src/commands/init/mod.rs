@@ -11,12 +11,12 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ipnet::Ipv4Net;
 use keel_functions::{AddressRange, FlowSettings};
 
 use self::template::Template;
-use crate::config::Config;
+use crate::config::{Config, shard_limit};
 use crate::router_filter::RouterFilter;
 
 const KEY_FILE: &str = "key";
@@ -31,6 +31,8 @@ const VXLAN_PORT: u16 = 4789;
 const SHARDS_PER_WORKER: usize = 12;
 /// The count can never change, so a small cluster gets room to grow.
 const LEAST_WORKERS: usize = 4;
+/// The default of `cluster.copies`.
+const COPIES: usize = 2;
 
 /// The arguments of `keel init`.
 #[derive(clap::Args)]
@@ -81,7 +83,7 @@ pub struct Init {
     /// Live and resting flows in the whole cluster. It can never change.
     #[arg(long, default_value_t = FlowSettings::default().max as u32)]
     flows: u32,
-    /// It can never change [default: 12 for each worker and at least 48, if the pool has that many addresses]
+    /// It can never change [default: 12 for each worker, at least 48 and at most 100 for each node, if the pool has that many addresses]
     #[arg(long)]
     shards: Option<u16>,
     /// Keep no log of who held each block of ports. One cannot be added later.
@@ -147,6 +149,10 @@ impl Init {
             self.nodes.len() >= 2,
             "--nodes has one node; list two to forward, and three to survive a failure"
         );
+        if let Some(reason) = shard_limit::refusal("--shards", self.shards().into(), COPIES, self.nodes.len())
+        {
+            bail!(reason);
+        }
         let mut seen = BTreeSet::new();
         for word in self.nodes.iter().flat_map(|(name, address)| [name.clone(), address.to_string()]) {
             ensure!(seen.insert(word.clone()), "--nodes has {word} twice; give each node its own");
@@ -172,6 +178,7 @@ impl Init {
         let size = |range: &AddressRange| (range.last().to_bits() - range.first().to_bits()) as usize + 1;
         let workers = (self.nodes.len() * usize::from(self.workers)).max(LEAST_WORKERS);
         let fitting = (SHARDS_PER_WORKER * workers).min(self.pool.iter().map(size).sum());
+        let fitting = fitting.min(shard_limit::most_shards(self.nodes.len(), COPIES));
         self.shards.unwrap_or(fitting.try_into().unwrap_or(u16::MAX))
     }
 

@@ -70,6 +70,7 @@ fn shards_follow_the_workers_and_fit_the_pool() {
     assert_eq!(shards(COMMON), 48);
     assert_eq!(shards(&format!("{COMMON} --workers 4")), 144);
     assert_eq!(shards(&COMMON.replace("/24", "/28")), 16);
+    assert_eq!(shards(&format!("{} --workers 64", COMMON.replace("/24", "/16"))), 300);
 }
 
 #[test]
@@ -80,6 +81,7 @@ fn a_mistake_is_named_and_writes_nothing() {
         ("10.2.0.1@10.3.0.3", "10.2.0.1", "10.2.0.1@TUNNEL"),
         ("10.1.0.2@", "10.1.0.12@", "10.1.0.12 twice"),
         ("10.9.0.0", "100.64.0.0", "nat.pool"),
+        ("/24", "/16 --shards 4096", "`--shards` is 4096"),
     ] {
         let init = init("mistake", &format!("{COMMON} {VXLAN}").replace(right, wrong));
         let error = format!("{:#}", init.run().expect_err(wrong));

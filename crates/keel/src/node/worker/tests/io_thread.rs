@@ -1,14 +1,16 @@
 //! What must hold whichever of a worker's two threads makes its system calls, and as they pass from one to the other.
 
+use std::net::{SocketAddrV4, UdpSocket};
+use std::os::fd::AsFd;
 use std::thread::sleep;
 use std::time::Duration;
 
-use keel_state::{Channel, Output, ShardId};
+use keel_state::{Channel, Output, ShardId, Time};
 use keel_worker::Io;
 
 use super::super::io_thread::IoThread;
-use super::rig::{End, HOLD, PATIENCE, packet, pair};
-use crate::send_queue::Drain;
+use super::rig::{End, HOLD, PATIENCE, expect_input, packet, pair, pair_with};
+use crate::send_queue::{Contents, Departure, Drain};
 use crate::{Counter, now};
 
 const MOMENT: Duration = Duration::from_millis(10);
@@ -87,4 +89,56 @@ fn a_train_that_goes_stale_in_the_queue_is_not_sent() {
     assert_eq!(tally.get(Counter::MessagesUnsent), 1);
     let End { io, inbox } = &mut peer.workers[0];
     assert!(io.read_peers(inbox).items.iter().map(|datagram| datagram.payload).eq([b"fresh"]));
+}
+
+/// The I/O thread takes one turn at reading, and is then busy with its sends.
+#[test]
+fn the_worker_is_told_of_a_backlog_that_its_io_thread_has_left_in_the_socket() {
+    let [mut node, _] = pair(1);
+    let mut reader = node.workers[0].inbox.inlet.read_ahead().unwrap().unwrap();
+    (0..150).for_each(|_| node.route(&packet(b"one of many")));
+    // A busy kernel delivers late, but in order.
+    node.router.send_to(b"last", node.router.local_addr().unwrap()).unwrap();
+    expect_input(&node.router);
+    let sent_by = now() + MOMENT / 2;
+    sleep(MOMENT);
+    let (mut reading, End { io, inbox }) = (reader.begin(), &mut node.workers[0]);
+    reading.read();
+    while !io.read_wire(inbox).items.is_empty() {}
+    let read = io.read_wire(inbox);
+    assert!(read.more && read.arrived <= sent_by, "the socket seems to be empty");
+    reading.read();
+    let read = io.read_wire(inbox);
+    assert!(!read.items.is_empty() && !read.more);
+}
+
+/// The frame stands for a parked packet, and the hand-off for the next of its flow, which will leave from the owner.
+#[test]
+fn on_a_node_that_parks_no_hand_off_overtakes_a_frame() {
+    for (settings, waits) in [("", false), ("park_from_bytes = 256", true)] {
+        let [mut node, peer] = pair_with(1, settings);
+        let io = &mut node.workers[0].io;
+        let mut drains: Vec<_> = io.send_queues().map(|(queue, _)| queue.drain().unwrap()).collect();
+        io.send_queues().for_each(|(queue, _)| queue.offload());
+        // Both go to one socket, which shows their order.
+        let to = SocketAddrV4::new(peer.config.node.address, peer.config.node.port + 1);
+        let frame = Departure {
+            to,
+            stride: 5,
+            stale_at: Time::NEVER,
+            contents: Contents::Frames(1),
+            follows_frames: false,
+        };
+        let (queue, tally) = io.egress.send_queue().unwrap();
+        queue.send(frame, &mut b"frame".to_vec(), tally);
+        io.send(peer.member, ShardId(0), Channel::HandOff, b"small", &[]);
+        io.flush_messages();
+        Drain::send_waiting(&mut drains);
+
+        let link = &peer.workers[0].io.link;
+        expect_input(link);
+        let mut first = [0; 100];
+        let len = UdpSocket::from(link.as_fd().try_clone_to_owned().unwrap()).recv(&mut first).unwrap();
+        assert_eq!(first[..len] == *b"frame", waits);
+    }
 }

@@ -47,7 +47,12 @@ pub struct Node {
 
 /// Two nodes that have met, with so many workers each.
 pub fn pair(workers: usize) -> [Node; 2] {
-    let mut nodes = [0, 1].map(|number| Node::new(member(number), workers));
+    pair_with(workers, "")
+}
+
+/// The same, with further `settings` under `[node]`.
+pub fn pair_with(workers: usize, settings: &str) -> [Node; 2] {
+    let mut nodes = [0, 1].map(|number| Node::new(member(number), workers, settings));
     let registrations = nodes.each_ref().map(|node| Registration {
         keys: node.config.key.fingerprints(),
         ..Registration::new(node.member, "node", node.config.address(), workers)
@@ -60,7 +65,7 @@ pub fn pair(workers: usize) -> [Node; 2] {
 }
 
 impl Node {
-    fn new(member: Member, workers: usize) -> Self {
+    fn new(member: Member, workers: usize, settings: &str) -> Self {
         let address = free_address();
         let router = UdpSocket::bind((address, 0)).unwrap();
         let tunnel = router.local_addr().unwrap().to_string();
@@ -69,7 +74,7 @@ impl Node {
             .replace("198.51.100.10:", &format!("{address}:"))
             .replace("198.51.100.1:4789", &tunnel)
             .replace("198.51.100.2:4789", &tunnel)
-            .replace("# workers = 1", &format!("workers = {workers}"))
+            .replace("# workers = 1", &format!("workers = {workers}\n{settings}"))
             .replace("# shards = 48", &format!("shards = {SHARDS}"))
             .replace("[flows]", "[flows]\nmax = 3000");
         let config = Config::parse(&text, |_| Ok("0".repeat(64).parse()?)).unwrap();

@@ -1,0 +1,292 @@
+//! One subscriber floods a worker by each way that leads to it, on a clock that only work moves.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keel_state::testing::{Network, Refused, first_entry, member};
+use keel_state::*;
+use keel_worker::{Datagram, Io, Progress, Read, Worker};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+const MS: Duration = Duration::from_millis(1);
+/// The worker can process half a million packets a second, and read twenty times as many.
+const PROCESSING_TAKES: Duration = Duration::from_micros(2);
+const READING_TAKES: Duration = Duration::from_nanos(100);
+const ROUND_TAKES: Duration = Duration::from_micros(20);
+/// The other subscribers send a tenth of that, in turn.
+const OTHERS_SEND_EVERY: Duration = Duration::from_micros(20);
+const OTHERS: u64 = 1000;
+const FLOODER: u64 = OTHERS;
+/// As for a socket.
+const TRAINS_IN_READ: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Unused(u32, ShardTime);
+
+impl Record for Unused {
+    const INDEXES: usize = 1;
+
+    fn key(&self, _: usize) -> Key {
+        Key(self.0.into())
+    }
+
+    fn deadline(&self) -> ShardTime {
+        self.1
+    }
+}
+
+/// A packet is its subscriber, and when it was sent.
+type Packet = [u64; 2];
+
+/// Takes its time over each packet, and notes how long those of the other subscribers have waited.
+#[derive(Clone, Default)]
+struct Meter {
+    clock: Rc<Cell<Time>>,
+    waits: Rc<RefCell<Vec<Duration>>>,
+}
+
+impl Meter {
+    fn spend(&self, time: Duration) {
+        self.clock.set(self.clock.get() + time);
+    }
+}
+
+impl NetworkFunction for Meter {
+    type Record = Unused;
+    type Derived = ();
+    type Parsed = Packet;
+    type Drop = Refused;
+
+    fn steer(&self, _: Side, _: &[u8]) -> Result<ShardId, Refused> {
+        Ok(ShardId(0))
+    }
+
+    fn subscriber_of(&self, _: Side, packet: &[u8]) -> Option<u64> {
+        Some(Packet::read_from_bytes(packet).unwrap()[0])
+    }
+
+    fn origin_of_new_flow(&self, _: &Packet) -> Option<Side> {
+        None
+    }
+
+    fn classify(&self, _: Side, packet: &[u8]) -> Result<Classified<Packet>, Refused> {
+        Ok(Classified { index: 0, key: Key(0), parsed: Packet::read_from_bytes(packet).unwrap() })
+    }
+
+    fn process(
+        &mut self,
+        _: &mut Transaction<'_, Unused, ()>,
+        &[subscriber, sent_at]: &Packet,
+        _: Option<Slot>,
+        _: &mut [u8],
+    ) -> Result<Fate, Refused> {
+        self.spend(PROCESSING_TAKES);
+        if subscriber != FLOODER {
+            self.waits.borrow_mut().push(self.clock.get().since(Time::from_nanos(sent_at)));
+        }
+        Err(Refused::Full)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Way {
+    Sibling,
+    /// From another node, in trains that it sends this often.
+    Peer(Duration),
+}
+
+/// The one queue that all the packets come by.
+struct Queue {
+    way: Way,
+    meter: Meter,
+    /// What goes before a packet that is handed off.
+    head: Vec<u8>,
+    /// Each with when it arrived.
+    trains: VecDeque<(Time, Vec<u8>)>,
+    /// If so, the wire has had a backlog since then, of which an I/O thread has brought nothing.
+    wire_unread_from: Option<Time>,
+}
+
+impl Queue {
+    /// Returns when the first arrived, and whether there were so many.
+    fn take(&mut self, most: usize, inbox: &mut Vec<Vec<u8>>) -> (Time, bool) {
+        let now = self.now();
+        let count = self.trains.iter().take(most).take_while(|(arrived, _)| *arrived <= now).count();
+        let arrived = if count > 0 { self.trains[0].0 } else { now };
+        *inbox = self.trains.drain(..count).map(|(_, train)| train).collect();
+        let packets = inbox.iter().map(Vec::len).sum::<usize>() / (self.head.len() + size_of::<Packet>());
+        self.meter.spend(READING_TAKES * packets as u32);
+        (arrived, count == most)
+    }
+
+    /// Queues what will arrive over some time, and returns how many packets of the other subscribers that has.
+    fn offer(&mut self, lasts: Duration, flooder_sends_every: Duration) -> usize {
+        let every = if let Way::Peer(every) = self.way { every } else { MS / 10 };
+        let (began, mut others, mut flood) = (self.now(), 0, 0);
+        for elapsed in (1..).map(|number| every * number).take_while(|&elapsed| elapsed <= lasts) {
+            let (mut train, sent_at) = (Vec::new(), began + elapsed);
+            let mut add =
+                |subscriber| train.extend([&self.head, [subscriber, sent_at.as_nanos()].as_bytes()].concat());
+            while flooder_sends_every * flood < elapsed {
+                add(FLOODER);
+                flood += 1;
+            }
+            while OTHERS_SEND_EVERY * others < elapsed {
+                add(u64::from(others) % OTHERS);
+                others += 1;
+            }
+            self.trains.push_back((sent_at, train));
+        }
+        others as usize
+    }
+}
+
+impl Output for Queue {
+    fn send(&mut self, _: Member, _: ShardId, _: Channel, _: &[u8], _: &[u8]) {}
+
+    fn transmit(&mut self, _: Released<'_>) {}
+}
+
+impl Io for Queue {
+    type Inbox = Vec<Vec<u8>>;
+
+    fn now(&self) -> Time {
+        self.meter.clock.get()
+    }
+
+    fn read_peers<'a>(&mut self, inbox: &'a mut Self::Inbox) -> Read<Datagram<'a>> {
+        let most = if self.way == Way::Sibling { 0 } else { TRAINS_IN_READ };
+        let (arrived, is_full) = self.take(most, inbox);
+        let items = inbox.iter().map(|payload| Datagram { from: member(1), worker: 0, sequence: 0, payload });
+        Read { items: items.collect(), rejected: 0, arrived, more: is_full && most > 0 }
+    }
+
+    fn read_siblings<'a>(&mut self, inbox: &'a mut Self::Inbox) -> Read<&'a [u8]> {
+        let (arrived, _) = self.take(if self.way == Way::Sibling { usize::MAX } else { 0 }, inbox);
+        Read { items: inbox.iter().map(Vec::as_slice).collect(), rejected: 0, arrived, more: false }
+    }
+
+    fn read_wire<'a>(&mut self, _: &'a mut Self::Inbox) -> Read<(Side, &'a [u8])> {
+        let (arrived, more) = (self.wire_unread_from.unwrap_or(self.now()), self.wire_unread_from.is_some());
+        Read { items: Vec::new(), rejected: 0, arrived, more }
+    }
+
+    fn discard_wire<'a>(&mut self, inbox: &'a mut Self::Inbox) -> Read<(Side, &'a [u8])> {
+        self.read_wire(inbox)
+    }
+
+    fn show_progress(&mut self, _: Progress) {}
+
+    fn set_send_deadline(&mut self, _: Time) {}
+
+    fn flush_messages(&mut self) {}
+
+    fn flush_log(&mut self) -> bool {
+        false
+    }
+
+    fn flush_wire(&mut self) {}
+
+    fn send_probe(&mut self, _: Member, _: usize, _: &[u8], _: bool) {}
+
+    fn datagrams_sent(&self, _: Member, _: usize) -> u64 {
+        0
+    }
+
+    fn socket_drops(&self) -> u64 {
+        0
+    }
+}
+
+/// The worker of the shard's owner.
+fn owner(way: Way) -> (Worker<Meter>, Queue) {
+    let meter = Meter::default();
+    let mut network =
+        Network::new(2, Settings::new(1), || meter.clone(), || Store::new(100, HashKey([1, 2]), ()));
+    (0..2).for_each(|node| network.adopt(node, ShardId(0), &first_entry(&[0, 1])));
+    network.finish_work();
+    network.inject(1, Side::Inside, Packet::default().as_bytes());
+    let mut head = network.in_flight.pop_back().unwrap().bytes;
+    head.truncate(head.len() - size_of::<Packet>());
+    meter.clock.set(network.now);
+    let queue = Queue { way, meter, head, trains: VecDeque::new(), wire_unread_from: None };
+    (Worker::new(network.engines.remove(0), 100 * MS, network.now), queue)
+}
+
+fn run_round(worker: &mut Worker<Meter>, queue: &mut Queue) {
+    worker.receive(queue, &mut Vec::new());
+    queue.meter.spend(ROUND_TAKES);
+    worker.flush(queue);
+}
+
+fn has_been_overloaded(worker: &Worker<Meter>) -> bool {
+    worker.overloaded_until() != Time::default()
+}
+
+/// The flood is from a little over what the worker can process to twice that. It outlasts an attempt to stop refusing.
+fn check_flood(way: Way) {
+    for flooder_sends_every in [1800, 1400, 1000].map(Duration::from_nanos) {
+        let (mut worker, mut queue) = owner(way);
+        let sent = queue.offer(3000 * MS, flooder_sends_every);
+        while !queue.trains.is_empty() {
+            run_round(&mut worker, &mut queue);
+        }
+        let (waits, case) =
+            (queue.meter.waits.take(), format!("{way:?}, a packet every {flooder_sends_every:?}"));
+        // One packet in 4,096 is counted together with the flood, by the chance of a hash.
+        let lost = sent - waits.len();
+        assert!(lost < sent / 2000, "the others lost {lost} of their {sent} packets: {case}");
+        // It takes the first part of the flood to show that this is no mere backlog.
+        let longest = waits[sent / 4..].iter().max().unwrap();
+        assert!(*longest < 40 * MS, "the others waited {longest:?}: {case}");
+    }
+}
+
+#[test]
+fn a_flood_by_way_of_a_sibling_costs_only_its_subscriber() {
+    check_flood(Way::Sibling);
+}
+
+#[test]
+fn a_flood_that_another_node_hands_off_in_long_trains_costs_only_its_subscriber() {
+    check_flood(Way::Peer(MS));
+}
+
+#[test]
+fn a_flood_that_another_node_hands_off_in_short_trains_costs_only_its_subscriber() {
+    check_flood(Way::Peer(MS / 100));
+}
+
+/// Each of its reads is long, after a stall or because it rests between rounds.
+#[test]
+fn a_heavy_subscriber_loses_nothing_while_the_worker_keeps_up() {
+    for way in [Way::Sibling, Way::Peer(MS)] {
+        for (stall, round) in [(90 * MS, Duration::ZERO), (Duration::ZERO, 10 * MS)] {
+            let (mut worker, mut queue) = owner(way);
+            queue.offer(1000 * MS, Duration::from_micros(4));
+            queue.meter.spend(stall);
+            while !queue.trains.is_empty() {
+                let next = queue.now() + round;
+                run_round(&mut worker, &mut queue);
+                queue.meter.spend(next.since(queue.now()));
+            }
+            let dropped =
+                [Event::DropOverShare, Event::DropShed].map(|event| worker.engine.events().get(event));
+            assert!(dropped == [0, 0] && !has_been_overloaded(&worker), "{way:?}, {stall:?}: {dropped:?}");
+        }
+    }
+}
+
+#[test]
+fn a_backlog_on_the_wire_is_an_overload_even_if_rounds_get_none_of_it() {
+    let (mut worker, mut queue) = owner(Way::Sibling);
+    let began = queue.now();
+    queue.wire_unread_from = Some(began);
+    while queue.now().since(began) < 110 * MS {
+        run_round(&mut worker, &mut queue);
+    }
+    assert!(has_been_overloaded(&worker));
+}
