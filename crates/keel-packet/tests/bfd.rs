@@ -101,6 +101,23 @@ fn an_excuse_restarts_the_detection_timer() {
 }
 
 #[test]
+fn stalls_that_keep_coming_do_not_hide_a_dead_router() {
+    let stall = Duration::from_millis(80);
+    for (runs_for, is_cut, stalls_until_down) in [(40, true, Some(2)), (0, true, Some(9)), (40, false, None)] {
+        let mut link = Link::up();
+        link.is_cut = is_cut;
+        let is_down_after_a_stall = |_: &u32| {
+            link.now += stall;
+            link.ends.iter_mut().for_each(|end| end.excuse_stall(link.now, stall));
+            link.ends[NODE].poll(link.now);
+            link.run(runs_for);
+            !link.ends[NODE].is_up()
+        };
+        assert_eq!((1..100).find(is_down_after_a_stall), stalls_until_down, "running for {runs_for} ms");
+    }
+}
+
+#[test]
 fn the_intervals_change_without_ending_the_session_and_the_router_follows() {
     let mut link = Link::up();
     for (millis, detection_ms) in [(100, 300), (40, 120), (5, 60), (200, 600)] {

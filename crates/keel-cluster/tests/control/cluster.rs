@@ -27,6 +27,11 @@ pub struct Cluster {
     pub unanswered: Option<usize>,
     /// Nodes whose copies never become complete.
     pub slow_to_fill: Vec<usize>,
+    /// Nodes that do not run, and the heartbeats that wait for them: to whom, and from whom.
+    pub stalled: Vec<usize>,
+    unread: Vec<(usize, usize, Vec<u8>)>,
+    /// Nodes that neither run nor will.
+    pub dead: Vec<usize>,
     /// The evictions that etcd has noted.
     pub failovers: BTreeSet<Failover>,
 }
@@ -41,7 +46,12 @@ impl Cluster {
     }
 
     pub fn in_zones(nodes: usize, copies: usize, shards: usize, zones: Option<usize>) -> Self {
-        let [heartbeat, min_timeout, max_timeout, rest] = [10, 25, 150, 0].map(Duration::from_millis);
+        Self::with_timeout(nodes, copies, shards, zones, 25)
+    }
+
+    /// The failure timeout is no lower than `floor` milliseconds.
+    pub fn with_timeout(nodes: usize, copies: usize, shards: usize, zones: Option<usize>, floor: u64) -> Self {
+        let [heartbeat, min_timeout, max_timeout, rest] = [10, floor, 150, 0].map(Duration::from_millis);
         let (settings, now) =
             (Settings { shards, copies, heartbeat, min_timeout, max_timeout, rest }, Time::default());
         let mut cluster = Self {
@@ -56,6 +66,9 @@ impl Cluster {
             not_watching: Vec::new(),
             unanswered: None,
             slow_to_fill: Vec::new(),
+            stalled: Vec::new(),
+            unread: Vec::new(),
+            dead: Vec::new(),
             failovers: BTreeSet::new(),
         };
         cluster.nodes =
@@ -88,6 +101,12 @@ impl Cluster {
         for _ in 0..millis {
             self.now = self.now + Duration::from_millis(1);
             for node in 0..self.nodes.len() {
+                if self.stalled.contains(&node) || self.dead.contains(&node) {
+                    continue;
+                }
+                for (_, from, bytes) in self.unread.extract_if(.., |(to, ..)| *to == node) {
+                    self.nodes[node].handle_heartbeat(self.now, member(from), &bytes);
+                }
                 self.nodes[node].tick(self.now, true);
                 while let Some(action) = self.nodes[node].poll_action() {
                     self.carry_out(node, action);
@@ -100,7 +119,10 @@ impl Cluster {
         match action {
             Action::Send(to, bytes) => {
                 let to = to.node.index();
-                if !self.broken.contains(&[node, to]) && !self.broken.contains(&[to, node]) {
+                let is_cut = self.broken.contains(&[node, to]) || self.broken.contains(&[to, node]);
+                if !is_cut && self.stalled.contains(&to) {
+                    self.unread.push((to, node, bytes));
+                } else if !is_cut && !self.dead.contains(&to) {
                     self.nodes[to].handle_heartbeat(self.now, member(node), &bytes);
                 }
             }

@@ -10,5 +10,6 @@ mod partition;
 mod policy;
 mod readmission;
 mod slow_etcd;
+mod starved;
 mod stranded;
 mod unrouted;

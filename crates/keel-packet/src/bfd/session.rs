@@ -32,6 +32,8 @@ pub struct Intervals {
 struct Heard {
     at: Duration,
     control: Control,
+    /// Whether a stall has restarted the detection timer since.
+    was_excused: bool,
 }
 
 /// One end of a session. Times count from any start, on a clock that never goes back.
@@ -122,16 +124,20 @@ impl Session {
     }
 
     /// [Excuses](Self::excuse) the other end if the caller's last `gap` between two polls was half the detection time.
+    /// Until it is heard again, a further stall excuses only its own length, or stalls could keep a dead session up for good.
     pub fn excuse_stall(&mut self, now: Duration, gap: Duration) {
-        if self.detection_time().is_some_and(|time| gap > time / 2) {
-            self.excuse(now);
+        let Some(time) = self.detection_time().filter(|&time| gap > time / 2) else { return };
+        match &mut self.heard {
+            // The caller slept for the first part of the gap.
+            Some(heard) if heard.was_excused => heard.at = now.min(heard.at + gap - time / 8),
+            _ => self.excuse(now),
         }
     }
 
     /// Restarts the detection timer. Call it after a stall, when the silence was ours.
     pub fn excuse(&mut self, now: Duration) {
         if let Some(heard) = &mut self.heard {
-            heard.at = now;
+            (heard.at, heard.was_excused) = (now, true);
         }
     }
 
@@ -140,7 +146,7 @@ impl Session {
         if ![0, self.discriminator].contains(&control.your_discriminator) {
             return;
         }
-        self.heard = Some(Heard { at: now, control: *control });
+        self.heard = Some(Heard { at: now, control: *control, was_excused: false });
         if control.is_final {
             (self.polling, self.confirmed) = (false, self.intervals);
         }
