@@ -56,6 +56,12 @@ pub trait Opinions {
         true
     }
 
+    /// Whether `peer` fell silent along with one that has been lost, as a whole zone does. In a large cluster most peers are
+    /// heard seldom, and count as in contact for a while yet.
+    fn is_missing(&self, _peer: NodeId) -> bool {
+        false
+    }
+
     /// The version of the policy that `peer` last said it has.
     fn policy_of(&self, _peer: NodeId) -> Option<u64> {
         None

@@ -103,7 +103,8 @@ fn an_excuse_restarts_the_detection_timer() {
 #[test]
 fn stalls_that_keep_coming_do_not_hide_a_dead_router() {
     let stall = Duration::from_millis(80);
-    for (runs_for, is_cut, stalls_until_down) in [(40, true, Some(2)), (0, true, Some(9)), (40, false, None)] {
+    for (runs_for, is_cut, stalls_until_down) in [(40, true, Some(2)), (0, true, Some(9)), (40, false, None)]
+    {
         let mut link = Link::up();
         link.is_cut = is_cut;
         let is_down_after_a_stall = |_: &u32| {

@@ -41,7 +41,6 @@ impl Control {
     pub(super) fn plan(&mut self, now: Time) {
         self.plan_at = now + RETRY;
         self.place();
-        self.review_reach(now);
         if self.is_calm(now) && !std::mem::replace(&mut self.provided, true) {
             let (held, more) = self.placement.burden(self.me.node, self.settings.copies, |_| true);
             self.actions.push_back(Action::Provide(held + more));
@@ -76,6 +75,7 @@ impl Control {
             }
         }
         self.propose(now, rewrites);
+        self.review_reach(now);
     }
 
     fn propose(&mut self, now: Time, rewrites: Vec<Rewrite>) {

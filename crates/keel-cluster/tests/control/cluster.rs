@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keel_cluster::testing::prove_paths;
-use keel_cluster::{Action, Control, Failover, Placement, Proposal, Registration, Settings};
+use keel_cluster::{
+    Action, Control, Failover, Placement, Proposal, Readiness, Registration, Settings, StoreReach,
+};
 use keel_state::testing::member;
 use keel_state::{Entry, Report, ShardId, Standing, Time};
 
@@ -17,6 +19,10 @@ pub struct Cluster {
     pub broken: Vec<[usize; 2]>,
     /// A node that is at fault for every broken pair. Only its writes are lost then.
     pub mute: Option<usize>,
+    /// If set, the writes of these nodes are made whatever is broken, and no others.
+    pub writers: Option<Vec<usize>>,
+    /// The nodes that have been out of the routes since the cluster came up.
+    pub withdrew: BTreeSet<usize>,
     /// Nodes take turns among this many.
     zones: Option<usize>,
     /// Whether nodes that ask for a placement are still waiting for it.
@@ -50,7 +56,13 @@ impl Cluster {
     }
 
     /// The failure timeout is no lower than `floor` milliseconds.
-    pub fn with_timeout(nodes: usize, copies: usize, shards: usize, zones: Option<usize>, floor: u64) -> Self {
+    pub fn with_timeout(
+        nodes: usize,
+        copies: usize,
+        shards: usize,
+        zones: Option<usize>,
+        floor: u64,
+    ) -> Self {
         let [heartbeat, min_timeout, max_timeout, rest] = [10, floor, 150, 0].map(Duration::from_millis);
         let (settings, now) =
             (Settings { shards, copies, heartbeat, min_timeout, max_timeout, rest }, Time::default());
@@ -61,6 +73,8 @@ impl Cluster {
             settings,
             broken: Vec::new(),
             mute: None,
+            writers: None,
+            withdrew: BTreeSet::new(),
             zones,
             placement_is_slow: false,
             not_watching: Vec::new(),
@@ -75,7 +89,9 @@ impl Cluster {
             (0..nodes).map(|node| Control::new(&cluster.registration(node), settings, now)).collect();
         (0..nodes).for_each(|node| cluster.register(&cluster.registration(node)));
         cluster.nodes.iter_mut().for_each(|node| node.handle_snapshot(now, now, &[]));
+        cluster.nodes.iter_mut().for_each(|node| node.set_store(StoreReach::Whole));
         cluster.run(2000);
+        cluster.withdrew.clear();
         cluster
     }
 
@@ -108,6 +124,7 @@ impl Cluster {
                     self.nodes[node].handle_heartbeat(self.now, member(from), &bytes);
                 }
                 self.nodes[node].tick(self.now, true);
+                self.withdrew.extend((self.nodes[node].readiness() == Readiness::Withdrawn).then_some(node));
                 while let Some(action) = self.nodes[node].poll_action() {
                     self.carry_out(node, action);
                 }
@@ -132,12 +149,15 @@ impl Cluster {
             }
             Action::ProbeStore if self.unanswered.is_none() => self.nodes[node].handle_probe_answer(self.now),
             Action::Propose(_) if let Some(count) = &mut self.unanswered => *count += 1,
-            Action::Propose(proposal)
-                if self.broken.iter().all(|&[_, slow]| node != self.mute.unwrap_or(slow)) =>
-            {
-                self.swap(proposal)
-            }
+            Action::Propose(proposal) if self.can_write(node) => self.swap(proposal),
             _ => {}
+        }
+    }
+
+    fn can_write(&self, node: usize) -> bool {
+        match &self.writers {
+            Some(writers) => writers.contains(&node),
+            None => self.broken.iter().all(|&[_, slow]| node != self.mute.unwrap_or(slow)),
         }
     }
 

@@ -31,3 +31,18 @@ fn a_failover_finds_a_backup_that_the_placement_does_not_know_yet() {
         cluster.map.iter().flatten().all(|entry| entry.owner == member(0) && entry.backups == [member(2)])
     );
 }
+
+/// Nodes that are not partners miss each other later. A failover must not name a backup that died with the rest.
+#[test]
+fn a_dead_zone_of_a_large_cluster_is_replaced_in_one_failover() {
+    for zones in [2, 6] {
+        let mut cluster = Cluster::with_timeout(48, 2, 96, Some(zones), 150);
+        cluster.dead = (0..48).step_by(zones).collect();
+        let took = (1..1000).find(|_| {
+            cluster.run(1);
+            let mut holders = cluster.map.iter().flatten().flat_map(Entry::holders);
+            holders.all(|holder| !cluster.dead.contains(&holder.node.index()))
+        });
+        assert!(took.is_some_and(|took| took <= 180), "{took:?} ms with {zones} zones");
+    }
+}

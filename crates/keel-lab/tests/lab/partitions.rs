@@ -40,10 +40,12 @@ fn flows_survive_a_split_down_the_middle() -> Result<()> {
     lab.cluster().split(&[0, 1], &[2, 3])?;
     traffic.wait_for_a_new_flow()?;
     wait::sleep(QUIET)?;
-    // Both sides have shards and stay in the routes, so every shard loses the flows that are sent to the other.
-    wait::until("every shard to be called stalled", || {
+    // That side leaves the routes, so no other shard loses a flow to it.
+    wait::until("its shards to be called stalled, and no others", || {
         let status = lab.cluster().status()?;
-        ensure!(status.shards_stalled == status.map.len(), "{:?}", status.stalls);
+        let beyond = status.map.iter().filter(|entry| ["n2", "n3"].contains(&entry.owner.as_str())).count();
+        ensure!((1..status.map.len() / 2).contains(&beyond), "{beyond} shards are on that side");
+        ensure!(status.shards_stalled == beyond, "{:?}", status.stalls);
         ensure!(status.stalls.iter().all(|stall| stall.cause == "partitioned"), "{:?}", status.stalls);
         Ok(())
     })?;

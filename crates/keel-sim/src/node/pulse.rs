@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_cluster::{Action, Placement, Readiness, Routers};
+use keel_cluster::{Action, Placement, Readiness, Routers, StoreReach};
 use keel_state::{Member, ShardId};
 use keel_worker::Command;
 
@@ -23,7 +23,9 @@ impl World {
         let (true_now, now) = (self.now, self.nodes[member.node.index()].clock(self.now));
         let is_large = self.nodes.len() > MANY_NODES;
         let is_unrouted = self.network.unrouted.contains(&member.node.index());
+        let store = if self.etcd.is_watched_by(member) { StoreReach::Whole } else { StoreReach::None };
         let process = self.running(member);
+        process.control.set_store(store);
         process.control.set_routers(if is_unrouted { Routers::Lost } else { Routers::Up });
         let is_mail = matches!(input, Input::Etcd(News::Entries(_)) | Input::Report(_) | Input::Paths(_));
         let (control, from_peer) = (&mut process.control, matches!(input, Input::Heartbeat(..)));
