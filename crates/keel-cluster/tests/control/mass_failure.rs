@@ -1,6 +1,6 @@
 //! Many nodes fail at once, as a zone of a large cluster does.
 
-use keel_cluster::Registration;
+use keel_cluster::{Registration, StoreReach};
 use keel_state::testing::{first_entry, member};
 use keel_state::{Entry, Epoch, ShardId};
 
@@ -45,4 +45,20 @@ fn a_dead_zone_of_a_large_cluster_is_replaced_in_one_failover() {
         });
         assert!(took.is_some_and(|took| took <= 180), "{took:?} ms with {zones} zones");
     }
+}
+
+/// A node whose main thread has hung still forwards. If many resigned, a fault that they share would stop all traffic.
+#[test]
+fn a_node_can_be_spared_only_while_most_of_its_peers_could_replace_it() {
+    let mut cluster = Cluster::new(6, 2, 12);
+    cluster.nodes[1].set_store(StoreReach::None);
+    cluster.dead.push(2);
+    cluster.run(200);
+    assert!(cluster.nodes[0].can_be_spared(cluster.now));
+    cluster.nodes[3].set_store(StoreReach::None);
+    cluster.run(20);
+    assert!(!cluster.nodes[0].can_be_spared(cluster.now));
+
+    let pair = Cluster::new(2, 2, 4);
+    assert!(!pair.nodes[0].can_be_spared(pair.now));
 }

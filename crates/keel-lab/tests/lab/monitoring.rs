@@ -69,7 +69,7 @@ fn a_kill_and_an_unplugged_node_are_plain_to_see() -> Result<()> {
 }
 
 /// A page's text, and then its status.
-fn get(lab: &TestLab, node: usize, page: &str) -> Result<String> {
+pub fn get(lab: &TestLab, node: usize, page: &str) -> Result<String> {
     let mut curl = command("curl");
     curl.args(["-sS", "--noproxy", "*", "--max-time", "10", "--write-out", "%{http_code}"]);
     lab.cluster().admin().run(curl.arg(format!("http://{}{page}", instance(node))))

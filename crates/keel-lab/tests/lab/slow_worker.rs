@@ -1,4 +1,4 @@
-//! A worker that is slow is warned of, and keeps its shards. One that has hung loses them.
+//! A worker that is slow is warned of, and keeps its shards. One that has hung loses them, as does a main thread.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -10,6 +10,7 @@ use nix::sys::ptrace;
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
 
+use crate::monitoring::get;
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::{TestLab, with_fixed_timers};
 
@@ -48,6 +49,22 @@ fn a_node_with_a_hung_worker_is_replaced() -> Result<()> {
     ptrace::detach(worker, None)?;
     outcome?;
     lab.expect_logged(VICTIM, "a worker has hung")?;
+    lab.wait_until_settled()?;
+    expect_promises_kept(&lab, traffic)
+}
+
+/// It would go on forwarding, but could write no failover when a partner died.
+#[test]
+fn a_node_whose_main_thread_has_hung_is_unhealthy_and_is_replaced() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let (traffic, main) = (start_load(&lab)?, lab.thread(VICTIM, "keel")?);
+    ptrace::seize(main, ptrace::Options::empty())?;
+    ptrace::interrupt(main)?;
+    let outcome = lab.cluster().wait_until_protected_without(VICTIM).and_then(|_| expect_service(&traffic));
+    let health = get(&lab, VICTIM, "/healthz");
+    ptrace::detach(main, None)?;
+    outcome?;
+    assert_eq!(health?, "a thread of the node does not answer\n503");
     lab.wait_until_settled()?;
     expect_promises_kept(&lab, traffic)
 }
