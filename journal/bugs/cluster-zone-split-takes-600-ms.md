@@ -1,0 +1,23 @@
+# cluster-zone-split-takes-600-ms
+
+## How it showed
+
+When the link between two zones failed, the zone without etcd's majority stayed in the routes for 600 ms, and dropped all that it drew.
+
+## Cause
+
+It waited two failure timeouts and 500 ms, so that the side which takes the shards would not leave too. In a cluster of over nine it first had to miss every node of the other zone, most of which are heard only by turns.
+
+## Fix
+
+It leaves 150 ms after the cut, or 75 ms after the failure timeout if that is later: 225 ms at the default ceiling. In a large cluster, a peer that fell silent along with a lost one, and has missed its turn, no longer counts as within reach.
+
+## Test
+
+`partition::a_zone_that_is_cut_off_leaves_in_time_at_any_timeout_and_the_other_never_does` in `keel-cluster`, with 4, 12 and 48 nodes. It was seen to fail with the fix switched off.
+
+## Cost
+
+If a failover takes longer than that, as with a slow etcd, the side that makes it leaves the routes too, and returns when it is written. That costs a new BFD handshake, and meanwhile stops any shards that the side still had.
+
+From about 200 nodes on, a peer's turn alone takes most of the 300 ms, so the zone leaves later than that.

@@ -1,0 +1,23 @@
+# daemon-hung-main-thread-unnoticed
+
+## How it showed
+
+As a lead, seen once: with a node's main thread frozen, `/healthz` said 200, and a peer's death stalled the shards that the two shared.
+
+## Cause
+
+That thread writes the node's failovers to etcd, and nothing watched it.
+
+## Fix
+
+The pulse thread does (`keel/src/node/main_thread.rs`), counting only the time in which the node ran. After 1 s `/healthz` says 503, and heartbeats say that the node does not reach etcd. After 2 s the node has itself replaced, as for a hung worker,
+and it returns when the thread does. It still forwards, so it does that only while most of its peers, and at least two, are heard and reach etcd. A hang that all nodes share therefore stops no traffic.
+
+## Test
+
+`slow_worker::a_node_whose_main_thread_has_hung_is_unhealthy_and_is_replaced` on a lab; `main_thread::tests` in `keel`; and `a_node_can_be_spared_only_while_most_of_its_peers_could_replace_it` in `keel-cluster`.
+
+## Cost
+
+The main thread wakes ten times a second. A partner that dies in the first 2 s of the hang, or before the node's shards have new copies, still stalls the shards that they share until the thread runs again.
+Such a node also answers no SIGTERM, which that thread handles.
