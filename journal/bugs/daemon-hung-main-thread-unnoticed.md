@@ -2,7 +2,7 @@
 
 ## How it showed
 
-As a lead, seen once: with a node's main thread frozen, `/healthz` said 200, and a peer's death stalled the shards that the two shared.
+As a lead, seen once: with a node's main thread frozen, `/healthz` said 200, and a peer's death stalled the shards that the two shared. It reproduced: with the thread stopped by ptrace and a peer killed 5 s later, 167 of 200 flows worked.
 
 ## Cause
 
@@ -16,6 +16,7 @@ and it returns when the thread does. It still forwards, so it does that only whi
 ## Test
 
 `slow_worker::a_node_whose_main_thread_has_hung_is_unhealthy_and_is_replaced` on a lab; `main_thread::tests` in `keel`; and `a_node_can_be_spared_only_while_most_of_its_peers_could_replace_it` in `keel-cluster`.
+These were not run without the fix. The reproduction was, and with the fix it gives 503, and 200 of 200 flows.
 
 ## Cost
 
