@@ -33,3 +33,4 @@ The first case says `mended`. `inbound::an_outsider_keeps_only_its_share_of_the_
 
 **Still open:** many flows to each subscriber fill the table's share, reserve and all, and then nobody is reached from outside. `refresh::open_bug_many_flows_to_each_subscriber_fill_the_tables_share_for_flows_from_outside` shows it.
 No fix was tried. A strict share cannot tell the scanner's flows from a peer's, so a remedy must evict unanswered ones, and nothing evicts today.
+It was later mended for a scanner with one address: see [nat-scanner-fills-inbound-share](nat-scanner-fills-inbound-share.md).

@@ -52,3 +52,5 @@ Changed tests:
 
 A new owner judges alike: the time, count and mark are in the record, and the counts are derived from records alone. The new tests take over before every review.
 The weighing above stands, except that nothing is ended while a third is free. docs/guarantees.md did not mention withheld refreshes beside its "expires early only if", and now does.
+
+The rule has since been replaced: see [nat-streams-taken-for-sweeps](nat-streams-taken-for-sweeps.md).

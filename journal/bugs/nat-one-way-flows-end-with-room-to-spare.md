@@ -25,3 +25,5 @@ Such a flow can also be removed before its last packet has left, so for output c
 ## Cost
 
 A sweep can now keep flows until two thirds of an address, table or quota are taken. With less free than that, slow one-way flows beyond their part still end, attack or not. Only the review is dearer.
+
+The rule has since been replaced: see [nat-streams-taken-for-sweeps](nat-streams-taken-for-sweeps.md).

@@ -38,3 +38,5 @@ With the fix, `tight` on the same seed had no such breach, and the case of the s
 - **Found, and open:** it does not take 16 ports. A miss is compared only with the one before, so a far end that goes on sending to two dead ports in turn is taken for a sweep, and with blocks short its live trickles are ended
   (`refresh::open_bug_a_far_end_that_goes_on_sending_to_two_ports_is_taken_for_a_sweep`). With one dead port the same test lost nothing. A fix must count distinct ports under a secret hash, and was not tried.
 - **By reading only:** the digest of a target is its port XOR its address, so a sweep can try one port of each of a shard's addresses for one miss. That is 15 free guesses for each address, and not for each shard.
+
+The rule has since been replaced: see [nat-streams-taken-for-sweeps](nat-streams-taken-for-sweeps.md).

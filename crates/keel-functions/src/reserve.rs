@@ -36,6 +36,11 @@ impl Reserve {
         (free <= self.size).then(|| self.assured.max(free / SHARE_OF_FREE))
     }
 
+    /// Whether over half of the reserve is among the `free`.
+    pub fn is_mostly_free(self, free: usize) -> bool {
+        2 * free > self.size
+    }
+
     /// Whether a subscriber who has `held` may have one more.
     #[inline]
     pub fn admits(self, held: usize, free: usize) -> bool {

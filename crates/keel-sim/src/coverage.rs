@@ -114,7 +114,6 @@ pub enum Situation {
     QuotaReached,
     TableFull,
     PortReused,
-    RefreshWithheld,
     FlowExpired,
     ForgedSegmentDroppedAfterTakeover,
     // Runs that start old.
@@ -162,7 +161,6 @@ pub enum Situation {
     ReleasedWhileCopyingLargeTable,
     LargeTableFull,
     KeptFromReserve,
-    RefreshWithheldInLargeTable,
     MassExpiry,
     MassExpiryAfterTakeover,
     ManySubscribers,

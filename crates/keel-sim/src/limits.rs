@@ -62,12 +62,12 @@ impl TableReserve {
     }
 }
 
-/// Whether flows from outside have their share of something that one more to `external` would need.
+/// Whether flows from outside have their share of something that one more from `remote` to `external` would need.
 /// `records` are all those of the shard.
 pub fn inbound_has_its_share(
     records: &[Flow],
     protocol: Protocol,
-    external: SocketAddrV4,
+    [external, remote]: [SocketAddrV4; 2],
     plan: &Plan,
 ) -> bool {
     let block_of = |end: SocketAddrV4| Some((*end.ip(), plan.block_around(end.port())?));
@@ -78,7 +78,11 @@ pub fn inbound_has_its_share(
 
     let share = (inbound.len() + plan.records_per_shard() - records.len()).div_ceil(INBOUND_PART);
     let held = inbound.iter().filter(|it| *it.inside().ip() == subscriber).count();
-    let of_table = is_kept_from(held, share, share.saturating_sub(inbound.len()));
+    let from_remote: Vec<_> = inbound.iter().filter(|it| it.remote().ip() == remote.ip()).collect();
+    let (free, is_first) =
+        (share.saturating_sub(inbound.len()), from_remote.iter().all(|it| *it.inside().ip() != subscriber));
+    let of_table =
+        is_kept_from(held.max(from_remote.len()), share, free) && !(is_first && 2 * free > share / 8);
 
     let known: BTreeSet<_> =
         records.iter().filter(|it| is_a_subscribers(it)).map(|it| *it.inside().ip()).collect();
@@ -112,8 +116,8 @@ pub fn inbound_has_its_share(
 
 /// Whether a packet from outside may leave the deadline of `flow` alone. `records` are all those of the shard.
 ///
-/// If the subscriber opened the flow, something that it needs must be short, and the outside must keep a part of that
-/// already. Otherwise flows from outside must have their share of the entries or blocks.
+/// Never if the subscriber opened the flow, since no traffic here sweeps. Otherwise flows from outside must have their
+/// share of the entries or blocks, and for a datagram those must be short.
 pub fn may_withhold_refresh(records: &[Flow], flow: &Flow, plan: &Plan) -> bool {
     let (subscriber, external, is_tcp) =
         (*flow.inside().ip(), flow.external(), flow.protocol() == Protocol::Tcp);
@@ -131,10 +135,8 @@ pub fn may_withhold_refresh(records: &[Flow], flow: &Flow, plan: &Plan) -> bool 
     let blocks = |is_counted: &dyn Fn(&Flow) -> bool| {
         records.iter().filter(|it| is_counted(it)).filter_map(block_of).collect::<BTreeSet<_>>().len()
     };
-    let flows = |is_counted: &dyn Fn(&Flow) -> bool| records.iter().filter(|it| is_counted(it)).count();
-    let is_limited = |rivals: usize, used: usize, whole: usize| match flow.opener() {
-        Side::Outside => INBOUND_PART * rivals >= whole,
-        Side::Inside => !is_tcp && 3 * whole.saturating_sub(used) < whole && 16 * rivals >= whole,
+    let is_limited = |rivals: usize, used: usize, whole: usize| {
+        INBOUND_PART * rivals >= whole && (is_tcp || 3 * whole.saturating_sub(used) < whole)
     };
 
     let is_own = |it: &Flow| *it.inside().ip() == subscriber;
@@ -150,12 +152,5 @@ pub fn may_withhold_refresh(records: &[Flow], flow: &Flow, plan: &Plan) -> bool 
             blocks(&Flow::holds_port),
             (65_536 - first) / (last - first + 1),
         );
-    let of_table =
-        is_limited(flows(&|it| is_rival(it) && it != flow), records.len(), plan.records_per_shard());
-    let of_quota = is_limited(
-        flows(&|it| is_rival(it) && it != flow && is_own(it)),
-        flows(&|it| it.is_flow() && !it.is_resting() && it.opener() == Side::Inside && is_own(it)),
-        plan.flow_limit() as usize,
-    );
-    of_entries || of_blocks || flow.opener() == Side::Inside && (of_table || of_quota)
+    flow.opener() == Side::Outside && (of_entries || of_blocks)
 }

@@ -3,29 +3,17 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use keel_functions::{DropReason, Flow, Middlebox, Note, Occupancy, Parsed, Protocol};
+use keel_functions::{DropReason, Flow, Middlebox, Note, Occupancy, Parsed};
 use keel_state::testing::table_of;
 use keel_state::{
     Classified, Fate, InPlace, NetworkFunction, Record, ShardId, ShardTime, Side, Slot, Transaction,
 };
 
-use crate::limits::{LARGEST_OPENING, TableReserve, may_withhold_refresh};
+use crate::limits::{LARGEST_OPENING, TableReserve};
 use crate::old::{self, Boundaries};
 use crate::setup::{Setup, Traffic};
 use crate::traffic::PacketId;
 use crate::{bulk, mixed, plain};
-
-/// In a table with more slots, only one withheld refresh in this many is held against the records, since that reads them all.
-const FULLY_CHECKED: usize = 2048;
-
-/// Whether a packet of plain or bulk traffic that passed was allowed to prolong its flow. A segment always must be.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Refresh {
-    Given,
-    Withheld,
-    /// The owner's records show no shortage that would allow it.
-    WithheldWrongly,
-}
 
 pub enum Deed {
     /// A worker looked at a packet.
@@ -36,7 +24,6 @@ pub enum Deed {
         packet: Option<(PacketId, Result<Fate, DropReason>)>,
         before: Option<Flow>,
         after: Option<Flow>,
-        refresh: Refresh,
     },
     /// With mixed traffic there are only these three: a worker looked at a packet that came from this side,
     Steered(Side, Vec<u8>),
@@ -62,7 +49,6 @@ pub struct Outcome {
     pub backlog: usize,
     /// Whether it was refused while its subscriber had no right to the table's reserve.
     pub is_kept_from_reserve: bool,
-    pub refresh: Refresh,
 }
 
 #[derive(Clone, Copy)]
@@ -98,26 +84,6 @@ impl Spy {
         }
     }
 
-    fn withheld(&self) -> u64 {
-        self.middlebox.notes().get(Note::RefreshesWithheld)
-    }
-
-    /// For the packet that has left `flow` as it is. So many had been [withheld](Self::withheld) `before` it.
-    fn refresh(&self, state: &State<'_>, before: u64, flow: Option<Flow>) -> Refresh {
-        let Some(flow) = flow.filter(|it| self.withheld() > before && it.protocol() != Protocol::Tcp) else {
-            return Refresh::Given;
-        };
-        let table = table_of(state);
-        if table.capacity() > FULLY_CHECKED && !before.is_multiple_of(FULLY_CHECKED as u64) {
-            return Refresh::Withheld;
-        }
-        let records: Vec<_> = table.records_from(Slot(0)).map(|(_, it)| *it).collect();
-        match may_withhold_refresh(&records, &flow, self.middlebox.plan()) {
-            true => Refresh::Withheld,
-            false => Refresh::WithheldWrongly,
-        }
-    }
-
     fn process_bulk(
         &mut self,
         state: &mut State<'_>,
@@ -125,7 +91,6 @@ impl Spy {
         found: Option<Slot>,
         packet: &mut [u8],
     ) -> Result<Fate, DropReason> {
-        let withheld = self.withheld();
         let fate = self.middlebox.process(state, &class.parsed, found, packet);
         let slot = found.or_else(|| state.find(class.index, class.key));
         let verdict =
@@ -138,17 +103,8 @@ impl Spy {
             && subscriber
                 .zip(self.reserve.as_mut())
                 .is_some_and(|(it, reserve)| reserve.excludes(it, table_of(state)));
-        let refresh = self.refresh(state, withheld, verdict.ok().map(|(_, it)| it));
-        let outcome = Outcome {
-            flow,
-            id,
-            shard: state.shard(),
-            verdict,
-            vacancies,
-            backlog,
-            is_kept_from_reserve,
-            refresh,
-        };
+        let outcome =
+            Outcome { flow, id, shard: state.shard(), verdict, vacancies, backlog, is_kept_from_reserve };
         self.notebook.borrow_mut().push(Deed::Processed(outcome));
         fate
     }
@@ -165,9 +121,10 @@ impl Spy {
         let (id, is_fragment, before) = (mixed::id_of(packet), mixed::is_fragment(packet), reassembled(self));
         let assigned = |spy: &Self| spy.middlebox.notes().get(Note::BlocksAssigned);
         let assigned_before = assigned(self);
-        let withheld_before = self.withheld();
+        let withheld = |spy: &Self| spy.middlebox.notes().get(Note::RefreshesWithheld);
+        let withheld_before = withheld(self);
         let verdict = self.middlebox.process(state, parsed, found, packet);
-        let is_withheld = self.withheld() > withheld_before;
+        let is_withheld = withheld(self) > withheld_before;
         if let Some(old) = self.old.filter(|_| assigned(self) > assigned_before) {
             old::age_log(state, old);
         }
@@ -271,14 +228,12 @@ impl NetworkFunction for Spy {
                 vacancies: usize::MAX,
                 backlog: 0,
                 is_kept_from_reserve: false,
-                refresh: Refresh::Given,
             }),
             _ => Deed::Ran {
                 shard,
                 packet: Some((plain::id_of(packet), Ok(Fate::Leaves(side)))),
                 before: Some(before),
                 after: Some(after),
-                refresh: Refresh::Given,
             },
         });
         Some(side)
@@ -296,7 +251,7 @@ impl NetworkFunction for Spy {
             Traffic::Bulk(_) => return self.process_bulk(state, class, found, packet),
             Traffic::Plain => {}
         }
-        let (before, withheld) = (found.map(|slot| state.get(slot)), self.withheld());
+        let before = found.map(|slot| state.get(slot));
         let verdict = self.middlebox.process(state, &class.parsed, found, packet);
         let slot = state.find(class.index, class.key);
         if let Some((slot, old)) = slot.zip(self.old) {
@@ -308,7 +263,6 @@ impl NetworkFunction for Spy {
             packet: Some((plain::id_of(packet), verdict)),
             before,
             after,
-            refresh: self.refresh(state, withheld, after),
         });
         verdict
     }
@@ -332,7 +286,6 @@ impl NetworkFunction for Spy {
             packet: None,
             before: Some(before),
             after,
-            refresh: Refresh::Given,
         });
     }
 }

@@ -51,7 +51,8 @@ impl Middlebox {
             if ended.is_none() && state.vacancies() == 0 {
                 return Err(DropReason::TableFull);
             }
-            let has_room = replaced.is_some() || self.inbound_has_room(state, subscriber);
+            let has_room =
+                replaced.is_some() || self.inbound_has_room(state, *headers.source.ip(), subscriber);
             return if has_room { Ok(None) } else { Err(DropReason::InboundShare) };
         }
         self.check_quota(own, limits.live_flows, headers, replaced)?;
@@ -102,12 +103,17 @@ impl Middlebox {
         (self.plan.limits.inbound_share * (used_by_inbound + free) as f64).ceil() as usize
     }
 
+    /// The reserve is for flows between a subscriber and a remote address that both have few. So a flood at some subscribers
+    /// leaves the others reachable, and a flood from some addresses leaves room for the others. Half of it may also go to
+    /// the first flow between any two, or else a flood at every subscriber would keep everybody out.
     #[inline(never)]
-    fn inbound_has_room(&self, state: &State<'_>, subscriber: Ipv4Addr) -> bool {
+    fn inbound_has_room(&self, state: &State<'_>, remote: Ipv4Addr, subscriber: Ipv4Addr) -> bool {
         let (occupancy, limit) = (state.derived(), self.inbound_limit(state));
-        let held = occupancy.inbound().of(subscriber).total() as usize;
-        // A flood at some subscribers must leave the others reachable.
-        Reserve::new(limit, 0.0).admits(held, limit.saturating_sub(occupancy.inbound().flows()))
+        let (inbound, visitors) = (occupancy.inbound(), occupancy.visitors());
+        let (reserve, free) = (Reserve::new(limit, 0.0), limit.saturating_sub(inbound.flows()));
+        let held = visitors.flows_of(remote).max(inbound.of(subscriber).total() as usize);
+        reserve.admits(held, free)
+            || reserve.is_mostly_free(free) && !visitors.has_reached(remote, subscriber)
     }
 
     /// Each of a subscriber's flows from outside may keep another of its ports, and `nat.block_limit` may allow it few.

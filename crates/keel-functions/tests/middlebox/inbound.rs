@@ -60,7 +60,9 @@ fn an_outsider_gets_its_share_of_the_table_and_no_more() {
 fn the_share_is_of_what_subscribers_leave() {
     let mut rig = Rig::new(&format!("{ACCEPT}nat.enabled = false\nflows.max = 1000"));
     let victims = open_all(&mut rig, 0..800);
-    assert_eq!(flood(&mut rig, &victims, 1), (50, Some(InboundShare)));
+    let peers = (0..).map(|n| SocketAddrV4::new(Ipv4Addr::from_bits(0xc613_0001 + n), 1000));
+    let verdicts: Vec<_> = peers.zip(victims).map(|(peer, to)| rig.inbound(&udp(peer, to)).err()).collect();
+    assert_eq!(verdicts, [vec![None; 50], vec![Some(InboundShare); 750]].concat());
     open_all(&mut rig, 800..950);
 }
 
@@ -108,8 +110,8 @@ fn an_outsider_keeps_only_its_share_of_the_blocks_and_entries_of_subscribers_who
     for (limit, (share, kept)) in limits.into_iter().flat_map(|limit| shares.map(|share| (limit, share))) {
         let mut rig = Rig::new(&format!("{OPEN}{limit}\n{share}"));
         let victims = open_all(&mut rig, 0..20);
-        // All are reached for as long as their own flows last.
-        for reached in [20, 20, kept, kept] {
+        // All are reached for as long as their own flows last, and each packet in that time has its whole timeout.
+        for reached in [20, 20, 20, kept, kept] {
             assert_eq!(flood(&mut rig, &victims, 1).0, reached, "{limit}");
             rig.wait(250.0);
             rig.take_over();

@@ -1,6 +1,6 @@
 //! A sweep from outside keeps few flows, and a stream that only the far end sends on goes on.
 
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use keel_functions::DropReason::InboundShare;
 
@@ -13,7 +13,7 @@ const OPEN: &str =
     "nat.mapping = 'endpoint-independent'\nnat.filtering = 'endpoint-independent'\nnat.first_port = 64256\n";
 const NO_NAT: &str =
     "nat.enabled = false\nfirewall.rules = [{ action = 'accept', direction = 'in' }]\nsubscribers.max = 20\n";
-const STRANGER: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::new(192, 0, 2, 66), 66);
+const STRANGER: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 66), 66);
 
 fn sweep(rig: &mut Rig, packet: fn(SocketAddrV4, SocketAddrV4) -> Vec<u8>) {
     for port in 64512..=u16::MAX {
@@ -49,10 +49,13 @@ fn a_sweep_leaves_room_for_everybody_and_a_faster_stream_outlasts_it() {
 #[test]
 fn a_sweep_leaves_a_subscriber_its_quota_and_the_shard_its_table() {
     for (limit, subscribers) in [("subscribers.flow_limit = 16", 1), ("flows.max = 160", 10)] {
-        let (mut rig, mut opened) = (Rig::new(&format!("nat.enabled = false\n{limit}")), Vec::new());
+        let mut rig = Rig::new(&format!("nat.enabled = false\n{limit}"));
         for round in 0..40 {
-            opened.extend((0..subscribers).map(|n| rig.open(subscriber(n, round + 1)).expect(limit)));
-            opened.iter().for_each(|&to| _ = rig.inbound(&udp(SERVER, to)));
+            (0..subscribers).for_each(|n| _ = rig.open(subscriber(n, round + 1)).expect(limit));
+            // It is blind, and so tries the ports that have no flow too.
+            for port in 1..=60 {
+                (0..subscribers).for_each(|n| _ = rig.inbound(&udp(SERVER, subscriber(n, port))));
+            }
             rig.wait(200.0);
         }
     }
@@ -92,8 +95,7 @@ fn with_every_block_taken_no_trickle_is_ended_unless_its_own_far_end_guesses_por
 }
 
 #[test]
-#[should_panic = "a stream was ended"]
-fn open_bug_trickles_that_fill_a_subscribers_quota_are_ended() {
+fn trickles_that_fill_a_subscribers_quota_go_on() {
     let mut rig = Rig::new("subscribers.flow_limit = 16");
     let ends: Vec<_> = (1..=16).map(|port| rig.open(subscriber(0, port)).unwrap()).collect();
     for _ in 0..10 {
@@ -212,8 +214,7 @@ fn an_answer_within_half_a_timeout_prolongs_its_flow_however_short_room_is() {
 }
 
 #[test]
-#[should_panic = "a peer is kept out"]
-fn open_bug_many_flows_to_each_subscriber_fill_the_tables_share_for_flows_from_outside() {
+fn many_flows_to_each_subscriber_leave_room_for_a_peer() {
     let mut rig = Rig::new(&format!("{}flows.max = 2000", OPEN.replace("64256", "1024")));
     let ends: Vec<_> = (0..20).map(|n| rig.open(subscriber(n, 1)).unwrap()).collect();
     for port in 1..50 {
@@ -222,10 +223,8 @@ fn open_bug_many_flows_to_each_subscriber_fill_the_tables_share_for_flows_from_o
     assert!(ends.iter().all(|&to| rig.inbound(&udp(with_port(SERVER, 9), to)).is_ok()), "a peer is kept out");
 }
 
-/// The sketch tells a miss only from the one before it, so two ports in turn pass for many.
 #[test]
-#[should_panic = "a trickle is ended"]
-fn open_bug_a_far_end_that_goes_on_sending_to_two_ports_is_taken_for_a_sweep() {
+fn a_far_end_that_goes_on_sending_to_two_ports_is_not_taken_for_a_sweep() {
     let mut rig = Rig::new(SMALL_POOL);
     let ends: Vec<_> = (0..126).map(|n| rig.open(subscriber(n, 1)).unwrap()).collect();
     let unused = (64512..=u16::MAX).map(|port| with_port(ends[0], port)).filter(|end| !ends.contains(end));
@@ -235,4 +234,129 @@ fn open_bug_a_far_end_that_goes_on_sending_to_two_ports_is_taken_for_a_sweep() {
         gone.iter().for_each(|&to| assert!(rig.inbound(&udp(SERVER, to)).is_err()));
         assert!(ends.iter().all(|&to| rig.inbound(&udp(SERVER, to)).is_ok()), "a trickle is ended");
     }
+}
+
+/// With a flow on each of the 128 blocks.
+fn full_address() -> (Rig, Vec<SocketAddrV4>) {
+    let mut rig = Rig::new(SMALL_POOL);
+    let ends = (0..128).map(|n| rig.open(subscriber(n, 1)).unwrap()).collect();
+    (rig, ends)
+}
+
+fn stranger(n: u32) -> SocketAddrV4 {
+    SocketAddrV4::new(Ipv4Addr::from_bits(0xc613_0001 + n), 66)
+}
+
+#[test]
+fn trickles_that_fill_the_table_go_on_and_new_flows_are_refused() {
+    let mut rig = Rig::new("flows.max = 128");
+    let ends: Vec<_> = (0..128).filter_map(|n| rig.open(subscriber(n, 1)).ok()).collect();
+    trickle(&mut rig, &ends, "a full table", |rig| assert!(rig.open(subscriber(200, 1)).is_err()));
+}
+
+#[test]
+fn a_far_end_with_more_dead_ports_than_streams_is_not_taken_for_a_sweep() {
+    let (mut rig, ends) = full_address();
+    let unused = (64512..=u16::MAX).map(|port| with_port(ends[0], port)).filter(|end| !ends.contains(end));
+    let gone: Vec<_> = unused.take(200).collect();
+    trickle(&mut rig, &ends, "200 dead ports", |rig| {
+        gone.iter().for_each(|&to| assert!(rig.inbound(&udp(SERVER, to)).is_err()));
+    });
+}
+
+#[test]
+fn no_far_end_is_blamed_for_the_misses_of_others() {
+    let (mut rig, ends) = full_address();
+    for round in 0..3 {
+        rig.wait(200.0);
+        for n in 0..150_000 {
+            _ = rig.inbound(&udp(stranger(n), with_port(ends[0], 1 + (n % 1000) as u16)));
+        }
+        assert!(ends.iter().all(|&to| rig.inbound(&udp(SERVER, to)).is_ok()), "round {round}");
+    }
+}
+
+#[test]
+fn trickles_that_ran_before_a_sweep_in_their_own_far_ends_name_outlast_it() {
+    let (mut rig, ends) = full_address();
+    trickle(&mut rig, &ends, "before", |_| {});
+    trickle(&mut rig, &ends, "during", |rig| sweep(rig, udp));
+}
+
+/// Its misses are not replicated, and on this address it hits more often than it misses.
+#[test]
+fn a_sweep_of_a_crowded_address_does_not_pass_for_streams_after_a_takeover() {
+    let mut rig = Rig::new(SMALL_POOL);
+    (0..720).for_each(|n| assert!(rig.open(subscriber(n / 8, 1 + n as u16)).is_ok()));
+    for round in 0..12 {
+        rig.wait(160.0);
+        if round % 3 == 0 {
+            rig.take_over();
+        }
+        sweep(&mut rig, udp);
+    }
+    (100..140).for_each(|n| assert!(rig.open(subscriber(n, 1)).is_ok(), "bystander {n}"));
+}
+
+/// Each of so many subscribers opens a mapping, to which a peer then opens a flow.
+fn listeners(subscribers: u32) -> (Rig, Vec<SocketAddrV4>) {
+    let mut rig = Rig::new(OPEN);
+    let ends: Vec<_> =
+        (0..subscribers).map(|n| rig.outbound(&udp(subscriber(n, 1), STRANGER)).unwrap()).collect();
+    ends.iter().for_each(|&to| assert!(rig.inbound(&udp(SERVER, to)).is_ok()));
+    (rig, ends)
+}
+
+#[test]
+fn trickles_that_the_outside_opened_go_on_while_there_is_room_or_their_subscribers_are_there() {
+    let (mut rig, ends) = listeners(13);
+    trickle(&mut rig, &ends, "13 of 20 blocks", |_| {});
+    let (mut rig, ends) = listeners(20);
+    trickle(&mut rig, &ends, "every block", |rig| {
+        (0..20).for_each(|n| assert!(rig.open(subscriber(n, 2)).is_ok()));
+    });
+}
+
+/// Packet for packet, this is also a scanner that keeps the whole address from everybody.
+#[test]
+#[should_panic = "their subscribers are silent, round"]
+fn open_bug_trickles_that_the_outside_opened_on_every_block_are_ended() {
+    let (mut rig, ends) = listeners(20);
+    trickle(&mut rig, &ends, "their subscribers are silent", |_| {});
+}
+
+/// Packet for packet, this is also a sweep of queries that were answered long ago.
+#[test]
+#[should_panic = "during a sweep, round"]
+fn open_bug_trickles_that_begin_during_a_sweep_in_their_own_far_ends_name_are_ended() {
+    let (mut rig, ends) = full_address();
+    rig.wait(150.0);
+    sweep(&mut rig, udp);
+    trickle(&mut rig, &ends, "during a sweep", |rig| sweep(rig, udp));
+}
+
+/// So many subscribers have an open mapping, in a table whose share for the outside is under 500.
+fn reachable(subscribers: u32) -> (Rig, Vec<SocketAddrV4>) {
+    let mut rig = Rig::new(&format!("{}flows.max = 2000", OPEN.replace("64256", "1024")));
+    let ends = (0..subscribers).map(|n| rig.open(subscriber(n, 1)).unwrap()).collect();
+    (rig, ends)
+}
+
+#[test]
+fn one_address_that_opens_few_flows_to_each_of_many_subscribers_leaves_room_for_peers() {
+    let (mut rig, ends) = reachable(400);
+    for port in 1..5 {
+        ends.iter().for_each(|&to| _ = rig.inbound(&udp(with_port(STRANGER, port), to)));
+    }
+    rig.take_over();
+    (390..400).for_each(|n| assert!(rig.inbound(&udp(stranger(n), ends[n as usize])).is_ok(), "peer {n}"));
+}
+
+/// Its first packets are those of as many peers.
+#[test]
+#[should_panic = "a peer is kept out"]
+fn open_bug_a_scan_from_many_addresses_fills_the_tables_share_for_flows_from_outside() {
+    let (mut rig, ends) = reachable(20);
+    (0..1000).for_each(|n| _ = rig.inbound(&udp(stranger(n), ends[n as usize % 20])));
+    assert!(rig.inbound(&udp(with_port(SERVER, 9), ends[0])).is_ok(), "a peer is kept out");
 }

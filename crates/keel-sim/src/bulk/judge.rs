@@ -12,7 +12,7 @@ use crate::mixed::{Log, Use};
 use crate::plain::{ends, id_of};
 use crate::scene::Scene;
 use crate::setup::{Dimensions, Setup};
-use crate::spy::{Deed, Outcome, Refresh};
+use crate::spy::{Deed, Outcome};
 use crate::traffic::{PacketId, TTL};
 use crate::{Nanos, Promise, Situation, Verdict, broken};
 
@@ -25,10 +25,9 @@ const ROUNDS_IN_A_WRAP: u32 = 9;
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Known {
     sent: PacketId,
-    /// The last round in which a packet that prolonged it was released, or accepted.
+    /// The last round in which a packet was released, accepted, or refused for want of room.
     pub released_in: u32,
     pub accepted_in: u32,
-    /// The same for one that was refused for want of room, or released without prolonging it.
     refused_in: u32,
     /// The round since which it has been live without a break.
     live_since: u32,
@@ -44,7 +43,6 @@ struct Accepted {
     slot: Slot,
     packets: u64,
     at: Nanos,
-    prolongs: bool,
 }
 
 /// All that is known of bulk traffic.
@@ -130,11 +128,10 @@ impl Bulk {
 
     /// Promises 2 and 4: the rightful owner has each live flow, with its mapping and all that was counted.
     fn witness_packet(&mut self, outcome: Outcome, scene: &mut Scene<'_>) -> Verdict {
-        let Outcome { flow, id, shard, verdict, vacancies, backlog, is_kept_from_reserve, refresh } = outcome;
+        let Outcome { flow, id, shard, verdict, vacancies, backlog, is_kept_from_reserve } = outcome;
         let (known, capacity) = (self.flows[flow], scene.plan.records_per_shard());
         let is_live = self.is_recent(known.released_in);
         let is_right = match verdict {
-            _ if refresh == Refresh::WithheldWrongly => false,
             _ if scene.is_deposed(shard) => true,
             Ok((_, record)) if is_live => {
                 Some(record.external()) == known.external && record.packets() > known.packets
@@ -157,13 +154,8 @@ impl Bulk {
             scene.coverage.add(Situation::KeptFromReserve, is_kept_from_reserve.into());
             return Ok(());
         };
-        let prolongs = refresh == Refresh::Given;
-        if prolongs {
-            self.flows[flow].accepted_in = self.round;
-        }
-        scene.coverage.add(Situation::RefreshWithheldInLargeTable, (!prolongs && capacity > LARGE).into());
-        self.accepted
-            .insert((flow, id), Accepted { shard, slot, packets: record.packets(), at: scene.now, prolongs });
+        self.flows[flow].accepted_in = self.round;
+        self.accepted.insert((flow, id), Accepted { shard, slot, packets: record.packets(), at: scene.now });
         Ok(())
     }
 
@@ -191,9 +183,6 @@ impl Bulk {
         let Some(accepted) = self.accepted.remove(&(flow, id)) else {
             return wrong(self, Promise::FailClosed, "without having been accepted, or twice");
         };
-        if !accepted.prolongs && from == Side::Inside {
-            return wrong(self, Promise::Survival, "without prolonging it");
-        }
         if scene.heard_at < accepted.at || !may_be_on_a_backup(flow, &accepted, scene) {
             return wrong(self, Promise::OutputCommit, "although no other node has its state");
         }
@@ -210,11 +199,8 @@ impl Bulk {
 
         let is_inherited = is_live && known.owner != Some(scene.member);
         let (live_since, packets) = if is_live { (known.live_since, known.packets) } else { (self.round, 0) };
-        let (released_in, refused_in) =
-            if accepted.prolongs { (self.round, known.refused_in) } else { (known.released_in, self.round) };
         self.flows[flow] = Known {
-            released_in,
-            refused_in,
+            released_in: self.round,
             live_since,
             external: Some(external),
             packets: packets.max(accepted.packets),
@@ -250,15 +236,9 @@ impl Bulk {
         let (inside, round) = (self.hosts.inside(flow), self.round);
         let [first, _] = scene.plan.block_around(external.port()).unwrap_or_default();
         let block = SocketAddrV4::new(*external.ip(), first);
-        let port = (Hosts::is_tcp(flow), external);
-        let port_was = self.ports.get(&port).copied();
-        let block_was = self.blocks.get(&block).copied();
-        let address_was = self.addresses.get(inside.ip()).copied();
-        if packet.prolongs {
-            self.ports.insert(port, (flow, round));
-            self.blocks.insert(block, (*inside.ip(), round));
-            self.addresses.insert(*inside.ip(), (*external.ip(), round));
-        }
+        let port_was = self.ports.insert((Hosts::is_tcp(flow), external), (flow, round));
+        let block_was = self.blocks.insert(block, (*inside.ip(), round));
+        let address_was = self.addresses.insert(*inside.ip(), (*external.ip(), round));
         let is_same = |other| other == flow || self.shares_ports && self.hosts.inside(other) == inside;
         if port_was.is_some_and(|(other, used_in)| !is_same(other) && used_in + self.kept_for >= round)
             || block_was

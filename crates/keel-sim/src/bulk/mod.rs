@@ -2,8 +2,7 @@
 //!
 //! A run is a few *rounds*. Before each, the clocks leap ahead by more than half the flows' timeout. So a flow that
 //! spoke in this round or the last must be live, and any other must expire: the judge needs no other clock, and only a
-//! few bytes for each flow. In each round the flows speak while faults strike, and then the tables are audited. A datagram
-//! from outside does not count as speaking if its refresh is withheld, which the owner's records must justify.
+//! few bytes for each flow. In each round the flows speak while faults strike, and then the tables are audited.
 
 mod audit;
 mod hosts;

@@ -215,7 +215,9 @@ impl Mixed {
             }
             Err(DropReason::InboundShare) => {
                 let protocol = if is_tcp { Protocol::Tcp } else { Protocol::Udp };
-                live.is_none() && is_knock && inbound_has_its_share(records, protocol, local, scene.plan)
+                live.is_none()
+                    && is_knock
+                    && inbound_has_its_share(records, protocol, [local, remote], scene.plan)
             }
             Err(reason) => live.is_none() && is_lack_of_room(reason),
         };

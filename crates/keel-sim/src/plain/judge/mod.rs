@@ -19,7 +19,7 @@ use super::packet::Packet;
 use crate::node::Process;
 use crate::scene::Scene;
 use crate::setup::{Setup, Timeouts};
-use crate::spy::{Deed, Refresh};
+use crate::spy::Deed;
 use crate::timeline::Timeline;
 use crate::traffic::PacketId;
 use crate::{Nanos, Promise, SECOND, Situation, Verdict, broken};
@@ -39,12 +39,11 @@ struct Version {
     /// How many times the shard had lost its state.
     era: u32,
     writer: (Member, usize, Epoch),
-    /// When the last packet was processed, and its place in the order of arrival.
+    /// When the last packet was processed, and how far clocks had jumped by then.
     at: Nanos,
-    arrival: usize,
-    /// When the last that prolonged the flow was, and how far clocks had jumped by then.
-    prolonged_at: Nanos,
     jumped: Nanos,
+    /// That packet's place in the order of arrival.
+    arrival: usize,
     /// The nodes that are known to have applied it, or a later version.
     applied_by: Vec<NodeId>,
 }
@@ -73,9 +72,6 @@ pub struct Judge {
     timed_out_on_deposed: Vec<(VersionId, Member, LogPosition)>,
     /// Versions that were taken to be an earlier one with the same bytes when they expired. None may be released afterwards.
     taken_for_twin: Vec<VersionId>,
-    /// Versions that did not prolong their flow and have been removed, each with the batch that removed it. That can come
-    /// before the packet has left.
-    removed: Vec<(VersionId, LogPosition)>,
     /// New flows for which there was no room.
     pub refusals: usize,
     /// What each flow's packets and bytes count from.
@@ -94,7 +90,6 @@ impl Judge {
             ports: HashMap::new(),
             timed_out_on_deposed: Vec::new(),
             taken_for_twin: Vec::new(),
-            removed: Vec::new(),
             refusals: 0,
             head_start: [0; 2],
         }
@@ -159,16 +154,6 @@ impl Judge {
         {
             self.note_applied(process.member.node, worker.adopted[&shard].epoch, record);
         }
-        for at in 0..self.removed.len() {
-            let (id, batch) = self.removed[at];
-            let Version { shard: its_shard, flow, .. } = self.versions[id];
-            if its_shard == shard
-                && inside.is_none_or(|it| it == flow.inside)
-                && worker.core.engine.has_batch(shard, batch)
-            {
-                self.note_version_applied(process.member.node, Some(id));
-            }
-        }
     }
 
     /// `replayed` packets are those that a worker takes up again after making them wait.
@@ -181,7 +166,7 @@ impl Judge {
                 }
                 Ok(())
             }
-            Deed::Ran { shard, packet, before, after, refresh } => {
+            Deed::Ran { shard, packet, before, after } => {
                 let basis = before
                     .map(|record| {
                         self.basis_of(&record, scene.member, scene.adopted[&shard].epoch).ok_or(record)
@@ -203,26 +188,11 @@ impl Judge {
                     }
                 }
                 match packet {
-                    Some((id, verdict)) => {
-                        self.witness_packet(shard, id, verdict, basis, after, scene)?;
-                        match basis.zip(before).filter(|_| refresh != Refresh::Given) {
-                            Some((basis, record)) => self.witness_withholding(
-                                id,
-                                self.first_writing(basis, &record, scene),
-                                refresh,
-                                scene,
-                            ),
-                            None => Ok(()),
-                        }
-                    }
+                    Some((id, verdict)) => self.witness_packet(shard, id, verdict, basis, after, scene),
                     None => {
                         let (basis, record) = basis.zip(before).expect("only a record expires");
                         let first = self.first_writing(basis, &record, scene);
                         self.taken_for_twin.extend((first != basis).then_some(basis));
-                        let Version { at, prolonged_at, .. } = self.versions[basis];
-                        if after.is_none() && prolonged_at < at {
-                            self.removed.push((basis, newest_batch(shard, scene)));
-                        }
                         self.witness_expiry(first, after, scene)
                     }
                 }
@@ -244,26 +214,6 @@ impl Judge {
             id < basis && theirs.era == ours.era && theirs.writer.2 != ours.writer.2
         };
         alike.find(is_rival).filter(|_| !self.released.contains_key(&record.inside())).unwrap_or(basis)
-    }
-
-    /// The packet that has just been judged has left its flow the deadline of `basis`.
-    fn witness_withholding(
-        &mut self,
-        id: PacketId,
-        basis: VersionId,
-        refresh: Refresh,
-        scene: &mut Scene<'_>,
-    ) -> Verdict {
-        let (Sent { from, packet, version, .. }, old) = (&self.sent[usize::from(id)], &self.versions[basis]);
-        let Some((version, _)) = version.filter(|_| *from == Side::Outside && refresh == Refresh::Withheld)
-        else {
-            return broken(Promise::Survival, format!("{packet:?} did not prolong {:?}", old.flow));
-        };
-        let Version { prolonged_at, jumped, .. } = *old;
-        let version = &mut self.versions[version];
-        (version.prolonged_at, version.jumped) = (prolonged_at, jumped);
-        scene.coverage.reach(Situation::RefreshWithheld);
-        Ok(())
     }
 
     fn witness_expiry(&mut self, basis: VersionId, after: Option<Flow>, scene: &Scene<'_>) -> Verdict {
@@ -376,7 +326,6 @@ impl Judge {
                 era,
                 writer,
                 at,
-                prolonged_at: at,
                 jumped,
                 arrival,
                 applied_by,
@@ -422,10 +371,7 @@ impl Judge {
     }
 
     fn note_applied(&mut self, node: NodeId, epoch: Epoch, record: &Flow) {
-        self.note_version_applied(node, self.version_of(record, epoch));
-    }
-
-    fn note_version_applied(&mut self, node: NodeId, mut next: Option<VersionId>) {
+        let mut next = self.version_of(record, epoch);
         while let Some(version) =
             next.map(|at| &mut self.versions[at]).filter(|version| !version.applied_by.contains(&node))
         {
@@ -444,11 +390,11 @@ impl Judge {
     /// The earliest that a flow may expire, if this is its last packet. Clocks drift by less than a thousandth.
     fn lives_until(&self, version: &Version, timeline: &Timeline) -> Nanos {
         let (least, _) = version.flow.timeout(&self.timeouts);
-        (version.prolonged_at + least - least / 1000).saturating_sub(timeline.jumped() - version.jumped)
+        (version.at + least - least / 1000).saturating_sub(timeline.jumped() - version.jumped)
     }
 
     fn gone_by(&self, version: &Version, timeline: &Timeline) -> Nanos {
-        version.prolonged_at + version.flow.timeout(&self.timeouts).1 + SECOND + timeline.delayed()
+        version.at + version.flow.timeout(&self.timeouts).1 + SECOND + timeline.delayed()
     }
 }
 
