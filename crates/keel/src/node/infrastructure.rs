@@ -1,22 +1,23 @@
 //! Keeps subscribers and the Internet away from the addresses of every node, router and member of etcd.
 //!
 //! Each node registers the addresses that its own file names, and the workers refuse to open a flow to or from any of
-//! them. A flow may be older than the node that it leads to, so open flows are searched when the addresses change.
+//! them. A flow may be older than the node that it leads to, so a shard's flows are searched when the addresses change, and
+//! when it gets a new owner.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_cluster::Members;
 use keel_functions::{Flow, Infrastructure};
-use keel_state::{ShardId, Slot};
+use keel_state::{Epoch, Report, ShardId, Slot, Standing};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tracing::warn;
 
-use super::survey::Survey;
+use super::survey::{Survey, inspect};
 use super::worker::Command;
 
-/// How often a shard that could not be searched is tried again.
+/// How often to look for shards that this node owns and has not searched.
 const RETRY: Duration = Duration::from_secs(1);
 
 /// Tells the workers, and the task that searches the open flows.
@@ -47,39 +48,51 @@ impl Guard {
     }
 }
 
-/// Only an owner can end a flow. A backup keeps the shard on its list, in case the owner fails before it has searched.
+/// The shards that this node has searched for the present addresses, each with the last epoch in which it was seen to own it.
+///
+/// Only an owner can end a flow, and nothing tells it whether the last one did. That may have given the shard up before it
+/// had searched, or before it had heard of the addresses.
+#[derive(Default)]
+struct Searched(BTreeMap<ShardId, Epoch>);
+
+impl Searched {
+    /// Whether the shard must be searched, given what its worker now reports.
+    fn is_due(&mut self, Report { shard, epoch, standing }: Report) -> bool {
+        let is_owned = matches!(standing, Standing::Owner { .. });
+        // It takes two epochs for a shard to leave and come back.
+        if self.0.remove(&shard).is_some_and(|last| is_owned && epoch <= last.next()) {
+            self.0.insert(shard, epoch);
+            return false;
+        }
+        is_owned
+    }
+
+    fn note(&mut self, report: Report) {
+        self.0.insert(report.shard, report.epoch);
+    }
+}
+
 async fn end_open_flows(survey: Survey, mut changes: watch::Receiver<Infrastructure>) {
-    let mut unsearched = BTreeSet::new();
+    let mut searched = Searched::default();
     loop {
         match timeout(RETRY, changes.changed()).await {
-            Ok(Ok(())) => unsearched = shards_with_flows(&survey).await,
+            Ok(Ok(())) => searched = Searched::default(),
             Ok(Err(_)) => return,
             Err(_) => {}
         }
         let infrastructure = changes.borrow().clone();
-        for shard in unsearched.clone() {
-            if search(&survey, shard, &infrastructure).await.is_some() {
-                unsearched.remove(&shard);
+        for worker in &survey.workers {
+            let reports = inspect(worker, |worker| worker.engine().standings().collect::<Vec<_>>()).await;
+            for report in reports.into_iter().flatten() {
+                if searched.is_due(report) && search(&survey, report.shard, &infrastructure).await.is_some() {
+                    searched.note(report);
+                }
             }
         }
     }
 }
 
-async fn shards_with_flows(survey: &Survey) -> BTreeSet<ShardId> {
-    loop {
-        if let Some(status) = survey.status().await {
-            return status
-                .shards
-                .iter()
-                .filter(|copy| copy.flows > 0)
-                .map(|copy| copy.report.shard)
-                .collect();
-        }
-        sleep(RETRY).await;
-    }
-}
-
-/// `None` if it could not finish, usually because this node does not own the shard.
+/// `None` if it could not finish, usually because this node no longer owns the shard.
 async fn search(survey: &Survey, shard: ShardId, infrastructure: &Infrastructure) -> Option<()> {
     let is_forbidden = |flow: &Flow| {
         flow.is_flow() && [flow.inside(), flow.remote()].iter().any(|end| infrastructure.contains(*end.ip()))
@@ -93,4 +106,34 @@ async fn search(survey: &Survey, shard: ShardId, infrastructure: &Infrastructure
         warn!("ended {ended} flows of shard {shard}, whose addresses now belong to a node, a router or etcd");
     }
     Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shard_is_searched_whenever_it_may_have_had_another_owner() {
+        let owner =
+            Standing::Owner { complete_backups: 0, caught_up_kept: 0, drained: false, resting: false };
+        let mut searched = Searched::default();
+        for (epoch, standing, is_due) in [
+            // This node had no copy when it learned the addresses, as one that joins has not.
+            (3, Standing::Filling, false),
+            (4, owner, true),
+            (4, owner, false),
+            (5, owner, false),
+            (6, owner, false),
+            (7, Standing::Complete, false),
+            (8, owner, true),
+            (10, owner, true),
+        ] {
+            let report = Report { shard: ShardId(0), epoch: Epoch(epoch), standing };
+            assert_eq!(searched.is_due(report), is_due, "epoch {epoch}");
+            if is_due {
+                assert!(searched.is_due(report), "a search that did not finish is made again");
+                searched.note(report);
+            }
+        }
+    }
 }
