@@ -64,3 +64,5 @@ has no bits left, and a third late copy defeats it. Going back to the numbers of
 exist stalls valid connections for minutes. A cure needs room for two connections' numbers in a record that is full.
 
 A stream of forged SYNs is no hole of Keel's: on ports that both ends have forgotten, the first would take the server's socket with no Keel there.
+
+The two open points were later mended: see [nat-late-handshake-replaces-connection](nat-late-handshake-replaces-connection.md).

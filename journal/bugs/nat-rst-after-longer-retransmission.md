@@ -22,3 +22,5 @@ The bug that is mended here needed no attacker, so it is the worse. The other is
 - **Found, and open:** a true retransmission is still doubted if its acknowledgement lags by more than that, as amid a fast upload. With 65,000 bytes on their way the RST ends the connection, and with 66,000 it does not
   (`tcp_ignored::open_bug_an_exact_rst_after_a_longer_retransmission_does_not_end_a_fast_upload`). A wider range would help a blind forger to end live connections, which is worse, so none was tried.
 - **Tests:** the expected failure for old timestamps passed on any panic. It now names its own.
+
+Both open points were later mended: see [nat-straddling-data-judged-by-its-acknowledgement](nat-straddling-data-judged-by-its-acknowledgement.md).

@@ -1,11 +1,12 @@
 //! Whether a segment belongs to the connection that its flow holds, or to a new one on the same ports.
 
+use keel_packet::tcp::Segment;
 use keel_packet::{Headers, Transport};
 use keel_state::Side;
 
 use super::Middlebox;
 use crate::tcp::Verdict;
-use crate::{DropReason, Flow, State};
+use crate::{DropReason, Flow, State, former};
 
 /// What is counted for a SYN that was only noted: its headers, without options.
 const SYN_LEN: u16 = 40;
@@ -39,7 +40,7 @@ impl Middlebox {
             side == Side::Inside
                 || (-ANSWER_WITHIN_MS..=ANSWER_WITHIN_MS).contains(&self.idle_ms(state, flow))
         };
-        match flow.tcp.track(side, segment) {
+        match flow.track(side, segment) {
             Verdict::Fits => Ok(Sequel::GoesOn),
             Verdict::NewConnection if self.admit(side, headers, is_invited).is_ok() => Ok(Sequel::Opens),
             Verdict::StraySyn if self.admit(side, headers, is_invited).is_ok() => {
@@ -66,6 +67,36 @@ impl Middlebox {
             _ if self.plan.firewall.is_some() => Err(DropReason::OutOfWindow),
             _ => Ok(Sequel::GoesOn),
         }
+    }
+
+    /// Sees to the [former] connection of a flow that a segment from `side` has changed from `old` to `new`.
+    #[inline]
+    pub(super) fn keep_former(
+        &self,
+        state: &mut State<'_>,
+        old: &Flow,
+        new: &mut Flow,
+        sequel: Sequel,
+        side: Side,
+        segment: &Segment,
+    ) {
+        let keeps_old = match sequel {
+            Sequel::Opens => false,
+            Sequel::Answers => true,
+            // Either answer may be a late one, and the third segment too.
+            Sequel::GoesOn if old.tcp.is_second_answer(side, segment) && old.tcp != new.tcp => true,
+            Sequel::GoesOn => return,
+        } && !old.tcp.has_ended()
+            && self.has_room_for_former(state, old);
+        if keeps_old || old.has_former() {
+            former::replace(state, old, new, keeps_old);
+        }
+    }
+
+    fn has_room_for_former(&self, state: &State<'_>, flow: &Flow) -> bool {
+        let (_, records) = state.derived().own_flows_and_records(*flow.inside().ip());
+        flow.has_former()
+            || self.plan.limits.table_reserve.admits(records.unwrap_or(0) as usize, state.vacancies())
     }
 
     /// How long ago a packet last prolonged the flow. It is too little, and may be negative, if the timeout was shortened since.
@@ -98,6 +129,9 @@ impl Middlebox {
         let metered = self.check_room(state, opener, &syn, *old.inside().ip(), Some(old))?;
         if opener == Side::Outside && !self.inbound_may_reach(state, &syn, old.inside()) {
             return Err(DropReason::InboundShare);
+        }
+        if !old.tcp.has_ended() && !self.has_room_for_former(state, old) {
+            return Err(DropReason::TableFull);
         }
         metered.inspect(|&metered| self.rate_limiter.spend(metered));
         let mut flow = old.reopened_by(opener, &syn);

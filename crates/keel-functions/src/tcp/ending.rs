@@ -7,6 +7,7 @@
 
 use keel_packet::tcp::{Kind, Segment};
 
+use super::Flight;
 use super::peer::{ACTIVE_SINCE_RST, CHALLENGED, FIN_SENT, GAP, Peer, RESET, RST_DOUBTED, SYN_ACKED};
 
 /// While neither end has one of these flags, [`note_segment`] has nothing to do for a plain segment that comes in order.
@@ -36,8 +37,14 @@ pub fn believe_rst(sender: &mut Peer, receiver: &mut Peer) {
     receiver.clear(ACTIVE_SINCE_RST);
 }
 
-/// Weighs any other segment that fits, before any number is moved for it.
-pub fn note_segment(sender: &mut Peer, receiver: &mut Peer, segment: &Segment, acknowledgement: u32) {
+/// Weighs any other segment that fits, before any number is moved for it. The `flight` is its sender's.
+pub fn note_segment(
+    sender: &mut Peer,
+    receiver: &mut Peer,
+    segment: &Segment,
+    acknowledgement: u32,
+    flight: Flight,
+) {
     undo_false_rst(sender, receiver, segment, acknowledgement);
     if receiver.ahead(acknowledgement) == 0 {
         receiver.clear(GAP);
@@ -56,13 +63,11 @@ pub fn note_segment(sender: &mut Peer, receiver: &mut Peer, segment: &Segment, a
         // Nothing follows a true FIN, and no data has its number.
         sender.clear(FIN_SENT);
     }
-    // A segment that begins at the end shows that its sender knew where that was. One that straddles it, as a retransmission
-    // with new data does, shows as much by its acknowledgement. An open end takes no data from a SYN.
-    let is_in_order = match sender.ahead(segment.sequence) {
-        0 => true,
-        ..0 => receiver.takes_acknowledgement(sender, acknowledgement),
-        _ => false,
-    };
+    // A segment that begins at the end shows that its sender knew where that was. So does a retransmission with new data in
+    // it, since it sets out from where the flight began. An open end takes no data from a SYN.
+    let behind = sender.end().wrapping_sub(segment.sequence);
+    let is_in_order = behind == 0
+        || flight.may_straddle_from(behind) && receiver.takes_acknowledgement(sender, acknowledgement);
     if advance > 0 && (!is_in_order || matches!(segment.kind, Kind::Syn { .. })) {
         sender.set(GAP);
     }

@@ -27,6 +27,7 @@ mod sharding;
 mod tcp_close;
 mod tcp_forger;
 mod tcp_ignored;
+mod tcp_late;
 mod tcp_lossy;
 mod tcp_open;
 mod tcp_reuse;

@@ -188,7 +188,12 @@ impl Connection {
     }
 
     pub fn flow(&self) -> Flow {
-        let [flow] = self.rig.records()[..] else { panic!("there is not exactly one record") };
+        let records = self.rig.records();
+        let (&[flow] | &[flow, _]) = &records[..] else { panic!("there is not exactly one flow") };
+        assert!(
+            flow.is_flow() && !records[1..].iter().any(|it| it.is_flow() || it.holds_port()),
+            "the other is no former connection"
+        );
         flow
     }
 

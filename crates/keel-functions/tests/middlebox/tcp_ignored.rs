@@ -234,10 +234,8 @@ fn a_late_copy_of_an_earlier_attempt_and_its_refusal_end_nothing() {
     }
 }
 
-/// The record has room for one connection's numbers. `docs/known-defects.md` has the rest.
 #[test]
-#[should_panic = "Err(OutOfWindow)"]
-fn open_bug_late_copies_of_an_earlier_syn_and_its_answer_replace_a_quiet_connection() {
+fn late_copies_of_an_earlier_syn_and_its_answer_do_not_end_a_quiet_connection() {
     let mut tcp = Connection::established("");
     (0..2).for_each(|_| send(&mut tcp, false, Tcp::syn(500_000)));
     _ = tcp.server(Tcp::syn(700_000_000).ack(500_001));
@@ -257,16 +255,18 @@ fn an_exact_rst_after_a_longer_retransmission_ends_the_connection() {
     assert_eq!(tcp.rig.live_flows(), 0, "it outlives its RST");
 }
 
-/// The tracker reads no timestamps, so it cannot tell this from the retransmission above.
+/// Unlike the retransmission above, it does not begin where its sender's last flight did.
 #[test]
-#[should_panic = "it was ended"]
-fn open_bug_data_with_an_old_timestamp_that_straddles_the_end_makes_an_rst_exact() {
-    let (mut tcp, [client, server]) = (Connection::established(""), NEXT);
-    send(&mut tcp, true, Tcp::at(server - 500).ack(client).data(1400));
-    send(&mut tcp, true, Tcp::rst(server + 900));
-    tcp.rig.wait(242.0);
-    assert_eq!(tcp.rig.live_flows(), 1, "it was ended");
-    assert_lives(&mut tcp, NEXT);
+fn data_with_an_old_timestamp_that_straddles_the_end_makes_no_rst_exact() {
+    let [mut soon, mut later] = [(); 2].map(|()| {
+        let (mut tcp, [client, server]) = (Connection::established(""), NEXT);
+        send(&mut tcp, true, Tcp::at(server - 500).ack(client).data(1400));
+        send(&mut tcp, true, Tcp::rst(server + 900));
+        tcp
+    });
+    soon.rig.wait(242.0);
+    assert_eq!(soon.rig.live_flows(), 1, "it was ended");
+    assert_lives(&mut later, NEXT);
 }
 
 /// The server sends a retransmission with new data, and then an exact RST, while so much of an upload is on its way to it.
@@ -291,7 +291,55 @@ fn an_exact_rst_after_a_longer_retransmission_ends_a_slow_upload() {
 }
 
 #[test]
-#[should_panic = "it outlives its RST"]
-fn open_bug_an_exact_rst_after_a_longer_retransmission_does_not_end_a_fast_upload() {
+fn an_exact_rst_after_a_longer_retransmission_ends_a_fast_upload() {
     assert_eq!(flows_left_by_an_rst_amid_an_upload(66_000), 0, "it outlives its RST");
+}
+
+/// The server has sent three segments of 100 bytes, of which so many are `acknowledged`, before the one that straddles.
+fn is_ended_after_straddling(acknowledged: u32, from: u32) -> bool {
+    let (mut tcp, [client, server]) = (Connection::established("flows.max = 8\nsubscribers.max = 1"), NEXT);
+    (0..3).for_each(|n| assert_eq!(tcp.server(Tcp::at(server + 100 * n).ack(client).data(100)), PASS));
+    send(&mut tcp, false, Tcp::at(client).ack(server + acknowledged));
+    assert_eq!(tcp.server(Tcp::at(from).ack(client).data((server + 400 - from) as usize)), PASS);
+    assert_eq!(tcp.server(Tcp::rst(server + 400)), PASS);
+    tcp.state() == "reset"
+}
+
+#[test]
+fn only_data_that_straddles_from_where_the_flight_began_makes_an_rst_exact() {
+    let server = NEXT[1];
+    // An acknowledgement of everything may be lost, and then the whole flight comes again.
+    for (acknowledged, begins) in [(0, 0), (100, 100), (300, 0)] {
+        let numbers =
+            (server - 4000..server + 300).filter(|number| number % 2048 == server % 2048 || number % 25 == 1);
+        let believed: Vec<_> =
+            numbers.filter(|&from| is_ended_after_straddling(acknowledged, from)).collect();
+        assert_eq!(believed, [server + begins], "{acknowledged} acknowledged");
+    }
+}
+
+/// The server sends `len` bytes, then the first 50 of them again, and then a segment that straddles their end, and an RST.
+fn state_after_resending(len: u32, straddles_from: u32, is_acknowledged: bool) -> &'static str {
+    let (mut tcp, [client, server]) = (Connection::established(""), NEXT);
+    [len, 50]
+        .into_iter()
+        .for_each(|len| send(&mut tcp, true, Tcp::at(server).ack(client).data(len as usize)));
+    send(&mut tcp, false, Tcp::at(client).ack(server + if is_acknowledged { len } else { 0 }));
+    send(&mut tcp, true, Tcp::at(server + straddles_from).ack(client).data(1000));
+    send(&mut tcp, true, Tcp::rst(server + straddles_from + 1000));
+    tcp.state()
+}
+
+#[test]
+fn any_piece_of_a_retransmission_may_straddle_the_end_until_that_is_acknowledged() {
+    for (len, from) in [(100, 50), (3000, 2500)] {
+        assert_eq!([false, true].map(|it| state_after_resending(len, from, it)), ["reset", "established"]);
+    }
+}
+
+/// The true piece would begin at 50, but the record keeps only that a retransmission is under way.
+#[test]
+#[should_panic = "it was ended"]
+fn open_bug_forged_data_that_straddles_the_end_amid_a_retransmission_makes_an_rst_exact() {
+    assert_eq!(state_after_resending(100, 77, false), "established", "it was ended");
 }
