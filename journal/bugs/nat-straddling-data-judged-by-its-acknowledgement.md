@@ -29,3 +29,6 @@ The first could never have passed, since its two waits came to 7,442 s and the t
   no acknowledgement or no answer to it is seen, the flow waits for `timeouts.tcp_s`. Before, such a one was believed unless a fast upload was under way.
 - A flow's count of bytes wraps at 2^51, which is 21 days at 10 Gbit/s, and its packets at 2^50. The format is 11.
 - Every segment updates both lengths, which can add four bytes to its change in the log.
+
+## The first case
+With the final rule, `audit/run tight` on the seed that had shown the three had no breach, and G5 held for 1,338 expired flows.

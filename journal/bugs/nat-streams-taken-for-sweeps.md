@@ -49,3 +49,7 @@ Changed tests:
 - A sweep with fewer than 63 misses in a timeout, for each far end and shard, is not noticed. It can keep the flows on those few ports, and can add ports as it gains them.
 - A scanner can keep two thirds of an address's blocks with flows from outside, and not a quarter, until the address is short.
 - A miss costs a look-up in a tree. A kept flow is counted in two more. The record has the same size, and uses five more of a UDP flow's spare bytes.
+
+## The first case
+
+`nat-blind-sweep-fills-pool` and `inbound_denied` both say `mended`, and `audit/run tight` lost no flow and no mapping.
