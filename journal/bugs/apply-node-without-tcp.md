@@ -10,7 +10,7 @@ Heartbeats told the node that it was behind, but the policy itself came only by 
 A node that is behind also asks its peers for the policy in sealed datagrams between the heartbeats' sockets (`node/policy_pages.rs`), 16 pages at a time, and checks it as it would etcd's. Any node that can keep its shards has that path.
 `keel apply` still fails while it cannot ask that node, and says so.
 
-**Not mended:** with the log of port blocks on, such a node reaches no second disk. Its shards refuse new blocks once their `log.backlog` is full. That was seen by reading only.
+**Not mended:** with the log of port blocks on, such a node reaches no second disk. Its shards refuse new blocks once their `log.backlog` is full. That was reproduced, and no fix was tried: `open-bugs/run log-node-without-tcp-refuses-blocks` gave 31 of 40 new subscribers a port, and its control all.
 A node that cannot use a policy which the others took still keeps its shards.
 
 ## Test
