@@ -28,6 +28,8 @@ const MISSES: u32 = 4;
 const MISSED_PROBES: u32 = 5;
 /// The same for either on a path that is down already, which at 30% loss would pass for dead every few seconds.
 const MISSES_IF_DOWN: u32 = 16;
+/// That is not for one that is only held down: one that has carried this many full-size probes since it last lost anything.
+const CLEAN_RUN: u64 = 16;
 /// How long a bad path must work before it is used again. Each relapse soon afterwards doubles that.
 const HOLD_DOWN: Duration = Duration::from_secs(4);
 const LONGEST_HOLD_DOWN: Duration = Duration::from_secs(16);
@@ -162,6 +164,9 @@ pub(super) struct Meter {
     excess: [Excess; 2],
     /// Whether it has been found dead, and no full-size probe has come since.
     is_dead: bool,
+    /// The newest full-size probe when it last lost something, and whether it had had a clean run when the newest came.
+    lost_at_probe: u64,
+    is_clean: bool,
     /// The grade that it is held down to: `Dead` or better.
     grade: Grade,
     /// When the stretch began by which it will next be judged, and the counts then.
@@ -181,6 +186,8 @@ impl Meter {
             probes: Misses::default(),
             excess: Default::default(),
             is_dead: false,
+            lost_at_probe: 0,
+            is_clean: false,
             grade: Grade::Sound,
             trial: Default::default(),
             hold_down: HOLD_DOWN,
@@ -219,8 +226,15 @@ impl Meter {
     /// Takes in new counts. They are not `steady` just after this node has stalled.
     pub fn update(&mut self, now: Time, read_up_to: Time, received: Received, is_steady: bool) {
         let was_working = self.received.probe > 0 && !self.is_dead;
-        self.is_dead &= received.probe == self.received.probe;
+        let has_probe = received.probe != self.received.probe;
+        self.is_dead &= !has_probe;
         let loss = Loss::between(std::mem::replace(&mut self.received, received), received);
+        if loss.lost > 0.0 || !was_working {
+            self.lost_at_probe = received.probe;
+        }
+        if has_probe {
+            self.is_clean = received.probe.saturating_sub(self.lost_at_probe) >= CLEAN_RUN;
+        }
         self.datagrams.update(now, read_up_to, self.sent.datagrams, received.expected);
         self.probes.update(now, read_up_to, self.sent.probes.max(received.probes_sent), received.probe);
         if self.has_missed_too_many() {
@@ -259,7 +273,7 @@ impl Meter {
     }
 
     fn has_missed_too_many(&self) -> bool {
-        match self.grade > Grade::Down {
+        match self.grade > Grade::Down || self.is_clean {
             true => self.datagrams.in_a_row >= MISSES || self.probes.in_a_row >= MISSED_PROBES,
             false => self.misses() >= MISSES_IF_DOWN,
         }

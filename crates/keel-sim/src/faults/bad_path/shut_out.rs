@@ -166,3 +166,20 @@ fn a_node_that_loses_little_more_than_the_limit_does_not_come_and_go() {
         }
     });
 }
+
+/// Its paths are still held down then.
+#[test]
+fn a_node_whose_paths_die_again_just_after_its_return_is_given_up_in_time() {
+    let time = |seed: u64| {
+        let mut world = cluster(seed, 4, 25);
+        let fault = PathFault { from: Some(0), above: [0, 1400][seed as usize % 2], ..DEAD };
+        world.network.path_faults.push(fault);
+        world.milliseconds_until(|world| world.is_shut_out(0) && world.entries_of(0).next().is_none());
+        world.network.path_faults.clear();
+        world.milliseconds_until(|world| world.entries_of(0).any(|entry| entry.owner.node == NodeId(0)));
+        world.run_for(seed * 100 * MILLISECOND).unwrap();
+        world.network.path_faults.push(fault);
+        world.milliseconds_until(|world| world.entries_of(0).next().is_none())
+    };
+    expect_in_time(&(0..8).into_par_iter().map(time).collect::<Vec<_>>());
+}
