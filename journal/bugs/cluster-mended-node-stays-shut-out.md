@@ -24,5 +24,7 @@ In `keel-sim`, `faults::bad_path::shut_out`. Each was seen to fail without the f
 
 `a_node_that_loses_little_more_than_the_limit_does_not_come_and_go` and `a_node_that_keeps_losing_its_paths_is_readmitted_ever_later` hold readmission to being no cause of flapping.
 
+The first case says `mended`: the kill stopped flows for 0.3 s, as it rounds them, on a machine that was heavily overloaded.
+
 ## Cost
 A node that is needed keeps its other shards too, and stays in the routes, so their packets suffer its loss until the copy is made.

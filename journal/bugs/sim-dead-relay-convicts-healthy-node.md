@@ -26,6 +26,8 @@ In `keel-sim`, `faults::bad_path::silent_relay`. Both were seen to fail without 
 - `a_relay_that_crashes_during_a_ping_test_is_replaced_in_time` is the directed test of the seed's cause. It took 4,080 to 4,122 ms.
 - `a_relay_whose_own_paths_die_during_a_ping_test_is_the_only_node_given_up`. The suspect was given up in 16 runs of 16.
 
+The first case says `mended`: the kill stopped flows for 208 ms, and nobody gave up the suspect.
+
 **Changed test.** With this change the simulator's seed 332 drew a run whose audit came 17 ms into a planned copy. The new backup had every record and had yet to derive its count of flows from them,
 which it does before it calls itself complete. `check_counts` in `bulk/audit.rs` took that for a wrong count. It now waits for a copy that says it is filling, and then holds it to the same count. Any other copy fails at once, as before.
 
