@@ -97,6 +97,16 @@ impl Rig {
         std::iter::from_fn(next).collect()
     }
 
+    fn forge_arp(&mut self) {
+        let (sender, target) = (self.wire.inside.routers[0].address, self.wire.inside.address);
+        let arp = Arp { operation: Operation::Reply, sender_mac: THIEF, sender, target_mac: [0; 6], target };
+        let payload = arp.to_bytes().to_vec();
+        self.node.handle(
+            self.now,
+            &LinkFrame { side: Side::Inside, source: THIEF, ether_type: ethernet::ARP, payload },
+        );
+    }
+
     fn send_bfd(&mut self, side: Side, source: Mac, control: &Control) {
         let (_, network) = self.wire.networks()[side as usize];
         let payload = control.to_ip(network.routers[0].address, network.address, 49_152).to_vec();
@@ -107,13 +117,7 @@ impl Rig {
 #[test]
 fn a_discriminator_that_went_to_an_impostor_is_of_no_use_later() {
     let mut rig = Rig::new();
-    let (sender, target) = (rig.wire.inside.routers[0].address, rig.wire.inside.address);
-    let arp = Arp { operation: Operation::Reply, sender_mac: THIEF, sender, target_mac: [0; 6], target };
-    let payload = arp.to_bytes().to_vec();
-    rig.node.handle(
-        rig.now,
-        &LinkFrame { side: Side::Inside, source: THIEF, ether_type: ethernet::ARP, payload },
-    );
+    rig.forge_arp();
     rig.run(2000);
     assert_eq!(rig.node.routers(rig.now), Routers::Up);
     let mut stolen = rig.sent.iter().filter(|(to, ..)| *to == THIEF);
@@ -174,4 +178,19 @@ fn the_only_router_to_some_subscribers_is_missed_unless_every_node_misses_it() {
         }
         assert_eq!(rig.node.routers(rig.now), expected, "{first_routes}, {usual}");
     }
+}
+
+#[test]
+fn forged_arp_does_not_keep_a_session_down_after_a_dip() {
+    let mut rig = Rig::new();
+    rig.run(2000);
+    for (is_cut, millis, routers) in [(true, 100, Routers::Awaited), (false, 1100, Routers::Up)] {
+        rig.is_cut = is_cut;
+        for _ in 0..millis {
+            rig.forge_arp();
+            rig.run(1);
+        }
+        assert_eq!(rig.node.routers(rig.now), routers);
+    }
+    assert!(rig.sent.iter().all(|(to, ..)| *to != THIEF));
 }
