@@ -17,7 +17,7 @@ which waited for calm, for every copy, and for the backup's probation.
 
 ## Test
 
-`routers_that_fall_silent_are_given_up_in_200_ms_however_slow_the_timers` in `keel`, and `the_handover_waits_for_no_newcomer_and_no_copy` in `keel-cluster`.
+`routers_that_fall_silent_are_given_up_in_200_ms_however_slow_the_timers` in `keel`, and `the_handover_waits_for_no_newcomer_and_no_copy` in `keel-cluster`. Both were seen to fail without the fix.
 `nothing_moves_when_all_lose_their_routers_at_about_the_same_time` guards the other side. The checker now holds `lost_routers` to 300 ms, in place of 600.
 
 ## Cost

@@ -14,7 +14,7 @@ While a session is up, the node sends that router an ARP reply twice a second, u
 
 ## Test
 
-`a_router_whose_arp_is_crowded_out_is_still_told_where_the_node_is` in `keel`. The first case says mended: no session was lost in 30 s.
+`a_router_whose_arp_is_crowded_out_is_still_told_where_the_node_is` in `keel`, which was seen to fail without the fix. The first case says mended: no session was lost in 30 s.
 
 ## Cost
 

@@ -19,7 +19,7 @@ Nothing compared the routes with `subscribers.prefixes`.
 
 ## Test
 
-Two more mistakes in `keel/tests/check_config.rs`, `routes_may_cover_a_prefix_between_them`, and `router_links::no_node_is_left_without_a_route_to_a_subscriber` in the lab. The first case says mended: the file is refused.
+Two more mistakes in `keel/tests/check_config.rs`, `routes_may_cover_a_prefix_between_them`, and `router_links::no_node_is_left_without_a_route_to_a_subscriber` in the lab, which was seen to fail with the earlier node. The first case says mended: the file is refused.
 
 `settings::wire::a_second_router_gets_its_routes_and_the_configured_bfd` used such a file, and expected a subscriber to be cut off. It now has prefixes that match its routes, and expects that host to be dropped as no subscriber.
 It still sees `drop_no_route` on the outside. The checker's episode `routes_leave_out_subscribers` now restarts the node only if `keel check-config` does not refuse the file for this reason.

@@ -22,8 +22,8 @@ A link that loses far more of the large ones than the better half of the nodes d
 
 ## Test
 
-`router_links::a_lossy_link_is_worked_round_on_vxlan` and `a_link_that_loses_large_packets_is_worked_round_on_af_xdp` in the lab, each of which first gives all nodes the fault.
-`wire::link_check::tests` and `the_only_router_to_some_subscribers_is_missed_unless_every_node_misses_it` in `keel`, and `a_link_is_compared_with_those_of_the_better_half` in `keel-cluster`.
+`router_links::a_lossy_link_is_worked_round_on_vxlan` and `a_link_that_loses_large_packets_is_worked_round_on_af_xdp` in the lab, each of which first gives all nodes the fault. Both were seen to fail with the earlier node.
+`wire::link_check::tests` and `the_only_router_to_some_subscribers_is_missed_unless_every_node_misses_it` (seen to fail without its part) in `keel`, and `a_link_is_compared_with_those_of_the_better_half` in `keel-cluster`.
 `deploy_guide` finds that echoes return over links of 1,500 bytes, from routers with a default route. The first case says mended: 200 of 200 flows work on each wire, with warnings.
 
 `settings::wire::datagrams_are_as_long_as_the_mtu_and_the_offload_allow` took a full-size echo for a train, and now leaves out a datagram that is exactly one echo.

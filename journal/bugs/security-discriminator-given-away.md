@@ -19,7 +19,7 @@ An impostor that answers while the session is down, and goes on answering, still
 
 ## Test
 
-`a_discriminator_that_went_to_an_impostor_is_of_no_use_later` and `forged_arp_does_not_keep_a_session_down_after_a_dip` in `keel`. The lab's `router_links::` change the routers' addresses first, on both wires, which needs the kernel to take the new discriminators.
+`a_discriminator_that_went_to_an_impostor_is_of_no_use_later` and `forged_arp_does_not_keep_a_session_down_after_a_dip` in `keel`, both seen to fail without the fix. The lab's `router_links::` change the routers' addresses first, on both wires, which needs the kernel to take the new discriminators.
 The first case says mended: 0 of 100 packets went to the thief. An earlier run of it, on a machine with a load of 100, stopped at its check that the node was back with no warning; what it saw was not recorded.
 
 ## Cost

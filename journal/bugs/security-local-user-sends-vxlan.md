@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A lead: any user of a node's server could send VXLAN to a router from an ordinary socket, and so send to subscribers or the Internet past the firewall.
+A lead: any user of a node's server could send VXLAN to a router from an ordinary socket, and so send to subscribers or the Internet past the firewall. On a lab with the old filter, one such datagram reached a subscriber.
 
 ## Cause
 
@@ -14,7 +14,7 @@ It takes only the address and port of `wire.listen`, which no other user can bin
 
 ## Test
 
-`tunnel_attacks::routers_take_no_vxlan_from_another_port_of_a_node` in the lab. `deploy_guide::on_vxlan` finds that `keel` may send and `nobody` may not.
+`tunnel_attacks::routers_take_no_vxlan_from_another_port_of_a_node` in the lab sends that datagram, and sees it get in once the filter is gone. `deploy_guide::on_vxlan` finds that `keel` may send and `nobody` may not.
 
 ## Cost
 
