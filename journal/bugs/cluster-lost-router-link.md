@@ -12,15 +12,17 @@ which waited for calm, for every copy, and for the backup's probation.
 ## Fix
 
 - The routers are slowed only as far as lets them be missed in 120 ms.
-- The further wait is 80 ms. It stays 300 ms while the routers are heard and it is the node that keeps the session from coming up.
+- The further wait is 50 ms. It stays 300 ms while the routers are heard and it is the node that keeps the session from coming up.
 - A node without routers stops a shard as soon as one backup is complete, in contact and has routers of its own (`Steward::urgent_heir`).
 
 ## Test
 
-`routers_that_fall_silent_are_given_up_in_200_ms_however_slow_the_timers` in `keel`, and `the_handover_waits_for_no_newcomer_and_no_copy` in `keel-cluster`. Both were seen to fail without the fix.
+`routers_that_fall_silent_are_given_up_in_170_ms_however_slow_the_timers` in `keel`, and `the_handover_waits_for_no_newcomer_and_no_copy` in `keel-cluster`. Both were seen to fail without the fix.
 `nothing_moves_when_all_lose_their_routers_at_about_the_same_time` guards the other side. The checker now holds `lost_routers` to 300 ms, in place of 600.
+
+With a further wait of 80 ms the first case gave 283 to 349 ms, on a machine so busy that its control twice took over 300 ms itself. The wait was then cut to 50 ms.
 
 ## Cost
 
-An outage of the link that ends BFD, and lasts 80 ms more, now moves the node's shards away and back. That loses no flow. On a noisy cluster a router that stalls is missed after 120 ms, where it was up to 288.
+An outage of the link that ends BFD, and lasts 50 ms more, now moves the node's shards away and back. That loses no flow. On a noisy cluster a router that stalls is missed after 120 ms, where it was up to 288.
 A backup that is filling at the handover begins again. A shard whose only backup is still filling has to wait for it.

@@ -146,14 +146,14 @@ fn a_router_whose_arp_is_crowded_out_is_still_told_where_the_node_is() {
 }
 
 #[test]
-fn routers_that_fall_silent_are_given_up_in_200_ms_however_slow_the_timers() {
+fn routers_that_fall_silent_are_given_up_in_170_ms_however_slow_the_timers() {
     for failure_timeout in [25, 75, 150] {
         let mut rig = Rig { failure_timeout: failure_timeout * MILLISECOND, ..Rig::new() };
         rig.run(2000);
         rig.is_cut = true;
-        rig.run(140);
+        rig.run(121);
         assert_eq!(rig.node.routers(rig.now), Routers::Awaited, "{failure_timeout}");
-        rig.run(61);
+        rig.run(50);
         assert_eq!(rig.node.routers(rig.now), Routers::Lost, "{failure_timeout}");
     }
 }
