@@ -103,3 +103,16 @@ and a discarded copy. The small ones are in `make test`. `make model` runs these
 | 0, 1 | 1 | 2 | 2 | 0 | 0 | 9,652,645 |
 | 0, 1, 2 | 2 | 1 | 0 | 1 | 1 | 13,189,218 |
 | 0, 1 of four | 0 | 2 | 0 | 0 | 0 | 938,777 |
+
+## What is not searched to the end
+`eaf3181` cut four searches that kept copies had made too large. In the first two rows above, a replaced node does not wake, except in the recovery that is tried from each state. The last row lost its packet, and a search of three rewrites was deleted.
+All four are back in `make model` as they were, as `cut_short`. None finishes, so each stops after a set number of steps. The search goes by breadth: it has then seen every state that is nearer to the start than the depth below, and **nothing deeper**.
+
+| Holders | Packets | Rewrites | Mishaps | Timeouts | States | Depth | Not reached, though it once had to be |
+|---|---|---|---|---|---|---|---|
+| 0, 1 | 2 | 1 | 1 | 1 | 21,789,444 | 20 | |
+| 1, 0 | 2 | 1 | 1 | 1 | 20,730,215 | 20 | |
+| 0, 1 of four | 1 | 2 | 0 | 0 | 920,753 | 17 | |
+| 0, 1 | 1 | 3 | 0 | 0 | 871,254 | 16 | A discarded copy |
+
+None found a violation. The first two take five minutes and 7 GB each. Long runs of rewrites are left to [the storm](weak-checks.md#dense-faults), which samples and proves nothing.

@@ -48,3 +48,6 @@ Two weaknesses of [etcd's guard](bugs/etcd-guard-loses-good-disk.md) were seen b
 - **By reading alone**, no way was found round apply-version-used-twice (beyond what it admits), apply-overtaken-blames-etcd, nat-one-way-flows-end-with-room-to-spare, nat-stream-ended-with-no-sweep, nat-straddling-data-makes-rst-exact,
   nat-forged-segments-walk-the-window, the guard's order of starting, log-who-calendar-slewed or log-who-skew-of-failovers.
   That was before `35bd227`, which believes straddling data again if its acknowledgement is current, and lists what that leaves open. The fixes in `0e351dd` were not attacked.
+
+## A check of this review's own fixes
+By reading alone. 1,024 released ranges take at most 35,000 bytes, which fits in the 46,000 that the limit on a policy leaves. The pending SYN's 20 s are as admitted above. Nothing more was found.

@@ -14,3 +14,7 @@ Each pass begins by noting in the ledger every proof whose witness now lists som
 
 ## Cost
 One more field in `scrubbed.json`. If the node leaves after an hour was filled, and before the next pass has compared it, the warning is needless.
+
+## Independent check
+By reading alone, with two witnesses, a restart, a pass that is broken off and a witness that is written off: no way round was found. A doubt stays until the hour is compared again, so a witness whose files come back unchanged
+draws a needless warning whenever it is away. A node that returns empty and leaves before any pass has listed it is still taken to have its disk.

@@ -15,3 +15,6 @@ An hour is also sent if the sender's count of its idle time is under the receive
 ## Cost
 One more field in a listing (`FORMAT` 10). A node that was stopped for long gives back hours that the others had expired, and they keep them for as long as it does.
 A sender without `keep_days` keeps no count, and goes by the calendar as before, so give every node that setting or none.
+
+## Independent check
+By reading alone. A node with a longer `keep_days` does not send an hour back and forth, since the receiver's own is compared. Nothing was found beyond what Cost admits.

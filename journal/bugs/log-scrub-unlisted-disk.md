@@ -14,3 +14,6 @@ A disk of which its node has said so in every pass for ten minutes counts as los
 
 ## Cost
 The other disks need room for what that one had, as after `keel forget`. If it then works again, those hours have three copies until they expire. A restart of the scrubbing node begins the ten minutes again.
+
+## Independent check
+By reading alone. A disk that hangs is covered too, since its node answers after 3 s that it has failed. One pass in which that node does not answer at all begins the ten minutes again. No other way round was found.

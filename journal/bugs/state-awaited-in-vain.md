@@ -17,3 +17,7 @@ A shard that awaits kept copies is lost as soon as all its holders have ended (`
 
 ## Cost
 None.
+
+## Independent check
+The claim that such a copy can never serve holds, by rule 14. `keel-sim`'s `storm`, with zones, lost routers and two and three copies, broke nothing in 6,000 fresh runs; see [the weak checks](../weak-checks.md). It fails a start afresh while a holder of every epoch runs.
+**Found and fixed:** [a second awaited copy](state-awaited-copy-takes-over-in-vain.md) got round the fix. No existing test had been changed.

@@ -16,3 +16,6 @@ The fix's own test looked only during the stall and 400 ms after it, and copies 
 
 ## Cost
 A planned move of such a shard waits up to 100 ms.
+
+## Independent check
+No way round was found by reading. `keel-sim`'s `storm`, with zones, lost routers and two and three copies, broke nothing in 6,000 fresh runs; see [the weak checks](../weak-checks.md). It requires two zones once the faults end, but excuses a kept copy that is let go for a planned move, so only the unit test holds this fix itself.

@@ -45,3 +45,5 @@ The first case says `mended`: 200 of 200 flows outlived the two crashes.
   The code excepts a little more than the text did: the third holder is added through etcd, and a backup that alone reaches it must be one that may be given shards. docs/guarantees.md now says both. Neither was shown to be unavoidable.
 - **Tests.** No existing check was loosened. The rule made `lost_with_two_holders_of_three` so rare that the fixed seeds missed it, so the simulator now stalls all nodes but two and aims crashes at those (`faults/two_holders.rs`).
   The same seeds then reached it 40 times. Whatever they reach fewer than 17 times is a shape of bulk traffic, which the seed's number chooses.
+
+A later check found that both conditions could be avoided, so they are open bugs: [etcd](state-third-node-needs-etcd.md), and [the backup](state-third-node-behind-unfit-backup.md).

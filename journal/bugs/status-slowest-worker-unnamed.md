@@ -10,7 +10,10 @@ The warning came from a node's full status, which waits for each worker twice an
 For a node that gives no full status, `keel status` takes the warning from its evidence on stalls, which does not wait for the workers.
 
 ## Test
-That lab test, unchanged. It fails only by chance without the fix, and the fix has had no independent check.
+That lab test, unchanged. It fails only by chance without the fix.
 
 ## Cost
 None. Such a node is still listed as unreachable.
+
+## Independent check
+It had no exact test, so the step moved into `ClusterStatus::new`, and `a_slow_worker_is_named_once_whether_or_not_its_node_gives_a_full_status` holds it. That was not run without the fix. `keel top` goes the same way, and the lab test passed on the default timers.

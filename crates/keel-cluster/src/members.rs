@@ -161,7 +161,8 @@ impl Members {
         self.unrouted.contains(&node)
     }
 
-    pub(crate) fn set_unrouted(&mut self, nodes: Vec<NodeId>) {
+    /// Names the nodes that say they have lost their routers.
+    pub fn set_unrouted(&mut self, nodes: Vec<NodeId>) {
         self.unrouted = nodes;
     }
 

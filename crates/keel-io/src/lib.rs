@@ -22,6 +22,6 @@ pub use outbox::Outbox;
 pub use sorter::Sorter;
 pub use steering::{Instruction, choose_if, discard_input, steer};
 pub use tcp::unacknowledged_bytes;
-pub use thread::{hurry, pin};
+pub use thread::{hurry, hurry_with, pin};
 pub use udp::{Inbox, MAX_TRAIN_BYTES, MAX_TRAIN_SEGMENTS, Socket, Train};
 pub use wait::{Bell, Watch, wait_readable};

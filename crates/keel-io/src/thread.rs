@@ -17,7 +17,12 @@ pub fn pin(cpu: usize) -> io::Result<()> {
 
 /// Lets the calling thread run ahead of all ordinary ones. This needs `CAP_SYS_NICE`.
 pub fn hurry() -> io::Result<()> {
-    let priority = libc::sched_param { sched_priority: 10 };
+    hurry_with(10)
+}
+
+/// The same, at a real-time priority from 1 to 99.
+pub fn hurry_with(priority: i32) -> io::Result<()> {
+    let priority = libc::sched_param { sched_priority: priority };
     // SAFETY: the call only reads `priority`, which outlives it.
     checked(unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, &priority) })
         .map(drop)

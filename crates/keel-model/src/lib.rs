@@ -22,6 +22,6 @@ mod world;
 
 pub use bounds::{Bounds, Budget, Sabotage};
 pub use properties::{Milestone, Violation};
-pub use search::{Outcome, search};
+pub use search::{Outcome, search, search_nearest};
 
 const SHARD: keel_state::ShardId = keel_state::ShardId(0);

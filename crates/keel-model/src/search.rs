@@ -15,6 +15,8 @@ pub struct Outcome {
     pub states: usize,
     /// Actions in the longest of the shortest ways to a state.
     pub depth: usize,
+    /// Whether it ended by itself, and was not cut short.
+    pub is_whole: bool,
     /// The rare situations that were reached.
     pub milestones: Vec<Milestone>,
     /// What went wrong, each with the actions that lead there. If there is anything here, the search stopped.
@@ -23,14 +25,26 @@ pub struct Outcome {
 
 /// Visits every state within the bounds, on one thread, so that the outcome is always the same.
 pub fn search(bounds: Bounds) -> Outcome {
+    search_nearest(bounds, usize::MAX)
+}
+
+/// The same, but it gives up after so many steps from state to state. It goes by breadth, so it has then visited every
+/// state that is nearer to the start than [`Outcome::depth`].
+pub fn search_nearest(bounds: Bounds, steps: usize) -> Outcome {
     let cluster = Cluster { bounds, machinery: Mutex::new(Machinery::new(&bounds)) };
-    let checker = cluster.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let checker = cluster
+        .checker()
+        .target_state_count(steps)
+        .finish_when(HasDiscoveries::AnyFailures)
+        .spawn_bfs()
+        .join();
     let mut found = checker.discoveries();
     let mut way_to = |name: &str| {
         Some(found.remove(name)?.into_actions().iter().map(|action| format!("{action:?}")).collect())
     };
     Outcome {
         states: checker.unique_state_count(),
+        is_whole: checker.state_count() < steps,
         depth: checker.max_depth() - 1,
         milestones: Milestone::VARIANTS.iter().copied().filter(|one| way_to(one.into()).is_some()).collect(),
         violations: Violation::VARIANTS.iter().filter_map(|one| Some((*one, way_to(one.into())?))).collect(),
@@ -40,6 +54,7 @@ pub fn search(bounds: Bounds) -> Outcome {
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} states, depth {}, reached {:?}", self.states, self.depth, self.milestones)?;
+        f.write_str(if self.is_whole { "" } else { ", and was cut short" })?;
         self.violations
             .iter()
             .try_for_each(|(violation, way)| write!(f, "\n{violation:?} after:\n  {}", way.join("\n  ")))

@@ -3,7 +3,7 @@
 //! The larger ones take minutes and gigabytes: `cargo test --release -p keel-model -- --ignored --nocapture`.
 
 use keel_model::Milestone::*;
-use keel_model::{Bounds, Budget, Milestone, Sabotage, Violation, search};
+use keel_model::{Bounds, Budget, Milestone, Sabotage, Violation, search, search_nearest};
 
 /// The shard is where it belongs.
 const PAIR: Bounds = Bounds {
@@ -32,7 +32,11 @@ const TWO_REWRITES: Budget = Budget { rewrites: 2, ..ONE_EACH };
 const TWO_REWRITES_AND_CRASH: Budget = Budget { restarts: 1, ..TWO_REWRITES };
 
 fn holds(cluster: Bounds, budget: Budget, milestones: &[Milestone]) {
-    let outcome = search(Bounds { budget, ..cluster });
+    holds_within(usize::MAX, cluster, budget, milestones);
+}
+
+fn holds_within(steps: usize, cluster: Bounds, budget: Budget, milestones: &[Milestone]) {
+    let outcome = search_nearest(Bounds { budget, ..cluster }, steps);
     assert!(outcome.violations.is_empty(), "{outcome}");
     for milestone in milestones {
         assert!(outcome.milestones.contains(milestone), "{milestone:?} was never reached: {outcome}");
@@ -205,4 +209,39 @@ fn two_rewrites_on_four_nodes() {
         Budget { packets: 0, ..TWO_REWRITES },
         &[Recovered, Readmitted, Refilled],
     );
+}
+
+/// These are too large to finish, so each takes as many steps as fit in a few minutes and 7 GB.
+mod cut_short {
+    use super::*;
+
+    #[test]
+    #[ignore = "a larger search"]
+    fn a_takeover_between_two_packets_on_a_bad_network_while_the_old_owner_wakes() {
+        holds_within(60_000_000, PAIR, TWO_PACKETS_BAD_NETWORK, &[Takeover, Refilled]);
+    }
+
+    #[test]
+    #[ignore = "a larger search"]
+    fn a_handover_between_two_packets_on_a_bad_network_while_a_replaced_node_wakes() {
+        holds_within(60_000_000, HANDOVER, TWO_PACKETS_BAD_NETWORK, &[Handover, OverdueHandover, Undone]);
+    }
+
+    #[test]
+    #[ignore = "a larger search"]
+    fn two_rewrites_and_a_packet_on_four_nodes() {
+        holds_within(
+            3_000_000,
+            Bounds { nodes: 4, ..PAIR },
+            TWO_REWRITES,
+            &[Takeover, Recovered, Fetched, Readmitted],
+        );
+    }
+
+    #[test]
+    #[ignore = "a larger search"]
+    fn three_rewrites_and_a_packet() {
+        let milestones = [Takeover, Recovered, Fetched, Readmitted];
+        holds_within(3_000_000, PAIR, Budget { rewrites: 3, ..ONE_EACH }, &milestones);
+    }
 }

@@ -129,6 +129,7 @@ pub enum Situation {
     // Mixed traffic, which must come after plain traffic.
     PortShared,
     PortSharedAfterTakeover,
+    ParkedAmongMixedTraffic,
     InvitedAfterTakeover,
     KeptOutAfterTakeover,
     Bypassed,
@@ -158,6 +159,7 @@ pub enum Situation {
     // Bulk traffic, which must come last.
     HighSlotUsedAfterTakeover,
     SlotPastAMillionUsedAfterTakeover,
+    ParkedAmongBulkTraffic,
     ReleasedWhileCopyingLargeTable,
     LargeTableFull,
     KeptFromReserve,

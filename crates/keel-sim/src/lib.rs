@@ -9,7 +9,7 @@
 //! | what is simulated | `world`, `setup`, `old`, `network`, `node`, `etcd` |
 //! | what is done to it | `faults`, `upkeep`, `traffic` |
 //! | what the judges see | `spy`, `scene`, `timeline` |
-//! | what must hold, and what must be reached | `plain`, `mixed`, `bulk`, `limits`, `loss`, `rewrites`, `recovery`, `coverage` |
+//! | what must hold, and what must be reached | `plain`, `mixed`, `bulk`, `parked`, `limits`, `loss`, `rewrites`, `recovery`, `coverage` |
 
 mod bulk;
 mod census;
@@ -22,6 +22,7 @@ mod mixed;
 mod network;
 mod node;
 mod old;
+mod parked;
 mod plain;
 mod recovery;
 mod rewrites;

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use etherparse::Ipv4HeaderSlice;
 use keel_functions::{DropReason, Flow, Middlebox, Note, Occupancy, Parsed};
 use keel_state::testing::table_of;
 use keel_state::{
@@ -59,6 +60,8 @@ pub struct Decision {
     pub verdict: Result<(), DropReason>,
     /// The packet passed, but was not allowed to prolong its flow.
     pub is_withheld: bool,
+    /// How much of it the owner had, if it was parked.
+    pub headers_len: Option<usize>,
 }
 
 pub type Notebook = Rc<RefCell<Vec<Deed>>>;
@@ -97,7 +100,8 @@ impl Spy {
             fate.map(|_| slot.expect("a new record can be found")).map(|slot| (slot, state.get(slot)));
         let (flow, id) = (bulk::flow_of(packet), plain::id_of(packet));
         let (vacancies, backlog) = (state.vacancies(), state.derived().backlog());
-        let subscriber = plain::ends(packet).map(|(source, _)| *source.ip());
+        // Of a parked packet there are only the headers.
+        let subscriber = Ipv4HeaderSlice::from_slice(packet).ok().map(|header| header.source_addr());
         let is_kept_from_reserve = fate.err() == Some(DropReason::TableFull)
             && vacancies >= LARGEST_OPENING
             && subscriber
@@ -123,6 +127,7 @@ impl Spy {
         let assigned_before = assigned(self);
         let withheld = |spy: &Self| spy.middlebox.notes().get(Note::RefreshesWithheld);
         let withheld_before = withheld(self);
+        let headers_len = mixed::lacks_payload(packet).then_some(packet.len());
         let verdict = self.middlebox.process(state, parsed, found, packet);
         let is_withheld = withheld(self) > withheld_before;
         if let Some(old) = self.old.filter(|_| assigned(self) > assigned_before) {
@@ -135,6 +140,7 @@ impl Spy {
                 time: state.now(),
                 verdict: verdict.map(drop),
                 is_withheld,
+                headers_len,
             };
             let records = match is_withheld || verdict.err() == Some(DropReason::InboundShare) {
                 true => table_of(state).records_from(Slot(0)).map(|(_, it)| *it).collect(),
@@ -213,11 +219,13 @@ impl NetworkFunction for Spy {
         let (slot, shard, time) = (*slot, *shard, *now);
         let lent = InPlace { record: &mut *found.record, slot, shard, now: time };
         let mixed_id = (self.traffic == Traffic::Mixed).then(|| mixed::id_of(packet));
+        let headers_len = mixed::lacks_payload(packet).then_some(packet.len());
         let side = self.middlebox.process_in_place(lent, &class.parsed, packet)?;
         let after = *found.record;
         self.notebook.borrow_mut().push(match (mixed_id, self.traffic) {
             (Some(id), _) => {
-                Deed::Decided(Decision { id, shard, time, verdict: Ok(()), is_withheld: false }, Vec::new())
+                let decision = Decision { id, shard, time, verdict: Ok(()), is_withheld: false, headers_len };
+                Deed::Decided(decision, Vec::new())
             }
             // The room in the table only matters to a packet that is refused.
             (_, Traffic::Bulk(_)) => Deed::Processed(Outcome {

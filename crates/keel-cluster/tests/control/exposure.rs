@@ -197,3 +197,32 @@ fn a_shard_whose_holders_have_all_ended_does_not_wait_for_an_awaited_copy() {
     cluster.run(2000);
     assert!(entries(&cluster).all(|entry| entry.losses == 1));
 }
+
+/// Were the copy that is in reach to take over, its entry would wait for node 1 again.
+#[test]
+fn an_awaited_copy_in_reach_does_not_make_such_a_shard_wait_for_one_that_is_not() {
+    for in_reach in [0, 2, 3] {
+        let mut cluster = Cluster::new(4, 3, 1);
+        (cluster.broken, cluster.mute) = (vec![[0, 1], [1, 2], [1, 3]], Some(1));
+        cluster.run(500);
+        for node in [4, 5] {
+            cluster.register(&Registration { gone: true, ..registration(node) });
+        }
+        let before = Entry { epoch: Epoch(100), ..first_entry(&[4, 5, 1, in_reach]) };
+        put(&mut cluster, Entry { awaits_kept: true, ..next_entry(&before, &[4, 5]) });
+        cluster.run(2000);
+        assert!(entries(&cluster).all(|entry| entry.losses == 1), "with node {in_reach} in reach");
+    }
+}
+
+/// The node between could pass the log on, though it cannot forward.
+#[test]
+#[should_panic = "on two nodes only"]
+fn open_bug_a_third_node_that_only_a_backup_without_routers_reaches_is_no_holder() {
+    let mut cluster = Cluster::new(3, 3, 12);
+    cluster.nodes[2].set_routers(Routers::Lost);
+    cluster.run(1000);
+    cluster.broken = vec![[0, 1]];
+    cluster.run(5000);
+    assert!(entries(&cluster).all(|entry| entry.backups.len() == 2), "packets leave on two nodes only");
+}

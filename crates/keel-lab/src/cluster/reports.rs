@@ -61,6 +61,15 @@ pub struct NodeStatus {
     pub shards_kept: usize,
     /// Events since it started, by name.
     pub counters: BTreeMap<String, u64>,
+    /// Its timers, if it answered.
+    pub timers: Option<Timers>,
+}
+
+/// One node's timers.
+#[derive(Debug, Deserialize)]
+pub struct Timers {
+    /// The failure timeout that it asks for, from its settings and the delays that it has seen.
+    pub proposed_timeout_ms: u64,
 }
 
 /// What a node is doing.

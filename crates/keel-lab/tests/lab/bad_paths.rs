@@ -10,15 +10,18 @@ use keel_lab::system::wait;
 use crate::support::nftables::Table;
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::UdpFlow;
-use crate::support::{QUIET, TestLab, server, spec, subscriber, with_fixed_timers};
+use crate::support::{QUIET, SteadyLab, TestLab, server, spec, steadily, subscriber};
 
 /// Enough that every path between four nodes carries some.
 const FLOWS: u8 = 100;
 
 #[test]
 fn a_bad_path_between_two_nodes_is_gone_round_with_no_failover() -> Result<()> {
-    let lab = TestLab::up(4, &with_fixed_timers(&["node.workers=2"]))?;
-    let (flows, traffic) = (open_flows(&lab)?, start_load(&lab)?);
+    steadily(|| TestLab::up(4, &["node.workers=2"]), go_round_bad_paths)
+}
+
+fn go_round_bad_paths(lab: &SteadyLab) -> Result<()> {
+    let (flows, traffic) = (open_flows(lab)?, start_load(lab)?);
     let failovers = lab.cluster().status()?.failovers;
     let between = |from, to| Loss { from: Some(from), port: Some(Port::Workers), ..Loss::to(to) };
     for (loss, warning) in [
@@ -47,17 +50,20 @@ fn a_bad_path_between_two_nodes_is_gone_round_with_no_failover() -> Result<()> {
     lab.cluster().heal_all()?;
     lab.expect_no_warning()?;
     expect_nothing_lost(&flows)?;
-    expect_promises_kept(&lab, traffic)
+    expect_promises_kept(lab, traffic)
 }
 
 #[test]
 fn a_node_that_no_detour_reaches_is_left_out_until_its_paths_work() -> Result<()> {
-    let lab = TestLab::up(4, &with_fixed_timers(&[]))?;
-    let (flows, traffic) = (open_flows(&lab)?, start_load(&lab)?);
+    steadily(|| TestLab::up(4, &[]), leave_out_a_node)
+}
+
+fn leave_out_a_node(lab: &SteadyLab) -> Result<()> {
+    let (flows, traffic) = (open_flows(lab)?, start_load(lab)?);
     let workers = Loss { port: Some(Port::Workers), ..Loss::to(3) };
     for loss in [Loss { above: Some(1000), ..workers }, Loss { percent: 30.0, ..workers }] {
         lab.cluster().lose(loss)?;
-        expect_left_out(&lab, 3, &flows).with_context(|| format!("with {loss:?}"))?;
+        expect_left_out(lab, 3, &flows).with_context(|| format!("with {loss:?}"))?;
         lab.cluster().heal(3)?;
         lab.expect_no_warning()?;
         lab.wait_until_settled()?;
@@ -72,10 +78,10 @@ fn a_node_that_no_detour_reaches_is_left_out_until_its_paths_work() -> Result<()
         "chain input {\n type filter hook input priority 0;\n udp dport 7401-7499 drop\n}",
     )?;
     lab.cluster().restart(3)?;
-    expect_left_out(&lab, 3, &flows)?;
+    expect_left_out(lab, 3, &flows)?;
     assert_eq!(lab.cluster().status()?.failovers, failovers, "it was given a copy, and lost it");
     expect_service(&traffic)?;
-    expect_promises_kept(&lab, traffic)
+    expect_promises_kept(lab, traffic)
 }
 
 /// No one relay joins n0 to n1, but a handed-off packet can go by way of n3 and n2.
@@ -92,7 +98,10 @@ fn every_flow_works_with_three_dead_paths() -> Result<()> {
 #[test]
 #[ignore = "twelve nodes need a machine to themselves; docs/network.md says how to run it"]
 fn even_loss_among_twelve_nodes_causes_no_failover() -> Result<()> {
-    let lab = TestLab::exactly(&spec(12, &with_fixed_timers(&[]))?)?;
+    steadily(|| TestLab::exactly(&spec(12, &[])?), lose_evenly)
+}
+
+fn lose_evenly(lab: &SteadyLab) -> Result<()> {
     let failovers = lab.wait_until_settled()?.failovers;
     let lossy = |to| Loss { port: Some(Port::Workers), percent: 30.0, ..Loss::to(to) };
     lab.cluster().lose_at_once(&(0..12).map(lossy).collect::<Vec<_>>())?;

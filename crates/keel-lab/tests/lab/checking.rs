@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::{UdpFlow, udp};
-use crate::support::{TWO_COPIES, TestLab, server, subscriber, with_fixed_timers};
+use crate::support::{SteadyLab, TWO_COPIES, TestLab, server, steadily, subscriber};
 
 const SETTINGS: [&str; 4] = [
     TWO_COPIES,
@@ -25,12 +25,15 @@ const ADDRESSES_AT: usize = 44;
 
 #[test]
 fn explanations_come_true_and_only_a_damaged_copy_is_reported() -> Result<()> {
-    let lab = TestLab::up(3, &with_fixed_timers(&SETTINGS))?;
-    let flow = UdpFlow::open(&lab, subscriber(200, 5000), server(9, 6000))?;
-    explanations_come_true(&lab, &flow)?;
+    steadily(|| TestLab::up(3, &SETTINGS), explain_and_verify)
+}
 
-    let traffic = start_load(&lab)?;
-    verify_throughout(&lab, || {
+fn explain_and_verify(lab: &SteadyLab) -> Result<()> {
+    let flow = UdpFlow::open(lab, subscriber(200, 5000), server(9, 6000))?;
+    explanations_come_true(lab, &flow)?;
+
+    let traffic = start_load(lab)?;
+    verify_throughout(lab, || {
         lab.kill_and_wait(0)?;
         lab.cluster().restart(0)?;
         lab.wait_until_settled().map(drop)
@@ -38,10 +41,10 @@ fn explanations_come_true_and_only_a_damaged_copy_is_reported() -> Result<()> {
     assert_eq!(lab.counter("verify_differences")?, 0);
     lab.expect_counted("verify_passes", || Ok(()))?;
 
-    a_damaged_copy_is_reported_and_can_be_replaced(&lab, &flow)?;
+    a_damaged_copy_is_reported_and_can_be_replaced(lab, &flow)?;
     expect_service(&traffic)?;
     flow.expect_alive()?;
-    expect_promises_kept(&lab, traffic)
+    expect_promises_kept(lab, traffic)
 }
 
 fn explain(lab: &TestLab, words: &str) -> Result<Value> {

@@ -6,7 +6,7 @@ use keel_lab::system::{Daemon, command, wait};
 use nix::sys::signal::Signal;
 
 use crate::support::sockets::UdpFlow;
-use crate::support::{QUIET, TWO_COPIES, TestLab, server, subscriber, with_fixed_timers};
+use crate::support::{QUIET, SteadyLab, TWO_COPIES, TestLab, server, steadily, subscriber};
 
 /// With one flow from each of so many subscribers, every node owns some.
 const SUBSCRIBERS: u8 = 48;
@@ -226,7 +226,10 @@ fn nodes_that_start_on_a_wiped_or_restored_etcd_wait_for_the_operator() -> Resul
 /// A write mends the entry, and only a deletion makes nodes read etcd anew unprompted.
 #[test]
 fn a_node_that_found_etcd_behind_looks_again() -> Result<()> {
-    let lab = TestLab::up(3, &with_fixed_timers(&[]))?;
+    steadily(|| TestLab::up(3, &[]), delete_and_put_back_an_entry)
+}
+
+fn delete_and_put_back_an_entry(lab: &SteadyLab) -> Result<()> {
     let cluster = lab.cluster();
     let entry = cluster.get_from_etcd("shards/0")?;
     let words = ["--endpoints=192.0.2.10:2379", "del", "/keel/keel/shards/0"];

@@ -9,7 +9,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::{QUIET, TestLab, with_fixed_timers};
+use crate::support::{QUIET, SteadyLab, TestLab, steadily};
 
 /// It hosts no member of etcd, so its faults leave etcd alone.
 const VICTIM: usize = 3;
@@ -26,7 +26,10 @@ fn a_wiped_etcd_is_refused_and_mended_with_no_flow_lost() -> Result<()> {
 
 #[test]
 fn a_snapshot_that_lacks_only_the_policy_is_noticed() -> Result<()> {
-    let lab = TestLab::up(3, &with_fixed_timers(&[]))?;
+    steadily(|| TestLab::up(3, &[]), restore_an_older_policy)
+}
+
+fn restore_an_older_policy(lab: &SteadyLab) -> Result<()> {
     lab.wait_until_settled()?;
     let old = lab.cluster().get_from_etcd("policy")?;
     let file = lab.changed_config(0, &["timeouts.udp_s=400"], "new.toml")?;

@@ -18,7 +18,7 @@ use keel_packet::{ethernet, vxlan};
 
 use crate::support::packets::{INTRUDER, arp_request, forged_datagram, frame_sender, udp_packet};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::{TestLab, spec, with_fixed_timers};
+use crate::support::{SteadyLab, TestLab, spec, steadily};
 
 const VICTIM: usize = 0;
 const THREADS: usize = 2;
@@ -45,18 +45,22 @@ fn on_af_xdp() -> Result<()> {
 }
 
 fn withstand(wire: Wire, floods: impl Fn(&TestLab) -> Result<()>) -> Result<()> {
-    let lab = TestLab::of(&Spec { wire, ..spec(3, &with_fixed_timers(&[]))? })?;
-    let traffic = start_load(&lab)?;
+    steadily(|| TestLab::of(&Spec { wire, ..spec(3, &[])? }), |lab| expect_no_harm(lab, &floods))
+}
+
+fn expect_no_harm(lab: &SteadyLab, floods: impl Fn(&TestLab) -> Result<()>) -> Result<()> {
+    let traffic = start_load(lab)?;
     let sessions_lost = || lab.cluster().node_daemon(VICTIM).log().matches("BFD is down").count();
     let before = (lab.cluster().status()?.failovers, sessions_lost());
-    floods(&lab)?;
+    floods(lab)?;
+    lab.expect_timely_heartbeats()?;
     assert_eq!(
         (lab.wait_until_settled()?.failovers, sessions_lost()),
         before,
         "failovers, and BFD sessions lost"
     );
     expect_service(&traffic)?;
-    expect_promises_kept(&lab, traffic)
+    expect_promises_kept(lab, traffic)
 }
 
 fn flood_from_the_routers_networks(lab: &TestLab) -> Result<()> {

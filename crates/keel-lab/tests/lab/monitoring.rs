@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::support::prometheus::{Prometheus, instance, monitoring_file};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::{TWO_COPIES, TestLab, with_fixed_timers};
+use crate::support::{SteadyLab, TWO_COPIES, TestLab, steadily};
 
 const KILLED: usize = 0;
 const UNPLUGGED: usize = 3;
@@ -39,11 +39,14 @@ fn each_alert_is_valid_tested_and_in_the_runbook() -> Result<()> {
 
 #[test]
 fn a_kill_and_an_unplugged_node_are_plain_to_see() -> Result<()> {
-    let lab = TestLab::up(4, &with_fixed_timers(&[TWO_COPIES]))?;
+    steadily(|| TestLab::up(4, &[TWO_COPIES]), watch_a_kill_and_an_unplugged_node)
+}
+
+fn watch_a_kill_and_an_unplugged_node(lab: &SteadyLab) -> Result<()> {
     let prometheus = Prometheus::start(lab.cluster())?;
-    let traffic = start_load(&lab)?;
-    check_pages(&lab)?;
-    check_calm(&lab, &prometheus)?;
+    let traffic = start_load(lab)?;
+    check_pages(lab)?;
+    check_calm(lab, &prometheus)?;
 
     let before = lab.cluster().status()?;
     let owned = before.map.iter().filter(|shard| shard.owner == "n0").count();
@@ -51,13 +54,13 @@ fn a_kill_and_an_unplugged_node_are_plain_to_see() -> Result<()> {
     lab.kill_and_wait(KILLED)?;
     prometheus.expect(r#"ALERTS{alertname="KeelFailover", alertstate="firing"}"#)?;
     prometheus.expect(&format!(r#"ALERTS{{alertname="KeelNodeDown", instance="{}"}}"#, instance(KILLED)))?;
-    check_events(&lab, owned, backed_up)?;
-    check_top(&lab)?;
+    check_events(lab, owned, backed_up)?;
+    check_top(lab)?;
     expect_service(&traffic)?;
-    check_dashboard(&lab, &prometheus)?;
-    expect_promises_kept(&lab, traffic)?;
+    check_dashboard(lab, &prometheus)?;
+    expect_promises_kept(lab, traffic)?;
 
-    check_unplugged(&lab, &prometheus)?;
+    check_unplugged(lab, &prometheus)?;
     // With no node left to be their backup, the survivor's flows keep one copy.
     lab.cluster().kill_together(&[2, UNPLUGGED])?;
     prometheus.expect("sum(keel_flows_with_one_copy) == sum(keel_flows_owned + keel_flows_backed_up) > 0")?;

@@ -12,7 +12,7 @@ use nix::unistd::Pid;
 use crate::support::packets::{Injector, udp_packet};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::UdpFlow;
-use crate::support::{TestLab, server, spec, subscriber, with_fixed_timers};
+use crate::support::{SteadyLab, TestLab, server, spec, steadily, subscriber};
 
 const NODES: usize = 3;
 /// Enough that every node owns some, backs some up, and hands some off.
@@ -27,19 +27,23 @@ fn it_sheds_packets_and_causes_no_failover() -> Result<()> {
     let allowed = sched_getaffinity(Pid::from_raw(0))?;
     let cpu = (0..CpuSet::count()).rfind(|&cpu| allowed.is_set(cpu) == Ok(true)).context("no CPU")?;
     let pinned = format!("node.cpus=[{cpu}]");
-    let lab = TestLab::exactly(&spec(NODES, &with_fixed_timers(&[&pinned]))?)?;
-    let open = |host| UdpFlow::open(&lab, subscriber(host, 1000), server(host, 1000));
+    steadily(|| TestLab::exactly(&spec(NODES, &[&pinned])?), |lab| shed(lab, cpu))
+}
+
+fn shed(lab: &SteadyLab, cpu: usize) -> Result<()> {
+    let open = |host| UdpFlow::open(lab, subscriber(host, 1000), server(host, 1000));
     let flows = (1..=FLOWS).map(open).collect::<Result<Vec<_>>>()?;
-    let traffic = start_load(&lab)?;
+    let traffic = start_load(lab)?;
     let failovers = lab.cluster().status()?.failovers;
 
-    overload(&lab, &flows, cpu)?;
+    overload(lab, &flows, cpu)?;
     lab.expect_warning("because of overload on")?;
+    lab.expect_timely_heartbeats()?;
 
     expect_service(&traffic)?;
     assert_eq!(lab.wait_until_settled()?.failovers, failovers, "load was taken for a failure");
     flows.iter().try_for_each(UdpFlow::expect_alive)?;
-    expect_promises_kept(&lab, traffic)
+    expect_promises_kept(lab, traffic)
 }
 
 fn overload(lab: &TestLab, flows: &[UdpFlow], cpu: usize) -> Result<()> {

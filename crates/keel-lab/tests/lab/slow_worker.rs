@@ -12,7 +12,7 @@ use nix::unistd::Pid;
 
 use crate::monitoring::get;
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::{TestLab, with_fixed_timers};
+use crate::support::{SteadyLab, TestLab, steadily};
 
 const VICTIM: usize = 2;
 /// A round reads two sockets at least, so it then takes longer than a hung worker is given, or `cluster.hold_ms`.
@@ -20,8 +20,11 @@ const EACH_READ_TAKES: Duration = Duration::from_millis(160);
 
 #[test]
 fn a_slow_worker_is_warned_of_and_not_replaced() -> Result<()> {
-    let lab = TestLab::up(3, &with_fixed_timers(&[]))?;
-    let traffic = start_load(&lab)?;
+    steadily(|| TestLab::up(3, &[]), slow_a_worker_down)
+}
+
+fn slow_a_worker_down(lab: &SteadyLab) -> Result<()> {
+    let traffic = start_load(lab)?;
     let (failovers, worker) = (lab.cluster().status()?.failovers, lab.thread(VICTIM, "worker-0")?);
     let is_over = AtomicBool::new(false);
     thread::scope(|scope| {
@@ -30,13 +33,14 @@ fn a_slow_worker_is_warned_of_and_not_replaced() -> Result<()> {
         is_over.store(true, Ordering::Relaxed);
         brake.join().expect("it does not panic").and(warned)
     })?;
+    lab.expect_timely_heartbeats()?;
     expect_service(&traffic)?;
     assert_eq!(lab.wait_until_settled()?.failovers, failovers, "slowness was taken for a failure");
     for node in 0..3 {
         let log = lab.cluster().node_daemon(node).log();
         assert!(!log.contains("are lost at a rate"), "slowness was taken for a bad path");
     }
-    expect_promises_kept(&lab, traffic)
+    expect_promises_kept(lab, traffic)
 }
 
 #[test]

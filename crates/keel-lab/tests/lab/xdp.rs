@@ -18,7 +18,7 @@ use serde_json::Value;
 use crate::node_faults::{Step, strike_each_node_of};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::{TcpFlow, UdpFlow, deliver, receive};
-use crate::support::{QUIET, TWO_COPIES, TestLab, server, spec, subscriber, with_fixed_timers};
+use crate::support::{QUIET, SteadyLab, TWO_COPIES, TestLab, server, spec, steadily, subscriber};
 
 const ONE_INTERFACE: &str = "wire.outside.interface=inside";
 
@@ -165,18 +165,23 @@ fn what_a_dead_link_did_not_send_never_leaves() -> Result<()> {
 /// Long rounds limit what a worker takes from one queue, however fast the machine, and BFD is made to share it.
 #[test]
 fn a_flood_is_shed_and_does_not_look_like_death() -> Result<()> {
+    steadily(
+        || TestLab::exactly(&Spec { wire: Wire::Xdp, ..spec(3, &["node.round_us=5000"])? }),
+        shed_a_flood,
+    )
+}
+
+fn shed_a_flood(lab: &SteadyLab) -> Result<()> {
     const TRAIN: usize = 64;
     /// Enough that every node owns some, backs some up, and hands some off.
     const FLOWS: u8 = 36;
-    let settings = with_fixed_timers(&["node.round_us=5000"]);
-    let lab = TestLab::exactly(&Spec { wire: Wire::Xdp, ..spec(3, &settings)? })?;
     for node in 0..3 {
         let port = xdp_port(Side::Inside, node);
         lab.cluster().switch().namespace().run(command("ethtool").args(["-L", &port, "tx", "1"]))?;
     }
-    let traffic = start_load(&lab)?;
+    let traffic = start_load(lab)?;
     let failovers = lab.cluster().status()?.failovers;
-    let open = |host| UdpFlow::open(&lab, subscriber(host, 1000), server(200, host.into()));
+    let open = |host| UdpFlow::open(lab, subscriber(host, 1000), server(200, host.into()));
     let flows = (1..=FLOWS).map(open).collect::<Result<Vec<_>>>()?;
     let blackhole =
         |verb| lab.router(Side::Outside).ip(&format!("route {verb} blackhole {}", server(200, 0).ip()));
@@ -191,11 +196,12 @@ fn a_flood_is_shed_and_does_not_look_like_death() -> Result<()> {
         }
     };
     for threads in [1, 2, 4, 8] {
-        let before = (sent_to_nodes(&lab)?, lab.counter("packets_out")?);
+        let before = (sent_to_nodes(lab)?, lab.counter("packets_out")?);
         thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(flood))));
-        let (offered, carried) = (sent_to_nodes(&lab)? - before.0, lab.counter("packets_out")? - before.1);
+        let (offered, carried) = (sent_to_nodes(lab)? - before.0, lab.counter("packets_out")? - before.1);
         println!("{threads} threads offered {offered} packets, and {carried} were carried");
         assert!(carried > 0, "an overloaded cluster must still forward");
+        lab.expect_timely_heartbeats()?;
         if offered >= 2 * carried {
             blackhole("delete")?;
             set_trains(0)?;
@@ -205,7 +211,7 @@ fn a_flood_is_shed_and_does_not_look_like_death() -> Result<()> {
             for node in 0..3 {
                 assert!(!lab.cluster().node_daemon(node).log().contains("BFD is down"), "on node {node}");
             }
-            return expect_promises_kept(&lab, traffic);
+            return expect_promises_kept(lab, traffic);
         }
     }
     bail!("the cluster could not be overloaded; add more threads")

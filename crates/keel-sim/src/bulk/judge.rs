@@ -9,6 +9,7 @@ use keel_state::{Member, ShardId, Side, Slot, Standing};
 use super::hosts::{Hosts, flow_of};
 use crate::limits::LARGEST_OPENING;
 use crate::mixed::{Log, Use};
+use crate::parked::Approved;
 use crate::plain::{ends, id_of};
 use crate::scene::Scene;
 use crate::setup::{Dimensions, Setup};
@@ -55,6 +56,7 @@ pub struct Bulk {
     /// For how many rounds after the last that it was used in nobody else may have a port.
     kept_for: u32,
     accepted: HashMap<(usize, PacketId), Accepted>,
+    parked: HashMap<(usize, PacketId), Approved>,
     /// Who last used each port, by whether it is TCP's, and each block, and in which round.
     ports: HashMap<(bool, SocketAddrV4), (usize, u32)>,
     blocks: HashMap<SocketAddrV4, (Ipv4Addr, u32)>,
@@ -75,6 +77,7 @@ impl Bulk {
             backlog: dimensions.backlog(),
             kept_for: if setup.timeouts.rest > 0 { 2 } else { 1 },
             accepted: HashMap::new(),
+            parked: HashMap::new(),
             ports: HashMap::new(),
             blocks: HashMap::new(),
             addresses: HashMap::new(),
@@ -86,6 +89,7 @@ impl Bulk {
     pub(super) fn begin_round(&mut self) {
         self.round += 1;
         self.accepted.clear();
+        self.parked.clear();
         self.expired.clear();
     }
 
@@ -173,7 +177,27 @@ impl Bulk {
         Ok(())
     }
 
-    pub fn release(&mut self, side: Side, bytes: &[u8], scene: &mut Scene<'_>) -> Verdict {
+    /// A gate has released the headers of a parked packet.
+    pub fn approve(&mut self, side: Side, headers: &[u8], scene: &mut Scene<'_>) -> Verdict {
+        let key @ (flow, id) = (flow_of(headers), id_of(headers));
+        // Only its payload is wanted, which does not depend on the ends.
+        let sent = Hosts::packet(flow, side.opposite(), self.hosts.inside(flow)).build(id, TTL);
+        let approved = Approved::new(side, headers, &sent, self.accepted.get(&key).map_or(0, |it| it.at));
+        self.release(side, &approved.bytes, scene)?;
+        self.parked.insert(key, approved);
+        Ok(())
+    }
+
+    /// A packet goes to the wire, from its owner or from where it was parked.
+    pub fn leave(&mut self, side: Side, bytes: &[u8], scene: &mut Scene<'_>) -> Verdict {
+        let Some(approved) = self.parked.remove(&(flow_of(bytes), id_of(bytes))) else {
+            return self.release(side, bytes, scene);
+        };
+        scene.coverage.reach(Situation::ParkedAmongBulkTraffic);
+        approved.leave(side, bytes, scene)
+    }
+
+    fn release(&mut self, side: Side, bytes: &[u8], scene: &mut Scene<'_>) -> Verdict {
         let (flow, id, from) = (flow_of(bytes), id_of(bytes), side.opposite());
         let (known, inside) = (self.flows[flow], self.hosts.inside(flow));
         let is_live = self.is_recent(known.released_in);

@@ -66,3 +66,19 @@ fn a_zone_without_routers_outlives_the_other() {
         });
     }
 }
+
+/// The third node has been back for a second and has caught up, but only the map could say that packets wait for it.
+#[test]
+#[should_panic = "lost"]
+fn open_bug_a_third_node_that_returns_while_etcd_is_down_saves_no_flow() {
+    check(3, 3, None, |world| {
+        world.wait_until_whole()?;
+        world.pause_for(2, Situation::Pause, 600 * MILLISECOND);
+        world.run_for(500 * MILLISECOND)?;
+        world.etcd.down += 1;
+        world.run_for(1100 * MILLISECOND)?;
+        [0, 1].into_iter().for_each(|node| world.crash(node));
+        world.etcd.down -= 1;
+        world.crash_and_recover(&[])
+    });
+}

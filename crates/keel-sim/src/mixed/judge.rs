@@ -14,6 +14,7 @@ use super::ports::{ANYONE, Ends, Moment};
 use super::segment::Kind;
 use super::{Mixed, Use, is_in_pool};
 use crate::limits::{inbound_has_its_share, may_withhold_refresh};
+use crate::parked::Approved;
 use crate::scene::Scene;
 use crate::setup::{ICMP_SOURCE, MTU};
 use crate::spy::{Decision, Deed};
@@ -30,6 +31,7 @@ pub struct Journey {
     /// How many pieces it was sent in, and who kept each that is waiting, and when.
     pieces: usize,
     kept: Vec<(Member, ShardTime)>,
+    parked: Option<Approved>,
 }
 
 struct Leg {
@@ -54,7 +56,7 @@ struct Left {
 impl Journey {
     pub fn new(from: Side, letter: Letter, pieces: &[Vec<u8>]) -> Self {
         let legs = vec![Leg::new(from, letter, pieces[0].len())];
-        Self { legs, looped: Vec::new(), pieces: pieces.len(), kept: Vec::new() }
+        Self { legs, looped: Vec::new(), pieces: pieces.len(), kept: Vec::new(), parked: None }
     }
 
     /// An owner that gets every piece in time must not keep the last. Those of a hairpin are not counted.
@@ -76,6 +78,7 @@ impl Journey {
         let leg @ Leg { judged, left, .. } = &self.legs[0];
         judged.is_some_and(|(_, it)| it.verdict.err() == leg.obstacle())
             && left.as_ref().is_some_and(|left| left.missing == 0)
+            && self.parked.is_none()
     }
 
     /// A letter of which only some pieces were released.
@@ -100,7 +103,7 @@ impl Leg {
     /// What may leave and by which side, given the ends that the NAT chose.
     fn due(
         &self,
-        verdict: Result<(), DropReason>,
+        Decision { verdict, headers_len, .. }: Decision,
         ends: (SocketAddrV4, SocketAddrV4),
     ) -> Option<(Side, Letter)> {
         let (letter, router) = (&self.letter, (self.from == Side::Inside).then_some(ICMP_SOURCE));
@@ -124,7 +127,7 @@ impl Leg {
             }
             Err(_) => return None,
         };
-        Some((self.from, complaint))
+        Some((self.from, headers_len.into_iter().fold(complaint, Letter::quoting)))
     }
 }
 
@@ -264,8 +267,29 @@ impl Mixed {
         Ok(())
     }
 
+    /// A gate has released the headers of a parked packet.
+    pub fn approve(&mut self, side: Side, headers: &[u8], scene: &mut Scene<'_>) -> Verdict {
+        let id = id_of(headers);
+        let leg = &self.journeys[usize::from(id)].legs[0];
+        let judged_at = leg.judged.map_or(0, |(moment, _)| moment.at);
+        let approved = Approved::new(side, headers, &leg.letter.build(id), judged_at);
+        self.release(side, &approved.bytes, false, scene)?;
+        self.journeys[usize::from(id)].parked = Some(approved);
+        Ok(())
+    }
+
+    /// A packet goes to the wire, from its owner or from where it was parked.
+    pub fn leave(&mut self, side: Side, bytes: &[u8], scene: &mut Scene<'_>) -> Verdict {
+        let journey = self.journeys.get_mut(usize::from(id_of(bytes)));
+        let Some(approved) = journey.and_then(|it| it.parked.take()) else {
+            return self.release(side, bytes, false, scene);
+        };
+        scene.coverage.reach(Situation::ParkedAmongMixedTraffic);
+        approved.leave(side, bytes, scene)
+    }
+
     /// A gate has let a packet go to the wire, or round again.
-    pub fn release(&mut self, side: Side, bytes: &[u8], is_looped: bool, scene: &mut Scene<'_>) -> Verdict {
+    fn release(&mut self, side: Side, bytes: &[u8], is_looped: bool, scene: &mut Scene<'_>) -> Verdict {
         let (id, node) = (id_of(bytes), scene.member.node);
         let wrong = |promise, how: &str| broken(promise, format!("node {node} released {how}: {bytes:02x?}"));
         let (Some(piece), Some(Journey { legs, .. })) =
@@ -294,7 +318,7 @@ impl Mixed {
         let earlier = leg.left.as_ref().and_then(|left| left.letter.as_ref());
         let ends = earlier.map(|letter| (letter.source, letter.destination)).or(piece.ends());
         let addresses = (address(piece.header.source), address(piece.header.destination));
-        let Some((due_side, due)) = leg.due(decision.verdict, ends.unwrap_or(addresses)) else {
+        let Some((due_side, due)) = leg.due(decision, ends.unwrap_or(addresses)) else {
             return wrong(Promise::FailClosed, "a packet that was dropped");
         };
         let whole = due.build(id);

@@ -38,12 +38,30 @@ pub struct Error {
     /// Who complains, unless it is the end that the datagram was for.
     pub router: Option<Ipv4Addr>,
     quoted_ttl: u8,
+    longest_quote: usize,
 }
 
 /// Each word of a payload is its own number and then the id, so every fragment and every quote ends with that. The
 /// header's identification would not do: Keel changes it. A segment with no payload ends with a timestamp that is the id.
+///
+/// The headers of a parked packet lack that end, and so does an error that quotes only them. But they are no fragment's, and
+/// so still have the host's identification.
 pub fn id_of(bytes: &[u8]) -> PacketId {
-    u16::from_be_bytes(*bytes.last_chunk().expect("no packet is empty"))
+    let is_error = |piece: &Piece<'_>| piece.header.protocol == IpNumber::ICMP && !is_fragment(bytes);
+    let quote = Piece::parse(bytes).filter(is_error).map(|piece| &piece.payload[TRANSPORT_HEADER..]);
+    match quote.unwrap_or(bytes) {
+        headers if headers.len() < LONGEST_QUOTE && lacks_payload(headers) => word_at(headers, 4),
+        _ => word_at(bytes, bytes.len() - 2),
+    }
+}
+
+/// Whether a packet is shorter than its header says.
+pub fn lacks_payload(bytes: &[u8]) -> bool {
+    bytes.len() < usize::from(word_at(bytes, 2))
+}
+
+fn word_at(bytes: &[u8], at: usize) -> u16 {
+    u16::from_be_bytes([bytes[at], bytes[at + 1]])
 }
 
 pub fn is_fragment(bytes: &[u8]) -> bool {
@@ -68,12 +86,17 @@ impl Letter {
 
     /// The error that answers this datagram.
     pub fn answered_by(&self, kind: Icmpv4Type, router: Option<Ipv4Addr>) -> Self {
-        let error = Some(Error { kind, router, quoted_ttl: self.ttl });
+        let error = Some(Error { kind, router, quoted_ttl: self.ttl, longest_quote: LONGEST_QUOTE });
         Self { source: self.destination, destination: self.source, ttl: TTL, error, ..*self }
     }
 
     pub fn refused(&self, why: DestUnreachableHeader, router: Option<Ipv4Addr>) -> Self {
         self.answered_by(Icmpv4Type::DestinationUnreachable(why), router)
+    }
+
+    /// The same error from a node that has only so much of the datagram.
+    pub fn quoting(self, longest_quote: usize) -> Self {
+        Self { error: self.error.map(|error| Error { longest_quote, ..error }), ..self }
     }
 
     /// The subscriber's end and the other, if it comes from `side`.
@@ -96,10 +119,10 @@ impl Letter {
             let words = 0..((self.len - IP_HEADER - header) / 4) as u16;
             words.flat_map(|word| [word, id]).flat_map(u16::to_be_bytes).collect()
         };
-        let written = if let Some(Error { kind, quoted_ttl, .. }) = &self.error {
+        let written = if let Some(Error { kind, quoted_ttl, longest_quote, .. }) = &self.error {
             let (source, destination) = (self.destination, self.source);
             let quote = Self { source, destination, ttl: *quoted_ttl, error: None, ..*self }.build(id);
-            ip.icmpv4(kind.clone()).write(&mut bytes, &quote[..quote.len().min(LONGEST_QUOTE)])
+            ip.icmpv4(kind.clone()).write(&mut bytes, &quote[..quote.len().min(*longest_quote)])
         } else if let Some(segment) = self.segment {
             let mut header =
                 TcpHeader::new(self.source.port(), self.destination.port(), segment.sequence(), u16::MAX);

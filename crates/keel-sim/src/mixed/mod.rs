@@ -18,7 +18,7 @@ use std::net::Ipv4Addr;
 
 use self::copies::Copies;
 use self::judge::Journey;
-pub use self::letter::{id_of, is_fragment};
+pub use self::letter::{id_of, is_fragment, lacks_payload};
 pub use self::log::{Log, Use};
 use self::ports::Ports;
 use crate::setup::{FIRST_EXTERNAL, Features, Setup, Timeouts};

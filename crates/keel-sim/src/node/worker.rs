@@ -206,13 +206,17 @@ impl World {
         }
         for (side, headers, heard_at) in &step.approved {
             scene.heard_at = *heard_at;
-            self.judge.approve(*side, headers, &mut scene)?;
+            match (&mut self.mixed, &mut self.bulk) {
+                (Some(mixed), _) => mixed.approve(*side, headers, &mut scene)?,
+                (_, Some(bulk)) => bulk.approve(*side, headers, &mut scene)?,
+                _ => self.judge.approve(*side, headers, &mut scene)?,
+            }
         }
         for (side, bytes, heard_at) in &step.released {
             scene.heard_at = *heard_at;
             match (&mut self.mixed, &mut self.bulk) {
-                (Some(mixed), _) => mixed.release(*side, bytes, false, &mut scene)?,
-                (_, Some(bulk)) => bulk.release(*side, bytes, &mut scene)?,
+                (Some(mixed), _) => mixed.leave(*side, bytes, &mut scene)?,
+                (_, Some(bulk)) => bulk.leave(*side, bytes, &mut scene)?,
                 _ => self.judge.release(*side, bytes, &mut scene)?,
             }
         }

@@ -70,10 +70,15 @@ impl Dimensions {
     }
 
     /// The usual bounds, except that a small table is copied slowly enough for its flows to speak meanwhile.
-    pub fn engine_settings(&self) -> keel_state::Settings {
+    pub fn engine_settings(&self, park_from: Option<usize>) -> keel_state::Settings {
         let usual = keel_state::Settings::new(SHARDS);
         let verify_rate = if self.flows.is_multiple_of(2) { self.slots.min(100_000) as u32 } else { 0 };
-        keel_state::Settings { copy_rate: usual.copy_rate.min(4 * self.flows as u32), verify_rate, ..usual }
+        keel_state::Settings {
+            copy_rate: usual.copy_rate.min(4 * self.flows as u32),
+            verify_rate,
+            park_from,
+            ..usual
+        }
     }
 
     /// Events that may wait in each shard: a few for every block.

@@ -115,6 +115,8 @@ impl Setup {
         let bounds = [[25, 150], [25, 150], [40, 40], [60, 60]][pick(&[0, 1, 2, 3]) as usize];
         let [min_timeout, max_timeout] = bounds.map(Duration::from_millis);
         let (heartbeat, rest) = (Duration::from_millis(10), Duration::from_nanos(timeouts.rest));
+        // No packet, those with a payload, or all.
+        let park_from = [None, Some(41), Some(0)][(bulk.map_or(shards, |_| nodes) + copies) % 3];
         Self {
             traffic,
             nodes,
@@ -127,7 +129,7 @@ impl Setup {
             old: None,
             plan: Arc::new(Plan::new(settings, shards as u16).expect("the settings are valid")),
             control: keel_cluster::Settings { shards, copies, heartbeat, min_timeout, max_timeout, rest },
-            engine: bulk.map(|bulk| bulk.engine_settings()).unwrap_or(keel_state::Settings {
+            engine: bulk.map(|bulk| bulk.engine_settings(park_from)).unwrap_or(keel_state::Settings {
                 // Little more than the largest transaction. With shared ports and a log that has eight whole records in it,
                 // and two deltas that come to 88 bytes if the calendar has just made a step.
                 message_bytes: pick(&[if is_mixed { 680 } else { 280 }, 1400]) as usize,
@@ -137,8 +139,7 @@ impl Setup {
                 copy_rate: pick(&[1000, 1000, 500_000]) as u32,
                 // Not in every run, since digests keep a log moving that might otherwise be seen to stick.
                 verify_rate: if (nodes + shards).is_multiple_of(2) { 10_000 } else { 0 },
-                // No packet, those with a payload, or all. Only the judge of plain traffic follows a parked one.
-                park_from: [None, Some(41), Some(0)][(shards + copies) % 3].filter(|_| !is_mixed),
+                park_from,
                 ..keel_state::Settings::new(shards)
             }),
         }

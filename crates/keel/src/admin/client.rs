@@ -16,7 +16,6 @@ use zerocopy::FromBytes;
 
 use super::connection::{Connection, Credentials, Fault};
 use super::gather::{ROUND, ask_all, ask_one};
-use super::summary::warnings::slow_workers;
 use super::{
     ClusterStatus, Evidence, Filter, Incident, Lag, Location, NodeStatus, NodeView, Request, Response,
     Rollout, Stalls, Summary, discovery,
@@ -159,17 +158,8 @@ impl Client {
 
     /// The same, and which shards forward nothing.
     pub async fn status(&self) -> ClusterStatus {
-        let (evidence, mut summary) = tokio::join!(self.evidence(), self.summary());
-        let stalls = Stalls::new(self.shards, &evidence);
-        // A node's full status waits for its workers, so the slowest cannot give one. Its evidence does not wait.
-        let silent: Vec<_> = (evidence.iter().map(|it| &it.view))
-            .filter(|view| summary.nodes.iter().any(|it| it.name == view.me.name && !it.answered()))
-            .collect();
-        for (detail, warnings) in summary.warnings_mut() {
-            warnings.splice(..0, slow_workers(silent.iter().copied(), detail));
-            warnings.splice(..0, stalls.warnings(detail));
-        }
-        ClusterStatus { stalls, summary }
+        let (evidence, summary) = tokio::join!(self.evidence(), self.summary());
+        ClusterStatus::new(&evidence, summary)
     }
 
     /// `patience` is for a node that others can still hear.

@@ -3,11 +3,13 @@
 pub mod bench;
 pub mod collector;
 pub mod intruder;
+pub mod machine;
 pub mod nftables;
 pub mod packets;
 pub mod prometheus;
 pub mod promises;
 pub mod sockets;
+mod steady;
 pub mod tshark;
 mod turn;
 mod variation;
@@ -26,8 +28,8 @@ use keel_lab::system::wait;
 use keel_lab::{Lab, Spec};
 use nix::unistd::Pid;
 
+pub use self::steady::{SteadyLab, steadily};
 pub use self::turn::Turn;
-pub use self::variation::with_fixed_timers;
 
 pub const KEEL_LAB: &str = env!("CARGO_BIN_EXE_keel-lab");
 /// The default table would take gigabytes for each lab.

@@ -25,23 +25,6 @@ const STRICT_TIMERS: usize = 2;
 /// floods, which either would make easier.
 const CALM_TESTS: [&str; 4] = ["flow_listing", "settings", "start_up_errors", "untrusted_senders"];
 
-/// For a test that counts on having no failover, or on when one comes. At the floor of the default timers, a stall of 15 ms on
-/// a busy machine can cause one. And timers that adapt would hide a load that made heartbeats ever later.
-///
-/// `KEEL_DEFAULT_TIMERS=1` runs such tests with the defaults all the same, which they should pass on a quiet machine.
-pub fn with_fixed_timers<'a>(settings: &[&'a str]) -> Vec<&'a str> {
-    const FIXED: [&str; 6] = [
-        "cluster.failure_timeout_ms=40",
-        "cluster.max_failure_timeout_ms=40",
-        "wire.bfd_interval_ms=10",
-        "wire.max_bfd_interval_ms=10",
-        "wire.bfd_min_rx_ms=10",
-        "wire.bfd_multiplier=4",
-    ];
-    let timers = if env::var_os("KEEL_DEFAULT_TIMERS").is_some() { &[] } else { &FIXED[..] };
-    [timers, settings].concat()
-}
-
 /// `spec` with this test's variation beneath its own settings.
 pub fn vary(spec: &Spec) -> Result<Spec> {
     let test = thread::current().name().context("start the lab on the test's own thread")?.to_owned();

@@ -7,7 +7,7 @@ mod paths;
 #[cfg(test)]
 pub(super) mod tests;
 mod timers;
-pub(super) mod warnings;
+mod warnings;
 
 use std::collections::BTreeMap;
 
@@ -17,7 +17,7 @@ use keel_state::{Entry, Member, ShardId, Standing};
 use serde::Serialize;
 
 use self::timers::TimersSummary;
-use super::{Detail, NodeStatus, Role, ShardCopy, Stalls, has_ended};
+use super::{Detail, Evidence, NodeStatus, Role, ShardCopy, Stalls, has_ended};
 
 /// What `keel status --json` prints.
 #[derive(Clone, Debug, Serialize)]
@@ -28,6 +28,21 @@ pub struct ClusterStatus {
     /// All the rest. Its first warnings are of those shards.
     #[serde(flatten)]
     pub summary: Summary,
+}
+
+impl ClusterStatus {
+    pub(super) fn new(evidence: &[Evidence], mut summary: Summary) -> Self {
+        let stalls = Stalls::new(summary.shards, evidence);
+        // A node's full status waits for its workers, so the slowest cannot give one. Its evidence does not wait.
+        let silent: Vec<_> = (evidence.iter().map(|it| &it.view))
+            .filter(|view| summary.nodes.iter().any(|it| it.name == view.me.name && !it.answered()))
+            .collect();
+        for (detail, warnings) in summary.warnings_mut() {
+            warnings.splice(..0, warnings::slow_workers(silent.iter().copied(), detail));
+            warnings.splice(..0, stalls.warnings(detail));
+        }
+        Self { stalls, summary }
+    }
 }
 
 /// The whole cluster.

@@ -205,10 +205,7 @@ impl Answers<'_> {
     }
 }
 
-pub(in crate::admin) fn slow_workers<'a>(
-    views: impl Iterator<Item = &'a NodeView>,
-    detail: Detail,
-) -> Vec<String> {
+pub(super) fn slow_workers<'a>(views: impl Iterator<Item = &'a NodeView>, detail: Detail) -> Vec<String> {
     let mut slow: Vec<_> = views.filter_map(|view| Some((&*view.me.name, view.slow_round?))).collect();
     slow.sort_by_key(|&(_, round)| Reverse(round));
     let warning = |(node, round): (_, std::time::Duration)| {
@@ -224,8 +221,30 @@ pub(in crate::admin) fn slow_workers<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::admin::Summary;
     use crate::admin::summary::tests::answer;
+    use crate::admin::{ClusterStatus, Evidence, Summary};
+
+    #[test]
+    fn a_slow_worker_is_named_once_whether_or_not_its_node_gives_a_full_status() {
+        let slow_round = Some(std::time::Duration::from_secs(1));
+        let views = [NodeView::among(0, 2), NodeView { slow_round, ..NodeView::among(1, 2) }];
+        let evidence = views.clone().map(|view| {
+            let (copies, shards) = Default::default();
+            Evidence { view, copies, shards, bfd_up: [true; 2], router_answers: [true; 2] }
+        });
+        let answers = views.map(answer);
+        for answered in [1, 2] {
+            let summary = Summary::new(0, &answers[0].view.members, &answers[..answered]);
+            let Summary { warnings, warnings_in_full, .. } = ClusterStatus::new(&evidence, summary).summary;
+            for warnings in [warnings, warnings_in_full] {
+                assert_eq!(
+                    warnings.iter().filter(|it| it.contains("on n1 is slow")).count(),
+                    1,
+                    "{warnings:?}"
+                );
+            }
+        }
+    }
 
     #[test]
     fn warns_when_one_more_failure_would_not_fit() {

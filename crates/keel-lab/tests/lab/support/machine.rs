@@ -1,0 +1,130 @@
+//! Measures the stalls of the machine that runs the tests, so that they are not held against Keel.
+//!
+//! A thread on each CPU sleeps for a millisecond at a time, and notes when it wakes late.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use nix::sched::{CpuSet, sched_getaffinity};
+use nix::unistd::Pid;
+
+const NAP: Duration = Duration::from_millis(1);
+/// Any sleep may take so much longer.
+const SLACK: Duration = Duration::from_millis(2);
+
+/// By the calendar, as the nodes' logs are.
+pub type Span = Range<SystemTime>;
+
+/// How urgently the watching threads run, which decides what holds them up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Priority {
+    /// As workers, etcd and the hosts do. It also waits for other programs.
+    Ordinary,
+    /// Ahead of every thread of Keel's, so that no load on a node counts: only a CPU that is taken from the whole machine.
+    Highest,
+}
+
+pub struct StallWatch {
+    stalls: Arc<Mutex<Vec<Span>>>,
+    is_over: Arc<AtomicBool>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl StallWatch {
+    pub fn start(priority: Priority) -> Result<Self> {
+        let allowed = sched_getaffinity(Pid::from_raw(0))?;
+        let mut watch = Self { stalls: Arc::default(), is_over: Arc::default(), threads: Vec::new() };
+        for cpu in (0..CpuSet::count()).filter(|&cpu| allowed.is_set(cpu) == Ok(true)) {
+            let (stalls, is_over) = (watch.stalls.clone(), watch.is_over.clone());
+            watch.threads.push(thread::spawn(move || {
+                keel_io::pin(cpu).expect("this CPU is allowed");
+                if priority == Priority::Highest {
+                    // Where that is refused, it is refused to the nodes too.
+                    _ = keel_io::hurry_with(99);
+                }
+                let mut last = SystemTime::now();
+                while !is_over.load(Ordering::Relaxed) {
+                    thread::sleep(NAP);
+                    let now = SystemTime::now();
+                    if now > last + NAP + SLACK {
+                        stalls.lock().unwrap().push(last + NAP..now);
+                    }
+                    last = now;
+                }
+            }));
+        }
+        Ok(watch)
+    }
+
+    /// Waits for every CPU to run again, so that no stall is left out for not having ended.
+    pub fn finish(mut self) -> Stalls {
+        self.is_over.store(true, Ordering::Relaxed);
+        self.threads.drain(..).for_each(|thread| thread.join().expect("a watcher does not panic"));
+        self.so_far()
+    }
+
+    pub fn so_far(&self) -> Stalls {
+        Stalls::new(self.stalls.lock().unwrap().clone())
+    }
+}
+
+impl Drop for StallWatch {
+    fn drop(&mut self) {
+        self.is_over.store(true, Ordering::Relaxed);
+    }
+}
+
+pub struct Stalls {
+    /// The times at which some CPU was stalled, in order and apart.
+    spans: Vec<Span>,
+    longest: Duration,
+}
+
+impl Stalls {
+    fn new(mut spans: Vec<Span>) -> Self {
+        let lengths = spans.iter().filter_map(|span| span.end.duration_since(span.start).ok());
+        let longest = lengths.max().unwrap_or_default();
+        spans.sort_by_key(|span| span.start);
+        spans.dedup_by(|later, earlier| {
+            let overlaps = later.start <= earlier.end;
+            earlier.end = earlier.end.max(if overlaps { later.end } else { earlier.end });
+            overlaps
+        });
+        Self { spans, longest }
+    }
+
+    /// Of any one CPU.
+    pub fn longest(&self) -> Duration {
+        self.longest
+    }
+
+    /// How much of `span` they cover.
+    pub fn within(&self, span: Span) -> Duration {
+        let overlap = |it: &Span| it.end.min(span.end).duration_since(it.start.max(span.start)).ok();
+        self.spans.iter().filter_map(overlap).sum()
+    }
+
+    /// The most that they cover of any span so long.
+    pub fn most_within(&self, length: Duration) -> Duration {
+        self.spans
+            .iter()
+            .map(|first| self.within(first.start..first.start + length))
+            .max()
+            .unwrap_or_default()
+    }
+}
+
+#[test]
+fn stalls_of_several_cpus_at_once_count_once() {
+    let span = |millis: Range<u64>| {
+        let at = |millis| SystemTime::UNIX_EPOCH + Duration::from_millis(millis);
+        at(millis.start)..at(millis.end)
+    };
+    let stalls = Stalls::new([50..70, 0..10, 15..40, 20..30, 35..45, 90..99].map(span).into());
+    assert_eq!(stalls.within(span(12..60)), Duration::from_millis(40));
+    assert_eq!(stalls.most_within(Duration::from_millis(40)), Duration::from_millis(35));
+}

@@ -1,0 +1,32 @@
+# Checks that were weak
+
+An independent check made these changes. The machine's host took up to 30% of its CPU time meanwhile.
+
+## Dense faults
+The simulator runs the real detector, so most of its time goes in waiting for timeouts. It needed some 400,000 seeds for the bug that `a495100` mended. `keel-sim`'s `tests/storm` runs the real engine and steward with opinions drawn at random, and a fault every 5 to 150 ms.
+Every table has a place in a tree of versions, and released packets must lie on one path through it. At every step, no single crash may be able to lose a shard. In half the runs the map is held still during a recovery, whose sources then come and go.
+
+- With `a495100` undone it fails 4 of the 120 such seeds that `make test` runs (`variants/broken/storm-source-keeps-its-place.patch`). Dense faults alone found nothing in 300 seeds: it takes a kept copy that is starved of batches, and sources that are offered in the worst order.
+- It has zones, lost routers and changes of the policy, for rules 17 and 18. It has no NAT, so it does not see which policy opens a flow. Its store has one history, so it assumes rule 16.
+- Its share of `make test` is fixed seeds, and took 9 s on four shared CPUs. `make storm` runs more.
+- Fresh seeds found nothing: 2,000 of each kind before kept copies were starved, and 1,000 of each kind since.
+
+## Tests on the timers that ship
+Twelve lab tests had fixed timers of 40 ms, and now have the defaults. `pauses` keeps a short run with fixed ones too.
+
+At the defaults a stall of 15 ms is a failure. So a thread on each CPU measures the machine's stalls, and a run that fails is void if a node or a router was missed during 10 ms of them. It is then made again, four times at most.
+No check is excused, so a bug that always shows still fails the test. One that shows only sometimes, on a machine that stalls, has more chances to hide. Stopping the test and a node together for 0.3 s voided a run, as it should.
+
+Timers that adapt would hide a load that made heartbeats late. So the tests of load also fail if a node's proposal shows over 30 ms of lateness, which is what the fixed timers allowed, beyond the machine's own stalls.
+All passed once on the defaults, with no void run, but for `even_loss_among_twelve_nodes_causes_no_failover`, which is ignored and was not run.
+
+## A takeover in 300 ms
+`takeover_time` kills the node that leads etcd, and times 36 UDP flows. At first it took off every moment in which some CPU was late. On this host that was over 80% of the time, and a planted takeover of 1,089 ms passed.
+So it takes off only the longest stall. If the rest could explain a miss, the kill is void and is made again, six times at most.
+
+## Parking in the simulator
+Mixed and bulk traffic are now parked too, in two setups of three. Their judges hold a parked packet to every promise when its headers pass the gate, and compare what leaves with that. An ICMP error about one may quote only its headers.
+617 of the fixed seeds were run, among them nearly all that have mixed traffic, and broke nothing.
+
+## The model
+See [what is not searched to the end](0006-model-check.md#what-is-not-searched-to-the-end).
