@@ -13,15 +13,16 @@ the two change places, as often as need be. If the flow's connection times out w
 
 Once the new handshake is complete, the old numbers from outside are dropped as before, until the inside has used them. So true reuse lets nothing more in, and does not prolong the flow.
 
-**What is left.** If the third segment is a late copy too, and the client's challenge of the SYN-ACK is lost, Keel has seen exactly a true new connection. The server's segments are then dropped until the client sends one.
+**What is left.** If the third segment is a late copy too, and the client's challenge of the SYN-ACK is lost, Keel has seen exactly a true new connection. The server's segments are then dropped until the client sends one
+(`tcp_late::open_bug_after_late_copies_of_a_whole_handshake_the_server_must_wait_for_the_client`).
 And there is room for two connections, not three: a Fast Open handshake with two answers keeps only the later if an older connection is still held.
 
 ## Test
-`tcp_ignored::late_copies_of_an_earlier_syn_and_its_answer_do_not_end_a_quiet_connection` was the expected failure, and is unchanged. `tcp_late::` has the rest.
+`tcp_ignored::late_copies_of_an_earlier_syn_and_its_answer_do_not_end_a_quiet_connection` was the expected failure, and is unchanged. `tcp_late::` has the rest, which were not run against the old code.
 The rig's `Connection::flow` demanded exactly one record. It now demands exactly one flow, and allows one more record that is no flow and holds no port.
 
 By hand, 250 Linux clients each used one port again and again for 25 s through a lab, half of the times with Fast Open, and ended by FIN, by RST or by forgetting. In each direction 7% of packets were lost before Keel and 7% after it, and 20% were
-held for up to 0.5 s. Each SYN and SYN-ACK had nearly three late copies, up to 4 s late. Before the fix 9 of 2,754 connections had no answer in 20 s, and after it 1 of 3,600. That one was not traced. With a quarter as many copies none hung before the fix either.
+held for up to 0.5 s. Each SYN and SYN-ACK had nearly three late copies, up to 4 s late. Before the fix 9 of 2,754 connections had no answer in 20 s, and after it 1 of 3,600 and 1 of 3,438. Those two were not traced. With a quarter as many copies none hung before the fix either.
 
 ## Cost
 - One more record for such a flow, for up to `timeouts.tcp_s`. It counts against no quota, so a subscriber can have twice as many records as flows. If the table's reserve does not admit it, the new connection is refused.

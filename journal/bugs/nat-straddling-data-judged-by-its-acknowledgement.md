@@ -28,7 +28,7 @@ The first could never have passed, since its two waits came to 7,442 s and the t
 - A true retransmission with new data that begins anywhere else (after a lost partial acknowledgement, or 2,048 bytes or more back) counts once it is acknowledged, as data beyond a gap does. If an RST follows at once, and
   no acknowledgement or no answer to it is seen, the flow waits for `timeouts.tcp_s`. Before, such a one was believed unless a fast upload was under way.
 - A flow's count of bytes wraps at 2^51, which is 21 days at 10 Gbit/s, and its packets at 2^50. The format is 11.
-- Every segment updates both lengths, which can add four bytes to its change in the log.
+- Every segment updates both lengths, which can add four bytes to its change in the log. The instructions were not counted.
 
 ## The first case
 With the final rule, `audit/run tight` on the seed that had shown the three had no breach, and G5 held for 1,338 expired flows.
