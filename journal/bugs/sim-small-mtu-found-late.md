@@ -21,3 +21,8 @@ The seeds 38122915803, 23884517401 and 38968537200 hold with `--nodes 12 --bad-p
 ## Cost
 Nothing changes up to 24 paths a worker. With 47 it sends 47 small and 16 full-size probes in 20 ms, and not 32 and 8. From 96 on it sends 96 and 32, which with an MTU of 9,000 is 115 Mbit/s and was 29.
 While large datagrams begin to be lost everywhere, every path has one at each turn for 0.4 s. Heartbeats and probes changed, and `FORMAT` is 11.
+
+## Fresh seeds
+These ran from 60299545568 after all the changes to the judging of paths, and none failed: 680 with `--bad-path`, 120 with `--nodes 12` as well, 25 with `--nodes 24`, and 940 with `--lasting-cuts`.
+So did 660 from 60299645568 with `--bad-path --nodes 3 --copies 3`. Nearly half of the first four kinds ran before the change to rejections, and all before that to partitions.
+That is too few to show a failure of 3 in 2,000 gone, so the directed tests are the evidence. There was no control.
