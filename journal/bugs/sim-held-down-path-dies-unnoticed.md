@@ -7,7 +7,7 @@ It was found while rejections were changed. A node's paths died, were mended, an
 A path that is down needs 16 misses to count as dead, not 4, since at 30% loss it would otherwise pass for dead every few seconds. That went for a path that was only held down too, and lost nothing.
 
 ## Fix
-A path that has carried 16 full-size probes without losing anything is found dead as soon as a sound one is.
+A path that has carried 16 full-size probes without losing anything is found dead as soon as a sound one is. A gap counts as loss only once it has lasted for two reports.
 
 **What is left.** A path that is still losing over 4% when it dies takes the 16 misses, unless a ping test has failed it before.
 

@@ -164,6 +164,8 @@ pub(super) struct Meter {
     excess: [Excess; 2],
     /// Whether it has been found dead, and no full-size probe has come since.
     is_dead: bool,
+    /// The datagrams that it has lost in all.
+    lost: f64,
     /// The newest full-size probe when it last lost something, and whether it had had a clean run when the newest came.
     lost_at_probe: u64,
     is_clean: bool,
@@ -186,6 +188,7 @@ impl Meter {
             probes: Misses::default(),
             excess: Default::default(),
             is_dead: false,
+            lost: 0.0,
             lost_at_probe: 0,
             is_clean: false,
             grade: Grade::Sound,
@@ -229,11 +232,14 @@ impl Meter {
         let has_probe = received.probe != self.received.probe;
         self.is_dead &= !has_probe;
         let loss = Loss::between(std::mem::replace(&mut self.received, received), received);
-        if loss.lost > 0.0 || !was_working {
-            self.lost_at_probe = received.probe;
-        }
         if has_probe {
             self.is_clean = received.probe.saturating_sub(self.lost_at_probe) >= CLEAN_RUN;
+        }
+        // A gap counts once it has lasted for two reports. It may be only an overtaken datagram, or the beginning of the end.
+        let missing = Loss::between(Received::default(), received).lost;
+        let lost = missing.min(missing - loss.lost);
+        if lost > self.lost || !was_working {
+            (self.lost, self.lost_at_probe) = (lost, received.probe);
         }
         self.datagrams.update(now, read_up_to, self.sent.datagrams, received.expected);
         self.probes.update(now, read_up_to, self.sent.probes.max(received.probes_sent), received.probe);
