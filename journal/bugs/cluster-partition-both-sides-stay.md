@@ -21,6 +21,7 @@ Lost nodes count as a side only if their last heartbeats say that they heard eac
 In `keel-cluster`'s `partition`: `whichever_way_the_cluster_is_cut_in_two_only_the_side_that_carries_more_stays` (every cut of four and five nodes, with etcd on either side, on both, down, or without a majority),
 `a_small_side_with_etcd_gives_way_to_one_that_carries_more_without`, `one_of_three_sides_stays` and `the_lighter_side_of_a_large_cluster_leaves_in_time`. All were seen to fail with the fix switched off.
 Three more there guard against leaving wrongly, and pass either way. The first case says mended: 250 of 300 flows work.
+Every promise held in 1,000 fresh seeds of `--lasting-cuts`, and 60 of `--bad-path`. That is far short of 20,000, and no control was run.
 
 The lab's `flows_survive_a_split_down_the_middle` required every shard to be stalled, which was the bug. It now requires that of exactly the shards on the side that leaves.
 

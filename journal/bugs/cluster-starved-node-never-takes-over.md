@@ -22,9 +22,10 @@ A search for timers that a stall restarts found two more, which now work in the 
 ## Test
 
 `starved` in `keel-cluster`, whose three tests take over within 300 ms at every phase of three rhythms, on a node that never runs for a whole beat, and over a broken link; and `stalls_that_keep_coming_do_not_hide_a_dead_router` in `keel-packet`.
-All were seen to fail with the fix switched off. `watchdog::tests::stalls_neither_hide_a_slow_round_nor_make_one` in `keel-worker` is for the warning.
+All were seen to fail with the fix switched off. `watchdog::tests::stalls_neither_hide_a_slow_round_nor_make_one` in `keel-worker` is for the warning, and fails on the old watchdog.
 The first case says mended: flows stopped for 0.4 s, as it counts in whole tenths and with the node's own stalls.
 
 ## Cost
 
 One more exchange of heartbeats with its close peers at each stall of a series. After a single stall, only a partner that most others have lost is suspected sooner than before.
+Two seeds of `keel-sim --detection --nodes 6 --noisy` had one false failover, against two without the fix, which is too few to compare.

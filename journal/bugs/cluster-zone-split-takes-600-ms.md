@@ -15,6 +15,7 @@ It leaves 150 ms after the cut, or 75 ms after the failure timeout if that is la
 ## Test
 
 `partition::a_zone_that_is_cut_off_leaves_in_time_at_any_timeout_and_the_other_never_does` in `keel-cluster`, with 4, 12 and 48 nodes. It was seen to fail with the fix switched off.
+The first case says mended: 196 ms. A draft that waited 200 ms, or 100 after the timeout, had measured 306 on a busy machine, so both were shortened.
 
 ## Cost
 
