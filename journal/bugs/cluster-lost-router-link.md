@@ -21,6 +21,7 @@ which waited for calm, for every copy, and for the backup's probation.
 `nothing_moves_when_all_lose_their_routers_at_about_the_same_time` guards the other side. The checker now holds `lost_routers` to 300 ms, in place of 600.
 
 With a further wait of 80 ms the first case gave 283 to 349 ms, on a machine so busy that its control twice took over 300 ms itself. The wait was then cut to 50 ms.
+In one run after that, still on a busy machine, the case says mended: 176 ms, and 300 ms with the timers at their ceiling. That has no margin, and has not been timed on a quiet machine.
 
 ## Cost
 

@@ -28,6 +28,9 @@ A link that loses far more of the large ones than the better half of the nodes d
 
 `settings::wire::datagrams_are_as_long_as_the_mtu_and_the_offload_allow` took a full-size echo for a train, and now leaves out a datagram that is exactly one echo.
 
+`overload::` and `floods::on_af_xdp` pass. Two tests could not be judged, since on that busy machine they failed with the earlier node too, by BFD or heartbeats timing out:
+`xdp::a_flood_is_shed_and_does_not_look_like_death` passed 3 times in 13 with the fix and 4 in 9 without, and `floods::on_vxlan` 1 in 5 and 2 in 4. No log that was shown had a link avoided.
+
 ## Cost
 
 - 200 packets and 1.2 Mbit/s each way for each node and router, and up to 200 more wakings a second of the pulse thread. A subscriber's packet runs no new code.
