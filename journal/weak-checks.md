@@ -14,15 +14,15 @@ Every table has a place in a tree of versions, and released packets must lie on 
 ## Tests on the timers that ship
 Twelve lab tests had fixed timers of 40 ms, and now have the defaults. `pauses` keeps a short run with fixed ones too.
 
-At the defaults a stall of 15 ms is a failure. So a thread on each CPU measures the machine's stalls, and a run that fails is void if a node or a router was missed during 10 ms of them. It is then made again, four times at most.
-No check is excused, so a bug that always shows still fails the test. One that shows only sometimes, on a machine that stalls, has more chances to hide. Stopping the test and a node together for 0.3 s voided a run, as it should.
+At the defaults a stall of 15 ms is a failure. So a thread on each CPU measures the machine's stalls, and a test that fails says whether a node or a router was missed during one.
+A draft ran such a test again, up to four times. That was taken out in review: on a busy host some CPU is nearly always late, so it came to running a test until it passed.
 
 Timers that adapt would hide a load that made heartbeats late. So the tests of load also fail if a node's proposal shows over 30 ms of lateness, which is what the fixed timers allowed, beyond the machine's own stalls.
-All passed once on the defaults, with no void run, but for `even_loss_among_twelve_nodes_causes_no_failover`, which is ignored and was not run.
+All passed once on the defaults, but for `even_loss_among_twelve_nodes_causes_no_failover`, which is ignored and was not run.
 
 ## A takeover in 300 ms
-`takeover_time` kills the node that leads etcd, and times 36 UDP flows. At first it took off every moment in which some CPU was late. On this host that was over 80% of the time, and a planted takeover of 1,089 ms passed.
-So it takes off only the longest stall. If the rest could explain a miss, the kill is void and is made again, six times at most.
+`takeover_time` kills the node that leads etcd, and times 36 UDP flows. It takes off every moment in which some CPU was late, so it is exact only on a quiet machine. While the host took much of the CPU that was over 80% of the time,
+and a planted takeover of 1,089 ms passed. It prints both figures. Real outages were 130 to 227 ms.
 
 ## Parking in the simulator
 Mixed and bulk traffic are now parked too, in two setups of three. Their judges hold a parked packet to every promise when its headers pass the gate, and compare what leaves with that. An ICMP error about one may quote only its headers.

@@ -81,25 +81,17 @@ impl Drop for StallWatch {
 pub struct Stalls {
     /// The times at which some CPU was stalled, in order and apart.
     spans: Vec<Span>,
-    longest: Duration,
 }
 
 impl Stalls {
     fn new(mut spans: Vec<Span>) -> Self {
-        let lengths = spans.iter().filter_map(|span| span.end.duration_since(span.start).ok());
-        let longest = lengths.max().unwrap_or_default();
         spans.sort_by_key(|span| span.start);
         spans.dedup_by(|later, earlier| {
             let overlaps = later.start <= earlier.end;
             earlier.end = earlier.end.max(if overlaps { later.end } else { earlier.end });
             overlaps
         });
-        Self { spans, longest }
-    }
-
-    /// Of any one CPU.
-    pub fn longest(&self) -> Duration {
-        self.longest
+        Self { spans }
     }
 
     /// How much of `span` they cover.

@@ -1,8 +1,7 @@
 //! For tests that count on having no failover that they did not cause, and run on the timers that ship.
 //!
-//! At their floor a stall of 15 ms is a failure, and a machine that runs tests has such stalls whatever the test does. So a
-//! run that fails is void if a node or a router was missed at the very time of a stall that was measured apart from Keel.
-//! Nothing is ever excused: the test passes only by a run in which every check held.
+//! At their floor a stall of 15 ms is a failure, so the machine's own stalls are measured apart from Keel. They excuse no
+//! failover, and no test is run again. A test that fails only says whether a node or a router was missed during one.
 
 use std::ops::Deref;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -15,7 +14,6 @@ use serde_json::Value;
 use super::TestLab;
 use super::machine::{Priority, StallWatch, Stalls};
 
-const MOST_RUNS: usize = 4;
 /// Less cannot make a heartbeat or a BFD packet late enough to be missed.
 const HARMFUL_STALL: Duration = Duration::from_millis(10);
 /// The ceiling of the failure timeout, and of BFD's detection time.
@@ -34,21 +32,15 @@ pub struct SteadyLab {
 }
 
 pub fn steadily(up: impl Fn() -> Result<TestLab>, test: impl Fn(&SteadyLab) -> Result<()>) -> Result<()> {
-    for run in 1.. {
-        let lab = up()?;
-        let (for_heartbeats, for_routers) =
-            (StallWatch::start(Priority::Highest)?, StallWatch::start(Priority::Ordinary)?);
-        let lab = SteadyLab { first_proposal: longest_proposal(&lab)?, lab, for_heartbeats, for_routers };
-        let outcome = catch_unwind(AssertUnwindSafe(|| test(&lab)));
-        if matches!(outcome, Ok(Ok(()))) || run == MOST_RUNS || !lab.was_disturbed() {
-            return outcome.unwrap_or_else(|panic| resume_unwind(panic));
-        }
-        // Not `eprintln!`, which the test harness hides when the test passes.
-        let test = std::thread::current().name().unwrap_or("a test").to_owned();
-        let notice = format!("run {run} of {test} is void: it failed after the machine had stalled\n");
-        _ = std::io::Write::write_all(&mut std::io::stderr(), notice.as_bytes());
+    let lab = up()?;
+    let (for_heartbeats, for_routers) =
+        (StallWatch::start(Priority::Highest)?, StallWatch::start(Priority::Ordinary)?);
+    let lab = SteadyLab { first_proposal: longest_proposal(&lab)?, lab, for_heartbeats, for_routers };
+    let outcome = catch_unwind(AssertUnwindSafe(|| test(&lab)));
+    if !matches!(outcome, Ok(Ok(()))) && lab.was_disturbed() {
+        println!("A node or a router was missed while the machine itself stalled.");
     }
-    unreachable!("the last run returns")
+    outcome.unwrap_or_else(|panic| resume_unwind(panic))
 }
 
 impl SteadyLab {
