@@ -28,5 +28,8 @@ and a planted takeover of 1,089 ms passed. It prints both figures. Real outages 
 Mixed and bulk traffic are now parked too, in two setups of three. Their judges hold a parked packet to every promise when its headers pass the gate, and compare what leaves with that. An ICMP error about one may quote only its headers.
 617 of the fixed seeds were run, among them nearly all that have mixed traffic, and broke nothing.
 
+An independent check read the changed judges, and found them as strict for a packet that is not parked, and as strict as that of plain traffic for one that is. The judge of bulk traffic does not notice
+a parked packet that never leaves, as it does not notice a lost hand-off: most of its tries go straight to the owner. That of mixed traffic does ask that it leaves.
+
 ## The model
 See [what is not searched to the end](0006-model-check.md#what-is-not-searched-to-the-end).

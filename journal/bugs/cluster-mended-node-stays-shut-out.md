@@ -28,3 +28,11 @@ The first case says `mended`: the kill stopped flows for 0.3 s, as it rounds the
 
 ## Cost
 A node that is needed keeps its other shards too, and stays in the routes, so their packets suffer its loss until the copy is made.
+
+## Independent check
+The first case says `mended` on the merged code: the kill stopped flows for 0.1 s.
+
+**Is a node that was needed kept for good?** No. Its partner was killed while its paths lost 30, 50, 70 and 85%, in six runs each. It took over within 206 ms, no shard was lost,
+and it had been given up again 0.1 to 0.6 s later, or in one run at 85% after 2.7 s.
+
+**Found:** [relapse-into-loss-goes-unseen](relapse-into-loss-goes-unseen.md).

@@ -14,4 +14,4 @@ drifts down, by three for each answer. For a dead way it reaches the limit after
 `a_node_whose_paths_are_dead_is_given_up_although_all_others_lose_much` in `keel-sim`, at 13, 20 and 30%, was seen to fail without the fix. `even_loss_on_every_path_evicts_nobody` still passes.
 
 ## Cost
-None while all is well. Under such loss a path is found dead only after 16 missed probes, so this takeover is later than 300 ms. The test allows a second.
+None while all is well. Under such loss a path is found dead [only after more missed probes](lossy-path-found-dead-late.md), so above 13% this takeover can be later than 300 ms. The test allows a second.

@@ -21,3 +21,4 @@ It takes a round trip of 20 ms with as much jitter to go over 300 ms. **On such 
 A kill on lossy paths could also meet a ping test or a rejection, which cost seconds: see [sim-dead-relay-convicts-healthy-node](sim-dead-relay-convicts-healthy-node.md).
 
 `lossy_kill::a_crash_on_slow_and_lossy_paths_stops_no_flow_for_too_long`, in `keel-sim`, holds a kill to 300 ms at 5% loss and 2 ms each way.
+The long round trip is an expected failure beside it, at 10% loss, where most seeds show it. At 5% one of eight did. No fix was tried: the time goes in round trips and in a timeout that such jitter needs.

@@ -36,3 +36,35 @@ which it does before it calls itself complete. `check_counts` in `bulk/audit.rs`
 - A test pings up to five nodes, not three. A rejected peer whose way is not dead costs each worker 0.5 s of pings in every 2.5 s.
 - A node whose fault comes and goes is back after 0.6, 3 and 4 s, where it was 4, 8 and 16 s, so it gets two more chances to relapse before it is held out for as long as before.
 - Heartbeats have one more field, of up to 3 bytes, and pings have another layout. `FORMAT` is 11.
+
+## Independent check
+The first case says `mended` on the merged code: 216 ms, and nobody gave up the suspect. `keel-sim --bad-path` still catches `bad-path-everywhere` (seed 83) and `bad-path-unproved` (seed 3).
+
+**Flapping costs a few more failovers, and then no more.** One of four nodes had a fault of its outbound paths again and again for 120 s. The table counts how often it lost all its shards, and for how long in all some peer used it during a fault.
+The control is the same code with no readmission by pings.
+
+| Loss | Lasts, then mended for | Faults | Control | Now |
+|---|---|---|---|---|
+| All | 0.4 s, 1 s | 86 | 1, 160 ms | 1, 320 ms |
+| All | 0.4 s, 2.5 s | 42 | 1, 160 ms | 2, 240 ms |
+| All | 0.4 s, 5 s | 23 | 2, 340 ms | 3, 420 ms |
+| All | 0.4 s, 10 s | 12 | 3, 500 ms | 3, 590 ms |
+| All | 0.4 s, 20 s | 6 | 4, 940 ms | 4, 940 ms |
+| Half | 1 s, 2.5 s | 35 | 1, 320 ms | 1, 1,040 ms |
+| Half | 1 s, 5 s | 20 | 1, 810 ms | 2, 1,250 ms |
+| Half | 3 s, 5 s | 15 | 1, 600 ms | 2, 850 ms |
+| Half | 1 s, 10 s | 11 | 3, 1,150 ms | 3, 1,140 ms |
+
+The last four rows were 2.5 to 3.6 s until [relapse-into-loss-goes-unseen](relapse-into-loss-goes-unseen.md) was mended. The check also found [lag-hides-dead-paths](lag-hides-dead-paths.md).
+
+**False failovers are no more common.** This is `keel-sim --detection --nodes 6 --noisy --seconds 300 --faults 5`, with timeouts of 25 to 150 ms and seeds 0 to 2. It compares the programs before and after all of these fixes and their neighbours, but
+without the check's own, which left seed 0 as it was. The times are the median and the worst of 15, in milliseconds. They follow the timeout of the moment, and so few cannot show a small change.
+
+| | False failovers | Crash | Deaf node | Cut |
+|---|---|---|---|---|
+| Before | 4, 2, 2 | 92, 155 | 109, 160 | 90, 175 |
+| After | 2, 2, 3 | 139, 163 | 96, 158 | 109, 204 |
+
+Without `--noisy`, where the timeout stays at 25 ms, eight crashes took 17 to 27 ms before and 20 to 27 after, and cuts 31 to 38 and 33 to 40.
+
+**The changed `check_counts` is as strict**, by reading. The old one was wrong about a copy that is filling, which promises no count. That is now held to the same count when it is complete, or when the patience ends, and any other copy at once.

@@ -9,10 +9,13 @@ A path that is down needs 16 misses to count as dead, not 4, since at 30% loss i
 ## Fix
 A path that has carried 16 full-size probes without losing anything is found dead as soon as a sound one is. A gap counts as loss only once it has lasted for two reports.
 
-**What is left.** A path that is still losing over 4% when it dies takes the 16 misses, unless a ping test has failed it before.
+That left a path that is still losing over 4% when it dies: see [lossy-path-found-dead-late](lossy-path-found-dead-late.md).
 
 ## Test
 `shut_out::a_node_whose_paths_die_again_just_after_its_return_is_given_up_in_time`, in `keel-sim`. It was seen to fail without the fix.
 
 ## Cost
 A lossy path passes for dead a little more often: it needs a clean run, and then four misses in a row. That alone gives up no node.
+
+## Independent check
+Its test passes on the merged code. What it left open was reproduced, and is mended up to a loss of 13%. No existing test was changed.

@@ -14,4 +14,7 @@ The first case is now `silent_relay::a_short_stall_during_a_ping_test_evicts_nob
 Without the fix the first evicts a node in 16 runs of 16. Both pass.
 
 ## Cost
-As there. A suspect whose workers lag for over 40 ms during every test is never rejected, and is left to the detector.
+As there. A suspect whose workers lag for over 40 ms during every test is not rejected for loss.
+
+## Independent check
+Both tests pass on the merged code. The detector does not act on a node that only lags, so one with dead paths was kept for good: see [lag-hides-dead-paths](lag-hides-dead-paths.md).

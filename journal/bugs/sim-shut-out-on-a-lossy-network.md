@@ -18,3 +18,6 @@ In `keel-sim`, `faults::bad_path::shut_out`. Both were seen to fail without the 
 
 ## Cost
 None beyond that of the pings.
+
+## Independent check
+Both tests pass on the merged code. With 2% loss on every path, four runs of 40 s had no failover, and a node whose paths then died had lost its shards in 151 to 177 ms. Nothing was found.

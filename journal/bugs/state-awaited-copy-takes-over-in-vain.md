@@ -17,3 +17,7 @@ Such a shard is started afresh by the best node in reach that its entry does not
 
 ## Cost
 None.
+
+## Independent check
+By reading, and by running its test. The kept copy defers only when every holder has ended, which already counts as a lost shard, so no flow is given up that was not before.
+Nodes that disagree on the founder do not all wait, since each defers only to a better one. The founder has the kept copy's node for a backup if it has no other. Nothing was found. It was not run with engines.

@@ -37,6 +37,8 @@ const SAMPLE: u32 = 400;
 const CHANCE_LOSSES: i64 = 4;
 /// In probe intervals: how long a suspect is left alone after a test, unless its grade changes.
 const RETEST_AFTER: u32 = 100;
+/// The same for one that [may relapse](Suspect::may_relapse).
+const RECHECK_AFTER: u32 = 10;
 /// While a fault of the whole network begins, nearly every peer is a suspect, and pings must not add much to the trouble.
 const TESTS_AT_ONCE: usize = 4;
 
@@ -211,7 +213,8 @@ impl Pings {
             let began_at = std::mem::take(&mut test.tally).began_at;
             test.failed = (outcome == Outcome::Failed).then_some(began_at..now);
             test.clean_in_a_row = if outcome == Outcome::Clean { test.clean_in_a_row + 1 } else { 0 };
-            test.starts_at = now + RETEST_AFTER * self.probe_interval;
+            let rest = if test.suspect.may_relapse { RECHECK_AFTER } else { RETEST_AFTER };
+            test.starts_at = now + rest * self.probe_interval;
             has_failed |= test.failed.is_some();
         }
         tests.sort_by_key(|test| test.starts_at);

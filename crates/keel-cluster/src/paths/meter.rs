@@ -26,9 +26,13 @@ const HYSTERESIS: f64 = 0.6;
 const MISSES: u32 = 4;
 /// The same for full-size probes alone. There are half as many of those, so a run of losses is more often chance.
 const MISSED_PROBES: u32 = 5;
-/// The same for either on a path that is down already, which at 30% loss would pass for dead every few seconds.
+/// A path that is down already needs more, since at 30% loss it would pass for dead every few seconds: a run of misses that
+/// its recent loss makes as unlikely as this, but no longer than [`MISSES_IF_DOWN`].
+const CHANCE_OF_MISSES: f64 = 2e-5;
 const MISSES_IF_DOWN: u32 = 16;
-/// That is not for one that is only held down: one that has carried this many full-size probes since it last lost anything.
+/// That loss is a moving average over about so many full-size probes.
+const LOSS_OVER: f64 = 64.0;
+/// No more are needed of one that is only held down: one that has carried this many full-size probes since it last lost anything.
 const CLEAN_RUN: u64 = 16;
 /// How long a bad path must work before it is used again. Each relapse soon afterwards doubles that.
 const HOLD_DOWN: Duration = Duration::from_secs(4);
@@ -169,6 +173,9 @@ pub(super) struct Meter {
     /// The newest full-size probe when it last lost something, and whether it had had a clean run when the newest came.
     lost_at_probe: u64,
     is_clean: bool,
+    /// The counts when that came, and a moving average of the loss from each such probe to the next.
+    at_probe: Received,
+    recent: Loss,
     /// The grade that it is held down to: `Dead` or better.
     grade: Grade,
     /// When the stretch began by which it will next be judged, and the counts then.
@@ -191,6 +198,8 @@ impl Meter {
             lost: 0.0,
             lost_at_probe: 0,
             is_clean: false,
+            at_probe: Received::default(),
+            recent: Loss { sent: 0.0, lost: 0.0 },
             grade: Grade::Sound,
             trial: Default::default(),
             hold_down: HOLD_DOWN,
@@ -223,7 +232,8 @@ impl Meter {
     /// Takes in new counts without holding what is missing from them against the path.
     pub fn excuse(&mut self, now: Time, received: Received) {
         (self.datagrams.in_a_row, self.probes.in_a_row) = (0, 0);
-        (self.received, self.trial) = (received, (now, received));
+        self.is_dead &= received.probe == self.received.probe;
+        (self.received, self.at_probe, self.trial) = (received, received, (now, received));
     }
 
     /// Takes in new counts. They are not `steady` just after this node has stalled.
@@ -234,6 +244,11 @@ impl Meter {
         let loss = Loss::between(std::mem::replace(&mut self.received, received), received);
         if has_probe {
             self.is_clean = received.probe.saturating_sub(self.lost_at_probe) >= CLEAN_RUN;
+            let since = Loss::between(std::mem::replace(&mut self.at_probe, received), received);
+            if was_working {
+                self.recent.sent += since.sent - self.recent.sent / LOSS_OVER;
+                self.recent.lost += since.lost - self.recent.lost / LOSS_OVER;
+            }
         }
         // A gap counts once it has lasted for two reports. It may be only an overtaken datagram, or the beginning of the end.
         let missing = Loss::between(Received::default(), received).lost;
@@ -279,10 +294,11 @@ impl Meter {
     }
 
     fn has_missed_too_many(&self) -> bool {
-        match self.grade > Grade::Down || self.is_clean {
-            true => self.datagrams.in_a_row >= MISSES || self.probes.in_a_row >= MISSED_PROBES,
-            false => self.misses() >= MISSES_IF_DOWN,
-        }
+        let is_no_chance = self.grade > Grade::Down
+            || self.is_clean
+            || self.misses() >= MISSES_IF_DOWN
+            || self.recent.share().max(0.0).powi(self.misses() as i32) < CHANCE_OF_MISSES;
+        is_no_chance && (self.datagrams.in_a_row >= MISSES || self.probes.in_a_row >= MISSED_PROBES)
     }
 
     fn degrade(&mut self, now: Time, grade: Grade) {

@@ -8,6 +8,7 @@
 //!
 //! - **The paths were at fault.** A failed test counts once the suspect and every relay that it used have said that their
 //!   workers kept up throughout. A node that is dead or paused loses pings too, and is the detector's business.
+//!   But no lag explains a way that the probes show to stay dead.
 //! - **They still are.** The probes show a dead way to be dead. Any other is pinged again until it is clean.
 //! - **The cluster is better off without the peer.** One that loses a share of its datagrams is better than a shard that
 //!   nobody can lead, and better than no peer at all.
@@ -28,6 +29,8 @@ pub const WITNESSES: usize = 2;
 const FORGIVEN_AFTER: Duration = Duration::from_secs(60);
 /// Those take longer than the longest hold-down, after which the grades end the rejection.
 const MOST_CLEAN_TESTS: u32 = 256;
+/// A way that has been mended goes on looking dead while a worker at either end stalls, so for this long a lag may explain it.
+const DEATH_IN_DOUBT_FOR: Duration = Duration::from_millis(250);
 
 /// A peer that the workers are to ping.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,6 +41,8 @@ pub struct Suspect {
     pub attempt: u32,
     /// Whether it is rejected, and so has to show that it is clean.
     pub is_rejected: bool,
+    /// Whether it has just been readmitted. Its grade is still held down, and so would not show that the loss is back.
+    pub may_relapse: bool,
     /// The relay for the pings and the one for their answers, if they need any.
     pub relays: [Option<NodeId>; 2],
     /// The peers to compare it with.
@@ -93,6 +98,8 @@ struct Case {
     attempt: Option<Attempt>,
     /// The grade of the way to it, unless that is good.
     way: Option<Grade>,
+    /// Since when that has been dead.
+    dead_since: Option<Time>,
     /// If it is rejected, the grade of the worst way to it since then.
     rejected: Option<Grade>,
     /// When its last rejection ended, and how many clean tests end this one.
@@ -101,8 +108,19 @@ struct Case {
 }
 
 impl Case {
+    fn may_relapse(&self, now: Time) -> bool {
+        self.rejected.is_none() && self.readmitted_at.is_some_and(|at| now.since(at) < FORGIVEN_AFTER)
+    }
+
+    fn stays_dead(&self, now: Time) -> bool {
+        self.dead_since.is_some_and(|at| now.since(at) >= DEATH_IN_DOUBT_FOR)
+    }
+
     fn judge(&mut self, now: Time, is_spared: bool, detector: &Detector) {
-        let is_upheld = self.attempt.as_ref().and_then(|attempt| attempt.is_upheld(detector));
+        let is_upheld = self.attempt.as_ref().and_then(|attempt| match self.stays_dead(now) {
+            true => attempt.failed.as_ref().map(|_| true),
+            false => attempt.is_upheld(detector),
+        });
         let is_clean = |it: &Attempt| it.clean_tests.iter().all(|&tests| tests >= self.clean_tests_due);
         let rejected = self.way.filter(|_| !is_spared).and_then(|way| match self.rejected {
             // A new peer needs no ping test, since it has to prove its paths.
@@ -112,11 +130,11 @@ impl Case {
             Some(_) if self.attempt.as_ref().is_some_and(is_clean) => None,
             Some(worst) => Some(worst.min(way)),
         });
+        let is_relapse = self.may_relapse(now);
         match (std::mem::replace(&mut self.rejected, rejected), rejected) {
             (None, Some(_)) => {
-                let has_relapsed = self.readmitted_at.is_some_and(|at| now.since(at) < FORGIVEN_AFTER);
                 self.clean_tests_due =
-                    if has_relapsed { (2 * self.clean_tests_due).min(MOST_CLEAN_TESTS) } else { 1 };
+                    if is_relapse { (2 * self.clean_tests_due).min(MOST_CLEAN_TESTS) } else { 1 };
             }
             (Some(_), None) => self.readmitted_at = Some(now),
             _ if is_upheld == Some(false) => {}
@@ -190,12 +208,16 @@ impl Rejections {
             let is_spared = way >= Some(Grade::Down) && (is_alone || self.indispensable.contains(&node));
             let case = self.cases.entry(node).or_default();
             case.way = way;
+            case.dead_since =
+                (way == Some(Grade::Dead) && peer.answers).then(|| case.dead_since.unwrap_or(now));
             case.judge(now, is_spared, detector);
             let is_rejected = case.rejected.is_some();
             changes.extend((is_rejected != peer.connection.rejected).then_some((node, is_rejected)));
 
-            let suspect =
-                way.filter(|_| !is_spared).and_then(|way| suspect(detector, peer, way, is_rejected));
+            let suspect = way
+                .filter(|_| !is_spared)
+                .and_then(|way| suspect(detector, peer, way, is_rejected, case.may_relapse(now)));
+            let suspect = suspect.filter(|it| case.stays_dead(now) || all_keep_up(detector, it));
             // A better way to it must not be judged by what the last one lost.
             let earlier = case.attempt.take().filter(|it| way <= Some(it.suspect.grade));
             case.attempt = suspect.map(|suspect| {
@@ -219,7 +241,13 @@ impl Rejections {
 }
 
 /// How to ping a peer whose way has this `grade`, if a test would say anything.
-fn suspect(detector: &Detector, peer: &Peer, grade: Grade, is_rejected: bool) -> Option<Suspect> {
+fn suspect(
+    detector: &Detector,
+    peer: &Peer,
+    grade: Grade,
+    is_rejected: bool,
+    may_relapse: bool,
+) -> Option<Suspect> {
     let (routes, node) = (detector.routes(), peer.member.node);
     let witnesses = match is_rejected {
         true if peer.answers && grade >= Grade::Down => routes.witnesses(Grade::Dead),
@@ -228,8 +256,19 @@ fn suspect(detector: &Detector, peer: &Peer, grade: Grade, is_rejected: bool) ->
         _ => return None,
     };
     let relays = routes.ends(peer).map(|(from, to)| routes.route(from, to).relay.map(|relay| relay.node));
-    // A worker that has fallen behind answers late however good its paths are.
+    (!witnesses.is_empty()).then_some(Suspect {
+        node,
+        attempt: 0,
+        is_rejected,
+        may_relapse,
+        relays,
+        witnesses,
+        grade,
+    })
+}
+
+/// A worker that has fallen behind answers late however good its paths are.
+fn all_keep_up(detector: &Detector, suspect: &Suspect) -> bool {
     let keeps_up = |&node: &NodeId| detector.peer(node).is_some_and(|peer| !peer.view.workers_lag);
-    let is_fair = !witnesses.is_empty() && relays.iter().flatten().chain([&node]).all(keeps_up);
-    is_fair.then_some(Suspect { node, attempt: 0, is_rejected, relays, witnesses, grade })
+    suspect.relays.iter().flatten().chain([&suspect.node]).all(keeps_up)
 }

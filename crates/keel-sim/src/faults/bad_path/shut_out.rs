@@ -1,5 +1,7 @@
 //! A node that is shut out for its paths must come back when they are mended, and when no other can take over.
 
+mod hidden;
+
 use std::time::Duration;
 
 use keel_cluster::Health;
