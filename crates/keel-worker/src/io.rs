@@ -12,7 +12,8 @@ pub struct Read<T> {
     pub rejected: usize,
     /// None of it reached the queue before this time, and whatever reached the queue earlier has now been read.
     pub arrived: Time,
-    /// Whether the queue may hold more. The wire's may do so even if this read brought nothing.
+    /// Whether the queue may hold more. The wire's may do so even if this read brought nothing. A read takes all that the
+    /// siblings have queued, so for them it says that a queue was over half full.
     pub more: bool,
 }
 

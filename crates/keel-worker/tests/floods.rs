@@ -94,6 +94,8 @@ impl NetworkFunction for Meter {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Way {
     Sibling,
+    /// The same, by a queue that holds only so many packets, as when they are large.
+    SmallQueue(usize),
     /// From another node, in trains that it sends this often.
     Peer(Duration),
 }
@@ -120,6 +122,19 @@ impl Queue {
         let packets = inbox.iter().map(Vec::len).sum::<usize>() / (self.head.len() + size_of::<Packet>());
         self.meter.spend(READING_TAKES * packets as u32);
         (arrived, count == most)
+    }
+
+    /// Drops the trains that have found the queue full, and returns whether it is over half full.
+    fn overflow(&mut self, room: usize) -> bool {
+        let (now, len) = (self.now(), self.head.len() + size_of::<Packet>());
+        let (mut at, mut packets) = (0, 0);
+        while let Some((_, train)) = self.trains.get(at).filter(|(arrived, _)| *arrived <= now) {
+            match packets + train.len() / len {
+                fitting if fitting <= room => (at, packets) = (at + 1, fitting),
+                _ => drop(self.trains.remove(at)),
+            }
+        }
+        packets > room / 2
     }
 
     /// Queues what will arrive over some time, and returns how many packets of the other subscribers that has.
@@ -158,15 +173,16 @@ impl Io for Queue {
     }
 
     fn read_peers<'a>(&mut self, inbox: &'a mut Self::Inbox) -> Read<Datagram<'a>> {
-        let most = if self.way == Way::Sibling { 0 } else { TRAINS_IN_READ };
+        let most = if let Way::Peer(_) = self.way { TRAINS_IN_READ } else { 0 };
         let (arrived, is_full) = self.take(most, inbox);
         let items = inbox.iter().map(|payload| Datagram { from: member(1), worker: 0, sequence: 0, payload });
         Read { items: items.collect(), rejected: 0, arrived, more: is_full && most > 0 }
     }
 
     fn read_siblings<'a>(&mut self, inbox: &'a mut Self::Inbox) -> Read<&'a [u8]> {
-        let (arrived, _) = self.take(if self.way == Way::Sibling { usize::MAX } else { 0 }, inbox);
-        Read { items: inbox.iter().map(Vec::as_slice).collect(), rejected: 0, arrived, more: false }
+        let more = if let Way::SmallQueue(room) = self.way { self.overflow(room) } else { false };
+        let (arrived, _) = self.take(if let Way::Peer(_) = self.way { 0 } else { usize::MAX }, inbox);
+        Read { items: inbox.iter().map(Vec::as_slice).collect(), rejected: 0, arrived, more }
     }
 
     fn read_wire<'a>(&mut self, _: &'a mut Self::Inbox) -> Read<(Side, &'a [u8])> {
@@ -220,6 +236,31 @@ fn run_round(worker: &mut Worker<Meter>, queue: &mut Queue) {
     worker.receive(queue, &mut Vec::new());
     queue.meter.spend(ROUND_TAKES);
     worker.flush(queue);
+}
+
+/// How a worker's rounds come to be long, though it keeps up.
+#[derive(Clone, Copy, Debug)]
+enum Pace {
+    /// As with `node.round_us`.
+    Every(Duration),
+    /// Each costs so much however few its packets, as when there are many peers to send to.
+    Overhead(Duration),
+}
+
+fn run_until_empty(worker: &mut Worker<Meter>, queue: &mut Queue, pace: Pace) {
+    while !queue.trains.is_empty() {
+        let began = queue.now();
+        worker.receive(queue, &mut Vec::new());
+        queue.meter.spend(if let Pace::Overhead(time) = pace { time } else { ROUND_TAKES });
+        worker.flush(queue);
+        if let Pace::Every(round) = pace {
+            queue.meter.spend((began + round).since(queue.now()));
+        }
+    }
+}
+
+fn dropped(worker: &Worker<Meter>) -> [u64; 2] {
+    [Event::DropOverShare, Event::DropShed].map(|event| worker.engine.events().get(event))
 }
 
 fn has_been_overloaded(worker: &Worker<Meter>) -> bool {
@@ -276,6 +317,80 @@ fn a_heavy_subscriber_loses_nothing_while_the_worker_keeps_up() {
             let dropped =
                 [Event::DropOverShare, Event::DropShed].map(|event| worker.engine.events().get(event));
             assert!(dropped == [0, 0] && !has_been_overloaded(&worker), "{way:?}, {stall:?}: {dropped:?}");
+        }
+    }
+}
+
+/// With eight workers, a queue holds about 700 packets of 1,500 bytes.
+#[test]
+fn a_flood_of_large_packets_by_way_of_a_sibling_costs_only_its_subscriber() {
+    for flooder_sends_every in [1800, 1400, 1000].map(Duration::from_nanos) {
+        let (mut worker, mut queue) = owner(Way::SmallQueue(700));
+        queue.offer(300 * MS, flooder_sends_every);
+        run_until_empty(&mut worker, &mut queue, Pace::Overhead(ROUND_TAKES));
+        queue.meter.waits.take();
+        let sent = queue.offer(3000 * MS, flooder_sends_every);
+        run_until_empty(&mut worker, &mut queue, Pace::Overhead(ROUND_TAKES));
+        let lost = sent - queue.meter.waits.take().len();
+        assert!(
+            lost < sent / 100,
+            "the others lost {lost} of {sent}, at a packet every {flooder_sends_every:?}"
+        );
+    }
+}
+
+/// It is nine tenths busy, and each round has over 2,000 packets.
+#[test]
+fn a_worker_that_keeps_up_in_long_rounds_is_not_overloaded() {
+    for way in [Way::Sibling, Way::Peer(MS), Way::Peer(MS / 10)] {
+        for pace in [Pace::Every(5 * MS), Pace::Overhead(MS / 2)] {
+            let (mut worker, mut queue) = owner(way);
+            queue.offer(1000 * MS, Duration::from_nanos(2600));
+            run_until_empty(&mut worker, &mut queue, pace);
+            let dropped = dropped(&worker);
+            assert!(dropped == [0, 0] && !has_been_overloaded(&worker), "{way:?}, {pace:?}: {dropped:?}");
+        }
+    }
+}
+
+/// As from workers that catch up after a failover. It comes on top of a load of four fifths, and takes a while to work off.
+#[test]
+fn a_burst_of_hand_offs_is_no_overload() {
+    for way in [Way::Sibling, Way::Peer(MS)] {
+        for (burst, stall) in [(20, 0), (60, 0), (60, 15), (80, 0)] {
+            let (mut worker, mut queue) = owner(way);
+            let flooder_sends_every = Duration::from_micros(3);
+            queue.offer(200 * MS, flooder_sends_every);
+            run_until_empty(&mut worker, &mut queue, Pace::Overhead(ROUND_TAKES));
+            let now = queue.now();
+            queue.offer(burst * MS, flooder_sends_every);
+            queue.trains = [(now, queue.trains.drain(..).flat_map(|(_, train)| train).collect())].into();
+            queue.offer(1000 * MS, flooder_sends_every);
+            queue.meter.spend(stall * MS);
+            run_until_empty(&mut worker, &mut queue, Pace::Overhead(ROUND_TAKES));
+            let dropped = dropped(&worker);
+            assert!(
+                dropped == [0, 0] && !has_been_overloaded(&worker),
+                "{way:?}, {burst}, {stall}: {dropped:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_heavy_subscriber_is_let_go_after_a_surge_even_if_rounds_are_long() {
+    for way in [Way::Sibling, Way::Peer(MS)] {
+        for pace in [Pace::Every(5 * MS), Pace::Overhead(MS / 2)] {
+            let (mut worker, mut queue) = owner(way);
+            for (lasts, nanos) in [(1000, 1000), (3000, 2600)] {
+                queue.offer(lasts * MS, Duration::from_nanos(nanos));
+                run_until_empty(&mut worker, &mut queue, pace);
+            }
+            let (before, ended) = (dropped(&worker), worker.overloaded_until());
+            assert!(has_been_overloaded(&worker));
+            queue.offer(1000 * MS, Duration::from_nanos(2600));
+            run_until_empty(&mut worker, &mut queue, pace);
+            assert_eq!((dropped(&worker), worker.overloaded_until()), (before, ended), "{way:?}, {pace:?}");
         }
     }
 }

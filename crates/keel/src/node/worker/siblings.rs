@@ -100,6 +100,11 @@ impl Siblings {
         }
     }
 
+    /// Whether any queue to this worker is over half full.
+    pub fn is_filling(&self) -> bool {
+        self.arrivals.iter().any(|queue| queue.slots() > queue.buffer().capacity() / 2)
+    }
+
     /// Replaces what `into` holds with all the messages that have come, and returns when the oldest was queued.
     pub fn receive(&mut self, into: &mut Vec<u8>) -> Option<Time> {
         into.clear();

@@ -87,6 +87,17 @@ fn siblings_messages_keep_their_age_and_order() {
 }
 
 #[test]
+fn a_worker_is_told_of_a_siblings_queue_that_fills() {
+    let mut nodes = pair(SIBLINGS.workers);
+    (SIBLINGS.put)(&mut nodes, 0);
+    assert!(!(SIBLINGS.take)(&mut nodes[0].workers[0]).more);
+    while (SIBLINGS.drops)(&nodes) == 0 {
+        (SIBLINGS.put)(&mut nodes, 0);
+    }
+    assert!((SIBLINGS.take)(&mut nodes[0].workers[0]).more);
+}
+
+#[test]
 fn packets_from_the_wire_keep_their_age_and_order() {
     check_age_and_order(&WIRE);
 }
