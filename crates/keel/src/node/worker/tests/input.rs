@@ -12,7 +12,7 @@ use keel_packet::ethernet;
 use keel_state::{Channel, Event, Member, Output, ShardId, Side, Time};
 use keel_worker::{Io, Read};
 
-use super::rig::{End, HOLD, Node, PATIENCE, expect_input, packet, pair};
+use super::rig::{End, HOLD, Node, PATIENCE, deliver, expect_input, packet, pair};
 use crate::wire::{self, Inlet, NextHop};
 use crate::{Counter, now};
 
@@ -169,7 +169,7 @@ fn a_datagram_names_its_sender_and_is_read_only_once_and_unchanged() {
     let mut forged = genuine.clone();
     forged[LEN / 2] ^= 1;
     for datagram in [&forged[..], b"junk", &genuine, &genuine] {
-        peer.router.send_to(datagram, address).unwrap();
+        deliver(|| peer.router.send_to(datagram, address).unwrap());
     }
 
     let read = io.read_peers(inbox);
@@ -184,7 +184,7 @@ fn only_a_routers_packets_come_from_the_wire_and_the_rest_are_counted() {
     let listen = node.config.wire.listen.unwrap();
     stranger.config.wire.listen = Some(listen);
     stranger.route(&packet(b"from a stranger"));
-    node.router.send_to(&[0xff; 100], listen).unwrap();
+    deliver(|| node.router.send_to(&[0xff; 100], listen).unwrap());
     node.route(&packet(b"from a router"));
 
     let End { io, inbox } = &mut node.workers[0];
@@ -262,7 +262,7 @@ fn a_busy_worker_drops_what_has_waited_too_long_on_the_wire() {
 /// Sends a numbered message to the first worker of a node.
 fn send(from: &mut End, to: Member, number: usize) {
     from.io.send(to, ShardId(0), Channel::HandOff, &message(number), &[]);
-    from.io.flush_messages();
+    deliver(|| from.io.flush_messages());
 }
 
 fn message(number: usize) -> Vec<u8> {

@@ -9,7 +9,7 @@ use keel_state::{Channel, Output, ShardId, Time};
 use keel_worker::Io;
 
 use super::super::io_thread::IoThread;
-use super::rig::{End, HOLD, PATIENCE, expect_input, packet, pair, pair_with};
+use super::rig::{End, HOLD, PATIENCE, deliver, expect_input, packet, pair, pair_with};
 use crate::send_queue::{Contents, Departure, Drain};
 use crate::{Counter, now};
 
@@ -83,7 +83,7 @@ fn a_train_that_goes_stale_in_the_queue_is_not_sent() {
         io.flush_messages();
     }
     sleep(HOLD + MOMENT);
-    Drain::send_waiting(std::slice::from_mut(&mut drain));
+    deliver(|| Drain::send_waiting(std::slice::from_mut(&mut drain)));
     let (queue, tally) = io.link.send_queue();
     queue.take_back(tally);
     assert_eq!(tally.get(Counter::MessagesUnsent), 1);
@@ -97,9 +97,6 @@ fn the_worker_is_told_of_a_backlog_that_its_io_thread_has_left_in_the_socket() {
     let [mut node, _] = pair(1);
     let mut reader = node.workers[0].inbox.inlet.read_ahead().unwrap().unwrap();
     (0..150).for_each(|_| node.route(&packet(b"one of many")));
-    // A busy kernel delivers late, but in order.
-    node.router.send_to(b"last", node.router.local_addr().unwrap()).unwrap();
-    expect_input(&node.router);
     let sent_by = now() + MOMENT / 2;
     sleep(MOMENT);
     let (mut reading, End { io, inbox }) = (reader.begin(), &mut node.workers[0]);
@@ -133,7 +130,7 @@ fn on_a_node_that_parks_no_hand_off_overtakes_a_frame() {
         queue.send(frame, &mut b"frame".to_vec(), tally);
         io.send(peer.member, ShardId(0), Channel::HandOff, b"small", &[]);
         io.flush_messages();
-        Drain::send_waiting(&mut drains);
+        deliver(|| Drain::send_waiting(&mut drains));
 
         let link = &peer.workers[0].io.link;
         expect_input(link);

@@ -9,7 +9,7 @@ use keel_seal::OVERHEAD;
 use keel_state::{Channel, Output, ShardId};
 use keel_worker::Io;
 
-use super::rig::{End, HOLD, PATIENCE, expect_input, packet, pair};
+use super::rig::{End, HOLD, PATIENCE, deliver, expect_input, packet, pair};
 use crate::{Counter, now};
 
 const SOON: Duration = Duration::from_millis(10);
@@ -20,7 +20,7 @@ fn a_message_goes_to_the_worker_that_runs_its_shard() {
     for to in [node.member, peer.member] {
         node.workers[0].io.send(to, ShardId(1), Channel::Log, b"head and ", b"body");
     }
-    node.workers[0].io.flush_messages();
+    deliver(|| node.workers[0].io.flush_messages());
     let End { io, inbox } = &mut node.workers[1];
     assert_eq!(io.read_siblings(inbox).items, [b"head and body"]);
     assert_eq!(payloads(&mut peer.workers[1]), [b"head and body"]);
@@ -39,7 +39,7 @@ fn nothing_goes_to_a_peer_after_the_deadline() {
     io.flush_messages();
     io.set_send_deadline(now() + PATIENCE);
     io.send(peer.member, ShardId(0), Channel::HandOff, b"next round", &[]);
-    io.flush_messages();
+    deliver(|| io.flush_messages());
     assert!(payloads(&mut peer.workers[0]) == [b"next round"]);
     assert_eq!(io.datagrams_sent(peer.member, 0), 1, "the peer would take the rest for loss on the path");
 }
@@ -64,8 +64,10 @@ fn a_probe_is_a_datagram_of_its_own_and_every_datagram_is_counted() {
     let [mut node, mut peer] = pair(2);
     let io = &mut node.workers[0].io;
     io.send(peer.member, ShardId(1), Channel::Log, b"message", &[]);
-    io.send_probe(peer.member, 1, b"small", false);
-    io.send_probe(peer.member, 1, b"large", true);
+    deliver(|| {
+        io.send_probe(peer.member, 1, b"small", false);
+        io.send_probe(peer.member, 1, b"large", true);
+    });
     let mut large = b"large".to_vec();
     large.resize(node.config.datagram_bytes() - OVERHEAD, 0);
     assert_eq!(payloads(&mut peer.workers[1]), [&b"message"[..], b"small", &large]);
@@ -120,8 +122,10 @@ fn no_verdict_leaves_before_the_wire_is_flushed_however_many_there_are() {
     (0..100).for_each(|_| io.send(peer.member, ShardId(0), Channel::Verdict, &[1; 1000], &[]));
     io.flush_messages();
     assert_eq!(io.datagrams_sent(peer.member, 0), 0);
-    io.flush_wire();
-    io.flush_messages();
+    deliver(|| {
+        io.flush_wire();
+        io.flush_messages();
+    });
     let End { io, inbox } = &mut peer.workers[0];
     assert!(!io.read_peers(inbox).items.is_empty());
 }

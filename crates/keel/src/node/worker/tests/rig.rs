@@ -14,6 +14,8 @@ use keel_packet::ethernet;
 use keel_state::testing::{first_entry, member};
 use keel_state::{Engine, HashKey, Member, ShardId, Store, Tally};
 use keel_worker::{Command, Worker};
+use nix::sched::{sched_getaffinity, sched_getcpu, sched_setaffinity};
+use nix::unistd::Pid;
 use prometheus::{Histogram, HistogramOpts};
 
 use super::super::sockets::{Inbox, Sockets};
@@ -108,7 +110,7 @@ impl Node {
     pub fn route(&self, packet: &[u8]) {
         let inside = &self.config.wire.inside;
         let frame = [&framing(inside, mac_for(inside.address), ethernet::IPV4), packet].concat();
-        self.router.send_to(&frame, self.config.wire.listen.unwrap()).unwrap();
+        deliver(|| self.router.send_to(&frame, self.config.wire.listen.unwrap()).unwrap());
     }
 
     /// The round of its first worker, in a cluster where node 0 owns every shard and node 1 backs it up.
@@ -141,6 +143,24 @@ pub fn packet(payload: &[u8]) -> Vec<u8> {
         .write(&mut packet, payload)
         .unwrap();
     packet
+}
+
+/// Returns once what `send` sends on loopback is in its socket, or counted as dropped there.
+///
+/// A send usually sees to that, but a CPU that is busy with other packets leaves it in its queue for up to tens of milliseconds, and
+/// a send from another CPU then overtakes it. Each CPU's queue is in order, so this waits for a datagram that follows on the same one.
+pub fn deliver<T>(send: impl FnOnce() -> T) {
+    thread_local!(static LAST: UdpSocket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
+    let this_thread = Pid::from_raw(0);
+    let cpus = sched_getaffinity(this_thread).unwrap();
+    keel_io::pin(sched_getcpu().unwrap()).unwrap();
+    send();
+    LAST.with(|last| {
+        last.send_to(b"?", last.local_addr().unwrap()).unwrap();
+        sched_setaffinity(this_thread, &cpus).unwrap();
+        expect_input(last);
+        last.recv(&mut [0]).unwrap();
+    });
 }
 
 /// Waits for a socket to have input.
