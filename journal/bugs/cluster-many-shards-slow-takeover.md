@@ -41,3 +41,9 @@ The first case can no longer give a verdict, because its cluster is refused. Sta
 A cluster cannot be founded with more than 100 shards for each of its first nodes, or 66 with three copies. Beyond eight workers, a node has fewer than a dozen for each. No format changed.
 
 The limit is for the failure of one node. A zone of many nodes that are all near it needs that many times more rewrites, which was not measured. `keel drain` is not refused for taking a node over the limit.
+
+## Independent check
+
+`keel init` makes files for 3 and for 48 nodes, with 1 and with 16 workers. A search of the examples, documents and tests found no count of shards that is refused.
+Four nodes founded a cluster at the limit, with 400 shards. After all were killed, three of them started and served, though three could not have founded it. The shards stayed closed, as they must when every copy is lost.
+The two tests of `keel init` only gained a line.

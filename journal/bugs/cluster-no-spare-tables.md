@@ -22,3 +22,7 @@ The first case says mended: 0 MB more were touched in the failover.
 
 A new cluster with over 16 shards for each worker starts a second later. Its nodes take the memory for their real share from the start. Nodes that are started more than a second apart prepare more tables than
 they end up with, as far as memory allows, and free them as the others join. No format changed.
+
+## Independent check
+
+The first case says mended. `the_first_nodes_do_not_prepare_for_every_shard` now holds only for nodes that register under a second apart, where the old one held for any. The old cap was the bug, and the cost is stated above.

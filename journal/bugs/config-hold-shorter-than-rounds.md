@@ -19,3 +19,7 @@ A round of over an eighth of the hold is refused, with both settings, their valu
 ## Cost
 
 A node with such a file no longer starts. Only one node's file is checked, so its hold is not compared with another node's rounds.
+
+## Independent check
+
+A search of the tests, examples, scripts and documents found no setting that is now refused.

@@ -50,3 +50,11 @@ A few additions for each read and round, and none for each packet. It was not co
 A worker that takes over 2,048 hand-offs in every round for 100 ms, with no rest and no gain, now refuses new flows. Before, it carried on with rounds of milliseconds. The peak rate was not measured again.
 
 The first 100 ms of a flood still delay everyone, and a flood that is more than the worker can even read still costs everyone, as on the wire.
+
+## Independent check
+
+Long rounds, bursts, the end of a surge and large packets were tried on the clock of `floods`. All four broke it, and are fixed:
+[daemon-overload-declared-in-long-rounds](daemon-overload-declared-in-long-rounds.md) and [daemon-flood-of-large-packets-by-way-of-a-sibling](daemon-flood-of-large-packets-by-way-of-a-sibling.md).
+
+The first case again gave no verdict, on a machine with a load of 125: its control lost 6.9%. By way of the sibling the others lost 0.0, 1.0 and 2.5% before those two fixes, and 13.4, 0.0, 9.6 and 0.0% after.
+Each run that lost any also dropped packets as stale, so the worker had been kept off its CPU. It has still to be run on a quiet machine.

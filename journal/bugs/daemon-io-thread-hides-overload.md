@@ -23,3 +23,11 @@ The first case says mended: live flows lost 2.3%, 14,479 packets of new flows we
 ## Cost
 
 One shared word, written for each turn and read for each read. No format changed. A node with an I/O thread now refuses new flows in overload, as one without does.
+
+## Independent check
+
+Reading found no way for the published backlog to outlive the real one. The first case says mended: live flows lost 3.8%, 46,079 packets of new flows were refused, and `keel status` warned. An earlier run did not overload the node, and showed nothing.
+
+`packets_from_the_wire_keep_their_age_and_order` had failed once, and its message was not kept. It did not fail again in about 480 runs on a busy machine. It assumed that a datagram on loopback is in its socket when the send returns, and that is not so:
+beside a routing loop on the same CPU, 144 of 52,605 came late, by up to 29 ms. That is the likely cause, but is not proved. The rig now waits for each delivery (`deliver`), and no assertion changed.
+The test fails, before and after, if other traffic overflows the kernel's queue for its CPU.

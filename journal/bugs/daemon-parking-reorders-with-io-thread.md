@@ -21,3 +21,7 @@ The exception is out of the guarantee.
 ## Cost
 
 On a node that parks, and while its I/O thread works, the log that shares a train with hand-offs waits for the frames before it. That was not measured. Nothing changes by default, and no format did.
+
+## Independent check
+
+The first case says mended: none of 7,362 pairs was reordered, with 16,026 sends made by the I/O thread. Reading found no other way round, except while a shard's owner changes, which the guarantee leaves out.

@@ -19,3 +19,7 @@ After 2 s in which no backlog has stood and no subscriber has been cut to its sh
 ## Cost
 
 While a surge lasts, a queue builds for about 10 ms in every 2 s, and the new flows of that moment are let in. If it takes over 200 ms to begin, the overload has to be found afresh, which takes 100 ms of backlog. No format changed.
+
+## Independent check
+
+It still outlasted a surge where rounds were long and one subscriber was heavy. That is fixed: [daemon-overload-declared-in-long-rounds](daemon-overload-declared-in-long-rounds.md).
