@@ -27,3 +27,8 @@ In one run after that, still on a busy machine, the case says mended: 176 ms, an
 
 An outage of the link that ends BFD, and lasts 50 ms more, now moves the node's shards away and back. That loses no flow. On a noisy cluster a router that stalls is missed after 120 ms, where it was up to 288.
 A backup that is filling at the handover begins again. A shard whose only backup is still filling has to wait for it.
+
+## Independent check
+
+The node's own stall used up the shorter wait, and a router's stall could move every shard to one node: see [router-link-false-alarms](router-link-false-alarms.md). The end of the wait was also overslept by up to a heartbeat.
+At a load of over 100 the first case gave 273 and 240 ms before those changes, and 180 and 270 ms after. The timers make up 170 ms of that. A shard whose only backup is filling now has an expected failure.

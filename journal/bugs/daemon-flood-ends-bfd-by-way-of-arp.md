@@ -19,3 +19,7 @@ While a session is up, the node sends that router an ARP reply twice a second, u
 ## Cost
 
 Two small frames a second for each router. Only Linux has been tried as the router. One that ignores replies for which it did not ask needs a permanent entry for each node.
+
+## Independent check
+
+The first case still says mended, and the lab's `floods::` pass on both wires. The code was read, and no new attack was run.

@@ -27,3 +27,7 @@ It still sees `drop_no_route` on the outside. The checker's episode `routes_leav
 ## Cost
 
 A registration has one more field. A node that is down, and lacks the route, keeps a prefix from being added until it is restarted or forgotten.
+
+## Independent check
+
+The first case still says mended. `a_second_router_gets_its_routes_and_the_configured_bfd` pinned the bug, and is as strict in all else. `check_config` only gained mistakes. No new attack was run.

@@ -39,3 +39,14 @@ A link that loses far more of the large ones than the better half of the nodes d
 - A link that is congested, on a node whose workers are not, is avoided like any lossy one while half the nodes do better.
 - Loss under about 5%, there and back, is neither worked round nor warned of. Nor is a fault of over half the nodes worked round.
 - On VXLAN, packets that the kernel joins to an echo in one train go to the pulse thread and count as `drop_misdirected`. That takes the same outer source port, which routers vary by flow.
+
+## Independent check
+
+An outsider's flood that filled a link took one node after another out: see [router-link-false-alarms](router-link-false-alarms.md). Loss that is too slight to act on is now warned of after 10 s (`slight_loss_is_warned_of_while_it_lasts`),
+and is a known defect. The first case still says mended.
+
+`floods::on_vxlan` and `xdp::a_flood_is_shed_and_does_not_look_like_death` had failed on a machine with a load of 100. The ends of those runs' logs show no avoided link. They show sessions that end on all three nodes at once, as when the lab's BIRD has no CPU,
+and evictions for missed heartbeats. Both passed in each of two runs after these changes, at the same load. That is too few to compare rates.
+
+The changed tests are right. `datagrams_are_as_long_as_the_mtu_and_the_offload_allow` leaves out only a datagram that is exactly one echo, so it holds subscribers' packets to what it did, and says nothing of an echo's length.
+`keel-load` passes over only a packet to port 3785 from and to a node's own address. The intruder and `deploy_guide` only gained checks, though the latter's for "no echo" shows nothing in a node's first 2.5 s.

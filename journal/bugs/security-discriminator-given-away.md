@@ -25,3 +25,8 @@ The first case says mended: 0 of 100 packets went to the thief. An earlier run o
 ## Cost
 
 A router that changes its Ethernet address has its session restarted, and one that also forgets the session is believed up to 2 s later. Forged ARP while a session is down makes the pulse thread replace the filters, at most once in each of its rounds.
+
+## Independent check
+
+The first case still says mended. The new words in SECURITY.md did weaken the promise, since they made it a rule that an impostor may keep the session down. They now call that a known defect,
+which `open_bug_an_impostor_that_keeps_answering_arp_does_not_keep_the_router_out` shows. ARP gives the node nothing by which to tell the two apart, so a fix needs a secret or a configured address, and was not tried.

@@ -19,3 +19,7 @@ It takes only the address and port of `wire.listen`, which no other user can bin
 ## Cost
 
 One more step in the guide. Other tunnels of a router's now need a rule of their own in `routers.nft`, since `vxlan_peers` has ports.
+
+## Independent check
+
+The two filters and their tests were read, and nothing was found. No attack was run.

@@ -60,6 +60,18 @@ fn the_handover_waits_for_no_newcomer_and_no_copy() {
 }
 
 #[test]
+#[should_panic = "still has shards"]
+fn open_bug_a_shard_whose_only_backup_is_filling_leaves_a_node_without_routers_in_time() {
+    let mut cluster = Cluster::new(3, 2, 24);
+    cluster.slow_to_fill.push(2);
+    cluster.dead.push(0);
+    cluster.run(1000);
+    cluster.nodes[1].set_routers(Routers::Lost);
+    cluster.run(130);
+    assert!(cluster.map.iter().flatten().all(|entry| entry.owner != member(1)), "it still has shards");
+}
+
+#[test]
 fn nothing_moves_when_all_lose_their_routers_at_about_the_same_time() {
     let mut cluster = Cluster::new(4, 2, 24);
     let owners =

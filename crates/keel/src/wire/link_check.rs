@@ -2,7 +2,10 @@
 //!
 //! BFD's packets are small, and a session outlives the loss of a good share of them. So at each beat the node also sends itself
 //! a full-size packet by way of the router, and a small one behind it. A full-size echo counts as lost only once a later echo has
-//! come back. Thus no delay or stall looks like loss, and nor does a router that returns none.
+//! come back. Thus no delay or stall of the whole link looks like loss, and nor does a router that returns none.
+//!
+//! A link that is merely full is not faulty. Its traffic would fill the next node's link, and anyone can send that. It is known by its
+//! standing queue, which delays every echo that gets through.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,6 +22,14 @@ const CLEAN: u32 = 4;
 const OUTAGE: u32 = 3;
 /// A link is given up only for a loss among these last rounds, and not for a fault that has been mended.
 const RECENT: usize = 8;
+/// Later rounds go by other queues, and overtake one whose CPU has stalled. So two echoes that are both missing are waited for this many rounds.
+const PATIENCE: usize = 32;
+/// A link is full while the quickest of its last echoes took this much longer than the link needs.
+const STANDING_QUEUE: Duration = Duration::from_micros(500);
+/// What it needs is the least that it has taken. That grows by this in each round without loss, since the way may become longer.
+const DRIFT: Duration = Duration::from_micros(1);
+/// Loss that is too slight to act on is warned of once it has been in the window for this many rounds.
+const LASTING: usize = 4 * WINDOW;
 /// How long a link must be clean before it is used again. That doubles each time that it soon fails again, as when only load brings the loss out.
 const SHORTEST_PROBATION: Duration = Duration::from_secs(4);
 const LONGEST_PROBATION: Duration = Duration::from_secs(512);
@@ -31,6 +42,10 @@ pub(super) enum Fault {
     Avoided,
     /// It is lossy, but the other nodes could do no better.
     Lossy,
+    /// It loses packets because more are sent than it can carry.
+    Full,
+    /// It keeps losing a few.
+    Slight,
     /// No echo comes back.
     Unchecked,
 }
@@ -42,14 +57,21 @@ struct Round {
     small_is_back: bool,
     /// The node was overloaded, so the card or the kernel may have dropped them.
     is_excused: bool,
+    /// The link had a standing queue.
+    is_full: bool,
+    sent_at: Time,
+    /// Of the first to come back.
+    round_trip: Option<Duration>,
 }
 
 /// Of full-size echoes in the window.
 #[derive(Clone, Copy, Default)]
 struct Loss {
     all: u32,
-    /// Those that overload does not explain.
+    /// Those that neither overload nor a full link explains.
     blamed: u32,
+    /// Those that only a full link does.
+    crowded_out: u32,
     is_recent: bool,
 }
 
@@ -58,6 +80,9 @@ pub(super) struct LinkCheck {
     rounds: VecDeque<Round>,
     next_number: u64,
     loss: Loss,
+    /// For how many rounds some of that has been blamed on the link.
+    lossy_for: usize,
+    least_round_trip: Option<Duration>,
     /// While the link is avoided, when it was last seen to be bad.
     bad_at: Option<Time>,
     restored_at: Option<Time>,
@@ -65,26 +90,36 @@ pub(super) struct LinkCheck {
 }
 
 impl LinkCheck {
-    /// Returns the number of the two echoes that are now to be sent.
-    pub fn begin_round(&mut self, is_overloaded: bool) -> u64 {
+    /// Returns the number of the two echoes that are now to be sent. Here and in `handle_echo`, `now` is on any clock by which to time them.
+    pub fn begin_round(&mut self, now: Time, is_overloaded: bool) -> u64 {
         self.rounds.drain(..self.rounds.len().saturating_sub(WINDOW - 1));
-        self.rounds.push_back(Round { is_excused: is_overloaded, ..Round::default() });
+        self.rounds.push_back(Round { sent_at: now, ..Round::default() });
         // A worker takes a moment to find that it is overloaded.
         self.rounds.iter_mut().rev().take(RECENT).for_each(|round| round.is_excused |= is_overloaded);
+        if self.has_standing_queue() {
+            self.rounds.iter_mut().rev().take(PATIENCE).for_each(|round| round.is_full = true);
+        }
+        if self.loss.all == 0 {
+            self.least_round_trip = self.least_round_trip.map(|least| least + DRIFT);
+        }
+        self.lossy_for = if self.loss.blamed > 0 { self.lossy_for + 1 } else { 0 };
         self.next_number += 1;
         self.next_number
     }
 
-    pub fn handle_echo(&mut self, number: u64, is_large: bool) {
+    pub fn handle_echo(&mut self, now: Time, number: u64, is_large: bool) {
         let age = self.next_number.checked_sub(number).and_then(|age| usize::try_from(age).ok());
         if let Some(round) = age.and_then(|age| self.rounds.iter_mut().nth_back(age)) {
             *if is_large { &mut round.large_is_back } else { &mut round.small_is_back } = true;
+            let took = *round.round_trip.get_or_insert(now.since(round.sent_at));
+            self.least_round_trip = Some(self.least_round_trip.map_or(took, |least| least.min(took)));
         }
     }
 
     /// For when the echoes have been going to another Ethernet address.
     pub fn forget_rounds(&mut self) {
         self.rounds.clear();
+        self.least_round_trip = None;
     }
 
     /// `usual` is the [loss](Self::loss) that half of the cluster does not exceed, if that is known.
@@ -109,8 +144,12 @@ impl LinkCheck {
     }
 
     /// How many of the last 256 full-size echoes were lost, for whatever reason. A link that is newer than that gives its share of as many,
-    /// or a node that had just started would seem to escape a fault that all have.
+    /// or a node that had just started would seem to escape a fault that all have. One that is avoided gives the most: it may be clean only
+    /// because it is idle, and the nodes must not give up the same router one after another.
     pub fn loss(&self) -> u8 {
+        if self.is_avoided() {
+            return u8::MAX;
+        }
         (self.loss.all as usize * WINDOW / self.rounds.len().max(1)).try_into().unwrap_or(u8::MAX)
     }
 
@@ -123,10 +162,21 @@ impl LinkCheck {
             Some(Fault::Avoided)
         } else if self.loss.blamed >= LOSSY {
             Some(Fault::Lossy)
+        } else if self.loss.crowded_out >= LOSSY {
+            Some(Fault::Full)
+        } else if self.lossy_for >= LASTING {
+            Some(Fault::Slight)
         } else {
             (self.rounds.len() == WINDOW && !self.rounds.iter().any(Round::is_back))
                 .then_some(Fault::Unchecked)
         }
+    }
+
+    fn has_standing_queue(&self) -> bool {
+        let quickest = self.rounds.iter().rev().filter_map(|round| round.round_trip).take(RECENT).min();
+        quickest
+            .zip(self.least_round_trip)
+            .is_some_and(|(quickest, least)| quickest >= least + STANDING_QUEUE)
     }
 
     fn count(&self) -> Loss {
@@ -134,15 +184,17 @@ impl LinkCheck {
         let (mut loss, mut outage) = (Loss::default(), 0);
         for (age, round) in newest_first().enumerate() {
             outage = if round.is_back() { 0 } else { outage + 1 };
-            if !round.large_is_back && outage <= OUTAGE {
+            let waited = if round.small_is_back { 0 } else { PATIENCE };
+            if !round.large_is_back && outage <= OUTAGE && age >= waited {
                 loss.all += 1;
-                loss.blamed += u32::from(!round.is_excused);
-                loss.is_recent |= age < RECENT;
+                loss.blamed += u32::from(!round.is_excused && !round.is_full);
+                loss.crowded_out += u32::from(!round.is_excused && round.is_full);
+                loss.is_recent |= age < waited + RECENT;
             }
         }
-        // No overload loses every large packet, and not one small one.
-        let too_large =
-            newest_first().take_while(|round| round.small_is_back && !round.large_is_back).count();
+        // No overload loses every large packet, and not one small one. A queue that is limited in bytes does.
+        let is_too_large = |round: &&Round| round.small_is_back && !round.large_is_back && !round.is_full;
+        let too_large = newest_first().take_while(is_too_large).count();
         Loss { blamed: loss.blamed.max(too_large as u32), ..loss }
     }
 }
@@ -165,15 +217,16 @@ mod tests {
         check: LinkCheck,
         now: Time,
         is_overloaded: bool,
+        delay: Duration,
     }
 
     impl Link {
         /// Returns whether it was ever avoided. `passes` is told whether an echo is large.
         fn run(&mut self, rounds: usize, usual: u8, mut passes: impl FnMut(bool) -> bool) -> bool {
             (0..rounds).fold(false, |was_avoided, _| {
-                let number = self.check.begin_round(self.is_overloaded);
+                let number = self.check.begin_round(self.now, self.is_overloaded);
                 for is_large in [true, false].into_iter().filter(|&is_large| passes(is_large)) {
-                    self.check.handle_echo(number, is_large);
+                    self.check.handle_echo(self.now + self.delay, number, is_large);
                 }
                 self.now = self.now + Duration::from_millis(10);
                 self.check.judge(self.now, Some(usual));
@@ -244,6 +297,83 @@ mod tests {
         // It is mended a little later than they are.
         link.run(RECENT, 200, |_| true);
         assert!(!link.run(300, 0, |_| true));
+    }
+
+    #[test]
+    fn a_link_that_a_flood_fills_is_warned_of_and_stays_in_use() {
+        for (seed, share) in (0..40).zip([0.1, 0.2, 0.3, 0.4].into_iter().cycle()) {
+            let mut link = Link::default();
+            link.run(300, 0, |_| true);
+            link.delay = Duration::from_millis(1);
+            assert!(!link.run(3000, 0, losing(share, seed)), "{share}");
+            assert_eq!(link.check.fault(), Some(Fault::Full));
+            link.delay = Duration::ZERO;
+            assert!(!link.run(300, 0, |_| true));
+            assert!(link.run(256, 0, losing(0.2, seed)));
+        }
+    }
+
+    #[test]
+    fn a_full_queue_with_room_for_small_packets_is_not_a_small_mtu() {
+        let mut link = Link::default();
+        link.run(300, 0, |_| true);
+        link.delay = Duration::from_millis(1);
+        assert!(!link.run(1000, 0, |is_large| !is_large));
+    }
+
+    #[test]
+    fn a_way_that_has_become_longer_is_not_full() {
+        let mut link = Link::default();
+        link.run(300, 0, |_| true);
+        link.delay = Duration::from_millis(2);
+        link.run(2000, 0, |_| true);
+        assert!(link.run(256, 0, losing(0.2, 0)));
+    }
+
+    /// As behind a cloud's limit on bandwidth.
+    #[test]
+    #[should_panic = "a flood took the link out"]
+    fn open_bug_a_flood_that_a_policer_cuts_takes_no_link_out() {
+        let mut link = Link::default();
+        link.run(300, 0, |_| true);
+        assert!(!link.run(300, 0, losing(0.2, 0)), "a flood took the link out");
+    }
+
+    #[test]
+    fn a_queue_that_stalls_is_not_loss_and_a_dead_one_is() {
+        for (rounds, is_avoided) in [(30, false), (60, true)] {
+            let mut link = Link::default();
+            link.run(300, 0, |_| true);
+            let mut echoes = 0..;
+            assert_eq!(link.run(rounds, 0, |_| echoes.next().unwrap() % 4 >= 2), is_avoided);
+        }
+    }
+
+    #[test]
+    fn a_link_that_is_avoided_is_not_one_that_does_better() {
+        let mut link = Link::default();
+        link.run(12, 0, |is_large| !is_large);
+        link.run(300, 0, |_| true);
+        assert_eq!((link.check.is_avoided(), link.check.loss()), (true, u8::MAX));
+    }
+
+    #[test]
+    fn slight_loss_is_warned_of_while_it_lasts() {
+        let (mut link, mut echoes) = (Link::default(), 0..);
+        let mut one_in_a_hundred = |_| echoes.next().unwrap() % 200 != 0;
+        link.run(500, 0, &mut one_in_a_hundred);
+        assert_eq!(link.check.fault(), None);
+        assert!(!link.run(600, 0, &mut one_in_a_hundred));
+        assert_eq!(link.check.fault(), Some(Fault::Slight));
+        link.run(260, 0, |_| true);
+        assert_eq!(link.check.fault(), None);
+    }
+
+    #[test]
+    #[should_panic = "it stays in use"]
+    fn open_bug_a_link_that_loses_one_in_fifty_is_avoided() {
+        let mut echoes = 0..;
+        assert!(Link::default().run(6000, 0, |_| echoes.next().unwrap() % 100 != 0), "it stays in use");
     }
 
     #[test]

@@ -84,6 +84,11 @@ impl Rig {
         }
     }
 
+    fn stall(&mut self, millis: u32) {
+        self.now = self.now + millis * MILLISECOND;
+        self.node.excuse_stall(self.now, millis * MILLISECOND);
+    }
+
     /// An empty datagram behind the node's shows when all have come.
     fn take_sent(&self) -> Vec<(usize, Mac, u16, Vec<u8>)> {
         self.tunnel.send_to(&[], self.tunnel.local_addr().unwrap()).unwrap();
@@ -193,4 +198,54 @@ fn forged_arp_does_not_keep_a_session_down_after_a_dip() {
         assert_eq!(rig.node.routers(rig.now), routers);
     }
     assert!(rig.sent.iter().all(|(to, ..)| *to != THIEF));
+}
+
+#[test]
+fn a_stall_of_the_node_is_not_part_of_its_wait_for_a_router() {
+    for stalls_again in [false, true] {
+        let mut rig = Rig::new();
+        rig.run(2000);
+        rig.stall(100);
+        for side in [Side::Inside, Side::Outside] {
+            let down = rig.routers[side as usize].poll(rig.now.since(Time::default())).unwrap();
+            let your_discriminator = rig.hops[side as usize].discriminator;
+            rig.send_bfd(side, ROUTER, &Control { your_discriminator, ..down });
+        }
+        rig.is_cut = true;
+        rig.run(1);
+        if stalls_again {
+            rig.stall(100);
+        }
+        rig.run(45);
+        assert_eq!(rig.node.routers(rig.now), Routers::Awaited, "{stalls_again}");
+        rig.run(10);
+        assert_eq!(rig.node.routers(rig.now), Routers::Lost, "{stalls_again}");
+    }
+}
+
+#[test]
+fn the_first_node_to_have_a_stalled_router_back_leaves_the_others_time() {
+    let mut rig = Rig::new();
+    rig.run(2000);
+    rig.is_cut = true;
+    rig.run(300);
+    rig.is_cut = false;
+    while rig.node.routers(rig.now) == Routers::Lost {
+        rig.run(1);
+    }
+    rig.run(95);
+    assert_eq!(rig.node.routers(rig.now), Routers::Awaited);
+    rig.run(10);
+    assert_eq!(rig.node.routers(rig.now), Routers::Up);
+}
+
+#[test]
+#[should_panic = "the impostor has the node's output"]
+fn open_bug_an_impostor_that_keeps_answering_arp_does_not_keep_the_router_out() {
+    let mut rig = Rig::new();
+    for _ in 0..5000 {
+        rig.forge_arp();
+        rig.run(1);
+    }
+    assert!(rig.hops[0].mac == Some(ROUTER) && rig.hops[0].up, "the impostor has the node's output");
 }
