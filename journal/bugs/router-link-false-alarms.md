@@ -27,7 +27,7 @@ The other four ways below were found by reading.
 
 In `keel`: `a_link_that_a_flood_fills_is_warned_of_and_stays_in_use`, `a_full_queue_with_room_for_small_packets_is_not_a_small_mtu`, `a_link_that_is_avoided_is_not_one_that_does_better`,
 `a_queue_that_stalls_is_not_loss_and_a_dead_one_is`, `a_stall_of_the_node_is_not_part_of_its_wait_for_a_router` and `the_first_node_to_have_a_stalled_router_back_leaves_the_others_time`.
-The first four were seen to fail with their fixes taken out. The same flood now moves nothing. Nor do floods of 5,000 packets a second of 500 or 1,400 bytes, though the former still did with the first form of this fix.
+Each was seen to fail with its fix taken out. The same flood now moves nothing. Nor do floods of 5,000 packets a second of 500 or 1,400 bytes, though the former still did with the first form of this fix.
 
 ## Cost
 
