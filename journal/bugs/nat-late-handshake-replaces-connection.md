@@ -29,3 +29,14 @@ held for up to 0.5 s. Each SYN and SYN-ACK had nearly three late copies, up to 4
 - While two connections are in question, a blind forger has two windows to hit.
 - A late segment from inside of a connection that both ends had forgotten keeps the flow for that one's timeout, though its successor closes.
 - If `nat.bypass` has changed for such a flow, its next connection costs one SYN retransmission. A new class of record makes the format 11.
+
+## Independent check
+The lab's comparison with conntrack and its forged segments pass.
+By reading, a former connection is not listed, counted as a flow, judged by a policy or charged a port, and it ends with its flow; the rig compares it with the backup's and takes over with it.
+
+Found and mended: [nat-former-connections-exceed-shares](nat-former-connections-exceed-shares.md), and the hangs of real connections, [nat-third-connection-displaces-live-one](nat-third-connection-displaces-live-one.md).
+
+What was left above was only true for a while. No stale segment outlasts two minutes in the network, so once the new connection has been quiet that long the server's segment is believed
+(`tcp_late::after_late_copies_of_a_whole_handshake_the_server_waits_two_minutes_at_most`, seen to fail before). A blind forger then has two windows for such a quiet flow. Within the two minutes the packets are indeed those of true reuse.
+
+The rig's `Connection::flow` had become laxer than it need be, since any test could have a second record unnoticed. It now allows one only after SYNs with three different numbers.

@@ -16,3 +16,6 @@ A node searches every shard that it owns, unless it has done so for the present 
 
 ## Cost
 Each takeover or move is followed by one pass over that shard's table, in pages of 4,096 records between bursts of packets. A flow that the last owner left can still be used until that pass, about a second later.
+
+## Independent check
+The lab test passes. By reading, the rule holds for a shard that leaves and returns during a search, and for addresses that change during one. The race itself was not staged.

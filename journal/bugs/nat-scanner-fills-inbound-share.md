@@ -24,3 +24,7 @@ The simulator's `inbound_has_its_share` follows the new rule: it excuses a refus
 ## Cost
 
 Behind one busy remote address, the last eighth of the share admits only one flow to each subscriber, and the last sixteenth none. A flow from outside is counted in two more trees when it opens and ends.
+
+## Independent check
+The changed test demands the same 50, and now the very first 50. The simulator's judge excuses just the refusals of the new rule.
+That no refusal can tell a scanner from a peer holds only for a stranger. A peer at an address that the subscriber has a flow to, as in the expected failure, could be preferred. That needs a count of every flow by subscriber and remote address, and was not built.

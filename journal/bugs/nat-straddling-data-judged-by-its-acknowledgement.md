@@ -32,3 +32,7 @@ The first could never have passed, since its two waits came to 7,442 s and the t
 
 ## The first case
 With the final rule, `audit/run tight` on the seed that had shown the three had no breach, and G5 held for 1,338 expired flows.
+
+## Independent check
+The old timestamp test could indeed never pass, and its two checks are kept. The open corner is not shown to be beyond a fix: it lacks 22 bits. Keeping the next piece's beginning in place of the flight's needs none,
+but would doubt a second, longer retransmission, and so hold a flow that was truly reset. That was weighed and not built.

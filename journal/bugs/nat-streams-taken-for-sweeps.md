@@ -53,3 +53,9 @@ Changed tests:
 ## The first case
 
 `nat-blind-sweep-fills-pool` and `inbound_denied` both say `mended`, and `audit/run tight` lost no flow and no mapping.
+
+## Independent check
+"Can add ports as it gains them" was the whole first bug again: [nat-widening-sweep-fills-pool](nat-widening-sweep-fills-pool.md), now mended. Both arguments that no rule can tell the corners apart hold.
+
+The changed tests stand. The old quota test sent just what `trickles_that_fill_a_subscribers_quota_go_on` sends, and demanded the opposite. The extra round in `inbound::` is the timeout that a packet is promised.
+`misses::tests` has its old bounds. The simulator's judges only lost excuses, but none of its traffic now sweeps, so only `refresh::` holds the defence.

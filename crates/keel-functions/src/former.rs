@@ -4,7 +4,7 @@
 //! one that was replaced is kept in a record of its own, for as long as it would have lasted in the flow's. A segment that
 //! fits only the former connection makes the two change places. No single segment then decides anything for good.
 
-use keel_packet::tcp::Kind;
+use keel_packet::tcp::{Kind, Segment};
 use keel_packet::{Headers, Transport};
 use keel_state::{Side, Slot};
 
@@ -21,18 +21,20 @@ fn of(state: &mut State<'_>, flow: &Flow) -> Option<(Slot, Flow)> {
     flow.has_former().then(|| mapping::find(state, Side::Inside, &beside(flow, Class::Former))).flatten()
 }
 
-/// Whether the `former` connection may be the true one. Once the flow's has opened, only the inside can reopen that question.
+/// Whether the `former` connection may be the true one. Once the flow's has opened, only a segment that is believed says so.
 fn may_be_true(state: &State<'_>, former: &Flow, flow: &Flow) -> bool {
     !state.is_overdue(former) && (former.is_contested() || !flow.tcp.has_opened())
 }
 
-/// The flow with its former connection, and that one's slot, if the packet belongs there. The packet is not yet tracked.
+/// The flow with its former connection, and that one's slot, if the packet belongs there. Unless it `is_believed`, that
+/// connection must still be in question.
 #[cold]
 pub(crate) fn resumed(
     state: &mut State<'_>,
     flow: &Flow,
     side: Side,
     headers: &Headers,
+    is_believed: bool,
 ) -> Option<(Slot, Flow)> {
     let Transport::Tcp(segment) = &headers.transport else { return None };
     let fits = |mut record: Flow| !state.is_overdue(&record) && record.track(side, segment) == Verdict::Fits;
@@ -41,8 +43,7 @@ pub(crate) fn resumed(
         return None;
     }
     let (slot, former) = of(state, flow)?;
-    let may_resume =
-        if side == Side::Inside { !state.is_overdue(&former) } else { may_be_true(state, &former, flow) };
+    let may_resume = if is_believed { !state.is_overdue(&former) } else { may_be_true(state, &former, flow) };
     let mut resumed = flow.with_connection_of(&former);
     resumed.set_has_former(true);
     (may_resume && { resumed }.track(side, segment) == Verdict::Fits).then_some((slot, resumed))
@@ -50,11 +51,34 @@ pub(crate) fn resumed(
 
 /// Puts the connection of `flow` in the `slot` of the one that has been [resumed], and that one in `flow`.
 pub(crate) fn give_way(state: &mut State<'_>, slot: Slot, flow: &mut Flow, resumed: Flow) {
-    let former = beside(flow, Class::Former).with_connection_of(flow);
+    let former = state.get(slot).with_connection_of(flow);
     // To take one of two answers is only to complete the handshake.
     let is_contested = flow.tcp.has_opened() || resumed.tcp.has_opened();
-    state.update(slot, &if is_contested { former.contested() } else { former });
+    state.update(slot, &former.contested(is_contested));
     *flow = resumed;
+}
+
+/// Undoes [`give_way`] if the `segment` that made `flow` of `resumed` had no new data, as a late copy has not.
+///
+/// The flow's own record so has the connection that last made progress, and that is the one to keep if a third comes.
+#[cold]
+pub(crate) fn settle(
+    state: &mut State<'_>,
+    mut resumed: Flow,
+    flow: &mut Flow,
+    side: Side,
+    segment: &Segment,
+) {
+    let has_moved = segment.payload_len > 0 && flow.tcp.end_of(side) != resumed.tcp.end_of(side);
+    if let Some((slot, former)) = of(state, flow).filter(|_| !has_moved)
+        && former.tcp.carries_data()
+        && former.tcp.is_past_syn()
+        && !state.is_overdue(&former)
+    {
+        let displaced = flow.with_connection_of(&former);
+        give_way(state, slot, flow, displaced);
+        flow.set_has_former(true);
+    }
 }
 
 /// Keeps what is worth keeping now that `new` has taken the record of `old`. That is `old` itself only if `keeps_old`, for
@@ -66,7 +90,7 @@ pub(crate) fn replace(state: &mut State<'_>, old: &Flow, new: &mut Flow, keeps_o
         may_be_true(state, &former, old) && !former.tcp.has_ended() && !old.tcp.carries_data()
     });
     if keeps_old && !keeps_earlier {
-        let mut former = beside(old, Class::Former).with_connection_of(old);
+        let mut former = beside(old, Class::Former).with_connection_of(old).charged_like(new);
         former.tcp.forget_syn();
         state.put(earlier.map(|(slot, _)| slot), &former).expect("the caller has checked for room");
     } else if let Some((slot, _)) = earlier.filter(|_| !keeps_earlier) {

@@ -18,10 +18,14 @@ pub(crate) struct Misses(BTreeMap<(ShardId, u8), Generations>);
 /// Each is of one timeout, and has the ends that were missed by the end that missed them.
 #[derive(Default)]
 struct Generations {
-    newer_since: ShardTime,
-    newer: BTreeMap<SocketAddrV4, BTreeSet<SocketAddrV4>>,
-    older: BTreeMap<SocketAddrV4, BTreeSet<SocketAddrV4>>,
+    newest_since: ShardTime,
+    newest_first: [BTreeMap<SocketAddrV4, BTreeSet<SocketAddrV4>>; KEPT],
 }
+
+/// How many generations there are. A flow's first review can come two timeouts after the last miss of its port.
+const KEPT: usize = 3;
+/// How many of them are of late.
+const RECENT: usize = 2;
 
 /// Where and when a question is asked.
 #[derive(Clone, Copy)]
@@ -36,37 +40,49 @@ impl Misses {
     #[inline(never)]
     pub fn note(&mut self, period: Period, (protocol, remote): FarEnd, target: SocketAddrV4, enough: usize) {
         let seen = self.0.entry((period.shard, protocol)).or_default();
-        let age = seen.age(period);
+        let age = seen.age(period).min(KEPT);
         if age > 0 {
-            let newer = std::mem::take(&mut seen.newer);
-            (seen.older, seen.newer_since) = (if age == 1 { newer } else { BTreeMap::new() }, period.now);
+            seen.newest_first.rotate_right(age);
+            seen.newest_first[..age].fill_with(BTreeMap::new);
+            seen.newest_since = period.now;
         }
-        let targets = seen.newer.entry(remote).or_default();
+        let [newest, older @ ..] = &mut seen.newest_first;
+        let targets = newest.entry(remote).or_default();
         if targets.len() < enough {
             targets.insert(target);
             // A target is in one generation only, so that their sizes add up.
-            seen.older.get_mut(&remote).map(|older| older.remove(&target));
+            older.iter_mut().filter_map(|it| it.get_mut(&remote)).for_each(|it| _ = it.remove(&target));
         }
     }
 
     /// How many different ends it has lately missed.
-    pub fn count(&self, period: Period, (protocol, remote): FarEnd) -> usize {
-        self.0.get(&(period.shard, protocol)).map_or(0, |seen| {
-            let [newer, older] =
-                [&seen.newer, &seen.older].map(|it| it.get(&remote).map_or(0, BTreeSet::len));
-            match seen.age(period) {
-                0 => newer + older,
-                1 => newer,
-                _ => 0,
-            }
-        })
+    pub fn count(&self, period: Period, end: FarEnd) -> usize {
+        self.targets(period, end, RECENT).map(BTreeSet::len).sum()
+    }
+
+    /// Whether it has missed `target`, as one of `fewest` ends or more. That is remembered for two timeouts at least.
+    pub fn has_guessed(&self, period: Period, end: FarEnd, target: SocketAddrV4, fewest: usize) -> bool {
+        let targets = || self.targets(period, end, KEPT);
+        targets().any(|it| it.contains(&target)) && targets().map(BTreeSet::len).sum::<usize>() >= fewest
+    }
+
+    /// Those of the last few `generations`.
+    fn targets(
+        &self,
+        period: Period,
+        (protocol, remote): FarEnd,
+        generations: usize,
+    ) -> impl Iterator<Item = &BTreeSet<SocketAddrV4>> {
+        let seen = self.0.get(&(period.shard, protocol)).into_iter();
+        seen.flat_map(move |seen| &seen.newest_first[..generations.saturating_sub(seen.age(period))])
+            .filter_map(move |it| it.get(&remote))
     }
 }
 
 impl Generations {
     /// In whole timeouts. A time in the future dates from before the shard's time began again, and counts as long ago.
-    fn age(&self, Period { now, timeout_ms, .. }: Period) -> u32 {
-        now.0.wrapping_sub(self.newer_since.0) / timeout_ms.max(1)
+    fn age(&self, Period { now, timeout_ms, .. }: Period) -> usize {
+        (now.0.wrapping_sub(self.newest_since.0) / timeout_ms.max(1)) as usize
     }
 }
 
@@ -96,6 +112,9 @@ mod tests {
                 let has = misses.count(at(now), (17, end(1))) == 16;
                 assert!(has || !(399..=499).contains(&now), "{others_every}, {now}");
                 assert!(!has || (399..699).contains(&now), "{others_every}, {now}");
+                let has_guessed = |port, fewest| misses.has_guessed(at(now), (17, end(1)), end(port), fewest);
+                assert!(has_guessed(100, 16) || !(399..=599).contains(&now), "{others_every}, {now}");
+                assert!(!has_guessed(99, 16) && !has_guessed(100, 17));
             }
         }
     }

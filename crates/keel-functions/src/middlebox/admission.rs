@@ -57,12 +57,41 @@ impl Middlebox {
         }
         self.check_quota(own, limits.live_flows, headers, replaced)?;
         let records = records.unwrap_or(0);
-        if ended.is_none() && !limits.table_reserve.admits(records as usize, state.vacancies()) {
+        if ended.is_none() && !self.table_has_room(state, subscriber, records) {
             return Err(DropReason::TableFull);
         }
         match self.metered(state, subscriber, records) {
             Some(metered) if self.rate_limiter.allowance(metered) == 0 => Err(DropReason::RateLimit),
             metered => Ok(metered),
+        }
+    }
+
+    /// Whether a subscriber that has so many `records` of its own, besides those of former connections, may have one more.
+    #[inline]
+    fn table_has_room(&self, state: &State<'_>, subscriber: Ipv4Addr, records: u32) -> bool {
+        let (reserve, free) = (self.plan.limits.table_reserve, state.vacancies());
+        reserve.limit(free).is_none()
+            || reserve.admits((records + state.derived().formers().of(subscriber)) as usize, free)
+    }
+
+    /// Whether the connection of `flow` can be kept when `opener` replaces it. That takes a record, as a new flow would.
+    #[cold]
+    pub(super) fn check_room_for_former(
+        &self,
+        state: &State<'_>,
+        flow: &Flow,
+        opener: Side,
+    ) -> Result<(), DropReason> {
+        let subscriber = *flow.inside().ip();
+        let records = state.derived().own_flows_and_records(subscriber).1.unwrap_or(0);
+        match opener {
+            _ if flow.has_former() => Ok(()),
+            _ if state.vacancies() == 0 => Err(DropReason::TableFull),
+            Side::Inside if !self.table_has_room(state, subscriber, records) => Err(DropReason::TableFull),
+            Side::Outside if !self.inbound_has_room(state, *flow.remote().ip(), subscriber) => {
+                Err(DropReason::InboundShare)
+            }
+            _ => Ok(()),
         }
     }
 
@@ -95,7 +124,7 @@ impl Middlebox {
 
     /// The most flows from outside that the shard may have now.
     pub(super) fn inbound_limit(&self, state: &State<'_>) -> usize {
-        self.inbound_share_of(state.derived().inbound().flows(), state.vacancies())
+        self.inbound_share_of(state.derived().inbound_records(), state.vacancies())
     }
 
     /// The share is of the room that subscribers leave, so a shard that they have nearly filled still has most of the rest.
@@ -110,7 +139,7 @@ impl Middlebox {
     fn inbound_has_room(&self, state: &State<'_>, remote: Ipv4Addr, subscriber: Ipv4Addr) -> bool {
         let (occupancy, limit) = (state.derived(), self.inbound_limit(state));
         let (inbound, visitors) = (occupancy.inbound(), occupancy.visitors());
-        let (reserve, free) = (Reserve::new(limit, 0.0), limit.saturating_sub(inbound.flows()));
+        let (reserve, free) = (Reserve::new(limit, 0.0), limit.saturating_sub(occupancy.inbound_records()));
         let held = visitors.flows_of(remote).max(inbound.of(subscriber).total() as usize);
         reserve.admits(held, free)
             || reserve.is_mostly_free(free) && !visitors.has_reached(remote, subscriber)

@@ -246,7 +246,7 @@ impl Middlebox {
                 .metered(state, subscriber, records)
                 .map(|it| self.rate_limiter.allowance(it)),
             inbound: occupancy.inbound().of(subscriber).total(),
-            shard_inbound: occupancy.inbound().flows(),
+            shard_inbound: occupancy.inbound_records(),
             shard_inbound_limit: self.inbound_limit(state),
             blocks: holding.map_or(0, |holding| holding.blocks()),
             free_blocks: self.plan.nat.as_ref().map(free_blocks),

@@ -2,7 +2,7 @@
 
 use keel_packet::tcp::Segment;
 use keel_packet::{Headers, Transport};
-use keel_state::Side;
+use keel_state::{Side, Slot};
 
 use super::Middlebox;
 use crate::tcp::Verdict;
@@ -13,6 +13,8 @@ const SYN_LEN: u16 = 40;
 /// How long after the inside's last word the outside may answer a pending SYN. Such an answer is easier to guess than a
 /// segment of the connection, and a late copy of a SYN would leave a quiet one open to that for hours. A true SYN comes again.
 const ANSWER_WITHIN_MS: i32 = 10_000;
+/// The longest that a segment stays in the network (RFC 9293, section 3.4.2).
+const SEGMENT_LIFETIME_MS: i32 = 120_000;
 
 /// What a packet that may pass is to the live flow that it found.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,16 +89,24 @@ impl Middlebox {
             Sequel::GoesOn if old.tcp.is_second_answer(side, segment) && old.tcp != new.tcp => true,
             Sequel::GoesOn => return,
         } && !old.tcp.has_ended()
-            && self.has_room_for_former(state, old);
+            && self.check_room_for_former(state, old, new.opener()).is_ok();
         if keeps_old || old.has_former() {
             former::replace(state, old, new, keeps_old);
         }
     }
 
-    fn has_room_for_former(&self, state: &State<'_>, flow: &Flow) -> bool {
-        let (_, records) = state.derived().own_flows_and_records(*flow.inside().ip());
-        flow.has_former()
-            || self.plan.limits.table_reserve.admits(records.unwrap_or(0) as usize, state.vacancies())
+    /// The flow with its [former] connection, and that one's slot, if the packet belongs there. It is not yet tracked.
+    #[cold]
+    pub(super) fn resumed(
+        &self,
+        state: &mut State<'_>,
+        flow: &Flow,
+        side: Side,
+        headers: &Headers,
+    ) -> Option<(Slot, Flow)> {
+        // The ends of a connection that has truly been replaced send nothing more, and what they had sent is gone by now.
+        let is_believed = side == Side::Inside || self.idle_ms(state, flow) > SEGMENT_LIFETIME_MS;
+        former::resumed(state, flow, side, headers, is_believed)
     }
 
     /// How long ago a packet last prolonged the flow. It is too little, and may be negative, if the timeout was shortened since.
@@ -130,8 +140,8 @@ impl Middlebox {
         if opener == Side::Outside && !self.inbound_may_reach(state, &syn, old.inside()) {
             return Err(DropReason::InboundShare);
         }
-        if !old.tcp.has_ended() && !self.has_room_for_former(state, old) {
-            return Err(DropReason::TableFull);
+        if !old.tcp.has_ended() {
+            self.check_room_for_former(state, old, opener)?;
         }
         metered.inspect(|&metered| self.rate_limiter.spend(metered));
         let mut flow = old.reopened_by(opener, &syn);

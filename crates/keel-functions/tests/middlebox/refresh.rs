@@ -360,3 +360,26 @@ fn open_bug_a_scan_from_many_addresses_fills_the_tables_share_for_flows_from_out
     (0..1000).for_each(|n| _ = rig.inbound(&udp(stranger(n), ends[n as usize % 20])));
     assert!(rig.inbound(&udp(with_port(SERVER, 9), ends[0])).is_ok(), "a peer is kept out");
 }
+
+/// It tries too few ports to be noticed, and goes on to the next few once the queries have had time to come to those.
+/// It never learns which have.
+#[test]
+fn a_sweep_that_widens_slowly_keeps_no_more_than_one_that_does_not() {
+    let mut rig = Rig::new(SMALL_POOL);
+    let (mut ports, mut swept) = ((64512..=u16::MAX).step_by(8), Vec::new());
+    for round in 0..400 {
+        for n in 0..20 {
+            let user = 20 * u32::from(round / 2 % 50) + n;
+            (0..4).for_each(|query| _ = rig.open(subscriber(user, 1 + round % 2 * 4 + query)));
+        }
+        if round % 20 == 0 {
+            swept.extend(ports.by_ref().take(12.max(swept.len())));
+        }
+        for &port in &swept {
+            _ = rig.inbound(&udp(SERVER, SocketAddrV4::new([198, 18, 0, 1].into(), port)));
+        }
+        rig.wait(200.0);
+    }
+    let kept = rig.records().iter().filter(|it| it.is_kept_by_outside()).count();
+    assert!(3 * kept <= 2 * 128, "it keeps {kept} blocks");
+}

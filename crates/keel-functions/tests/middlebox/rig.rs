@@ -1,10 +1,13 @@
 //! A replicated middlebox, and a TCP connection through it.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keel_functions::{DropReason, Flow, Middlebox, Occupancy, Plan, Policy, Settings};
+use keel_packet::tcp::Kind;
+use keel_packet::{Headers, Transport};
 use keel_state::testing::Pair;
 use keel_state::{Engine, HashKey, ShardId, Side, Slot, Store};
 use strum::VariantArray;
@@ -161,12 +164,18 @@ pub const OUT_OF_WINDOW: Result<(), DropReason> = Err(DropReason::OutOfWindow);
 pub struct Connection {
     pub rig: Rig,
     external: SocketAddrV4,
+    /// The side and the number of each SYN that has passed.
+    syns: BTreeSet<(usize, u32)>,
 }
 
 impl Connection {
     /// A segment may be as long as IP allows.
     pub fn new(changes: &str) -> Self {
-        Self { rig: Rig::new(&format!("path.mtu = 65535\n{changes}")), external: CLIENT }
+        Self {
+            rig: Rig::new(&format!("path.mtu = 65535\n{changes}")),
+            external: CLIENT,
+            syns: BTreeSet::new(),
+        }
     }
 
     /// After a handshake: the client is at 1,000,001, the server at 5,000,001, and each window is 10,000.
@@ -179,16 +188,30 @@ impl Connection {
     }
 
     pub fn client(&mut self, segment: Tcp) -> Result<(), DropReason> {
-        self.external = self.rig.outbound(&segment.between(CLIENT, SERVER))?;
+        let packet = segment.between(CLIENT, SERVER);
+        self.external = self.rig.outbound(&packet)?;
+        self.note_syn(Side::Inside, &packet);
         Ok(())
     }
 
     pub fn server(&mut self, segment: Tcp) -> Result<(), DropReason> {
-        self.rig.inbound(&segment.between(SERVER, self.external)).map(|to| assert_eq!(to, CLIENT))
+        let packet = segment.between(SERVER, self.external);
+        assert_eq!(self.rig.inbound(&packet)?, CLIENT);
+        self.note_syn(Side::Outside, &packet);
+        Ok(())
+    }
+
+    fn note_syn(&mut self, side: Side, packet: &[u8]) {
+        if let Ok(Transport::Tcp(segment)) = Headers::parse(packet).map(|it| it.transport)
+            && matches!(segment.kind, Kind::Syn { .. })
+        {
+            self.syns.insert((side as usize, segment.sequence));
+        }
     }
 
     pub fn flow(&self) -> Flow {
         let records = self.rig.records();
+        assert!(records.len() == 1 || self.syns.len() > 2, "one handshake needs exactly one record");
         let (&[flow] | &[flow, _]) = &records[..] else { panic!("there is not exactly one flow") };
         assert!(
             flow.is_flow() && !records[1..].iter().any(|it| it.is_flow() || it.holds_port()),
