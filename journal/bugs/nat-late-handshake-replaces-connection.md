@@ -31,7 +31,7 @@ held for up to 0.5 s. Each SYN and SYN-ACK had nearly three late copies, up to 4
 - If `nat.bypass` has changed for such a flow, its next connection costs one SYN retransmission. A new class of record makes the format 11.
 
 ## Independent check
-The lab's comparison with conntrack and its forged segments pass.
+The lab's comparison with conntrack and its forged segments pass. All eight ordinary tests that `tcp_late::` then had fail against the old code.
 By reading, a former connection is not listed, counted as a flow, judged by a policy or charged a port, and it ends with its flow; the rig compares it with the backup's and takes over with it.
 
 Found and mended: [nat-former-connections-exceed-shares](nat-former-connections-exceed-shares.md), and the hangs of real connections, [nat-third-connection-displaces-live-one](nat-third-connection-displaces-live-one.md).
