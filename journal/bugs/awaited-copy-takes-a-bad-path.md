@@ -15,3 +15,6 @@ Backups and recoveries are still sent to, since packets wait for those and a poo
 
 ## Cost
 Such a copy begins to catch up when it is in contact again, and not as soon as its path is mended. That is up to a hold-down later.
+
+## Independent check
+The changed test is the expected failure with the same seeds, and only its name and `should_panic` differ. The fix was not attacked in other ways.

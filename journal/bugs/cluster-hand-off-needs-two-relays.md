@@ -19,3 +19,7 @@ The test of the limit on hops now expects nine. The first case has 200 of 200 fl
 ## Cost
 One byte in a heartbeat while all are in contact. If a node dies while others reach it by a chain, they may offer each other ever longer ones for up to six heartbeats.
 A packet for one of its shards that has not failed over by then can make nine hops before it is dropped. An owner that is more than six relays away is not reached, and `keel status` does not count its shards as stalled.
+
+## Independent check
+The test of the limit on hops is as strict as it was: it pins the exact count and the one drop. Nine is what six relays need, and fits the four bits that count hops.
+`keel status` now counts the shards of an owner that is too far from a routed node as stalled (`a_shard_whose_owner_is_too_many_relays_from_a_routed_node_is_stalled`). They are still not reached.

@@ -16,3 +16,6 @@ Both were seen to fail without the fix. `what_a_frozen_machine_drops_is_no_outag
 
 ## Cost
 Three outages of 70 ms within a few seconds now cost a detour on a busy path, as they did on a quiet one.
+
+## Independent check
+A single path is gone round. A node all of whose paths flap has no detour, and was kept: see [node-whose-port-flaps-is-kept](node-whose-port-flaps-is-kept.md).

@@ -26,3 +26,7 @@ While large datagrams begin to be lost everywhere, every path has one at each tu
 These ran from 60299545568 after all the changes to the judging of paths, and none failed: 680 with `--bad-path`, 120 with `--nodes 12` as well, 25 with `--nodes 24`, and 940 with `--lasting-cuts`.
 So did 660 from 60299645568 with `--bad-path --nodes 3 --copies 3`. Nearly half of the first four kinds ran before the change to rejections, and all before that to partitions.
 That is too few to show a failure of 3 in 2,000 gone, so the directed tests are the evidence. There was no control.
+
+## Independent check
+With every list full, a heartbeat among 48 nodes still fits one datagram at an MTU of 1,500 (`a_heartbeat_with_every_list_full_fits_one_datagram`). A longer one would go in pieces. The lab's five `bad_paths::` tests pass.
+Fresh seeds held: 800 from 84600424500 with `--bad-path`, 128 from 84601424500 with `--nodes 12` as well, and 1,000 from 84602424500 with `--lasting-cuts`. All ran before the changes that the checks made.

@@ -27,3 +27,7 @@ A lab of four nodes on four busy CPUs was offered many times what it could carry
 ## Cost
 A probe has 20 bytes and not 2 or 10, and `FORMAT` is 11. One more comparison for each datagram, and none for each packet. A node whose paths all take over 80 ms is now given up, though
 it might have carried packets up to 100 ms. A delay of under two heartbeats is never noticed, which matters only if `cluster.hold_ms` is under 50.
+
+## Independent check
+Clocks that run 2% fast and slow made no path look slow among 4 nodes or 60, where an echo can be older than the limit (`clocks_that_drift_make_no_path_slow`).
+A hold that an unnoticed delay could use up is now refused: it must be four heartbeats, or 200 ms (`a_hold_that_an_unnoticed_delay_could_use_up_is_refused`). So that defect is left only for heartbeats of over 50 ms, and its expected failure has those figures now.

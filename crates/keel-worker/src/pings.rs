@@ -31,6 +31,12 @@ const FAILS_AT: i64 = 48;
 /// still going on can make it fail.
 const WINDOW: u32 = 100;
 const LEAST_RISE: i64 = 3;
+/// Loss that comes in bursts would pass between two of them. So a peer that has been a suspect for this many probe intervals,
+/// which is longer than one fault holds its paths down, or that may relapse, passes only after this many such windows.
+/// Each takes this off its excess.
+const PERSISTENT_AFTER: u32 = 225;
+const QUIET_WINDOWS: u32 = 16;
+const FADES_BY: i64 = 8;
 /// A peer that is rejected is *clean* if, of this many pings, it loses no more than twice what the best witness does and
 /// [`CHANCE_LOSSES`]. That is far stricter than a pass, so that one which is near the limit does not come and go.
 const SAMPLE: u32 = 400;
@@ -66,6 +72,8 @@ struct Ping {
 struct Test {
     suspect: Suspect,
     shard: ShardId,
+    /// Since when it has been a suspect, in any attempt.
+    suspected_at: Time,
     starts_at: Time,
     tally: Tally,
     /// When it ran, if the suspect has failed it.
@@ -83,6 +91,9 @@ struct Tally {
     answers: [u32; PINGED],
     /// When the current window began.
     excess_before: i64,
+    /// The windows that have added next to nothing, and what they have taken off the excess.
+    quiet_windows: u32,
+    faded: i64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -90,26 +101,37 @@ enum Outcome {
     Passed,
     Failed,
     Clean,
+    /// Not clean, but so nearly that it may be chance.
+    InDoubt,
 }
 
 impl Tally {
     /// Call this before each burst. An answer that is on its way counts as lost until it comes.
-    fn judge(&mut self, is_rejected: bool) -> Option<Outcome> {
+    fn judge(&mut self, is_rejected: bool, is_persistent: bool) -> Option<Outcome> {
         let lost = |at: usize| i64::from(self.sent[at].saturating_sub(self.answers[at]));
         let sent = self.sent[0];
         // One that joined late has had less to lose.
         let by_witness = (RELAYS.end..PINGED).filter(|&at| self.sent[at] == sent).map(lost).min()?;
         let excess = (lost(0) - FACTOR * by_witness).max(shortfall(sent.into(), lost(0), by_witness));
-        let excess = RELAYS.map(|relay| lost(0) - lost(relay)).fold(excess, i64::min);
+        let excess = RELAYS.map(|relay| lost(0) - lost(relay)).fold(excess, i64::min) - self.faded;
         if excess >= FAILS_AT {
             Some(Outcome::Failed)
         } else if is_rejected {
-            let is_clean = lost(0) <= 2 * by_witness + CHANCE_LOSSES;
-            (sent >= SAMPLE).then_some(if is_clean { Outcome::Clean } else { Outcome::Failed })
+            (sent >= SAMPLE).then_some(match lost(0) - CHANCE_LOSSES {
+                lost if lost <= 2 * by_witness => Outcome::Clean,
+                lost if lost <= 4 * by_witness => Outcome::InDoubt,
+                _ => Outcome::Failed,
+            })
         } else {
             let ends_window = sent > 0 && sent.is_multiple_of(WINDOW);
-            (ends_window && excess - std::mem::replace(&mut self.excess_before, excess) < LEAST_RISE)
-                .then_some(Outcome::Passed)
+            if !ends_window || excess - std::mem::replace(&mut self.excess_before, excess) >= LEAST_RISE {
+                return None;
+            }
+            // It earns no credit, which would put off the verdict if its paths died now.
+            self.excess_before = (excess - FADES_BY).max(0);
+            self.faded += excess - self.excess_before;
+            self.quiet_windows += 1;
+            (!is_persistent || self.quiet_windows >= QUIET_WINDOWS).then_some(Outcome::Passed)
         }
     }
 }
@@ -143,6 +165,8 @@ impl Pings {
 
     /// Queues tests for new suspects, and drops those of peers that are no longer suspected.
     pub fn set_suspects(&mut self, now: Time, suspects: &[Suspect], settings: &Settings) {
+        let suspected_at: BTreeMap<_, _> =
+            self.tests.iter().map(|it| (it.suspect.node, it.suspected_at)).collect();
         self.tests.retain_mut(|test| {
             let Some(suspect) = suspects.iter().find(|it| it.node == test.suspect.node) else { return false };
             let old = std::mem::replace(&mut test.suspect, suspect.clone());
@@ -160,6 +184,7 @@ impl Pings {
             let test = |shard| Test {
                 suspect: suspect.clone(),
                 shard,
+                suspected_at: suspected_at.get(&suspect.node).copied().unwrap_or(now),
                 starts_at: now,
                 tally: Tally::default(),
                 failed: None,
@@ -201,19 +226,27 @@ impl Pings {
         }
         self.next_burst_at = now + self.probe_interval / BURSTS_IN_INTERVAL;
         let (mut tests, mut has_failed) = (std::mem::take(&mut self.tests), false);
+        // A long test must not keep another waiting.
+        let has_room = tests.len() <= TESTS_AT_ONCE;
         for test in tests.iter_mut().take(TESTS_AT_ONCE).filter(|test| test.starts_at <= now) {
             if test.tally.sent[0] == 0 {
                 self.tests_begun = self.tests_begun.wrapping_add(1);
                 test.tally = Tally { number: self.tests_begun, began_at: now, ..Tally::default() };
             }
-            let Some(outcome) = test.tally.judge(test.suspect.is_rejected) else {
+            let has_lasted = now.since(test.suspected_at) > PERSISTENT_AFTER * self.probe_interval;
+            let is_persistent = has_room && (has_lasted || test.suspect.may_relapse);
+            let Some(outcome) = test.tally.judge(test.suspect.is_rejected, is_persistent) else {
                 self.send_burst(test, io);
                 continue;
             };
             let began_at = std::mem::take(&mut test.tally).began_at;
             test.failed = (outcome == Outcome::Failed).then_some(began_at..now);
             test.clean_in_a_row = if outcome == Outcome::Clean { test.clean_in_a_row + 1 } else { 0 };
-            let rest = if test.suspect.may_relapse { RECHECK_AFTER } else { RETEST_AFTER };
+            let rest = match outcome {
+                Outcome::InDoubt => 0,
+                _ if test.suspect.may_relapse => RECHECK_AFTER,
+                _ => RETEST_AFTER,
+            };
             test.starts_at = now + rest * self.probe_interval;
             has_failed |= test.failed.is_some();
         }

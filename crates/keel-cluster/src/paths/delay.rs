@@ -98,8 +98,8 @@ mod tests {
 
     #[test]
     #[should_panic = "passes for sound"]
-    fn open_bug_a_path_that_is_slower_than_a_very_short_hold_is_bad() {
-        let [hold, delay, probe_interval] = [10, 15, 20].map(Duration::from_millis);
+    fn open_bug_a_path_that_is_too_slow_for_the_hold_is_bad_though_heartbeats_are_slow() {
+        let [hold, delay, probe_interval] = [200, 150, 200].map(Duration::from_millis);
         let (now, mut meter) = (Time::default(), DelayMeter::default());
         let (offset, limits) =
             (ClockOffset::after(None, now, 0, now), DelayLimits::new(hold, probe_interval));

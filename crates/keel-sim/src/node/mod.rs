@@ -93,6 +93,11 @@ impl Node {
         }
     }
 
+    #[cfg(test)]
+    pub fn set_drift(&mut self, drift: i64) {
+        self.drift = drift;
+    }
+
     pub fn clock(&self, now: Nanos) -> Time {
         let now = now.max(self.stopped_until);
         Time::from_nanos((self.offset + now).strict_add_signed(now as i64 * self.drift / 1_000_000))

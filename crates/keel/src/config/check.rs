@@ -16,6 +16,10 @@ const LONGEST_INTERFACE_NAME: usize = 15;
 const LONGEST_SOCKET_PATH: usize = 107;
 /// A packet waits for a round of its backup and two of its owner, and rounds come late.
 const ROUNDS_IN_HOLD: u64 = 8;
+/// A delay of under two heartbeats is never noticed on a path, and the log goes there and back.
+const HEARTBEATS_IN_HOLD: u64 = 4;
+/// Slow heartbeats ask for no more than the usual hold, which outlasts the delay of any network that a cluster is fit for.
+const AMPLE_HOLD_MS: u64 = 200;
 
 pub(super) fn node(node: &Node) -> Result<()> {
     name("node.name", &node.name)?;
@@ -107,6 +111,18 @@ pub(super) fn rounds_in_hold(node: &Node, cluster: &Cluster) -> Result<()> {
         "`node.round_us` is {round_us} and `cluster.hold_ms` is {hold_ms}, so packets would go stale between rounds; set the first \
          to {longest} or less, or the second to {} or more",
         (round_us * ROUNDS_IN_HOLD).div_ceil(1000)
+    );
+    Ok(())
+}
+
+pub(super) fn heartbeats_in_hold(cluster: &Cluster) -> Result<()> {
+    let (heartbeat_ms, hold_ms) = (cluster.heartbeat_ms, cluster.hold_ms);
+    let least = (HEARTBEATS_IN_HOLD * heartbeat_ms).min(AMPLE_HOLD_MS);
+    ensure!(
+        hold_ms >= least,
+        "`cluster.heartbeat_ms` is {heartbeat_ms} and `cluster.hold_ms` is {hold_ms}, so a path could be too slow for any packet and \
+         pass for sound; set the first to {} or less, or the second to {least} or more",
+        hold_ms / HEARTBEATS_IN_HOLD
     );
     Ok(())
 }

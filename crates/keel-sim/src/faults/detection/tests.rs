@@ -52,6 +52,20 @@ fn a_quiet_cluster_acts_on_every_failure_within_50_ms() {
     });
 }
 
+/// It must not last until the next beat.
+#[test]
+fn the_wait_for_a_broken_link_ends_on_time() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut world = World::for_detection(Trial { seed, ..QUIET });
+        (0..4).for_each(|node| world.start(node));
+        for _ in 0..3 {
+            // The timeout, half as much again, and a write to etcd.
+            let took = world.time_failover(Failure::Cut, false).unwrap() / MILLISECOND;
+            assert!(took <= 40, "with seed {seed}, it took {took} ms");
+        }
+    });
+}
+
 /// While shards move, two nodes may cease to be partners for a few beats. The gap in their heartbeats is not lateness.
 #[test]
 fn a_failure_does_not_slow_the_next_in_a_cluster_whose_peers_take_turns() {

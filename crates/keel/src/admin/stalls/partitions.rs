@@ -1,11 +1,11 @@
 //! Finds nodes that the routers still send to, although a partition has parted them from a shard's owner.
 //!
 //! The owner's log is then committed as ever. But each flow needs both its directions to be hashed to the owner's
-//! side, so most of the shard's flows stop.
+//! side, so most of the shard's flows stop. The same goes for a node that is joined to the owner, but by more relays than a packet may pass.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use keel_state::{Entry, NodeId};
+use keel_state::{Entry, MAX_RELAYS, NodeId};
 
 use super::cause::Cause;
 use crate::admin::Evidence;
@@ -17,6 +17,8 @@ struct Group {
     nodes: BTreeSet<NodeId>,
     /// The names of those that have BFD up with any router.
     routed: Vec<String>,
+    /// For each node, the names of those among them that are too many relays away from it.
+    too_far: BTreeMap<NodeId, Vec<String>>,
 }
 
 impl Partitions {
@@ -27,12 +29,19 @@ impl Partitions {
             if seen.contains(&node) {
                 continue;
             }
-            let nodes = reachable_from(node, &answers);
+            let nodes = reachable_from(node, &answers, usize::MAX, usize::MAX);
             seen.extend(nodes.iter().copied());
             // A node that could not be asked may reach anyone, so its group proves nothing.
             if let Some(group) = nodes.iter().map(|node| answers.get(node)).collect::<Option<Vec<_>>>() {
-                let routed = group.iter().filter(|it| it.bfd_up.contains(&true));
-                groups.push(Group { routed: routed.map(|it| it.view.me.name.clone()).collect(), nodes });
+                let routed = || group.iter().filter(|it| it.bfd_up.contains(&true)).map(|it| &it.view.me);
+                let mut too_far = BTreeMap::<_, Vec<_>>::new();
+                for from in routed() {
+                    let near = reachable_from(from.member.node, &answers, MAX_RELAYS + 1, nodes.len());
+                    nodes
+                        .difference(&near)
+                        .for_each(|&to| too_far.entry(to).or_default().push(from.name.clone()));
+                }
+                groups.push(Group { routed: routed().map(|it| it.name.clone()).collect(), too_far, nodes });
             }
         }
         Self(groups)
@@ -43,18 +52,29 @@ impl Partitions {
     pub fn check(&self, entry: &Entry) -> Result<(), Cause> {
         let has_holder = |group: &Group| entry.holders().any(|holder| group.nodes.contains(&holder.node));
         let parted = self.0.iter().filter(|group| !has_holder(group));
-        let names: Vec<_> = parted.flat_map(|group| &group.routed).map(String::as_str).collect();
+        let too_far = self.0.iter().filter_map(|group| group.too_far.get(&entry.owner.node)).flatten();
+        let names = parted.flat_map(|group| &group.routed).chain(too_far);
+        let names: Vec<_> = names.map(String::as_str).collect();
         if names.is_empty() { Ok(()) } else { Err(Cause::Partitioned(names.join(", "))) }
     }
 }
 
-/// A packet can be handed off by way of other nodes, so this follows contact from node to node.
-fn reachable_from(start: NodeId, answers: &BTreeMap<NodeId, &Evidence>) -> BTreeSet<NodeId> {
-    let (mut reached, mut to_visit) = (BTreeSet::from([start]), vec![start]);
-    while let Some(node) = to_visit.pop() {
+/// A packet can be handed off by way of other nodes, so this follows contact from node to node, for up to so many `hops`.
+/// It stops once it has `enough` nodes, which in a healthy cluster is after the first.
+fn reachable_from(
+    start: NodeId,
+    answers: &BTreeMap<NodeId, &Evidence>,
+    hops: usize,
+    enough: usize,
+) -> BTreeSet<NodeId> {
+    let (mut reached, mut to_visit) = (BTreeSet::from([start]), VecDeque::from([(start, 0)]));
+    while let Some((node, distance)) = to_visit.pop_front()
+        && distance < hops
+        && reached.len() < enough
+    {
         let peers = answers.get(&node).into_iter().flat_map(|answer| &answer.view.health);
         let heard = peers.filter(|(_, health)| health.in_contact()).map(|(&peer, _)| peer);
-        to_visit.extend(heard.filter(|&peer| reached.insert(peer)));
+        to_visit.extend(heard.filter(|&peer| reached.insert(peer)).map(|peer| (peer, distance + 1)));
     }
     reached
 }

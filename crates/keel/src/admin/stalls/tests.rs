@@ -94,6 +94,24 @@ fn each_cause_is_told_from_the_others() {
 }
 
 #[test]
+fn a_shard_whose_owner_is_too_many_relays_from_a_routed_node_is_stalled() {
+    let in_a_line_of = |nodes: usize| {
+        cause_after(|all| {
+            for n in 0..nodes {
+                if n == all.len() {
+                    all.push(healthy().remove(BYSTANDER));
+                }
+                let map = std::mem::take(&mut all[n].view.map);
+                all[n].view = NodeView { map, ..NodeView::among(n, nodes) };
+            }
+            (0..nodes).for_each(|one| (one + 2..nodes).for_each(|other| cut(all, one, other)));
+        })
+    };
+    assert_eq!(in_a_line_of(keel_state::MAX_RELAYS + 2), None);
+    assert_eq!(in_a_line_of(keel_state::MAX_RELAYS + 3), Some("partitioned"));
+}
+
+#[test]
 fn a_shard_that_forwards_is_not_counted_whatever_else_is_wrong() {
     let check = |change: fn(&mut Vec<Evidence>)| assert_eq!(cause_after(change), None);
     check(|_| ());

@@ -101,3 +101,28 @@ fn no_chain_of_relays_leads_to_a_node_that_all_have_lost() {
         Ok(())
     });
 }
+
+/// A ping test would fit between two of its outages.
+#[test]
+fn a_node_whose_whole_port_flaps_is_given_up() {
+    let rhythms = [(50, 300), (100, 1000), (20, 200), (60, 500)];
+    rhythms.into_par_iter().zip(0..4u32).for_each(|((dead, period), seed)| {
+        let mut world =
+            World::for_bad_path(seed.into(), Overrides { nodes: Some(4), ..Overrides::default() });
+        world.network.calm_down();
+        (0..4).for_each(|node| world.start(node));
+        world.run_for(3 * SECOND / 2).unwrap();
+        let (from, to) = if seed % 2 == 0 { (Some(2), None) } else { (None, Some(2)) };
+        for flap in 0..20_000 / period {
+            world.suffer(&[PathFault { from, to, ..DEAD }], dead * MILLISECOND).unwrap();
+            world.run_for((period - dead) * MILLISECOND).unwrap();
+            let mut holders = world.etcd.contents.entries.iter().flatten().flat_map(Entry::holders);
+            let is_kept = holders.any(|holder| holder.node == NodeId(2));
+            assert!(
+                flap * period < 10_000 || !is_kept,
+                "dead for {dead} ms in {period}, it is kept after {flap} times"
+            );
+        }
+        assert!(world.etcd.failovers.iter().all(|it| it.member.node == NodeId(2)));
+    });
+}

@@ -112,3 +112,20 @@ fn a_node_that_stalls_or_is_overloaded_has_no_slow_path() {
     check(4, 16, scenario);
     check(20, 2, scenario);
 }
+
+/// The drift is far worse than any clock's, so that seconds do what would take hours. Among many nodes echoes are old.
+#[test]
+fn clocks_that_drift_make_no_path_slow() {
+    [(4, 4), (60, 3)].into_par_iter().for_each(|(nodes, seconds)| {
+        let mut world = World::for_bad_path(0, Overrides { nodes: Some(nodes), ..Overrides::default() });
+        world.network.calm_down();
+        for node in 0..nodes {
+            world.nodes[node].set_drift([-20_000, 0, 20_000][node % 3]);
+            world.start(node);
+        }
+        for _ in 0..50 * seconds {
+            world.run_for(20 * MILLISECOND).unwrap();
+            assert_eq!(world.named(), [], "among {nodes} nodes");
+        }
+    });
+}
