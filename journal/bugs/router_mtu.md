@@ -26,7 +26,7 @@ A link that loses far more of the large ones than the better half of the nodes d
 `wire::link_check::tests` and `the_only_router_to_some_subscribers_is_missed_unless_every_node_misses_it` (seen to fail without its part) in `keel`, and `a_link_is_compared_with_those_of_the_better_half` in `keel-cluster`.
 `deploy_guide` finds that echoes return over links of 1,500 bytes, from routers with a default route. The first case says mended: 200 of 200 flows work on each wire, with warnings.
 
-`settings::wire::datagrams_are_as_long_as_the_mtu_and_the_offload_allow` took a full-size echo for a train, and now leaves out a datagram that is exactly one echo.
+`settings::wire::datagrams_are_as_long_as_the_mtu_and_the_offload_allow` took a full-size echo for a train, and now leaves out a datagram that is exactly one echo. The lab's capture leaves out echoes, as it did BFD's control packets.
 
 `overload::` and `floods::on_af_xdp` pass. Two tests could not be judged, since on that busy machine they failed with the earlier node too, by BFD or heartbeats timing out:
 `xdp::a_flood_is_shed_and_does_not_look_like_death` passed 3 times in 13 with the fix and 4 in 9 without, and `floods::on_vxlan` 1 in 5 and 2 in 4. No log that was shown had a link avoided.

@@ -24,7 +24,10 @@ impl Capture {
         // Otherwise the kernel joins segments before they are seen, and leaves their checksums unfinished.
         router.run(command("ethtool").args(["--offload", "overlay", "gro", "off"]))?;
         let (dumpcap, file) = (site.daemon(&name), site.path(&format!("{name}.pcapng")));
-        let (filter, path) = ("inbound and ip and not udp port 3784", file.display().to_string());
+        // BFD's control packets and echoes are not traffic.
+        let filter =
+            "inbound and ip and not udp port 3784 and not (udp dst port 3785 and ip[12:4] = ip[16:4])";
+        let path = file.display().to_string();
         dumpcap.start(&router, &["dumpcap", "-q", "-i", "overlay", "-B", "64", "-f", filter, "-w", &path])?;
         wait::until("dumpcap to start", || {
             dumpcap.check_alive()?;
