@@ -10,6 +10,8 @@ One shard within reach was enough for a node to stay in the routes.
 
 ## Fix
 
+This first fix caused [a bug of its own](cluster-survivors-leave-the-routes.md), and was replaced: that file has the present rule and its cost.
+
 Each side weighs its shards against those of the nodes that it has lost, and the lighter leaves (`keel-cluster/src/control/reach.rs`; [the rule](../../docs/network.md#partitions)).
 
 "Leave with under half of the shards" would mend the case. But both sides then leave for good whenever the torn shards are not taken over, and so do the survivors of any deaths during an outage of etcd.
@@ -32,3 +34,10 @@ The lab's `flows_survive_a_split_down_the_middle` required every shard to be sta
   For the same reason no side may stay if a single fault makes three sides, or parts both sides from etcd. `open_bug_the_survivors_of_etcds_majority_carry_their_own_shards` shows it.
 - **Left open.** If etcd had lost a member before the cut, and the side with its majority had fewer shards of its own, both sides stay as before. So they do with `[bgp]` and no `keel steer`.
 - **Format.** One more byte in a heartbeat (format 11). Nothing for a packet.
+
+## Independent check
+
+The cost above was a new way to stop all traffic, so the guess was replaced by beacons through the routers. That also mends the case of an etcd that had lost a member.
+On labs with VXLAN and with AF_XDP, 250 and 248 of 300 flows worked within 300 ms of the cut.
+
+The old `flows_survive_a_split_down_the_middle` did pin the bug. The new one is stricter: it needs exactly the shards of the side that leaves to be stalled, with the same cause, and keeps every other check. It waits for a state that lasts as long as the cut.

@@ -29,3 +29,8 @@ The first case says mended: flows stopped for 0.4 s, as it counts in whole tenth
 
 One more exchange of heartbeats with its close peers at each stall of a series. After a single stall, only a partner that most others have lost is suspected sooner than before.
 Two seeds of `keel-sim --detection --nodes 6 --noisy` had one false failover, against two without the fix, which is too few to compare.
+
+## Independent check
+
+The code was read against these claims, and its tests in `keel-cluster` and the first case were run again: mended, at 0.4 s. An earlier run, beside two other labs on an overloaded machine, failed its control.
+No new rhythm of stalls was tried, and false failovers were not measured again.

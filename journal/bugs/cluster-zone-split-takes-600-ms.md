@@ -22,3 +22,7 @@ The first case says mended: 196 ms. A draft that waited 200 ms, or 100 after the
 If a failover takes longer than that, as with a slow etcd, the side that makes it leaves the routes too, and returns when it is written. That costs a new BFD handshake, and meanwhile stops any shards that the side still had.
 
 From about 200 nodes on, a peer's turn alone takes most of the 300 ms, so the zone leaves later than that.
+
+## Independent check
+
+A zone that is left with no shard needs no beacon, and its test passes unchanged with [the new rule](cluster-survivors-leave-the-routes.md). The cost that is given above is real, and is bounded by etcd's delay.

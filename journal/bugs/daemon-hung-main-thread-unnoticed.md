@@ -21,4 +21,8 @@ These were not run without the fix. The reproduction was, and with the fix it gi
 ## Cost
 
 The main thread wakes ten times a second. A partner that dies in the first 2 s of the hang, or before the node's shards have new copies, still stalls the shards that they share until the thread runs again.
-Such a node also answers no SIGTERM, which that thread handles.
+
+## Independent check
+
+Such a node [ignored SIGTERM](daemon-hung-thread-ignores-sigterm.md), which is mended. The partner that dies in the first 2 s is left open, with an expected failure.
+A search of what commands do on the main thread found no long step: `keel who` reads on other threads, and `keel flows` goes by pages. The thread needs only one turn in 2 s.

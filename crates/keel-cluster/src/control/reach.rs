@@ -1,17 +1,20 @@
 //! Takes a node out of the routes when a partition has left it on the side that can carry less.
 //!
 //! The routers spread packets over the nodes of both sides, and each side drops those of the other's shards. So all but one
-//! side should leave. They cannot talk, so each weighs itself against the nodes that it has lost, by the map and by what
-//! those said last. That is done so that two sides do not both find themselves the lighter.
+//! side should leave. But silence looks the same whether the others are cut off or dead, and the survivors of a crash must stay.
+//! So a node that is in the routes sends a *beacon* by way of the routers to the peers that it has lost, which says what its side
+//! carries. A side that has any shard leaves only for as long as it hears of a heavier one.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use keel_state::{Entry, Member, NodeId, ShardId, Time};
+use keel_state::{Member, NodeId, ShardId, Time};
+use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use super::{Control, StoreReach};
+use super::{Action, Control, Routers};
 use crate::Opinions;
 use crate::detector::Peer;
 
@@ -20,17 +23,62 @@ use crate::detector::Peer;
 const LEAVE_AFTER: Duration = Duration::from_millis(150);
 /// If the failure timeout takes up most of that, it has at least this long from then.
 const REWRITE_PATIENCE: Duration = Duration::from_millis(75);
-/// A node that has been cut off from etcd for this long has noticed.
-const STORE_MISSED_AFTER: Duration = Duration::from_secs(4);
+/// More lost peers than this take turns.
+const BEACONS_IN_BEAT: usize = 8;
+/// A beacon needs only one router that both nodes have, and a heartbeat should stay small.
+const PORTS_IN_HEARTBEAT: usize = 4;
+
+/// Where a node takes beacons from one of its routers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BeaconPort {
+    /// The router's address.
+    pub router: Ipv4Addr,
+    /// The node's own on that network.
+    pub address: Ipv4Addr,
+    /// Of its BFD session with the router. It takes no beacon without this.
+    pub discriminator: u32,
+}
+
+/// What one side of a partition tells another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Beacon {
+    from: NodeId,
+    weight: Weight,
+}
+
+impl Beacon {
+    /// As it is sent.
+    pub fn to_bits(self) -> u64 {
+        let Weight { shards, lowest: Reverse(lowest) } = self.weight;
+        u64::from(self.from.0) << 32 | u64::from(shards) << 16 | u64::from(lowest.0)
+    }
+
+    /// The inverse.
+    pub fn from_bits(bits: u64) -> Self {
+        let weight = Weight { shards: (bits >> 16) as u16, lowest: Reverse(ShardId(bits as u16)) };
+        Self { from: NodeId((bits >> 32) as u16), weight }
+    }
+}
+
+/// One or more shards. More are heavier, and among equals those with the lowest number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Weight {
+    shards: u16,
+    lowest: Reverse<ShardId>,
+}
 
 /// Whether this node's side of a partition is the one to carry the traffic.
 #[derive(Default)]
 pub(super) struct Reach {
     /// Whether the routers send each shard's packets to its owner, so that both sides can carry their own.
     pub is_steered: bool,
-    /// When this node last learnt of a failover.
-    pub failover_at: Option<Time>,
-    /// Since when it has seemed that it may be on the lighter side.
+    pub ports: Vec<BeaconPort>,
+    /// The peers that may be on another side, and what they are told that this one carries.
+    parted: BTreeSet<NodeId>,
+    claim: Option<Weight>,
+    /// The last beacon from each of them, and when it came.
+    beacons: BTreeMap<NodeId, (Weight, Time)>,
+    /// Since when it has seemed to be on the lighter side.
     in_doubt_since: Option<Time>,
     is_lost: bool,
 }
@@ -40,84 +88,75 @@ impl Reach {
     pub fn is_lost(&self) -> bool {
         self.is_lost
     }
-}
 
-/// Some shards. More are heavier, and among equals those with the lowest number.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Weight {
-    shards: usize,
-    lowest: Option<Reverse<ShardId>>,
-}
-
-impl Weight {
-    fn of(shard: ShardId) -> Self {
-        Self { shards: 1, lowest: Some(Reverse(shard)) }
-    }
-
-    fn and(self, other: Self) -> Self {
-        Self { shards: self.shards + other.shards, lowest: self.lowest.max(other.lowest) }
-    }
-}
-
-/// How a partition divides the shards.
-#[derive(Default)]
-struct Division {
-    /// Those whose holders are all on this side.
-    ours: Weight,
-    /// Those that have holders on more than one side. They go to a side that reaches etcd.
-    torn: Weight,
-    /// The rest, by groups of lost nodes that share them. Nodes of different groups may be cut from each other too.
-    theirs: Vec<(BTreeSet<NodeId>, Weight)>,
-    /// Whether some lost nodes may be failing over the torn shards.
-    they_may_write: bool,
-}
-
-impl Division {
-    fn add_to_theirs(&mut self, mut nodes: BTreeSet<NodeId>, mut weight: Weight) {
-        for (mut group, its) in
-            self.theirs.extract_if(.., |(group, _)| !group.is_disjoint(&nodes)).collect::<Vec<_>>()
-        {
-            nodes.append(&mut group);
-            weight = weight.and(its);
-        }
-        self.theirs.push((nodes, weight));
-    }
-
-    fn is_outweighed(&self, we_can_write: bool) -> bool {
-        let groups = self.theirs.iter().map(|&(_, weight)| weight);
-        match we_can_write {
-            true => groups.max() > Some(self.ours.and(self.torn)),
-            false if self.they_may_write => groups.fold(self.torn, Weight::and) > self.ours,
-            false => groups.max() > Some(self.ours),
-        }
+    /// The heaviest other side that has lately sent this node a beacon.
+    pub fn rival(&self) -> Option<Weight> {
+        self.beacons.values().map(|&(weight, _)| weight).max()
     }
 }
 
 impl Control {
+    /// Takes in where this node can be sent beacons. Its peers must know that before they lose it.
+    pub fn set_beacon_ports(&mut self, ports: impl Iterator<Item = BeaconPort>) {
+        self.reach.ports = ports.take(PORTS_IN_HEARTBEAT).collect();
+    }
+
+    /// Takes in a beacon that has come by way of a router.
+    pub fn handle_beacon(&mut self, now: Time, Beacon { from, weight }: Beacon) {
+        if self.reach.parted.contains(&from) {
+            let rival = self.reach.rival();
+            self.reach.beacons.insert(from, (weight, now));
+            self.plan_at = if self.reach.rival() == rival { self.plan_at } else { now };
+        }
+    }
+
+    /// Only a node that is in the routes may cause others to leave them.
+    pub(super) fn send_beacons(&mut self) {
+        let Reach { parted, claim: Some(weight), is_lost: false, .. } = &self.reach else { return };
+        if self.routers != Routers::Up || !self.working || parted.is_empty() {
+            return;
+        }
+        let beacon = Beacon { from: self.me.node, weight: *weight };
+        let first = (self.beats + self.me.node.index()) * BEACONS_IN_BEAT % parted.len();
+        let turn = parted.iter().cycle().skip(first).take(BEACONS_IN_BEAT.min(parted.len()));
+        let peers = turn.filter_map(|&node| self.detector.peer(node));
+        self.actions.extend(peers.map(|it| Action::Beacon(it.member, it.view.beacon_ports.clone(), beacon)));
+    }
+
     pub(super) fn review_reach(&mut self, now: Time) {
         // A node that is still reading the map is out of the routes for that reason.
-        let has_none = self.map.is_complete() && !self.has_shard_in_contact();
-        let is_weighed = self.map.is_complete() && !self.reach.is_steered;
-        let division = if is_weighed { self.division(now) } else { Division::default() };
-        let is_in_doubt = has_none || division.is_outweighed(false);
+        let has_none = self.map.is_complete() && self.within_contact().next().is_none();
+        let is_in_doubt = self.weigh_sides(now) || has_none;
         self.reach.in_doubt_since = is_in_doubt
             .then(|| self.reach.in_doubt_since.unwrap_or_else(|| self.detector.loss_was_due_at(now)));
-        let is_lost = self.reach.in_doubt_since.is_some_and(|since| {
-            now.since(since) >= self.patience_with_partition()
-                && (has_none || division.is_outweighed(self.side_can_write(now, since)))
-        });
         let due_at = self.reach.in_doubt_since.map(|since| since + self.patience_with_partition());
+        let is_lost = due_at.is_some_and(|at| at <= now);
         self.plan_at = due_at.filter(|&at| at > now).map_or(self.plan_at, |at| at.min(self.plan_at));
         if !std::mem::replace(&mut self.reach.is_lost, is_lost) && is_lost {
             match has_none {
                 true => {
                     warn!("every shard has a holder that this node cannot reach, so it leaves the routes")
                 }
-                false => warn!(
-                    "the nodes that this one cannot reach may carry more shards, so it leaves the routes"
-                ),
+                false => warn!("nodes that this one cannot reach carry more shards, so it leaves the routes"),
             }
         }
+    }
+
+    /// Returns whether another side is heavier. A node claims only the shards that it is in contact with, but weighs
+    /// itself with those behind relays too. So whoever claims the most is never outweighed.
+    fn weigh_sides(&mut self, now: Time) -> bool {
+        let parted = self.parted();
+        let lasts = 2 * self.settings.max_timeout + self.detector.turn();
+        self.reach.beacons.retain(|from, &mut (_, at)| parted.contains(from) && now.since(at) < lasts);
+        self.reach.parted = parted;
+        if self.reach.parted.is_empty() {
+            return false;
+        }
+        self.reach.claim = weigh(self.within_contact());
+        // A node that has started since the cut is sent no beacon, and goes by those of its peers.
+        let present = self.detector.peers().filter(|peer| self.is_present(peer));
+        let rival = present.map(|peer| peer.view.rival).fold(self.reach.rival(), Option::max);
+        rival > weigh(self.held_by(|holder| !self.reach.parted.contains(&holder.node)))
     }
 
     /// The doubt begins a timeout after the cut, or in a large cluster once every peer has missed its turn.
@@ -129,72 +168,35 @@ impl Control {
         peer.health.in_contact() && !self.detector.is_missing(peer.member.node)
     }
 
-    fn has_shard_in_contact(&self) -> bool {
-        let reaches = |member: Member| {
-            member == self.me || self.detector.peer(member.node).is_some_and(|peer| self.is_present(peer))
-        };
-        self.map.iter().any(|(_, entry)| entry.is_some_and(|entry| entry.holders().all(reaches)))
+    fn within_contact(&self) -> impl Iterator<Item = ShardId> {
+        self.held_by(|holder| {
+            holder == self.me || self.detector.peer(holder.node).is_some_and(|peer| self.is_present(peer))
+        })
     }
 
-    /// Whether this side is known to have reached etcd `since` the partition.
-    fn side_can_write(&self, now: Time, since: Time) -> bool {
-        let mut stores = self.detector.in_contact().map(|peer| peer.view.store).chain([self.store]);
-        match now.since(since) < STORE_MISSED_AFTER {
-            true => self.reach.failover_at >= Some(since),
-            false => stores.any(|store| store != StoreReach::None),
+    /// The shards that have no other holders, in order.
+    fn held_by(&self, is_ours: impl Fn(Member) -> bool) -> impl Iterator<Item = ShardId> {
+        self.map.iter().filter_map(move |(shard, entry)| entry?.holders().all(&is_ours).then_some(shard))
+    }
+
+    /// The peers that not even relays reach, if they could be a side. One node by itself can carry nothing.
+    fn parted(&self) -> BTreeSet<NodeId> {
+        if self.reach.is_steered || !self.map.is_complete() {
+            return BTreeSet::new();
         }
-    }
-
-    fn division(&self, now: Time) -> Division {
         let (present, absent): (Vec<_>, Vec<_>) =
             self.detector.peers().partition(|peer| self.is_present(peer));
-        let is_relayed =
-            |peer: &Peer| present.iter().any(|relay| self.detector.vouches_for(relay, peer.member.node));
-        let lost = absent.into_iter().filter(|peer| !is_relayed(peer));
-        let lost: BTreeMap<_, _> = lost.map(|peer| (peer.member, peer)).collect();
-        let mut division = Division::default();
-        // One node by itself can carry nothing.
-        if lost.len() < 2 {
-            return division;
-        }
-        let mut lost_holders = BTreeSet::new();
-        for (shard, entry) in self.map.iter() {
-            let holders = entry.into_iter().flat_map(Entry::holders);
-            let holders: Vec<_> = holders.filter(|&holder| !self.members.has_ended(holder)).collect();
-            let beyond: Vec<_> = holders.iter().filter_map(|holder| lost.get(holder).copied()).collect();
-            lost_holders.extend(beyond.iter().map(|peer| peer.member));
-            match beyond.split_first() {
-                None if holders.is_empty() => {}
-                None => division.ours = division.ours.and(Weight::of(shard)),
-                Some((first, rest))
-                    if beyond.len() == holders.len()
-                        && !rest.is_empty()
-                        && rest.iter().all(|other| may_be_a_side(first, other)) =>
-                {
-                    division.add_to_theirs(
-                        beyond.iter().map(|peer| peer.member.node).collect(),
-                        Weight::of(shard),
-                    )
-                }
-                Some(_) => division.torn = division.torn.and(Weight::of(shard)),
-            }
-        }
-        // If etcd had all its members, a cut in two has left its majority on one side. If not, it may have none on either.
-        let may_write = |peer: &Peer| match peer.view.store {
-            StoreReach::Whole => true,
-            StoreReach::Part => now.since(peer.heard_at) < self.settings.max_timeout,
-            StoreReach::None => false,
+        let leads_to = |relay: &Peer, node| {
+            self.detector.vouches_for(relay, node) || relay.view.beyond.iter().any(|set| set.contains(node))
         };
-        let mut writers = lost_holders.iter().map(|holder| lost[holder]).filter(|peer| may_write(peer));
-        division.they_may_write = writers.any(|one| lost.values().any(|other| may_be_a_side(one, other)));
-        division
+        let absent = absent.into_iter().map(|peer| peer.member.node);
+        let parted: BTreeSet<_> =
+            absent.filter(|&node| !present.iter().any(|relay| leads_to(relay, node))).collect();
+        if parted.len() < 2 { BTreeSet::new() } else { parted }
     }
 }
 
-/// Whether two lost nodes may be carrying traffic together. If one saw the other go, they have failed one after the other.
-fn may_be_a_side(one: &Peer, other: &Peer) -> bool {
-    let was_with = |one: &Peer, other: &Peer| {
-        !one.has_spoken() || one.view.hears.contains(other.member.node) && !one.view.unrouted
-    };
-    one.member != other.member && was_with(one, other) && was_with(other, one)
+fn weigh(mut shards: impl Iterator<Item = ShardId>) -> Option<Weight> {
+    let lowest = Reverse(shards.next()?);
+    Some(Weight { shards: (1 + shards.count()).try_into().unwrap_or(u16::MAX), lowest })
 }

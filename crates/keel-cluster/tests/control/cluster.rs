@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keel_cluster::testing::prove_paths;
 use keel_cluster::{
-    Action, Control, Failover, Placement, Proposal, Readiness, Registration, Settings, StoreReach,
+    Action, Beacon, Control, Failover, Placement, Proposal, Readiness, Registration, Settings,
 };
 use keel_state::testing::member;
 use keel_state::{Entry, Report, ShardId, Standing, Time};
@@ -23,6 +23,8 @@ pub struct Cluster {
     pub writers: Option<Vec<usize>>,
     /// The nodes that have been out of the routes since the cluster came up.
     pub withdrew: BTreeSet<usize>,
+    /// Nodes that no beacon reaches.
+    pub without_beacons: Vec<usize>,
     /// Nodes take turns among this many.
     zones: Option<usize>,
     /// Whether nodes that ask for a placement are still waiting for it.
@@ -75,6 +77,7 @@ impl Cluster {
             mute: None,
             writers: None,
             withdrew: BTreeSet::new(),
+            without_beacons: Vec::new(),
             zones,
             placement_is_slow: false,
             not_watching: Vec::new(),
@@ -89,7 +92,7 @@ impl Cluster {
             (0..nodes).map(|node| Control::new(&cluster.registration(node), settings, now)).collect();
         (0..nodes).for_each(|node| cluster.register(&cluster.registration(node)));
         cluster.nodes.iter_mut().for_each(|node| node.handle_snapshot(now, now, &[]));
-        cluster.nodes.iter_mut().for_each(|node| node.set_store(StoreReach::Whole));
+        cluster.nodes.iter_mut().for_each(|node| node.set_reaches_store(true));
         cluster.run(2000);
         cluster.withdrew.clear();
         cluster
@@ -142,6 +145,9 @@ impl Cluster {
                 } else if !is_cut && !self.dead.contains(&to) {
                     self.nodes[to].handle_heartbeat(self.now, member(node), &bytes);
                 }
+            }
+            Action::Beacon(to, _, beacon) if !self.without_beacons.contains(&to.node.index()) => {
+                self.nodes[to.node.index()].handle_beacon(self.now, Beacon::from_bits(beacon.to_bits()))
             }
             Action::Adopt(shard, entry) => self.report(node, shard, &entry),
             Action::Place(layout) if !self.placement_is_slow => {

@@ -1,6 +1,6 @@
 //! Many nodes fail at once, as a zone of a large cluster does.
 
-use keel_cluster::{Registration, StoreReach};
+use keel_cluster::Registration;
 use keel_state::testing::{first_entry, member};
 use keel_state::{Entry, Epoch, ShardId};
 
@@ -51,14 +51,28 @@ fn a_dead_zone_of_a_large_cluster_is_replaced_in_one_failover() {
 #[test]
 fn a_node_can_be_spared_only_while_most_of_its_peers_could_replace_it() {
     let mut cluster = Cluster::new(6, 2, 12);
-    cluster.nodes[1].set_store(StoreReach::None);
+    cluster.nodes[1].set_reaches_store(false);
     cluster.dead.push(2);
     cluster.run(200);
     assert!(cluster.nodes[0].can_be_spared(cluster.now));
-    cluster.nodes[3].set_store(StoreReach::None);
+    cluster.nodes[3].set_reaches_store(false);
     cluster.run(20);
     assert!(!cluster.nodes[0].can_be_spared(cluster.now));
 
     let pair = Cluster::new(2, 2, 4);
     assert!(!pair.nodes[0].can_be_spared(pair.now));
+}
+
+/// As when its main thread has hung, and it has not yet had itself replaced. Only a shard's holders rewrite its entry.
+#[test]
+#[should_panic(expected = "still name the dead")]
+fn open_bug_a_node_that_cannot_write_has_others_write_its_failovers() {
+    let mut cluster = Cluster::new(4, 2, 24);
+    (cluster.writers, cluster.dead) = (Some(vec![2, 3]), vec![1]);
+    cluster.nodes[0].set_reaches_store(false);
+    cluster.run(1000);
+    assert!(
+        cluster.map.iter().flatten().all(|entry| !entry.is_holder(member(1))),
+        "some still name the dead"
+    );
 }

@@ -1,6 +1,6 @@
 //! Which nodes stay in the routes when the cluster falls into two groups.
 
-use keel_cluster::{Readiness, StoreReach};
+use keel_cluster::{Readiness, Routers};
 use keel_state::Entry;
 
 use crate::cluster::Cluster;
@@ -28,20 +28,12 @@ fn the_side_that_is_left_without_a_shard_leaves_the_routes_and_the_other_never_d
 enum Store<'a> {
     With(&'a [usize]),
     WithAll,
-    /// It was down before, as every node knew.
+    /// It is down, or the cut leaves it no majority.
     Down,
-    /// It had lost a member before, and the cut leaves it no majority.
-    Split,
 }
 
 /// Cuts the `sides` from each other, and runs for 300 ms less what the routers need.
 fn cut(cluster: &mut Cluster, sides: &[&[usize]], store: Store) {
-    let before = match store {
-        Store::With(_) | Store::WithAll => StoreReach::Whole,
-        Store::Down => StoreReach::None,
-        Store::Split => StoreReach::Part,
-    };
-    cluster.nodes.iter_mut().for_each(|node| node.set_store(before));
     cluster.run(200);
     let nodes = 0..cluster.nodes.len();
     let side_of = |node| sides.iter().position(|side| side.contains(&node));
@@ -50,20 +42,17 @@ fn cut(cluster: &mut Cluster, sides: &[&[usize]], store: Store) {
     cluster.writers = Some(match store {
         Store::With(side) => side.to_vec(),
         Store::WithAll => nodes.clone().collect(),
-        Store::Down | Store::Split => Vec::new(),
+        Store::Down => Vec::new(),
     });
     cluster.not_watching =
         nodes.filter(|node| !cluster.writers.iter().flatten().any(|it| it == node)).collect();
     cluster.run(250);
 }
 
-/// Runs until every node knows whether it has etcd, and checks that nobody enters or leaves the routes.
+/// Runs for five seconds, and checks that nobody enters or leaves the routes.
 fn assert_lasts(cluster: &mut Cluster) {
     let before = in_routes(cluster);
     for tenth in 0..50 {
-        if tenth == 18 {
-            cluster.not_watching.iter().for_each(|&node| cluster.nodes[node].set_store(StoreReach::None));
-        }
         cluster.run(100);
         assert_eq!(in_routes(cluster), before, "after {tenth} tenths of a second");
     }
@@ -93,7 +82,7 @@ fn whichever_way_the_cluster_is_cut_in_two_only_the_side_that_carries_more_stays
             (0..1_u32 << (nodes - 1)).filter(|set| (2..=nodes - 2).contains(&(set.count_ones() as usize)))
         {
             let (one, other): (Vec<_>, Vec<_>) = (0..nodes).partition(|node| set >> node & 1 == 1);
-            for store in [Store::With(&one), Store::With(&other), Store::WithAll, Store::Down, Store::Split] {
+            for store in [Store::With(&one), Store::With(&other), Store::WithAll, Store::Down] {
                 let mut cluster = Cluster::new(nodes, copies, shards);
                 cut(&mut cluster, &[&one, &other], store);
                 assert_heaviest_alone_stays(
@@ -130,7 +119,7 @@ fn the_lighter_side_of_a_large_cluster_leaves_in_time() {
 #[test]
 fn one_of_three_sides_stays() {
     let sides = [&[0, 1][..], &[2, 3], &[4, 5]];
-    for store in [Store::With(sides[1]), Store::WithAll] {
+    for store in [Store::With(sides[1]), Store::WithAll, Store::Down] {
         let mut cluster = Cluster::new(6, 2, 30);
         cut(&mut cluster, &sides, store);
         assert_heaviest_alone_stays(&mut cluster, &sides, &format!("{store:?}"));
@@ -149,7 +138,7 @@ fn a_zone_that_is_cut_off_leaves_in_time_at_any_timeout_and_the_other_never_does
     }
 }
 
-/// Their stores refuse every write, as one that is full does, so each may think at first that the other has taken the shards.
+/// Their stores refuse every write, as one that is full does.
 #[test]
 fn sides_that_reach_etcd_in_vain_do_not_both_stay_out() {
     let mut cluster = Cluster::new(4, 2, 24);
@@ -180,24 +169,87 @@ fn with_direct_steering_each_side_carries_its_own_shards() {
 }
 
 #[test]
-#[should_panic(expected = "both sides stay")]
-fn open_bug_the_side_without_etcd_leaves_though_etcd_had_lost_a_member() {
+fn the_side_without_etcd_leaves_though_etcd_had_lost_a_member() {
     let mut cluster = Cluster::new(6, 2, 30);
-    cluster.nodes.iter_mut().for_each(|node| node.set_store(StoreReach::Part));
     cluster.run(100);
     cluster.broken = (2..6).flat_map(|other| [[0, other], [1, other]]).collect();
     cluster.not_watching = vec![2, 3, 4, 5];
-    (2..6).for_each(|node| cluster.nodes[node].set_store(StoreReach::None));
+    (2..6).for_each(|node| cluster.nodes[node].set_reaches_store(false));
     cluster.run(5000);
     assert_eq!(in_routes(&cluster), [0, 1], "both sides stay");
 }
 
 #[test]
-#[should_panic(expected = "they have left")]
-fn open_bug_the_survivors_of_etcds_majority_carry_their_own_shards() {
+fn the_survivors_of_etcds_majority_carry_their_own_shards() {
     let mut cluster = Cluster::new(4, 2, 24);
     (cluster.dead, cluster.unanswered) = (vec![0, 1], Some(0));
-    (2..4).for_each(|node| cluster.nodes[node].set_store(StoreReach::None));
+    (2..4).for_each(|node| cluster.nodes[node].set_reaches_store(false));
     cluster.run(5000);
     assert_eq!(in_routes(&cluster), [2, 3], "they have left");
+    assert!(cluster.withdrew.is_empty());
+}
+
+#[test]
+fn the_survivors_stay_though_most_shards_died_with_the_others() {
+    let mut cluster = Cluster::new(9, 2, 72);
+    cluster.dead = (2..9).collect();
+    cluster.run(1000);
+    assert!(cluster.withdrew.is_empty());
+}
+
+#[test]
+fn the_lighter_side_returns_when_the_heavier_dies_or_loses_its_routers() {
+    for dies in [true, false] {
+        let mut cluster = Cluster::new(4, 2, 24);
+        cut(&mut cluster, &[&[0, 1], &[2, 3]], Store::With(&[0, 1]));
+        assert_eq!(in_routes(&cluster), [0, 1]);
+        match dies {
+            true => cluster.dead = vec![0, 1],
+            false => cluster.nodes[..2].iter_mut().for_each(|node| node.set_routers(Routers::Lost)),
+        }
+        cluster.run(400);
+        assert!(in_routes(&cluster).ends_with(&[2, 3]));
+    }
+}
+
+#[test]
+fn a_side_that_has_left_takes_the_traffic_once_a_slow_etcd_has_made_it_the_heavier() {
+    let (mut cluster, sides) = (Cluster::new(6, 2, 30), [&[0, 1][..], &[2, 3, 4, 5]]);
+    cluster.unanswered = Some(0);
+    cut(&mut cluster, &sides, Store::With(sides[0]));
+    assert_eq!(in_routes(&cluster), sides[1]);
+    cluster.unanswered = None;
+    for _ in 0..2000 {
+        cluster.run(1);
+        assert!(!in_routes(&cluster).is_empty());
+    }
+    assert_eq!(in_routes(&cluster), sides[0]);
+}
+
+#[test]
+fn a_node_that_no_beacon_reaches_leaves_with_its_side() {
+    let mut cluster = Cluster::new(4, 2, 24);
+    cluster.without_beacons = vec![3];
+    cut(&mut cluster, &[&[0, 1], &[2, 3]], Store::With(&[0, 1]));
+    assert_eq!(in_routes(&cluster), [0, 1]);
+}
+
+/// Relays join its ends, so it is one side.
+#[test]
+fn nobody_leaves_a_line_of_nodes() {
+    let mut cluster = Cluster::new(7, 2, 84);
+    cluster.writers = Some((0..7).collect());
+    cluster.broken = (2..7).flat_map(|high| (0..high - 1).map(move |low| [low, high])).collect();
+    cluster.run(2000);
+    assert_eq!(in_routes(&cluster).len(), 7);
+    assert_lasts(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "both sides stay")]
+fn open_bug_the_lighter_side_leaves_though_no_router_carries_beacons() {
+    let mut cluster = Cluster::new(4, 2, 24);
+    cluster.without_beacons = (0..4).collect();
+    cut(&mut cluster, &[&[0, 1], &[2, 3]], Store::With(&[0, 1]));
+    assert_eq!(in_routes(&cluster), [0, 1], "both sides stay");
 }

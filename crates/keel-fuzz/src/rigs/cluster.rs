@@ -102,6 +102,7 @@ impl Cluster {
                 | Action::RequirePolicy(_)
                 | Action::ProbeStore
                 | Action::Alone
+                | Action::Beacon(..)
                 | Action::Record(_)
                 | Action::Ping(_) => {}
                 Action::Place(layout) => {

@@ -4,9 +4,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fs, thread};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use keel_lab::system::wait;
 use nix::sys::ptrace;
+use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
 
@@ -70,6 +71,26 @@ fn a_node_whose_main_thread_has_hung_is_unhealthy_and_is_replaced() -> Result<()
     outcome?;
     assert_eq!(health?, "a thread of the node does not answer\n503");
     lab.wait_until_settled()?;
+    expect_promises_kept(&lab, traffic)
+}
+
+#[test]
+fn sigterm_ends_a_node_whose_main_thread_has_hung() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let (traffic, main) = (start_load(&lab)?, lab.thread(VICTIM, "keel")?);
+    ptrace::seize(main, ptrace::Options::empty())?;
+    ptrace::interrupt(main)?;
+    lab.cluster().wait_until_protected_without(VICTIM)?;
+    wait::until("it to exit", || {
+        // After one signal it would wait a minute, as does any drain that moves nothing.
+        if lab.cluster().node_daemon(VICTIM).pid().is_some() {
+            kill(main, Signal::SIGTERM)?;
+            bail!("it is still there");
+        }
+        Ok(())
+    })?;
+    lab.expect_logged(VICTIM, "a thread of the node has hung")?;
+    expect_service(&traffic)?;
     expect_promises_kept(&lab, traffic)
 }
 

@@ -125,7 +125,7 @@ impl Router {
         };
         if frame.ether_type != ethernet::ARP {
             if let Some(echo) = Echo::parse_ip(frame.payload).filter(|echo| echo.len >= Echo::SHORTEST) {
-                let to = self.next_hops[next_hop(echo.address)?].found?;
+                let to = self.next_hops[next_hop(echo.to)?].found?;
                 self.send(&self.setup.networks[side], to, ethernet::IPV4, &echo.to_ip(RETURNED_TTL));
                 return Some(());
             }

@@ -234,8 +234,9 @@ impl Runner {
         };
         if frame.ether_type != ethernet::IPV4
             || ipv4::destination(frame.payload) == Some(self.setup.networks[network].address)
-            || Echo::parse_ip(frame.payload)
-                .is_some_and(|it| self.setup.networks[network].next_hops.contains(&it.address))
+            || Echo::parse_ip(frame.payload).is_some_and(|it| {
+                [it.from, it.to].iter().all(|end| self.setup.networks[network].next_hops.contains(end))
+            })
         {
             return drop(self.frames.try_send((from, datagram.to_vec())));
         }

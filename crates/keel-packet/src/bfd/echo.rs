@@ -1,4 +1,6 @@
 //! The echo packet (RFC 5881, section 4): one that a node addresses to itself, and that a router forwards straight back.
+//!
+//! One that is addressed to another node of that router's is a beacon.
 
 use std::net::Ipv4Addr;
 
@@ -26,11 +28,13 @@ struct Packet {
 /// One echo packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Echo {
-    /// Its source and its destination.
-    pub address: Ipv4Addr,
-    /// The sender's name for its session with the router.
+    /// Its source.
+    pub from: Ipv4Addr,
+    /// Its destination, which is the same unless it is a beacon.
+    pub to: Ipv4Addr,
+    /// The receiver's name for its session with the router.
     pub discriminator: u32,
-    /// Which of that session's echoes it is.
+    /// Which of that session's echoes it is, or what a beacon says.
     pub number: u64,
     /// Of the whole IP packet, which is padded with zeros.
     pub len: u16,
@@ -43,11 +47,10 @@ impl Echo {
     /// Reads an IPv4 packet, whose padding may have been cut off.
     pub fn parse_ip(packet: &[u8]) -> Option<Self> {
         let (Packet { ip, udp, number, discriminator }, _) = Packet::ref_from_prefix(packet).ok()?;
-        let is_echo = ip.source == ip.destination
-            && ip.protocol == Protocol::Udp as u8
-            && udp.destination_port.get() == ECHO_PORT;
+        let is_echo = ip.protocol == Protocol::Udp as u8 && udp.destination_port.get() == ECHO_PORT;
         is_echo.then(|| Self {
-            address: ip.source.into(),
+            from: ip.source.into(),
+            to: ip.destination.into(),
             discriminator: discriminator.get(),
             number: number.get(),
             len: ip.total_len.get(),
@@ -57,7 +60,7 @@ impl Echo {
     /// The whole IPv4 packet. Its source port goes by its number, so that echoes take every member of a link bundle,
     /// and every queue of a card.
     pub fn to_ip(&self, ttl: u8) -> Vec<u8> {
-        let mut ip = ipv4::Header::new(self.address, self.address, Protocol::Udp, ttl, self.len);
+        let mut ip = ipv4::Header::new(self.from, self.to, Protocol::Udp, ttl, self.len);
         ip.type_of_service = NETWORK_CONTROL;
         ip.seal();
         let udp = udp::Header {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_cluster::{Action, Placement, Readiness, Routers, StoreReach};
+use keel_cluster::{Action, Placement, Readiness, Routers};
 use keel_state::{Member, ShardId};
 use keel_worker::Command;
 
@@ -13,6 +13,8 @@ use crate::{MANY_NODES, MILLISECOND, Nanos, Situation};
 
 /// As in the real node.
 const RECONNECT: Nanos = 200 * MILLISECOND;
+/// What a beacon takes.
+const THROUGH_A_ROUTER: Nanos = MILLISECOND;
 /// What a round may take among [`MANY_NODES`]. In a smaller cluster it counts as taking no time.
 const LARGE_ROUND: Duration = Duration::from_millis(3);
 /// For each of [`MANY_NODES`]. A real placement of 500 takes about 2 s, in which they test their paths.
@@ -23,15 +25,16 @@ impl World {
         let (true_now, now) = (self.now, self.nodes[member.node.index()].clock(self.now));
         let is_large = self.nodes.len() > MANY_NODES;
         let is_unrouted = self.network.unrouted.contains(&member.node.index());
-        let store = if self.etcd.is_watched_by(member) { StoreReach::Whole } else { StoreReach::None };
+        let reaches_store = self.etcd.is_watched_by(member);
         let process = self.running(member);
-        process.control.set_store(store);
+        process.control.set_reaches_store(reaches_store);
         process.control.set_routers(if is_unrouted { Routers::Lost } else { Routers::Up });
         let is_mail = matches!(input, Input::Etcd(News::Entries(_)) | Input::Report(_) | Input::Paths(_));
         let (control, from_peer) = (&mut process.control, matches!(input, Input::Heartbeat(..)));
         let mut met = Vec::new();
         match input {
             Input::Heartbeat(from, bytes) => process.unread.push((from, bytes)),
+            Input::Beacon(beacon) => control.handle_beacon(now, beacon),
             Input::Placement(placement) => control.handle_placement(now, placement),
             Input::Report(report) => control.handle_report(now, report),
             Input::Paths(report) => control.handle_path_report(now, &report),
@@ -87,6 +90,9 @@ impl World {
             Action::Send(to, bytes) => {
                 return self.transmit(member, to, None, Input::Heartbeat(member, bytes));
             }
+            Action::Beacon(to, _, beacon) if !self.network.unrouted.contains(&to.node.index()) => {
+                return self.schedule(THROUGH_A_ROUTER, Event::Input(to, None, Input::Beacon(beacon)));
+            }
             Action::Record(verdict) if verdict.was.in_contact() && !verdict.health.in_contact() => {
                 let timeout = self.running(member).control.timers().timeout();
                 self.coverage.add(
@@ -99,6 +105,7 @@ impl World {
             | Action::Provide(_)
             | Action::RequirePolicy(_)
             | Action::Alone
+            | Action::Beacon(..)
             | Action::Record(_) => return,
             Action::Place(layout) => {
                 if *self.placement.layout() != layout {

@@ -5,15 +5,18 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use keel_cluster::{Duty, Registration};
 use keel_etcd::Etcd;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
+use super::pulse::Pulse;
 use super::survey::Survey;
-use crate::process::StopSignals;
+use crate::process::{StopSignals, block_on, spawn};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// Without any change to the map. Far longer than copying one shard takes.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A pulse thread that takes longer has hung.
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// For the routers to act on BFD, and for the packets that they have already sent.
 const LINGER: Duration = Duration::from_millis(300);
 
@@ -28,6 +31,38 @@ pub(super) async fn when_told(mut signals: StopSignals, etcd: &Etcd, survey: &Su
     match drained {
         Ok(()) => info!("drained; stopping"),
         Err(why) => warn!("stopping with shards, as if it had crashed: {why:#}"),
+    }
+}
+
+/// Has another thread hear the signals too, and end the process if the main thread has hung, or the pulse thread that a drain asks.
+pub(super) fn even_if_hung(survey: Survey) -> Result<()> {
+    spawn("signals", move || match block_on(told_while_hung(&survey)) {
+        Ok(()) => std::process::exit(0),
+        Err(error) => warn!("a signal will not stop this node if its main thread hangs: {error:#}"),
+    })
+}
+
+/// Such a node cannot drain, but has itself replaced. Until that is done it may have a shard's only copy, and it is not told when.
+/// So it waits as long as a drain that moves nothing would.
+async fn told_while_hung(survey: &Survey) -> Result<()> {
+    let mut signals = StopSignals::catch()?;
+    signals.next().await;
+    let (mut ran_at, mut patience) = (Instant::now(), PATIENCE);
+    loop {
+        tokio::select! {
+            () = signals.next() => patience = Duration::ZERO,
+            () = sleep(LOOK_EVERY) => {}
+        }
+        if timeout(ANSWER_WITHIN, survey.inspect_pulse(Pulse::finds_main_thread_hung)).await
+            == Ok(Some(false))
+        {
+            ran_at = Instant::now();
+        } else if ran_at.elapsed() >= patience {
+            warn!("stopping with shards, as if it had crashed: a thread of the node has hung");
+            // For that line to be written.
+            sleep(LOOK_EVERY).await;
+            return Ok(());
+        }
     }
 }
 

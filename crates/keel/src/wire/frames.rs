@@ -16,7 +16,7 @@ pub struct NextHop {
     pub mac: Option<Mac>,
     /// Whether the BFD session with it is up.
     pub up: bool,
-    /// This node's in that session, which only the router has been told.
+    /// This node's in that session, which only the router and the other nodes have been told.
     pub discriminator: u32,
 }
 

@@ -20,7 +20,7 @@ const DISCOVERY_FRAMES: usize = 64;
 pub struct NeighbourSockets {
     wire: Wire,
     workers: usize,
-    /// For BFD and echoes that carry one of `discriminators`, which only the router has been told. Frames also leave by it.
+    /// For BFD and echoes that carry one of `discriminators`, which only the router and the other nodes know. Frames also leave by it.
     pub(super) sessions: LinkSocket,
     /// For ARP, and for BFD with no discriminator. Anyone on the routers' network can forge these.
     pub(super) discovery: LinkSocket,

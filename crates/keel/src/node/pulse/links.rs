@@ -52,9 +52,11 @@ impl Links {
     ) {
         if now >= self.echo_at {
             self.echo_at = now + self.beat;
+            control.set_beacon_ports(neighbours.beacon_ports());
             let usual = control.usual_router_loss(now);
             control.set_router_loss(neighbours.check_links(now, self.echo_len, usual, is_overloaded));
         }
+        neighbours.take_beacons().for_each(|beacon| control.handle_beacon(now, beacon));
         control.set_routers(if self.missing_route.is_some() {
             Routers::Lost
         } else {
