@@ -36,8 +36,9 @@ impl Partitions {
                 let routed = || group.iter().filter(|it| it.bfd_up.contains(&true)).map(|it| &it.view.me);
                 let mut too_far = BTreeMap::<_, Vec<_>>::new();
                 for from in routed() {
-                    let near = reachable_from(from.member.node, &answers, MAX_RELAYS + 1, nodes.len());
-                    nodes
+                    let [joined, near] = [usize::MAX, MAX_RELAYS + 1]
+                        .map(|hops| reachable_from(from.member.node, &answers, hops, nodes.len()));
+                    joined
                         .difference(&near)
                         .for_each(|&to| too_far.entry(to).or_default().push(from.name.clone()));
                 }
