@@ -19,3 +19,8 @@ Where the node then got TCP to its peers back, it now gets only the pages, and m
 
 ## Cost
 Two more kinds of message between nodes (`FORMAT` 11). A peer's pulse thread sends up to 16 datagrams for each request.
+
+## Independent check
+By reading: pages are sealed like heartbeats, so none is forged or replayed without the key. An older version is neither sent nor taken, and the text passes the checks that etcd's does.
+The changed test is as strict: its first part asserts the same of a node that can get the policy in no way, and its later part still has a node without etcd.
+The log without TCP has since been mended: [log-node-without-tcp-refuses-blocks](log-node-without-tcp-refuses-blocks.md).

@@ -19,3 +19,8 @@ The note does not outlast an etcd that is wiped or restored within that time. A 
 
 ## Cost
 One more key in etcd, and one more field in a request for flows (`FORMAT` 11). Interrupting the command no longer calls off the ending of flows. If it takes over 30 s, a node joins in, and the count that it prints is short by that node's part.
+
+## Independent check
+Read for a restored or wiped etcd, a stale note, and a later policy that arrives meanwhile: none ends a flow by other rules than were meant.
+One gap was found, by reading. The last step of `keel apply`, which releases addresses, read the policy anew and cleared the note, so it lost the debt of another run that had come in between and was then cut short.
+It now takes that debt over. The window is a few milliseconds, and no test stages it. The new lab test waits for conditions, and its nodes have 30 s of the 60 that it allows.

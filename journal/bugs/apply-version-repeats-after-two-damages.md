@@ -16,3 +16,6 @@ A number can now repeat only if both keys are lost twice in a row, each time wit
 
 ## Cost
 One more small write with each policy.
+
+## Independent check
+Read for a note that is stale, far ahead or missing. It can only raise the number, and one that is billions ahead is ignored. Nothing was found.

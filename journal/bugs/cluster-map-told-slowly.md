@@ -26,3 +26,6 @@ In keel-cluster, `policy::a_holder_that_does_not_hear_from_etcd_soon_learns_of_a
 
 ## Cost
 None. Heartbeats are as large and as many as before.
+
+## Independent check
+By reading: every fourth turn still goes through the whole map, so a peer that lacks an older entry gets it from any one teller. The expected failure became a test unchanged. Nothing was found.

@@ -19,3 +19,7 @@ Giving each new failover a burst of its own was weighed and not built: on starve
 
 ## Cost
 At most ten small reads a second from such a node, and one a second while etcd is silent. An etcd that takes up each backlog before the next false alarm gets up to 80 proposals in each.
+
+## Independent check
+By reading: an answer counts only if its probe began after the last proposal, and one probe is under way at a time. The expected failure became a test unchanged. Nothing was found.
+The simulator does not answer probes, so only `keel-cluster`'s own tests cover them.

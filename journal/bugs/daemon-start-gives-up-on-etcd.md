@@ -14,3 +14,6 @@ After 10 s it names the setting in the log, once, and goes on trying. It connect
 
 ## Cost
 A node with a wrong `cluster.etcd` or certificate no longer exits, so that shows in its log and not in its exit status.
+
+## Independent check
+The changed test pinned the exit, which was the bug. The new one is as strict: the setting is named exactly once, by the node and by `keel status`, and the node must then join. Nothing was found.

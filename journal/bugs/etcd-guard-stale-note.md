@@ -15,3 +15,7 @@ The note lies beside etcd's contents, and counts only while those are empty. So 
 
 ## Cost
 A member that is killed between getting the leader's contents and writing its log counts as lost, which errs on the safe side. etcd logs a warning about the note's file when it starts.
+
+## Independent check
+By reading: a kill between any two steps of a second try leaves the note and no log, and keeps the disk that was put aside.
+A disk from which both the log and the file `db` are deleted by hand, but not their folder `snap`, still passes for one that the guard gave up. That was not tried.

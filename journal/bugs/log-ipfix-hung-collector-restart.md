@@ -20,3 +20,7 @@ lasts under a minute at full size, so each node would need a new connection ever
 
 ## Cost
 Up to 24 MB on each node's disk, and 12 MB more while the file is rewritten. One more sync for each batch that is delivered. **After every restart the collector gets up to 300,000 repeats from that node.** Nothing changes for a packet.
+
+## Independent check
+The order of sync and confirmation, a crash in a rewrite, and a disk that hangs were read, and hold. The changed test is stricter than it was, since it compares the bytes.
+A calendar that is put forward beyond `keep_days` empties the file, but a peer now has its events too. What was left open has been mended: [log-ipfix-hung-collector-lost-node](log-ipfix-hung-collector-lost-node.md).

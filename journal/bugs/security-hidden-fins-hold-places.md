@@ -14,3 +14,6 @@ When a request finds no place, the connection that has waited longest for its cl
 
 ## Cost
 While all 64 places are taken, a command that is writing to a pager can lose its connection.
+
+## Independent check
+By reading: a peer's idle connection for the log can now be ended, and its owner then connects anew without blaming the node. The tests do not depend on speed. Nothing was found.

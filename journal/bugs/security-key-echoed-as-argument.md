@@ -14,3 +14,6 @@ They do now.
 
 ## Cost
 None.
+
+## Independent check
+Ten more places were tried: as `--config`, as the file of `apply`, as a node, a port, a topic of `help`, a short option and the guard's command, and in capitals. None quoted it.

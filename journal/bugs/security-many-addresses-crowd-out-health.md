@@ -14,3 +14,6 @@ All who wait for a page share the next answer that is begun (`node/http/turns.rs
 
 ## Cost
 Each page is made at most every 30 ms, which is 100 a second in all, as before. A flood of more than 1,280 connections a second can still fill the kernel's queue, and end a scrape that takes over 100 ms. That now takes 43 addresses, and not 128.
+
+## Independent check
+By reading: a client that goes while its page is made leaves no stale answer, and still spends the turn. Nothing was found. The flood from many addresses was not repeated.

@@ -22,3 +22,8 @@ All six were seen to fail with the check and the new step turned off, four of th
 
 ## Cost
 Two bytes for each slot, and a parity for each record that comes, goes or changes its state. `keel-count` gives 2,244 instructions for Harborline's average packet, against the record of 2,221. A packet of a live flow is within 0.2%, and a record to a new backup costs 7% more. The damaged shard stalls for a heartbeat and a write to etcd, and for as long as etcd is down, as it did when the node stopped.
+
+## Independent check
+Can a healthy table fail its parity? Every write of a record was read. Each either notes the parity or writes a record that is alike, so it can only if two records that are alike differ in likeness.
+Nothing tested that, and `damage::records_that_are_alike_have_the_same_likeness` now does, both ways, for every bit. It holds. The simulator also fails on any difference that a backup counts.
+Damage that is found while a filling table is indexed is acted on at the next batch, which even an idle shard sends in half a second. Nothing was found, and no existing test was changed.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use keel_state::{Event, ShardId, Side, Slot};
+use keel_functions::Flow;
+use keel_state::{Event, Record, ShardId, Side, Slot};
+use zerocopy::{FromBytes, IntoBytes};
 
 use crate::rig::Rig;
 use crate::wire::{SERVER, Tcp, subscriber, udp};
@@ -49,4 +51,19 @@ fn a_backup_without_its_table_lets_nothing_leave_until_it_is_being_filled_again(
     rig.pair.begin_epoch();
     rig.pair.take_over();
     assert_eq!(rig.inbound(&udp(SERVER, kept)), Ok(subscriber(1, 1000)));
+}
+
+/// A copy keeps a slot's parity when it writes a record that is alike. Were they to differ, a healthy table would be given up.
+#[test]
+fn records_that_are_alike_have_the_same_likeness() {
+    let flipped = |mut flow: Flow, bit: usize| {
+        flow.as_mut_bytes()[bit / 8] ^= 1 << (bit % 8);
+        flow
+    };
+    for base in [0, !0].map(|byte| Flow::read_from_bytes(&[byte; BITS / 8]).unwrap()) {
+        for (old, bit) in (0..BITS).flat_map(|one| (0..BITS).map(move |bit| (flipped(base, one), bit))) {
+            let new = flipped(old, bit);
+            assert_eq!(old.is_alike(&new), old.likeness() == new.likeness(), "bit {bit}");
+        }
+    }
 }

@@ -18,6 +18,7 @@ use keel_state::ShardId;
 use serde_json::Value;
 
 use crate::support::collector::{BlockRecord, COLLECTOR, Collector};
+use crate::support::nftables::Table;
 use crate::support::packets::{Forger, udp_packet};
 use crate::support::sockets::{UdpFlow, deliver, expect_blocked, udp};
 use crate::support::tshark::Capture;
@@ -102,6 +103,21 @@ fn a_full_backlog_refuses_only_new_blocks_until_the_collector_is_back() -> Resul
         expect_attributed(&lab, &records, &Sighting { time, external, subscriber: *inside.ip() })?;
     }
     Ok(())
+}
+
+#[test]
+fn the_shard_of_a_node_without_tcp_goes_on_giving_blocks() -> Result<()> {
+    let lab = logging_lab("198.18.0.0/32", &["log.backlog=4"])?;
+    let owner = lab.cluster().node_namespace(owner_of_first_shard(&lab)?);
+    Table::new(&owner, "chain input { type filter hook input priority 0; meta l4proto tcp drop; }")?;
+    let _collector = Collector::start(&lab)?;
+    let first = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 53))?;
+    // More than the backlog holds.
+    for host in 2..=5 {
+        let newcomer = udp(&lab, Side::Inside, subscriber(host, 5000))?;
+        deliver(&newcomer, first.remote, &first.server)?;
+    }
+    Table::remove(&owner)
 }
 
 #[test]

@@ -7,10 +7,14 @@ mod answer;
 mod calendar;
 mod collector;
 mod contacts;
+mod courier;
+#[cfg(test)]
+mod courier_tests;
 mod delivery;
 mod disk;
 #[cfg(test)]
 mod disk_tests;
+mod errands;
 mod excerpt;
 mod expiry;
 mod files;
@@ -24,6 +28,7 @@ mod peer_calendars;
 mod replay;
 mod scrub;
 mod spool;
+mod stand_in;
 mod steps;
 #[cfg(test)]
 mod tests;
@@ -42,6 +47,8 @@ use keel_state::ShardId;
 pub use self::answer::{Answer, Holding};
 pub use self::calendar::Present;
 pub(crate) use self::contacts::Contacts;
+use self::courier::Inbox;
+pub(crate) use self::courier::{Courier, MARK};
 use self::disk::DiskSink;
 pub use self::excerpt::Excerpt;
 pub use self::files::Files;
@@ -50,6 +57,7 @@ use self::peer_calendars::PeerCalendars;
 pub(crate) use self::peer_calendars::{medians, read_calendar};
 use self::scrub::{Debt, Scrubber};
 pub(crate) use self::scrub::{Query, Reply};
+use self::stand_in::StandIn;
 pub(crate) use self::troubles::Troubles;
 use crate::config::Config;
 use crate::process::{calendar_ms, now, spawn};
@@ -86,7 +94,7 @@ pub(crate) trait Host: Clone + Send + 'static {
 pub(crate) struct Reports(Vec<(Sinks, SyncSender<Entry>)>);
 
 /// The other ends of [`Reports`].
-pub(crate) struct Queues(Vec<(Sinks, Receiver<Entry>)>);
+pub(crate) struct Queues(Vec<(Sinks, Receiver<Entry>)>, Reports);
 
 pub(crate) fn queues(config: &Config) -> (Reports, Queues) {
     let sinks =
@@ -96,7 +104,8 @@ pub(crate) fn queues(config: &Config) -> (Reports, Queues) {
         ((sink, sender), (sink, receiver))
     };
     let (senders, receivers) = sinks.into_iter().filter(|(_, wanted)| *wanted).map(queue).unzip();
-    (Reports(senders), Queues(receivers))
+    let reports = Reports(senders);
+    (reports.clone(), Queues(receivers, reports))
 }
 
 impl Reports {
@@ -118,16 +127,36 @@ impl Queues {
         host: &impl Host,
         disk: Option<&LocalDisk>,
         troubles: &Troubles,
+        (courier, inbox): (Courier, Inbox),
     ) -> Result<()> {
-        for (sink, queue) in self.0 {
+        let Self(queues, Reports(senders)) = self;
+        let for_collector = senders.into_iter().find(|(sink, _)| *sink == Sinks::COLLECTOR);
+        let stand_in = for_collector.map(|(_, queue)| StandIn::new(courier.clone(), queue));
+        if let Some(disk) = disk.cloned() {
+            let (courier, host, stand_in) = (courier.clone(), host.clone(), stand_in.clone());
+            spawn("log-errands", move || {
+                let watch = async {
+                    if let Some(stand_in) = &stand_in {
+                        stand_in.watch(&host).await;
+                    }
+                };
+                let serve = errands::serve(&courier, inbox, &host, &disk, stand_in.as_ref());
+                runtime().block_on(async { tokio::join!(serve, watch) });
+            })?;
+        }
+        for (sink, queue) in queues {
             let (config, me, host, troubles) = (config.clone(), me.clone(), host.clone(), troubles.clone());
             let Some(disk) = disk.filter(|_| sink == Sinks::DISK).cloned() else {
-                spawn("log-ipfix", move || collector::run(&config, &me, &queue, &host, &troubles))?;
+                let stand_in = stand_in.clone().expect("the other sink is the collector");
+                spawn("log-ipfix", move || {
+                    collector::run(&config, &me, &queue, &host, &stand_in, &troubles)
+                })?;
                 continue;
             };
             let (files, debt) = (disk.files.clone(), Debt::new(troubles.clone()));
             let scrubber = Scrubber::new(disk.clone(), config.credentials(), troubles.clone(), debt.clone());
-            let sink = DiskSink::new(host.clone(), disk, config.credentials(), troubles, debt);
+            let sink = DiskSink::new(host.clone(), disk, config.credentials(), troubles, debt)
+                .with_courier(courier.clone());
             let calendars = PeerCalendars::default();
             let (comparer, its_host, credentials) = (calendars.clone(), host.clone(), config.credentials());
             spawn("log-calendars", move || comparer.run(&its_host, &credentials))?;

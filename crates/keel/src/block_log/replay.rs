@@ -15,7 +15,7 @@ use super::Troubles;
 use super::spool::Spool;
 
 /// Linux lets a socket's buffer grow to 6 MB, which is this many events.
-const KEPT: usize = 300_000;
+pub(super) const KEPT: usize = 300_000;
 /// After the disk has failed. It may hang, and the collector waits meanwhile.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 

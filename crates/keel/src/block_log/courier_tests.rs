@@ -1,0 +1,177 @@
+//! Nodes that have no TCP to each other, and whose datagrams are each lost the first time.
+
+use std::collections::{BTreeSet, HashSet};
+use std::io::Read;
+use std::net::{SocketAddrV4, TcpListener, TcpStream};
+use std::sync::{Mutex, OnceLock};
+
+use super::fixtures::{Scratch, contacts, event, plan, registration};
+use super::ipfix::Session;
+use super::*;
+use crate::admin::Credentials;
+
+const LONG: Duration = Duration::from_secs(120);
+
+#[derive(Clone)]
+struct View {
+    contacts: Arc<Mutex<Contacts>>,
+    confirm: mpsc::Sender<Entry>,
+}
+
+impl Host for View {
+    fn confirm(&self, entries: Vec<Entry>, _: Sinks) {
+        entries.into_iter().for_each(|entry| _ = self.confirm.send(entry));
+    }
+
+    fn checkpoint(&self) {}
+
+    fn plan(&self) -> Arc<Plan> {
+        plan()
+    }
+
+    async fn contacts(&self) -> Option<Contacts> {
+        Some(self.contacts.lock().unwrap().clone())
+    }
+}
+
+struct Node {
+    view: View,
+    confirmed: Receiver<Entry>,
+    courier: Courier,
+    disk: LocalDisk,
+    stand_in: StandIn,
+    report: SyncSender<Entry>,
+    queue: Option<Receiver<Entry>>,
+}
+
+/// Nothing listens on its port.
+fn members() -> [Registration; 2] {
+    [0, 1].map(|id| registration(id, '.', SocketAddrV4::new([127, 0, 0, 1 + id].into(), 1)))
+}
+
+fn two_nodes(root: &Scratch) -> [Node; 2] {
+    let mailboxes: Arc<[OnceLock<tokio::sync::mpsc::Sender<_>>; 2]> = Arc::default();
+    [0, 1].map(|me| {
+        let (theirs, from, seen) = (mailboxes.clone(), members()[me].member, Mutex::new(HashSet::new()));
+        let (courier, mail, inbox) = Courier::new(move |to, messages| {
+            let is_repeat = |it: &Vec<u8>| me == 1 || !seen.lock().unwrap().insert(it.clone());
+            for message in messages.into_iter().filter(is_repeat) {
+                let _ = theirs[to.node.index()].wait().try_send((from, message));
+            }
+        });
+        mailboxes[me].set(mail).unwrap();
+        let ((confirm, confirmed), (report, queue)) = (mpsc::channel(), mpsc::sync_channel(QUEUE));
+        let view = View { contacts: Arc::new(Mutex::new(contacts(&members(), me, &[]))), confirm };
+        let disk =
+            LocalDisk::new(Files::at(root.path().join(me.to_string()), plan()), None, Troubles::default());
+        let stand_in = StandIn::new(courier.clone(), report.clone());
+        let parts = (courier.clone(), view.clone(), disk.clone(), stand_in.clone());
+        std::thread::spawn(move || {
+            let (courier, view, disk, stand_in) = parts;
+            runtime().block_on(errands::serve(&courier, inbox, &view, &disk, Some(&stand_in)));
+        });
+        Node { view, confirmed, courier, disk, stand_in, report, queue: Some(queue) }
+    })
+}
+
+impl Node {
+    fn export_to(&mut self, collector: String) {
+        let (queue, view, stand_in) = (self.queue.take().unwrap(), self.view.clone(), self.stand_in.clone());
+        let session = || Session::new(plan(), 0);
+        std::thread::spawn(move || {
+            collector::deliver(
+                &collector,
+                session,
+                &queue,
+                Default::default(),
+                &view,
+                &stand_in,
+                &Troubles::default(),
+            )
+        });
+    }
+
+    /// The collector's end of this node's connection.
+    fn connect(&mut self) -> TcpStream {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        self.export_to(listener.local_addr().unwrap().to_string());
+        listener.accept().unwrap().0
+    }
+
+    /// Reports it again and again, as its shard would.
+    fn report_until_confirmed(&self, entry: Entry) {
+        let is_confirmed = |_| {
+            self.report.send(entry).unwrap();
+            self.confirmed.recv_timeout(Duration::from_secs(1)) == Ok(entry)
+        };
+        assert!((0..LONG.as_secs()).any(is_confirmed), "the event stays in its shard's backlog");
+    }
+}
+
+fn expect_received(mut collector: TcpStream, (_, entry): Entry) {
+    let sent = Session::new(plan(), 0).records(0, entry.event().into_iter());
+    let (record, mut bytes) = (&sent[20..], Vec::new());
+    collector.set_read_timeout(Some(LONG)).unwrap();
+    while !bytes.ends_with(record) {
+        let mut byte = [0];
+        collector.read_exact(&mut byte).expect("the collector never gets the event");
+        bytes.extend(byte);
+    }
+}
+
+#[test]
+fn a_node_without_tcp_reaches_a_second_disk() {
+    let root = Scratch::new();
+    let [node, peer] = two_nodes(&root);
+    let (troubles, entries) = (Troubles::default(), Vec::from_iter((1..=600).map(event)));
+    let credentials = Credentials { cluster: "east".to_owned(), keys: "a".repeat(64).parse().unwrap() };
+    let mut sink =
+        DiskSink::new(node.view, node.disk, credentials, troubles.clone(), Debt::new(troubles.clone()))
+            .with_courier(node.courier);
+    // A stall of this machine can fail a try.
+    assert!((0..20).any(|_| runtime().block_on(sink.store(&entries))), "{:?}", troubles.list());
+    let lines = |(shard, entry): &Entry| {
+        peer.disk.files.path(entry.event().unwrap().time_ms / files::HOUR_MS, *shard)
+    };
+    let files: BTreeSet<_> = entries.iter().map(lines).collect();
+    let text: String = files.iter().map(|path| std::fs::read_to_string(path).unwrap()).collect();
+    assert_eq!(text.lines().collect::<BTreeSet<_>>().len(), entries.len());
+}
+
+#[test]
+fn what_a_peers_disk_refuses_is_not_stored() {
+    let root = Scratch::new();
+    let [node, _peer] = two_nodes(&root);
+    std::fs::create_dir_all(root.path()).unwrap();
+    std::fs::write(root.path().join("1"), "no folder").unwrap();
+    let (peer, entries) = (members()[1].member, [event(1)]);
+    let asking = node.courier.ask(peer, courier::Errand::Store, &entries, Duration::from_secs(4));
+    assert!(runtime().block_on(asking).is_err());
+}
+
+#[test]
+fn a_node_that_cannot_reach_the_collector_has_a_peer_deliver_its_events() {
+    let root = Scratch::new();
+    let [mut node, mut peer] = two_nodes(&root);
+    node.export_to("127.0.0.1:1".to_owned());
+    let collector = peer.connect();
+    node.report_until_confirmed(event(1));
+    expect_received(collector, event(1));
+}
+
+#[test]
+fn what_a_hung_collector_has_not_read_outlasts_the_loss_of_the_nodes_disk() {
+    let root = Scratch::new();
+    let [mut node, mut peer] = two_nodes(&root);
+    let (_never_read, collector) = (node.connect(), peer.connect());
+    node.report_until_confirmed(event(1));
+    *peer.view.contacts.lock().unwrap() = contacts(&members(), 1, &[0]);
+    let reader = std::thread::spawn(|| expect_received(collector, event(1)));
+    while !reader.is_finished() {
+        for it in [&node, &peer] {
+            runtime().block_on(it.stand_in.look(&it.view));
+        }
+        std::thread::sleep(GATHER);
+    }
+    reader.join().unwrap();
+}
