@@ -16,7 +16,7 @@ It takes a third fault to lose them now: that peer must have restarted too. The 
 `courier_tests::what_a_hung_collector_has_not_read_outlasts_the_loss_of_the_nodes_disk`, in `keel`. It replaces the expected failure of that name, which had one node and so no place where the event could have survived.
 As there, the event is confirmed, its connection is never read, the node's disk is not used again, and the event's bytes must arrive on another connection.
 
-On a lab, 200 blocks were assigned while the collector did not read, one of four nodes was killed for good, and the collector was restarted. It lacked 50 of them with the earlier programs, and none with these.
+On a lab, 200 blocks were assigned while the collector did not read, one of four nodes was killed for good, and the collector was restarted. It lacked 50 of them with the earlier programs, and none with these. The unit test itself was not run with the fix turned off.
 
 ## Cost
 Up to 25 MB of memory for each node whose events a peer keeps, which is usually one. Every delivered event goes to that peer once more. **When a node restarts, or is out of contact for over 6 s, the collector gets up to 300,000 repeats from its peer**,

@@ -15,7 +15,7 @@ The log also has the path that any node which keeps its shards must have: sealed
 To have the backups take over was not tried: each of the node's shards would have a failover for a fault that stops no packet, and a dead collector would make every node unfit.
 
 ## Test
-`keel-lab` `block_log::the_shard_of_a_node_without_tcp_goes_on_giving_blocks`, which needs both parts and was seen to fail with the earlier programs. In `keel`, `block_log::courier_tests` has a second disk through lost datagrams, a disk that refuses, and a delivery by a peer.
+`keel-lab` `block_log::the_shard_of_a_node_without_tcp_goes_on_giving_blocks`, which needs both parts. It was not run against the earlier programs; the first case was, and failed. In `keel`, `block_log::courier_tests` has a second disk through lost datagrams, a disk that refuses, and a delivery by a peer.
 
 The first case says `mended`, 40 of 40. With a collector whose connection was cut in the middle, and `log.backlog` at 1,600, all of 1,800 new subscribers in a minute got a block, and the collector had every one.
 An earlier run of that, with four labs on four CPUs, counted 8 failovers and lost packets in its first 20 s. Its collector lacked nothing either.
