@@ -377,6 +377,22 @@ fn a_burst_of_hand_offs_is_no_overload() {
     }
 }
 
+/// The same, but it takes over 200 ms to work off. The backlog shrinks all the while.
+#[test]
+#[should_panic = "a backlog that drains is shed"]
+fn open_bug_a_long_burst_of_hand_offs_is_worked_off_without_loss() {
+    let (mut worker, mut queue) = owner(Way::Peer(MS));
+    let flooder_sends_every = Duration::from_micros(3);
+    queue.offer(200 * MS, flooder_sends_every);
+    run_until_empty(&mut worker, &mut queue, Pace::Overhead(ROUND_TAKES));
+    let now = queue.now();
+    queue.offer(100 * MS, flooder_sends_every);
+    queue.trains = [(now, queue.trains.drain(..).flat_map(|(_, train)| train).collect())].into();
+    queue.offer(1000 * MS, flooder_sends_every);
+    run_until_empty(&mut worker, &mut queue, Pace::Overhead(ROUND_TAKES));
+    assert_eq!(worker.engine.events().get(Event::DropShed), 0, "a backlog that drains is shed");
+}
+
 #[test]
 fn a_heavy_subscriber_is_let_go_after_a_surge_even_if_rounds_are_long() {
     for way in [Way::Sibling, Way::Peer(MS)] {

@@ -365,6 +365,18 @@ fn open_bug_a_scan_from_many_addresses_fills_the_tables_share_for_flows_from_out
 /// It never learns which have.
 #[test]
 fn a_sweep_that_widens_slowly_keeps_no_more_than_one_that_does_not() {
+    check_widening_sweep(20, |swept| 12.max(swept));
+}
+
+/// It waits so long that each few are caught, and its misses forgotten, before it goes on.
+#[test]
+#[should_panic = "it keeps"]
+fn open_bug_a_sweep_that_widens_by_fifteen_ports_keeps_no_more_than_one_that_does_not() {
+    check_widening_sweep(40, |_| 15);
+}
+
+/// Once in so many rounds the sweep takes on `more` ports, which may depend on how many it has.
+fn check_widening_sweep(every: u16, more: impl Fn(usize) -> usize) {
     let mut rig = Rig::new(SMALL_POOL);
     let (mut ports, mut swept) = ((64512..=u16::MAX).step_by(8), Vec::new());
     for round in 0..400 {
@@ -372,8 +384,8 @@ fn a_sweep_that_widens_slowly_keeps_no_more_than_one_that_does_not() {
             let user = 20 * u32::from(round / 2 % 50) + n;
             (0..4).for_each(|query| _ = rig.open(subscriber(user, 1 + round % 2 * 4 + query)));
         }
-        if round % 20 == 0 {
-            swept.extend(ports.by_ref().take(12.max(swept.len())));
+        if round % every == 0 {
+            swept.extend(ports.by_ref().take(more(swept.len())));
         }
         for &port in &swept {
             _ = rig.inbound(&udp(SERVER, SocketAddrV4::new([198, 18, 0, 1].into(), port)));

@@ -175,3 +175,34 @@ fn what_a_hung_collector_has_not_read_outlasts_the_loss_of_the_nodes_disk() {
     }
     reader.join().unwrap();
 }
+
+/// The peer has them only in its memory.
+#[test]
+#[should_panic = "the collector never gets what it had not read"]
+fn open_bug_what_a_hung_collector_has_not_read_outlasts_a_lost_disk_and_a_restart_of_the_peer() {
+    let root = Scratch::new();
+    let [mut node, _peer] = two_nodes(&root);
+    let _never_read = node.connect();
+    node.report_until_confirmed(event(1));
+
+    // The peer's next run has the same disk, and finds the node gone.
+    let [_, mut peer] = two_nodes(&root);
+    *peer.view.contacts.lock().unwrap() = contacts(&members(), 1, &[0]);
+    let mut collector = peer.connect();
+    peer.report_until_confirmed(event(2));
+    (0..2).for_each(|_| runtime().block_on(peer.stand_in.look(&peer.view)));
+    // Whatever those looks have offered comes before this.
+    peer.report.send(event(3)).unwrap();
+
+    let [unread, last] =
+        [1, 3].map(|n| Session::new(plan(), 0).records(0, event(n).1.event().into_iter())[20..].to_vec());
+    let mut bytes = Vec::new();
+    collector.set_read_timeout(Some(LONG)).unwrap();
+    while !bytes.ends_with(&last) {
+        let mut byte = [0];
+        collector.read_exact(&mut byte).unwrap();
+        bytes.extend(byte);
+    }
+    let has_come = bytes.windows(unread.len()).any(|it| it == unread);
+    assert!(has_come, "the collector never gets what it had not read");
+}

@@ -145,6 +145,18 @@ mod tests {
         }
     }
 
+    /// The note stays, and the disk is then just as the guard left it.
+    #[test]
+    #[should_panic = "it passes for one that the guard gave up"]
+    fn open_bug_a_disk_that_loses_only_its_log_and_its_contents_was_not_given_up() {
+        let Scratch(data_dir) = &Scratch::new("both");
+        give_up(data_dir, false).unwrap();
+        run(data_dir, "the leader's");
+        remove(&data_dir.join("member/wal")).unwrap();
+        fs::remove_file(data_dir.join(CONTENTS)).unwrap();
+        assert!(!was_given_up(data_dir, snapshot(data_dir)), "it passes for one that the guard gave up");
+    }
+
     #[test]
     fn a_second_try_at_joining_keeps_the_disk_that_was_put_aside() {
         let Scratch(data_dir) = &Scratch::new("second");
