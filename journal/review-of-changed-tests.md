@@ -1,0 +1,68 @@
+# Review of changed tests
+
+An independent check, by reading. Nothing was built or run, so no finding here has been reproduced. It describes the code as it was read, before any remedy.
+
+## Not as strict
+
+**The tests of load on the timers that ship** (`floods`, `overload`, `slow_worker`, and the flood in `xdp`). The old ones were not wrong. They only left the defaults untried.
+The new ones are stricter about a sudden delay, and weaker about one that grows. The old failed if a heartbeat was ever 30 ms late. `expect_timely_heartbeats` stands in for that, but:
+- It allows a proposal of 100 ms and three times the machine's stalls, and no proposal exceeds 150 ms. So it cannot fail once any CPUs have stalled for 17 ms in all within any 150 ms, or if the first proposal was 150 ms.
+- It looks as the load ends, and lateness is forgotten with a half-life of 15 s. `floods` looks once, after all of its floods.
+- BFD was held to 40 ms, and now follows the timeout up to 150 ms.
+
+*Remedy:* bring back `with_fixed_timers`, and run these tests with it as well as on the defaults.
+
+**`takeover_time`.** The draft that killed again until a takeover was in time was wrong, and it was right to take that out. But the allowance also grew, from the longest stall to all the stalls of all CPUs, from before the kill.
+Those are measured at ordinary priority, so Keel's own load counts, and a slower takeover earns more. A planted one of 1,089 ms [passes](weak-checks.md#a-takeover-in-300-ms).
+
+*Remedy:* keep the one kill, bring back `Stalls::longest`, and require `outage <= PROMISED + longest`. Real outages were 130 to 227 ms.
+
+**`what_a_hung_collector_has_not_read_outlasts_the_loss_of_the_nodes_disk`.** The old one could never pass, since it had one node. But the new one goes on calling `look` on the node that is supposed to be lost, and `look` hands over whatever no peer keeps yet.
+So it would pass if `handle_delivery` did not call `have_kept` at all, and it does not show that a peer has the event before it is confirmed.
+
+*Remedy:* in its last loop, call `look` on `peer` alone.
+
+**`the_shard_of_a_node_without_tcp_goes_on_giving_blocks`.** The case that it replaces had a timeout of 2 s, because a false alarm would move the shard away. The new test has neither that nor a check, and would then pass with no datagram sent.
+
+*Remedy:* require at its end that the first shard has the same owner.
+
+**`pauses`.** The old one was not wrong. With fixed timers it ran nine pauses, and now runs four. The others run only with timers that earlier pauses have raised, so those of 200 and 300 ms end at another step of a takeover.
+
+*Remedy:* `survive_pauses(&FIXED, &PAUSES_MS)`.
+
+## As strict
+
+- **The other tests that moved to the defaults** (`bad_paths`, `checking`, `etcd_forks`, `etcd_gone_back`, `monitoring`) keep every check, and do not depend on a load that delays heartbeats. `steadily` now runs a test once, and excuses nothing.
+- **The capture's filter.** The old one was wrong, since it took echoes for traffic. The new one leaves out only UDP to port 3785 whose source is its destination. Beacons are still captured, which will matter to a test that captures in a partition.
+- **`deliver`.** The old tests were wrong to assume that loopback delivers before a send returns. No assertion or limit changed, and the marker that one test had is now in every `route`.
+- **`partition.rs`.** `Store::Split` differed from `Store::Down` only by an input that no longer exists. The two expected failures keep their assertions, and three sides are tried in one more case.
+  `assert_lasts` no longer tells nodes that they have lost etcd, which the new rule does not read. To keep it so, call `set_reaches_store(false)` where the old call was.
+  The rig delivers beacons without their ports, so only the lab tests those.
+- **The expected failure about a short hold.** Its settings are now refused, which has a test, and the new ones are accepted and show the same defect with the same assertion.
+  A sliver is left that the known defects do not name. `DelayLimits` calls a path dead at two fifths of the hold, and sees nothing under two heartbeats, so a hold needs five heartbeats and not four. With 10 and 40 ms, a delay of 19 ms passes for sound.
+- **`Connection::flow`.** It only gains an assertion. The first version, with exactly one record, is wrong once a former connection has its own, and still applies to every test with one handshake.
+
+## Beacons
+
+**A subscriber or a host on the Internet cannot forge or replay one.** It needs a random 32-bit discriminator that they never see, and `routers.nft` forwards it only between neighbours.
+
+**A host on the routers' network can, and it costs more than forged BFD does.** A beacon is not sealed, and has no sequence number. One node's discriminator is enough, which that host has if it sees the wire, or is the impostor of the known defects.
+While any two nodes are lost, even if they are only dead, it can claim 65,535 shards in the name of one. The node that hears it tells its peers, as `rival`, and **every node leaves the routes** for as long as that goes on. Forged BFD ends one session.
+`SECURITY.md` does not say so.
+
+*Remedy:* add to a beacon a tag under the cluster's key, over the sender's and the receiver's runs, the weight and a counter that must rise. Until then it needs an expected failure, and an entry in the known defects.
+
+**No way was found for both sides to leave for long.** A node weighs itself at no less than it claims, and sends only over a session that is up, so whoever claims the most stays.
+Both can be out for about the 0.3 s that a beacon lasts, if the heavier side loses nodes just as the lighter leaves. If no side has a shard, all leave, as is meant.
+
+## Log events in datagrams
+
+**No way was found to confirm an event to the disks too soon.** The choice of peers and `are_apart` are as they were. An answer is sealed, names the peer's run and a random number, and follows the sync. The empty request that tests the path is never taken for a store.
+`Confirm` sets only the collector's bit.
+
+**An event can be confirmed to the collector with no peer keeping it.** If three peers do not answer, or the node is too busy to list them, that batch and all those of the next 2 s are confirmed all the same.
+If the collector hangs meanwhile and the node is then lost with its disk, the collector never gets them. Two disks still had them. `docs/logging.md` says that this takes a restart of the peer, and no expected failure shows it.
+
+*Remedy:* have `handle_delivery` return whether a peer keeps the batch, and confirm it only then, or if no peer is in contact. Otherwise it needs an expected failure, and an entry in the known defects.
+
+The peer that keeps a batch is not chosen by `are_apart`. If the first does not answer, it may be one in the same zone or on the same server.
