@@ -12,7 +12,7 @@ Every table has a place in a tree of versions, and released packets must lie on 
 - Fresh seeds found nothing: 2,000 of each kind before kept copies were starved, and 1,000 of each kind since.
 
 ## Tests on the timers that ship
-Twelve lab tests had fixed timers of 40 ms, and now have the defaults. `pauses` keeps a short run with fixed ones too.
+Twelve lab tests had fixed timers of 40 ms, and now have the defaults. `pauses` and the tests of load run with the fixed ones too.
 
 At the defaults a stall of 15 ms is a failure. So a thread on each CPU measures the machine's stalls, and a test that fails says whether a node or a router was missed during one.
 A draft ran such a test again, up to four times. That was taken out in review: on a busy host some CPU is nearly always late, so it came to running a test until it passed.

@@ -108,7 +108,8 @@ fn a_full_backlog_refuses_only_new_blocks_until_the_collector_is_back() -> Resul
 #[test]
 fn the_shard_of_a_node_without_tcp_goes_on_giving_blocks() -> Result<()> {
     let lab = logging_lab("198.18.0.0/32", &["log.backlog=4"])?;
-    let owner = lab.cluster().node_namespace(owner_of_first_shard(&lab)?);
+    let node = owner_of_first_shard(&lab)?;
+    let owner = lab.cluster().node_namespace(node);
     Table::new(&owner, "chain input { type filter hook input priority 0; meta l4proto tcp drop; }")?;
     let _collector = Collector::start(&lab)?;
     let first = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 53))?;
@@ -117,6 +118,7 @@ fn the_shard_of_a_node_without_tcp_goes_on_giving_blocks() -> Result<()> {
         let newcomer = udp(&lab, Side::Inside, subscriber(host, 5000))?;
         deliver(&newcomer, first.remote, &first.server)?;
     }
+    assert_eq!(owner_of_first_shard(&lab)?, node, "the blocks may have come from another node");
     Table::remove(&owner)
 }
 

@@ -18,7 +18,7 @@ use keel_packet::{ethernet, vxlan};
 
 use crate::support::packets::{INTRUDER, arp_request, forged_datagram, frame_sender, udp_packet};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::{SteadyLab, TestLab, spec, steadily};
+use crate::support::{FIXED_TIMERS, SteadyLab, TestLab, spec, steadily};
 
 const VICTIM: usize = 0;
 const THREADS: usize = 2;
@@ -45,7 +45,10 @@ fn on_af_xdp() -> Result<()> {
 }
 
 fn withstand(wire: Wire, floods: impl Fn(&TestLab) -> Result<()>) -> Result<()> {
-    steadily(|| TestLab::of(&Spec { wire, ..spec(3, &[])? }), |lab| expect_no_harm(lab, &floods))
+    for timers in [&[][..], &FIXED_TIMERS] {
+        steadily(|| TestLab::of(&Spec { wire, ..spec(3, timers)? }), |lab| expect_no_harm(lab, &floods))?;
+    }
+    Ok(())
 }
 
 fn expect_no_harm(lab: &SteadyLab, floods: impl Fn(&TestLab) -> Result<()>) -> Result<()> {

@@ -12,7 +12,7 @@ use nix::unistd::Pid;
 use crate::support::packets::{Injector, udp_packet};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::UdpFlow;
-use crate::support::{SteadyLab, TestLab, server, spec, steadily, subscriber};
+use crate::support::{FIXED_TIMERS, SteadyLab, TestLab, server, spec, steadily, subscriber};
 
 const NODES: usize = 3;
 /// Enough that every node owns some, backs some up, and hands some off.
@@ -27,7 +27,10 @@ fn it_sheds_packets_and_causes_no_failover() -> Result<()> {
     let allowed = sched_getaffinity(Pid::from_raw(0))?;
     let cpu = (0..CpuSet::count()).rfind(|&cpu| allowed.is_set(cpu) == Ok(true)).context("no CPU")?;
     let pinned = format!("node.cpus=[{cpu}]");
-    steadily(|| TestLab::exactly(&spec(NODES, &[&pinned])?), |lab| shed(lab, cpu))
+    for timers in [&[][..], &FIXED_TIMERS] {
+        steadily(|| TestLab::exactly(&spec(NODES, &[timers, &[&pinned]].concat())?), |lab| shed(lab, cpu))?;
+    }
+    Ok(())
 }
 
 fn shed(lab: &SteadyLab, cpu: usize) -> Result<()> {

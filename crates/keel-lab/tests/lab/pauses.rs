@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use keel_lab::system::wait;
 
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::{TestLab, spec};
+use crate::support::{FIXED_TIMERS, TestLab, spec};
 
 /// They are closest around `cluster.failure_timeout_ms` and `cluster.hold_ms`, where a node wakes mid-takeover.
 const PAUSES_MS: [u64; 9] = [10, 30, 55, 70, 100, 200, 300, 1_000, 10_000];
@@ -19,15 +19,7 @@ fn flows_survive_pauses_from_10_ms_to_10_s() -> Result<()> {
 /// The first pause cannot raise a fixed timeout, so each of the others ends in another step of a takeover.
 #[test]
 fn flows_survive_pauses_around_a_fixed_timeout() -> Result<()> {
-    const FIXED: [&str; 6] = [
-        "cluster.failure_timeout_ms=40",
-        "cluster.max_failure_timeout_ms=40",
-        "wire.bfd_interval_ms=10",
-        "wire.max_bfd_interval_ms=10",
-        "wire.bfd_min_rx_ms=10",
-        "wire.bfd_multiplier=4",
-    ];
-    survive_pauses(&FIXED, &PAUSES_MS[1..5])
+    survive_pauses(&FIXED_TIMERS, &PAUSES_MS)
 }
 
 /// Here each pause raises the timeout, so the next one meets another.

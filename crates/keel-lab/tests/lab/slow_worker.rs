@@ -13,7 +13,7 @@ use nix::unistd::Pid;
 
 use crate::monitoring::get;
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
-use crate::support::{SteadyLab, TestLab, steadily};
+use crate::support::{FIXED_TIMERS, SteadyLab, TestLab, steadily};
 
 const VICTIM: usize = 2;
 /// A round reads two sockets at least, so it then takes longer than a hung worker is given, or `cluster.hold_ms`.
@@ -21,7 +21,10 @@ const EACH_READ_TAKES: Duration = Duration::from_millis(160);
 
 #[test]
 fn a_slow_worker_is_warned_of_and_not_replaced() -> Result<()> {
-    steadily(|| TestLab::up(3, &[]), slow_a_worker_down)
+    for timers in [&[][..], &FIXED_TIMERS] {
+        steadily(|| TestLab::up(3, timers), slow_a_worker_down)?;
+    }
+    Ok(())
 }
 
 fn slow_a_worker_down(lab: &SteadyLab) -> Result<()> {

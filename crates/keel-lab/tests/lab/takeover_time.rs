@@ -15,14 +15,14 @@ const LOAD: Load = Load { tcp_streams: 0, udp_streams: 36, new_flow_every: None 
 
 /// The victim leads etcd too, so the takeover has to wait for an election.
 ///
-/// Any time in which one of the machine's CPUs was stalled is taken off. So this is exact on a quiet machine, and shows
+/// Any time in which one of the machine's CPUs was taken from all its programs is taken off. So this is exact on a quiet machine, and shows
 /// little on one whose host is busy. The simulator holds takeovers to the same limit by its own clock.
 #[test]
 fn no_flow_stops_for_over_300_ms_after_a_kill() -> Result<()> {
     let lab = TestLab::exactly(&spec(3, &[])?)?;
     let traffic = Traffic::start(&lab, LOAD)?;
     let victim = lab.cluster().wait_for_etcd_leader()?;
-    let (watch, start) = (StallWatch::start(Priority::Ordinary)?, SystemTime::now());
+    let (watch, start) = (StallWatch::start(Priority::Highest)?, SystemTime::now());
     traffic.wait_until_flowing()?;
     traffic.take_stalls();
 

@@ -18,7 +18,9 @@ use serde_json::Value;
 use crate::node_faults::{Step, strike_each_node_of};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
 use crate::support::sockets::{TcpFlow, UdpFlow, deliver, receive};
-use crate::support::{QUIET, SteadyLab, TWO_COPIES, TestLab, server, spec, steadily, subscriber};
+use crate::support::{
+    FIXED_TIMERS, QUIET, SteadyLab, TWO_COPIES, TestLab, server, spec, steadily, subscriber,
+};
 
 const ONE_INTERFACE: &str = "wire.outside.interface=inside";
 
@@ -165,10 +167,11 @@ fn what_a_dead_link_did_not_send_never_leaves() -> Result<()> {
 /// Long rounds limit what a worker takes from one queue, however fast the machine, and BFD is made to share it.
 #[test]
 fn a_flood_is_shed_and_does_not_look_like_death() -> Result<()> {
-    steadily(
-        || TestLab::exactly(&Spec { wire: Wire::Xdp, ..spec(3, &["node.round_us=5000"])? }),
-        shed_a_flood,
-    )
+    for timers in [&[][..], &FIXED_TIMERS] {
+        let settings = [timers, &["node.round_us=5000"]].concat();
+        steadily(|| TestLab::exactly(&Spec { wire: Wire::Xdp, ..spec(3, &settings)? }), shed_a_flood)?;
+    }
+    Ok(())
 }
 
 fn shed_a_flood(lab: &SteadyLab) -> Result<()> {

@@ -168,9 +168,7 @@ fn what_a_hung_collector_has_not_read_outlasts_the_loss_of_the_nodes_disk() {
     *peer.view.contacts.lock().unwrap() = contacts(&members(), 1, &[0]);
     let reader = std::thread::spawn(|| expect_received(collector, event(1)));
     while !reader.is_finished() {
-        for it in [&node, &peer] {
-            runtime().block_on(it.stand_in.look(&it.view));
-        }
+        runtime().block_on(peer.stand_in.look(&peer.view));
         std::thread::sleep(GATHER);
     }
     reader.join().unwrap();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keel_cluster::Routers;
 use keel_packet::arp::{Arp, Operation};
-use keel_packet::bfd::{Control, Permit, Session, State};
+use keel_packet::bfd::{Control, Echo, Permit, Session, State};
 use keel_packet::{Mac, ethernet, vxlan};
 use keel_state::{Side, Time};
 
@@ -135,6 +135,23 @@ fn a_discriminator_that_went_to_an_impostor_is_of_no_use_later() {
     rig.is_cut = true;
     rig.run(1);
     assert_eq!((rig.hops[0].mac, rig.hops[0].up), (Some(ROUTER), true));
+}
+
+/// Whoever can watch the node's link sees the discriminator. With `u64::MAX` it claims to carry every shard.
+#[test]
+#[should_panic = "a beacon was taken from a host with no key"]
+fn open_bug_a_beacon_is_taken_only_from_a_node() {
+    let mut rig = Rig::new();
+    rig.run(2000);
+    let (.., seen) = rig.sent.iter().rev().find_map(|(.., payload)| Control::parse_ip(payload)).unwrap();
+    let (from, to) = ([192, 0, 2, 99].into(), rig.wire.inside.address);
+    let (discriminator, len) = (seen.my_discriminator, Echo::SHORTEST);
+    let payload = Echo { from, to, discriminator, number: u64::MAX, len }.to_ip(254);
+    rig.node.handle(
+        rig.now,
+        &LinkFrame { side: Side::Inside, source: THIEF, ether_type: ethernet::IPV4, payload },
+    );
+    assert_eq!(rig.node.take_beacons().count(), 0, "a beacon was taken from a host with no key");
 }
 
 #[test]

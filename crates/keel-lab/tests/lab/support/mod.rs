@@ -30,6 +30,7 @@ use nix::unistd::Pid;
 
 pub use self::steady::{SteadyLab, steadily};
 pub use self::turn::Turn;
+pub use self::variation::FIXED_TIMERS;
 
 pub const KEEL_LAB: &str = env!("CARGO_BIN_EXE_keel-lab");
 /// The default table would take gigabytes for each lab.

@@ -25,6 +25,16 @@ const STRICT_TIMERS: usize = 2;
 /// floods, which either would make easier.
 const CALM_TESTS: [&str; 4] = ["flow_listing", "settings", "start_up_errors", "untrusted_senders"];
 
+/// Timers that adapt would hide a load that made heartbeats or BFD ever later. So tests of load run with these too.
+pub const FIXED_TIMERS: [&str; 6] = [
+    "cluster.failure_timeout_ms=40",
+    "cluster.max_failure_timeout_ms=40",
+    "wire.bfd_interval_ms=10",
+    "wire.max_bfd_interval_ms=10",
+    "wire.bfd_min_rx_ms=10",
+    "wire.bfd_multiplier=4",
+];
+
 /// `spec` with this test's variation beneath its own settings.
 pub fn vary(spec: &Spec) -> Result<Spec> {
     let test = thread::current().name().context("start the lab on the test's own thread")?.to_owned();

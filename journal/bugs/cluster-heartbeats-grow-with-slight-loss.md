@@ -1,0 +1,16 @@
+# cluster-heartbeats-grow-with-slight-loss
+
+## How it showed
+Once the fixes for paths and for the ping test were merged, `what_a_node_sends_and_a_crash_writes_does_not_grow_with_the_cluster` failed. A node sent 2,136 heartbeats a second among 60, and 1,420 among 20. Before those fixes it was 1,981 and 1,432.
+
+## Cause
+Every change of a path's grade was sent at once to all close peers, and each answered. On a network with a little loss, some path among many is always going from sound to lossy or back. The fixes had added more questions and answers on top of those.
+
+## Fix
+A change between sound and lossy waits for the next beat. The node at the path's other end is still told at once in a large cluster, and so is everyone of any worse grade.
+
+## Test
+That one, unchanged, in `keel-sim`. The figures are now 1,864 and 1,351.
+
+## Cost
+A detour round a loss of 1 to 4% begins up to one heartbeat later.
