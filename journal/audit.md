@@ -253,8 +253,8 @@ One run of the lab's tests at `e966569` shared a machine with a build, while its
 So stalls of the machine, longer than those tests' fixed 40 ms, are the likely cause; that was not shown. They had passed at `0bb501d` under as much load. Nothing in them was changed.
 
 ## The check after the fixes to paths, partitions and the log
-This was independent. It had 34 labs, 1795280218 episodes and 31 M packets, of which the client missed none. Fixes were still being made, so it ran on five commits, of which `6ec0b18` is the last.
-**No run broke one of the six promises, and `audit/run --selftest` passed whole for the first time**, on `6ec0b18`. One breach was Keel's, on the first of those commits. The others were the checker's.
+This was independent. It had 39 labs, 284 episodes and 37 M packets, of which the client missed none. Fixes were still being made, so it ran on five commits, of which `6ec0b18` is the last.
+**No run broke one of the six promises, and `audit/run --selftest` passed whole for the first time**, on `6ec0b18`. Two breaches were Keel's, and **one of them is open**. The others were the checker's.
 
 Two or three labs shared 8 CPUs with other work. Where the client stalled hundreds of times, the results that depend on time are weak, and little or nothing was judged "when all is well".
 
@@ -262,18 +262,19 @@ Two or three labs shared 8 CPUs with other work. Where the client stalled hundre
 
 | Promise | What happened | Whose |
 |---|---|---|
+| K1, in `split_with_etcd_on_both_sides` on `6ec0b18` | 4,034 ms, the whole partition, where 2 s are allowed. Two nodes left the routes after 164 ms, and a third of all packets were lost. They then held 8 of 24 shards: 4 that were wholly theirs, and 4 torn ones that they took, since they too reached etcd. The status said `partitioned`, and no flow was lost | **Keel's, and open.** No fix was tried, and it has no test but this episode. The two earlier runs gave 1.4 s, but after the judge had taken off very many stalls of the client, so they show nothing |
 | W3, in `routers_come_and_go` on `897fc23` | 354 ms. The node missed its routers after 135 ms, waited 80 more, and took about 120 to hand its shards over, on an overloaded machine | **Keel's.** `e2be89a` had already cut that wait to 50 ms. The episode then took 194 and 187 ms, and `lost_routers` 78 to 292 |
 | L1, in `votes` | An event was on no disk 11.2 s after the last fault. It was made 3.5 s after that fault, as its shard moved back, and was reported again 8 s later, which is within its own ten | The checker's, which counted from the fault |
 | L1, in `upkeep` and `strain` on `897fc23` | The same check, at 14.5 and 10.1 s. One reading of the larger log takes 2 s, and was counted too. By the order of the files' lines, the latest events came 8 s after their dates | The checker's. The L1 that the last check could not trace may be the same; its record is gone |
 | W, in `partner_of_frozen_main_dies` | 4 s. The partner died 1.5 s into the hang, so three shards' only copy was on the hung node. They were closed, the status said so, and they opened with their flows when it woke | The new episode's limit, since G13 allows this. It is now two episodes, and a death after 3.5 s is held to 300 ms |
 | W, in `path_turns_slow` | 603 ms, on a path that was delayed by 600. Four packets of the flow were on that path, and later ones went round it. No flow had over 112 ms between arrivals | The judge's, which waited for the overtaken packet. The same record now gives 91 ms |
-| Seven, in `upkeep` on `6ec0b18` | The checker started etcd's members before the killed ones had let go of their ports. They exited, so the next crash stalled 12 shards to the end, with their events | The checker's. Once it waited for the ports, the same seed had no breach |
+| Seven, in `upkeep` on `6ec0b18` | The checker started etcd's members before the killed ones had let go of their ports. They exited, so the next crash stalled 12 shards to the end, with their events, and 12 real TCP connections timed out after 45 s | The checker's. Once it waited for the ports, the same seed had no breach |
 
 ### What held, but narrowly
 - **A frozen worker cost 287, 302 and 318 ms** (and once 153), which passes only because the judge allows for the 20 ms between a flow's packets.
 - **A planned move can delay an event of the block log by 8 s**, since its report is lost and is repeated only then. If the repeat met another move, it would be late. That was not seen.
 - **A packet that is handed off over a slow path is forwarded when it comes.** That was 0.6 s here. No delay of over a second, which is G10's bound, was tried.
-- A partition with whole shards on both sides stops those of one side until it is mended, as [network.md](../docs/network.md#partitions) says. No limit is set for it.
+- A partition with whole shards on both sides stops those of one side until it is mended, as [network.md](../docs/network.md#partitions) says. The new episodes set no limit for it, but one of `defects` does: see above.
 
 ### The changes to the checker
 The earlier changes were read against the first checker. The client's and the selftest's lose nothing that a NAT could be held to. Two others were not right:
@@ -296,37 +297,42 @@ The third had only the changes to etcd's start and to the plant for **silence**,
 
 | Commit | Arguments | Seed | Episodes | Packets | The client's stalls | Time that the host took | Breaches |
 |---|---|---|---|---|---|---|---|
-| `897fc23` | `calendars` | 1072975916 | 50806828 | 793,268 | 786 | 11% |  |
-| `897fc23` | `upkeep` | 1966108336 | 50794691 | 637,936 | 746 | 11% | L1 1 |
-| `897fc23` | `paths` | 774205409 | 51487597 | 927,306 | 330 | 14% | W 1 |
+| `897fc23` | `calendars` | 1072975916 | 4 | 793,268 | 786 | 11% |  |
+| `897fc23` | `upkeep` | 1966108336 | 7 | 637,936 | 746 | 11% | L1 1 |
+| `897fc23` | `paths` | 774205409 | 10 | 927,306 | 330 | 14% | W 1 |
 | `897fc23` | `strain` | 902545244 | 9 | 1,189,586 | 775 | 14% | L1 1, W 1 |
 | `8116e32` | `defects` | 1978420582 | 11 | 1,230,595 | 1,605 | 15% |  |
-| `8116e32` | `takeover` | 1762378215 | 53463710 | 465,597 | 868 | 15% |  |
-| `8116e32` | `zones` | 1752258602 | 54107691 | 558,977 | 801 | 14% |  |
-| `8116e32` | `overlap` | 310298387 | 54574815 | 704,474 | 351 | 15% |  |
-| `8116e32` | `hairpins` | 1226166689 | 54903660 | 634,945 | 644 | 16% |  |
-| `8116e32` | `votes` | 2023734247 | 54902289 | 394,422 | 365 | 16% | L1 1 |
-| `8116e32` | `disks` | 828563626 | 55041714 | 284,755 | 168 | 17% |  |
-| `8116e32` | `tight` | 755504087 | 55174142 | 935,973 | 763 | 20% |  |
-| `8116e32` | `xdp` | 2100947870 | 55221801 | 748,582 | 889 | 20% |  |
-| `8116e32` | `three` | 1516528136 | 55403977 | 603,687 | 554 | 16% |  |
-| `8116e32` | `io` | 1047896042 | 55492807 | 825,760 | 514 | 16% |  |
-| `8116e32` | `direct` | 1511204008 | 55639776 | 680,460 | 286 | 15% |  |
-| `a02512f` | `paths` | 1659897000 | 56137927 | 860,606 | 956 | 17% |  |
-| `a02512f` | `takeover`, by the first checker | 1728514940 | 56182845 | 534,476 | 714 | 17% |  |
-| `a02512f` | `strain` | 14605657 | 56576712 | 1,069,143 | 1,677 | 14% |  |
-| `a02512f` | `defects`, by the first checker | 946575027 | 56910405 | 1,129,609 | 1,587 | 6% |  |
-| `a02512f` | `upkeep` | 1290703423 | 57034438 | 1,018,335 | 537 | 6% |  |
-| `a02512f` | `calendars` | 1159838633 | 57322152 | 1,542,259 | 63 | 1% |  |
-| `2c148ae` | `tight` | 1335597293 | 57477632 | 1,433,039 | 3 | 0% |  |
-| `6ec0b18` | `strain` | 1172522009 | 57724811 | 1,644,922 | 625 | 0% |  |
-| `6ec0b18` | `upkeep` | 1937704310 | 57870034 | 2,012,169 | 503 | 0% | B3 12, U1 1, L1 8, L2 1, L3 72, E2 1, W 1 |
-| `6ec0b18` | `zones --episodes zones,uneven_split,even_split,lost_routers,splits --seconds 60` | 162249899 | 57979766 | 1,006,248 | 131 | 0% |  |
-| `6ec0b18` | `paths` | 1023042743 | 58131274 | 976,514 | 0 | 0% | W 1 |
-| `6ec0b18` | `upkeep` | 1937704310 | 58290108 | 1,036,713 | 125 | 0% |  |
-| `6ec0b18` | `takeover --episodes server,planned,no_tcp,hung_log_disk --seconds 0` | 1623307783 | 58325068 | 1,888,327 | 61 | 0% |  |
-| `6ec0b18` | `zones --episodes zone_cut_off,lost_routers --seconds 25` | 128105866 | 58382327 | 444,943 | 73 | 0% |  |
-| `6ec0b18` | `votes` | 984852474 | 58435062 | 533,802 | 19 | 0% |  |
-| `6ec0b18` | `disks` | 1602783728 | 58444502 | 297,335 | 8 | 0% |  |
-| `6ec0b18` | `tight` | 1683616402 | 58516208 | 1,337,305 | 145 | 0% |  |
-| `6ec0b18` | `overlap` | 198543739 | 58523429 | 874,189 | 96 | 0% |  |
+| `8116e32` | `takeover` | 1762378215 | 8 | 465,597 | 868 | 15% |  |
+| `8116e32` | `zones` | 1752258602 | 7 | 558,977 | 801 | 14% |  |
+| `8116e32` | `overlap` | 310298387 | 7 | 704,474 | 351 | 15% |  |
+| `8116e32` | `hairpins` | 1226166689 | 8 | 634,945 | 644 | 16% |  |
+| `8116e32` | `votes` | 2023734247 | 1 | 394,422 | 365 | 16% | L1 1 |
+| `8116e32` | `disks` | 828563626 | 2 | 284,755 | 168 | 17% |  |
+| `8116e32` | `tight` | 755504087 | 4 | 935,973 | 763 | 20% |  |
+| `8116e32` | `xdp` | 2100947870 | 7 | 748,582 | 889 | 20% |  |
+| `8116e32` | `three` | 1516528136 | 6 | 603,687 | 554 | 16% |  |
+| `8116e32` | `io` | 1047896042 | 6 | 825,760 | 514 | 16% |  |
+| `8116e32` | `direct` | 1511204008 | 10 | 680,460 | 286 | 15% |  |
+| `a02512f` | `paths` | 1659897000 | 10 | 860,606 | 956 | 17% |  |
+| `a02512f` | `takeover`, by the first checker | 1728514940 | 9 | 534,476 | 714 | 17% |  |
+| `a02512f` | `strain` | 14605657 | 10 | 1,069,143 | 1,677 | 14% |  |
+| `a02512f` | `defects`, by the first checker | 946575027 | 10 | 1,129,609 | 1,587 | 6% |  |
+| `a02512f` | `upkeep` | 1290703423 | 7 | 1,018,335 | 537 | 6% |  |
+| `a02512f` | `calendars` | 1159838633 | 4 | 1,542,259 | 63 | 1% |  |
+| `2c148ae` | `tight` | 1335597293 | 9 | 1,433,039 | 3 | 0% |  |
+| `6ec0b18` | `strain` | 1172522009 | 10 | 1,644,922 | 625 | 0% |  |
+| `6ec0b18` | `upkeep` | 1937704310 | 1 | 2,012,169 | 503 | 0% | B3 12, U1 1, L1 8, L2 1, L3 72, E2 1, W 1 |
+| `6ec0b18` | `zones --episodes zones,uneven_split,even_split,lost_routers,splits --seconds 60` | 162249899 | 5 | 1,006,248 | 131 | 0% |  |
+| `6ec0b18` | `paths` | 1023042743 | 10 | 976,514 | 0 | 0% | W 1 |
+| `6ec0b18` | `upkeep` | 1937704310 | 7 | 1,036,713 | 125 | 0% |  |
+| `6ec0b18` | `takeover --episodes server,planned,no_tcp,hung_log_disk --seconds 0` | 1623307783 | 20 | 1,888,327 | 61 | 0% |  |
+| `6ec0b18` | `zones --episodes zone_cut_off,lost_routers --seconds 25` | 128105866 | 5 | 444,943 | 73 | 0% |  |
+| `6ec0b18` | `votes` | 984852474 | 1 | 533,802 | 19 | 0% |  |
+| `6ec0b18` | `disks` | 1602783728 | 2 | 297,335 | 8 | 0% |  |
+| `6ec0b18` | `tight` | 1683616402 | 5 | 1,337,305 | 145 | 0% |  |
+| `6ec0b18` | `overlap` | 198543739 | 8 | 874,189 | 96 | 0% |  |
+| `6ec0b18` | `defects` | 1766820310 | 11 | 1,699,964 | 124 | 0% | W 1 |
+| `6ec0b18` | `xdp` | 52746196 | 8 | 1,006,355 | 65 | 0% |  |
+| `6ec0b18` | `hairpins` | 1819894035 | 8 | 844,487 | 94 | 0% |  |
+| `6ec0b18` | `three` | 2068624065 | 7 | 854,834 | 14 | 0% |  |
+| `6ec0b18` | `io` | 760150466 | 10 | 918,596 | 13 | 0% |  |
