@@ -14,3 +14,8 @@ That one, unchanged, in `keel-sim`. The figures are now 1,864 and 1,351.
 
 ## Cost
 A detour round a loss of 1 to 4% begins up to one heartbeat later.
+
+## A test that was replaced
+The fix shifts every simulated history, and `on_noisy_machines_adaptive_timers_fail_over_less_than_the_floor_would_and_in_time` then failed. It asked for under half as many false failovers with adaptive timers as with fixed ones, in one run of each: it had 2 and 5, and then 2 and 4.
+So few events cannot show a ratio. Over seeds 0 to 5 they were 6 and 24 before the fix, and 5 and 27 after, and seed 4, with 1 and 1, would have failed the old test before the fix too.
+It now asks for the same ratio of the sums over those seeds, and holds the faults of all six to 300 ms, where it held those of one.

@@ -226,3 +226,34 @@ fn open_bug_a_third_node_that_only_a_backup_without_routers_reaches_is_no_holder
     cluster.run(5000);
     assert!(entries(&cluster).all(|entry| entry.backups.len() == 2), "packets leave on two nodes only");
 }
+
+/// The odd zone falls silent, node 3 first. So for a moment node 1 is in contact and yet passed over. That must not make it
+/// the backup that is one too many, whose copy is let go.
+#[test]
+fn a_surplus_backup_is_never_the_only_one_in_another_zone() {
+    for silent_ms in (120..160).step_by(4) {
+        let mut cluster = Cluster::with_timeout(12, 2, 24, Some(2), 150);
+        (cluster.dead, cluster.unanswered) = (vec![3], Some(0));
+        cluster.run(10);
+        cluster.dead = (1..12).step_by(2).collect();
+        cluster.run(silent_ms);
+        for (shard, stored) in (0..).map(keel_state::ShardId).zip(cluster.map.iter_mut().flatten()) {
+            (stored.epoch, stored.owner, stored.backups) =
+                (stored.epoch.next(), member(0), vec![member(2), member(1)]);
+            cluster.nodes.iter_mut().for_each(|node| node.handle_entry(cluster.now, shard, stored));
+        }
+        cluster.unanswered = None;
+        let spans_zones = |entry: &keel_state::Entry| entry.holders().any(|it| it.node.index() % 2 == 1);
+        for _ in 0..100 {
+            let before = cluster.map.clone();
+            cluster.run(1);
+            for (old, new) in before.iter().flatten().zip(cluster.map.iter().flatten()) {
+                let is_narrowed = spans_zones(old) && !spans_zones(new);
+                assert!(
+                    !is_narrowed || new.cause.is_failover(),
+                    "after {silent_ms} ms: {old:?} became {new:?}"
+                );
+            }
+        }
+    }
+}

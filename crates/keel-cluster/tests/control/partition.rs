@@ -253,3 +253,17 @@ fn open_bug_the_lighter_side_leaves_though_no_router_carries_beacons() {
     cut(&mut cluster, &[&[0, 1], &[2, 3]], Store::With(&[0, 1]));
     assert_eq!(in_routes(&cluster), [0, 1], "both sides stay");
 }
+
+/// Each side takes such shards before it knows which is the lighter.
+#[test]
+#[should_panic = "the side that left has taken shards"]
+fn open_bug_the_side_that_stays_gets_every_shard_that_it_had_a_copy_of() {
+    for (one, other) in [([0, 1], [2, 3]), ([0, 2], [1, 3]), ([0, 3], [1, 2])] {
+        let mut cluster = Cluster::new(4, 2, 24);
+        let before = [&one, &other].map(|side| carried_by(&cluster, side));
+        cut(&mut cluster, &[&one, &other], Store::WithAll);
+        cluster.run(2000);
+        let (left, had) = if in_routes(&cluster) == one { (other, before[1]) } else { (one, before[0]) };
+        assert_eq!(carried_by(&cluster, &left), had, "the side that left has taken shards");
+    }
+}

@@ -174,14 +174,19 @@ fn a_node_with_slower_timers_gets_its_shards_and_keeps_them() {
     });
 }
 
+/// One run has only a handful of false failovers, so the ratio is of their sum over several.
 #[test]
 fn on_noisy_machines_adaptive_timers_fail_over_less_than_the_floor_would_and_in_time() {
-    let trial = Trial { nodes: 12, noisy: true, seconds: 60, faults: 2, ..QUIET };
-    let (adaptive, fixed) = rayon::join(
-        || detection(trial).unwrap(),
-        || detection(Trial { timeout: [FLOOR; 2], faults: 0, ..trial }).unwrap(),
-    );
-    assert!(2 * adaptive.false_failovers < fixed.false_failovers, "{adaptive:?} {fixed:?}");
-    let mut times = [&adaptive.crash_ms, &adaptive.deaf_ms, &adaptive.cut_ms].into_iter().flatten();
+    let run = |seed| {
+        let trial = Trial { seed, nodes: 12, noisy: true, seconds: 60, faults: 2, ..QUIET };
+        rayon::join(
+            || detection(trial).unwrap(),
+            || detection(Trial { timeout: [FLOOR; 2], faults: 0, ..trial }).unwrap(),
+        )
+    };
+    let (adaptive, fixed): (Vec<_>, Vec<_>) = (0..6).into_par_iter().map(run).unzip();
+    let false_failovers = |runs: &[Detection]| runs.iter().map(|it| it.false_failovers).sum::<usize>();
+    assert!(2 * false_failovers(&adaptive) < false_failovers(&fixed), "{adaptive:?} {fixed:?}");
+    let mut times = adaptive.iter().flat_map(|it| [&it.crash_ms, &it.deaf_ms, &it.cut_ms]).flatten();
     assert!(times.all(|&time| time < 300), "{adaptive:?}");
 }
