@@ -30,6 +30,8 @@ held for up to 0.5 s. Each SYN and SYN-ACK had nearly three late copies, up to 4
 - A late segment from inside of a connection that both ends had forgotten keeps the flow for that one's timeout, though its successor closes.
 - If `nat.bypass` has changed for such a flow, its next connection costs one SYN retransmission. A new class of record makes the format 11.
 
+By `make record-count`, the average packet went from 2,221 instructions to 2,328 with all the fixes that came with this one. About 23 of those are the check of a backup's records, and most of the rest is TCP's.
+
 ## Independent check
 The lab's comparison with conntrack and its forged segments pass. All eight ordinary tests that `tcp_late::` then had fail against the old code.
 By reading, a former connection is not listed, counted as a flow, judged by a policy or charged a port, and it ends with its flow; the rig compares it with the backup's and takes over with it.

@@ -17,6 +17,8 @@ Such a segment counts as in order if its receiver would take its acknowledgement
 **It gives back part of the earlier fix.** Straddling data with a good acknowledgement and an old timestamp is ignored by its receiver and believed by Keel. To tell that apart takes timestamps, for which a flow's record has no room.
 The bug that is mended here needed no attacker, so it is the worse. The other is in docs/known-defects.md, with a test that is expected to fail. Segments in order cost no more.
 
+By `make record-count`, the average packet went from 2,221 instructions to 2,328 with all the fixes that came with this one. About 23 of those are the check of a backup's records, and most of the rest is TCP's.
+
 ## Independent check
 - **Held:** G5 in every lab that [checked it](../audit.md#the-check-of-the-last-fixes). By reading, a blind forger gains nothing: the range of acknowledgements stays at 65,535 whatever window it advertises.
 - **Found, and open:** a true retransmission is still doubted if its acknowledgement lags by more than that, as amid a fast upload. With 65,000 bytes on their way the RST ends the connection, and with 66,000 it does not
