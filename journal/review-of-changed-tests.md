@@ -72,3 +72,34 @@ The peer that keeps a batch is not chosen by `are_apart`. If the first does not 
 - The collector's two-node test and `the_shard_of_a_node_without_tcp_goes_on_giving_blocks` were tightened as asked.
 - `takeover_time` no longer takes off stalls that Keel's own load causes. It still takes off all that the host causes, so it shows little on a busy one. It is a new test, and replaces none.
 - The forged beacon and the batch that no peer keeps are **open**, with no fix tried yet, and are in [the known defects](../docs/known-defects.md). `HEARTBEATS_IN_HOLD` is still 4.
+
+## A second independent check, by reading
+At `b8820c8`. Nothing was built or run, and the journals' figures were taken on trust.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `on_noisy_machines_adaptive_timers_…` | Yes. Counts of 2 and 5 cannot show a ratio, and seed 4 failed it before the fix | Yes. The ratio and the workload are the same, the seeds run on from the old one, and six runs are held to 300 ms. One seed alone may now miss the ratio |
+| `floods`, `overload`, `slow_worker`, `xdp`, `pauses` in `b4c002b` | Too lax | Yes. They run in full with both kinds of timers |
+| The hung collector, and the node without TCP | Too lax | Stricter. The second would still miss a shard that left and came back |
+| `takeover_time` | Too lax | Stricter, but it still takes off the stalls of all CPUs, and not only the longest |
+| The audit's **prompt** | Yes. It gave an event that was made after the fault less than L1's ten seconds | Yes, for L1. Older events get 10 s where they had 11, and any hole that is left fails. As before it sees only holes, on all disks together, once the load has ended. The plant does not try `wait_for_log` |
+| Outages while a path is delayed | Yes. It counted time in which the flow's later packets were arriving | Yes, for outages: the first arrival ends one, as it does after a loss. In those episodes only **fresh** now limits an overtaken packet, even if Keel held it |
+| The plant for **silence** | Yes. Its 10 ms could hold no packet of that shard | Yes. The judge is the same, and the breach is a single packet |
+| `partner_of_frozen_main_dies`, split in two | In part. No promise gives 3 s for two faults, but what it met is a known defect | **No**: see below |
+
+**The split episode.** A death after 3.5 s is held to 300 ms, which is new and stricter. But one in the first 2.5 s now has no limit at all, even for shards that the two nodes do not share, and the faults are held for 3 s where it was 4.
+The stall that it found is `open_bug_a_node_that_cannot_write_has_others_write_its_failovers`, so the audit now passes over an open bug.
+
+*Remedy:* give `partner_of_frozen_main_dies_at_once` its 4 s and its limit of 3 s again, and move it to `defects`, where a breach is expected.
+
+### The two fixes
+**Slight loss waits for the next beat.** No detour was found that is more than one heartbeat later than it was. Any change to or from a grade below `Lossy` still goes at once. But [its journal](bugs/cluster-heartbeats-grow-with-slight-loss.md) is wrong in two things:
+- The node at the path's other end is *not* told at once in a large cluster. `beat` returns early unless there is news or an answer is due, and does not look at `questions_due`. So that node waits for the next beat too.
+- A path that is slow, and not yet dead, is also graded `Lossy`. So its detour waits too, which the cost leaves out.
+
+**No surplus in another zone.** No drain or move was found that never ends. A draining backup never covers, and at most one backup does. One that covers is unwanted only while it is missing, which ends when it is heard or lost.
+
+A narrow way to the old bug is left. Let the other zone have two backups, one missing and one draining, and the owner's zone have enough holders. If the missing one is listed first, it is dropped because the draining one spans the zones, and then the draining one is dropped too.
+The shard keeps its number of copies, but in one zone, until `cover` finds it another.
+
+*Remedy:* in `covers`, leave draining backups out of the other holders. That also changes the count in `would_cover`, so it needs a test.
