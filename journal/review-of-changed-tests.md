@@ -103,3 +103,5 @@ A narrow way to the old bug is left. Let the other zone have two backups, one mi
 The shard keeps its number of copies, but in one zone, until `cover` finds it another.
 
 *Remedy:* in `covers`, leave draining backups out of the other holders. That also changes the count in `would_cover`, so it needs a test.
+
+After that check, `partner_of_frozen_main_dies_at_once` has its limit of 3 s and its hold of 4 s again, and is among the `defects`.

@@ -7,13 +7,13 @@ Once the fixes for paths and for the ping test were merged, `what_a_node_sends_a
 Every change of a path's grade was sent at once to all close peers, and each answered. On a network with a little loss, some path among many is always going from sound to lossy or back. The fixes had added more questions and answers on top of those.
 
 ## Fix
-A change between sound and lossy waits for the next beat. The node at the path's other end is still told at once in a large cluster, and so is everyone of any worse grade.
+A change between sound and lossy waits for the next beat. The node at the path's other end is told at that beat, whoever's turn it is. Any worse grade is still news at once.
 
 ## Test
 That one, unchanged, in `keel-sim`. The figures are now 1,864 and 1,351.
 
 ## Cost
-A detour round a loss of 1 to 4% begins up to one heartbeat later.
+A detour round a loss of 1 to 4%, or round a path that is merely slow, begins up to one heartbeat later.
 
 ## A test that was replaced
 The fix shifts every simulated history, and `on_noisy_machines_adaptive_timers_fail_over_less_than_the_floor_would_and_in_time` then failed. It asked for under half as many false failovers with adaptive timers as with fixed ones, in one run of each: it had 2 and 5, and then 2 and 4.

@@ -15,3 +15,6 @@ A backup is no surplus if the shard would be in one zone without it, unless it i
 
 ## Cost
 The shard keeps its extra backup until that node is heard or given up.
+
+## Independent check
+By reading. It found no move or drain that never ends, and one narrow way to the same bug, which is in [the known defects](../../docs/known-defects.md).
