@@ -25,6 +25,8 @@ pub struct Cluster {
     pub withdrew: BTreeSet<usize>,
     /// Nodes that no beacon reaches.
     pub without_beacons: Vec<usize>,
+    /// Those that were sent to them: from whom, and to whom.
+    pub withheld_beacons: Vec<(usize, usize, Beacon)>,
     /// Nodes take turns among this many.
     zones: Option<usize>,
     /// Whether nodes that ask for a placement are still waiting for it.
@@ -78,6 +80,7 @@ impl Cluster {
             writers: None,
             withdrew: BTreeSet::new(),
             without_beacons: Vec::new(),
+            withheld_beacons: Vec::new(),
             zones,
             placement_is_slow: false,
             not_watching: Vec::new(),
@@ -147,8 +150,10 @@ impl Cluster {
                 }
             }
             Action::Beacon(to, _, beacon) if !self.without_beacons.contains(&to.node.index()) => {
-                self.nodes[to.node.index()].handle_beacon(self.now, Beacon::from_bits(beacon.to_bits()))
+                let beacon = Beacon::decode(&beacon.encode()).unwrap();
+                self.nodes[to.node.index()].handle_beacon(self.now, member(node), beacon)
             }
+            Action::Beacon(to, _, beacon) => self.withheld_beacons.push((node, to.node.index(), beacon)),
             Action::Adopt(shard, entry) => self.report(node, shard, &entry),
             Action::Place(layout) if !self.placement_is_slow => {
                 self.nodes[node].handle_placement(self.now, Placement::new(layout, self.map.len()))

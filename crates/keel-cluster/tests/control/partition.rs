@@ -234,6 +234,23 @@ fn a_node_that_no_beacon_reaches_leaves_with_its_side() {
     assert_eq!(in_routes(&cluster), [0, 1]);
 }
 
+/// They are genuine, and their receivers have not seen them, so no seal keeps them out.
+#[test]
+fn beacons_that_were_held_back_do_not_keep_the_survivors_out() {
+    let mut cluster = Cluster::new(4, 2, 24);
+    cut(&mut cluster, &[&[0, 1], &[2, 3]], Store::With(&[0, 1]));
+    cluster.without_beacons = vec![2, 3];
+    cluster.run(1000);
+    cluster.dead = vec![0, 1];
+    let withheld = std::mem::take(&mut cluster.withheld_beacons);
+    assert!(withheld.len() > 300);
+    for (from, to, beacon) in withheld {
+        cluster.nodes[to].handle_beacon(cluster.now, keel_state::testing::member(from), beacon);
+        cluster.run(5);
+        assert!(in_routes(&cluster).ends_with(&[2, 3]), "they left for the dead");
+    }
+}
+
 /// Relays join its ends, so it is one side.
 #[test]
 fn nobody_leaves_a_line_of_nodes() {

@@ -126,7 +126,9 @@ impl Router {
         if frame.ether_type != ethernet::ARP {
             if let Some(echo) = Echo::parse_ip(frame.payload).filter(|echo| echo.len >= Echo::SHORTEST) {
                 let to = self.next_hops[next_hop(echo.to)?].found?;
-                self.send(&self.setup.networks[side], to, ethernet::IPV4, &echo.to_ip(RETURNED_TTL));
+                let mut packet = echo.to_ip(RETURNED_TTL);
+                packet[Echo::SHORTEST.into()..].copy_from_slice(echo.padding(frame.payload)?);
+                self.send(&self.setup.networks[side], to, ethernet::IPV4, &packet);
                 return Some(());
             }
             let (source, _, control) = Control::parse_ip(frame.payload)?;

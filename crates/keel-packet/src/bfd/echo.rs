@@ -1,6 +1,6 @@
 //! The echo packet (RFC 5881, section 4): one that a node addresses to itself, and that a router forwards straight back.
 //!
-//! One that is addressed to another node of that router's is a beacon.
+//! One that is addressed to another node of that router's is a beacon, and has a sealed message in place of the padding.
 
 use std::net::Ipv4Addr;
 
@@ -34,7 +34,7 @@ pub struct Echo {
     pub to: Ipv4Addr,
     /// The receiver's name for its session with the router.
     pub discriminator: u32,
-    /// Which of that session's echoes it is, or what a beacon says.
+    /// Which of that session's echoes it is.
     pub number: u64,
     /// Of the whole IP packet, which is padded with zeros.
     pub len: u16,
@@ -55,6 +55,11 @@ impl Echo {
             number: number.get(),
             len: ip.total_len.get(),
         })
+    }
+
+    /// The padding of the `packet` that this was read from, unless some has been cut off.
+    pub fn padding<'a>(&self, packet: &'a [u8]) -> Option<&'a [u8]> {
+        packet.get(Self::SHORTEST.into()..self.len.into())
     }
 
     /// The whole IPv4 packet. Its source port goes by its number, so that echoes take every member of a link bundle,

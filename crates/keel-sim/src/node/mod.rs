@@ -31,7 +31,7 @@ pub enum Input {
     /// The deadline that the thread asked to be woken at.
     Timer(Nanos),
     Heartbeat(Member, Vec<u8>),
-    Beacon(keel_cluster::Beacon),
+    Beacon(Member, keel_cluster::Beacon),
     Etcd(News),
     Report(Report),
     Paths(PathReport),

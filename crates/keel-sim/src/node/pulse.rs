@@ -34,7 +34,7 @@ impl World {
         let mut met = Vec::new();
         match input {
             Input::Heartbeat(from, bytes) => process.unread.push((from, bytes)),
-            Input::Beacon(beacon) => control.handle_beacon(now, beacon),
+            Input::Beacon(from, beacon) => control.handle_beacon(now, from, beacon),
             Input::Placement(placement) => control.handle_placement(now, placement),
             Input::Report(report) => control.handle_report(now, report),
             Input::Paths(report) => control.handle_path_report(now, &report),
@@ -90,8 +90,11 @@ impl World {
             Action::Send(to, bytes) => {
                 return self.transmit(member, to, None, Input::Heartbeat(member, bytes));
             }
-            Action::Beacon(to, _, beacon) if !self.network.unrouted.contains(&to.node.index()) => {
-                return self.schedule(THROUGH_A_ROUTER, Event::Input(to, None, Input::Beacon(beacon)));
+            Action::Beacon(to, _, beacon)
+                if ![member, to].iter().any(|it| self.network.unrouted.contains(&it.node.index())) =>
+            {
+                return self
+                    .schedule(THROUGH_A_ROUTER, Event::Input(to, None, Input::Beacon(member, beacon)));
             }
             Action::Record(verdict) if verdict.was.in_contact() && !verdict.health.in_contact() => {
                 let timeout = self.running(member).control.timers().timeout();

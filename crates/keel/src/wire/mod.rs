@@ -3,6 +3,7 @@
 //! Workers have an [`Ingress`] and an [`Egress`]. ARP and BFD belong to [`Neighbours`], on a thread and sockets
 //! of their own, so that a flood of packets cannot make the routers think that the node is dead.
 
+mod beacon_seals;
 mod bind;
 mod drops;
 mod egress;

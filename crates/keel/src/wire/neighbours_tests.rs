@@ -3,10 +3,12 @@
 use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use keel_cluster::Routers;
+use keel_cluster::{Beacon, Registration, Routers};
 use keel_packet::arp::{Arp, Operation};
 use keel_packet::bfd::{Control, Echo, Permit, Session, State};
 use keel_packet::{Mac, ethernet, vxlan};
+use keel_seal::KeyRing;
+use keel_state::testing::member;
 use keel_state::{Side, Time};
 
 use super::{LinkFrame, Neighbours, NextHop};
@@ -139,8 +141,7 @@ fn a_discriminator_that_went_to_an_impostor_is_of_no_use_later() {
 
 /// Whoever can watch the node's link sees the discriminator. With `u64::MAX` it claims to carry every shard.
 #[test]
-#[should_panic = "a beacon was taken from a host with no key"]
-fn open_bug_a_beacon_is_taken_only_from_a_node() {
+fn a_beacon_is_taken_only_from_a_node() {
     let mut rig = Rig::new();
     rig.run(2000);
     let (.., seen) = rig.sent.iter().rev().find_map(|(.., payload)| Control::parse_ip(payload)).unwrap();
@@ -152,6 +153,26 @@ fn open_bug_a_beacon_is_taken_only_from_a_node() {
         &LinkFrame { side: Side::Inside, source: THIEF, ether_type: ethernet::IPV4, payload },
     );
     assert_eq!(rig.node.take_beacons().count(), 0, "a beacon was taken from a host with no key");
+}
+
+#[test]
+fn a_beacon_crosses_a_router_with_which_bfd_is_down_and_is_taken_once() {
+    let keys: KeyRing = "0".repeat(64).parse().unwrap();
+    let mut rigs = [Rig::new(), Rig::with(|wire| wire.inside.address = [203, 0, 113, 11].into())];
+    for (at, rig) in rigs.iter_mut().enumerate() {
+        let peer = Registration::new(member(1 - at), "peer", "192.0.2.1:1".parse().unwrap(), 1);
+        rig.node.meet(&keys, member(at), &Registration { keys: keys.fingerprints(), ..peer });
+        rig.run(2000);
+        rig.is_cut = true;
+        rig.run(200);
+    }
+    let [sender, receiver] = &mut rigs;
+    let ports: Vec<_> = receiver.node.beacon_ports().take(1).collect();
+    sender.node.send_beacon(member(1), &ports, Beacon::default());
+    let (.., ether_type, payload) = sender.take_sent().pop().unwrap();
+    let frame = LinkFrame { side: Side::Inside, source: ROUTER, ether_type, payload };
+    (0..2).for_each(|_| receiver.node.handle(receiver.now, &frame));
+    assert_eq!(receiver.node.take_beacons().collect::<Vec<_>>(), [(member(0), Beacon::default())]);
 }
 
 #[test]

@@ -19,7 +19,7 @@ use crate::Counter;
 
 /// Of one tap in one round: a limit under a flood.
 const TAP_READS: usize = 64;
-/// Enough for ARP, for BFD, and for an echo without its padding.
+/// Enough for ARP, for BFD, for a beacon, and for an echo without its padding.
 pub(super) const LINK_FRAME_BYTES: usize = 256;
 
 /// The queues that one worker reads.

@@ -56,7 +56,7 @@ impl Links {
             let usual = control.usual_router_loss(now);
             control.set_router_loss(neighbours.check_links(now, self.echo_len, usual, is_overloaded));
         }
-        neighbours.take_beacons().for_each(|beacon| control.handle_beacon(now, beacon));
+        neighbours.take_beacons().for_each(|(from, beacon)| control.handle_beacon(now, from, beacon));
         control.set_routers(if self.missing_route.is_some() {
             Routers::Lost
         } else {
