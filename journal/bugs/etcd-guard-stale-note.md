@@ -18,4 +18,4 @@ A member that is killed between getting the leader's contents and writing its lo
 
 ## Independent check
 By reading: a kill between any two steps of a second try leaves the note and no log, and keeps the disk that was put aside.
-A disk from which both the log and the file `db` are deleted by hand, but not their folder `snap`, still passes for one that the guard gave up. That is now among [the known defects](../../docs/known-defects.md), with a test.
+A disk from which both the log and the file `db` are deleted by hand, but not their folder `snap`, still passed for one that the guard gave up. That has since been [mended](etcd-guard-note-outlives-log.md).

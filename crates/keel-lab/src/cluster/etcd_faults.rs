@@ -93,6 +93,14 @@ impl Cluster {
         }
     }
 
+    /// Kills a member, and deletes its log and its contents, but nothing else on its disk.
+    pub fn delete_etcd_log_and_contents(&self, node: usize) -> Result<()> {
+        self.kill_etcd(node)?;
+        let member = disk(self.site.directory(), node).join("member");
+        fs::remove_dir_all(member.join("wal"))?;
+        Ok(fs::remove_file(member.join("snap/db"))?)
+    }
+
     /// Starts a member as an operator might by hand, with no guard.
     pub fn start_etcd_unguarded(&self, node: usize) -> Result<()> {
         let daemon = self.etcd_daemon(node).context("the node hosts no member of etcd")?;

@@ -84,6 +84,21 @@ fn an_operator_can_start_etcd_without_a_member_that_is_gone() -> Result<()> {
     flows.iter().try_for_each(UdpFlow::expect_alive)
 }
 
+/// The guard's note that it emptied the disk is still there, but etcd has had a log since.
+#[test]
+fn a_disk_that_has_lost_only_its_log_and_its_contents_counts_as_lost() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let cluster = lab.cluster();
+    cluster.kill_etcd(1)?;
+    cluster.start_etcd(1)?;
+    cluster.wait_for_etcd_members()?;
+    cluster.delete_etcd_log_and_contents(1)?;
+    cluster.swap_etcd_disk(2, EtcdDisk::Empty)?;
+    cluster.start_etcd(1)?;
+    cluster.start_etcd(2)?;
+    expect_guard_to_say(&lab, 1, "too many members have lost their disks")
+}
+
 /// A new etcd counts its terms from the start, so the log on such a disk seems the latest.
 #[test]
 fn a_disk_from_before_a_wipe_does_not_keep_etcd_down() -> Result<()> {

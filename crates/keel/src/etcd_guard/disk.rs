@@ -9,13 +9,16 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
 use super::member::Member;
+use super::wal;
 
 /// What the member had before it last joined. Keel never reads it; an operator may want to.
 const PREVIOUS: &str = "previous";
 const CONTENTS: &str = "member/snap/db";
 const RESTORING: &str = "restoring";
-/// Beside the contents, since it stays when the member has joined. A disk that later loses its log then has either
-/// contents or no note, and is known to have lost something.
+const LOG: &str = "member/wal";
+/// Where etcd prepares its first log, before it renames that to [`LOG`]. So this is there only until the member has a log.
+const UNBORN_LOG: &str = "member/wal.tmp";
+/// The guard's note. It stays when the member has joined, so it counts only beside a log, born or unborn.
 const GIVEN_UP: &str = "member/snap/given-up";
 
 /// Leaves the member with an empty disk. A restored or foreign log could pass for the start of the leader's, whose
@@ -39,13 +42,16 @@ pub(super) fn give_up(data_dir: &Path, has_tried: bool) -> Result<()> {
         false => put_aside(data_dir)?,
     }
     let mut private = fs::DirBuilder::new();
-    let noted = private.recursive(true).mode(0o700).create(data_dir.join("member/snap"));
+    private.recursive(true).mode(0o700);
+    let noted = [UNBORN_LOG, "member/snap"].iter().try_for_each(|it| private.create(data_dir.join(it)));
     let noted = noted.and_then(|()| fs::write(data_dir.join(GIVEN_UP), ""));
     noted.with_context(|| format!("cannot write to {}", data_dir.display()))
 }
 
 fn clear_all_but_note(data_dir: &Path) -> io::Result<()> {
-    remove(&data_dir.join("member/wal"))?;
+    // First, since a guard that is killed between the two must not leave a disk that has lost its log.
+    fs::create_dir_all(data_dir.join(UNBORN_LOG))?;
+    remove(&data_dir.join(LOG))?;
     for file in fs::read_dir(data_dir.join("member/snap"))? {
         let path = file?.path();
         if path != data_dir.join(GIVEN_UP) {
@@ -57,7 +63,14 @@ fn clear_all_but_note(data_dir: &Path) -> io::Result<()> {
 
 /// For a disk that has had no leader, and holds this [`snapshot`]: whether that is the guard's own doing.
 pub(super) fn was_given_up(data_dir: &Path, snapshot: u64) -> bool {
-    snapshot == 0 && data_dir.join(GIVEN_UP).exists()
+    let has_begun_a_log = log(data_dir).is_ok_and(|log| log.etcd_id != 0);
+    snapshot == 0
+        && data_dir.join(GIVEN_UP).exists()
+        && (has_begun_a_log || data_dir.join(UNBORN_LOG).exists())
+}
+
+pub(super) fn log(data_dir: &Path) -> Result<wal::Log> {
+    wal::read(&data_dir.join(LOG)).with_context(|| format!("cannot read the log in {}", data_dir.display()))
 }
 
 /// For a disk that has had no leader: the revision of the snapshot that it was restored from, or 0 if it holds nothing.
@@ -127,9 +140,10 @@ mod tests {
 
     /// Has the member store something, as etcd does once it runs.
     fn run(data_dir: &Path, contents: &str) {
-        for directory in ["member/wal", "member/snap"] {
+        for directory in ["member/wal.tmp", "member/snap"] {
             fs::create_dir_all(data_dir.join(directory)).unwrap();
         }
+        fs::rename(data_dir.join("member/wal.tmp"), data_dir.join("member/wal")).unwrap();
         fs::write(data_dir.join(CONTENTS), contents).unwrap();
     }
 
@@ -145,10 +159,20 @@ mod tests {
         }
     }
 
-    /// The note stays, and the disk is then just as the guard left it.
     #[test]
-    #[should_panic = "it passes for one that the guard gave up"]
-    fn open_bug_a_disk_that_loses_only_its_log_and_its_contents_was_not_given_up() {
+    fn a_disk_whose_member_is_killed_with_a_log_that_has_no_entry_yet_was_given_up() {
+        let Scratch(data_dir) = &Scratch::new("begun");
+        give_up(data_dir, false).unwrap();
+        run(data_dir, "");
+        let log = data_dir.join("member/wal/0-0.wal");
+        fs::write(&log, wal::tests::begun()).unwrap();
+        assert!(was_given_up(data_dir, 0));
+        fs::write(&log, "").unwrap();
+        assert!(!was_given_up(data_dir, 0), "etcd leaves no log empty");
+    }
+
+    #[test]
+    fn a_disk_that_loses_only_its_log_and_its_contents_was_not_given_up() {
         let Scratch(data_dir) = &Scratch::new("both");
         give_up(data_dir, false).unwrap();
         run(data_dir, "the leader's");

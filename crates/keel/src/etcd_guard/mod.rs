@@ -20,7 +20,7 @@ mod wal;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use keel_etcd::{Etcd, Peer, Tls};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -103,8 +103,7 @@ impl GuardEtcd {
         let mut excuse = signal(SignalKind::user_defined1())?;
         // From here on no earlier run of this member is left, and its disk stays as it is.
         let listener = roll_call::listen(&member.listens_at).await?;
-        let Log { etcd_id, last: position } = wal::read(&member.data_dir.join("member/wal"))
-            .with_context(|| format!("cannot read the log in {}", member.data_dir.display()))?;
+        let Log { etcd_id, last: position } = disk::log(&member.data_dir)?;
         let snapshot = if position.has_had_a_leader() { 0 } else { disk::snapshot(&member.data_dir) };
         let has_given_up = !position.has_had_a_leader() && disk::was_given_up(&member.data_dir, snapshot);
         let (me, told) = watch::channel(Waiting {

@@ -112,7 +112,7 @@ fn crc32c(so_far: u32, bytes: &[u8]) -> u32 {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
     /// A file with these records, whose numbers are below 128.
@@ -128,6 +128,11 @@ mod tests {
             file.extend(record.into_iter().chain(std::iter::repeat_n(0, padding)));
         }
         file
+    }
+
+    /// The log of a member that has heard from no leader yet.
+    pub fn begun() -> Vec<u8> {
+        file(&[(METADATA, &[8, 1, 16, 9]), (SNAPSHOT, &[8, 0, 16, 0])])
     }
 
     fn entry(term: u8, index: u8) -> [u8; 9] {
