@@ -29,4 +29,4 @@ Of three sides without etcd, one stayed.
 
 - **Traffic.** While two or more peers are lost, a node sends up to eight small packets at each heartbeat by way of each of four routers.
 - **Format.** A heartbeat has about 13 bytes more for each of four routers (format 11). Nothing for a packet.
-- **Left open.** Both sides stay if no router carries beacons between them, and with `[bgp]` and no `keel steer`.
+- **Left open.** Both sides stay if no router carries beacons between them, and with `[bgp]` and no `keel steer`. [What can be mended of that](cluster-partition-without-beacons.md) has been.

@@ -21,7 +21,7 @@ The first case says mended: 196 ms. A draft that waited 200 ms, or 100 after the
 
 If a failover takes longer than that, as with a slow etcd, the side that makes it leaves the routes too, and returns when it is written. That costs a new BFD handshake, and meanwhile stops any shards that the side still had.
 
-From about 200 nodes on, a peer's turn alone takes most of the 300 ms, so the zone leaves later than that.
+From about 200 nodes on, a peer's turn alone takes most of the 300 ms, so the zone left later than that. That has been [mended](cluster-large-zone-cut-is-late.md).
 
 ## Independent check
 

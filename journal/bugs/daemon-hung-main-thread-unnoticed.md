@@ -24,5 +24,5 @@ The main thread wakes ten times a second. A partner that dies in the first 2 s o
 
 ## Independent check
 
-Such a node [ignored SIGTERM](daemon-hung-thread-ignores-sigterm.md), which is mended. The partner that dies in the first 2 s is left open, with an expected failure.
+Such a node [ignored SIGTERM](daemon-hung-thread-ignores-sigterm.md), which is mended. The partner that dies in the first 2 s was [mended later](cluster-hung-main-thread-strands-shards.md).
 A search of what commands do on the main thread found no long step: `keel who` reads on other threads, and `keel flows` goes by pages. The thread needs only one turn in 2 s.

@@ -4,7 +4,7 @@ use keel_state::{Entry, Member, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// Replace one entry, provided that it is still `old` (rule 6).
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rewrite {
     /// Whose entry.
     pub shard: ShardId,
@@ -24,7 +24,7 @@ pub struct Failover {
 }
 
 /// Rewrites to make in one transaction. It is safe to send one many times, and at any later time.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     /// The changes.
     pub rewrites: Vec<Rewrite>,

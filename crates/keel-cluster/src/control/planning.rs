@@ -50,6 +50,7 @@ impl Control {
         let me = (self.routers == Routers::Lost).then_some(self.me.node);
         self.members.set_unrouted(unrouted.chain(me).collect());
         self.detector.set_partners(self.map.partners_of(self.me));
+        self.detector.set_silent_zones(self.silent_zones(now));
         self.rejections.indispensable = self.indispensable();
         let steward = self.steward(now);
         let stranded = |(shard, entry): (ShardId, Option<&Entry>)| {
@@ -74,7 +75,10 @@ impl Control {
                 }
             }
         }
-        self.propose(now, rewrites);
+        match self.gives_way(now, rewrites.iter().any(|rewrite| rewrite.new.cause.is_failover())) {
+            true => self.plan_at = now + self.settings.heartbeat / 2,
+            false => self.propose(now, rewrites),
+        }
         self.review_reach(now);
     }
 
@@ -82,7 +86,12 @@ impl Control {
         // Where heartbeats are punctual etcd is too, and an answer is overdue sooner.
         let retry = RETRY.min(self.timers().timeout() / 2);
         if self.pace.admits(now, &rewrites, retry) {
-            rewrites.chunks(REWRITES_AT_ONCE).for_each(|rewrites| self.propose_together(rewrites));
+            let proposals: Vec<_> =
+                rewrites.chunks(REWRITES_AT_ONCE).flat_map(|it| self.proposals(it)).collect();
+            self.actions.extend(proposals.into_iter().map(Action::Propose));
+            if !self.reaches_store {
+                self.delegate(&rewrites);
+            }
         }
         self.actions.extend(self.pace.probes(now).then_some(Action::ProbeStore));
         if !rewrites.is_empty() {
@@ -90,14 +99,15 @@ impl Control {
         }
     }
 
-    fn propose_together(&mut self, rewrites: &[Rewrite]) {
+    /// One, unless etcd would refuse so many operations at once.
+    pub(super) fn proposals(&self, rewrites: &[Rewrite]) -> Vec<Proposal> {
         let mut failovers: Vec<_> = rewrites.iter().flat_map(|rewrite| self.evictions(rewrite)).collect();
         failovers.sort();
         failovers.dedup();
         if 2 * rewrites.len() + failovers.len() <= OPERATIONS_AT_ONCE {
-            self.actions.push_back(Action::Propose(Proposal { rewrites: rewrites.to_vec(), failovers }));
+            vec![Proposal { rewrites: rewrites.to_vec(), failovers }]
         } else {
-            rewrites.chunks(rewrites.len().div_ceil(2)).for_each(|half| self.propose_together(half));
+            rewrites.chunks(rewrites.len().div_ceil(2)).flat_map(|half| self.proposals(half)).collect()
         }
     }
 

@@ -27,6 +27,8 @@ pub struct Cluster {
     pub without_beacons: Vec<usize>,
     /// Those that were sent to them: from whom, and to whom.
     pub withheld_beacons: Vec<(usize, usize, Beacon)>,
+    /// How many claims have been written to etcd.
+    pub claims: usize,
     /// Nodes take turns among this many.
     zones: Option<usize>,
     /// Whether nodes that ask for a placement are still waiting for it.
@@ -81,6 +83,7 @@ impl Cluster {
             withdrew: BTreeSet::new(),
             without_beacons: Vec::new(),
             withheld_beacons: Vec::new(),
+            claims: 0,
             zones,
             placement_is_slow: false,
             not_watching: Vec::new(),
@@ -119,6 +122,16 @@ impl Cluster {
         }
     }
 
+    /// Nodes that start together beat together. This stalls each for a moment, in an order that depends on `seed`.
+    pub fn put_out_of_step(&mut self, seed: usize) {
+        for left in (0..10).rev() {
+            self.stalled =
+                (0..self.nodes.len()).filter(|node| (node * 7 + seed) * (seed | 1) % 10 < left).collect();
+            self.run(1);
+        }
+        self.run(seed as u64 % 10);
+    }
+
     pub fn run(&mut self, millis: u64) {
         for _ in 0..millis {
             self.now = self.now + Duration::from_millis(1);
@@ -154,6 +167,12 @@ impl Cluster {
                 self.nodes[to.node.index()].handle_beacon(self.now, member(node), beacon)
             }
             Action::Beacon(to, _, beacon) => self.withheld_beacons.push((node, to.node.index(), beacon)),
+            Action::Claim(claim) if self.unanswered.is_none() && self.can_write(node) => {
+                self.claims += 1;
+                for to in (0..self.nodes.len()).filter(|node| !self.not_watching.contains(node)) {
+                    self.nodes[to].handle_claim(self.now, claim);
+                }
+            }
             Action::Adopt(shard, entry) => self.report(node, shard, &entry),
             Action::Place(layout) if !self.placement_is_slow => {
                 self.nodes[node].handle_placement(self.now, Placement::new(layout, self.map.len()))

@@ -65,8 +65,7 @@ fn a_node_can_be_spared_only_while_most_of_its_peers_could_replace_it() {
 
 /// As when its main thread has hung, and it has not yet had itself replaced. Only a shard's holders rewrite its entry.
 #[test]
-#[should_panic(expected = "still name the dead")]
-fn open_bug_a_node_that_cannot_write_has_others_write_its_failovers() {
+fn a_node_that_cannot_write_has_others_write_its_failovers() {
     let mut cluster = Cluster::new(4, 2, 24);
     (cluster.writers, cluster.dead) = (Some(vec![2, 3]), vec![1]);
     cluster.nodes[0].set_reaches_store(false);
@@ -75,4 +74,41 @@ fn open_bug_a_node_that_cannot_write_has_others_write_its_failovers() {
         cluster.map.iter().flatten().all(|entry| !entry.is_holder(member(1))),
         "some still name the dead"
     );
+}
+
+/// It has had itself replaced, or is about to, and the node that would lead in its place dies.
+#[test]
+fn a_node_that_may_have_the_last_complete_copy_cannot_be_spared() {
+    for was_replaced in [false, true] {
+        let mut cluster = Cluster::new(6, 2, 1);
+        let holders: Vec<_> = cluster.map[0].iter().flat_map(Entry::holders).collect();
+        let [hung, partner] = [0, 1].map(|at| holders[at].node.index());
+        cluster.slow_to_fill = (0..6).filter(|node| ![hung, partner].contains(node)).collect();
+        if was_replaced {
+            cluster.stalled = vec![hung];
+            cluster.run(100);
+            cluster.stalled.clear();
+            cluster.run(20);
+        }
+        assert!(cluster.nodes[hung].can_be_spared(cluster.now));
+        (cluster.dead, cluster.unanswered) = (vec![partner], Some(0));
+        cluster.run(200);
+        assert!(!cluster.nodes[hung].can_be_spared(cluster.now), "replaced: {was_replaced}");
+    }
+}
+
+/// The node itself hears nothing from etcd either.
+#[test]
+fn a_node_that_is_cut_off_from_etcd_replaces_its_partner_in_time() {
+    for (nodes, shards) in [(3, 512), (24, 96)] {
+        let mut cluster = Cluster::new(nodes, 2, shards);
+        (cluster.writers, cluster.not_watching) = (Some((1..nodes).collect()), vec![0]);
+        cluster.nodes[0].set_reaches_store(false);
+        let shared = cluster.map.iter().flatten().find(|entry| entry.owner == member(0)).unwrap();
+        let dead = shared.backups[0];
+        cluster.dead = vec![dead.node.index()];
+        cluster.run(if nodes == 3 { 1000 } else { 150 });
+        let mut known = cluster.nodes[0].map().iter().filter_map(|(_, entry)| entry);
+        assert!(known.all(|entry| !entry.is_holder(dead)), "of {nodes} nodes");
+    }
 }

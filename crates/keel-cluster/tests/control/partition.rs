@@ -263,6 +263,33 @@ fn nobody_leaves_a_line_of_nodes() {
 }
 
 #[test]
+fn etcd_tells_the_lighter_side_to_leave_if_no_router_carries_beacons() {
+    let (mut cluster, sides) = (Cluster::new(5, 2, 20), [&[0, 1][..], &[2, 3, 4]]);
+    cluster.without_beacons = (0..5).collect();
+    cut(&mut cluster, &sides, Store::WithAll);
+    assert_eq!(in_routes(&cluster), sides[1]);
+    let before = cluster.claims;
+    assert_lasts(&mut cluster);
+    assert!(cluster.claims - before <= 50, "over ten in a second");
+
+    cluster.dead = sides[1].to_vec();
+    cluster.run(400);
+    assert_eq!(in_routes(&cluster), sides[0]);
+}
+
+#[test]
+fn no_claim_goes_to_etcd_for_dead_nodes_that_have_been_replaced() {
+    let mut cluster = Cluster::new(6, 2, 30);
+    for node in 0..3 {
+        cluster.dead.push(node);
+        cluster.run(500);
+    }
+    assert_eq!(cluster.claims, 0);
+}
+
+/// Nothing at all reaches nodes 2 and 3 from the others, just as in
+/// [`the_survivors_of_etcds_majority_carry_their_own_shards`], where they must stay.
+#[test]
 #[should_panic(expected = "both sides stay")]
 fn open_bug_the_lighter_side_leaves_though_no_router_carries_beacons() {
     let mut cluster = Cluster::new(4, 2, 24);
@@ -271,10 +298,8 @@ fn open_bug_the_lighter_side_leaves_though_no_router_carries_beacons() {
     assert_eq!(in_routes(&cluster), [0, 1], "both sides stay");
 }
 
-/// Each side takes such shards before it knows which is the lighter.
 #[test]
-#[should_panic = "the side that left has taken shards"]
-fn open_bug_the_side_that_stays_gets_every_shard_that_it_had_a_copy_of() {
+fn the_side_that_stays_gets_every_shard_that_it_had_a_copy_of() {
     for (one, other) in [([0, 1], [2, 3]), ([0, 2], [1, 3]), ([0, 3], [1, 2])] {
         let mut cluster = Cluster::new(4, 2, 24);
         let before = [&one, &other].map(|side| carried_by(&cluster, side));
@@ -283,4 +308,82 @@ fn open_bug_the_side_that_stays_gets_every_shard_that_it_had_a_copy_of() {
         let (left, had) = if in_routes(&cluster) == one { (other, before[1]) } else { (one, before[0]) };
         assert_eq!(carried_by(&cluster, &left), had, "the side that left has taken shards");
     }
+}
+
+/// Cuts the cluster in two with etcd on both sides, and checks that the heavier gets all that it has a copy of.
+fn assert_heavier_takes_all(cluster: &mut Cluster, is_of_one: impl Fn(usize) -> bool, case: &str) {
+    let (one, other): (Vec<_>, Vec<_>) = (0..cluster.nodes.len()).partition(|&node| is_of_one(node));
+    let lighter_had = carried_by(cluster, &one).min(carried_by(cluster, &other));
+    cut(cluster, &[&one, &other], Store::WithAll);
+    let staying = in_routes(cluster);
+    assert!(staying == one || staying == other, "{staying:?} stay, {case}");
+    assert_eq!(carried_by(cluster, &staying), cluster.map.len() - lighter_had, "{case}");
+    cluster.run(500);
+    assert_eq!(carried_by(cluster, &staying), cluster.map.len() - lighter_had, "later, {case}");
+}
+
+#[test]
+fn the_heavier_side_takes_every_torn_shard_whenever_and_wherever_the_cut_comes() {
+    for (nodes, timeout) in [(4, 25), (4, 150), (5, 25), (6, 25)] {
+        let is_side = |set: &usize| (2..=nodes - 2).contains(&(set.count_ones() as usize));
+        for set in (0..1 << (nodes - 1)).filter(is_side) {
+            let mut cluster = Cluster::with_timeout(nodes, 2, 6 * nodes, None, timeout);
+            cluster.put_out_of_step(set);
+            assert_heavier_takes_all(
+                &mut cluster,
+                |node| set >> node & 1 == 1,
+                &format!("{set:b} of {nodes}"),
+            );
+        }
+    }
+}
+
+#[test]
+fn the_heavier_side_of_a_large_cluster_takes_every_torn_shard() {
+    for (zones, every) in [(None, 2), (None, 5), (Some(2), 2), (Some(6), 6), (Some(3), 2)] {
+        let mut cluster = Cluster::in_zones(36, 2, 144, zones);
+        cluster.put_out_of_step(every);
+        assert_heavier_takes_all(&mut cluster, |node| node % every == 0, &format!("{zones:?}, {every}"));
+    }
+}
+
+/// The lighter has no shard of its own, so it needs no beacon to know that it must leave.
+#[test]
+fn of_two_zones_that_reach_etcd_and_share_no_router_one_takes_everything() {
+    let mut cluster = Cluster::in_zones(6, 2, 24, Some(2));
+    cluster.without_beacons = (0..6).collect();
+    assert_heavier_takes_all(&mut cluster, |node| node % 2 == 0, "");
+}
+
+#[test]
+fn a_node_of_the_heavier_side_that_is_slow_to_write_still_gets_its_shards() {
+    let (mut cluster, sides) = (Cluster::new(5, 2, 20), [&[0, 1][..], &[2, 3, 4]]);
+    let had = carried_by(&cluster, sides[0]);
+    cut(&mut cluster, &sides, Store::With(&[0, 1, 2, 3]));
+    cluster.writers = Some((0..5).collect());
+    cluster.run(50);
+    assert_eq!(carried_by(&cluster, sides[1]), 20 - had);
+}
+
+/// A round of turns takes 200 ms among so many.
+#[test]
+fn a_zone_of_a_very_large_cluster_is_replaced_and_leaves_in_time() {
+    let mut cluster = Cluster::in_zones(150, 2, 150, Some(2));
+    let (one, other): (Vec<_>, Vec<_>) = (0..150).partition(|node| node % 2 == 0);
+    cut(&mut cluster, &[&one, &other], Store::With(&one));
+    assert_eq!(carried_by(&cluster, &one), 150);
+    assert_eq!(in_routes(&cluster), one);
+    assert!(one.iter().all(|node| !cluster.withdrew.contains(node)));
+}
+
+/// None is heavier than the rest together, and none knows that the rest are apart.
+#[test]
+#[should_panic = "a side that left has taken shards"]
+fn open_bug_the_one_of_three_sides_that_stays_gets_every_shard_that_it_had_a_copy_of() {
+    let (mut cluster, sides) = (Cluster::new(7, 2, 42), [&[0, 1][..], &[2, 3], &[4, 5, 6]]);
+    let without = |side: &[usize]| (0..7).filter(|node| !side.contains(node)).collect::<Vec<_>>();
+    let out_of_reach = sides.map(|side| carried_by(&cluster, &without(side)));
+    cut(&mut cluster, &sides, Store::WithAll);
+    let best = 42 - out_of_reach.into_iter().min().unwrap();
+    assert_eq!(carried_by(&cluster, &in_routes(&cluster)), best, "a side that left has taken shards");
 }

@@ -103,6 +103,7 @@ impl Cluster {
                 | Action::ProbeStore
                 | Action::Alone
                 | Action::Beacon(..)
+                | Action::Claim(_)
                 | Action::Record(_)
                 | Action::Ping(_) => {}
                 Action::Place(layout) => {

@@ -55,6 +55,7 @@ pub(super) fn section(directory: &Path, node: usize) -> Table {
     toml! {
         routes_file = (file(directory, node, "routes").display().to_string())
         bird_socket = (file(directory, node, "socket").display().to_string())
+        steered_inside = true
     }
 }
 

@@ -146,6 +146,21 @@ fn routes_do_not_go_back_with_etcd() -> Result<()> {
     expect_promises_kept(&lab, traffic)
 }
 
+#[test]
+fn both_sides_of_a_partition_stay_only_if_the_inside_is_steered_too() -> Result<()> {
+    let (lab, traffic) = up(4)?;
+    lab.cluster().split(&[0, 1], &[2, 3])?;
+    expect_service(&traffic)?;
+    drop((traffic, lab));
+
+    let lab = TestLab::of(&Spec { direct: true, ..spec(4, &["bgp.steered_inside=false"])? })?;
+    signal(lab.agent(), Signal::SIGTERM)?;
+    lab.cluster().split(&[0, 1], &[2, 3])?;
+    [2, 3]
+        .into_iter()
+        .try_for_each(|node| lab.expect_logged(node, "carry more shards, so it leaves the routes"))
+}
+
 fn strike_each_node(fault: Step, repair: Step) -> Result<()> {
     let (lab, traffic) = up(3)?;
     let cluster = lab.cluster();

@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use keel_lab::addresses::{Side, router_tunnel};
-use keel_lab::system::wait;
+use keel_lab::cluster::Loss;
+use keel_lab::system::{command, wait};
 use keel_lab::{Cluster, Spec};
 
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
@@ -53,6 +54,29 @@ fn flows_survive_a_split_down_the_middle() -> Result<()> {
     lab.wait_until_settled()?;
     expect_service(&traffic)?;
     expect_promises_kept(&lab, traffic)
+}
+
+/// Only UDP is cut, so both sides reach etcd. The routers pass on only the echoes that a node sends to itself.
+#[test]
+fn the_lighter_side_hears_of_the_heavier_through_etcd() -> Result<()> {
+    let lab = TestLab::up(5, &[])?;
+    for side in Side::ALL {
+        let own: Vec<_> = (0..5).map(|node| format!("{0} . {0}", side.node(node))).collect();
+        let rule = format!("udp dport 3785 ip saddr . ip daddr != {{ {} }} drop", own.join(", "));
+        let chain = format!("chain forward {{ type filter hook forward priority -1; {rule}; }}");
+        lab.router(side).run(command("nft").arg(format!("table ip test {{\n{chain}\n}}\n")))?;
+    }
+    let shard = lab.wait_until_settled()?.map.swap_remove(0);
+    let is_holder = |node: &usize| [&shard.owner, &shard.backups[0]].contains(&&format!("n{node}"));
+    let (lighter, heavier): (Vec<_>, Vec<_>) = (0..5).partition(is_holder);
+    let cut =
+        |to| heavier.iter().map(move |&from| Loss { from: Some(from), both_ways: true, ..Loss::to(to) });
+    lab.cluster().lose_at_once(&lighter.iter().copied().flat_map(cut).collect::<Vec<_>>())?;
+    wait::until("a side to leave", || {
+        let has_left = |&node: &usize| lab.cluster().node_daemon(node).log().contains("carry more shards");
+        ensure!(lighter.iter().all(has_left) || heavier.iter().all(has_left), "both stay");
+        Ok(())
+    })
 }
 
 /// The zone of nodes 0 and 2 has etcd's majority, and takes every shard. The other must leave the routes.

@@ -77,6 +77,26 @@ fn a_node_whose_main_thread_has_hung_is_unhealthy_and_is_replaced() -> Result<()
     expect_promises_kept(&lab, traffic)
 }
 
+/// The hung node then has the only copy of the shards that the two shared.
+#[test]
+fn a_node_whose_main_thread_has_hung_outlives_its_partner() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let (traffic, main) = (start_load(&lab)?, lab.thread(VICTIM, "keel")?);
+    ptrace::seize(main, ptrace::Options::empty())?;
+    ptrace::interrupt(main)?;
+    let outcome = lab.cluster().kill(3).and_then(|()| {
+        [3, VICTIM]
+            .into_iter()
+            .try_for_each(|node| lab.cluster().wait_until_protected_without(node).map(drop))?;
+        expect_service(&traffic)
+    });
+    ptrace::detach(main, None)?;
+    outcome?;
+    lab.cluster().restart(3)?;
+    lab.wait_until_settled()?;
+    expect_promises_kept(&lab, traffic)
+}
+
 #[test]
 fn sigterm_ends_a_node_whose_main_thread_has_hung() -> Result<()> {
     let lab = TestLab::up(3, &[])?;

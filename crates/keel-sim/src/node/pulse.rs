@@ -109,6 +109,8 @@ impl World {
             | Action::RequirePolicy(_)
             | Action::Alone
             | Action::Beacon(..)
+            // Its routers always carry beacons, which say the same.
+            | Action::Claim(_)
             | Action::Record(_) => return,
             Action::Place(layout) => {
                 if *self.placement.layout() != layout {

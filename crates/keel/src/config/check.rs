@@ -193,7 +193,7 @@ pub(super) fn wire(wire: &Wire) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn bgp(Bgp { routes_file, bird_socket }: &Bgp) -> Result<()> {
+pub(super) fn bgp(Bgp { routes_file, bird_socket, .. }: &Bgp) -> Result<()> {
     ensure!(routes_file.file_name().is_some(), "`bgp.routes_file` is {routes_file:?}; name a file");
     ensure!(
         (1..=LONGEST_SOCKET_PATH).contains(&bird_socket.as_os_str().len()),

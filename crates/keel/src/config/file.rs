@@ -219,6 +219,9 @@ pub struct Bgp {
     pub routes_file: PathBuf,
     /// BIRD's control socket.
     pub bird_socket: PathBuf,
+    /// Whether every inside router runs `keel steer`. Only then can both sides of a partition carry their own shards.
+    #[serde(default)]
+    pub steered_inside: bool,
 }
 
 fn number<T: TryFrom<u16, Error: std::fmt::Debug>, const N: u16>() -> T {

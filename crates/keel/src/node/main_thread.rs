@@ -1,7 +1,7 @@
 //! Notices that the main thread has hung.
 //!
-//! No packet needs that thread. But it writes the node's failovers to etcd, so without it a partner's death would stall
-//! the shards that the two share.
+//! No packet needs that thread. But it talks to etcd, so without it the node must have its peers write its failovers, and
+//! learns of no new node or policy.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use keel_cluster::{Members, Proposal, Registration};
+use keel_cluster::{Claim, Members, Proposal, Registration};
 use keel_etcd::{Contents, Etcd, Update};
 use keel_state::Member;
 use tokio::sync::Notify;
@@ -117,6 +117,13 @@ pub(super) async fn probe(etcd: Etcd, wanted: Arc<Notify>, pulse: Sender<Input>)
         if etcd.probe().await.is_ok() {
             pulse.send(Input::ProbeAnswered(asked_at));
         }
+    }
+}
+
+/// Writes the pulse thread's claims. One write at a time cannot bury etcd.
+pub(super) async fn write_claims(etcd: Etcd, mut claims: Receiver<Claim>) {
+    while let Some(claim) = claims.recv().await {
+        let _ = etcd.claim(claim).await;
     }
 }
 

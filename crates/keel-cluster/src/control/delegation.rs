@@ -1,0 +1,67 @@
+//! Has a peer write this node's failovers, when it cannot: it is cut off from etcd, or the thread that talks to etcd has hung.
+//!
+//! Only a shard's holders may decide its next entry, but a [`Proposal`] is safe whoever sends it, and whenever. The node
+//! learns the outcome from heartbeats, as does any whose map is [behind](super::catch_up).
+
+use keel_state::{Entry, Member, ShardId, Standing, Time};
+
+use super::{Action, Control, REWRITES_AT_ONCE};
+use crate::detector::Peer;
+use crate::{Proposal, Rewrite};
+
+impl Control {
+    /// Puts the first of the failovers into a heartbeat. The peers take turns, since one may be wrong about its own reach.
+    pub(super) fn delegate(&mut self, rewrites: &[Rewrite]) {
+        let is_failover = |rewrite: &&Rewrite| rewrite.new.cause.is_failover();
+        let failovers: Vec<_> = rewrites.iter().filter(is_failover).take(REWRITES_AT_ONCE).cloned().collect();
+        let writers = self.detector.peers().filter(|peer| self.is_present(peer) && peer.view.reaches_store);
+        let turn = self.delegations % writers.clone().count().max(1);
+        let writer = writers.map(|peer| peer.member.node).nth(turn);
+        if let Some(writer) = writer.filter(|_| !failovers.is_empty()) {
+            self.delegated = Some((writer, self.proposals(&failovers).swap_remove(0)));
+            self.delegations += 1;
+            self.answers_due.push(writer);
+        }
+    }
+
+    /// A store that went backwards would take the swaps of a node with an old map, and only this node may know that it did.
+    pub(super) fn propose_for(&mut self, from: Member, proposal: Proposal) {
+        let is_its_failover = |Rewrite { shard, old, new }: &Rewrite| {
+            shard.index() < self.settings.shards
+                && old.as_ref().is_some_and(|old| old.lists(from) && old.epoch < new.epoch)
+                && new.is_well_formed()
+                && new.owner == from
+        };
+        if self.store_is_behind == Some(false) && proposal.rewrites.iter().all(is_its_failover) {
+            self.actions.push_back(Action::Propose(proposal));
+        }
+    }
+
+    /// Whether the others could do without this node. Most peers, and enough to hold a shard, must be heard and be able to
+    /// write the failovers that would replace it. And it must not have what may be a shard's last complete copy.
+    pub fn can_be_spared(&self, now: Time) -> bool {
+        let lately = self.settings.max_timeout + self.detector.slack();
+        let is_heard = |peer: &Peer| now.since(peer.heard_at) <= lately;
+        let able = self.detector.peers().filter(|peer| is_heard(peer) && peer.view.reaches_store).count();
+        let is_there = |member: Member| {
+            self.detector.peer(member.node).is_some_and(|peer| peer.member == member && is_heard(peer))
+        };
+        let is_needed = |(shard, entry): (ShardId, Option<&Entry>)| {
+            entry.is_some_and(|entry| entry.lists(self.me) && !self.others_lead(shard, entry, is_there))
+        };
+        able >= 2 && 2 * able > self.detector.peers().count() && !self.map.iter().any(is_needed)
+    }
+
+    /// Whether another node that `is_there` owns the shard, or could take it over.
+    fn others_lead(&self, shard: ShardId, entry: &Entry, is_there: impl Fn(Member) -> bool) -> bool {
+        let report = self.reports[shard.index()].filter(|report| report.epoch == entry.epoch);
+        match report.map(|report| report.standing) {
+            _ if entry.owner != self.me => is_there(entry.owner),
+            Some(Standing::Owner { complete_backups, .. }) => {
+                let mut backups = entry.backups.iter().enumerate();
+                backups.any(|(at, &backup)| complete_backups >> at & 1 == 1 && is_there(backup))
+            }
+            standing => standing == Some(Standing::LogOnly),
+        }
+    }
+}

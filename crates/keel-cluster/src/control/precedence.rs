@@ -1,0 +1,76 @@
+//! Lets the heavier side of a partition be the first to write its failovers.
+//!
+//! If both sides reach etcd, a shard with holders on both goes to whichever writes first. It should go to the side that
+//! [stays in the routes](super::reach). Both have the same map, so each can tell which that would be, though not whether the
+//! other is alive, or reaches etcd. So the lighter one waits a moment, and then takes whatever is left.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_state::{Entry, Member, NodeId, Time};
+
+use super::Control;
+use super::silence::Side;
+
+/// The sides notice the cut up to a beat apart. A write only has to reach etcd first, however slowly that answers.
+const HEAD_START_BEATS: u32 = 3;
+/// Once the other side has been seen to write, it has this long for the rest.
+const HEAD_START_OF_WRITERS: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub(super) struct Precedence {
+    /// Since when this node has had failovers to write, and has known the sides.
+    wanted_since: Option<Time>,
+    /// When it last learnt of a failover by each node.
+    wrote_at: BTreeMap<NodeId, Time>,
+}
+
+impl Precedence {
+    /// Takes in an entry that is news.
+    pub fn note_entry(&mut self, now: Time, entry: &Entry) {
+        if entry.cause.is_failover() {
+            self.wrote_at.insert(entry.owner.node, now);
+        }
+    }
+}
+
+impl Control {
+    /// Whether this node `has_failovers` that must wait. The loss of one node never makes them.
+    pub(super) fn gives_way(&mut self, now: Time, has_failovers: bool) -> bool {
+        if !has_failovers {
+            self.precedence.wanted_since = None;
+            return false;
+        }
+        let (sides, cut_at, beat) = (self.sides(now), self.cut_at(now), self.timers().heartbeat());
+        // A failover that was made now might name a backup on the other side. It is no later than the timeout could make it.
+        let may_wait = cut_at.is_some_and(|at| now.since(at) < self.settings.max_timeout);
+        if may_wait && sides.values().any(|&side| side == Side::Unknown) {
+            return true;
+        }
+        let has_written = |(node, &at): (&NodeId, &Time)| {
+            sides.get(node) == Some(&Side::Theirs)
+                && now.since(at) < HEAD_START_OF_WRITERS
+                && cut_at.is_some_and(|cut_at| at > cut_at + beat)
+        };
+        let head_start = match self.precedence.wrote_at.iter().any(has_written) {
+            true => HEAD_START_OF_WRITERS,
+            false => HEAD_START_BEATS * beat,
+        };
+        now.since(*self.precedence.wanted_since.get_or_insert(now)) < head_start && self.is_lighter(&sides)
+    }
+
+    /// With two copies, the side that has more of them has more whole shards. Among equals, the owner of the first shard wins.
+    fn is_lighter(&self, sides: &BTreeMap<NodeId, Side>) -> bool {
+        let side = |holder: Member| match sides.get(&holder.node) {
+            _ if self.members.has_ended(holder) => Side::Unknown,
+            Some(&side) => side,
+            None => Side::Ours,
+        };
+        let holders = || self.map.iter().filter_map(|(_, entry)| entry).flat_map(Entry::holders);
+        let on = |wanted| holders().filter(move |&holder| side(holder) == wanted);
+        let first = holders().map(side).find(|&side| side != Side::Unknown);
+        let weight = |side| (on(side).count(), first == Some(side));
+        // One node by itself can take nothing.
+        on(Side::Theirs).min() != on(Side::Theirs).max() && weight(Side::Theirs) > weight(Side::Ours)
+    }
+}

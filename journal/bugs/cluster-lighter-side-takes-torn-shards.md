@@ -1,0 +1,35 @@
+# cluster-lighter-side-takes-torn-shards
+
+## How it showed
+
+In the audit's `split_with_etcd_on_both_sides`, the two nodes that left the routes held 8 of 24 shards: 4 that were wholly theirs, and 4 torn ones that they had taken. A third of the flows stopped, where a sixth must.
+
+## Cause
+
+Each side wrote its failovers as soon as it had lost the other, and was weighed only afterwards.
+
+## Fix
+
+The lighter side lets the heavier write first (`keel-cluster/src/control/precedence.rs`; [the rule](../../docs/network.md#partitions)). Both have the same map, so each counts the copies on either side, and needs no message.
+The lighter waits three heartbeats. Only the order in which writes reach etcd matters, so a slow disk does not use that time up. Once it has seen a failover by the other side, it waits 300 ms in all.
+Then it takes what is left, since the others may be dead or without etcd. Waiting for beacons was not chosen: a side with no whole shard sends no claim, and a beacon does not say that its sender can write.
+
+In a large cluster the sides are not known at the timeout, so [failovers wait for that](cluster-large-zone-cut-is-late.md) when many peers fall silent.
+
+## Test
+
+In `keel-cluster`'s `partition`: `the_side_that_stays_gets_every_shard_that_it_had_a_copy_of`, which was the expected failure; `the_heavier_side_takes_every_torn_shard_whenever_and_wherever_the_cut_comes`, with nodes that beat out of step;
+`the_heavier_side_of_a_large_cluster_takes_every_torn_shard`; `a_node_of_the_heavier_side_that_is_slow_to_write_still_gets_its_shards`; and `of_two_zones_that_reach_etcd_and_share_no_router_one_takes_everything`. All were seen to fail with the fix switched off.
+
+The audit's episode has one more check, which holds every shard to 300 ms but those that lie wholly on one side. It was played twice, on seed 615465217. The machine was so busy that the client's stalls excused every outage, so the record was also judged with nothing excused.
+Then just the four shards that lay wholly on one side stopped for the 4 s, and no other for over 205 and 262 ms.
+
+**The episode's own limit is still broken.** It allows 2 s for any shard, in a cut of 4 s, and the four shards that lie wholly on the side that leaves stop throughout. No order of failovers can help them.
+If that side leaves, their packets reach nodes that have no way to it. If it stays, half of every shard's packets go astray. Only a way across for hand-offs, as through the routers, would do, and none was built. The limit was not changed.
+
+## Cost
+
+- **Availability.** When two or more nodes that held half the copies fail together, their takeover is three heartbeats (30 ms) later. So is that of a zone cut in which only the lighter zone has etcd.
+  With the timeout at its ceiling, that zone then has about 35 ms for its write, where it had 65, before it too leaves the routes for a moment. One node's failure waits for nothing.
+- **Left open.** Three sides of which none is a majority all wait alike, and then race: `open_bug_the_one_of_three_sides_that_stays_gets_every_shard_that_it_had_a_copy_of`. So do two if etcd is down for longer than the head start.
+- Nothing for a packet, and no format.
