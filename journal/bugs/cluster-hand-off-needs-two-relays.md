@@ -23,3 +23,9 @@ A packet for one of its shards that has not failed over by then can make nine ho
 ## Independent check
 The test of the limit on hops is as strict as it was: it pins the exact count and the one drop. Nine is what six relays need, and fits the four bits that count hops.
 `keel status` now counts the shards of an owner that is too far from a routed node as stalled (`a_shard_whose_owner_is_too_many_relays_from_a_routed_node_is_stalled`). They are still not reached.
+
+## Twelve relays
+A chain may now have twelve relays, which takes all fifteen hops that a packet's four bits can count. `hand_offs_go_along_a_line_of_nine_nodes` was the expected failure and passes unchanged, as does a line of fourteen.
+**That moves the limit and does not remove it.** A line of fifteen, which takes 91 dead links of 105, is the expected failure now. More would need another byte before every handed-off packet, or bits of its epoch.
+
+A packet that goes round in a circle now makes fifteen hops, and ever longer chains to a dead node may be offered for twelve heartbeats. The longest heartbeat grew by 42 bytes, so it reports on 30 paths at a time and not 32.

@@ -15,3 +15,20 @@ drifts down, by three for each answer. For a dead way it reaches the limit after
 
 ## Cost
 None while all is well. Under such loss a path is found dead [only after more missed probes](lossy-path-found-dead-late.md), so above 13% this takeover can be later than 300 ms. The test allows a second.
+
+## In time up to 30%
+Two limits were far stricter than chance asks. By Lundberg's inequality a shortfall of 48 has a chance of e⁻⁴⁷ under even loss, and 16 still has one in ten million, so it now counts threefold. The suspect must have lost 48 pings all the same.
+And a report in which nothing came has missed two probes, so on a lossy path it counts as one and a half misses. These are the times until the node had no shard, in milliseconds, over 12 seeds:
+
+| Loss on every path | Its paths die | They lose large datagrams |
+|---|---|---|
+| 13% | 146 to 184 | 177 to 239 |
+| 20% | 165 to 195 | 202 to 260 |
+| 30% | 190 to 241 | 265 to 334 |
+| 40% | 271 to 364 | |
+| 50% | 496 to 647 | |
+
+`a_dead_node_is_given_up_in_time_although_all_others_lose_much` was the expected failure, and passes unchanged. Sixty runs of 40 s, with 3 to 6 nodes and 5 to 80% loss on every path, had no failover.
+
+**What is left.** Any design has such a limit. A path that is dead, and one that loses a share *p* and has just lost all *n* datagrams of the last 300 ms, have the same history, and the second has the chance *pⁿ*. More probes would move the limit beyond
+30%, at a cost on every healthy cluster. It has an expected failure at 50%, and `keel status` warns of any loss over 1%.

@@ -21,3 +21,6 @@ That makes it matter that a mended path stops being graded dead. It did not whil
 
 ## Cost
 A node is given up if its paths die for a moment and a worker then stalls for over about 300 ms, although they were mended meanwhile.
+
+## Since
+The 250 ms are gone, and most of what was left is mended: see [lag-voids-every-ping-test](lag-voids-every-ping-test.md).

@@ -21,4 +21,18 @@ It takes a round trip of 20 ms with as much jitter to go over 300 ms. **On such 
 A kill on lossy paths could also meet a ping test or a rejection, which cost seconds: see [sim-dead-relay-convicts-healthy-node](sim-dead-relay-convicts-healthy-node.md).
 
 `lossy_kill::a_crash_on_slow_and_lossy_paths_stops_no_flow_for_too_long`, in `keel-sim`, holds a kill to 300 ms at 5% loss and 2 ms each way.
-The long round trip is an expected failure beside it, at 10% loss, where most seeds show it. At 5% one of eight did. No fix was tried: the time goes in round trips and in a timeout that such jitter needs.
+The long round trip is an expected failure beside it, at 10% loss, where most seeds show it. At 5% one of eight did. The time goes in round trips and in a timeout that such jitter needs.
+
+### What was tried since
+These are the longest gaps in the expected failure's eight seeds, in milliseconds.
+
+| | Least | Most |
+|---|---|---|
+| As it is | 300 | 410 |
+| With no kill | 145 | 245 |
+| A ceiling of 100 ms on the failure timeout | 230 | 380 |
+| A ceiling of 60 ms | 175 | 395 |
+
+**So it is not mended, and it has not been shown that no design could.** `keel status` now warns of such a round trip before any failure, and [the promise](../../docs/guarantees.md#7-takeover) names it.
+Each heartbeat gives the least transit of the receiver's probes. The two transits add up to the round trip whatever the clocks say, and leave out the wait for a worker, so overload raises no warning. That costs up to 11 bytes in a heartbeat.
+The tests are `a_round_trip_that_is_too_long_for_the_timeout_is_warned_of` in `keel`, and `the_round_trip_is_measured_whatever_the_clocks_say` in `keel-sim`.

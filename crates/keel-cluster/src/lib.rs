@@ -24,8 +24,8 @@ pub use map::Map;
 pub use members::{Duty, MAX_WORKERS, Members, Registration};
 pub use opinion::{Health, Opinion, Opinions};
 pub use paths::{
-    BadPath, Finding, Grade, PathCounts, PathFault, PathReport, Received, Sent, Suspect, WITNESSES,
-    worker_pairs,
+    BadPath, Failure, Finding, Grade, Overdue, PathCounts, PathFault, PathReport, Received, Sent, Suspect,
+    WITNESSES, worker_pairs,
 };
 pub use placement::{Layout, Placement};
 pub use proposal::{Failover, Proposal, Rewrite};

@@ -5,14 +5,17 @@
 //! that the log would, and those are pinged too. It fails only if it loses far more than the best witness and than its
 //! relays, so a fault that has ended convicts nobody, and neither does a fault of the whole network, of a relay or of this
 //! node. What follows from a test is for the control thread to say (`keel-cluster/src/paths/rejections.rs`).
+//!
+//! A worker that lags answers late, and loses pings only if it stalls or its socket overflows. Each answer says how long ago that
+//! last happened on its way, which excuses the pings that were missed before it and no others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use keel_cluster::{Finding, Registration, Suspect, WITNESSES};
+use keel_cluster::{Failure, Finding, Registration, Suspect, WITNESSES};
 use keel_state::{Member, NodeId, Settings, ShardId, Time};
-use zerocopy::little_endian::{U16, U32};
+use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::Io;
@@ -27,9 +30,12 @@ const FACTOR: i64 = 4;
 /// It fails once its excess reaches this. Even loss gets there about once in a million tests at worst, and a dead path
 /// in three probe intervals (journal/0033).
 const FAILS_AT: i64 = 48;
+/// Each answer that it is [short of](shortfall) counts for so many. Even loss then gets there about once in ten million tests.
+const SHORTFALL_COUNTS: i64 = 3;
 /// It passes once a window of this many pings adds less than [`LEAST_RISE`] to its excess. So only a loss that is
 /// still going on can make it fail.
 const WINDOW: u32 = 100;
+const LONGEST_WINDOW: u32 = 4 * WINDOW;
 const LEAST_RISE: i64 = 3;
 /// Loss that comes in bursts would pass between two of them. So a peer that has been a suspect for this many probe intervals,
 /// which is longer than one fault holds its paths down, or that may relapse, passes only after this many such windows.
@@ -66,6 +72,11 @@ struct Ping {
     back: U16,
     /// The place of the node that is pinged.
     place: u8,
+    /// How many were sent to that place before it in this test, and the sender's clock.
+    index: U32,
+    sent_at: U64,
+    /// For how long no worker on its way had stalled or overflowed, in milliseconds and up to a minute.
+    calm_ms: U16,
 }
 
 /// Of the paths between this worker and one of a suspect's.
@@ -76,8 +87,8 @@ struct Test {
     suspected_at: Time,
     starts_at: Time,
     tally: Tally,
-    /// When it ran, if the suspect has failed it.
-    failed: Option<Range<Time>>,
+    /// It goes on while the suspect is failing, since that may be only for answers that are late.
+    failure: Option<Failure>,
     clean_in_a_row: u32,
 }
 
@@ -89,11 +100,24 @@ struct Tally {
     /// By place. The node in a place may change during a test.
     sent: [u32; PINGED],
     answers: [u32; PINGED],
-    /// When the current window began.
-    excess_before: i64,
-    /// The windows that have added next to nothing, and what they have taken off the excess.
+    /// How many pings had gone to the suspect with the newest that it has answered, and when that one went.
+    answered: (u32, Time),
+    /// The pings before that one that a stall or a full socket may have lost.
+    excused: BTreeSet<u32>,
+    window: Window,
+    /// The windows that have added next to nothing, and what they have taken off the excess and off the suspect's loss.
     quiet_windows: u32,
     faded: i64,
+    forgiven: i64,
+}
+
+#[derive(Default)]
+struct Window {
+    /// The pings that had been sent when it began, and the [excess](Tally::excess) then.
+    sent: u32,
+    excess: [i64; 2],
+    /// Those that would have been excused had they been lost. Others take their place, up to [`LONGEST_WINDOW`].
+    unjudged: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -106,40 +130,93 @@ enum Outcome {
 }
 
 impl Tally {
-    /// Call this before each burst. An answer that is on its way counts as lost until it comes.
-    fn judge(&mut self, is_rejected: bool, is_persistent: bool) -> Option<Outcome> {
-        let lost = |at: usize| i64::from(self.sent[at].saturating_sub(self.answers[at]));
-        let sent = self.sent[0];
-        // One that joined late has had less to lose.
-        let by_witness = (RELAYS.end..PINGED).filter(|&at| self.sent[at] == sent).map(lost).min()?;
-        let excess = (lost(0) - FACTOR * by_witness).max(shortfall(sent.into(), lost(0), by_witness));
-        let excess = RELAYS.map(|relay| lost(0) - lost(relay)).fold(excess, i64::min) - self.faded;
-        if excess >= FAILS_AT {
-            Some(Outcome::Failed)
-        } else if is_rejected {
-            (sent >= SAMPLE).then_some(match lost(0) - CHANCE_LOSSES {
-                lost if lost <= 2 * by_witness => Outcome::Clean,
-                lost if lost <= 4 * by_witness => Outcome::InDoubt,
-                _ => Outcome::Failed,
-            })
-        } else {
-            let ends_window = sent > 0 && sent.is_multiple_of(WINDOW);
-            if !ends_window || excess - std::mem::replace(&mut self.excess_before, excess) >= LEAST_RISE {
-                return None;
-            }
-            // It earns no credit, which would put off the verdict if its paths died now.
-            self.excess_before = (excess - FADES_BY).max(0);
-            self.faded += excess - self.excess_before;
-            self.quiet_windows += 1;
-            (!is_persistent || self.quiet_windows >= QUIET_WINDOWS).then_some(Outcome::Passed)
+    fn count(&mut self, now: Time, answer: &Ping) {
+        let Some(answers) = self.answers.get_mut(usize::from(answer.place)) else { return };
+        *answers = answers.saturating_add(1);
+        let (index, (due, since)) = (answer.index.get(), self.answered);
+        if answer.place != 0 {
+            return;
         }
+        // It may only have been overtaken.
+        self.excused.remove(&index);
+        if (due..self.sent[0]).contains(&index) {
+            if since + Duration::from_millis(answer.calm_ms.get().into()) <= now {
+                self.excused.extend(due..index);
+                self.window.unjudged += index + 1 - due;
+            }
+            self.answered = (index + 1, Time::from_nanos(answer.sent_at.get()));
+        }
+    }
+
+    /// An answer that is on its way counts as lost until it comes.
+    fn lost(&self, place: usize) -> i64 {
+        self.sent[place].saturating_sub(self.answers[place]).into()
+    }
+
+    /// What the suspect has lost of the first so many pings.
+    fn unexcused(&self, sent: u32) -> i64 {
+        sent.saturating_sub(self.answers[0]).saturating_sub(self.excused.len() as u32).into()
+    }
+
+    fn lost_by_witness(&self) -> Option<i64> {
+        // One that joined late has had less to lose.
+        (RELAYS.end..PINGED).filter(|&at| self.sent[at] == self.sent[0]).map(|at| self.lost(at)).min()
+    }
+
+    /// Of all the pings, and of those up to the newest that was answered. No lag of the suspect's adds to the second.
+    fn excess(&self) -> Option<[i64; 2]> {
+        let by_witness = self.lost_by_witness()?;
+        Some([self.sent[0], self.answered.0].map(|sent| {
+            let lost = self.unexcused(sent);
+            let excess = (lost - FACTOR * by_witness).max(shortfall(sent.into(), lost, by_witness));
+            let excess = RELAYS.map(|relay| lost - self.lost(relay)).fold(excess, i64::min) - self.faded;
+            // Only its own loss may raise it, and not the answers of a witness that was late when a window ended.
+            excess.min(lost - self.forgiven)
+        }))
+    }
+
+    fn failure(&self, now: Time) -> Option<Failure> {
+        let [all, answered] = self.excess()?;
+        (all >= FAILS_AT).then_some(Failure { during: self.began_at..now, is_sure: answered >= FAILS_AT })
+    }
+
+    /// Call this before each burst, for a suspect that is not rejected.
+    fn passes(&mut self, is_persistent: bool) -> bool {
+        let ends_window =
+            self.sent[0] - self.window.sent >= LONGEST_WINDOW.min(WINDOW + self.window.unjudged);
+        let Some(excess) = self.excess().filter(|_| ends_window) else { return false };
+        let before =
+            std::mem::replace(&mut self.window, Window { sent: self.sent[0], excess, unjudged: 0 }).excess;
+        if excess.iter().zip(before).any(|(excess, before)| excess - before >= LEAST_RISE) {
+            return false;
+        }
+        // It earns no credit, which would put off the verdict if its paths died now.
+        let left = (excess[0] - FADES_BY).max(0);
+        self.faded += excess[0] - left;
+        self.forgiven = self.unexcused(self.sent[0]) - left;
+        self.window.excess = self.excess().unwrap_or(excess);
+        self.quiet_windows += 1;
+        !is_persistent || self.quiet_windows >= QUIET_WINDOWS
+    }
+
+    /// The same for one that is. It has to show that it is clean, so nothing is excused.
+    fn judge_rejected(&self) -> Option<Outcome> {
+        let by_witness = self.lost_by_witness()?;
+        if self.excess()?[0] >= FAILS_AT {
+            return Some(Outcome::Failed);
+        }
+        (self.sent[0] >= SAMPLE).then_some(match self.lost(0) - CHANCE_LOSSES {
+            lost if lost <= 2 * by_witness => Outcome::Clean,
+            lost if lost <= 4 * by_witness => Outcome::InDoubt,
+            _ => Outcome::Failed,
+        })
     }
 }
 
 /// The excess where all paths lose so much that no suspect could lose [`FACTOR`] times more: the answers that a way with twice
 /// the witness's legs would have brought, less four times those that did come.
 fn shortfall(sent: i64, lost: i64, lost_by_witness: i64) -> i64 {
-    (sent - lost_by_witness).pow(2) / sent.max(1) - 4 * (sent - lost)
+    SHORTFALL_COUNTS * ((sent - lost_by_witness).max(0).pow(2) / sent.max(1) - 4 * (sent - lost))
 }
 
 pub(crate) struct Pings {
@@ -187,7 +264,7 @@ impl Pings {
                 suspected_at: suspected_at.get(&suspect.node).copied().unwrap_or(now),
                 starts_at: now,
                 tally: Tally::default(),
-                failed: None,
+                failure: None,
                 clean_in_a_row: 0,
             };
             self.tests.extend(by_worker.into_values().map(test));
@@ -195,9 +272,11 @@ impl Pings {
         self.tests.sort_by_key(|test| test.starts_at);
     }
 
-    /// Answers a ping, counts an answer, or passes on either if this node is only its relay.
-    pub fn handle(&mut self, payload: &[u8], io: &mut impl Io) {
-        let Ok((ping, _)) = Ping::read_from_prefix(payload) else { return };
+    /// Answers a ping, counts an answer, or passes on either if this node is only its relay. This worker has not stalled or
+    /// overflowed for as long as it has been `calm`.
+    pub fn handle(&mut self, payload: &[u8], calm: Duration, io: &mut impl Io) {
+        let Ok((mut ping, _)) = Ping::read_from_prefix(payload) else { return };
+        ping.calm_ms = ping.calm_ms.get().min(calm.as_millis().try_into().unwrap_or(u16::MAX)).into();
         let to = NodeId(ping.to.get());
         if to != self.me {
             self.send(to, ping, io);
@@ -207,10 +286,8 @@ impl Pings {
                 Ping { kind: ANSWER, from: ping.to, to: ping.from, ..ping },
                 io,
             );
-        } else if let Some(test) = self.tests.iter_mut().find(|test| test.tally.number == ping.test.get())
-            && let Some(answers) = test.tally.answers.get_mut(usize::from(ping.place))
-        {
-            *answers = answers.saturating_add(1);
+        } else if let Some(test) = self.tests.iter_mut().find(|test| test.tally.number == ping.test.get()) {
+            test.tally.count(io.now(), &ping);
         }
     }
 
@@ -219,7 +296,7 @@ impl Pings {
         self.tests.first().map(|test| test.starts_at.max(self.next_burst_at))
     }
 
-    /// If it is time to, sends a burst for each test that is running. Returns whether a suspect has just failed.
+    /// If it is time to, sends a burst for each test that is running. Returns whether a suspect has just failed, or is now sure to have.
     pub fn run(&mut self, now: Time, io: &mut impl Io) -> bool {
         if self.deadline().is_none_or(|deadline| now < deadline) {
             return false;
@@ -231,24 +308,33 @@ impl Pings {
         for test in tests.iter_mut().take(TESTS_AT_ONCE).filter(|test| test.starts_at <= now) {
             if test.tally.sent[0] == 0 {
                 self.tests_begun = self.tests_begun.wrapping_add(1);
-                test.tally = Tally { number: self.tests_begun, began_at: now, ..Tally::default() };
+                test.tally =
+                    Tally { number: self.tests_begun, began_at: now, answered: (0, now), ..Tally::default() };
             }
             let has_lasted = now.since(test.suspected_at) > PERSISTENT_AFTER * self.probe_interval;
             let is_persistent = has_room && (has_lasted || test.suspect.may_relapse);
-            let Some(outcome) = test.tally.judge(test.suspect.is_rejected, is_persistent) else {
-                self.send_burst(test, io);
+            let failure = test.tally.failure(now).filter(|_| !test.suspect.is_rejected);
+            let certainty = |failure: &Option<Failure>| failure.as_ref().map(|it| it.is_sure);
+            has_failed |= certainty(&failure) > certainty(&test.failure);
+            test.failure = failure;
+            let outcome = match test.suspect.is_rejected {
+                true => test.tally.judge_rejected(),
+                false => test.tally.passes(is_persistent).then_some(Outcome::Passed),
+            };
+            let Some(outcome) = outcome else {
+                self.send_burst(now, test, io);
                 continue;
             };
-            let began_at = std::mem::take(&mut test.tally).began_at;
-            test.failed = (outcome == Outcome::Failed).then_some(began_at..now);
+            test.tally = Tally::default();
             test.clean_in_a_row = if outcome == Outcome::Clean { test.clean_in_a_row + 1 } else { 0 };
             let rest = match outcome {
                 Outcome::InDoubt => 0,
+                // Its excess has stopped growing, as on a slow way, and the failure has not counted so far.
+                _ if test.failure.is_some() => 0,
                 _ if test.suspect.may_relapse => RECHECK_AFTER,
                 _ => RETEST_AFTER,
             };
             test.starts_at = now + rest * self.probe_interval;
-            has_failed |= test.failed.is_some();
         }
         tests.sort_by_key(|test| test.starts_at);
         self.tests = tests;
@@ -258,21 +344,22 @@ impl Pings {
     /// For each suspect, the worst that any of its workers' latest tests have shown.
     pub fn findings(&self) -> Vec<Finding> {
         let mut findings = BTreeMap::new();
-        for Test { suspect, failed, clean_in_a_row, .. } in &self.tests {
+        for Test { suspect, failure, clean_in_a_row, .. } in &self.tests {
             let (node, attempt) = (suspect.node, suspect.attempt);
             let finding = findings.entry(node).or_insert(Finding {
                 node,
                 attempt,
-                failed: None,
+                failure: None,
                 clean_tests: u32::MAX,
             });
-            finding.failed = finding.failed.take().or(failed.clone());
+            let failures = finding.failure.take().into_iter().chain(failure.clone());
+            finding.failure = failures.max_by_key(|it| (it.is_sure, it.during.end));
             finding.clean_tests = finding.clean_tests.min(*clean_in_a_row);
         }
         findings.into_values().collect()
     }
 
-    fn send_burst(&self, test: &mut Test, io: &mut impl Io) {
+    fn send_burst(&self, now: Time, test: &mut Test, io: &mut impl Io) {
         let Suspect { node, relays: [out, back], ref witnesses, .. } = test.suspect;
         let pinged = [Some(node), out, back.filter(|_| back != out)].into_iter();
         let pinged = pinged.chain(witnesses.iter().copied().map(Some)).zip(0..PINGED as u8);
@@ -282,7 +369,20 @@ impl Pings {
             let Some(to) = to else { continue };
             let [out, back] = if place == 0 { [out, back] } else { [None; 2] };
             let back = back.unwrap_or(self.me).0.into();
-            let ping = Ping { kind: PING, test: number, shard, from, to: to.0.into(), back, place };
+            let (index, sent_at) = (test.tally.sent[usize::from(place)].into(), now.as_nanos().into());
+            let calm_ms = U16::MAX_VALUE;
+            let ping = Ping {
+                kind: PING,
+                test: number,
+                shard,
+                from,
+                to: to.0.into(),
+                back,
+                place,
+                index,
+                sent_at,
+                calm_ms,
+            };
             self.send(out.unwrap_or(to), ping, io);
             test.tally.sent[usize::from(place)] += 1;
         }
@@ -292,5 +392,21 @@ impl Pings {
         if let Some(&(member, workers)) = self.peers.get(&next_hop) {
             io.send_probe(member, ShardId(ping.shard.get()).worker(workers), ping.as_bytes(), true);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_witness_that_is_late_as_a_window_ends_fails_no_suspect() {
+        let sent = [WINDOW, 0, 0, WINDOW, 0];
+        let mut tally =
+            Tally { sent, answers: sent, answered: (WINDOW, Time::default()), ..Tally::default() };
+        tally.answers[RELAYS.end] -= 4 * BURST;
+        assert!(!tally.passes(true));
+        tally.answers = sent;
+        assert_eq!(tally.failure(Time::default()), None);
     }
 }

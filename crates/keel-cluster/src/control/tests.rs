@@ -85,6 +85,8 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
         stamp: years,
         echo: Some(years),
         kept_up_ms: u16::MAX,
+        behind_ms: u16::MAX,
+        transit: Some(-(years as i64)),
         view,
         sent: paths.sender_reports(NodeId(1)),
         entries: vec![(shard, entry); MEMBERS_IN_HEARTBEAT / 2],

@@ -30,6 +30,8 @@ const MISSED_PROBES: u32 = 5;
 /// its recent loss makes as unlikely as this, but no longer than [`MISSES_IF_DOWN`].
 const CHANCE_OF_MISSES: f64 = 2e-5;
 const MISSES_IF_DOWN: u32 = 16;
+/// A report in which nothing came counts as this many misses. Both its probes were lost, but they went back to back.
+const WEIGHT_OF_SILENCE: f64 = 1.5;
 /// That loss is a moving average over about so many full-size probes.
 const LOSS_OVER: f64 = 64.0;
 /// No more are needed of one that is only held down: one that has carried this many full-size probes since it last lost anything.
@@ -294,10 +296,13 @@ impl Meter {
     }
 
     fn has_missed_too_many(&self) -> bool {
+        let unseen = self.datagrams.sent.saturating_sub(self.datagrams.seen) as f64;
+        let missed =
+            unseen.min(WEIGHT_OF_SILENCE * f64::from(self.datagrams.in_a_row)).max(self.misses().into());
         let is_no_chance = self.grade > Grade::Down
             || self.is_clean
             || self.misses() >= MISSES_IF_DOWN
-            || self.recent.share().max(0.0).powi(self.misses() as i32) < CHANCE_OF_MISSES;
+            || self.recent.share().max(0.0).powf(missed) < CHANCE_OF_MISSES;
         is_no_chance && (self.datagrams.in_a_row >= MISSES || self.probes.in_a_row >= MISSED_PROBES)
     }
 

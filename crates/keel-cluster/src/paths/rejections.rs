@@ -6,9 +6,9 @@
 //!
 //! A rejection is worked out afresh at every tick, and stands only while all of these are so:
 //!
-//! - **The paths were at fault.** A failed test counts once the suspect and every relay that it used have said that their
-//!   workers kept up throughout. A node that is dead or paused loses pings too, and is the detector's business.
-//!   But no lag explains a way that the probes show to stay dead.
+//! - **The paths were at fault.** A node that is dead or paused is silent too, and is the detector's business. So a failure that
+//!   rests on silence counts once the suspect and every relay that it used have said that their workers kept up throughout.
+//!   But a stall excuses only its own length: not a way that is still dead after it, nor the pings that are lost between answers.
 //! - **They still are.** The probes show a dead way to be dead. Any other is pinged again until it is clean.
 //! - **The cluster is better off without the peer.** One that loses a share of its datagrams is better than a shard that
 //!   nobody can lead, and better than no peer at all.
@@ -29,8 +29,9 @@ pub const WITNESSES: usize = 2;
 const FORGIVEN_AFTER: Duration = Duration::from_secs(60);
 /// Those take longer than the longest hold-down, after which the grades end the rejection.
 const MOST_CLEAN_TESTS: u32 = 256;
-/// A way that has been mended goes on looking dead while a worker at either end stalls, so for this long a lag may explain it.
-const DEATH_IN_DOUBT_FOR: Duration = Duration::from_millis(250);
+/// A way that has been mended goes on looking dead while a worker at its far end stalls. That is ruled out once they have all
+/// read what came in this many heartbeats after it died.
+const DEATH_IN_DOUBT_FOR: u32 = 3;
 
 /// A peer that the workers are to ping.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,10 +59,19 @@ pub struct Finding {
     pub node: NodeId,
     /// See [`Suspect::attempt`].
     pub attempt: u32,
-    /// If it has failed its latest test, from when to when that ran.
-    pub failed: Option<Range<Time>>,
+    /// If it is failing its test.
+    pub failure: Option<Failure>,
     /// How many tests in a row have found a rejected peer clean.
     pub clean_tests: u32,
+}
+
+/// A suspect has lost too many pings, unless their answers are only late.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure {
+    /// From the start of the test to when that was last so.
+    pub during: Range<Time>,
+    /// Whether it has answered later ones, so that no lag explains it.
+    pub is_sure: bool,
 }
 
 /// The tests of one suspect that may still count.
@@ -69,8 +79,10 @@ struct Attempt {
     suspect: Suspect,
     /// Every relay that the pings have taken, and until when.
     relays: BTreeMap<NodeId, Time>,
+    /// A test that has just failed, and waits for the word of those on the way.
     failed: Option<Range<Time>>,
     /// By worker.
+    failures: Vec<Option<Failure>>,
     clean_tests: Vec<u32>,
 }
 
@@ -81,8 +93,8 @@ impl Attempt {
         relays.map(|(&relay, _)| relay).chain([self.suspect.node])
     }
 
-    /// Whether a failed test counts. `None` if there is none, or if not all have answered yet.
-    fn is_upheld(&self, detector: &Detector) -> Option<bool> {
+    /// Whether all kept up during the test that has failed. `None` if there is none, or if not all have answered yet.
+    fn all_kept_up(&self, detector: &Detector) -> Option<bool> {
         let test = self.failed.as_ref()?;
         let words = || self.on_the_way(test).map(|node| detector.peer(node).map(|it| it.kept_up(test)));
         match words().any(|word| matches!(word, None | Some(Some(false)))) {
@@ -98,8 +110,9 @@ struct Case {
     attempt: Option<Attempt>,
     /// The grade of the way to it, unless that is good.
     way: Option<Grade>,
-    /// Since when that has been dead.
+    /// Since when that has been dead, and since when it is known that the peer's workers have run meanwhile.
     dead_since: Option<Time>,
+    has_run_since: Option<Time>,
     /// If it is rejected, the grade of the worst way to it since then.
     rejected: Option<Grade>,
     /// When its last rejection ended, and how many clean tests end this one.
@@ -112,20 +125,35 @@ impl Case {
         self.rejected.is_none() && self.readmitted_at.is_some_and(|at| now.since(at) < FORGIVEN_AFTER)
     }
 
-    fn stays_dead(&self, now: Time) -> bool {
-        self.dead_since.is_some_and(|at| now.since(at) >= DEATH_IN_DOUBT_FOR)
+    fn follow_way(&mut self, now: Time, way: Option<Grade>, peer: &Peer, detector: &Detector) {
+        self.way = way;
+        self.dead_since = (way == Some(Grade::Dead) && peer.answers).then(|| self.dead_since.unwrap_or(now));
+        let in_doubt_for = DEATH_IN_DOUBT_FOR * detector.timers().heartbeat();
+        let has_run = self.dead_since.is_some_and(|since| peer.read_up_to >= since + in_doubt_for);
+        self.has_run_since = has_run.then(|| self.has_run_since.unwrap_or(now));
+    }
+
+    /// Whether it has failed a test by the fault of its paths.
+    fn is_upheld(&mut self, detector: &Detector) -> bool {
+        let Some(attempt) = &mut self.attempt else { return false };
+        let all_kept_up = attempt.all_kept_up(detector);
+        attempt.failed.take_if(|_| all_kept_up == Some(false));
+        // Its socket may have been full when it woke, so it must have had more pings since.
+        let outlasts_lag = |failure: &Failure| {
+            self.has_run_since
+                .is_some_and(|since| failure.during.end >= since + detector.timers().heartbeat())
+        };
+        all_kept_up == Some(true)
+            || attempt.failures.iter().flatten().any(|it| it.is_sure || outlasts_lag(it))
     }
 
     fn judge(&mut self, now: Time, is_spared: bool, detector: &Detector) {
-        let is_upheld = self.attempt.as_ref().and_then(|attempt| match self.stays_dead(now) {
-            true => attempt.failed.as_ref().map(|_| true),
-            false => attempt.is_upheld(detector),
-        });
+        let is_upheld = self.is_upheld(detector);
         let is_clean = |it: &Attempt| it.clean_tests.iter().all(|&tests| tests >= self.clean_tests_due);
         let rejected = self.way.filter(|_| !is_spared).and_then(|way| match self.rejected {
             // A new peer needs no ping test, since it has to prove its paths.
             _ if way == Grade::Blocked => Some(way),
-            None => (is_upheld == Some(true)).then_some(way),
+            None => is_upheld.then_some(way),
             Some(worst) if way > worst.max(Grade::Down) => None,
             Some(_) if self.attempt.as_ref().is_some_and(is_clean) => None,
             Some(worst) => Some(worst.min(way)),
@@ -137,7 +165,6 @@ impl Case {
                     if is_relapse { (2 * self.clean_tests_due).min(MOST_CLEAN_TESTS) } else { 1 };
             }
             (Some(_), None) => self.readmitted_at = Some(now),
-            _ if is_upheld == Some(false) => {}
             _ => return,
         }
         self.attempt = None;
@@ -173,10 +200,12 @@ impl Rejections {
         if let Some(tests) = attempt.clean_tests.get_mut(worker) {
             *tests = finding.clean_tests;
         }
-        match &finding.failed {
-            Some(test) if attempt.failed.is_none() && !attempt.suspect.is_rejected => {
-                attempt.failed = Some(test.clone());
-                attempt.on_the_way(test).collect()
+        let earlier =
+            attempt.failures.get_mut(worker).and_then(|it| std::mem::replace(it, finding.failure.clone()));
+        match &finding.failure {
+            Some(Failure { during, .. }) if earlier.is_none() && attempt.failed.is_none() => {
+                attempt.failed = Some(during.clone());
+                attempt.on_the_way(during).collect()
             }
             _ => Vec::new(),
         }
@@ -207,9 +236,7 @@ impl Rejections {
             }
             let is_spared = way >= Some(Grade::Down) && (is_alone || self.indispensable.contains(&node));
             let case = self.cases.entry(node).or_default();
-            case.way = way;
-            case.dead_since =
-                (way == Some(Grade::Dead) && peer.answers).then(|| case.dead_since.unwrap_or(now));
+            case.follow_way(now, way, peer, detector);
             case.judge(now, is_spared, detector);
             let is_rejected = case.rejected.is_some();
             changes.extend((is_rejected != peer.connection.rejected).then_some((node, is_rejected)));
@@ -217,15 +244,15 @@ impl Rejections {
             let suspect = way
                 .filter(|_| !is_spared)
                 .and_then(|way| suspect(detector, peer, way, is_rejected, case.may_relapse(now)));
-            let suspect = suspect.filter(|it| case.stays_dead(now) || all_keep_up(detector, it));
+            let suspect = suspect.filter(|it| !is_rejected || all_keep_up(detector, it));
             // A better way to it must not be judged by what the last one lost.
             let earlier = case.attempt.take().filter(|it| way <= Some(it.suspect.grade));
             case.attempt = suspect.map(|suspect| {
                 let mut attempt = earlier.unwrap_or_else(|| {
                     self.attempts = self.attempts.wrapping_add(1);
                     let suspect = Suspect { attempt: self.attempts, ..suspect.clone() };
-                    let clean_tests = vec![0; self.workers];
-                    Attempt { suspect, relays: BTreeMap::new(), failed: None, clean_tests }
+                    let (failures, clean_tests) = (vec![None; self.workers], vec![0; self.workers]);
+                    Attempt { suspect, relays: BTreeMap::new(), failed: None, failures, clean_tests }
                 });
                 // Once a test has failed, later relays have no part in it.
                 if attempt.failed.is_none() {
@@ -267,7 +294,7 @@ fn suspect(
     })
 }
 
-/// A worker that has fallen behind answers late however good its paths are.
+/// A worker that has fallen behind answers late, and could not show that its paths are clean.
 fn all_keep_up(detector: &Detector, suspect: &Suspect) -> bool {
     let keeps_up = |&node: &NodeId| detector.peer(node).is_some_and(|peer| !peer.view.workers_lag);
     suspect.relays.iter().flatten().chain([&suspect.node]).all(keeps_up)

@@ -105,6 +105,7 @@ impl Cluster {
                 | Action::Beacon(..)
                 | Action::Claim(_)
                 | Action::Record(_)
+                | Action::Overdue(_)
                 | Action::Ping(_) => {}
                 Action::Place(layout) => {
                     let shards = self.controls[node].map().iter().count();

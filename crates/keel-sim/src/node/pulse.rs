@@ -125,6 +125,7 @@ impl World {
             Action::Adopt(shard, entry) => (Command::Adopt(shard, entry), None),
             Action::Stop(shard, epoch) => (Command::Stop(shard, epoch), Some(shard)),
             Action::Abandon(shard, epoch) => (Command::Abandon(shard, epoch), Some(shard)),
+            Action::Overdue(paths) => (Command::Overdue(paths), None),
             Action::Ping(suspects) => (Command::Ping(suspects), None),
             Action::Unreachable(nodes) => (Command::Unreachable(nodes), None),
             Action::ParkFor(owners) => (Command::ParkFor(owners), None),

@@ -25,7 +25,7 @@ fn a_packet_is_handed_off_with_its_side_in_any_epoch() {
 }
 
 #[test]
-fn a_packet_that_goes_round_in_a_circle_is_dropped_after_nine_hops() {
+fn a_packet_that_goes_round_in_a_circle_is_dropped_after_fifteen_hops() {
     let mut story = Story::new(&[1]);
     detour(&mut story, 2, 0, 3);
     detour(&mut story, 3, 0, 2);
@@ -35,7 +35,7 @@ fn a_packet_that_goes_round_in_a_circle_is_dropped_after_nine_hops() {
         hops += 1;
         hops < 100
     });
-    assert_eq!((hops, story.events(3, Event::DropTooManyHops)), (9, 1));
+    assert_eq!((hops, story.events(3, Event::DropTooManyHops)), (15, 1));
 }
 
 #[test]

@@ -258,6 +258,9 @@ pub struct NodeView {
     /// Whether one of its workers has lately had to refuse new flows.
     #[serde(default)]
     pub overloaded: bool,
+    /// The longest round trip of the network to one of its peers.
+    #[serde(default)]
+    pub round_trip: Duration,
     /// The timers that it goes by.
     pub timers: keel_cluster::Timers,
     /// Those that it would go by, if no other node proposed slower ones.
@@ -300,6 +303,7 @@ impl NodeView {
             bad_paths: Vec::new(),
             slow_round: None,
             overloaded: false,
+            round_trip: Duration::ZERO,
             timers: Default::default(),
             proposed_timers: Default::default(),
             bfd_detection: None,

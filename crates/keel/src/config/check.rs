@@ -16,10 +16,9 @@ const LONGEST_INTERFACE_NAME: usize = 15;
 const LONGEST_SOCKET_PATH: usize = 107;
 /// A packet waits for a round of its backup and two of its owner, and rounds come late.
 const ROUNDS_IN_HOLD: u64 = 8;
-/// A delay of under two heartbeats is never noticed on a path, and the log goes there and back.
-const HEARTBEATS_IN_HOLD: u64 = 4;
-/// Slow heartbeats ask for no more than the usual hold, which outlasts the delay of any network that a cluster is fit for.
-const AMPLE_HOLD_MS: u64 = 200;
+/// A delay of under two heartbeats is never noticed on a path, and one of two fifths of the hold must be.
+const HEARTBEATS_IN_HOLD: u64 = 5;
+const LONGEST_HOLD_MS: u64 = 900;
 
 pub(super) fn node(node: &Node) -> Result<()> {
     name("node.name", &node.name)?;
@@ -91,7 +90,7 @@ pub(super) fn cluster(cluster: &Cluster) -> Result<()> {
     within("cluster.shards", cluster.shards, 1..=16_384)?;
     within("cluster.copies", cluster.copies, 2..=3)?;
     within("cluster.mtu", cluster.mtu, 1200..=65_000)?;
-    within("cluster.heartbeat_ms", cluster.heartbeat_ms, 1..=1000)?;
+    within("cluster.heartbeat_ms", cluster.heartbeat_ms, 1..=LONGEST_HOLD_MS / HEARTBEATS_IN_HOLD)?;
     within("cluster.verify_slots_per_s", cluster.verify_slots_per_s, 0..=80_000)?;
     // One lost heartbeat must not be enough.
     within(
@@ -100,7 +99,7 @@ pub(super) fn cluster(cluster: &Cluster) -> Result<()> {
         (5 * cluster.heartbeat_ms).div_ceil(2)..=60_000,
     )?;
     within("cluster.max_failure_timeout_ms", cluster.max_failure_timeout_ms, 1..=60_000)?;
-    within("cluster.hold_ms", cluster.hold_ms, 10..=900)
+    within("cluster.hold_ms", cluster.hold_ms, 10..=LONGEST_HOLD_MS)
 }
 
 pub(super) fn rounds_in_hold(node: &Node, cluster: &Cluster) -> Result<()> {
@@ -117,7 +116,7 @@ pub(super) fn rounds_in_hold(node: &Node, cluster: &Cluster) -> Result<()> {
 
 pub(super) fn heartbeats_in_hold(cluster: &Cluster) -> Result<()> {
     let (heartbeat_ms, hold_ms) = (cluster.heartbeat_ms, cluster.hold_ms);
-    let least = (HEARTBEATS_IN_HOLD * heartbeat_ms).min(AMPLE_HOLD_MS);
+    let least = HEARTBEATS_IN_HOLD * heartbeat_ms;
     ensure!(
         hold_ms >= least,
         "`cluster.heartbeat_ms` is {heartbeat_ms} and `cluster.hold_ms` is {hold_ms}, so a path could be too slow for any packet and \

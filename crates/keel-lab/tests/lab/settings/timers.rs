@@ -73,8 +73,8 @@ fn a_stall_raises_every_nodes_timers_to_their_ceilings() -> Result<()> {
 
 #[test]
 fn a_node_with_slower_timers_takes_its_share() -> Result<()> {
-    let slower =
-        ["cluster.heartbeat_ms=100", "cluster.failure_timeout_ms=400"].map(|it| Ok((OWNER, it.parse()?)));
+    let slower = ["cluster.heartbeat_ms=100", "cluster.failure_timeout_ms=400", "cluster.hold_ms=500"]
+        .map(|it| Ok((OWNER, it.parse()?)));
     let node_settings = slower.into_iter().collect::<Result<_>>()?;
     let lab = TestLab::exactly(&Spec { node_settings, ..spec(NODES, &[])? })?;
     let status = lab.wait_until_settled()?;

@@ -10,6 +10,8 @@ use crate::admin::NodeView;
 const PROMISED_OUTAGE: Duration = Duration::from_millis(300);
 /// What a failover is allowed once the failure is certain: a write to etcd, perhaps repeated, and a first batch.
 const TAKEOVER: Duration = Duration::from_millis(60);
+/// On a long path it also takes this many round trips: to ask the other nodes, to write, to hand off and to commit, and each once more.
+const ROUND_TRIPS: u32 = 8;
 
 /// One node's timers.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -33,7 +35,7 @@ impl TimersSummary {
 }
 
 impl Answers<'_> {
-    /// At most one for the failure timeout and one for BFD. Each names the slowest node.
+    /// At most one for the failure timeout or the round trip, and one for BFD. Each names the slowest node.
     pub(super) fn timer_warnings(&self) -> impl Iterator<Item = String> {
         let slowest = |outage: fn(&NodeView) -> Duration| {
             let view = self.answers.iter().map(|answer| &answer.view).max_by_key(|view| outage(view))?;
@@ -48,13 +50,20 @@ impl Answers<'_> {
                 "{node} has a failure timeout of {timeout} ms, so a failure could stop flows for {outage} ms, which is over {promised}; lower its `cluster.failure_timeout_ms` and `cluster.max_failure_timeout_ms`"
             )
         });
+        let distance = slowest(|it| it.timers.timeout() + TAKEOVER + ROUND_TRIPS * it.round_trip);
+        let distance = distance.map(|(view, outage)| {
+            let (node, round_trip, timeout) = (&view.me.name, view.round_trip.as_millis(), view.timers.timeout().as_millis());
+            format!(
+                "{node} has a round trip of {round_trip} ms to a peer and the failure timeout is {timeout} ms, so a failure could stop flows for {outage} ms, which is over {promised}; keep a cluster's nodes within a round trip of 10 ms"
+            )
+        });
         let bfd = slowest(|view| view.bfd_detection.unwrap_or_default()).map(|(view, outage)| {
             format!(
                 "a router would take {outage} ms to notice that {} had failed, which is over {promised}; lower BFD's interval or multiplier, on the router or under `[wire]`",
                 view.me.name
             )
         });
-        timeout.into_iter().chain(bfd)
+        timeout.or(distance).into_iter().chain(bfd)
     }
 }
 
@@ -79,6 +88,23 @@ mod tests {
     #[test]
     fn the_default_ceilings_keep_the_promise() {
         assert_eq!(warnings(150, 150), Vec::<String>::new());
+    }
+
+    #[test]
+    fn a_round_trip_that_is_too_long_for_the_timeout_is_warned_of() {
+        let warnings = |timeout_ms, round_trip_ms| {
+            let mut views = [0, 1, 2].map(|node| NodeView::among(node, 3));
+            let timers = Timers::new(Duration::from_millis(10), Duration::from_millis(timeout_ms));
+            views.iter_mut().for_each(|view| (view.timers, view.proposed_timers) = (timers, timers));
+            views[1].round_trip = Duration::from_millis(round_trip_ms);
+            Summary::new(0, &views[0].members.clone(), &views.map(answer)).warnings
+        };
+        assert!(warnings(150, 10).is_empty() && warnings(70, 20).is_empty());
+        let warnings = warnings(150, 20);
+        assert!(
+            matches!(&warnings[..], [only] if only.contains("n1 has a round trip of 20 ms")),
+            "{warnings:?}"
+        );
     }
 
     #[test]

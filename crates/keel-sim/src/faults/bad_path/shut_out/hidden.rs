@@ -49,16 +49,41 @@ fn a_node_that_lags_is_not_given_up_for_a_fault_that_has_ended() {
 }
 
 #[test]
-#[should_panic = "it took"]
-fn open_bug_a_node_whose_paths_are_dead_is_given_up_in_time_although_it_lags() {
+fn a_node_whose_paths_are_dead_is_given_up_in_time_although_it_lags() {
     expect_in_time(&takeovers_while_lagging(OUTBOUND));
 }
 
 #[test]
-#[should_panic = "it is kept"]
-fn open_bug_a_node_whose_paths_lose_much_is_given_up_although_it_lags() {
+fn a_node_whose_paths_lose_much_is_given_up_although_it_lags() {
     let times = takeovers_while_lagging(PathFault { loss: 0.3, ..OUTBOUND });
     assert!(times.iter().all(|&it| it * MILLISECOND <= LOSS_WORKED_ROUND_WITHIN), "it is kept: {times:?}");
+}
+
+/// Its one worker runs for a third of the time, and so takes longer to send or miss the probes that show the fault.
+#[test]
+#[should_panic = "it took"]
+fn open_bug_a_node_whose_mtu_is_too_small_is_given_up_in_time_although_it_lags() {
+    expect_in_time(&takeovers_while_lagging(PathFault { above: 1400, ..OUTBOUND }));
+}
+
+/// Some of these nodes' sockets overflow in each stall. Whoever lags is a suspect, a relay or a witness for seconds.
+#[test]
+fn no_node_is_given_up_for_what_a_lagging_worker_loses() {
+    (0..16).into_par_iter().for_each(|seed| {
+        let mut world = cluster(seed, 3 + seed as usize % 2, 25);
+        let from = Some(seed as usize / 2 % 2);
+        for _ in 0..40 {
+            world.network.path_faults.push(PathFault { from, loss: 0.3, ..DEAD });
+            world.run_for(100 * MILLISECOND).unwrap();
+            world.network.path_faults.clear();
+            world.run_for(150 * MILLISECOND).unwrap();
+            if world.nodes[2].process.as_ref().is_some_and(|it| !it.control.bad_paths().is_empty()) {
+                break;
+            }
+        }
+        world.kept_while_lagging();
+        assert!(world.etcd.failovers.is_empty(), "with seed {seed}, a node was given up");
+    });
 }
 
 /// All paths lose this share, so that node 0 is no worse than any other until its own die.
@@ -76,6 +101,12 @@ fn takeovers_after_loss(loss: f64) -> Vec<Nanos> {
 #[test]
 fn a_node_whose_lossy_paths_die_is_given_up_in_time() {
     expect_in_time(&takeovers_after_loss(0.06));
+}
+
+#[test]
+#[should_panic = "it took"]
+fn open_bug_a_node_whose_paths_die_is_given_up_in_time_although_all_lose_half() {
+    expect_in_time(&takeovers_after_loss(0.5));
 }
 
 /// Its paths are still held down then, so their grade does not change.

@@ -9,9 +9,19 @@ fn hand_offs_go_along_a_line_of_nodes() {
 }
 
 #[test]
-#[should_panic = "of 9 has"]
-fn open_bug_hand_offs_go_along_a_line_of_nine_nodes() {
+fn hand_offs_go_along_a_line_of_nine_nodes() {
     expect_chains_in_lines_of(&[9]);
+}
+
+#[test]
+fn hand_offs_go_along_a_line_of_fourteen_nodes() {
+    expect_chains_in_lines_of(&[14]);
+}
+
+#[test]
+#[should_panic = "of 15 has"]
+fn open_bug_hand_offs_go_along_a_line_of_fifteen_nodes() {
+    expect_chains_in_lines_of(&[15]);
 }
 
 fn expect_chains_in_lines_of(lengths: &[usize]) {
@@ -46,8 +56,7 @@ fn a_node_whose_paths_are_dead_is_given_up_although_all_others_lose_much() {
 }
 
 #[test]
-#[should_panic = "a dead path is kept"]
-fn open_bug_a_dead_node_is_given_up_in_time_although_all_others_lose_much() {
+fn a_dead_node_is_given_up_in_time_although_all_others_lose_much() {
     check(4, 12, |world| world.expect_given_up_under_loss(WORKED_ROUND_WITHIN));
 }
 

@@ -58,6 +58,38 @@ fn a_queue_that_holds_up_heartbeats_too_is_worked_round() {
     });
 }
 
+/// The hand-offs that are on their way before the detour is taken must not leave when they come at last.
+#[test]
+fn no_packet_leaves_that_has_spent_long_on_a_path() {
+    check(4, 36, |world| {
+        let flows: Vec<_> = (0..world.setup.subscribers).map(|it| world.converse(it, false, 443)).collect();
+        let (ports, share): (&[_], _) = match world.random.random_range(0..3) {
+            0 => (&[Port::Workers], 1.0),
+            1 => (&[Port::Workers], 0.3),
+            _ => (&[Port::Workers, Port::Heartbeats], 1.0),
+        };
+        let wait = *[600, 1500].choose(&mut world.random).expect("there are some") * MILLISECOND;
+        for &port in ports {
+            world.slow_down(PathFault { from: Some(0), port, loss: share, ..DEAD }, wait);
+        }
+        let mut sent = Vec::new();
+        for _ in 0..20 {
+            sent.extend(flows.iter().filter_map(|&flow| world.speak(flow, keel_state::Side::Inside)));
+            world.run_for(5 * MILLISECOND)?;
+        }
+        world.run_for(wait - 110 * MILLISECOND)?;
+        sent.retain(|&id| !world.hosts.has_arrived(id));
+        // If it is mended now, fresh datagrams overtake them.
+        if world.random.random() {
+            world.network.slow_paths.clear();
+        }
+        world.run_for(2 * SECOND)?;
+        let late = sent.iter().filter(|&&id| world.hosts.has_arrived(id)).count();
+        assert_eq!(late, 0, "these left after {wait} ns, with {share} of {ports:?} held up");
+        Ok(())
+    });
+}
+
 #[test]
 fn a_path_that_holds_up_a_share_of_its_datagrams_is_worked_round() {
     check(4, 8, |world| {
@@ -111,6 +143,22 @@ fn a_node_that_stalls_or_is_overloaded_has_no_slow_path() {
     };
     check(4, 16, scenario);
     check(20, 2, scenario);
+}
+
+/// `keel status` goes by it to warn of a takeover that would be late.
+#[test]
+fn the_round_trip_is_measured_whatever_the_clocks_say() {
+    check(4, 4, |world| {
+        for millis in [0, 10] {
+            world.network.make_punctual(millis * MILLISECOND);
+            world.run_for(SECOND)?;
+            for process in world.nodes.iter().flat_map(|node| &node.process) {
+                let round_trip = process.control.round_trip().as_nanos() as Nanos;
+                assert!(round_trip.abs_diff(2 * millis * MILLISECOND) < MILLISECOND, "{round_trip} ns");
+            }
+        }
+        Ok(())
+    });
 }
 
 /// The drift is far worse than any clock's, so that seconds do what would take hours. Among many nodes echoes are old.

@@ -1,0 +1,40 @@
+# lag-voids-every-ping-test
+
+## How it showed
+[lag-hides-dead-paths](lag-hides-dead-paths.md) left it open. A worker stalled for 45 ms in every 70. Its node was given up in 400 to 660 ms if its paths were dead, and never if they lost 30%.
+
+## Cause
+Any lag during a ping test threw the whole test away, and no test began while a node lagged. A dead way was excused for 250 ms, however short the stalls.
+
+## Fix
+A test now goes on through a lag, and each cause of a missing answer is excused for its own length.
+
+- A worker that lags answers late, and in order. So a ping that is missing *between two answers* was lost, by the path or by a full socket or network card. Each answer says how long ago a worker on its way last stalled or overflowed.
+  The pings that were missed before that are excused. The rest need no word from anyone (`Failure::is_sure`).
+- The pings since the newest answer may only be late. They count if all on the way kept up, as before; or if the way is still dead after the suspect's workers have read what came in the 30 ms after it was found dead.
+  That takes the place of the 250 ms. A heartbeat says how far the workers have read.
+- A window of the test is as much longer as it had pings that could not be judged, up to four times.
+
+A fault that was found by reading is mended with it. At the end of a quiet window a negative excess is raised to nothing. If a witness was late just then, its answers afterwards raised the excess fourfold, and could fail a suspect that
+had lost nothing. The excess now rises by no more than the suspect's own loss (`a_witness_that_is_late_as_a_window_ends_fails_no_suspect`).
+
+These are the times until the node had no shard, in milliseconds, over 16 seeds. About half of the nodes have a second worker, which does not stall.
+
+| Fault | Took |
+|---|---|
+| Dead from the node | 184 to 287 |
+| Dead to the node | 144 to 367 |
+| Large datagrams lost, either way | 166 to 427 |
+| 30% lost, either way | 378 to 1,257 |
+| 10% lost | 1,150 to 3,986 |
+
+**What is left.** A node with one such worker can still take over 300 ms. In the two such runs that were traced, 254 and 340 ms went on finding the path dead, since a worker that does not run neither sends nor misses probes. That has an expected failure.
+A node whose socket overflows without a pause is kept if its paths only lose: a datagram that the socket drops and one that the path drops leave the same gap.
+
+## Test
+`a_node_whose_paths_are_dead_is_given_up_in_time_although_it_lags` and `a_node_whose_paths_lose_much_is_given_up_although_it_lags`, in `keel-sim`, were the expected failures and now pass unchanged.
+`a_node_that_lags_is_not_given_up_for_a_fault_that_has_ended` and the new `no_node_is_given_up_for_what_a_lagging_worker_loses` guard against false failovers.
+
+## Cost
+A ping has 14 more bytes in place of padding, and a heartbeat up to 3 more. `FORMAT` is 12. A suspect is now pinged while it is overloaded too, 800 times a second in each test.
+A node whose paths stay dead for 30 ms after they were found so, and are mended just as its worker stalls, can be given up. That used to take a stall of 300 ms.
