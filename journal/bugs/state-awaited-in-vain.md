@@ -12,6 +12,8 @@ A shard that awaits kept copies is lost as soon as all its holders have ended (`
 
 **What is left.** If one holder restarts, and the other ends while the first is being filled again, the shard still waits for the absent node. That one may have followed the log, so nobody else can tell. `keel status` names it.
 
+Since [state-third-node-needs-etcd](state-third-node-needs-etcd.md), a shard with too few holders also waits if both end within two minutes of the third's failure.
+
 ## Test
 `a_shard_whose_holders_have_all_ended_does_not_wait_for_an_awaited_copy`, in `keel-cluster`, was seen to fail without the fix. A test of that name in `keel` holds what the operator is told.
 

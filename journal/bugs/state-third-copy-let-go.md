@@ -46,4 +46,4 @@ The first case says `mended`: 200 of 200 flows outlived the two crashes.
 - **Tests.** No existing check was loosened. The rule made `lost_with_two_holders_of_three` so rare that the fixed seeds missed it, so the simulator now stalls all nodes but two and aims crashes at those (`faults/two_holders.rs`).
   The same seeds then reached it 40 times. Whatever they reach fewer than 17 times is a shape of bulk traffic, which the seed's number chooses.
 
-A later check found that both conditions could be avoided, so they are open bugs: [etcd](state-third-node-needs-etcd.md), and [the backup](state-third-node-behind-unfit-backup.md).
+A later check found that both conditions could be avoided, so they were taken up as bugs: [etcd](state-third-node-needs-etcd.md), and [the backup](state-third-node-behind-unfit-backup.md).

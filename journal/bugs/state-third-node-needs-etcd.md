@@ -1,6 +1,6 @@
 # state-third-node-needs-etcd
 
-**Open.**
+**Partly mended.** A third holder that returns within two minutes is waited for without etcd. [Other nodes are not](#what-is-left).
 
 ## How it showed
 docs/guarantees.md made etcd a condition of the sixth promise, and nobody had shown that to be unavoidable. In the simulator, with three nodes and three copies, one stalls and is replaced. etcd goes down, and the node returns.
@@ -10,14 +10,42 @@ A second later the other two crash, and etcd comes back. The flows are lost, tho
 The node that returned follows the log as a kept copy, but no packet waits for it until an entry makes it a backup. So it cannot know that it has all that was released, and rule 14 keeps it from serving.
 
 ## Fix
-None was tried. **The condition can be avoided**, so it is a bug and no exception. Once the kept copy has caught up, the owner could begin to wait for it unasked, and say so in the log: "from this batch on, until the next epoch".
-A copy that has that batch counts as a holder of that epoch under rule 14, and etcd, once it is back, says whether the epoch was the last. Waiting for more nodes needs nobody's consent; only waiting for fewer needs the map.
-The price is that another stall of that node, while etcd is still down, closes the shard, as any holder's does. It changes rules 1 and 14 and a message, so it needs the model.
+To wait for more nodes needs nobody's consent. So the owner of a shard with too few holders *enlists* a kept copy that it could make a backup, without waiting for etcd (`steward/enlistment.rs`, `owner/enlistment.rs`).
+- From then until the epoch ends, nothing is committed without that copy. The owner writes a batch at once, and marks it and every later one. A copy that has a marked batch notes the epoch, and counts as a holder of that epoch under rule 14.
+- A copy that has caught up is enlisted at once, while its readmission is on its way to etcd. Any other is enlisted after 400 ms in reach, and is filled from the first marked batch if it has to be.
+  A first version had no such fill, and still lost flows with seed 1: a stall of 600 ms had outlasted the retained log.
+- Only a new epoch ends an enlistment. The steward proposes one for as long as it lasts: with the copy as a backup, or with the same holders if the copy is out of reach again.
+- Only the copy knows that it was enlisted. So the entry says beforehand that it may be (`may_enlist`), and a shard under such an entry is not started afresh without the copy's word. A rewrite withdraws that when the node has been away for two minutes.
 
-The other exceptions stand. With no third node in reach, what leaves is on two nodes alone under any design that goes on forwarding.
+Why it is sound:
+- **The mark cannot go stale.** It names one epoch, in which the owner never stops waiting. If there has been a later epoch, `past` has it, and the copy must ask about that as before.
+- **It is not given too soon.** Batches that were committed without the copy are not marked, and a copy takes batches in order.
+- **An owner that restarts** is a stranger, and one that was replaced unawares can only mark an epoch that is not the last.
+- **An entry in flight** may land at any time. If the readmission lands and both holders die, the copy is a holder of the new epoch, and was enlisted in the old. That case lost flows before, even with etcd up.
+- **With `copies = 2`** no shard has too few holders, so no entry allows it.
+
+## What is left
+While etcd is down, no other node is taken: not one that the entry does not list, one that has restarted, one that has been away for over two minutes, or one that would only add a zone.
+
+Take a shard with two holders, and a node C that etcd last knew to be away. etcd goes down, both holders lose their memory, and etcd returns. C is silent.
+1. C has been dead for weeks. The shard must start afresh, or stay closed until an operator acts, which was [a bug](state-awaited-in-vain.md).
+2. C came back, was waited for, has every flow, and has just stalled. The shard must wait.
+
+The nodes that are left have the same map and the same silence in both. So each node that may be enlisted is a node that must be waited for, dead or not, and the entry has to choose in advance. It chooses those that are likely to return.
+To choose zones as well is one condition in `may_enlist`. It was not done, so that clusters with two copies behave as they did. A shard that was started afresh only for want of an answer from C could be saved in the cases where C does answer; that was not tried.
 
 ## Test
-`faults::exposure::open_bug_a_third_node_that_returns_while_etcd_is_down_saves_no_flow`, in `keel-sim`, is expected to fail.
+- `keel-sim`: `faults::exposure::a_third_node_that_returns_while_etcd_is_down_saves_every_flow` is the first case, which was an expected failure and now passes. `an_enlisted_node_that_stalls_again_is_waited_for` and `shards_go_on_without_an_enlisted_node_that_has_died_once_etcd_is_back` attack the fix.
+  Every seed now fails if a shard with too few holders does not wait for a kept copy that has been in reach for 0.6 s, whatever etcd does, or starts afresh while an enlisted copy runs. The storm checks the second too, and must reach an enlistment.
+- `keel-model`: every search with three copies may enlist at any point. Whenever a kept copy says that it has everything, both holders are restarted, and the shard must come back whole (`a_third_copy_is_enlisted_at_any_point_and_outlives_both_holders`).
+- `keel-state`: five stories at the end of `kept_copies`. `keel-cluster`: `exposure::a_shard_whose_holders_have_all_ended_waits_for_a_copy_only_if_that_may_have_been_enlisted`.
+- Planted bugs: `rule-01-enlisted`, `rule-11-enlisted-passed-over`, `rule-14-enlisted-for-good` and `rule-14-enlisted-too-soon`.
+- What is left has two expected failures in `keel-sim`: `open_bug_a_spare_node_that_returns_while_etcd_is_down_saves_no_flow` and `open_bug_a_zone_that_returns_while_etcd_is_down_saves_no_flow`.
+
+None of this was run on a lab.
 
 ## Cost
-None.
+- **Availability.** If an enlisted node stalls or dies while etcd is still down, its shards stop until it or etcd is back. They used to go on with two holders. `keel status` names it among the backups that do not acknowledge.
+- If both holders lose their memory within two minutes of the third's failure, and that one stays dead, the shard stays closed until `keel forget`. It used to start afresh. That also holds if etcd has been down since then.
+- One more rewrite of each such shard, two minutes after the failure.
+- **Formats.** An entry has one more field, in etcd and in heartbeats; one in etcd without it is still read. There is one more kind of batch, of the same size. The message format is 12.

@@ -51,6 +51,21 @@ pub trait Opinions {
         false
     }
 
+    /// Whether no heartbeats pass between this node and `other`, but `relay` says that its workers reach both directly.
+    fn relays_to(&self, _relay: NodeId, _other: NodeId) -> bool {
+        false
+    }
+
+    /// Whether `peer` says that `other` has lost its routers.
+    fn calls_unrouted(&self, _peer: NodeId, _other: NodeId) -> bool {
+        false
+    }
+
+    /// When `peer` last said that it had made or lost contact with any node.
+    fn contacts_changed_at(&self, _peer: NodeId) -> Option<Time> {
+        None
+    }
+
     /// Whether `peer` says that it is fit to be given shards.
     fn is_ready(&self, _peer: NodeId) -> bool {
         true

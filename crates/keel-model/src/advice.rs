@@ -33,6 +33,7 @@ pub struct Situation {
 pub struct Advice {
     pub writes: Vec<Interned<Entry>>,
     pub stops: bool,
+    pub enlists: Vec<Member>,
     pub abandons: bool,
     pub says_it_is_stranded: bool,
 }
@@ -63,7 +64,10 @@ impl Adviser {
             stranded: situation.stranded.contains(&member).then_some((SHARD, situation.entry.epoch)),
         };
         let peers = situation.members.iter().filter(|&&peer| peer != situation.me).map(opinion);
-        let ask = || Guess(peers.collect(), dead).ask(situation, &self.settings);
+        let ask = || {
+            let (step, stranded, _) = Guess(peers.collect(), dead).ask(situation, &self.settings);
+            (step, stranded)
+        };
         self.right_advice.entry((situation.clone(), dead)).or_insert_with(ask).clone()
     }
 
@@ -71,7 +75,8 @@ impl Adviser {
         self.advice.entry(situation).or_insert_with_key(|situation| {
             let mut advice = Advice::default();
             for guess in Guess::all(situation) {
-                let (step, stranded) = guess.ask(situation, &self.settings);
+                let (step, stranded, enlisted) = guess.ask(situation, &self.settings);
+                advice.enlists.extend(enlisted.filter(|it| !advice.enlists.contains(it)));
                 advice.says_it_is_stranded |= stranded;
                 match step {
                     Some(Step::Write(entry)) => advice.writes.push(self.entries.intern(entry)),
@@ -132,8 +137,8 @@ impl Guess {
         Self(self.0.iter().cloned().chain([peer]).collect(), self.1)
     }
 
-    /// The steward's step, and whether it says that it is stranded.
-    fn ask(&self, situation: &Situation, settings: &Settings) -> (Option<Step>, bool) {
+    /// The steward's step, whether it says that it is stranded, and whom it enlists.
+    fn ask(&self, situation: &Situation, settings: &Settings) -> (Option<Step>, bool, Option<Member>) {
         let Situation { me, entry, report, stopped, .. } = *situation;
         let mut members = Members::default();
         for member in self.0.iter().map(|peer| peer.member).chain([me]) {
@@ -157,6 +162,7 @@ impl Guess {
             calm: true,
             policy: 0,
         };
-        (steward.steps().pop().map(|(_, step)| step), steward.is_stranded(SHARD, &entry))
+        let enlisted = steward.enlistments().pop().map(|(.., member)| member);
+        (steward.steps().pop().map(|(_, step)| step), steward.is_stranded(SHARD, &entry), enlisted)
     }
 }

@@ -22,7 +22,7 @@ pub enum Violation {
     NeedlesslyAfresh,
     /// Two complete copies differ at the same place in the log.
     CopiesDiffer,
-    /// After one crash, the shard would not come back with all its state.
+    /// After one crash, or that of both holders beside an enlisted copy, the shard would not come back with all its state.
     CannotRecover,
     /// An engine panicked.
     Panic,
@@ -47,6 +47,8 @@ pub enum Milestone {
     Recovered,
     /// A kept copy that had caught up became a backup again.
     Readmitted,
+    /// A kept copy learnt that packets wait for it.
+    Enlisted,
     /// An owner's retained log reached its bound.
     AtTheBound,
     /// A backup that began empty became complete.
@@ -81,6 +83,7 @@ impl World {
                         })
                 }
                 Milestone::Readmitted => self.entry().cause == Cause::Readmitted,
+                Milestone::Enlisted => self.has_enlisted_copy(),
                 Milestone::AtTheBound => {
                     self.owner().and_then(|owner| owner.progress).is_some_and(|it| it.at_bound)
                 }

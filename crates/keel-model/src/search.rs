@@ -118,6 +118,7 @@ impl Model for Cluster {
             Discarded,
             Recovered,
             Readmitted,
+            Enlisted,
             AtTheBound,
             Refilled,
             ParkedPacketLeft,

@@ -142,6 +142,11 @@ fn two_rewrites_with_three_copies() {
 }
 
 #[test]
+fn a_third_copy_is_enlisted_at_any_point_and_outlives_both_holders() {
+    holds(TRIO, ONE_EACH, &[Enlisted]);
+}
+
+#[test]
 fn a_handover_with_three_copies() {
     holds(TRIO_HANDOVER, BAD_NETWORK, &[Handover, OverdueHandover, Undone]);
 }

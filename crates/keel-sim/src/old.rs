@@ -116,6 +116,7 @@ impl World {
                 losses: 0,
                 opens_at_ms: 0,
                 awaits_kept: false,
+                may_enlist: false,
                 policy: 0,
             });
         }

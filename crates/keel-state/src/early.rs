@@ -86,7 +86,7 @@ impl Hash for EarlyBatches {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         self.0.len().hash(hasher);
         for EarlyBatch { came_at: _, head, body } in self.0.values() {
-            (head.previous, head.written_in, head.forgotten, head.committed, body).hash(hasher);
+            (head.previous, head.written_in, head.forgotten, head.committed, head.enlists, body).hash(hasher);
         }
     }
 }

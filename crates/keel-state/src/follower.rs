@@ -5,7 +5,7 @@
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use crate::log::{Log, WINDOW};
+use crate::log::{Extra, Log, WINDOW};
 use crate::message::{Ack, Message, Term};
 use crate::output::Context;
 use crate::{Event, Member, Output, Seq, Time};
@@ -14,6 +14,8 @@ use crate::{Event, Member, Output, Seq, Time};
 enum Kind {
     Backup,
     KeptCopy,
+    /// A kept copy that packets wait for, from this batch on.
+    Enlisted(Seq),
     RecoveringOwner,
 }
 
@@ -74,6 +76,15 @@ impl Follower {
         self.complete == Some(true)
     }
 
+    /// There is no way back, since the copy goes by its enlistment for the rest of the epoch.
+    pub fn enlist(&mut self, first: Seq) {
+        (self.kind, self.is_let_go) = (Kind::Enlisted(first), false);
+    }
+
+    pub fn is_enlisted(&self) -> bool {
+        matches!(self.kind, Kind::Enlisted(_))
+    }
+
     pub fn let_go(&mut self) {
         *self = Self { is_let_go: true, ..Self::new(self.member, self.kind) };
     }
@@ -111,7 +122,7 @@ impl Follower {
         let (done, since) = recent.unwrap_or((ack.position.seq, context.now));
         for seq in ack.early.missing_after(ack.position.seq).filter(|&seq| seq > done && seq <= self.sent) {
             context.tally.count(Event::BatchesResent);
-            log.send(seq, self.needs_fill(), self.member, term, context);
+            log.send(seq, self.extra(), self.member, term, context);
             self.repaired = Some((seq, since));
             // The time that a loss takes to mend is no round trip.
             self.timed.take_if(|(timed, _)| *timed == seq);
@@ -135,11 +146,11 @@ impl Follower {
             }
             return;
         };
-        let with_fill = self.needs_fill();
+        let extra = self.extra();
         // Packets wait while a new backup or a new owner catches up. A kept copy must leave room for those.
         let full_batches = if self.kind == Kind::KeptCopy { WINDOW / 2 } else { 2 * WINDOW };
         let retained_window = full_batches as usize * context.settings.message_bytes;
-        if self.sent == log.last() && self.sent == position && with_fill {
+        if self.sent == log.last() && self.sent == position && extra.fill {
             // It becomes complete in its own time, and the one acknowledgement that says so may be lost.
             if self.is_late(context) {
                 Message::Probe.send(self.member, term, context.output);
@@ -150,7 +161,7 @@ impl Follower {
             // It is more likely slow than deprived, and a whole window again would slow it further. The newest
             // batch alone draws either an acknowledgement or a complaint about what is missing.
             context.tally.count(Event::BatchesResent);
-            log.send(self.sent, with_fill, self.member, term, context);
+            log.send(self.sent, extra, self.member, term, context);
         }
         while self.sent < log.last()
             && log.window_is_open(position, self.sent, context.round_trip.window(), retained_window)
@@ -159,7 +170,7 @@ impl Follower {
             if self.kind == Kind::Backup {
                 self.timed.get_or_insert((self.sent, context.now));
             }
-            log.send(self.sent, with_fill, self.member, term, context);
+            log.send(self.sent, extra, self.member, term, context);
         }
     }
 
@@ -185,8 +196,12 @@ impl Follower {
         }
     }
 
-    fn needs_fill(&self) -> bool {
-        self.kind == Kind::Backup && !self.is_complete()
+    fn extra(&self) -> Extra {
+        match self.kind {
+            Kind::Backup => Extra { fill: !self.is_complete(), enlisted_from: None },
+            Kind::Enlisted(first) => Extra { fill: !self.is_complete(), enlisted_from: Some(first) },
+            Kind::KeptCopy | Kind::RecoveringOwner => Extra { fill: false, enlisted_from: None },
+        }
     }
 
     /// Restarts the wait if it is over.

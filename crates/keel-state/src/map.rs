@@ -58,7 +58,7 @@ pub struct PastEpoch {
 /// Who holds one shard in one epoch.
 ///
 /// The *holders* are the owner and the backups. A member that is named only in `past` has a *kept copy*: it follows the
-/// log when it can, and no packet waits for it. The holders and the kept copies together are *listed*.
+/// log when it can, and no packet waits for it unless it is enlisted. The holders and the kept copies together are *listed*.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Entry {
@@ -74,6 +74,10 @@ pub struct Entry {
     /// copies even when every backup is complete (rule 18).
     #[serde(default)]
     pub awaits_kept: bool,
+    /// The holders are too few, and the owner may *enlist* a kept copy: have packets wait for it until the epoch ends. That needs
+    /// no rewrite, so only that copy can say whether it has every released change (rule 18).
+    #[serde(default)]
+    pub may_enlist: bool,
     /// Why this entry replaced the last.
     pub cause: Cause,
     /// How many times the shard has lost all its state.
@@ -128,7 +132,7 @@ impl Entry {
     /// Whether kept copies are awaited that can never serve, since no holder of this epoch is left for them to ask (rule 14).
     /// Their nodes may have been down for weeks, so the shard does not wait for them to say so.
     pub fn awaits_in_vain(&self, has_ended: impl Fn(Member) -> bool) -> bool {
-        self.awaits_kept && self.holders().all(has_ended)
+        self.awaits_kept && !self.may_enlist && self.holders().all(has_ended)
     }
 
     /// The `past` of an entry that replaces this one and lets no kept copy go.

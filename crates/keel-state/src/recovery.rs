@@ -2,7 +2,7 @@
 //!
 //! A packet that left in some epoch was acknowledged by every holder of that epoch. So for each past epoch, from that of
 //! its own last batch on, the owner needs one of the holders to say that its log is no later. It may be one of them
-//! itself, as in an ordinary failover, and then there is nothing to wait for. Otherwise it asks every listed node, and
+//! itself, as in an ordinary failover, or have been enlisted, and then there is nothing to wait for. Otherwise it asks every listed node, and
 //! fetches the latest log that it finds. A node that has answered takes nothing more from an earlier owner (rule 2).
 
 use std::hash::{Hash, Hasher};
@@ -53,7 +53,9 @@ impl<R: Record, D: Derived<R>> Recovery<R, D> {
                     .iter()
                     .any(|peer| peer.member == holder && peer.end.is_some_and(|end| end <= ours))
         };
-        let mut in_doubt = self.entry.past.iter().filter(|past| past.epoch >= ours.epoch);
+        let unvouched =
+            self.entry.past.iter().filter(|past| Some(past.epoch) != self.replica.log.enlisted_in);
+        let mut in_doubt = unvouched.filter(|past| past.epoch >= ours.epoch);
         self.replica.is_complete() && in_doubt.all(|past| past.holders.iter().any(is_no_later))
     }
 

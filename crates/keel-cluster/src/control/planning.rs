@@ -45,8 +45,7 @@ impl Control {
             let (held, more) = self.placement.burden(self.me.node, self.settings.copies, |_| true);
             self.actions.push_back(Action::Provide(held + more));
         }
-        let unrouted =
-            self.detector.in_contact().filter(|peer| peer.view.unrouted).map(|peer| peer.member.node);
+        let unrouted = self.detector.unrouted();
         let me = (self.routers == Routers::Lost).then_some(self.me.node);
         self.members.set_unrouted(unrouted.chain(me).collect());
         self.detector.set_partners(self.map.partners_of(self.me));
@@ -62,6 +61,8 @@ impl Control {
             && self.is_current()
             && !self.detector.in_contact().any(|peer| peer.view.store_is_behind);
         let steps = if trusted && !self.is_replaced() { steward.steps() } else { Vec::new() };
+        let enlistments = steward.enlistments().into_iter();
+        self.actions.extend(enlistments.map(|(shard, epoch, member)| Action::Enlist(shard, epoch, member)));
         self.stranded = stranded;
 
         let mut rewrites = Vec::new();

@@ -17,18 +17,19 @@ const LASTING_CUT: Duration = Duration::from_millis(500);
 
 impl Steward<'_> {
     fn is_exposed(&self, holders: &[Member]) -> bool {
-        holders.len() < self.settings.copies
-            || holders.iter().all(|holder| self.members.share_zone(holder.node, holders[0].node))
+        holders.len() < self.settings.copies || !holders.iter().any(|&it| self.adds_zone(it, holders))
+    }
+
+    /// Whether `member` is outside the zone of the first of the `holders`, and is not about to give up its copies.
+    fn adds_zone(&self, member: Member, holders: &[Member]) -> bool {
+        !self.members.share_zone(member.node, holders[0].node) && !self.members.is_draining(member.node)
     }
 
     /// Whether a shard with these `holders` is exposed, and would be less so if `member` were one too.
     pub(super) fn would_cover(&self, member: Member, holders: &[Member]) -> bool {
-        let adds_zone = || {
-            !self.members.share_zone(member.node, holders[0].node) && !self.members.is_draining(member.node)
-        };
         self.is_exposed(holders)
             && holders.iter().all(|holder| holder.node != member.node)
-            && (holders.len() < self.settings.copies || adds_zone())
+            && (holders.len() < self.settings.copies || self.adds_zone(member, holders))
     }
 
     /// Adds a node of another zone to `holders` that are all in one, if one that is `fit` is in reach.
@@ -40,10 +41,13 @@ impl Steward<'_> {
         }
     }
 
-    /// The holder that should own a shard which has too few, because it reaches another node. That is this one if it does.
-    pub(super) fn best_connected(&self, entry: &Entry) -> Option<Member> {
+    /// The holder that should own a shard because it reaches a node that the shard needs: a backup that it relays to, or one
+    /// more for a shard that has too few. That is this one if it does.
+    pub(super) fn best_connected(&self, shard: ShardId, entry: &Entry) -> Option<Member> {
         if entry.holders().count() >= self.settings.copies {
-            return None;
+            let far = entry.backups.iter().filter(|&&backup| self.has_been_lost_for(backup, LASTING_CUT));
+            let mut relays = far.filter_map(|&backup| self.relay_to(shard, entry, backup));
+            return relays.find(|&relay| self.can_serve(relay));
         }
         let others = || {
             let nodes = self.members.iter().filter(|node| !entry.is_holder(node.member));
@@ -58,19 +62,51 @@ impl Steward<'_> {
                 }
             })
         };
-        let can_serve = |holder: Member| self.members.willingness(holder.node) == Willingness::Ready;
-        entry.holders().find(|&holder| can_serve(holder) && reaches_another(holder))
+        entry.holders().find(|&holder| self.can_serve(holder) && reaches_another(holder))
+    }
+
+    pub(super) fn can_serve(&self, member: Member) -> bool {
+        self.members.willingness(member.node) == Willingness::Ready
+    }
+
+    pub(super) fn has_been_lost_for(&self, member: Member, time: Duration) -> bool {
+        let peer = self.detector.peer(member.node);
+        peer.is_some_and(|peer| !peer.health.in_contact() && self.now.since(peer.since) >= time)
+    }
+
+    /// For a `member` that is in reach now.
+    pub(super) fn has_been_in_reach_for(
+        &self,
+        shard: ShardId,
+        entry: &Entry,
+        member: Member,
+        time: Duration,
+    ) -> bool {
+        match self.relay_to(shard, entry, member) {
+            // The backup may be just slower to lose it than this node, or quicker to find it again.
+            Some(relay) => {
+                self.has_been_lost_for(member, LASTING_CUT + time) && self.is_steady_for(relay, time)
+            }
+            None => self.detector.peer(member.node).is_some_and(|peer| self.now.since(peer.since) >= time),
+        }
     }
 
     /// Whether `member` could be made a backup of an exposed shard now.
-    pub(super) fn may_cover(&self, entry: &Entry, member: Member) -> bool {
+    pub(super) fn may_cover(&self, shard: ShardId, entry: &Entry, member: Member) -> bool {
         let holders: Vec<_> = entry.holders().collect();
         // Only the owner sends to a backup. But a holder that is cut off from another keeps the shard from being handed
         // over, and for a second zone alone that is too much: see `may_join`.
         self.would_cover(member, &holders)
-            && self.health(member).in_contact()
+            && self.is_in_reach(shard, entry, member)
             && self.may_list(entry, member)
             && (holders.len() < self.settings.copies || self.hears_all(member, entry.holders()))
+    }
+
+    /// A kept copy that could, and is among those that have `caught_up`.
+    pub(super) fn ready_to_cover(&self, shard: ShardId, entry: &Entry, caught_up: u32) -> Option<Member> {
+        let is_ready =
+            |&(at, member): &(usize, Member)| is_in(caught_up, at) && self.may_cover(shard, entry, member);
+        entry.kept().enumerate().find(is_ready).map(|(_, member)| member)
     }
 
     /// Gives an exposed shard one more backup. A kept copy comes first, since it needs only what it has missed.
@@ -87,22 +123,23 @@ impl Steward<'_> {
             return None;
         }
         let is_short = holders.len() < self.settings.copies;
-        let is_fit = |&member: &Member| self.may_cover(entry, member);
+        let is_fit = |&member: &Member| self.may_cover(shard, entry, member);
         let with = |member, cause| {
             let backups = entry.backups.iter().copied().chain([member]).collect();
             (entry.backups.len() < MAX_BACKUPS)
                 .then(|| self.next_entry(shard, entry, self.me, backups, cause))
         };
-        let ready = entry.kept().enumerate().find(|(at, member)| is_in(caught_up, *at) && is_fit(member));
-        if let Some((_, member)) = ready {
+        if let Some(member) = self.ready_to_cover(shard, entry, caught_up) {
             return with(member, Cause::Readmitted);
         }
-        let member = entry.kept().chain(self.by_willingness(shard)).find(is_fit)?;
+        let lost = self.members.iter().map(|node| node.member).filter(|&it| !self.health(it).in_contact());
+        let member = entry.kept().chain(self.by_willingness(shard)).chain(lost).find(is_fit)?;
         let peer = self.detector.peer(member.node)?;
-        let is_catching_up = entry.lists(member) && self.now.since(peer.since) < HEAD_START;
+        let is_too_soon = (entry.lists(member) || !peer.health.in_contact())
+            && !self.has_been_in_reach_for(shard, entry, member, HEAD_START);
         // Each rewrite makes a backup that is filling begin again, so a node that comes and goes could keep it from ending.
-        let would_starve = peer.flaps && !all_complete(entry, complete);
-        if is_catching_up || would_starve || self.must_hand_over(entry) {
+        let would_starve = (peer.flaps || !peer.health.in_contact()) && !all_complete(entry, complete);
+        if is_too_soon || would_starve || self.must_hand_over(entry) {
             return None;
         }
         if !is_short {

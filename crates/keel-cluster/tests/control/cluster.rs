@@ -196,9 +196,13 @@ impl Cluster {
             entry.backups.iter().enumerate().filter(|(_, it)| !self.slow_to_fill.contains(&it.node.index()));
         let complete_backups = complete.map(|(at, _)| 1 << at).sum();
         let standing = match member(node) {
-            me if me == entry.owner => {
-                Standing::Owner { complete_backups, caught_up_kept: 0, drained: true, resting: false }
-            }
+            me if me == entry.owner => Standing::Owner {
+                complete_backups,
+                caught_up_kept: 0,
+                has_enlisted: false,
+                drained: true,
+                resting: false,
+            },
             me if entry.is_holder(me) => Standing::Complete,
             me if entry.lists(me) => Standing::Kept,
             _ => Standing::Bystander,

@@ -2,7 +2,7 @@
 
 use keel_cluster::{Duty, Health, Registration, Routers};
 use keel_state::testing::{first_entry, member, next_entry};
-use keel_state::{Entry, Epoch, NodeId, ShardId};
+use keel_state::{Cause, Entry, Epoch, NodeId, Report, ShardId, Standing};
 
 use crate::cluster::{Cluster, registration};
 
@@ -217,8 +217,7 @@ fn an_awaited_copy_in_reach_does_not_make_such_a_shard_wait_for_one_that_is_not(
 
 /// The node between could pass the log on, though it cannot forward.
 #[test]
-#[should_panic = "on two nodes only"]
-fn open_bug_a_third_node_that_only_a_backup_without_routers_reaches_is_no_holder() {
+fn a_third_node_that_only_a_backup_without_routers_reaches_is_a_holder() {
     let mut cluster = Cluster::new(3, 3, 12);
     cluster.nodes[2].set_routers(Routers::Lost);
     cluster.run(1000);
@@ -255,5 +254,132 @@ fn a_surplus_backup_is_never_the_only_one_in_another_zone() {
                 );
             }
         }
+    }
+}
+
+/// Node 1 drains, and node 3 has fallen silent but is not missed yet. Neither is wanted, and only node 3 can stay.
+#[test]
+fn a_backup_that_drains_is_no_cover_for_the_other_in_its_zone() {
+    for silent_ms in (120..160).step_by(4) {
+        let mut cluster = Cluster::with_timeout(12, 2, 24, Some(2), 150);
+        cluster.register(&cluster.registration(1).with_duty(Duty::Drain));
+        cluster.run(2000);
+        (cluster.dead, cluster.unanswered) = (vec![5], Some(0));
+        cluster.run(10);
+        cluster.dead = (3..12).step_by(2).collect();
+        cluster.run(silent_ms);
+        for (shard, stored) in (0..).map(ShardId).zip(cluster.map.iter_mut().flatten()) {
+            (stored.epoch, stored.owner) = (stored.epoch.next(), member(0));
+            stored.backups = [2, 3, 1].map(member).into();
+            cluster.nodes.iter_mut().for_each(|node| node.handle_entry(cluster.now, shard, stored));
+        }
+        cluster.unanswered = None;
+        for _ in 0..100 {
+            let before = cluster.map.clone();
+            cluster.run(1);
+            for (old, new) in before.iter().flatten().zip(entries(&cluster)) {
+                // A zone that is away is given up only for the sake of a planned copy, and by a rewrite of its own.
+                let is_let_go =
+                    old.lists(member(3)) && !new.lists(member(3)) && new.cause != Cause::Protected;
+                let is_replaced = new.holders().any(|it| it.node.0 % 2 == 1 && it != member(1));
+                assert!(!is_let_go || is_replaced, "after {silent_ms} ms: {old:?} became {new:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_cut_between_two_of_three_holders_evicts_neither() {
+    for is_fit in [true, false] {
+        let mut cluster = Cluster::new(3, 3, 12);
+        cluster.nodes[2].set_routers(if is_fit { Routers::Up } else { Routers::Lost });
+        cluster.run(1000);
+        (cluster.broken, cluster.writers) = (vec![[0, 1]], Some(vec![0, 1, 2]));
+        for _ in 0..3000 {
+            cluster.run(1);
+            assert!(entries(&cluster).all(|entry| entry.backups.len() == 2 && !entry.cause.is_failover()));
+        }
+        assert!(entries(&cluster).all(|entry| (entry.owner == member(2)) == is_fit));
+        assert!(cluster.withdrew.is_empty(), "{:?} left the routes", cluster.withdrew);
+    }
+}
+
+#[test]
+fn a_node_that_returns_behind_a_backup_without_routers_is_taken_and_replaced_when_it_fails_again() {
+    let mut cluster = Cluster::new(3, 3, 12);
+    cluster.nodes[1].set_routers(Routers::Lost);
+    cluster.run(1000);
+    for _ in 0..2 {
+        cut_off(&mut cluster, 2);
+        cluster.run(500);
+        cluster.broken = vec![[0, 2]];
+        cluster.run(200);
+        assert!(entries(&cluster).all(|entry| entry.backups.len() == 2));
+    }
+}
+
+#[test]
+fn the_node_between_hands_its_shards_on_when_it_loses_its_routers() {
+    let mut cluster = Cluster::new(3, 3, 12);
+    (cluster.broken, cluster.writers) = (vec![[0, 1]], Some(vec![0, 1, 2]));
+    cluster.run(1000);
+    cluster.nodes[2].set_routers(Routers::Lost);
+    cluster.run(25);
+    for _ in 0..2000 {
+        cluster.run(1);
+        assert!(
+            entries(&cluster).all(|entry| entry.owner != member(2) && entry.backups.len() == 2),
+            "{:?}",
+            cluster.map
+        );
+    }
+}
+
+#[test]
+fn the_far_end_takes_the_shards_when_it_alone_has_routers() {
+    for far in [0, 1] {
+        let mut cluster = Cluster::new(3, 3, 12);
+        cluster.nodes[2].set_routers(Routers::Lost);
+        cluster.run(1000);
+        (cluster.broken, cluster.writers) = (vec![[0, 1]], Some(vec![0, 1, 2]));
+        cluster.run(1000);
+        cluster.nodes[1 - far].set_routers(Routers::Lost);
+        cluster.run(100);
+        for _ in 0..2000 {
+            cluster.run(1);
+            assert!(entries(&cluster).all(|entry| entry.owner == member(far)));
+        }
+        assert!(entries(&cluster).all(|entry| entry.backups.len() == 2));
+    }
+}
+
+/// The far backup acknowledges nothing more in this epoch, and the owner does not hear it say so.
+#[test]
+fn a_damaged_table_behind_the_node_between_gets_a_new_epoch() {
+    let mut cluster = Cluster::new(3, 3, 1);
+    cluster.nodes[1].set_routers(Routers::Lost);
+    (cluster.broken, cluster.writers) = (vec![[0, 2]], Some(vec![0, 1, 2]));
+    cluster.run(2000);
+    let entry = cluster.map[0].clone().unwrap();
+    let report = Report { shard: ShardId(0), epoch: entry.epoch, standing: Standing::LogOnly };
+    cluster.nodes[2 - entry.owner.node.index()].handle_report(cluster.now, report);
+    cluster.run(100);
+    let is_mended = |new: &Entry| new.epoch > entry.epoch && new.backups.len() == 2 && new.owner != member(1);
+    assert!(entries(&cluster).all(is_mended), "{:?}", cluster.map);
+}
+
+/// Only the copy could say whether it was enlisted. That must not hold up a shard whose third node has long been dead.
+#[test]
+fn a_shard_whose_holders_have_all_ended_waits_for_a_copy_only_if_that_may_have_been_enlisted() {
+    for (away_ms, losses) in [(1000, 0), (121_000, 1)] {
+        let mut cluster = Cluster::new(3, 3, 1);
+        cluster.dead = vec![2];
+        cluster.run(away_ms);
+        assert!(entries(&cluster).all(|entry| entry.awaits_kept));
+        cluster.dead = vec![0, 1, 2];
+        (0..2).for_each(|_| cluster.add_node());
+        (0..2).for_each(|node| cluster.register(&Registration { gone: true, ..registration(node) }));
+        cluster.run(2000);
+        assert!(entries(&cluster).all(|entry| entry.losses == losses), "after {away_ms} ms");
     }
 }

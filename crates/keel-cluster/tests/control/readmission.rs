@@ -19,8 +19,13 @@ fn it_joins_a_shard_that_is_short_of_holders_and_displaces_nobody() {
             cause: Cause::BackupFailed,
             ..whole
         };
-        let standing =
-            Standing::Owner { complete_backups, caught_up_kept: 1, drained: false, resting: false };
+        let standing = Standing::Owner {
+            complete_backups,
+            caught_up_kept: 1,
+            has_enlisted: false,
+            drained: false,
+            resting: false,
+        };
         let (owner, now) =
             (&mut cluster.nodes[whole.owner.node.index()], cluster.now + Duration::from_millis(1));
         owner.handle_entry(now, shard, &short);

@@ -119,6 +119,9 @@ impl Cluster {
                 Action::Unreachable(nodes) => self.network.engines[node].set_unreachable(nodes),
                 Action::ParkFor(owners) => self.network.engines[node].park_for(owners),
                 Action::Adopt(shard, entry) => self.network.adopt(node, shard, &entry),
+                Action::Enlist(shard, epoch, kept) => {
+                    self.network.engines[node].enlist(self.network.now, shard, epoch, kept)
+                }
                 Action::Abandon(shard, epoch) => self.network.engines[node].abandon(shard, epoch),
                 Action::Stop(shard, epoch) => self.network.engines[node].stop(now, shard, epoch),
                 Action::Detour(detours) => self.network.engines[node].set_detours(detours),

@@ -40,6 +40,8 @@ pub enum Input {
     Adopt(Interned<Entry>),
     /// The steward stops the shard for a handover.
     Stop,
+    /// The steward has packets wait for a kept copy.
+    Enlist(Member),
     /// The steward has a table thrown away that can never serve.
     Abandon,
     /// The stop has lasted too long.

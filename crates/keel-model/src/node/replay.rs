@@ -94,6 +94,7 @@ impl Replay {
                 self.stopped = true;
                 engine.stop(now, SHARD, epoch);
             }
+            Input::Enlist(member) => engine.enlist(now, SHARD, epoch, member),
             Input::Abandon => engine.abandon(SHARD, epoch),
             Input::Overdue => self.now = now + OVERDUE,
             Input::Timeout => self.now = now + RETRANSMIT,

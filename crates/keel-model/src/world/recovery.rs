@@ -5,7 +5,7 @@
 //! first, the shard must come to be protected again, and to forward a packet that has all the state that ever left.
 
 use keel_cluster::Step;
-use keel_state::{Cause, Entry, Standing};
+use keel_state::{Cause, Entry, Member, Standing};
 
 use super::{Machinery, World};
 use crate::function::{BUSY, Packet, Trail};
@@ -29,7 +29,26 @@ impl World {
             1 => vec![None],
             _ => Vec::new(),
         };
+        let must_survive_two = crashes.len() > 1 && self.has_enlisted_copy();
         crashes.into_iter().all(|dead| self.recovers(dead, REWRITES, machinery))
+            && (!must_survive_two || self.without_holders(machinery).recovers(None, REWRITES, machinery))
+    }
+
+    /// Whether a kept copy says that it has everything. It must then outlive all the holders.
+    pub fn has_enlisted_copy(&self) -> bool {
+        let says_so = |node: &Node| {
+            node.report.is_some_and(|it| (it.epoch, it.standing) == (self.entry().epoch, Standing::Complete))
+        };
+        self.nodes.iter().any(|node| says_so(node) && !self.entry().is_holder(node.me))
+    }
+
+    fn without_holders(&self, machinery: &mut Machinery) -> Self {
+        let mut world = self.clone();
+        for old in self.entry().holders() {
+            let new = Member { incarnation: old.incarnation + 1, ..old };
+            world.nodes[old.node.index()] = machinery.nodes.start(new);
+        }
+        world
     }
 
     pub(super) fn crashes(&self) -> u64 {

@@ -2,6 +2,7 @@
 
 use rayon::prelude::*;
 
+use super::Remedy;
 use crate::setup::Traffic;
 use crate::world::{Event, World};
 use crate::{MILLISECOND, Overrides, SECOND, Situation, Verdict, play};
@@ -67,10 +68,9 @@ fn a_zone_without_routers_outlives_the_other() {
     }
 }
 
-/// The third node has been back for a second and has caught up, but only the map could say that packets wait for it.
+/// The third node has been back for a second and has caught up, but the map cannot say that packets wait for it.
 #[test]
-#[should_panic = "lost"]
-fn open_bug_a_third_node_that_returns_while_etcd_is_down_saves_no_flow() {
+fn a_third_node_that_returns_while_etcd_is_down_saves_every_flow() {
     check(3, 3, None, |world| {
         world.wait_until_whole()?;
         world.pause_for(2, Situation::Pause, 600 * MILLISECOND);
@@ -78,6 +78,110 @@ fn open_bug_a_third_node_that_returns_while_etcd_is_down_saves_no_flow() {
         world.etcd.down += 1;
         world.run_for(1100 * MILLISECOND)?;
         [0, 1].into_iter().for_each(|node| world.crash(node));
+        world.etcd.down -= 1;
+        world.crash_and_recover(&[])
+    });
+}
+
+impl World {
+    /// Node 2 stalls, and is back and enlisted while etcd is down.
+    fn enlist_third_node(&mut self) -> Verdict {
+        self.pause_for(2, Situation::Pause, 600 * MILLISECOND);
+        self.run_for(500 * MILLISECOND)?;
+        self.etcd.down += 1;
+        self.run_for(1100 * MILLISECOND)
+    }
+}
+
+/// The two that restart must not start the shards afresh before they have heard from it.
+#[test]
+fn an_enlisted_node_that_stalls_again_is_waited_for() {
+    check(3, 3, None, |world| {
+        world.wait_until_whole()?;
+        world.enlist_third_node()?;
+        world.pause_for(2, Situation::Pause, 5 * SECOND);
+        world.run_for(200 * MILLISECOND)?;
+        [0, 1].into_iter().for_each(|node| world.crash(node));
+        world.etcd.down -= 1;
+        world.crash_and_recover(&[])
+    });
+}
+
+#[test]
+fn shards_go_on_without_an_enlisted_node_that_has_died_once_etcd_is_back() {
+    check(3, 3, None, |world| {
+        world.wait_until_whole()?;
+        world.enlist_third_node()?;
+        world.end(2);
+        world.run_for(200 * MILLISECOND)?;
+        world.etcd.down -= 1;
+        world.faults.until = world.now;
+        (world.faults.keeps_down, world.faults.kept_down) = (true, vec![2]);
+        world.forward_without_the_dead()?;
+        world.recover()
+    });
+}
+
+/// Either end of the cut link survives, whether it had been a holder all along or has restarted behind the cut.
+#[test]
+fn a_third_node_behind_a_backup_without_routers_saves_every_flow() {
+    fn scenario<const FAR: usize, const RESTARTS: bool>(world: &mut World) -> Verdict {
+        world.wait_until_whole()?;
+        world.take_routers(vec![2], 9 * SECOND);
+        world.run_for(SECOND)?;
+        let links = vec![(0, 1), (1, 0)];
+        world.network.cuts.extend(&links);
+        world.later(8 * SECOND, Remedy::Mend(links, Vec::new()));
+        if RESTARTS {
+            world.end(FAR);
+            world.start(FAR);
+        }
+        world.run_for(7 * SECOND)?;
+        world.crash_and_recover(&[1 - FAR, 2])
+    }
+    [scenario::<0, false>, scenario::<1, false>, scenario::<1, true>]
+        .into_iter()
+        .for_each(|it| check(3, 3, None, it));
+}
+
+/// Neither end of the link may leave the routes, since the node between is not in them.
+#[test]
+fn shards_forward_while_a_backup_without_routers_relays_their_log() {
+    check(3, 3, None, |world| {
+        world.wait_until_whole()?;
+        world.network.unrouted.push(2);
+        world.run_for(SECOND)?;
+        world.network.cuts.extend([(0, 1), (1, 0)]);
+        world.faults.until = world.now;
+        world.run_for(2 * SECOND)?;
+        world.conclude_plain()
+    });
+}
+
+/// Nodes 2 and 3 stall, and only node 2 returns. Some shards never had it.
+#[test]
+#[should_panic = "lost"]
+fn open_bug_a_spare_node_that_returns_while_etcd_is_down_saves_no_flow() {
+    check(4, 3, None, |world| {
+        world.wait_until_whole()?;
+        world.pause_for(3, Situation::Pause, 4 * SECOND);
+        world.enlist_third_node()?;
+        [0, 1].into_iter().for_each(|node| world.crash(node));
+        world.etcd.down -= 1;
+        world.crash_and_recover(&[])
+    });
+}
+
+#[test]
+#[should_panic = "lost"]
+fn open_bug_a_zone_that_returns_while_etcd_is_down_saves_no_flow() {
+    check(3, 2, Some(2), |world| {
+        world.wait_until_whole()?;
+        world.pause_for(1, Situation::Pause, 600 * MILLISECOND);
+        world.run_for(500 * MILLISECOND)?;
+        world.etcd.down += 1;
+        world.run_for(1100 * MILLISECOND)?;
+        [0, 2].into_iter().for_each(|node| world.crash(node));
         world.etcd.down -= 1;
         world.crash_and_recover(&[])
     });

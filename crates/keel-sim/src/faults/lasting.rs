@@ -58,6 +58,7 @@ impl World {
             self.deal(blow, &mut damage);
         }
         self.come_to_rest()?;
+        self.check_relays_are_used()?;
 
         self.later(0, Remedy::Mend(damage.links, damage.from_etcd));
         damage.down.into_iter().for_each(|node| self.later(0, Remedy::Restart(node)));

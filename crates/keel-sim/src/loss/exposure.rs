@@ -2,7 +2,7 @@
 //! the time of the fault, and keep planned moves from giving up a shard's second zone.
 
 use keel_cluster::Rewrite;
-use keel_state::{Entry, Member, ShardId};
+use keel_state::{Entry, Member, ShardId, Standing};
 
 use crate::world::{Event, World};
 use crate::{MILLISECOND, Nanos, Promise, Verdict, broken};
@@ -49,14 +49,69 @@ impl World {
                 let what = format!("shard {shard} stays with two holders, although node {node} is in reach");
                 return broken(Promise::Survival, what);
             }
+            let idle = entry.and_then(|entry| self.idle_copy_of(shard, entry));
+            let since = &mut self.lineages[shard.index()].had_idle_copy_since;
+            *since = idle.and(since.or(Some(self.now)));
+            if let Some((Member { node, .. }, since)) = idle.zip(*since)
+                && self.now - since > PATIENCE
+            {
+                let what =
+                    format!("shard {shard} does not wait for its copy on node {node}, which is in reach");
+                return broken(Promise::Survival, what);
+            }
         }
         self.schedule(LOOK_EVERY, Event::WatchExposure);
         Ok(())
     }
 
-    fn spare_for(&self, shard: ShardId, entry: &Entry) -> Option<Member> {
+    /// For a map that is at rest: no shard may have too few holders if a backup could relay to another node.
+    pub fn check_relays_are_used(&self) -> Verdict {
+        let is_joined = |one: Member, other: Member| {
+            let [one, other] = [one, other].map(|member| member.node.index());
+            !self.network.cuts.iter().any(|&cut| cut == (one, other) || cut == (other, one))
+                && ![one, other].iter().any(|node| self.etcd.cut_off.contains(node))
+        };
+        for (shard, entry) in self.setup.shards().zip(&self.etcd.contents.entries) {
+            let Some(entry) = entry.as_ref().filter(|entry| self.is_short_but_sound(shard, entry)) else {
+                continue;
+            };
+            let running = self.nodes.iter().flat_map(|node| &node.process).map(|process| process.member);
+            let mut behind = running.filter(|&it| !entry.is_holder(it) && is_joined(entry.backups[0], it));
+            if let Some(Member { node, .. }) = behind.find(|_| is_joined(entry.owner, entry.backups[0])) {
+                let what =
+                    format!("shard {shard} stays with two holders, although its backup reaches node {node}");
+                return broken(Promise::Survival, what);
+            }
+        }
+        Ok(())
+    }
+
+    fn is_short_but_sound(&self, shard: ShardId, entry: &Entry) -> bool {
         let holders = entry.holders().count();
-        let is_short = holders < self.setup.control.copies && self.complete_copies(shard, entry) == holders;
+        holders < self.setup.control.copies && self.complete_copies(shard, entry) == holders
+    }
+
+    /// A kept copy that the owner should have enlisted, since no node or link is at fault, whatever etcd does.
+    fn idle_copy_of(&self, shard: ShardId, entry: &Entry) -> Option<Member> {
+        let network = &self.network;
+        let is_calm = network.cuts.is_empty()
+            && network.storms.is_empty()
+            && network.path_faults.is_empty()
+            && network.unrouted.is_empty()
+            && self.nodes.iter().flat_map(|node| &node.process).all(|it| !it.is_hindered(self.now));
+        let owner = self.process(entry.owner).filter(|_| is_calm && self.is_short_but_sound(shard, entry))?;
+        let report = owner.standing(shard).filter(|report| report.epoch == entry.epoch)?;
+        let is_in_reach = |&kept: &Member| {
+            self.process(kept).is_some() && owner.control.health(kept.node).is_some_and(|it| it.in_contact())
+        };
+        entry
+            .kept()
+            .find(is_in_reach)
+            .filter(|_| matches!(report.standing, Standing::Owner { has_enlisted: false, .. }))
+    }
+
+    fn spare_for(&self, shard: ShardId, entry: &Entry) -> Option<Member> {
+        let is_short = self.is_short_but_sound(shard, entry);
         let owner = self.process(entry.owner).filter(|_| is_short && self.faults.is_quiet())?;
         let mut running = self.nodes.iter().flat_map(|node| &node.process).map(|process| process.member);
         running.find(|&it| {

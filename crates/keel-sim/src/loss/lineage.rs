@@ -20,6 +20,8 @@ pub struct Lineage {
     pub released_in: Option<Epoch>,
     /// Since when it has had too few holders, with no fault to keep it from another.
     pub had_spare_since: Option<Nanos>,
+    /// Since when it has not waited for a kept copy that only the want of etcd keeps from being a holder.
+    pub had_idle_copy_since: Option<Nanos>,
     /// Holders that were replaced while they ran, since the shard was last protected. Each has what recovering from its
     /// copy would be a case of.
     pub replaced: Vec<(Member, Vec<Situation>)>,
@@ -67,7 +69,11 @@ impl Lineage {
 
     /// The newest epoch whose holders have all ended. Whatever was released in it may be nowhere else.
     pub fn last_wiped_out(&self, is_running: impl Fn(Member) -> bool) -> Option<Epoch> {
-        let is_wiped_out = |(_, holders): &&(Epoch, Vec<Member>)| !holders.iter().any(|&it| is_running(it));
+        let is_wiped_out = |(epoch, holders): &&(Epoch, Vec<Member>)| {
+            // A kept copy has everything in an epoch only if it is enlisted, and then it is as good as a holder.
+            let enlisted = self.complete_in.iter().filter(|&(_, it)| it == epoch).map(|(member, _)| member);
+            !holders.iter().chain(enlisted).any(|&it| is_running(it))
+        };
         self.entries.iter().rfind(is_wiped_out).map(|(epoch, _)| *epoch)
     }
 

@@ -124,6 +124,7 @@ impl World {
             Action::Propose(proposal) => return self.ask_etcd(Request::Propose(member, proposal)),
             Action::Adopt(shard, entry) => (Command::Adopt(shard, entry), None),
             Action::Stop(shard, epoch) => (Command::Stop(shard, epoch), Some(shard)),
+            Action::Enlist(shard, epoch, kept) => (Command::Enlist(shard, epoch, kept), Some(shard)),
             Action::Abandon(shard, epoch) => (Command::Abandon(shard, epoch), Some(shard)),
             Action::Overdue(paths) => (Command::Overdue(paths), None),
             Action::Ping(suspects) => (Command::Ping(suspects), None),

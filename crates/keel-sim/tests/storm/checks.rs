@@ -1,6 +1,6 @@
 //! What must hold of the copies and of the map, beside what `history` asks of released packets.
 
-use keel_state::{Cause, Entry, Member, Progress, ShardId, Standing};
+use keel_state::{Cause, Entry, Member, Progress, Report, ShardId, Standing};
 use rand::prelude::*;
 
 use crate::function::table_hash;
@@ -73,6 +73,15 @@ impl World {
             lineage.clear();
         }
         lineage.push(new.holders().collect());
+    }
+
+    /// An enlisted copy is one more holder of its epoch, whose flows may not be lost while it runs.
+    pub fn note_enlistment(&mut self, member: Member, Report { shard, epoch, standing }: Report) {
+        let entry = self.entries[shard.index()].as_ref().filter(|entry| entry.epoch == epoch);
+        if standing == Standing::Complete && entry.is_some_and(|entry| !entry.is_holder(member)) {
+            self.lineages[shard.index()].last_mut().expect("the shard has an entry").push(member);
+            self.count("enlisted", 1);
+        }
     }
 
     /// Rule 11 and the sixth promise.

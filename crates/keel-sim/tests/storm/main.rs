@@ -42,6 +42,7 @@ type Counts = BTreeMap<String, u64>;
 fn faults_of_every_kind() {
     let counts = expect_to_hold(0..100, Aim::Anywhere);
     expect_reached(&counts, &["Takeover", "Recovery", "Readmitted", "Afresh", "Policy", "awaited", "crash"]);
+    expect_reached(&counts, &["enlisted"]);
 }
 
 #[test]

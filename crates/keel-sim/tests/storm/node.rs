@@ -21,6 +21,7 @@ use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 enum Command {
     Adopt(Entry),
     Stop(Epoch),
+    Enlist(Epoch, Member),
     Abandon(Epoch),
 }
 
@@ -107,6 +108,7 @@ impl Node {
                     Tenure { era, epoch: entry.epoch.0, owned: old.owned.filter(|_| goes_on) };
             }
             Command::Stop(epoch) => self.engine.stop(now, shard, epoch),
+            Command::Enlist(epoch, member) => self.engine.enlist(now, shard, epoch, member),
             Command::Abandon(epoch) => self.engine.abandon(shard, epoch),
         }
     }
@@ -144,6 +146,7 @@ impl World {
         assert_eq!(engine.events().get(Event::MessagesMalformed), 0, "a node could not read another");
 
         for report in engine.poll_report().collect::<Vec<_>>() {
+            self.note_enlistment(self.nodes[index].me, report);
             let due = now + self.control_delay();
             self.nodes[index].to_steward.push_back((due, report));
         }
@@ -264,7 +267,12 @@ impl World {
         let stranded = entries.filter(|(shard, entry)| steward.is_stranded(*shard, entry));
         let (stranded, steps) =
             (stranded.map(|(shard, entry)| (shard, entry.epoch)).collect(), steward.steps());
+        let enlistments = steward.enlistments();
         node.stranded = stranded;
+        for (shard, epoch, member) in enlistments {
+            let due = self.now + self.control_delay();
+            self.nodes[index].to_worker.push_back((due, shard, Command::Enlist(epoch, member)));
+        }
         steps
     }
 

@@ -22,12 +22,12 @@ pub enum Standing {
     Bystander,
     /// It has some of the log, but no table, and will get none in this epoch.
     LogOnly,
-    /// It is a backup whose table is not complete yet.
+    /// It is a backup or an enlisted copy whose table is not complete yet.
     Filling,
     /// It has a complete table that may lack released changes: it is a kept copy, or a backup that was one and has yet
     /// to catch up. It could take over, but would have to ask others before it served.
     Kept,
-    /// It is a backup with a complete table and every released change, and could take over and serve at once.
+    /// It is a backup or an enlisted copy, with a complete table and every released change, and could take over and serve at once.
     Complete,
     /// It owns the shard, but may lack released changes, and does not serve yet (rule 14).
     Recovering {
@@ -40,6 +40,8 @@ pub enum Standing {
         complete_backups: u8,
         /// The same for each kept copy, in the order of [`Entry::kept`], that has also caught up.
         caught_up_kept: u32,
+        /// Packets wait for a kept copy too, until the epoch ends.
+        has_enlisted: bool,
         /// It has stopped, and every backup has its whole log.
         drained: bool,
         /// It lost its state, and forwards nothing until its ports have rested.
@@ -71,7 +73,8 @@ impl Report {
     pub fn is_complete_under(&self, entry: &Entry, member: Member) -> bool {
         let is_current = matches!(self.standing, Standing::Complete | Standing::Owner { .. });
         let began = if entry.cause.starts_empty() { entry.epoch } else { Epoch(0) };
-        is_current && self.epoch > entry.last_epoch_without(member) && self.epoch >= began
+        let is_enlisted = self.epoch == entry.epoch && entry.kept().any(|kept| kept == member);
+        is_current && (is_enlisted || self.epoch > entry.last_epoch_without(member)) && self.epoch >= began
     }
 }
 
@@ -126,6 +129,17 @@ impl<F: NetworkFunction> Engine<F> {
         }
     }
 
+    /// Has packets wait for a kept copy too, if the shard is still in `epoch`. See [`Entry::may_enlist`].
+    pub fn enlist(&mut self, now: Time, shard: ShardId, epoch: Epoch, member: Member) {
+        let shard = &mut self.shards[shard.index()];
+        if let Role::Owner(owner) = &mut shard.role
+            && shard.epoch == epoch
+        {
+            owner.set_time(now);
+            owner.enlist(member);
+        }
+    }
+
     /// Throws away a table that can never serve, if the shard is still in `epoch`: a backup's that is partial, or that
     /// of an owner which is still recovering. Messages that were on their way could otherwise change that after the node
     /// has said that nothing will (rule 11).
@@ -159,6 +173,7 @@ impl<F: NetworkFunction> Engine<F> {
             Role::Owner(owner) => Standing::Owner {
                 complete_backups: owner.complete_backups(),
                 caught_up_kept: owner.caught_up_kept(),
+                has_enlisted: owner.enlisted().is_some(),
                 drained: owner.is_drained(),
                 resting: owner.is_resting(),
             },

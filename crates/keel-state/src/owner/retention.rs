@@ -53,7 +53,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             // So does one that the shard lacks (rule 18). Half the bound is left for a failover that may come meanwhile.
             let is_awaited = self.awaits_kept && self.log.retained_bytes() < self.retention_bound / 2;
             let stays = |kept: &Follower| is_awaited || !is_short && has_caught_up(kept, committed);
-            for kept in self.kept.iter_mut().filter(|kept| !stays(kept)) {
+            for kept in self.kept.iter_mut().filter(|kept| !stays(kept) && !kept.is_enlisted()) {
                 kept.let_go();
             }
         }
@@ -71,7 +71,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         context: &mut Context<'_, impl Output>,
     ) {
         for kept in self.kept.iter_mut().filter(|kept| !kept.is_let_go) {
-            if !unreachable.contains(&kept.member.node) {
+            if kept.is_enlisted() || !unreachable.contains(&kept.member.node) {
                 kept.feed(&self.log, self.term, context);
             }
         }

@@ -77,6 +77,7 @@ pub fn first_entry(holders: &[usize]) -> Entry {
         losses: 0,
         opens_at_ms: 0,
         awaits_kept: false,
+        may_enlist: false,
         policy: 0,
     }
 }

@@ -1,6 +1,6 @@
 //! Rules 7 and 12 to 14: a holder that was replaced keeps its copy, catches up by difference, and can save the shard.
 
-use keel_state::testing::next_entry;
+use keel_state::testing::{member, next_entry};
 use keel_state::{Entry, Epoch, Event, Settings, Standing};
 
 use crate::counting::{NOTHING, SHARD, Story};
@@ -459,4 +459,107 @@ fn an_awaited_copy_is_let_go_before_it_costs_a_packet() {
     let mut story = with_awaited_copy();
     send(&mut story, 0, 0..FLOWS);
     assert!(story.0.engines[0].progress(SHARD).unwrap().retained_bytes < 200);
+}
+
+/// As [`with_awaited_copy`], but node 2 wakes, catches up and is enlisted. Flows 0 to 99 have a second packet.
+fn with_enlisted_copy() -> Story {
+    let mut story = Story::with(Settings { copy_rate: 1, log_bytes: 10_000, ..Settings::new(1) }, &[1, 2]);
+    send(&mut story, 0, 0..FLOWS);
+    story.0.down = vec![2];
+    story.1.push(Entry { awaits_kept: true, may_enlist: true, ..next_entry(&story.1[0], &[0, 1]) });
+    story.adopt(&[0, 1], 2, &[]);
+    send(&mut story, 0, 0..100);
+    story.0.down.clear();
+    story.adopt(&[2], 2, &[]);
+    story.run(5);
+    assert_eq!(story.standing(2), Some(Standing::Kept));
+    story.0.engines[0].enlist(story.0.now, SHARD, Epoch(2), member(2));
+    story.run(2);
+    assert_eq!(story.standing(2), Some(Standing::Complete));
+    story
+}
+
+#[test]
+fn an_enlisted_copy_serves_without_the_holders_even_if_its_readmission_lands_unseen() {
+    for epoch in [3, 4] {
+        let mut story = with_enlisted_copy();
+        story.0.down = vec![0, 1];
+        if epoch == 4 {
+            story.adopt(&[], 3, &[0, 1, 2]);
+        }
+        story.adopt(&[2, 3], epoch, &[2, 3]);
+        assert_recovered(&mut story, 2);
+    }
+}
+
+#[test]
+fn packets_wait_for_an_enlisted_copy_until_the_next_epoch_and_then_its_word_is_not_enough() {
+    let mut story = with_enlisted_copy();
+    story.0.down = vec![2];
+    story.count(0, 100);
+    story.run(5);
+    assert_eq!(story.emitted(), NOTHING);
+    story.adopt(&[0, 1], 3, &[0, 1]);
+    story.run(1);
+    assert_eq!(story.emitted(), [[100, 2]]);
+
+    story.0.down = vec![0, 1];
+    story.adopt(&[2, 3], 4, &[2, 3]);
+    story.run(20);
+    assert_eq!(story.standing(2), Some(Standing::Recovering { awaited: 0b1100 }));
+}
+
+/// It is enlisted while a few batches behind, and gets only the first of those.
+#[test]
+fn an_enlisted_copy_is_not_told_so_before_it_has_all_that_was_released() {
+    let mut story = with_enlisted_copy();
+    story.1.push(Entry { awaits_kept: true, may_enlist: true, ..next_entry(&story.1[1], &[0, 1]) });
+    story.adopt(&[0, 1, 2], 3, &[]);
+    story.run(2);
+    story.0.engines[0].set_unreachable(vec![member(2).node]);
+    send(&mut story, 0, 100..103);
+    story.0.engines[0].enlist(story.0.now, SHARD, Epoch(3), member(2));
+    story.0.advance(std::time::Duration::ZERO);
+    let mut batches = 0;
+    story.0.settle_with(|datagram| {
+        batches += usize::from(datagram.to == 2);
+        datagram.to != 2 || batches == 1
+    });
+    assert!(batches > 1);
+    assert_eq!(story.standing(2), Some(Standing::Kept));
+    story.run(20);
+    assert_eq!(story.standing(2), Some(Standing::Complete));
+}
+
+#[test]
+fn no_copy_is_enlisted_unless_the_entry_allows_it() {
+    let mut story = with_awaited_copy();
+    story.0.down.clear();
+    story.adopt(&[2], 2, &[]);
+    story.run(5);
+    story.0.engines[0].enlist(story.0.now, SHARD, Epoch(2), member(2));
+    story.run(2);
+    assert_eq!(story.standing(2), Some(Standing::Kept));
+}
+
+#[test]
+fn a_copy_that_was_let_go_is_filled_again_when_it_is_enlisted() {
+    let mut story = Story::with(Settings { log_bytes: 10_000, ..Settings::new(1) }, &[1, 2]);
+    send(&mut story, 0, 0..FLOWS);
+    story.0.down = vec![2];
+    story.1.push(Entry { awaits_kept: true, may_enlist: true, ..next_entry(&story.1[0], &[0, 1]) });
+    story.adopt(&[0, 1], 2, &[]);
+    send(&mut story, 0, (0..100).chain((0..2 * FLOWS).map(|_| 100)));
+    story.0.down.clear();
+    story.adopt(&[2], 2, &[]);
+    story.run(5);
+    story.0.engines[0].enlist(story.0.now, SHARD, Epoch(2), member(2));
+    story.run(2);
+    assert_eq!(story.standing(2), Some(Standing::Filling));
+    send(&mut story, 0, 101..200);
+    story.run(500);
+    assert_eq!((story.standing(2), story.records(2)), (Some(Standing::Complete), story.records(0)));
+    story.0.down = vec![0, 1];
+    story.adopt(&[2, 3], 3, &[2, 3]);
+    assert_recovered(&mut story, 2);
 }

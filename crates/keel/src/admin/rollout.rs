@@ -130,7 +130,13 @@ mod tests {
     }
 
     fn owner(complete_backups: u8) -> Standing {
-        Standing::Owner { complete_backups, caught_up_kept: 0, drained: false, resting: false }
+        Standing::Owner {
+            complete_backups,
+            caught_up_kept: 0,
+            has_enlisted: false,
+            drained: false,
+            resting: false,
+        }
     }
 
     fn lag_after(change: impl FnOnce(&mut Vec<NodeStatus>)) -> String {

@@ -13,7 +13,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_state::{Entry, Liveness, Member, ShardId, Side};
+use keel_state::{Entry, Liveness, Member, ShardId, Side, Standing};
 use serde::Serialize;
 
 use self::cause::Cause;
@@ -163,13 +163,24 @@ impl Witnesses<'_> {
                 Err(Cause::RetainedLogFull { owner, backups: backups() })
             }
             Some(Liveness { owns: true, committing: true, .. }) => Ok(()),
-            Some(Liveness { owns: true, .. }) => Err(Cause::Unacknowledged { owner, backups: backups() }),
+            Some(Liveness { owns: true, .. }) => {
+                let enlisted = entry.kept().filter(|_| self.has_enlisted(shard, entry.owner));
+                let backups = entry.backups.iter().copied().chain(enlisted).map(|it| self.name(it)).collect();
+                Err(Cause::Unacknowledged { owner, backups })
+            }
             // The owner cannot be asked, its worker is slow to answer, or it was asked in the middle of a handover.
             _ if copies().any(|copy| copy.committing) => Ok(()),
             _ if self.of(entry.owner).is_some() => Err(Cause::WorkerStuck(owner)),
             _ if copies().next().is_some() => Err(Cause::LogStopped(owner)),
             _ => Ok(()),
         }
+    }
+
+    fn has_enlisted(&self, shard: ShardId, owner: Member) -> bool {
+        let mut reports =
+            self.of(owner).into_iter().flat_map(|answer| &answer.shards).map(|copy| copy.report);
+        reports
+            .any(|it| it.shard == shard && matches!(it.standing, Standing::Owner { has_enlisted: true, .. }))
     }
 
     fn check_routers(&self, owner: Member) -> Result<(), Cause> {

@@ -8,8 +8,13 @@ use crate::admin::{NodeView, ShardCopy};
 const OWNER: usize = 0;
 const BACKUP: usize = 1;
 const BYSTANDER: usize = 2;
-const SERVING: Standing =
-    Standing::Owner { complete_backups: 1, caught_up_kept: 0, drained: false, resting: false };
+const SERVING: Standing = Standing::Owner {
+    complete_backups: 1,
+    caught_up_kept: 0,
+    has_enlisted: false,
+    drained: false,
+    resting: false,
+};
 
 fn shard_copy(standing: Standing, epoch: u32, log_epoch: u32) -> ShardCopy {
     let report = Report { shard: ShardId(0), epoch: Epoch(epoch), standing };

@@ -49,8 +49,13 @@ fn neither_a_kept_copy_nor_a_recovering_owner_is_a_backup() {
 fn with_three_copies_two_complete_ones_do_not_protect_a_shard() {
     let summary = |holders: &[usize], third| {
         let entry = first_entry(holders);
-        let owner =
-            Standing::Owner { complete_backups: 1, caught_up_kept: 0, drained: false, resting: false };
+        let owner = Standing::Owner {
+            complete_backups: 1,
+            caught_up_kept: 0,
+            has_enlisted: false,
+            drained: false,
+            resting: false,
+        };
         let answer_of = |(n, standing)| {
             let report = Report { shard: ShardId(0), epoch: entry.epoch, standing };
             let shards = vec![ShardCopy { report, flows: 7, log_epoch: Epoch(1), retained_bytes: 0 }];

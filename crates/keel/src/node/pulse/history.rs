@@ -207,8 +207,13 @@ mod tests {
         for (ms, shard, epoch, complete_backups) in
             [(1047, 1, 1, 1), (1048, 1, 2, 0), (1100, 0, 2, 1), (1200, 1, 2, 1)]
         {
-            let standing =
-                Standing::Owner { complete_backups, caught_up_kept: 0, drained: false, resting: false };
+            let standing = Standing::Owner {
+                complete_backups,
+                caught_up_kept: 0,
+                has_enlisted: false,
+                drained: false,
+                resting: false,
+            };
             history.report(at(ms), Report { shard: ShardId(shard), epoch: Epoch(epoch), standing });
         }
         let [seen] = &history.sightings(at(2000), &Members::default())[..] else { panic!("one failure") };
@@ -232,8 +237,13 @@ mod tests {
             let count =
                 |history: &History| history.cases.iter().map(|case| case.shards.recovered).sum::<usize>();
             assert_eq!(count(&history), 0);
-            let standing =
-                Standing::Owner { complete_backups: 0, caught_up_kept: 0, drained: false, resting: false };
+            let standing = Standing::Owner {
+                complete_backups: 0,
+                caught_up_kept: 0,
+                has_enlisted: false,
+                drained: false,
+                resting: false,
+            };
             history.report(at(3), Report { shard, epoch: Epoch(1 + causes.len() as u32), standing });
             count(&history)
         };
