@@ -37,7 +37,7 @@ To choose zones as well is one condition in `may_enlist`. It was not done, so th
 ## Test
 - `keel-sim`: `faults::exposure::a_third_node_that_returns_while_etcd_is_down_saves_every_flow` is the first case, which was an expected failure and now passes. `an_enlisted_node_that_stalls_again_is_waited_for` and `shards_go_on_without_an_enlisted_node_that_has_died_once_etcd_is_back` attack the fix.
   Every seed now fails if a shard with too few holders does not wait for a kept copy that has been in reach for 0.6 s, whatever etcd does, or starts afresh while an enlisted copy runs. The storm checks the second too, and must reach an enlistment.
-- `keel-model`: every search with three copies may enlist at any point. Whenever a kept copy says that it has everything, both holders are restarted, and the shard must come back whole (`a_third_copy_is_enlisted_at_any_point_and_outlives_both_holders`).
+- `keel-model`: in four searches, three of them among the larger ones, the owner may enlist at any point. Whenever a kept copy says that it has everything, both holders are restarted, and the shard must come back whole (`a_third_copy_is_enlisted_at_any_point_and_outlives_both_holders`).
 - `keel-state`: five stories at the end of `kept_copies`. `keel-cluster`: `exposure::a_shard_whose_holders_have_all_ended_waits_for_a_copy_only_if_that_may_have_been_enlisted`.
 - Planted bugs: `rule-01-enlisted`, `rule-11-enlisted-passed-over`, `rule-14-enlisted-for-good` and `rule-14-enlisted-too-soon`.
 - What is left has two expected failures in `keel-sim`: `open_bug_a_spare_node_that_returns_while_etcd_is_down_saves_no_flow` and `open_bug_a_zone_that_returns_while_etcd_is_down_saves_no_flow`.

@@ -14,6 +14,8 @@ pub struct Bounds {
     /// Whether a node that was replaced may learn of it, and catch up as a kept copy. If not, it does so only when the
     /// search tries a recovery from each state. That leaves a tenth of the states, for a search with a larger budget.
     pub kept_copies_wake: bool,
+    /// Whether an owner may enlist a kept copy. That too multiplies the states.
+    pub enlists: bool,
     /// A node at which every packet arrives, and is parked unless that node owns the shard. Otherwise they arrive at an owner.
     pub parks_at: Option<usize>,
     /// How often each thing may happen.

@@ -12,6 +12,7 @@ const PAIR: Bounds = Bounds {
     holders: &[0, 1],
     log_bytes: 1 << 20,
     kept_copies_wake: true,
+    enlists: false,
     parks_at: None,
     budget: ONE_EACH,
     sabotage: None,
@@ -23,6 +24,7 @@ const GROWING: Bounds = Bounds { holders: &[1, 2], ..PAIR };
 const TRIO: Bounds = Bounds { copies: 3, holders: &[0, 1, 2], ..PAIR };
 const TRIO_HANDOVER: Bounds = Bounds { holders: &[1, 0, 2], ..TRIO };
 const TRIO_AND_SPARE: Bounds = Bounds { nodes: 4, ..TRIO };
+const ENLISTING: Bounds = Bounds { enlists: true, ..TRIO };
 
 const ONE_EACH: Budget = Budget { packets: 1, rewrites: 1, restarts: 0, mishaps: 0, timeouts: 0 };
 const BAD_NETWORK: Budget = Budget { mishaps: 1, timeouts: 1, ..ONE_EACH };
@@ -143,7 +145,7 @@ fn two_rewrites_with_three_copies() {
 
 #[test]
 fn a_third_copy_is_enlisted_at_any_point_and_outlives_both_holders() {
-    holds(TRIO, ONE_EACH, &[Enlisted]);
+    holds(ENLISTING, ONE_EACH, &[Enlisted]);
 }
 
 #[test]
@@ -202,6 +204,12 @@ fn a_takeover_with_three_copies_between_two_packets_on_a_bad_network() {
 
 #[test]
 #[ignore = "a larger search"]
+fn a_third_copy_is_enlisted_on_a_bad_network() {
+    holds(ENLISTING, BAD_NETWORK, &[Enlisted]);
+}
+
+#[test]
+#[ignore = "a larger search"]
 fn two_crashes_at_any_point_of_two_rewrites() {
     holds(PAIR, Budget { restarts: 2, ..TWO_REWRITES }, &[Takeover, Recovered, Afresh]);
 }
@@ -248,5 +256,17 @@ mod cut_short {
     fn three_rewrites_and_a_packet() {
         let milestones = [Takeover, Recovered, Fetched, Readmitted];
         holds_within(3_000_000, PAIR, Budget { rewrites: 3, ..ONE_EACH }, &milestones);
+    }
+
+    #[test]
+    #[ignore = "a larger search"]
+    fn a_third_copy_is_enlisted_between_two_rewrites() {
+        holds_within(10_000_000, ENLISTING, TWO_REWRITES, &[Enlisted, Readmitted, Recovered]);
+    }
+
+    #[test]
+    #[ignore = "a larger search"]
+    fn a_third_copy_is_enlisted_beside_a_spare_node() {
+        holds_within(3_000_000, Bounds { nodes: 4, ..ENLISTING }, ONE_EACH, &[Enlisted]);
     }
 }

@@ -60,7 +60,7 @@ impl World {
         let advice = machinery.adviser.advise(self.situation(node, entry));
         inputs.extend(advice.abandons.then_some(Input::Abandon));
         inputs.extend(advice.stops.then_some(Input::Stop));
-        inputs.extend(advice.enlists.iter().copied().map(Input::Enlist));
+        inputs.extend(advice.enlists.iter().copied().filter(|_| machinery.enlists).map(Input::Enlist));
         inputs.push(Input::Chores);
         if self.left.packets > 0 && parks.unwrap_or(node.believes_it_owns()) {
             let packet =

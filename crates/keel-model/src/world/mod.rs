@@ -23,6 +23,7 @@ pub struct Machinery {
     adviser: Adviser,
     sabotage: Option<Sabotage>,
     kept_copies_wake: bool,
+    enlists: bool,
     parks_at: Option<usize>,
     recoveries: HashMap<recovery::Start, bool>,
 }
@@ -38,6 +39,7 @@ impl Machinery {
             adviser: Adviser::new(bounds.copies),
             sabotage: bounds.sabotage,
             kept_copies_wake: bounds.kept_copies_wake,
+            enlists: bounds.enlists,
             parks_at: bounds.parks_at,
             recoveries: HashMap::new(),
         }

@@ -99,8 +99,13 @@ impl World {
                 let (step, is_stranded) =
                     machinery.adviser.advise_rightly(&self.situation(&node, entry), dead);
                 self.stranded.extend((is_stranded && !self.stranded.contains(&node.me)).then_some(node.me));
+                // Any rewrite ends the wait for an enlisted copy, and so may be a failover.
+                let standing = node.report.map(|report| report.standing);
+                let discharges = matches!(standing, Some(Standing::Owner { has_enlisted: true, .. }));
                 match step {
-                    Some(Step::Write(new)) if new.cause.is_failover() || new.cause == Cause::Afresh => {
+                    Some(Step::Write(new))
+                        if discharges || new.cause.is_failover() || new.cause == Cause::Afresh =>
+                    {
                         writes.push(machinery.adviser.entries.intern(new));
                     }
                     Some(Step::Abandon(_)) => _ = self.feed(at, Input::Abandon, machinery),
