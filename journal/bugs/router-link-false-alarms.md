@@ -32,4 +32,4 @@ Each was seen to fail with its fix taken out. The same flood now moves nothing. 
 ## Cost
 
 A share of loss is acted on up to 320 ms later, and shards return 100 ms later. A link that is full because it runs too slowly is only warned of.
-A flood that is cut with no queue, as by a policer, still takes links out: see [docs/known-defects.md](../../docs/known-defects.md#found-by-the-checks-of-the-fixes).
+A flood that is cut with no queue, as by a policer, still took links out. See [router-link-policed-flood](router-link-policed-flood.md) and [router-link-slight-loss](router-link-slight-loss.md) for those two.

@@ -30,3 +30,4 @@ A router that changes its Ethernet address has its session restarted, and one th
 
 The first case still says mended. The new words in SECURITY.md did weaken the promise, since they made it a rule that an impostor may keep the session down. They now call that a known defect,
 which `open_bug_an_impostor_that_keeps_answering_arp_does_not_keep_the_router_out` shows. ARP gives the node nothing by which to tell the two apart, so a fix needs a secret or a configured address, and was not tried.
+That test now passes, under the same name without its prefix: see [security-impostor-answers-arp](security-impostor-answers-arp.md).

@@ -18,7 +18,9 @@ mod steward;
 pub mod testing;
 mod timers;
 
-pub use control::{Action, Beacon, BeaconPort, Claim, Control, REWRITES_AT_ONCE, Readiness, Routers};
+pub use control::{
+    Action, Beacon, BeaconPort, Claim, Control, REWRITES_AT_ONCE, Readiness, Routers, Traffic,
+};
 pub use detector::Verdict;
 pub use map::Map;
 pub use members::{Duty, MAX_WORKERS, Members, Registration};

@@ -1,4 +1,4 @@
-//! The kernel's own addresses.
+//! The kernel's own addresses, and its interfaces' counters.
 
 use std::io;
 use std::net::Ipv4Addr;
@@ -9,4 +9,37 @@ pub fn host_addresses() -> io::Result<Vec<(String, Ipv4Addr)>> {
     Ok(entries
         .filter_map(|entry| Some((entry.interface_name, entry.address?.as_sockaddr_in()?.ip())))
         .collect())
+}
+
+/// The bytes and packets that the named interfaces have received, and then those that they have sent. With no name, that is of all but the loopback.
+/// The kernel takes no lock for this that can be held for long, as it may for netlink or sysfs.
+pub fn interface_totals(names: &[String]) -> io::Result<[u64; 4]> {
+    Ok(totals_in(&std::fs::read_to_string("/proc/thread-self/net/dev")?, names))
+}
+
+fn totals_in(table: &str, names: &[String]) -> [u64; 4] {
+    let is_wanted =
+        |name: &str| if names.is_empty() { name != "lo" } else { names.iter().any(|it| it == name) };
+    let rows =
+        table.lines().filter_map(|line| line.split_once(':')).filter(|(name, _)| is_wanted(name.trim()));
+    let mut totals = [0; 4];
+    for (_, figures) in rows {
+        for (total, column) in totals.iter_mut().zip([0, 1, 8, 9]) {
+            *total += figures.split_whitespace().nth(column).and_then(|it| it.parse().ok()).unwrap_or(0);
+        }
+    }
+    totals
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn totals_are_of_the_named_interfaces_or_of_all_but_the_loopback() {
+        let table = "Inter-|   Receive  |  Transmit\n face |bytes packets\n    lo: 9 9 0 0 0 0 0 0 9 9 0\n  \
+                     eth0: 1 2 0 0 0 0 0 0 3 4 0\n  eth1:10 20 0 0 0 0 0 0 30 40 0\n";
+        assert_eq!(totals_in(table, &["eth1".into(), "eth1".into()]), [10, 20, 30, 40]);
+        assert_eq!(totals_in(table, &[]), [11, 22, 33, 44]);
+    }
 }

@@ -4,9 +4,13 @@ use keel_state::Time;
 use tracing::warn;
 
 use super::{Control, Routers};
+use crate::detector::Peer;
 
 /// A fault that all nodes share shows at all of them at once, so older news than this would make it seem one node's own.
 const FRESH_BEATS: u32 = 3;
+
+/// Kilobytes and packets a second that are received, and then those that are sent.
+pub type Traffic = [u32; 4];
 
 impl Control {
     /// Takes in the state of BFD with the routers.
@@ -25,14 +29,31 @@ impl Control {
     /// The loss that half of the serving nodes do not exceed, not counting this one as among that half. A node gives up a link only if
     /// it loses far more, so that enough nodes are always left to take its place.
     pub fn usual_router_loss(&self, now: Time) -> Option<u8> {
-        let serving = self.detector.in_contact().filter(|peer| {
-            now.since(peer.heard_at) <= self.settings.heartbeat * FRESH_BEATS
-                && !self.members.is_draining(peer.member.node)
-        });
-        let mut losses: Vec<_> = serving
+        let mut losses: Vec<_> = self
+            .serving(now)
             .map(|peer| if peer.view.ready && !peer.view.unrouted { peer.view.router_loss } else { u8::MAX })
             .collect();
         losses.sort_unstable();
         losses.get(losses.len() / 2).copied()
+    }
+
+    /// Takes in what this node's links to the routers carry.
+    pub fn set_router_traffic(&mut self, traffic: Traffic) {
+        self.router_traffic = traffic;
+    }
+
+    /// The median of that among the other nodes that are in the routes. Of two it is the lower, since a flood at one node is handed off to another.
+    pub fn usual_router_traffic(&self, now: Time) -> Option<Traffic> {
+        let routed = self.serving(now).filter(|peer| peer.view.ready && !peer.view.unrouted);
+        let mut all: Vec<_> = routed.map(|peer| peer.view.router_traffic).collect();
+        let middle = all.len().checked_sub(1)? / 2;
+        Some(std::array::from_fn(|at| all.select_nth_unstable_by_key(middle, |it| it[at]).1[at]))
+    }
+
+    fn serving(&self, now: Time) -> impl Iterator<Item = &Peer> {
+        self.detector.in_contact().filter(move |peer| {
+            now.since(peer.heard_at) <= self.settings.heartbeat * FRESH_BEATS
+                && !self.members.is_draining(peer.member.node)
+        })
     }
 }

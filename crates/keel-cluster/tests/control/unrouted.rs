@@ -99,3 +99,15 @@ fn a_link_is_compared_with_those_of_the_better_half() {
     assert_eq!(usual([200, 200, 150, 0], Routers::Up), Some(150));
     assert_eq!(usual([200, 200, 0, 0], Routers::Lost), Some(200));
 }
+
+#[test]
+fn a_links_traffic_is_compared_with_the_lower_median_of_those_in_the_routes() {
+    let mut cluster = Cluster::new(4, 2, 12);
+    let traffic = [[9; 4], [1, 5, 5, 5], [2, 4, 0, 6], [3, 6, 7, 4]];
+    cluster.nodes.iter_mut().zip(traffic).for_each(|(node, traffic)| node.set_router_traffic(traffic));
+    for (third, usual) in [(Routers::Up, [2, 5, 5, 5]), (Routers::Lost, [1, 5, 5, 4])] {
+        cluster.nodes[2].set_routers(third);
+        cluster.run(20);
+        assert_eq!(cluster.nodes[0].usual_router_traffic(cluster.now), Some(usual));
+    }
+}

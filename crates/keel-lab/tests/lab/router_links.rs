@@ -1,6 +1,9 @@
 //! Links to the routers that BFD finds nothing wrong with, and routes that leave subscribers out.
 
-use std::fs;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use std::{fs, thread};
 
 use anyhow::{Result, ensure};
 use keel_lab::Spec;
@@ -64,6 +67,32 @@ fn work_round(wire: Wire, fault: &str, every_link: &str) -> Result<()> {
         Ok(())
     })?;
     expect_promises_kept(&lab, traffic)
+}
+
+/// As behind a cloud's limit on bandwidth, which drops the excess and has no queue.
+#[test]
+fn a_flood_that_a_policer_cuts_takes_no_link_out() -> Result<()> {
+    let lab = TestLab::up(3, &["wire.bfd_multiplier=10"])?;
+    let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 53))?;
+    let police = |node| format!("oifname wire1{node} limit rate over 6 mbytes/second drop; ");
+    let rules: String = (0..3).map(police).collect();
+    let script =
+        format!("table bridge test {{ chain forward {{ type filter hook forward priority -1; {rules} }}; }}");
+    lab.cluster().switch().namespace().run(command("nft").arg(script))?;
+    let is_over = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                (0..16).for_each(|_| _ = flow.server.send_to(&[0; 1200], flow.external));
+                thread::sleep(Duration::from_millis(1));
+            }
+        });
+        let warned = lab.expect_warning("is full, and loses packets");
+        is_over.store(true, Relaxed);
+        warned
+    })?;
+    assert!((0..3).all(|node| !lab.cluster().node_daemon(node).log().contains("is avoided")));
+    Ok(())
 }
 
 #[test]

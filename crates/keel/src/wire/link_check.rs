@@ -5,12 +5,15 @@
 //! come back. Thus no delay or stall of the whole link looks like loss, and nor does a router that returns none.
 //!
 //! A link that is merely full is not faulty. Its traffic would fill the next node's link, and anyone can send that. It is known by its
-//! standing queue, which delays every echo that gets through.
+//! standing queue, which delays every echo that gets through, or by its [load](super::link_load). But one that is full with less than other nodes' links carry is too slow.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use keel_state::Time;
+
+use super::link_load::Load;
 
 /// The rounds over which loss is counted.
 const WINDOW: usize = 256;
@@ -30,6 +33,14 @@ const STANDING_QUEUE: Duration = Duration::from_micros(500);
 const DRIFT: Duration = Duration::from_micros(1);
 /// Loss that is too slight to act on is warned of once it has been in the window for this many rounds.
 const LASTING: usize = 4 * WINDOW;
+/// Slight loss is added up, as in a CUSUM test. Each round adds the losses in the window less this many, so a link that loses under 0.4% stays in use.
+const TOLERATED: u32 = 1;
+/// Short bursts that overflow a queue are cheap to send. So a slight loss counts only if the small echo right behind it took no more than this over the median.
+const UNDELAYED: Duration = Duration::from_micros(100);
+/// A round adds no more than this, so that it takes lasting loss and not a few bursts.
+const MOST_IN_ROUND: u32 = 2;
+/// The link is avoided at this sum, which takes 20 s at the least, and is not clean until it has fallen to a quarter.
+const TOO_MUCH: u32 = 4096;
 /// How long a link must be clean before it is used again. That doubles each time that it soon fails again, as when only load brings the loss out.
 const SHORTEST_PROBATION: Duration = Duration::from_secs(4);
 const LONGEST_PROBATION: Duration = Duration::from_secs(512);
@@ -57,8 +68,10 @@ struct Round {
     small_is_back: bool,
     /// The node was overloaded, so the card or the kernel may have dropped them.
     is_excused: bool,
-    /// The link had a standing queue.
+    /// The link had a standing queue, or a heavy load.
     is_full: bool,
+    /// It had a standing queue under a light load.
+    is_slow: bool,
     sent_at: Time,
     /// Of the first to come back.
     round_trip: Option<Duration>,
@@ -70,8 +83,12 @@ struct Loss {
     all: u32,
     /// Those that neither overload nor a full link explains.
     blamed: u32,
+    /// Those of them that met no queue at all.
+    unqueued: u32,
     /// Those that only a full link does.
     crowded_out: u32,
+    /// Those of them for which it was too slow.
+    too_slow: u32,
     is_recent: bool,
 }
 
@@ -82,6 +99,8 @@ pub(super) struct LinkCheck {
     loss: Loss,
     /// For how many rounds some of that has been blamed on the link.
     lossy_for: usize,
+    /// The sum of slight loss, up to `TOO_MUCH`.
+    excess: u32,
     least_round_trip: Option<Duration>,
     /// While the link is avoided, when it was last seen to be bad.
     bad_at: Option<Time>,
@@ -91,14 +110,24 @@ pub(super) struct LinkCheck {
 
 impl LinkCheck {
     /// Returns the number of the two echoes that are now to be sent. Here and in `handle_echo`, `now` is on any clock by which to time them.
-    pub fn begin_round(&mut self, now: Time, is_overloaded: bool) -> u64 {
+    pub fn begin_round(&mut self, now: Time, is_overloaded: bool, load: Load) -> u64 {
         self.rounds.drain(..self.rounds.len().saturating_sub(WINDOW - 1));
-        self.rounds.push_back(Round { sent_at: now, ..Round::default() });
+        let has_queue = self.has_standing_queue();
+        self.rounds.push_back(Round {
+            sent_at: now,
+            is_slow: has_queue && load == Load::Light,
+            ..Round::default()
+        });
         // A worker takes a moment to find that it is overloaded.
         self.rounds.iter_mut().rev().take(RECENT).for_each(|round| round.is_excused |= is_overloaded);
-        if self.has_standing_queue() {
-            self.rounds.iter_mut().rev().take(PATIENCE).for_each(|round| round.is_full = true);
-        }
+        let crowded = match load {
+            _ if has_queue => PATIENCE,
+            Load::Heavy => PATIENCE,
+            // It may have met the last echoes, and may still be going on.
+            Load::Burst => 2,
+            Load::Normal | Load::Light => 0,
+        };
+        self.rounds.iter_mut().rev().take(crowded).for_each(|round| round.is_full = true);
         if self.loss.all == 0 {
             self.least_round_trip = self.least_round_trip.map(|least| least + DRIFT);
         }
@@ -126,15 +155,21 @@ impl LinkCheck {
     pub fn judge(&mut self, now: Time, usual: Option<u8>) {
         self.loss = self.count();
         let Some(usual) = usual.map(u32::from) else { return };
-        let Loss { blamed, is_recent, .. } = self.loss;
+        let Loss { blamed, unqueued, too_slow, is_recent, .. } = self.loss;
+        let is_lossy = blamed >= LOSSY + 4 * usual;
+        // Greater loss is acted on at once, and should not delay the link's return.
+        if !is_lossy {
+            let sum = (self.excess + unqueued + too_slow).saturating_sub(TOLERATED + 4 * usual);
+            self.excess = sum.min(self.excess + MOST_IN_ROUND).min(TOO_MUCH);
+        }
         match self.bad_at {
-            None if is_recent && blamed >= LOSSY + 4 * usual => {
+            None if is_recent && (is_lossy || self.excess == TOO_MUCH) => {
                 let has_relapsed = self.restored_at.is_some_and(|at| now.since(at) < SOON);
                 self.probation =
                     if has_relapsed { LONGEST_PROBATION.min(2 * self.probation) } else { SHORTEST_PROBATION };
                 self.bad_at = Some(now);
             }
-            Some(_) if blamed >= CLEAN + 2 * usual => self.bad_at = Some(now),
+            Some(_) if blamed >= CLEAN + 2 * usual || self.excess > TOO_MUCH / 4 => self.bad_at = Some(now),
             // If the others are lossy too, there is nothing to gain by waiting.
             Some(bad_at) if usual >= LOSSY || now.since(bad_at) >= self.probation => {
                 (self.bad_at, self.restored_at) = (None, Some(now));
@@ -179,16 +214,26 @@ impl LinkCheck {
             .is_some_and(|(quickest, least)| quickest >= least + STANDING_QUEUE)
     }
 
+    fn median_round_trip(&self) -> Duration {
+        let mut all: Vec<_> = self.rounds.iter().filter_map(|round| round.round_trip).collect();
+        all.sort_unstable();
+        all.get(all.len() / 2).copied().unwrap_or_default()
+    }
+
     fn count(&self) -> Loss {
         let newest_first = || self.rounds.iter().rev().skip_while(|round| !round.is_back());
-        let (mut loss, mut outage) = (Loss::default(), 0);
+        let (mut loss, mut outage, median) = (Loss::default(), 0, OnceCell::new());
         for (age, round) in newest_first().enumerate() {
             outage = if round.is_back() { 0 } else { outage + 1 };
             let waited = if round.small_is_back { 0 } else { PATIENCE };
             if !round.large_is_back && outage <= OUTAGE && age >= waited {
                 loss.all += 1;
-                loss.blamed += u32::from(!round.is_excused && !round.is_full);
+                let is_blamed = !round.is_excused && !round.is_full;
+                let is_prompt = |took| took <= *median.get_or_init(|| self.median_round_trip()) + UNDELAYED;
+                loss.blamed += u32::from(is_blamed);
+                loss.unqueued += u32::from(is_blamed && round.round_trip.is_some_and(is_prompt));
                 loss.crowded_out += u32::from(!round.is_excused && round.is_full);
+                loss.too_slow += u32::from(!round.is_excused && round.is_slow);
                 loss.is_recent |= age < waited + RECENT;
             }
         }
@@ -211,6 +256,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+    use crate::wire::link_load::tests::Meter;
 
     #[derive(Default)]
     struct Link {
@@ -218,13 +264,17 @@ mod tests {
         now: Time,
         is_overloaded: bool,
         delay: Duration,
+        /// How much more it carries than the other nodes' links, as a share of that.
+        surplus: f64,
+        meter: Meter,
     }
 
     impl Link {
         /// Returns whether it was ever avoided. `passes` is told whether an echo is large.
         fn run(&mut self, rounds: usize, usual: u8, mut passes: impl FnMut(bool) -> bool) -> bool {
             (0..rounds).fold(false, |was_avoided, _| {
-                let number = self.check.begin_round(self.now, self.is_overloaded);
+                let load = self.meter.beat([1.0 + self.surplus; 4], self.check.loss() == 0);
+                let number = self.check.begin_round(self.now, self.is_overloaded, load);
                 for is_large in [true, false].into_iter().filter(|&is_large| passes(is_large)) {
                     self.check.handle_echo(self.now + self.delay, number, is_large);
                 }
@@ -332,11 +382,52 @@ mod tests {
 
     /// As behind a cloud's limit on bandwidth.
     #[test]
+    fn a_flood_that_a_policer_cuts_takes_no_link_out() {
+        let mut link = Link::default();
+        link.run(300, 0, |_| true);
+        link.surplus = 0.5;
+        assert!(!link.run(30_000, 0, losing(0.2, 0)), "a flood took the link out");
+        assert_eq!(link.check.fault(), Some(Fault::Full));
+        link.surplus = 0.0;
+        assert!(!link.run(300, 0, |_| true));
+        // One that counts bytes has room left for small packets only.
+        link.surplus = 0.5;
+        assert!(!link.run(3000, 0, |is_large| !is_large), "a flood took the link out");
+    }
+
+    /// They cost a small part of what it takes to fill the link.
+    #[test]
+    fn short_bursts_that_overflow_a_policer_or_a_queue_take_no_link_out() {
+        // Every so many rounds: what a burst adds to the load of one, how it delays the small echo, and whether that passes.
+        for (every, surplus, delay, passes) in [(10, 0.5, 0, true), (40, 0.1, 200, true), (40, 0.1, 0, false)]
+        {
+            let mut link = Link::default();
+            for _ in 0..10_000 / every {
+                (link.surplus, link.delay) = (0.0, Duration::ZERO);
+                assert!(!link.run(every - 1, 0, |_| true), "{every}, {delay}");
+                (link.surplus, link.delay) = (surplus, Duration::from_micros(delay));
+                assert!(!link.run(1, 0, |is_large| passes && !is_large), "{every}, {delay}");
+            }
+        }
+    }
+
+    /// The other nodes' links are nearly as full. These are the very inputs of a link that loses a share, which must be avoided.
+    #[test]
     #[should_panic = "a flood took the link out"]
-    fn open_bug_a_flood_that_a_policer_cuts_takes_no_link_out() {
+    fn open_bug_a_flood_that_nearly_fills_most_links_takes_none_out() {
         let mut link = Link::default();
         link.run(300, 0, |_| true);
         assert!(!link.run(300, 0, losing(0.2, 0)), "a flood took the link out");
+    }
+
+    /// And these are the inputs of a flood.
+    #[test]
+    #[should_panic = "it stays in use"]
+    fn open_bug_a_faulty_link_is_avoided_though_it_has_just_become_the_busiest() {
+        let mut link = Link::default();
+        link.run(300, 0, |_| true);
+        link.surplus = 0.5;
+        assert!(link.run(30_000, 0, losing(0.2, 0)), "it stays in use");
     }
 
     #[test]
@@ -370,10 +461,47 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "it stays in use"]
-    fn open_bug_a_link_that_loses_one_in_fifty_is_avoided() {
+    fn a_link_that_loses_one_in_fifty_is_avoided() {
         let mut echoes = 0..;
         assert!(Link::default().run(6000, 0, |_| echoes.next().unwrap() % 100 != 0), "it stays in use");
+    }
+
+    #[test]
+    fn a_link_with_slight_loss_is_avoided_once_and_until_it_is_mended() {
+        for (seed, share) in (0..12).zip([0.01, 0.02, 0.03].into_iter().cycle()) {
+            let (mut link, mut loss) = (Link::default(), losing(share, seed));
+            link.run(9000, 0, &mut loss);
+            for _ in 0..30_000 {
+                assert!(link.run(1, 0, &mut loss), "{share}");
+            }
+            link.run(4000, 0, |_| true);
+            assert_eq!(link.check.fault(), None);
+        }
+    }
+
+    #[test]
+    fn the_odd_lost_packet_or_rare_outage_takes_no_link_out() {
+        assert!(!Link::default().run(360_000, 0, losing(0.001, 0)));
+        let mut echoes = 0..;
+        assert!(!Link::default().run(60_000, 0, |_| echoes.next().unwrap() % 2000 >= 20));
+    }
+
+    /// A burst that overflows a sound link's buffer now and then loses as much.
+    #[test]
+    #[should_panic = "it stays in use"]
+    fn open_bug_a_link_that_loses_one_in_five_hundred_is_avoided() {
+        assert!(Link::default().run(60_000, 0, losing(0.002, 0)), "it stays in use");
+    }
+
+    #[test]
+    fn a_link_that_is_full_with_less_than_others_carry_is_avoided() {
+        for (surplus, is_avoided) in [(-0.2, true), (0.0, false), (1.0, false)] {
+            let mut link = Link::default();
+            link.run(300, 0, |_| true);
+            (link.delay, link.surplus) = (Duration::from_millis(1), surplus);
+            assert!(!link.run(2000, 0, losing(0.2, 0)));
+            assert_eq!(link.run(1000, 0, losing(0.2, 0)), is_avoided, "{surplus}");
+        }
     }
 
     #[test]

@@ -5,12 +5,14 @@
 
 mod beacon_seals;
 mod bind;
+mod claimants;
 mod drops;
 mod egress;
 mod frames;
 mod ingress;
 mod link_check;
 mod link_frame_limit;
+mod link_load;
 mod neighbour_sockets;
 mod neighbours;
 #[cfg(test)]
@@ -25,6 +27,8 @@ pub use self::egress::Egress;
 pub use self::frames::{FRAMING, NextHop, framing, mac_for};
 pub use self::ingress::{Ingress, LinkFrame};
 pub(crate) use self::link_frame_limit::LinkFrameLimit;
+pub use self::link_load::Load;
+pub(crate) use self::link_load::LoadGauge;
 pub use self::neighbour_sockets::NeighbourSockets;
 pub use self::neighbours::{Bfd, Neighbours};
 pub use self::read_ahead::ReadAhead;

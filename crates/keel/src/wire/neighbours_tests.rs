@@ -11,7 +11,7 @@ use keel_seal::KeyRing;
 use keel_state::testing::member;
 use keel_state::{Side, Time};
 
-use super::{LinkFrame, Neighbours, NextHop};
+use super::{LinkFrame, Load, Neighbours, NextHop};
 use crate::config::{Config, Router, Wire};
 
 const ROUTER: Mac = [2, 0, 0, 0, 0, 1];
@@ -105,12 +105,16 @@ impl Rig {
     }
 
     fn forge_arp(&mut self) {
+        self.forge_arp_from(THIEF);
+    }
+
+    fn forge_arp_from(&mut self, thief: Mac) {
         let (sender, target) = (self.wire.inside.routers[0].address, self.wire.inside.address);
-        let arp = Arp { operation: Operation::Reply, sender_mac: THIEF, sender, target_mac: [0; 6], target };
+        let arp = Arp { operation: Operation::Reply, sender_mac: thief, sender, target_mac: [0; 6], target };
         let payload = arp.to_bytes().to_vec();
         self.node.handle(
             self.now,
-            &LinkFrame { side: Side::Inside, source: THIEF, ether_type: ethernet::ARP, payload },
+            &LinkFrame { side: Side::Inside, source: thief, ether_type: ethernet::ARP, payload },
         );
     }
 
@@ -217,7 +221,7 @@ fn the_only_router_to_some_subscribers_is_missed_unless_every_node_misses_it() {
         });
         for _ in 0..200 {
             rig.run(10);
-            rig.node.check_links(rig.now, 1450, Some(usual), false);
+            rig.node.check_links(rig.now, 1450, Some(usual), false, Load::Normal);
         }
         assert_eq!(rig.node.routers(rig.now), expected, "{first_routes}, {usual}");
     }
@@ -278,12 +282,59 @@ fn the_first_node_to_have_a_stalled_router_back_leaves_the_others_time() {
 }
 
 #[test]
-#[should_panic = "the impostor has the node's output"]
-fn open_bug_an_impostor_that_keeps_answering_arp_does_not_keep_the_router_out() {
+fn an_impostor_that_keeps_answering_arp_does_not_keep_the_router_out() {
     let mut rig = Rig::new();
     for _ in 0..5000 {
         rig.forge_arp();
         rig.run(1);
     }
     assert!(rig.hops[0].mac == Some(ROUTER) && rig.hops[0].up, "the impostor has the node's output");
+}
+
+#[test]
+fn an_impostor_with_many_addresses_only_delays_the_router_at_the_start_or_after_an_outage() {
+    let mut rig = Rig::new();
+    for (is_cut, millis) in [(false, 5000), (true, 4000), (false, 6000)] {
+        rig.is_cut = is_cut;
+        for _ in 0..millis / 10 {
+            (0..40).for_each(|last| rig.forge_arp_from([2, 0, 0, 0, 1, last]));
+            rig.run(10);
+        }
+        assert!(is_cut || rig.hops[0].mac == Some(ROUTER) && rig.hops[0].up);
+    }
+}
+
+/// The router's answer names the session, and comes from its own address.
+#[test]
+fn an_impostor_that_passes_the_nodes_frames_on_does_not_keep_its_output() {
+    let mut rig = Rig::new();
+    for _ in 0..3000 {
+        rig.forge_arp();
+        rig.run(1);
+        for (.., payload) in rig.sent.drain(..).filter(|(to, ..)| *to == THIEF) {
+            let elapsed = rig.now.since(Time::default());
+            Control::parse_ip(&payload).inspect(|(.., control)| rig.routers[0].handle(elapsed, control));
+        }
+    }
+    assert!(rig.hops[0].mac == Some(ROUTER) && rig.hops[0].up);
+}
+
+/// With the two addresses exchanged, this is a router and an impostor that came too late.
+#[test]
+#[should_panic = "the impostor has the node's output"]
+fn open_bug_an_impostor_that_speaks_bfd_first_does_not_keep_the_router_out() {
+    let (mut rig, mut thief) = (Rig::new(), Session::new(3, 10 * MILLISECOND, 6));
+    thief.permit(Permit::Up);
+    for _ in 0..5000 {
+        let elapsed = rig.now.since(Time::default());
+        for (.., payload) in rig.sent.drain(..).filter(|(to, ..)| *to == THIEF) {
+            Control::parse_ip(&payload).inspect(|(.., control)| thief.handle(elapsed, control));
+        }
+        while let Some(control) = thief.poll(elapsed) {
+            rig.send_bfd(Side::Inside, THIEF, &control);
+        }
+        rig.run(1);
+    }
+    assert!(rig.hops[0].up);
+    assert_eq!(rig.hops[0].mac, Some(ROUTER), "the impostor has the node's output");
 }

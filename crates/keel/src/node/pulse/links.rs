@@ -9,13 +9,14 @@ use keel_state::Time;
 use tracing::error;
 
 use crate::config::{Config, check_routes};
-use crate::wire::Neighbours;
+use crate::wire::{LoadGauge, Neighbours};
 
 pub(super) struct Links {
     /// Echoes go by the heartbeats' pace, since those bring the loss that they are compared with.
     beat: Duration,
     echo_at: Time,
     echo_len: u16,
+    gauge: LoadGauge,
     inside_routes: Vec<Ipv4Net>,
     /// Set if the policy has subscribers that those leave out. `keel apply` refuses that, but a node can register just after it has looked.
     missing_route: Option<String>,
@@ -29,6 +30,7 @@ impl Links {
             beat: config.control_settings().heartbeat,
             echo_at: Time::default(),
             echo_len: len.try_into().expect("`wire.mtu` was checked"),
+            gauge: LoadGauge::new(&config.wire),
             inside_routes: config.wire.inside_routes(),
             missing_route: None,
         }
@@ -53,8 +55,10 @@ impl Links {
         if now >= self.echo_at {
             self.echo_at = now + self.beat;
             control.set_beacon_ports(neighbours.beacon_ports());
+            let load = self.gauge.measure(now, control.usual_router_traffic(now), neighbours.are_sound());
+            control.set_router_traffic(self.gauge.traffic());
             let usual = control.usual_router_loss(now);
-            control.set_router_loss(neighbours.check_links(now, self.echo_len, usual, is_overloaded));
+            control.set_router_loss(neighbours.check_links(now, self.echo_len, usual, is_overloaded, load));
         }
         neighbours.take_beacons().for_each(|(from, beacon)| control.handle_beacon(now, from, beacon));
         control.set_routers(if self.missing_route.is_some() {

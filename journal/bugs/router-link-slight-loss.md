@@ -1,0 +1,33 @@
+# router-link-slight-loss
+
+## How it showed
+
+On a test's clock a link to a router that lost 2% stayed in use for good. So did one that was full because it ran too slowly.
+
+## Cause
+
+Loss was judged over 256 echoes, which cannot tell 2% from chance. A standing queue excused all loss, since nothing told a slow link from a flood.
+
+## Fix
+
+- Loss that is too slight for one window is added up over many, less 0.4% and four times the other nodes' loss. Each round adds little, so it takes at least 20 s, and a few bursts never do it. The sum must fall to a quarter before the link is used again, so it does not come and go.
+- Bursts that overflow a queue for 1% of the time cost an attacker little, and the first form of this fix would have taken them for such loss. So a lost echo counts only if the small one behind it came back within 100 µs of the median,
+  and the counters showed no burst in that beat (`short_bursts_that_overflow_a_policer_or_a_queue_take_no_link_out`).
+- Loss behind a standing queue goes into the same sum, if a tenth fewer bytes arrive than the [other nodes' links](router-link-policed-flood.md) lead one to expect. A flood would have made it more.
+
+## Test
+
+In `keel`, `a_link_that_loses_one_in_fifty_is_avoided` was the expected failure. `a_link_with_slight_loss_is_avoided_once_and_until_it_is_mended` and `a_link_that_is_full_with_less_than_others_carry_is_avoided` were seen to fail without the sum.
+Against false alarms there are `the_odd_lost_packet_or_rare_outage_takes_no_link_out`, and `a_fault_that_all_share_takes_no_link_out` as it was. On a lab of three under load, with heartbeats of 5 ms, a node whose links lost 2% gave one up after 11 to 14 s in three runs, and no other node did. A slow link was not tried on a lab.
+
+## Cost
+
+A link that loses 0.4% to 5% now costs a move of its node's shards, and returns up to 30 s later than one that lost more. Congestion by others' traffic that lasts 20 s, on a way that only this node takes, counts as a slow link.
+
+**Left open.** A link that loses under 0.4% stays in use (`open_bug_a_link_that_loses_one_in_five_hundred_is_avoided`). That is a choice and no impossibility: sound links drop the odd burst, and to act on less would risk moving a healthy node's shards.
+One that is too slow by under a tenth looks like a flood, and slight loss that takes both echoes of a round looks like bursts. Bursts can still pass for a fault where the queue is under 100 µs deep, or a policer's bucket under 2.5 ms of the normal load.
+
+## Short outages of a port
+
+[cluster-lost-router-link](cluster-lost-router-link.md) notes that an outage which ends BFD, and lasts 50 ms more, moves the node's shards away and back. That is no bug. Until the moment of the decision it is the same history as a port that is dead for good,
+whose shards must be served elsewhere within 300 ms. Shorter outages count for three echoes at most, and not towards the sum, so they move shards only if four come within 2.6 s.
