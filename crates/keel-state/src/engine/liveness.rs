@@ -1,8 +1,9 @@
 //! Whether a shard's log is being committed, which is what lets its packets leave (rule 1).
 //!
 //! An idle owner still sends an empty batch twice a second, so there is evidence with or without traffic. Each batch
-//! also says how far the log is committed, so a backup can tell as well. The log is sampled in the shard's turn at
-//! expiry, which adds nothing to the work for a packet. Nothing in the protocol depends on the result.
+//! also says how far the log is committed and whether that was in time, so a backup can tell as well. The log is
+//! sampled in the shard's turn at expiry, which adds nothing to the work for a packet. Nothing in the protocol
+//! depends on the result.
 
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ pub struct Liveness {
     /// Whether this copy is the owner's.
     pub owns: bool,
     /// For an owner, whether batches are acknowledged before their packets go stale. For a backup, whether the
-    /// owner has lately said that more of the log is committed.
+    /// owner has lately said that more of the log is committed, and in time.
     pub committing: bool,
     /// It is an owner that drops every packet, because the log that it retains is at its bound (rule 13).
     pub retained_log_full: bool,
@@ -42,9 +43,9 @@ pub(super) struct CommitWatch {
     newest: (Seq, Time),
     /// An owner times one batch at a time.
     timed: Option<Timed>,
-    /// How long the one before took. It stands until another has been timed: a lightly loaded shard has nothing
+    /// Whether the one before took too long. It stands until another has been timed: a lightly loaded shard has nothing
     /// unacknowledged for much of the time, however late its acknowledgements are.
-    last_wait: Duration,
+    was_late: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -68,12 +69,12 @@ impl Timed {
 impl<F: NetworkFunction> Engine<F> {
     /// The state of every shard that this worker owns or backs up.
     pub fn liveness(&self, now: Time) -> impl Iterator<Item = Liveness> {
-        let limit = self.settings.hold.min(LONGEST_WAIT);
+        let limit = self.longest_wait();
         self.active.iter().filter_map(move |&shard| {
             let Shard { role, commits, .. } = &self.shards[shard.index()];
             let committing = match role {
                 Role::Owner(owner) => {
-                    commits.last_wait <= limit
+                    !commits.was_late
                         && commits.timed.is_none_or(|timed| timed.wait(&owner.log, now) <= limit)
                 }
                 Role::Recovering(_) => false,
@@ -84,7 +85,9 @@ impl<F: NetworkFunction> Engine<F> {
             };
             let owns = matches!(role, Role::Owner(_) | Role::Recovering(_));
             let retained_log_full = matches!(role, Role::Owner(owner) if owner.is_at_bound());
-            Some(Liveness { shard, owns, committing, retained_log_full, age: role.log()?.clock.age(now) })
+            let log = role.log()?;
+            let committing = committing && !log.is_late;
+            Some(Liveness { shard, owns, committing, retained_log_full, age: log.clock.age(now) })
         })
     }
 
@@ -97,12 +100,17 @@ impl<F: NetworkFunction> Engine<F> {
         }
     }
 
+    fn longest_wait(&self) -> Duration {
+        self.settings.hold.min(LONGEST_WAIT)
+    }
+
     pub(super) fn sample_commits(&mut self, now: Time, shard: ShardId) {
+        let limit = self.longest_wait();
         let Shard { role, commits, .. } = &mut self.shards[shard.index()];
         let (log, owns) = match role {
             Role::Bystander | Role::Recovering(_) => return,
-            Role::Owner(owner) => (&owner.log, true),
-            Role::Backup(backup) => (&backup.replica.log, false),
+            Role::Owner(owner) => (&mut owner.log, true),
+            Role::Backup(backup) => (&mut backup.replica.log, false),
         };
         let has_advanced = std::mem::replace(&mut commits.committed, log.committed()) < log.committed();
         if has_advanced {
@@ -111,14 +119,18 @@ impl<F: NetworkFunction> Engine<F> {
         if commits.newest.0 != log.last() {
             commits.newest = (log.last(), now);
         }
-        commits.last_wait = match &mut commits.timed {
-            _ if !owns => Duration::ZERO,
+        let was_late = match &mut commits.timed {
+            _ if !owns => None,
             Some(timed) if timed.is_waiting(log) => return timed.waited_until = now,
-            Some(timed) => timed.wait(log, now),
+            Some(timed) => Some(timed.wait(log, now) > limit),
             // A batch was both sealed and committed since the last sample.
-            None if has_advanced => Duration::ZERO,
-            None => commits.last_wait,
+            None => (has_advanced && log.uncommitted() == 0).then_some(false),
         };
+        if let Some(was_late) = was_late {
+            // One late batch may be the end of an outage, and an idle shard's backups would hear of the next only a second later.
+            log.is_late = was_late && (commits.was_late || log.is_late);
+        }
+        commits.was_late = owns && was_late.unwrap_or(commits.was_late);
         let (batch, since) = commits.newest;
         commits.timed = (owns && log.uncommitted() > 0).then_some(Timed { batch, since, waited_until: now });
     }

@@ -60,27 +60,37 @@ fn an_owner_whose_acknowledgements_all_come_too_late_says_so() {
     assert!(story.emitted().is_empty());
 }
 
-/// What the owner says after each step of four seconds in which acknowledgements take `delay` steps, and a packet comes
-/// at every so many.
-fn watch_delayed(story: &mut Story, delay: usize, packet_every: usize) -> Vec<bool> {
+/// What node `asked` says after each step of four seconds in which acknowledgements take `delay` steps to reach the `owner`, and
+/// a packet comes at every so many.
+fn ask_delayed(
+    story: &mut Story,
+    [owner, asked]: [usize; 2],
+    delay: usize,
+    packet_every: usize,
+) -> Vec<bool> {
     let mut on_the_way = std::collections::VecDeque::new();
     let step = |step: usize| {
         if (step + 1).is_multiple_of(packet_every) {
-            story.count(0, 7);
+            story.count(owner, 7);
         }
         story.0.advance(STEP);
         let mut acknowledgements = Vec::new();
         story.0.settle_with(|message| {
-            acknowledgements.extend((message.to == 0).then(|| message.clone()));
-            message.to != 0
+            acknowledgements.extend((message.to == owner).then(|| message.clone()));
+            message.to != owner
         });
         on_the_way.push_back(acknowledgements);
         if on_the_way.len() > delay {
             on_the_way.pop_front().into_iter().flatten().for_each(|message| story.0.deliver(&message));
         }
-        story.0.engines[0].liveness(story.0.now).all(|copy| copy.committing)
+        story.0.engines[asked].liveness(story.0.now).all(|copy| copy.committing)
     };
     (0..4 * STEPS_IN_SECOND).map(step).collect()
+}
+
+/// What the owner says.
+fn watch_delayed(story: &mut Story, delay: usize, packet_every: usize) -> Vec<bool> {
+    ask_delayed(story, [0, 0], delay, packet_every)
 }
 
 /// Such a shard has nothing unacknowledged between two batches, or only a batch that is nearly due.
@@ -94,5 +104,33 @@ fn so_does_one_that_is_idle_or_lightly_loaded_until_they_are_in_time_again() {
 
         let said = watch_delayed(&mut story, 30, packet_every);
         assert!(!said[STEPS_IN_SECOND..].contains(&false), "with a packet at every {packet_every} steps");
+    }
+}
+
+/// It is asked when the owner cannot be. The log that it sees is committed as steadily as ever.
+#[test]
+fn a_backup_says_so_too() {
+    for packet_every in [usize::MAX, 70, 1] {
+        let mut story = Story::new(&[1]);
+        let said = ask_delayed(&mut story, [0, 1], 60, packet_every);
+        assert!(!said[2 * STEPS_IN_SECOND..].contains(&true), "with a packet at every {packet_every} steps");
+
+        let said = ask_delayed(&mut story, [0, 1], 30, packet_every);
+        assert!(!said[2 * STEPS_IN_SECOND..].contains(&false), "with a packet at every {packet_every} steps");
+    }
+}
+
+#[test]
+fn a_new_owner_says_what_the_last_one_did_until_it_has_timed_a_batch() {
+    for packet_every in [usize::MAX, 70, 1] {
+        let [mut still_late, mut mended, mut never_late] = [60, 60, 0].map(|delay| {
+            let mut story = Story::new(&[1]);
+            watch_delayed(&mut story, delay, packet_every);
+            story.adopt(&[0, 1], 2, &[1, 0]);
+            story
+        });
+        assert!(!ask_delayed(&mut still_late, [1, 1], 60, packet_every).contains(&true));
+        assert!(!ask_delayed(&mut mended, [1, 1], 0, packet_every)[STEPS_IN_SECOND / 5..].contains(&false));
+        assert!(!ask_delayed(&mut never_late, [1, 1], 0, packet_every).contains(&false));
     }
 }
