@@ -2,7 +2,7 @@
 
 ## Reordered packets without parking
 
-Five runs of the bench had counted 29 to 24,192 reordered packets. **This did not reproduce, and its cause is not confirmed.**
+Five runs of the bench had counted 29 to 24,192 reordered packets. This first try did not reproduce it. [A second](leads-times.md#reordered-packets-without-parking) did.
 
 Pairs of a large and a small packet, 0.3 to 3 ms apart, went through four nodes with no parking, and were judged by the kernel's times of arrival at one socket.
 

@@ -27,3 +27,20 @@ Nothing for a packet, and no format. After one late acknowledgement an idle shar
 
 ## Independent check
 The timing was read for a wait that could stand for ever. An idle batch replaces it, and a backup clears it. Nothing was found, and no new experiment was made. The first case was run again on the merged code, and says `mended`.
+
+## Two more ways to it
+On a busy machine the first case counted 18 to 24. Two more runs, polled for 23 s each, counted 24 throughout. What happened in that one run was not recorded, but two faults each give just that count, on a lab with the same round trip.
+
+| Beside the slow paths | Counted before | After |
+|---|---|---|
+| A node's port for commands is closed | 18, for as long as that lasts | 24 |
+| A node stalls for 60 or 400 ms, and is replaced | 18 for 0.2 s, and 18 to 23 again as each shard returns to it | 24 |
+
+**Cause.** Only the owner knew that acknowledgements were late. A backup sees the log committed as steadily as ever, so its word was wrong when the owner could not be asked. And it began as a new owner with no wait on record.
+
+**Fix.** After two late batches in a row, each batch says so (`Log::is_late`). That stands on every copy until an owner has timed one that is punctual. A first draft told of a single late batch, which is also how every outage ends:
+an idle shard's backups then called it stalled for over a second more, and `both_copies_tell_whether_every_backup_acknowledges_with_or_without_traffic` failed.
+
+**Test.** `liveness::a_backup_says_so_too` and `a_new_owner_says_what_the_last_one_did_until_it_has_timed_a_batch`, in keel-state. Both were seen to fail without the fix. The first case says `mended` with it.
+
+**Cost.** One bit of a batch's age, in format 12. Harborline's average packet went from 4,942 instructions to 4,946, in a build without link-time optimisation. On an idle shard the backups learn of it about a second after the owner.

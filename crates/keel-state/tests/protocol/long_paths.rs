@@ -90,3 +90,37 @@ fn the_window_grows_with_the_round_trip() {
     assert_eq!(batches_in_flight_with(Duration::from_micros(200)), 32);
     assert!((100..160).contains(&batches_in_flight_with(Duration::from_millis(2))));
 }
+
+/// How many of 300 packets leave in 3 s, while the owner's link carries 100 bytes in a millisecond and queues the rest.
+fn carried_on_a_thin_link(story: &mut Story) -> usize {
+    let (mut queue, mut room) = (std::collections::VecDeque::new(), 0);
+    for millis in 0..3100 {
+        if millis % 10 == 0 && millis < 3000 {
+            story.count(0, 7);
+        }
+        story.0.advance(Duration::from_millis(1));
+        story.0.settle_with(|message| {
+            queue.extend((message.from == 0).then(|| message.clone()));
+            message.from != 0
+        });
+        room = if queue.is_empty() { 0 } else { room + 100 };
+        while let Some(message) = queue.pop_front_if(|message| message.bytes.len() <= room) {
+            room -= message.bytes.len();
+            story.0.deliver(&message);
+        }
+    }
+    story.emitted().len()
+}
+
+/// The packets' log takes under a tenth of the link, and the rest would do for the copy.
+#[test]
+#[should_panic = "during the copy"]
+fn open_bug_a_new_copy_leaves_room_for_packets_on_a_thin_link() {
+    let mut story = Story::new(&[1]);
+    (0..9000).for_each(|flow| assert!(story.insert(0, flow)));
+    story.forget_first_batch();
+    assert_eq!(carried_on_a_thin_link(&mut story), 300);
+    story.0.down = vec![1];
+    story.adopt(&[0, 2], 2, &[0, 2]);
+    assert_eq!(carried_on_a_thin_link(&mut story), 300, "during the copy");
+}
