@@ -6,13 +6,13 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use keel_packet::{Headers, Protocol};
-use keel_state::Side;
+use keel_state::{Side, Slot};
 
 use super::Middlebox;
 use crate::occupancy::FlowCounts;
 use crate::rate_limiter::Metered;
 use crate::reserve::Reserve;
-use crate::{DropReason, Flow, Occupancy, State, mapping};
+use crate::{DropReason, Flow, Occupancy, State, former, mapping};
 
 impl Middlebox {
     /// Rules that are known to have been replaced let nothing new through. The sender is not told, so that it tries again.
@@ -74,24 +74,25 @@ impl Middlebox {
             || reserve.admits((records + state.derived().formers().of(subscriber)) as usize, free)
     }
 
-    /// Whether the connection of `flow` can be kept when `opener` replaces it. That takes a record, as a new flow would.
+    /// [Where](former::place_for) the connection of `flow` can be kept when `opener` replaces it. A place that is vacant
+    /// takes a record, as a new flow would.
     #[cold]
-    pub(super) fn check_room_for_former(
+    pub(super) fn room_for_former(
         &self,
-        state: &State<'_>,
+        state: &mut State<'_>,
         flow: &Flow,
         opener: Side,
-    ) -> Result<(), DropReason> {
-        let subscriber = *flow.inside().ip();
+    ) -> Result<(usize, Option<Slot>), DropReason> {
+        let (subscriber, (place, slot)) = (*flow.inside().ip(), former::place_for(state, flow));
         let records = state.derived().own_flows_and_records(subscriber).1.unwrap_or(0);
         match opener {
-            _ if flow.has_former() => Ok(()),
+            _ if slot.is_some() => Ok((place, slot)),
             _ if state.vacancies() == 0 => Err(DropReason::TableFull),
             Side::Inside if !self.table_has_room(state, subscriber, records) => Err(DropReason::TableFull),
             Side::Outside if !self.inbound_has_room(state, *flow.remote().ip(), subscriber) => {
                 Err(DropReason::InboundShare)
             }
-            _ => Ok(()),
+            _ => Ok((place, None)),
         }
     }
 

@@ -1,10 +1,10 @@
 //! Whether a segment belongs to the connection that its flow holds, or to a new one on the same ports.
 
-use keel_packet::tcp::Segment;
+use keel_packet::tcp::{Kind, Segment};
 use keel_packet::{Headers, Transport};
-use keel_state::{Side, Slot};
+use keel_state::Side;
 
-use super::Middlebox;
+use super::{Middlebox, is_live};
 use crate::tcp::Verdict;
 use crate::{DropReason, Flow, State, former};
 
@@ -13,8 +13,6 @@ const SYN_LEN: u16 = 40;
 /// How long after the inside's last word the outside may answer a pending SYN. Such an answer is easier to guess than a
 /// segment of the connection, and a late copy of a SYN would leave a quiet one open to that for hours. A true SYN comes again.
 const ANSWER_WITHIN_MS: i32 = 10_000;
-/// The longest that a segment stays in the network (RFC 9293, section 3.4.2).
-const SEGMENT_LIFETIME_MS: i32 = 120_000;
 
 /// What a packet that may pass is to the live flow that it found.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,7 +38,7 @@ impl Middlebox {
         let is_invited = flow.shares_port();
         let in_time = |flow: &Flow| {
             side == Side::Inside
-                || (-ANSWER_WITHIN_MS..=ANSWER_WITHIN_MS).contains(&self.idle_ms(state, flow))
+                || (-ANSWER_WITHIN_MS..=ANSWER_WITHIN_MS).contains(&self.plan.idle_ms(state.now(), flow))
         };
         match flow.track(side, segment) {
             Verdict::Fits => Ok(Sequel::GoesOn),
@@ -71,7 +69,7 @@ impl Middlebox {
         }
     }
 
-    /// Sees to the [former] connection of a flow that a segment from `side` has changed from `old` to `new`.
+    /// Sees to the [former] connections of a flow that a segment from `side` has changed from `old` to `new`.
     #[inline]
     pub(super) fn keep_former(
         &self,
@@ -82,36 +80,44 @@ impl Middlebox {
         side: Side,
         segment: &Segment,
     ) {
-        let keeps_old = match sequel {
-            Sequel::Opens => false,
+        let is_replaced = match sequel {
+            // The last data or the RST may have been lost, and the SYN be a late copy.
+            Sequel::Opens => old.is_closed() && is_live(state, old),
             Sequel::Answers => true,
             // Either answer may be a late one, and the third segment too.
-            Sequel::GoesOn if old.tcp.is_second_answer(side, segment) && old.tcp != new.tcp => true,
-            Sequel::GoesOn => return,
-        } && !old.tcp.has_ended()
-            && self.check_room_for_former(state, old, new.opener()).is_ok();
-        if keeps_old || old.has_former() {
-            former::replace(state, old, new, keeps_old);
+            Sequel::GoesOn => old.tcp.is_second_answer(side, segment) && old.tcp != new.tcp,
+        };
+        new.set_has_former(old.has_former());
+        if is_replaced
+            && !old.is_finished()
+            && let Ok(place) = self.room_for_former(state, old, new.opener())
+        {
+            former::keep(state, place, old, new);
         }
     }
 
-    /// The flow with its [former] connection, and that one's slot, if the packet belongs there. It is not yet tracked.
+    /// Lets a segment that has changed a flow from `old` to `new` disprove its [former] connections.
     #[cold]
-    pub(super) fn resumed(
+    pub(super) fn weigh_formers(
         &self,
         state: &mut State<'_>,
-        flow: &Flow,
+        mut old: Flow,
+        new: &mut Flow,
         side: Side,
-        headers: &Headers,
-    ) -> Option<(Slot, Flow)> {
-        // The ends of a connection that has truly been replaced send nothing more, and what they had sent is gone by now.
-        let is_believed = side == Side::Inside || self.idle_ms(state, flow) > SEGMENT_LIFETIME_MS;
-        former::resumed(state, flow, side, headers, is_believed)
-    }
-
-    /// How long ago a packet last prolonged the flow. It is too little, and may be negative, if the timeout was shortened since.
-    fn idle_ms(&self, state: &State<'_>, flow: &Flow) -> i32 {
-        state.now().after(self.plan.idle_timeout(flow)).millis_since(flow.deadline)
+        segment: &Segment,
+    ) {
+        // An RST or a SYN-ACK is also what an end with no connection answers.
+        let is_witness = side == Side::Inside && matches!(segment.kind, Kind::Plain | Kind::Fin);
+        let is_idleness_known = self.timeouts_raised_ms.is_none_or(|raised_ms| {
+            self.calendar_ms.saturating_sub(raised_ms) > former::SEGMENT_LIFETIME_MS as u64
+        });
+        if is_witness
+            && is_idleness_known
+            && new.tcp.has_opened()
+            && old.track(side, segment) == Verdict::Fits
+        {
+            former::forget_disproved(state, &self.plan, new, segment);
+        }
     }
 
     /// The flow that takes the place of `old` once a SYN-ACK from `side` answers its pending SYN. That SYN is judged now
@@ -141,7 +147,7 @@ impl Middlebox {
             return Err(DropReason::InboundShare);
         }
         if !old.tcp.has_ended() {
-            self.check_room_for_former(state, old, opener)?;
+            self.room_for_former(state, old, opener)?;
         }
         metered.inspect(|&metered| self.rate_limiter.spend(metered));
         let mut flow = old.reopened_by(opener, &syn);

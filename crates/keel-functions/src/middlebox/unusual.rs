@@ -10,7 +10,7 @@ use keel_state::{Exit, Side};
 
 use super::{Middlebox, Parsed, check_checksum, is_live};
 use crate::pacer::Budget;
-use crate::{DropReason, Note, State, flow};
+use crate::{DropReason, Note, State, flow, former};
 
 impl Middlebox {
     /// Emits whatever is to leave.
@@ -53,7 +53,7 @@ impl Middlebox {
                 if let Some((complaint, reason)) = self.obstacle(packet) {
                     // Only a packet that would have passed is answered, so that a scan learns nothing.
                     let flow = found.map(|slot| state.get(slot));
-                    let resumed = flow.and_then(|flow| self.resumed(state, &flow, side, &headers));
+                    let resumed = flow.and_then(|flow| former::resumed(state, &flow, side, &headers));
                     let live = resumed.map(|(_, flow)| flow).or(flow).filter(|flow| is_live(state, flow));
                     let inside = match live {
                         Some(mut flow) => {

@@ -1,43 +1,110 @@
-//! Where a sender would begin to send again, which is at the first byte that it has no acknowledgement for.
+//! Where a sender would begin to send again: at the first byte that it has no acknowledgement for, or after the piece that
+//! it has just sent again.
 //!
 //! A retransmission from there may carry new data too, and so straddle the sender's `end`. So may a forged segment, which its
 //! receiver ignores for its timestamp or its acknowledgement. Only the true one knows the exact number to begin at.
 
 use std::hint::select_unpredictable;
 
-/// The length is kept modulo 2,048, which is more than a segment on the Internet has.
+/// Lengths are kept modulo 2,048, which is more than a segment on the Internet has.
 const LENGTH: u32 = (1 << 11) - 1;
+/// From here up is how much the sender had unacknowledged when it last had any.
+const FLIGHT_SHIFT: u32 = u64::BITS - Flight::BITS;
 /// All of it has been acknowledged. The length stays, since that acknowledgement may be lost on its way to the sender.
-const ARRIVED: u32 = 1 << 11;
-/// It is being sent again from its beginning, perhaps in pieces of other sizes.
-const RESENT: u32 = 1 << 12;
+const ARRIVED: u64 = 1 << 62;
+/// It is being sent again in pieces, and the count has lent [`REST`].
+const RESENT: u64 = 1 << 63;
+/// How much is left after the last piece. A count lends these bits only while it is far from needing them.
+const REST: u64 = (LENGTH as u64) << REST_SHIFT;
+const REST_SHIFT: u32 = 39;
+/// Once a count has this bit, it takes them back.
+const RECALL: u64 = 1 << (REST_SHIFT - 1);
 
-/// How much an end had unacknowledged when it last had any, in [`Flight::BITS`] bits.
+/// One of a flow's two counts, whose top [`Flight::BITS`] bits say what one end has unacknowledged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Flight(pub u32);
+pub(crate) struct Flight(pub u64);
 
 impl Flight {
     pub const BITS: u32 = 13;
 
-    /// Whether a true segment with new data in it may begin so far `behind` the sender's end.
-    pub fn may_straddle_from(self, behind: u32) -> bool {
-        behind <= LENGTH && (behind == self.0 & LENGTH || self.0 & RESENT != 0)
+    /// The word without the flight.
+    #[inline]
+    pub fn count(self) -> u64 {
+        self.without_pieces().0 & ((1 << FLIGHT_SHIFT) - 1)
     }
 
-    /// After a segment that began so far `behind` its sender's end, and moved that on by `advance`.
+    /// Whether all has been acknowledged.
+    pub fn has_arrived(self) -> bool {
+        self.0 & ARRIVED != 0
+    }
+
+    /// Whether a true segment with new data in it may begin so far `behind` the sender's end.
+    pub fn may_straddle_from(self, behind: u32) -> bool {
+        behind <= LENGTH && self.may_resend_from(behind)
+    }
+
+    /// After a segment with `len` bytes of data that began so far `behind` its sender's end, and moved that on by `advance`.
     #[inline(always)]
-    pub fn after_sending(self, behind: u32, advance: u32, has_data: bool) -> Self {
-        let earlier = select_unpredictable((behind == 0) & (self.0 & ARRIVED != 0), 0, self.0);
-        let is_resent = (behind != 0) & has_data & ((behind ^ self.0) & LENGTH == 0);
-        let unmoved = self.0 | (u32::from(is_resent) * RESENT);
-        Self(select_unpredictable(advance == 0, unmoved, earlier.wrapping_add(advance) & LENGTH))
+    pub fn after_sending(self, behind: u32, advance: u32, len: u32) -> Self {
+        if (behind != 0) & (len > 0) & (advance == 0) {
+            return self.after_resending(behind, len);
+        }
+        let earlier = select_unpredictable((behind == 0) & self.has_arrived(), 0, self.length());
+        let moved = self.count() | u64::from(earlier.wrapping_add(advance) & LENGTH) << FLIGHT_SHIFT;
+        Self(select_unpredictable(advance == 0, self.0, moved))
     }
 
     /// After an acknowledgement of all but the `rest`.
     #[inline(always)]
-    pub fn after_acknowledgement(self, rest: u32) -> Self {
-        let is_duplicate = rest & LENGTH == self.0 & !RESENT;
-        let partly = select_unpredictable(is_duplicate, self.0, rest & LENGTH);
-        Self(select_unpredictable(rest == 0, self.0 & LENGTH | ARRIVED, partly))
+    pub fn after_acknowledgement(mut self, rest: u32) -> Self {
+        if self.0 & RESENT != 0 && (rest == 0 || self.0 & RECALL != 0) {
+            self = self.without_pieces();
+        }
+        let others = self.0 & !(ARRIVED | u64::from(LENGTH) << FLIGHT_SHIFT);
+        let partly = others | u64::from(rest & LENGTH) << FLIGHT_SHIFT;
+        Self(select_unpredictable(rest == 0, self.0 | ARRIVED, partly))
+    }
+
+    #[cold]
+    fn after_resending(self, behind: u32, len: u32) -> Self {
+        let (Self(word), rest) = (self.without_pieces(), behind.wrapping_sub(len));
+        if !self.may_resend_from(behind) {
+            self
+        } else if rest == 0 || word & (REST | RECALL) != 0 {
+            Self(word)
+        } else {
+            Self(word | RESENT | u64::from(rest & LENGTH) << REST_SHIFT)
+        }
+    }
+
+    fn may_resend_from(self, behind: u32) -> bool {
+        behind & LENGTH == self.length()
+            || self.0 & RESENT != 0 && behind & LENGTH == (self.0 >> REST_SHIFT) as u32 & LENGTH
+    }
+
+    #[inline(always)]
+    fn length(self) -> u32 {
+        (self.0 >> FLIGHT_SHIFT) as u32 & LENGTH
+    }
+
+    #[inline(always)]
+    fn without_pieces(self) -> Self {
+        if self.0 & RESENT == 0 { self } else { Self(self.0 & !(RESENT | REST)) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_count_stays_exact_whether_or_not_it_lends_its_bits() {
+        for count in [0, RECALL - 1, RECALL, 1 << REST_SHIFT, 1 << 48] {
+            let resent = Flight(count).after_sending(0, 100, 100).after_sending(100, 0, 30);
+            assert_eq!((resent.count(), resent.may_straddle_from(70)), (count, count < RECALL));
+            assert!(resent.may_straddle_from(100));
+            let grown = Flight(Flight(resent.0 + 1).after_acknowledgement(100).0 + RECALL);
+            assert_eq!(grown.count(), count + 1 + RECALL);
+        }
     }
 }

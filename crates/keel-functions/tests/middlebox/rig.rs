@@ -212,12 +212,24 @@ impl Connection {
     pub fn flow(&self) -> Flow {
         let records = self.rig.records();
         assert!(records.len() == 1 || self.syns.len() > 2, "one handshake needs exactly one record");
-        let (&[flow] | &[flow, _]) = &records[..] else { panic!("there is not exactly one flow") };
+        let (flows, others): (Vec<_>, Vec<_>) = records.into_iter().partition(Flow::is_flow);
+        let &[flow] = &flows[..] else { panic!("there is not exactly one flow") };
         assert!(
-            flow.is_flow() && !records[1..].iter().any(|it| it.is_flow() || it.holds_port()),
-            "the other is no former connection"
+            others.len() <= 4 && !others.iter().any(Flow::holds_port),
+            "the others are no former connections"
         );
         flow
+    }
+
+    /// The connection that was [established](Self::established) has been replaced by one whose subscriber sends `next`.
+    /// Once that can be no late copy, the old numbers must be refused, and their record be gone.
+    pub fn assert_has_replaced_the_first(&mut self, next: Tcp) {
+        self.rig.wait(121.0);
+        assert_eq!(self.client(next), PASS);
+        for len in [0, 1] {
+            assert_eq!(self.server(Tcp::at(5_000_001).ack(1_000_001).data(len)), OUT_OF_WINDOW);
+        }
+        assert_eq!(self.rig.records().len(), 1);
     }
 
     pub fn state(&self) -> &'static str {

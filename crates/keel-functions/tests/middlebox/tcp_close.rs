@@ -4,13 +4,17 @@ use crate::rig::{Connection, OUT_OF_WINDOW, PASS};
 use crate::wire::Tcp;
 
 fn assert_opens_again(tcp: &mut Connection) {
+    open_again(tcp);
+    assert_eq!(tcp.server(Tcp::at(5_000_001).ack(1_000_001)), OUT_OF_WINDOW);
+}
+
+fn open_again(tcp: &mut Connection) {
     let external = tcp.flow().external();
     assert_eq!(tcp.client(Tcp::syn(300_000_000)), PASS);
     assert_eq!(tcp.server(Tcp::syn(700_000_000).ack(300_000_001)), PASS);
     assert_eq!(tcp.client(Tcp::at(300_000_001).ack(700_000_001)), PASS);
     assert_eq!((tcp.state(), tcp.flow().packets(), tcp.flow().external()), ("established", 3, external));
     assert_eq!(tcp.flow().bytes(), 3 * 40);
-    assert_eq!(tcp.server(Tcp::at(5_000_001).ack(1_000_001)), OUT_OF_WINDOW);
 }
 
 #[test]
@@ -71,7 +75,8 @@ fn a_client_that_has_restarted_can_reset_its_old_connection() {
 fn if_both_ends_have_forgotten_the_second_syn_opens() {
     let mut tcp = Connection::established("");
     assert_eq!(tcp.client(Tcp::syn(300_000_000)), PASS);
-    assert_opens_again(&mut tcp);
+    open_again(&mut tcp);
+    tcp.assert_has_replaced_the_first(Tcp::at(300_000_001).ack(700_000_001));
 }
 
 /// Sends each segment from the server (`true`) or the client. All must pass, whatever they mean to the tracker.

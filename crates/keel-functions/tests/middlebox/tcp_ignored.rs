@@ -332,14 +332,36 @@ fn state_after_resending(len: u32, straddles_from: u32, is_acknowledged: bool) -
 
 #[test]
 fn any_piece_of_a_retransmission_may_straddle_the_end_until_that_is_acknowledged() {
-    for (len, from) in [(100, 50), (3000, 2500)] {
-        assert_eq!([false, true].map(|it| state_after_resending(len, from, it)), ["reset", "established"]);
+    assert_eq!([false, true].map(|it| state_after_resending(100, 50, it)), ["reset", "established"]);
+    for (acknowledged, from, state) in [
+        (0, 2500, "reset"),
+        (1200, 2500, "reset"),
+        (3000, 2500, "established"),
+        (0, 2499, "established"),
+        (0, 2501, "established"),
+    ] {
+        let (mut tcp, [client, server]) = (Connection::established(""), NEXT);
+        for (offset, len) in [(0, 3000), (0, 50), (50, 1150), (1200, 1300)] {
+            send(&mut tcp, true, Tcp::at(server + offset).ack(client).data(len));
+        }
+        send(&mut tcp, false, Tcp::at(client).ack(server + acknowledged));
+        send(&mut tcp, true, Tcp::at(server + from).ack(client).data(1000));
+        assert_eq!(tcp.flow().bytes(), 9 * 40 + 6500);
+        send(&mut tcp, true, Tcp::rst(server + from + 1000));
+        assert_eq!(tcp.state(), state, "{acknowledged} acknowledged, from {from}");
     }
 }
 
-/// The true piece would begin at 50, but the record keeps only that a retransmission is under way.
+/// The sender may go on, or begin again.
 #[test]
-#[should_panic = "it was ended"]
-fn open_bug_forged_data_that_straddles_the_end_amid_a_retransmission_makes_an_rst_exact() {
+fn amid_a_retransmission_only_two_beginnings_make_an_rst_exact() {
+    let believed: Vec<_> =
+        (0..100).filter(|&from| state_after_resending(100, from, false) == "reset").collect();
+    assert_eq!(believed, [0, 50]);
+}
+
+/// The true piece would begin at 50.
+#[test]
+fn forged_data_that_straddles_the_end_amid_a_retransmission_makes_an_rst_exact() {
     assert_eq!(state_after_resending(100, 77, false), "established", "it was ended");
 }

@@ -1,6 +1,7 @@
 //! Late copies of another connection's segments cost a live one nothing, whether it is the older or the newer.
 
 use keel_functions::DropReason;
+use keel_state::Side;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -103,6 +104,8 @@ fn a_former_connection_goes_with_its_flow_and_does_not_prolong_one_that_has_trul
         if is_killed {
             tcp.rig.end_flows(|_| true);
         } else {
+            assert_eq!(tcp.client(from_client(OTHER)), PASS);
+            tcp.rig.wait(121.0);
             assert_eq!([from_client(OTHER), Tcp::rst(OTHER[0])].map(|it| tcp.client(it)), [PASS; 2]);
             tcp.rig.wait(242.0);
         }
@@ -129,28 +132,155 @@ fn a_former_connection_does_not_keep_a_new_one_from_being_bypassed() {
     assert!(matches!(flows[..], [flow] if flow.external() == flow.inside()), "{flows:?}");
 }
 
-/// Packet for packet, this is also true reuse, and then a stale segment that must not get in.
+/// Packet for packet, this is also true reuse, and then a stale segment, which the client will ignore.
 #[test]
-#[should_panic = "the server is kept out"]
-fn open_bug_after_late_copies_of_a_whole_handshake_the_server_must_wait_for_the_client() {
+fn after_late_copies_of_a_whole_handshake_the_server_need_not_wait_for_the_client() {
     let mut tcp = replaced();
     assert_eq!(tcp.client(from_client(OTHER)), PASS);
     assert_eq!(tcp.server(from_server(FIRST).data(1)), PASS, "the server is kept out");
 }
 
-/// No segment stays in the network for over two minutes (RFC 9293, section 3.4.2), so this one is no stale one.
 #[test]
-fn after_late_copies_of_a_whole_handshake_the_server_waits_two_minutes_at_most() {
-    for is_reset in [false, true] {
+fn a_quiet_connection_outlasts_late_copies_of_a_whole_connection() {
+    for (is_reset, quiet_s) in
+        [false, true].into_iter().flat_map(|it| [0.0, 119.0, 121.0, 7200.0].map(|s| (it, s)))
+    {
         let mut tcp = replaced();
-        assert_eq!(tcp.client(from_client(OTHER)), PASS);
-        assert!(!is_reset || tcp.client(Tcp::rst(OTHER[0])) == PASS);
-        tcp.rig.wait(119.0);
-        assert_eq!(tcp.server(from_server(FIRST).data(1)), OUT_OF_WINDOW);
-        tcp.rig.wait(2.0);
+        assert_eq!(tcp.client(from_client(OTHER).data(9)), PASS);
+        assert_eq!(tcp.server(from_server([OTHER[0] + 9, OTHER[1]]).data(9)), PASS);
+        assert_eq!(tcp.client(from_client([OTHER[0] + 9, OTHER[1] + 9])), PASS);
+        assert!(!is_reset || tcp.client(Tcp::rst(OTHER[0] + 9)) == PASS);
+        tcp.rig.wait(quiet_s);
         tcp.rig.take_over();
         assert_eq!(tcp.server(from_server([FIRST[0], FIRST[1] + 200_000])), OUT_OF_WINDOW);
-        assert_eq!((tcp.server(from_server(FIRST).data(1)), tcp.state()), (PASS, "established"));
+        assert_eq!(tcp.server(from_server(FIRST).data(1)), PASS);
+        assert_eq!(tcp.client(from_client([FIRST[0], FIRST[1] + 1])), PASS);
+        assert_eq!(tcp.state(), "established");
+    }
+}
+
+/// No segment stays in the network for over two minutes (RFC 9293, section 3.4.2).
+#[test]
+fn only_a_segment_from_inside_that_cannot_be_late_disproves_a_connection_and_the_outside_cannot_put_that_off()
+{
+    let mut tcp = replaced();
+    for (wait_s, stale) in [(0.0, PASS), (60.0, PASS), (59.0, PASS), (2.0, OUT_OF_WINDOW)] {
+        tcp.rig.wait(wait_s);
+        assert_eq!(tcp.client(from_client(OTHER)), PASS);
+        assert_eq!(
+            [0, 1].map(|sent| tcp.server(from_server([FIRST[0], FIRST[1] + sent]).data(1))),
+            [stale; 2]
+        );
+        tcp.rig.take_over();
+    }
+
+    let mut tcp = replaced();
+    assert_eq!(tcp.client(from_client(OTHER)), PASS);
+    tcp.rig.wait(600.0);
+    assert_eq!(tcp.server(from_server(OTHER).data(1)), PASS);
+    assert_eq!([Tcp::rst(OTHER[0] + 1), Tcp::syn(77)].map(|it| tcp.client(it)), [PASS; 2]);
+    assert_eq!(tcp.server(from_server(FIRST).data(1)), PASS);
+}
+
+#[test]
+fn a_longer_timeout_does_not_make_a_late_segment_pass_for_a_fresh_one() {
+    let mut tcp = replaced();
+    tcp.rig.apply(&format!("{SMALL}path.mtu = 65535\ntimeouts.tcp_s = 20000"));
+    assert_eq!(tcp.client(from_client(OTHER)), PASS);
+    assert_eq!(tcp.server(from_server(FIRST).data(1)), PASS);
+}
+
+#[test]
+fn a_late_syn_does_not_cut_off_data_that_was_lost_with_the_last_fin() {
+    let (mut tcp, last) = (Connection::established(SMALL), || Tcp::fin(FIRST[1]).ack(FIRST[0] + 1).data(10));
+    assert_eq!((tcp.client(Tcp::fin(FIRST[0]).ack(FIRST[1])), tcp.server(last())), (PASS, PASS));
+    assert_eq!((tcp.client(Tcp::syn(OTHER[0] - 1)), tcp.server(last())), (PASS, PASS));
+    assert_eq!(tcp.client(from_client([FIRST[0] + 1, FIRST[1] + 11])), PASS);
+}
+
+#[test]
+fn a_late_segment_does_not_make_a_flow_forget_that_a_syn_had_data() {
+    let (mut tcp, third) = (replaced(), [600_000_001, 900_000_001]);
+    let bare = || Tcp::syn(third[0] - 1);
+    assert_eq!([bare().data(200), from_client(FIRST), bare()].map(|it| tcp.client(it)), [PASS; 3]);
+    assert_eq!(tcp.server(answer([third[0] + 200, third[1]])), PASS);
+}
+
+/// The server uses SYN cookies, and so resets the data that overtakes the third segment. That RST is lost.
+#[test]
+fn a_late_syn_does_not_end_a_connection_that_its_server_accepted_after_an_rst() {
+    let mut tcp = Connection::established(SMALL);
+    assert_eq!(tcp.client(from_client([FIRST[0] + 9, FIRST[1]]).data(9)), PASS);
+    assert_eq!((tcp.server(Tcp::rst(FIRST[1])), tcp.client(Tcp::syn(OTHER[0] - 1))), (PASS, PASS));
+    assert_eq!(tcp.client(from_client(FIRST).data(9)), PASS);
+    assert_eq!(tcp.server(from_server([FIRST[0] + 18, FIRST[1]]).data(9)), PASS);
+    assert_eq!(tcp.client(from_client([FIRST[0] + 18, FIRST[1] + 9])), PASS);
+    assert_eq!(tcp.state(), "established");
+}
+
+#[test]
+fn a_syn_that_was_never_answered_does_not_take_the_challenge_of_another() {
+    let mut rig = Rig::new("nat.enabled = false\nfirewall.rules = [{ action = 'accept' }]");
+    let (listener, peer) = (subscriber(0, 80), with_port(SERVER, 1));
+    assert_eq!([FIRST, OTHER].map(|it| knock(&mut rig, 0, 1, it)), [PASS; 2]);
+    for (side, segment) in [
+        (Side::Inside, Tcp::rst(OTHER[1])),
+        (Side::Outside, Tcp::syn(77)),
+        (Side::Inside, from_server(FIRST).data(1)),
+        (Side::Outside, Tcp::syn(600_000_000)),
+        (Side::Inside, from_server([800_000_000, 900_000_000])),
+        (Side::Outside, Tcp::rst(800_000_000)),
+    ] {
+        let (from, to) = if side == Side::Inside { (listener, peer) } else { (peer, listener) };
+        assert_eq!(rig.send(side, &segment.clone().between(from, to)).map(drop), PASS, "{segment:?}");
+    }
+}
+
+/// A second apart, the handshakes of so many other connections pass, with their third segments if they `are_whole`.
+fn shake_hands(tcp: &mut Connection, count: u32, are_whole: bool) {
+    for other in (1..=count).map(|n| OTHER.map(|it| it + n * 10_000_000)) {
+        tcp.rig.wait(1.0);
+        assert_eq!([0; 2].map(|_| tcp.client(Tcp::syn(other[0] - 1))), [PASS; 2]);
+        assert_eq!(tcp.server(answer(other)), PASS);
+        assert!(!are_whole || tcp.client(from_client(other)) == PASS);
+        tcp.rig.take_over();
+    }
+}
+
+#[test]
+fn a_quiet_connection_outlasts_four_whole_late_handshakes_or_any_number_of_others() {
+    for (count, are_whole) in [(4, true), (30, false)] {
+        let mut tcp = Connection::established(SMALL);
+        shake_hands(&mut tcp, count, are_whole);
+        tcp.rig.wait(7000.0);
+        assert_eq!(tcp.server(from_server(FIRST).data(1)), PASS);
+    }
+}
+
+/// Packet for packet, any one of the six may be the live one, and there is room for five.
+#[test]
+#[should_panic = "the live one is lost"]
+fn open_bug_five_whole_late_handshakes_displace_a_quiet_connection() {
+    let mut tcp = Connection::established(SMALL);
+    shake_hands(&mut tcp, 5, true);
+    assert_eq!(tcp.server(from_server(FIRST).data(1)), PASS, "the live one is lost");
+}
+
+#[test]
+fn a_flow_with_many_former_connections_ends_with_them_all() {
+    let shared =
+        "nat = { mapping = 'endpoint-independent', filtering = 'address-dependent', port_rest_s = 0 }";
+    for is_killed in [false, true] {
+        let mut tcp = Connection::established(shared);
+        shake_hands(&mut tcp, 6, true);
+        assert_eq!(tcp.rig.records().len(), 7);
+        if is_killed {
+            tcp.rig.end_flows(|_| true);
+            assert!(tcp.client(from_client(OTHER.map(|it| it + 60_000_000))).is_err());
+        }
+        tcp.rig.wait(if is_killed { 0.0 } else { 7441.0 });
+        tcp.rig.wait(1.0);
+        assert_eq!(tcp.rig.records(), []);
     }
 }
 
@@ -194,7 +324,6 @@ fn former_connections_give_a_subscriber_no_more_of_the_tables_reserve() {
     assert_eq!(records_left(&[FIRST, [FIRST[0], OTHER[1]]]), records_left(&[FIRST]));
 }
 
-/// There is room for two of the three, and the one that has last sent something new must be among them.
 #[test]
 fn a_late_segment_of_one_connection_and_a_late_handshake_of_another_do_not_displace_the_live_one() {
     let third = [600_000_001, 900_000_001];
@@ -213,8 +342,7 @@ fn a_late_segment_of_one_connection_and_a_late_handshake_of_another_do_not_displ
 }
 
 #[test]
-#[should_panic = "the live one is lost"]
-fn open_bug_late_segments_of_two_connections_displace_a_third_that_has_no_data_yet() {
+fn late_segments_of_two_connections_do_not_displace_a_third_that_has_no_data_yet() {
     let (mut tcp, third) = (replaced(), [600_000_001, 900_000_001]);
     assert_eq!([OTHER, FIRST].map(|it| tcp.client(from_client(it))), [PASS; 2]);
     assert_eq!((tcp.client(Tcp::syn(third[0] - 1)), tcp.server(answer(third))), (PASS, PASS));

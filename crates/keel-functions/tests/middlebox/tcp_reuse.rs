@@ -28,7 +28,9 @@ fn assert_opens(tcp: &mut Connection, opener: Side, data: u32) {
     assert_eq!(send(tcp, opener, Tcp::at(next).ack(ANSWER + 1).data(10)), PASS);
     assert_eq!(send(tcp, other, Tcp::at(ANSWER + 1).ack(next + 10).data(10)), PASS);
     assert_eq!((tcp.state(), tcp.flow().opener()), ("established", opener));
-    assert_eq!(tcp.server(Tcp::at(5_000_001).ack(1_000_001)), OUT_OF_WINDOW);
+    let (own, others) =
+        if opener == Side::Inside { (next + 10, ANSWER + 11) } else { (ANSWER + 11, next + 10) };
+    tcp.assert_has_replaced_the_first(Tcp::at(own).ack(others));
 }
 
 #[test]
