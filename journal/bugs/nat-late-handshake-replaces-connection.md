@@ -13,7 +13,7 @@ the two change places, as often as need be. If the flow's connection times out w
 
 Once the new handshake is complete, the old numbers from outside are dropped as before, until the inside has used them. So true reuse lets nothing more in, and does not prolong the flow.
 
-**What is left.** If the third segment is a late copy too, and the client's challenge of the SYN-ACK is lost, Keel has seen exactly a true new connection. The server's segments are then dropped until the client sends one
+**What was left**, and is [since mended](nat-late-connection-keeps-server-out.md). If the third segment is a late copy too, and the client's challenge of the SYN-ACK is lost, Keel has seen exactly a true new connection. The server's segments are then dropped until the client sends one
 (`tcp_late::open_bug_after_late_copies_of_a_whole_handshake_the_server_must_wait_for_the_client`).
 And there is room for two connections, not three: a Fast Open handshake with two answers keeps only the later if an older connection is still held.
 

@@ -14,7 +14,7 @@ only if it begins exactly there, and its receiver would take its acknowledgement
 That alone was too strict: `audit/run tight` found 3 of 762 expired flows still open (G5). A retransmission may be cut into other pieces, so that a later piece straddles. So once a segment has set out from the
 exact beginning, any piece may straddle until the end moves or more is acknowledged.
 
-**Still open:** in that round trip a forged piece is believed too (`tcp_ignored::open_bug_forged_data_that_straddles_the_end_amid_a_retransmission_makes_an_rst_exact`). A second length for each end would close it, and the counts have no
+**Left open then, and [since mended](#the-open-corner-mended):** in that round trip a forged piece is believed too. A second length for each end would close it, and the counts have no
 more bits to spare. A larger record was not tried: the log's deltas are built for 64 bytes.
 
 The 13 bits for each end are the top ones of the flow's two counts. The record is still one cache line.
@@ -36,3 +36,16 @@ With the final rule, `audit/run tight` on the seed that had shown the three had 
 ## Independent check
 The old timestamp test could indeed never pass, and its two checks are kept. The open corner is not shown to be beyond a fix: it lacks 22 bits. Keeping the next piece's beginning in place of the flight's needs none,
 but would doubt a second, longer retransmission, and so hold a flow that was truly reset. That was weighed and not built.
+
+## The open corner, mended
+**Fix.** While a flight is being sent again in pieces, the record keeps where the last piece ended as well. Only data that begins there, or where the flight does, may straddle the end. The 11 bits are lent by the count that the
+flight lies in, and only while that is below 2^38, so both counts stay exact and the record is no larger. To narrow the counts for good was ruled out, since they are held to be exact past 2^48.
+
+**Test.** `tcp_ignored::forged_data_that_straddles_the_end_amid_a_retransmission_makes_no_rst_exact` was the expected failure, and is unchanged but for its name. It failed without the fix, as did
+`amid_a_retransmission_only_two_beginnings_make_an_rst_exact`, which tries every beginning. `flight::tests` checks the counts.
+
+`any_piece_of_a_retransmission_may_straddle_the_end_until_that_is_acknowledged` had a case that sent bytes 0 to 50 again and then straddled from 2,500, which is the forgery itself. It now sends the pieces between, and also
+demands that 2,499 and 2,501 are not believed.
+
+**Cost.** If a piece is lost or overtaken before Keel, or the count has passed 2^38 (275 GB), a later piece that straddles counts only once it is acknowledged. If an RST follows at once, the flow waits for `timeouts.tcp_s`. With a lost
+piece the packets are those of the forgery, and to hold a dead connection is the lesser harm.

@@ -10,7 +10,7 @@ Any segment that fitted the former connection gave it the flow's own record, tho
 ## Fix
 A segment with no new data passes, but leaves a connection that has carried data in the flow's record (`former::settle`). That record so has the one that last made progress.
 
-**Still open:** a live connection that has carried no data yet (`tcp_late::open_bug_late_segments_of_two_connections_displace_a_third_that_has_no_data_yet`). Packet for packet it may as well be a late handshake beside a live older one.
+**Left open then, and [since mended](#the-rest-of-it):** a live connection that has carried no data yet (`tcp_late::open_bug_late_segments_of_two_connections_displace_a_third_that_has_no_data_yet`). Packet for packet it may as well be a late handshake beside a live older one.
 The same goes for a late segment with data that Keel had not seen. A third record would keep both, and was not built.
 
 ## Test
@@ -19,3 +19,23 @@ The test has that case too. The final rule was not run with Linux.
 
 ## Cost
 Bare acknowledgements of a connection in the second record take the slow path until it sends data, and `keel flows` shows the other's counts until then.
+
+## The rest of it
+**Cause.** There was room for two connections, so a third meant a guess.
+
+**Fix.** A flow keeps up to four former connections, which is as many as one transaction can read beside the flow, its mapping and its permit. Each has keys of its own. None is given up while there is a place, unless it is finished or
+[disproved](nat-late-connection-keeps-server-out.md). Handshakes that never opened make way for each other, so no number of those displaces an open connection.
+
+**Test.** `tcp_late::late_segments_of_two_connections_do_not_displace_a_third_that_has_no_data_yet` was the expected failure, and is unchanged but for its name. It failed without the fix, as did
+`a_quiet_connection_outlasts_four_whole_late_handshakes_or_any_number_of_others` and `a_flow_with_many_former_connections_ends_with_them_all`. The rig's `Connection::flow` now allows four such records where it allowed one.
+The final rule was [run with Linux](nat-late-syn-displaces-ended-connection.md#with-linux).
+
+**Cost.** Outside the table's reserve a subscriber can have five records for each flow, and a blind forger five windows to hit. A segment that does not fit such a flow costs four lookups. A flow that ends with several former
+connections passes nothing more at once, but gives up its port at the next turn of expiry. The format is 12.
+
+## What no rule can mend
+Six whole handshakes pass on the same ports within seconds, and nothing else. In one history the first is live, and the others are late copies whose challenges were lost. In another, the second is: the first was forgotten, and the
+last four are late. And so on, for each of the six. The packets are the same, and each history needs another connection's numbers kept. So whatever is given up, one history loses its connection, and more places only raise the number
+(`tcp_late::open_bug_five_whole_late_handshakes_displace_a_quiet_connection`). To refuse the sixth instead stalls it for two minutes in the history in which it is true, which needs no late copy at all, and is much the likelier.
+
+Likewise a live connection whose third segment has not yet passed can lose its place to three late handshakes, if all four places are taken.

@@ -362,6 +362,6 @@ fn amid_a_retransmission_only_two_beginnings_make_an_rst_exact() {
 
 /// The true piece would begin at 50.
 #[test]
-fn forged_data_that_straddles_the_end_amid_a_retransmission_makes_an_rst_exact() {
+fn forged_data_that_straddles_the_end_amid_a_retransmission_makes_no_rst_exact() {
     assert_eq!(state_after_resending(100, 77, false), "established", "it was ended");
 }
