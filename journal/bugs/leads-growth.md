@@ -19,6 +19,7 @@ This was done by reading: the fields of the node's threads, `keel-cluster` and `
 | Memory | Threads that wait for a hung file | 256 |
 | Disk | Hours of the log | `log.keep_days`, if it is set |
 | Disk | `sent-to-collector` | 24 MB |
+| Disk | `kept-for-ID-RUN` | 39 MB each. That of a run which has ended goes once it has been delivered |
 
 **Two things do grow, but with neither failovers, restarts nor questions.** A name that was forgotten keeps its registration and its id, since placement and rule 11 depend on them: give a replacement server the old name.
 And the log's folder `steps` never expires. It gains a line for each shard whenever the calendar steps, or a shard's skew changes by as much.

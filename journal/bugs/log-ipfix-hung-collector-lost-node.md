@@ -21,3 +21,12 @@ On a lab, 200 blocks were assigned while the collector did not read, one of four
 ## Cost
 Up to 25 MB of memory for each node whose events a peer keeps, which is usually one. Every delivered event goes to that peer once more. **When a node restarts, or is out of contact for over 6 s, the collector gets up to 300,000 repeats from its peer**,
 beside those from the node itself. Nothing changes for a packet.
+
+## Independent check
+Its unit test does fail if no peer is asked to keep the events. Reading found four more ways to lose them, or to hold them back:
+- The peer could be on the same server as the node.
+- A peer without a collector refused to keep them.
+- An errand that was done twice pushed other events out of the 300,000.
+- A peer that had no connection of its own to the collector never passed on what it kept.
+
+The last two now have tests. All four are mended, and so is the third fault: [log-ipfix-hung-collector-restarted-keeper](log-ipfix-hung-collector-restarted-keeper.md).

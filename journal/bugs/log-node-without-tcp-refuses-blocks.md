@@ -24,3 +24,10 @@ An earlier run of that, with four labs on four CPUs, counted 8 failovers and los
 Two more kinds of message between nodes (`FORMAT` 11), which the pulse thread sends 16 at a time, and one more thread. A peer that has just died holds up a batch for 0.4 s more.
 Without TCP, a batch waits 3 s once in 30 s. A connection to the collector that falls silent still takes 20 s to be given up, and a backlog that is shorter than about 35 s fills meanwhile.
 Such a node's files are neither scrubbed nor searched, and its calendar is not compared. Nothing changes for a packet.
+
+## Independent check
+Its three tests in `courier_tests` each fail with their part taken out: the second disk by datagrams, the disk's refusal, and the delivery by a peer. The lab test was not run without the fix.
+Read and found sound: 16 of the longest events or checkpoints take about 800 bytes; an answer counts only from the run that was asked; a borrowed event is not lent on; a confirmation that comes after its shard has moved does nothing.
+
+Two weaknesses were found by reading, and are mended. An errand that was repeated while a slow disk worked on it was done again, so its lines were written up to four times. And a lost datagram to the second disk was sent again only after 750 ms.
+Neither has a test of its own. The silent connection has been mended too: [log-ipfix-silent-connection](log-ipfix-silent-connection.md).

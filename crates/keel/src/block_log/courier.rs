@@ -21,13 +21,13 @@ pub(crate) const MARK: [u8; 2] = [0, 0x82];
 const IN_DATAGRAM: usize = 16;
 /// Sent at once. They are few, since the thread that sends them also sends the heartbeats.
 const WINDOW: usize = 16;
-/// How often each datagram is sent within the patience for it.
-const TRIES: u32 = 4;
+/// A datagram is sent again this often, until it is answered or the patience for it is over.
+const REPEAT_EVERY: Duration = Duration::from_millis(100);
 /// Messages that may wait for the node's thread.
 pub(super) const QUEUE: usize = 256;
 
 /// What a peer is to do with the entries. Each may be done twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Errand {
     /// Put them on its disk.
     Store,
@@ -35,7 +35,7 @@ pub(super) enum Errand {
     Deliver,
     /// Confirm them to their shards, since the sender has delivered them.
     Confirm,
-    /// Keep them, in case the sender goes while the collector has not read them.
+    /// Keep them on its disk, in case the sender goes while the collector has not read them.
     Keep,
 }
 
@@ -52,7 +52,7 @@ pub(super) struct Call {
     pub from: Member,
     pub errand: Errand,
     pub entries: Vec<Entry>,
-    id: u64,
+    pub id: u64,
 }
 
 /// Where the pulse thread puts every message that has the [`MARK`].
@@ -87,7 +87,7 @@ impl Courier {
         let pieces: Vec<_> =
             if entries.is_empty() { vec![entries] } else { entries.chunks(IN_DATAGRAM).collect() };
         for window in pieces.chunks(WINDOW) {
-            let (answer, answers) = mpsc::channel(WINDOW * TRIES as usize);
+            let (answer, answers) = mpsc::channel(QUEUE);
             let ask = |piece: &&[Entry]| {
                 let id = rand::random();
                 self.awaited().insert((peer, id), answer.clone());
@@ -107,9 +107,9 @@ impl Courier {
         mut answers: Receiver<(u64, Outcome)>,
         patience: Duration,
     ) -> Result<()> {
-        for _ in 0..TRIES {
+        for _ in 0..patience.as_millis().div_ceil(REPEAT_EVERY.as_millis()) {
             (self.post)(peer, unanswered.values().cloned().collect());
-            let again_at = Instant::now() + patience / TRIES;
+            let again_at = Instant::now() + REPEAT_EVERY;
             while let Ok(Some((id, outcome))) = timeout_at(again_at, answers.recv()).await {
                 outcome.map_err(|reason| anyhow!(reason))?;
                 unanswered.remove(&id);

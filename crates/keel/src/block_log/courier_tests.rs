@@ -5,6 +5,9 @@ use std::io::Read;
 use std::net::{SocketAddrV4, TcpListener, TcpStream};
 use std::sync::{Mutex, OnceLock};
 
+use keel_state::Member;
+use socket2::{SockFilter, SockRef};
+
 use super::fixtures::{Scratch, contacts, event, plan, registration};
 use super::ipfix::Session;
 use super::*;
@@ -40,6 +43,7 @@ struct Node {
     courier: Courier,
     disk: LocalDisk,
     stand_in: StandIn,
+    troubles: Troubles,
     report: SyncSender<Entry>,
     queue: Option<Receiver<Entry>>,
 }
@@ -64,13 +68,14 @@ fn two_nodes(root: &Scratch) -> [Node; 2] {
         let view = View { contacts: Arc::new(Mutex::new(contacts(&members(), me, &[]))), confirm };
         let disk =
             LocalDisk::new(Files::at(root.path().join(me.to_string()), plan()), None, Troubles::default());
-        let stand_in = StandIn::new(courier.clone(), report.clone());
+        let troubles = Troubles::default();
+        let stand_in = StandIn::new(courier.clone(), Some(report.clone()), &disk, troubles.clone());
         let parts = (courier.clone(), view.clone(), disk.clone(), stand_in.clone());
         std::thread::spawn(move || {
             let (courier, view, disk, stand_in) = parts;
-            runtime().block_on(errands::serve(&courier, inbox, &view, &disk, Some(&stand_in)));
+            runtime().block_on(errands::serve(&courier, inbox, &view, &disk, &stand_in));
         });
-        Node { view, confirmed, courier, disk, stand_in, report, queue: Some(queue) }
+        Node { view, confirmed, courier, disk, stand_in, troubles, report, queue: Some(queue) }
     })
 }
 
@@ -160,6 +165,64 @@ fn a_node_that_cannot_reach_the_collector_has_a_peer_deliver_its_events() {
 }
 
 #[test]
+fn a_peer_delivers_while_a_silent_connection_is_not_yet_given_up() {
+    let root = Scratch::new();
+    let [mut node, mut peer] = two_nodes(&root);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    node.export_to(listener.local_addr().unwrap().to_string());
+    let (silent, collector) = (listener.accept().unwrap().0, peer.connect());
+    peer.report_until_confirmed(event(1));
+    // BPF for "return 0".
+    let drop_all = SockFilter::new(0x06, 0, 0, 0);
+    SockRef::from(&silent).attach_filter(&[drop_all]).unwrap();
+
+    // More than the node's socket takes, so that it is stuck in a write. Each is reported only once.
+    (2..30_000).for_each(|number| node.report.send(event(number)).unwrap());
+    std::thread::spawn(move || std::io::copy(&mut &collector, &mut std::io::sink()));
+    listener.set_nonblocking(true).unwrap();
+    while node.confirmed.recv_timeout(GATHER).is_err() {
+        assert!(listener.accept().is_err(), "the events have waited for a new connection");
+    }
+}
+
+#[test]
+fn what_no_peer_keeps_is_not_confirmed() {
+    let root = Scratch::new();
+    let [mut node, _peer] = two_nodes(&root);
+    std::fs::create_dir_all(root.path()).unwrap();
+    std::fs::write(root.path().join("1"), "no folder").unwrap();
+    let _collector = node.connect();
+    node.report.send(event(1)).unwrap();
+    while node.troubles.list().is_empty() {
+        assert!(node.confirmed.recv_timeout(GATHER).is_err(), "only this node could send it again");
+    }
+    std::fs::remove_file(root.path().join("1")).unwrap();
+    let is_confirmed = |_| {
+        node.report.send(event(2)).unwrap();
+        node.confirmed.recv_timeout(Duration::from_secs(1)).inspect(|it| assert_eq!(*it, event(2))).is_ok()
+    };
+    assert!((0..LONG.as_secs()).any(is_confirmed));
+    assert_eq!(node.troubles.list(), [""; 0]);
+}
+
+#[test]
+fn a_peer_that_cannot_reach_the_collector_has_another_deliver_what_it_kept() {
+    let root = Scratch::new();
+    let [mut node, mut peer] = two_nodes(&root);
+    let gone = Member { incarnation: 0, ..members()[0].member };
+    runtime().block_on(peer.stand_in.keep_for([(gone, vec![event(1)])].into())).unwrap();
+    peer.export_to("127.0.0.1:1".to_owned());
+    let collector = node.connect();
+    let is_let_go = |_| {
+        runtime().block_on(peer.stand_in.look(&peer.view));
+        std::thread::sleep(Duration::from_secs(1));
+        !root.path().join("1/kept-for-0-0").exists()
+    };
+    assert!((0..LONG.as_secs()).any(is_let_go));
+    expect_received(collector, event(1));
+}
+
+#[test]
 fn what_a_hung_collector_has_not_read_outlasts_the_loss_of_the_nodes_disk() {
     let root = Scratch::new();
     let [mut node, mut peer] = two_nodes(&root);
@@ -174,10 +237,8 @@ fn what_a_hung_collector_has_not_read_outlasts_the_loss_of_the_nodes_disk() {
     reader.join().unwrap();
 }
 
-/// The peer has them only in its memory.
 #[test]
-#[should_panic = "the collector never gets what it had not read"]
-fn open_bug_what_a_hung_collector_has_not_read_outlasts_a_lost_disk_and_a_restart_of_the_peer() {
+fn what_a_hung_collector_has_not_read_outlasts_a_lost_disk_and_a_restart_of_the_peer() {
     let root = Scratch::new();
     let [mut node, _peer] = two_nodes(&root);
     let _never_read = node.connect();
@@ -187,7 +248,6 @@ fn open_bug_what_a_hung_collector_has_not_read_outlasts_a_lost_disk_and_a_restar
     let [_, mut peer] = two_nodes(&root);
     *peer.view.contacts.lock().unwrap() = contacts(&members(), 1, &[0]);
     let mut collector = peer.connect();
-    peer.report_until_confirmed(event(2));
     (0..2).for_each(|_| runtime().block_on(peer.stand_in.look(&peer.view)));
     // Whatever those looks have offered comes before this.
     peer.report.send(event(3)).unwrap();

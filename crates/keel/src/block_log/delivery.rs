@@ -4,7 +4,7 @@
 //! The second is of bytes that were written [`SETTLE`] after that, and shows that it lived long enough to store it.
 //! Neither time nor the lack of an error shows anything.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use super::Entry;
@@ -27,16 +27,39 @@ pub(super) struct Deliveries {
     unacknowledged: VecDeque<Write>,
     /// Each with the time from which a write can prove it.
     settling: VecDeque<(Instant, Vec<Entry>)>,
-    /// The entries of both.
-    on_their_way: HashSet<Entry>,
+    /// Not written yet.
+    waiting: VecDeque<Entry>,
+    /// The entries of all three, each with whether a peer has taken it on since it was last reported.
+    on_their_way: HashMap<Entry, bool>,
 }
 
 impl Deliveries {
-    /// Leaves out those that are on their way, whose repeats would only put a slow collector further behind. The rest
-    /// must be written.
-    pub fn without_repeats(&mut self, mut entries: Vec<Entry>) -> Vec<Entry> {
-        entries.retain(|entry| self.on_their_way.insert(*entry));
-        entries
+    /// Leaves out those that are on their way, whose repeats would only put a slow collector further behind.
+    pub fn handle_reports(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        self.waiting.extend(entries.into_iter().filter(|&it| self.on_their_way.insert(it, false).is_none()));
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
+    /// The oldest that wait, which must now be written.
+    pub fn take(&mut self, most: usize) -> Vec<Entry> {
+        self.waiting.drain(..most.min(self.waiting.len())).collect()
+    }
+
+    /// Some that a peer could deliver while the connection stands still. The oldest come first.
+    pub fn to_lend(&self, most: usize) -> Vec<Entry> {
+        let settling = self.settling.iter().flat_map(|(_, entries)| entries);
+        let written = settling.chain(self.unacknowledged.iter().flat_map(|it| it.entries.iter().flatten()));
+        let all = written.filter(|it| self.on_their_way.get(it) == Some(&false)).chain(&self.waiting);
+        all.take(most).copied().collect()
+    }
+
+    /// A peer will deliver these, so those that still wait need not be written.
+    pub fn handle_lent(&mut self, entries: &[Entry]) {
+        self.on_their_way.extend(entries.iter().map(|&entry| (entry, true)));
+        self.waiting.retain(|it| !self.on_their_way[it] || self.on_their_way.remove(it).is_none());
     }
 
     /// To be called before the bytes are written.
@@ -80,6 +103,13 @@ mod tests {
 
     const NONE: [Vec<Entry>; 0] = [];
 
+    impl Deliveries {
+        fn without_repeats(&mut self, entries: Vec<Entry>) -> Vec<Entry> {
+            self.handle_reports(entries);
+            self.take(usize::MAX)
+        }
+    }
+
     /// Event 1 has been written, as 100 bytes. The function gives the time so many seconds later.
     fn one_written() -> (Deliveries, impl Fn(u64) -> Instant) {
         let (mut deliveries, start) = (Deliveries::default(), Instant::now());
@@ -110,6 +140,20 @@ mod tests {
         deliveries.handle_write(at(5), 10, None);
         assert_eq!(deliveries.handle_progress(at(60), 10), NONE);
         assert!(!deliveries.needs_probe(at(60)));
+    }
+
+    #[test]
+    fn an_event_is_lent_once_for_each_report_and_is_then_not_written() {
+        let (mut deliveries, _) = one_written();
+        deliveries.handle_reports([event(2), event(3)]);
+        assert_eq!(deliveries.to_lend(2), [event(1), event(2)]);
+        deliveries.handle_lent(&[event(1), event(2)]);
+        assert_eq!(deliveries.to_lend(9), [event(3)]);
+        // The peer has failed, so their shard still has them.
+        deliveries.handle_reports([event(1), event(2)]);
+        assert_eq!(deliveries.to_lend(9), [1, 3, 2].map(event));
+        deliveries.handle_lent(&[event(1), event(3)]);
+        assert_eq!(deliveries.take(9), [event(2)]);
     }
 
     #[test]

@@ -1,63 +1,66 @@
 //! Does what other nodes ask of this one by [courier](super::courier).
 
-use anyhow::anyhow;
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
 use keel_functions::Sinks;
+use keel_state::Member;
 use tokio::sync::mpsc::{self, Receiver};
 use tokio::task::spawn_blocking;
 
 use super::courier::{Call, Courier, Errand, Inbox, QUEUE};
 use super::stand_in::StandIn;
-use super::{Host, LocalDisk};
+use super::{Entry, Host, LocalDisk};
 
-/// `stand_in` is there if the node has a collector.
+/// Entries, by the run that has sent them.
+type Batch = BTreeMap<Member, Vec<Entry>>;
+
 pub(super) async fn serve(
     courier: &Courier,
     mut inbox: Inbox,
     host: &impl Host,
     disk: &LocalDisk,
-    stand_in: Option<&StandIn>,
+    stand_in: &StandIn,
 ) {
     // A disk or a worker may hang, and the answers to this node's own errands must not wait for those.
-    let ((to_store, stores), (to_confirm, confirmations)) = (mpsc::channel(QUEUE), mpsc::channel(QUEUE));
+    let [(to_store, stores), (to_keep, keeps), (to_confirm, confirmations)] =
+        [(); 3].map(|()| mpsc::channel(QUEUE));
     let sort = async {
         while let Some(call) = courier.receive(&mut inbox).await {
-            match (call.errand, stand_in) {
-                (Errand::Store, _) if call.entries.is_empty() => courier.answer(&call, &Ok(())),
-                (Errand::Store, _) => _ = to_store.try_send(call),
-                (Errand::Confirm, _) => _ = to_confirm.try_send(call),
-                (Errand::Deliver, Some(it)) => {
-                    courier.answer(&call, &it.deliver_for(call.from, &call.entries))
-                }
-                (Errand::Keep, Some(it)) => {
-                    it.keep_for(call.from, &call.entries);
-                    courier.answer(&call, &Ok(()));
-                }
-                (Errand::Deliver | Errand::Keep, None) => {
-                    courier.answer(&call, &Err(anyhow!("it has no collector")))
-                }
+            match call.errand {
+                Errand::Store if call.entries.is_empty() => courier.answer(&call, &Ok(())),
+                Errand::Store => _ = to_store.try_send(call),
+                Errand::Keep => _ = to_keep.try_send(call),
+                Errand::Confirm => _ = to_confirm.try_send(call),
+                Errand::Deliver => courier.answer(&call, &stand_in.deliver_for(call.from, &call.entries)),
             }
         }
     };
-    let confirm = async |entries| {
-        let host = host.clone();
+    let all = |batch: Batch| Vec::from_iter(batch.into_values().flatten());
+    let confirm = async |batch| {
+        let (host, entries) = (host.clone(), all(batch));
+        stand_in.forget_orphans(&entries);
         Ok(spawn_blocking(move || host.confirm(entries, Sinks::COLLECTOR)).await?)
     };
     tokio::select! {
         () = sort => {}
-        () = together(courier, stores, async |entries| disk.append(host.plan(), entries).await) => {}
+        () = together(courier, stores, async |batch| disk.append(host.plan(), all(batch)).await) => {}
+        () = together(courier, keeps, async |batch| stand_in.keep_for(batch).await) => {}
         () = together(courier, confirmations, confirm) => {}
     }
 }
 
-/// All the calls that wait are done at once, since a sync takes as long for one as for many.
-async fn together(
-    courier: &Courier,
-    mut queue: Receiver<Call>,
-    work: impl AsyncFn(Vec<super::Entry>) -> anyhow::Result<()>,
-) {
-    let mut calls = Vec::new();
+/// All the calls that wait are done at once, since a sync takes as long for one as for many. A call that was repeated
+/// while a slow disk worked on it is only answered.
+async fn together(courier: &Courier, mut queue: Receiver<Call>, work: impl AsyncFn(Batch) -> Result<()>) {
+    let (mut calls, mut done) = (Vec::new(), BTreeSet::new());
     while queue.recv_many(&mut calls, QUEUE).await > 0 {
-        let outcome = work(calls.iter().flat_map(|call| &call.entries).copied().collect()).await;
+        let mut batch = Batch::new();
+        for call in calls.iter().filter(|call| done.insert((call.from, call.id))) {
+            batch.entry(call.from).or_default().extend(&call.entries);
+        }
+        let outcome = work(batch).await;
+        done = calls.iter().filter(|_| outcome.is_ok()).map(|call| (call.from, call.id)).collect();
         calls.drain(..).for_each(|call| courier.answer(&call, &outcome));
     }
 }

@@ -22,6 +22,7 @@ mod files;
 mod fixtures;
 mod hung;
 mod ipfix;
+mod kept;
 mod line;
 mod local;
 mod peer_calendars;
@@ -131,28 +132,24 @@ impl Queues {
     ) -> Result<()> {
         let Self(queues, Reports(senders)) = self;
         let for_collector = senders.into_iter().find(|(sink, _)| *sink == Sinks::COLLECTOR);
-        let stand_in = for_collector.map(|(_, queue)| StandIn::new(courier.clone(), queue));
-        if let Some(disk) = disk.cloned() {
-            let (courier, host, stand_in) = (courier.clone(), host.clone(), stand_in.clone());
-            spawn("log-errands", move || {
-                let watch = async {
-                    if let Some(stand_in) = &stand_in {
-                        stand_in.watch(&host).await;
-                    }
-                };
-                let serve = errands::serve(&courier, inbox, &host, &disk, stand_in.as_ref());
-                runtime().block_on(async { tokio::join!(serve, watch) });
-            })?;
-        }
+        // There is no collector without a directory.
+        let Some(disk) = disk else { return Ok(()) };
+        let stand_in = StandIn::new(courier.clone(), for_collector.map(|(_, it)| it), disk, troubles.clone());
+        let parts = (courier.clone(), host.clone(), disk.clone(), stand_in.clone());
+        spawn("log-errands", move || {
+            let (courier, host, disk, stand_in) = parts;
+            let serve = errands::serve(&courier, inbox, &host, &disk, &stand_in);
+            runtime().block_on(async { tokio::join!(serve, stand_in.watch(&host)) });
+        })?;
         for (sink, queue) in queues {
             let (config, me, host, troubles) = (config.clone(), me.clone(), host.clone(), troubles.clone());
-            let Some(disk) = disk.filter(|_| sink == Sinks::DISK).cloned() else {
-                let stand_in = stand_in.clone().expect("the other sink is the collector");
+            let (disk, stand_in) = (disk.clone(), stand_in.clone());
+            if sink == Sinks::COLLECTOR {
                 spawn("log-ipfix", move || {
                     collector::run(&config, &me, &queue, &host, &stand_in, &troubles)
                 })?;
                 continue;
-            };
+            }
             let (files, debt) = (disk.files.clone(), Debt::new(troubles.clone()));
             let scrubber = Scrubber::new(disk.clone(), config.credentials(), troubles.clone(), debt.clone());
             let sink = DiskSink::new(host.clone(), disk, config.credentials(), troubles, debt)

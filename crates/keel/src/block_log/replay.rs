@@ -118,7 +118,7 @@ mod tests {
 
     fn start(folder: &Path, keep_days: Option<u32>) -> (Replay, Troubles) {
         let (files, troubles) = (Files::at(folder.to_owned(), plan()), Troubles::default());
-        let mut replay = Replay::spooled(Spool::new(&files, &plan(), keep_days), troubles.clone());
+        let mut replay = Replay::spooled(Spool::new(&files, keep_days), troubles.clone());
         replay.save();
         (replay, troubles)
     }

@@ -1,27 +1,55 @@
-//! The file `NODE/sent-to-collector`: a copy of what the [replay](super::replay) keeps, for the node's next run.
+//! A file of events that were delivered to the collector. `NODE/sent-to-collector` is a copy of what the
+//! [replay](super::replay) keeps, for the node's next run. The others are [kept](super::kept) for peers.
 //!
-//! The log's own files have the same events, but cannot tell which of them this node delivered, nor when.
+//! The log's own files have the same events, but cannot tell which of them a node delivered, nor when.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
+use std::marker::PhantomData;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use keel_functions::{BlockEvent, Plan};
+use keel_functions::BlockEvent;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use twox_hash::XxHash3_64;
 
-use super::Files;
 use super::files::{HOUR_MS, make_folder, oldest_hour, sync_folders};
 use super::hung::{Hung, Progress};
+use super::{Entry, Files};
 
-/// An event, padding and a checksum. All have one length, so that a damaged one does not spoil the next.
-const RECORD_LEN: usize = 40;
 const SUM_LEN: usize = 4;
 /// So much is synced at a time, so that a slow disk is not taken to hang.
 const SYNC_BYTES: usize = 1 << 20;
 
-pub(super) struct Spool {
+/// What a spool can hold.
+pub(super) trait Record: Serialize + DeserializeOwned + 'static {
+    /// With padding and a checksum. All have one length, so that a damaged one does not spoil the next.
+    const LEN: usize;
+
+    fn time_ms(&self) -> u64;
+}
+
+impl Record for BlockEvent {
+    /// The longest takes 32 bytes.
+    const LEN: usize = 40;
+
+    fn time_ms(&self) -> u64 {
+        self.time_ms
+    }
+}
+
+impl Record for Entry {
+    /// The longest event takes 56 bytes.
+    const LEN: usize = 64;
+
+    fn time_ms(&self) -> u64 {
+        self.1.event().map_or(0, |event| event.time_ms)
+    }
+}
+
+pub(super) struct Spool<R = BlockEvent> {
     path: PathBuf,
     hung: Hung,
     /// Of the checksums. An event names only its block's first port, so it is of no use with blocks of another size.
@@ -30,13 +58,21 @@ pub(super) struct Spool {
     /// The events in the file, and the earliest hour of any.
     len: usize,
     oldest_hour: u64,
+    records: PhantomData<R>,
 }
 
 impl Spool {
-    pub fn new(files: &Files, plan: &Plan, keep_days: Option<u32>) -> Self {
-        let [first, last] = plan.first_block().unwrap_or_default().map(u64::from);
-        let (path, hung) = (files.root().join("sent-to-collector"), files.hung.clone());
-        Self { path, hung, seed: first << 16 | last, keep_days, len: 0, oldest_hour: u64::MAX }
+    /// For this node's own deliveries.
+    pub fn new(files: &Files, keep_days: Option<u32>) -> Self {
+        Self::named("sent-to-collector", files, keep_days)
+    }
+}
+
+impl<R: Record> Spool<R> {
+    pub fn named(name: &str, files: &Files, keep_days: Option<u32>) -> Self {
+        let [first, last] = files.plan.first_block().unwrap_or_default().map(u64::from);
+        let (path, hung, seed) = (files.root().join(name), files.hung.clone(), first << 16 | last);
+        Self { path, hung, seed, keep_days, len: 0, oldest_hour: u64::MAX, records: PhantomData }
     }
 
     pub fn len(&self) -> usize {
@@ -49,7 +85,7 @@ impl Spool {
     }
 
     /// Oldest first.
-    pub fn read(&self) -> Result<VecDeque<BlockEvent>> {
+    pub fn read(&self) -> Result<VecDeque<R>> {
         let read = |path: &Path, progress: Progress| {
             let mut bytes = Vec::new();
             match File::open(path) {
@@ -59,19 +95,19 @@ impl Spool {
         };
         let bytes = self.hung.guard(&self.path, read);
         let bytes = bytes.with_context(|| format!("cannot read {}", self.path.display()))?;
-        let records = bytes.chunks_exact(RECORD_LEN).map(|record| record.split_at(RECORD_LEN - SUM_LEN));
+        let records = bytes.chunks_exact(R::LEN).map(|record| record.split_at(R::LEN - SUM_LEN));
         let sound = records.filter(|(event, sum)| self.sum(event) == **sum);
         Ok(sound.filter_map(|(event, _)| postcard::from_bytes(event).ok()).collect())
     }
 
     /// Returns once they are on the disk. After a failure the file must be [replaced](Self::replace).
-    pub fn append<'a>(&mut self, events: impl Iterator<Item = &'a BlockEvent>) -> Result<()> {
+    pub fn append<'a>(&mut self, events: impl Iterator<Item = &'a R>) -> Result<()> {
         let bytes = self.encode(events);
         self.write(move |path, progress| write(File::options().append(true).open(path)?, &bytes, &progress))
     }
 
     /// A crash leaves either the old events or these.
-    pub fn replace<'a>(&mut self, events: impl Iterator<Item = &'a BlockEvent>) -> Result<()> {
+    pub fn replace<'a>(&mut self, events: impl Iterator<Item = &'a R>) -> Result<()> {
         (self.len, self.oldest_hour) = (0, u64::MAX);
         let bytes = self.encode(events);
         self.write(move |path, progress| {
@@ -84,17 +120,21 @@ impl Spool {
         })
     }
 
+    pub fn delete(self) -> Result<()> {
+        self.write(|path, _| fs::remove_file(path))
+    }
+
     fn write(&self, work: impl FnOnce(&Path, Progress) -> io::Result<()> + Send + 'static) -> Result<()> {
         self.hung.guard(&self.path, work).with_context(|| format!("cannot write {}", self.path.display()))
     }
 
-    fn encode<'a>(&mut self, events: impl Iterator<Item = &'a BlockEvent>) -> Vec<u8> {
+    fn encode<'a>(&mut self, events: impl Iterator<Item = &'a R>) -> Vec<u8> {
         let (keeps_from, mut bytes) = (self.keeps_from(), Vec::new());
-        for event in events.filter(|event| event.time_ms / HOUR_MS >= keeps_from) {
-            let mut record = [0; RECORD_LEN - SUM_LEN];
-            postcard::to_slice(event, &mut record).expect("the longest takes 32 bytes");
-            bytes.extend(record.into_iter().chain(self.sum(&record)));
-            (self.len, self.oldest_hour) = (self.len + 1, self.oldest_hour.min(event.time_ms / HOUR_MS));
+        for event in events.filter(|event| event.time_ms() / HOUR_MS >= keeps_from) {
+            let mut record = vec![0; R::LEN - SUM_LEN];
+            postcard::to_slice(event, &mut record).expect("the longest event fits");
+            bytes.extend(record.iter().chain(&self.sum(&record)));
+            (self.len, self.oldest_hour) = (self.len + 1, self.oldest_hour.min(event.time_ms() / HOUR_MS));
         }
         bytes
     }

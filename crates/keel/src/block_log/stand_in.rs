@@ -1,23 +1,25 @@
 //! How nodes stand in for each other with the collector.
 //!
-//! - A node that cannot reach the collector has a peer deliver its events, and say when it has.
+//! - A node that does not get through to the collector has a peer deliver its events, and say when it has.
 //! - What a hung collector has not read is [sent again](super::replay) by the node that delivered it, which may be lost with
-//!   its disk. So a peer keeps those events too, before their shards let them go, and delivers them if that run of the node
-//!   goes. The log's own files have the same events, but cannot tell which were delivered, by whom or when.
+//!   its disk. So a peer [keeps](super::kept) those events on its own disk, before their shards let them go, and delivers them if
+//!   that run of the node goes. The log's own files have the same events, but cannot tell which were delivered, by whom or when.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use keel_state::Member;
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::courier::{Courier, Errand};
-use super::ipfix::RECORDS_IN_MESSAGE;
+use super::kept::Kept;
 use super::replay::KEPT;
-use super::{Entry, Host};
+use super::troubles::BACKLOG_GROWS;
+use super::{Entry, Host, LocalDisk, Troubles, disk};
 
 /// For a peer that has only to take a note.
 const PATIENCE: Duration = Duration::from_millis(600);
@@ -27,7 +29,7 @@ const TRIED: usize = 3;
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// A run that is out of contact at two looks in a row has gone. Its events are offered at each, so this is more than a delivery takes.
 const LOOK_EVERY: Duration = Duration::from_secs(6);
-/// Of the events of runs that have gone, so that new ones do not wait behind them for long.
+/// Of the events of a run that has gone, so that new ones do not wait behind them for long.
 const OFFERED_AT_ONCE: usize = 16_384;
 
 #[derive(Default)]
@@ -36,49 +38,63 @@ struct State {
     is_working: bool,
     /// The entries that are being delivered for other nodes.
     borrowed: HashMap<Entry, Member>,
-    /// What other runs have delivered, oldest first.
-    kept: BTreeMap<Member, VecDeque<Entry>>,
-    /// Those of them that were out of contact at the last look.
+    /// The runs whose events are kept here, and that were out of contact at the last look.
     missed: BTreeSet<Member>,
-    /// The events of runs that have gone, until they are delivered again.
+    /// The events of one run that has gone, until they are delivered again.
     orphans: BTreeSet<Entry>,
-    /// The peer that is first asked to deliver, as a place in the ranking. It moves on when one fails.
-    choice: usize,
-    /// What this node has delivered and no peer keeps yet, and when that last failed.
-    unkept: VecDeque<Entry>,
-    failed_at: Option<Instant>,
+    /// The peer that is first asked for each errand, as a place in the ranking. It moves on when one fails.
+    choices: BTreeMap<Errand, usize>,
+    /// When no peer would keep a batch, and one of its entries, if none has since.
+    unkept: Option<(Instant, Entry)>,
 }
 
 #[derive(Clone)]
 pub(super) struct StandIn {
     courier: Courier,
-    /// This node's queue for the collector.
-    queue: SyncSender<Entry>,
+    /// This node's queue for the collector. Nodes are given a collector one at a time, and one without must still keep others' events.
+    queue: Option<SyncSender<Entry>>,
+    kept: Arc<Mutex<Kept>>,
+    troubles: Troubles,
     state: Arc<Mutex<State>>,
 }
 
 impl StandIn {
-    pub fn new(courier: Courier, queue: SyncSender<Entry>) -> Self {
-        Self { courier, queue, state: Arc::default() }
+    pub fn new(
+        courier: Courier,
+        queue: Option<SyncSender<Entry>>,
+        disk: &LocalDisk,
+        troubles: Troubles,
+    ) -> Self {
+        let kept = Arc::new(Mutex::new(Kept::new(disk.files.clone(), disk.keep_days)));
+        Self { courier, queue, kept, troubles, state: Arc::default() }
     }
 
-    /// Call this before the entries are confirmed. If no peer answers they are confirmed all the same, and kept when one does.
-    pub async fn handle_delivery(&self, host: &impl Host, entries: &[Entry]) {
+    /// Returns whether the entries may be confirmed, since a peer keeps them. If not, their shards report them again.
+    pub async fn handle_delivery(&self, host: &impl Host, entries: &[Entry]) -> bool {
         let mut lenders = BTreeMap::<_, Vec<_>>::new();
         {
             let mut state = self.state();
             state.is_working = true;
-            keep_newest(&mut state.unkept, entries);
             for entry in entries {
-                state.orphans.remove(entry);
                 state.borrowed.remove(entry).inspect(|&peer| lenders.entry(peer).or_default().push(*entry));
             }
         }
-        self.have_kept(host).await;
+        // No shard waits for those, and this node's replay has them now.
+        self.forget_orphans(entries);
+        if !self.have_kept(host, entries).await {
+            return false;
+        }
         for (peer, entries) in lenders {
             // If this is lost, their shards report them again.
             let _ = self.courier.ask(peer, Errand::Confirm, &entries, PATIENCE).await;
         }
+        true
+    }
+
+    /// For entries that have been delivered, by this node or another.
+    pub fn forget_orphans(&self, entries: &[Entry]) {
+        let orphans = &mut self.state().orphans;
+        entries.iter().for_each(|entry| _ = orphans.remove(entry));
     }
 
     pub fn handle_trouble(&self) {
@@ -86,31 +102,31 @@ impl StandIn {
     }
 
     /// For the entries that have come while this node has no connection to the collector.
-    pub async fn pass_on(&self, host: &impl Host, mut entries: Vec<Entry>) {
-        {
-            let mut state = self.state();
-            let borrowed = std::mem::take(&mut state.borrowed);
-            entries.retain(|entry| !borrowed.contains_key(entry));
-        }
-        if !entries.is_empty() {
-            let first = self.state().choice;
-            let willing = self.ask_any(host, Errand::Deliver, &entries, first).await;
-            self.state().choice = willing.unwrap_or(first + TRIED);
-        }
+    pub async fn pass_on(&self, host: &impl Host, entries: Vec<Entry>) {
+        self.lend(host, entries).await;
+        self.state().borrowed.clear();
+    }
+
+    /// Asks a peer to deliver the entries that are not borrowed, and returns those that it will.
+    pub async fn lend(&self, host: &impl Host, mut entries: Vec<Entry>) -> Vec<Entry> {
+        entries.retain(|entry| !self.state().borrowed.contains_key(entry));
+        let is_lent = !entries.is_empty() && self.ask_any(host, Errand::Deliver, &entries).await.is_ok();
+        if is_lent { entries } else { Vec::new() }
     }
 
     /// It refuses while it has trouble itself, so that an outage of the collector sends no events round.
     pub fn deliver_for(&self, peer: Member, entries: &[Entry]) -> Result<()> {
-        let mut state = self.state();
+        let (queue, mut state) = (self.queue.as_ref().context("it has no collector")?, self.state());
         ensure!(state.is_working && state.borrowed.len() < KEPT, "it does not reach the collector either");
-        for &entry in entries.iter().filter(|&&entry| self.queue.try_send(entry).is_ok()) {
+        for &entry in entries.iter().filter(|&&entry| queue.try_send(entry).is_ok()) {
             state.borrowed.insert(entry, peer);
         }
         Ok(())
     }
 
-    pub fn keep_for(&self, peer: Member, entries: &[Entry]) {
-        keep_newest(self.state().kept.entry(peer).or_default(), entries);
+    /// Succeeds once they are on this node's disk.
+    pub async fn keep_for(&self, runs: BTreeMap<Member, Vec<Entry>>) -> Result<()> {
+        self.with_kept(move |kept| runs.iter().try_for_each(|(&run, entries)| kept.add(run, entries))).await
     }
 
     pub async fn watch(&self, host: &impl Host) {
@@ -120,63 +136,86 @@ impl StandIn {
         }
     }
 
-    /// Takes over the events of runs that have gone, and offers some of them to the collector's thread, as a shard would.
+    /// Takes over the events of a run that has gone, and offers some of them to the collector's thread, as a shard would.
     pub async fn look(&self, host: &impl Host) {
-        self.have_kept(host).await;
-        let Some(contacts) = host.contacts().await else { return };
-        let State { kept, missed, orphans, is_working, .. } = &mut *self.state();
-        let is_away = |run: &Member| contacts.present.iter().all(|node| node.member != *run);
-        let away: BTreeSet<_> = kept.keys().copied().filter(is_away).collect();
-        for run in away.intersection(missed) {
-            orphans.extend(kept.remove(run).into_iter().flatten());
-        }
-        *missed = away;
-        if *is_working {
-            orphans.iter().take(OFFERED_AT_ONCE).for_each(|&entry| _ = self.queue.try_send(entry));
+        // So that the warning ends with its cause, even if no more events come.
+        let unkept = self.state().unkept;
+        self.have_kept(host, unkept.map(|(_, entry)| entry).as_slice()).await;
+
+        let consequence =
+            "what a hung collector has not read would not be sent again for a node that is lost";
+        self.troubles.note("the files that are kept for other nodes", consequence, &self.adopt(host).await);
+        let offered: Vec<_> = self.state().orphans.iter().take(OFFERED_AT_ONCE).copied().collect();
+        match &self.queue {
+            Some(queue) => offered.into_iter().for_each(|entry| _ = queue.try_send(entry)),
+            None => _ = self.lend(host, offered).await,
         }
     }
 
-    /// Has a peer keep all that none does yet. Those in other zones come first.
-    async fn have_kept(&self, host: &impl Host) {
-        if self.state().failed_at.is_some_and(|at| at.elapsed() < RETRY_AFTER) {
-            return;
+    /// Once the last run's orphans have all been delivered, deletes its file and reads the next.
+    async fn adopt(&self, host: &impl Host) -> Result<()> {
+        let is_done = self.state().orphans.is_empty();
+        if is_done {
+            self.with_kept(Kept::forget_taken).await?;
         }
-        // After a long failure the rest follows bit by bit, so that new events do not wait for it.
-        let entries = {
-            let unkept = &mut self.state().unkept;
-            Vec::from(unkept.split_off(unkept.len().saturating_sub(RECORDS_IN_MESSAGE * 2)))
-        };
-        if !entries.is_empty() && self.ask_any(host, Errand::Keep, &entries, 0).await.is_none() {
-            let mut state = self.state();
-            keep_newest(&mut state.unkept, &entries);
-            state.failed_at = Some(Instant::now());
-        }
-    }
-
-    /// Tries a few peers from the `first` place in the ranking on, and returns the place of the one that did the errand.
-    async fn ask_any(
-        &self,
-        host: &impl Host,
-        errand: Errand,
-        entries: &[Entry],
-        first: usize,
-    ) -> Option<usize> {
-        let contacts = host.contacts().await?;
-        let ranked = contacts.ranked();
-        for place in (first..).take(TRIED.min(ranked.len())).map(|place| place % ranked.len()) {
-            if self.courier.ask(ranked[place].member, errand, entries, PATIENCE).await.is_ok() {
-                return Some(place);
+        let mut away = self.with_kept(Kept::runs).await?;
+        let Some(contacts) = host.contacts().await else { return Ok(()) };
+        away.retain(|run| contacts.present.iter().all(|node| node.member != *run));
+        let missed = std::mem::replace(&mut self.state().missed, away.clone());
+        let mut outcome = Ok(());
+        for &run in away.intersection(&missed).filter(|_| is_done) {
+            match self.with_kept(move |kept| kept.take(run)).await {
+                Ok(entries) => {
+                    self.state().orphans.extend(entries);
+                    break;
+                }
+                Err(error) => outcome = Err(error),
             }
         }
-        None
+        outcome
+    }
+
+    async fn have_kept(&self, host: &impl Host, entries: &[Entry]) -> bool {
+        let Some(&last) = entries.last() else { return true };
+        if self.state().unkept.is_some_and(|(at, _)| at.elapsed() < RETRY_AFTER) {
+            return false;
+        }
+        let outcome = self.ask_any(host, Errand::Keep, entries).await;
+        self.troubles.note("a second disk with what the collector was sent", BACKLOG_GROWS, &outcome);
+        self.state().unkept = outcome.is_err().then(|| (Instant::now(), last));
+        outcome.is_ok()
+    }
+
+    /// Tries a few peers, beginning with the one that last did this errand.
+    async fn ask_any(&self, host: &impl Host, errand: Errand, entries: &[Entry]) -> Result<()> {
+        let contacts = host.contacts().await.context("the node is too busy to say who is in contact")?;
+        let (mut peers, mut patience) = (contacts.ranked(), PATIENCE);
+        if errand == Errand::Keep {
+            peers.retain(|peer| contacts.are_apart(&contacts.me, peer));
+            patience = disk::PATIENCE;
+        }
+        let mut failure = anyhow!("too few other servers are in contact");
+        for _ in 0..TRIED.min(peers.len()) {
+            let place = *self.state().choices.entry(errand).or_default() % peers.len();
+            match self.courier.ask(peers[place].member, errand, entries, patience).await {
+                Ok(()) => return Ok(()),
+                Err(error) => failure = error.context(peers[place].name.clone()),
+            }
+            self.state().choices.insert(errand, place + 1);
+        }
+        Err(failure)
+    }
+
+    /// On another thread, since this one also takes in the answers to errands.
+    async fn with_kept<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Kept) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let kept = self.kept.clone();
+        spawn_blocking(move || work(&mut kept.lock().expect("a panic ends the process"))).await?
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("nothing panics under this lock")
     }
-}
-
-fn keep_newest(kept: &mut VecDeque<Entry>, entries: &[Entry]) {
-    kept.extend(entries);
-    kept.drain(..kept.len().saturating_sub(KEPT));
 }

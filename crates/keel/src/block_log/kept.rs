@@ -1,0 +1,147 @@
+//! The files `NODE/kept-for-ID-RUN`: what other nodes have delivered to the collector, in case they are lost before it has read that.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use keel_state::{Member, NodeId};
+
+use super::replay::KEPT;
+use super::spool::Spool;
+use super::{Entry, Files};
+
+pub(super) struct Kept {
+    files: Files,
+    keep_days: Option<u32>,
+    /// The files that this run has written anew, and has had no trouble with since. Any other may end in half a record.
+    sound: BTreeMap<Member, Spool<Entry>>,
+    /// The run whose events were last [taken](Self::take), unless it has sent more since.
+    taken: Option<Member>,
+}
+
+impl Kept {
+    pub fn new(files: Files, keep_days: Option<u32>) -> Self {
+        Self { files, keep_days, sound: BTreeMap::new(), taken: None }
+    }
+
+    /// Succeeds once they are on the disk.
+    pub fn add(&mut self, run: Member, entries: &[Entry]) -> Result<()> {
+        self.taken.take_if(|taken| *taken == run);
+        let mut spool = self.open(run)?;
+        spool.append(entries.iter().filter(|(_, entry)| entry.event().is_some()))?;
+        self.sound.insert(run, spool);
+        Ok(())
+    }
+
+    /// The runs that have a file, also from before this node started. It deletes what `log.keep_days` says to.
+    pub fn runs(&mut self) -> Result<BTreeSet<Member>> {
+        let list = |root: &Path, _| fs::read_dir(root)?.map(|it| Ok(it?.file_name())).collect();
+        let root = self.files.root();
+        let names: Vec<_> =
+            self.files.hung.guard(root, list).with_context(|| format!("cannot read {}", root.display()))?;
+        let runs: BTreeSet<_> = names.iter().filter_map(|name| run_of_file(name.to_str()?)).collect();
+        for &run in runs.iter().filter(|_| self.keep_days.is_some()).collect::<Vec<_>>() {
+            // One that fails is tried again next time.
+            let spool = self.open(run).ok();
+            self.sound.extend(spool.map(|spool| (run, spool)));
+        }
+        Ok(runs)
+    }
+
+    /// A run's events, which stay on the disk until [`forget_taken`](Self::forget_taken).
+    pub fn take(&mut self, run: Member) -> Result<Vec<Entry>> {
+        let entries = newest(&self.spool(run))?;
+        self.taken = Some(run);
+        Ok(entries)
+    }
+
+    pub fn forget_taken(&mut self) -> Result<()> {
+        let Some(run) = self.taken.take() else { return Ok(()) };
+        self.sound.remove(&run);
+        self.spool(run).delete()
+    }
+
+    fn open(&mut self, run: Member) -> Result<Spool<Entry>> {
+        if let Some(spool) = self.sound.remove(&run).filter(|it| it.len() < 2 * KEPT && !it.is_overdue()) {
+            return Ok(spool);
+        }
+        let mut spool = self.spool(run);
+        let entries = newest(&spool)?;
+        spool.replace(entries.iter())?;
+        Ok(spool)
+    }
+
+    fn spool(&self, Member { node, incarnation }: Member) -> Spool<Entry> {
+        Spool::named(&format!("kept-for-{}-{incarnation}", node.0), &self.files, self.keep_days)
+    }
+}
+
+/// As many as a collector can have left unread, oldest first. An errand that was done twice takes no other's place.
+fn newest(spool: &Spool<Entry>) -> Result<Vec<Entry>> {
+    let mut seen = HashSet::new();
+    let mut entries: Vec<_> =
+        spool.read()?.into_iter().rev().filter(|it| seen.insert(*it)).take(KEPT).collect();
+    entries.reverse();
+    Ok(entries)
+}
+
+fn run_of_file(name: &str) -> Option<Member> {
+    let (node, incarnation) = name.strip_prefix("kept-for-")?.split_once('-')?;
+    Some(Member { node: NodeId(node.parse().ok()?), incarnation: incarnation.parse().ok()? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::block_log::fixtures::{Scratch, event, plan};
+
+    const RUN: Member = Member { node: NodeId(7), incarnation: u64::MAX };
+
+    fn start(folder: &Scratch, keep_days: Option<u32>) -> Kept {
+        Kept::new(Files::at(folder.path().to_owned(), plan()), keep_days)
+    }
+
+    #[test]
+    fn a_file_goes_only_when_all_that_is_in_it_was_taken() {
+        let folder = Scratch::new();
+        let mut kept = start(&folder, None);
+        kept.add(RUN, &[event(1)]).unwrap();
+        assert_eq!(kept.take(RUN).unwrap(), [event(1)]);
+        // The run was only cut off.
+        kept.add(RUN, &[event(2)]).unwrap();
+        kept.forget_taken().unwrap();
+        kept.take(RUN).unwrap();
+
+        let mut kept = start(&folder, None);
+        kept.forget_taken().unwrap();
+        assert_eq!(kept.runs().unwrap(), [RUN].into());
+        assert_eq!(kept.take(RUN).unwrap(), [event(1), event(2)]);
+        kept.forget_taken().unwrap();
+        assert_eq!(kept.runs().unwrap(), [].into());
+    }
+
+    #[test]
+    fn half_a_record_from_a_crash_spoils_no_later_one() {
+        let folder = Scratch::new();
+        start(&folder, None).add(RUN, &[event(1), event(2)]).unwrap();
+        let path = folder.path().join(format!("kept-for-7-{}", u64::MAX));
+        fs::write(&path, fs::read(&path).unwrap().split_last().unwrap().1).unwrap();
+        let mut kept = start(&folder, None);
+        kept.add(RUN, &[event(3)]).unwrap();
+        assert_eq!(kept.take(RUN).unwrap(), [event(1), event(3)]);
+    }
+
+    #[test]
+    fn a_file_is_bounded_in_length_and_by_keep_days_and_repeats_push_nothing_out() {
+        let folder = Scratch::new();
+        let len = || fs::read_dir(folder.path()).unwrap().next().unwrap().unwrap().metadata().unwrap().len();
+        let mut kept = start(&folder, None);
+        kept.add(RUN, &[event(1)]).unwrap();
+        kept.add(RUN, &vec![event(2); 2 * KEPT]).unwrap();
+        kept.add(RUN, &[event(3)]).unwrap();
+        assert_eq!((kept.take(RUN).unwrap(), len()), ([1, 2, 3].map(event).into(), 3 * 64));
+        start(&folder, Some(1)).runs().unwrap();
+        assert_eq!(len(), 0);
+    }
+}
