@@ -24,3 +24,6 @@ One more key in etcd, and one more field in a request for flows (`FORMAT` 11). I
 Read for a restored or wiped etcd, a stale note, and a later policy that arrives meanwhile: none ends a flow by other rules than were meant.
 One gap was found, by reading. The last step of `keel apply`, which releases addresses, read the policy anew and cleared the note, so it lost the debt of another run that had come in between and was then cut short.
 It now takes that debt over. The window is a few milliseconds, and no test stages it. The new lab test waits for conditions, and its nodes have 30 s of the 60 that it allows.
+
+That step now has a test, `commands::apply::tests::the_release_of_an_address_takes_over_a_rejudge_that_is_not_known_to_be_finished`. It was seen to fail with the debt dropped. It tests what the step stores, and does not stage the race.
+The wiped etcd has since been mended: [apply-rejudge-lost-with-etcd](apply-rejudge-lost-with-etcd.md).

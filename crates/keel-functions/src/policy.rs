@@ -15,6 +15,10 @@ use crate::{AddressRange, Bypass, FirewallSettings, FlowSettings, Settings, Subs
 pub struct Policy {
     /// Zero for what a node has from its own file.
     pub version: u64,
+    /// Whether the flows that it forbids are to be ended. It is part of the policy so that whoever has that knows, even if
+    /// etcd is wiped.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub rejudge: bool,
     pub(crate) subscribers: Subscribers,
     #[serde(default)]
     pub(crate) flows: Flows,
@@ -70,6 +74,7 @@ impl Policy {
     pub(crate) fn of(Settings { subscribers, flows, timeouts, nat, firewall, .. }: &Settings) -> Self {
         Self {
             version: 0,
+            rejudge: false,
             subscribers: Subscribers {
                 prefixes: subscribers.prefixes.clone(),
                 flow_limit: subscribers.flow_limit,
@@ -104,7 +109,7 @@ impl Policy {
 
     /// `settings`, with this in place of its own policy.
     pub(crate) fn put_over(&self, mut settings: Settings) -> Settings {
-        let Self { version: _, subscribers, flows, timeouts, nat, firewall } = self.clone();
+        let Self { version: _, rejudge: _, subscribers, flows, timeouts, nat, firewall } = self.clone();
         let (Subscribers { prefixes, flow_limit, closed_limit, new_flows_per_s }, max) =
             (subscribers, settings.subscribers.max);
         settings.subscribers =

@@ -270,3 +270,26 @@ fn a_rejudge_that_was_cut_short_is_finished_by_any_later_apply_or_else_by_the_no
     expect_blocked(&news.server, news.external, &news.client)?;
     web.expect_alive()
 }
+
+#[test]
+fn a_rejudge_that_was_cut_short_is_finished_although_etcd_is_wiped() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let [mail, web] = [25, 80].map(|port| UdpFlow::open(&lab, subscriber(1, port), server(1, port)));
+    let (mail, web, node) = (mail?, web?, lab.cluster().node_namespace(3));
+    let file = lab.changed_config(0, &[NO_MAIL], "wanted.toml")?.display().to_string();
+    // No node can finish it either, for as long as n3 cannot be asked.
+    Table::new(&node, "chain input { type filter hook input priority 0; tcp dport 7400 drop; }")?;
+    let error = lab.keel(&["apply", "--yes", "--rejudge", &file]).expect_err("n3 does not answer");
+    assert!(error.to_string().contains("no flow was ended"), "{error}");
+    lab.cluster().wipe_etcd()?;
+    Table::remove(&node)?;
+    wait::until("etcd to be mended", || lab.keel(&["restore-map"]))?;
+
+    wait::until("the nodes to finish", || {
+        let note = lab.cluster().get_from_etcd("applied")?;
+        ensure!(note.contains("false"), "etcd has {note}");
+        Ok(())
+    })?;
+    expect_blocked(&mail.server, mail.external, &mail.client)?;
+    web.expect_alive()
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use keel_etcd::Charter;
+use keel_etcd::{Applied, Charter};
 use keel_functions::{Plan, Policy};
 
 const POOL: &str = "nat.pool";
@@ -47,8 +47,13 @@ pub(crate) fn text(policy: &Policy) -> String {
 /// A file's policy, as it would be stored if that node created the cluster.
 pub(crate) fn founding(file: &Plan) -> Policy {
     let mut policy = file.policy().clone();
-    policy.version = FOUNDING;
+    (policy.version, policy.rejudge) = (FOUNDING, false);
     policy
+}
+
+/// Whether some flows that it is to end may be left. Only etcd's `note` can say that none is, and to look again does no harm.
+pub(crate) fn owes_rejudge(policy: &Policy, note: Option<Applied>) -> bool {
+    policy.rejudge && note != Some(Applied { version: policy.version, owes_rejudge: false })
 }
 
 pub(crate) fn parse(text: &[u8]) -> Result<Policy> {

@@ -2,49 +2,47 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
-use keel_etcd::{Applied, Etcd};
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use anyhow::{Context, Result, ensure};
+use keel_etcd::Etcd;
+use keel_functions::Policy;
+use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use super::survey::Survey;
 use crate::admin::Client;
 use crate::commands::finish_rejudge;
-use crate::config::Config;
+use crate::config::{Config, policy};
 
 /// The command has this long to do it, and then each node in turn. Two at once do no harm, but only share the count.
 const TURN: Duration = Duration::from_secs(30);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// `noted` has what any member of etcd last said.
-pub(super) async fn finish(
-    config: Config,
-    etcd: Etcd,
-    survey: Survey,
-    mut noted: watch::Receiver<Option<Applied>>,
-) {
-    while let Ok(owed) = noted.wait_for(|it| it.is_some_and(|it| it.owes_rejudge)).await.map(|it| *it) {
-        let Some(view) = survey.view().await else {
-            sleep(TURN).await;
-            continue;
-        };
+pub(super) async fn finish(config: Config, etcd: Etcd, survey: Survey) {
+    let (mut version, mut waits_since) = (0, None);
+    loop {
+        sleep(LOOK_EVERY).await;
+        let plan = survey.plan.get();
+        if std::mem::replace(&mut version, plan.policy().version) != version {
+            waits_since = plan.policy().rejudge.then(Instant::now);
+        }
+        let Some(waited) = waits_since.map(|it| it.elapsed()).filter(|it| *it >= TURN) else { continue };
+        let Some(view) = survey.view().await else { continue };
         let before = view.members.iter().filter(|it| it.member < view.me.member && view.hears(it.member));
-        let my_turn = TURN * (1 + before.count() as u32);
-        if timeout(my_turn, noted.wait_for(|it| *it != owed)).await.is_err()
-            && let Err(error) = take_turn(&config, &etcd, &survey).await
-        {
-            warn!("`keel apply --rejudge` is not finished, and will be tried again: {error:#}");
+        if waited >= TURN * (1 + before.count() as u32) {
+            let client = Client::of(&view, config.credentials());
+            let outcome = take_turn(&config, &etcd, &client, plan.policy()).await.inspect_err(|error| {
+                warn!("`keel apply --rejudge` may not be finished, and will be tried again: {error:#}")
+            });
+            waits_since = outcome.is_err().then(Instant::now);
         }
     }
 }
 
-async fn take_turn(config: &Config, etcd: &Etcd, survey: &Survey) -> Result<()> {
-    let (stored, version) = (etcd.read().await?, survey.plan.get().policy().version);
-    if stored.is_confirmed()
-        && stored.applied == Some(Applied { version, owes_rejudge: true })
-        && let Some(view) = survey.view().await
-    {
-        let ended = finish_rejudge(&Client::of(&view, config.credentials()), etcd, config, version).await?;
+async fn take_turn(config: &Config, etcd: &Etcd, client: &Client, policy: &Policy) -> Result<()> {
+    let (stored, version) = (etcd.read().await.with_context(|| config.etcd_unreachable())?, policy.version);
+    ensure!(stored.is_confirmed(), "etcd was restored or wiped");
+    if policy::owes_rejudge(policy, stored.applied) {
+        let ended = finish_rejudge(client, etcd, config, version).await?;
         info!(version, ended, "this node has finished a `keel apply --rejudge`");
     }
     Ok(())

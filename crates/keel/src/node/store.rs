@@ -52,15 +52,14 @@ pub(super) fn follow(config: &Config, etcd: &Etcd, me: &Registration, survey: &S
     let (store, me, Survey { plan, etcd_damage, etcd_members, workers, pulse, .. }) =
         (etcd.clone(), me.clone(), survey.clone());
     let known = Arc::new(Mutex::new(Known::new(&me, survey, strangers)));
-    let (config, (applied, noted)) = (config.clone(), tokio::sync::watch::channel(None));
-    tokio::spawn(super::rejudge::finish(config.clone(), etcd.clone(), survey.clone(), noted));
+    let config = config.clone();
+    tokio::spawn(super::rejudge::finish(config.clone(), etcd.clone(), survey.clone()));
     etcd.follow(move |member, update| {
         let is_believed = !matches!(&update, Update::Whole(_, stored) if !stored.is_confirmed());
         if is_believed && let Update::Whole(_, stored) | Update::Changed(stored) = &update {
             // Before the pulse thread hears of the map, so that no worker serves a shard without this.
             let mut known = known.lock().expect("nothing panics under this lock");
             known.learn(&stored.registrations);
-            stored.applied.inspect(|&note| _ = applied.send_replace(Some(note)));
             if let Some(policy) = &stored.policy {
                 // Every node checks the pool against every node's addresses, so that all decide alike.
                 let nodes: Vec<_> = known.members.iter().cloned().collect();
