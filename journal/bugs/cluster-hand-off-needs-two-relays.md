@@ -24,6 +24,9 @@ A packet for one of its shards that has not failed over by then can make nine ho
 The test of the limit on hops is as strict as it was: it pins the exact count and the one drop. Nine is what six relays need, and fits the four bits that count hops.
 `keel status` now counts the shards of an owner that is too far from a routed node as stalled (`a_shard_whose_owner_is_too_many_relays_from_a_routed_node_is_stalled`). They are still not reached.
 
+A second check took that count out, and its test failed. It also undid the later change, by which an owner whose heartbeats alone are lost is not taken to be too far: `a_shard_that_forwards_is_not_counted_whatever_else_is_wrong` failed.
+Reading found no wrong verdict. The count goes by contact alone, so it does not see a chain that is too long only because a short one is unfit for use.
+
 ## Twelve relays
 A chain may now have twelve relays, which takes all fifteen hops that a packet's four bits can count. `hand_offs_go_along_a_line_of_nine_nodes` was the expected failure and passes unchanged, as does a line of fourteen.
 **That moves the limit and does not remove it.** A line of fifteen, which takes 91 dead links of 105, is the expected failure now. More would need another byte before every handed-off packet, or bits of its epoch.

@@ -31,6 +31,7 @@ it might have carried packets up to 100 ms. A delay of under two heartbeats is n
 ## Independent check
 Clocks that run 2% fast and slow made no path look slow among 4 nodes or 60, where an echo can be older than the limit (`clocks_that_drift_make_no_path_slow`).
 A hold that an unnoticed delay could use up is now refused: it must be four heartbeats, or 200 ms (`a_hold_that_an_unnoticed_delay_could_use_up_is_refused`). So that defect is left only for heartbeats of over 50 ms, and its expected failure has those figures now.
+A second check took that refusal out, and its test failed.
 
 ## Since
 See [hold-of-four-heartbeats](hold-of-four-heartbeats.md) and [stale-after-a-slow-path](stale-after-a-slow-path.md).

@@ -27,3 +27,5 @@ Two bytes for each slot, and a parity for each record that comes, goes or change
 Can a healthy table fail its parity? Every write of a record was read. Each either notes the parity or writes a record that is alike, so it can only if two records that are alike differ in likeness.
 Nothing tested that, and `damage::records_that_are_alike_have_the_same_likeness` now does, both ways, for every bit. It holds. The simulator also fails on any difference that a backup counts.
 Damage that is found while a filling table is indexed is acted on at the next batch, which even an idle shard sends in half a second. Nothing was found, and no existing test was changed.
+
+A damaged owner did not always stop first: see [state-damaged-owner-poisons-backups](state-damaged-owner-poisons-backups.md).

@@ -59,8 +59,9 @@ pub(crate) fn join(state: &mut State<'_>, filtering: Filtering, flow: &Flow) {
 pub(crate) fn leave(state: &mut State<'_>, filtering: Filtering, flow: &Flow) -> Option<(Slot, Flow)> {
     let mut unused = None;
     for sought in records_of(filtering, flow) {
-        let (slot, mut record) = find(state, Side::Inside, &sought).expect("it outlives its flows");
-        record.tally -= 1;
+        // It outlives its flows, unless bad memory has changed its count. The backups have that count too, and would each stop in turn.
+        let Some((slot, mut record)) = find(state, Side::Inside, &sought) else { continue };
+        record.tally = record.tally.saturating_sub(1);
         match record.class() {
             _ if record.tally > 0 => state.update(slot, &record),
             Class::Mapping => unused = Some((slot, record)),

@@ -49,11 +49,17 @@ impl Fill {
     /// two nodes too, so this is called for every record that is read.
     #[inline(always)]
     pub fn send_once<R: Record>(&mut self, slot: Slot, record: &R) -> bool {
-        let missing = self.sent.as_ref().is_some_and(|sent| !sent.get(slot.index()));
+        let missing = self.lacks(slot);
         if missing {
             self.send(slot, record);
         }
         missing
+    }
+
+    /// Whether a backup may be without this slot's record.
+    #[inline(always)]
+    pub fn lacks(&self, slot: Slot) -> bool {
+        self.sent.as_ref().is_some_and(|sent| !sent.get(slot.index()))
     }
 
     /// Notes that the backups get this slot's record from the log itself.

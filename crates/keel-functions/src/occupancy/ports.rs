@@ -126,16 +126,24 @@ impl Ports {
         let first = address * self.ports + usize::from(block) * self.block_size;
         self.prefetch_block(address, protocol, block);
         let held = self.blocks[self.blocks_of(address)][usize::from(block)].held[space];
-        let mut skip = random.random_range(0..self.block_size as u32 - u32::from(held));
-        // The last word may run on into the next block, but the search ends before it gets there.
-        for word in first / WORD..(first + self.block_size).div_ceil(WORD) {
-            let free = !self.taken[space][word] & u64::MAX << first.saturating_sub(word * WORD);
-            if skip < free.count_ones() {
-                return (self.first_port + word * WORD + nth_bit(free, skip) - address * self.ports) as u16;
+        let (end, vacancies) = (first + self.block_size, self.block_size as u32 - u32::from(held));
+        let (skip, mut seen, mut drawn) = (random.random_range(0..vacancies), 0, 0);
+        for word in first / WORD..end.div_ceil(WORD) {
+            let (before, beyond) =
+                (first.saturating_sub(word * WORD), ((word + 1) * WORD).saturating_sub(end));
+            let free = !self.taken[space][word] & u64::MAX << before & u64::MAX >> beyond;
+            if (seen..seen + free.count_ones()).contains(&skip) {
+                drawn = word * WORD + nth_bit(free, skip - seen);
             }
-            skip -= free.count_ones();
+            seen += free.count_ones();
         }
-        unreachable!("block {block} of address {address} has more ports taken than the {held} it counts");
+        // Invariant: the bits agree with the count. A bit that bad memory has cleared would have a port given out twice,
+        // and that would stop each backup in turn, and never this node.
+        invariant!(
+            seen == vacancies,
+            "block {block} of address {address} has not the {held} ports taken that it counts"
+        );
+        (self.first_port + drawn - address * self.ports) as u16
     }
 
     /// Prefetches what drawing a port from a block reads.
@@ -224,5 +232,49 @@ impl Ports {
 
     fn blocks_of(&self, address: usize) -> Range<usize> {
         address * self.blocks_per_address..(address + 1) * self.blocks_per_address
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+
+    /// An owner and its backup have one subscriber, with the first of a block's two ports. The owner's memory is damaged,
+    /// and it gives out another port, unless it stops.
+    fn open_another_after(damage: impl Fn(&mut Ports, &mut Holding)) {
+        let [(mut owner, mut holding), (mut backup, mut its_holding)] = [(); 2].map(|()| {
+            let (mut ports, mut holding) = (Ports::new(2, 0, 65_532, 2), Holding::new_zeroed());
+            ports.take(&mut holding, 0, Protocol::Udp, 65_532);
+            (ports, holding)
+        });
+        damage(&mut owner, &mut holding);
+        let open = || {
+            let (address, block) = (holding.address(), holding.block_with_room(Protocol::Udp).unwrap());
+            let draws = (0..16)
+                .map(|seed| owner.draw_port(address, block, Protocol::Udp, &mut StdRng::seed_from_u64(seed)));
+            let port = draws.min().unwrap();
+            owner.take(&mut holding, address, Protocol::Udp, port);
+            (address, port)
+        };
+        if let Ok((address, port)) = catch_unwind(AssertUnwindSafe(open)) {
+            let follow = || backup.take(&mut its_holding, address, Protocol::Udp, port);
+            assert!(catch_unwind(AssertUnwindSafe(follow)).is_ok(), "the backup stops, and not the owner");
+        }
+    }
+
+    #[test]
+    fn a_port_that_an_owners_memory_has_freed_stops_no_backup() {
+        open_another_after(|ports, _| ports.taken[space_of(Protocol::Udp)][0] ^= 1);
+    }
+
+    #[test]
+    #[should_panic = "the backup stops, and not the owner"]
+    fn open_bug_a_subscriber_that_an_owners_memory_has_moved_stops_no_backup() {
+        open_another_after(|_, holding| holding.address ^= 1);
     }
 }

@@ -1,5 +1,7 @@
-//! Bad memory in a backup's table costs that table, and not the node.
+//! Bad memory in a backup's table costs that table, and not the node. In an owner's it stops that node, and no other.
 
+use std::net::SocketAddrV4;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use keel_functions::Flow;
@@ -51,6 +53,70 @@ fn a_backup_without_its_table_lets_nothing_leave_until_it_is_being_filled_again(
     rig.pair.begin_epoch();
     rig.pair.take_over();
     assert_eq!(rig.inbound(&udp(SERVER, kept)), Ok(subscriber(1, 1000)));
+}
+
+/// Fails with the step at which a second node has stopped, or one that was not the damaged owner.
+fn outlive_damaged_owner(mapping: &str, slot: Slot, bit: usize, refills: bool) -> Result<(), &'static str> {
+    let settings = "flows.max = 64\nsubscribers.max = 16\nnat.port_rest_s = 1\nlog.directory = 'unused'";
+    let pool = "nat.pool = ['198.18.0.0/31']\nnat.first_port = 65280";
+    let mut rig = Rig::sharded(2, &format!("{settings}\n{pool}\nnat.mapping = '{mapping}'"));
+    let plan = rig.pair.owner().function().plan().clone();
+    let host = (1..).find(|&host| plan.shard_of_subscriber(*subscriber(host, 0).ip()) == SHARD).unwrap();
+    let [one, two, three] = [1000, 1001, 1002].map(|port| subscriber(host, port));
+    let udp_end = rig.open(one).unwrap();
+    rig.inbound(&udp(SERVER, udp_end)).unwrap();
+    for port in [1, 2] {
+        rig.outbound(&udp(one, SocketAddrV4::new(*SERVER.ip(), port))).unwrap();
+    }
+    let tcp_end = rig.outbound(&Tcp::syn(0).between(two, SERVER)).unwrap();
+    rig.inbound(&Tcp::syn(0).ack(1).between(SERVER, tcp_end)).unwrap();
+    rig.pair.owner_mut().flip_bit(SHARD, slot, bit);
+
+    let mut has_stopped = false;
+    let mut step = |name, step: &dyn Fn(&mut Rig)| {
+        if catch_unwind(AssertUnwindSafe(|| step(&mut rig))).is_ok() {
+            return Ok(());
+        }
+        let go_on = || {
+            !std::mem::replace(&mut has_stopped, true) && rig.pair.take_over_from_panic() && {
+                step(&mut rig);
+                true
+            }
+        };
+        catch_unwind(AssertUnwindSafe(go_on)).unwrap_or(false).then_some(()).ok_or(name)
+    };
+    if refills {
+        step("filling", &|rig| rig.pair.refill_backup())?;
+    }
+    step("packets", &|rig| {
+        rig.pair.send(Side::Inside, &udp(one, SERVER));
+        rig.pair.send(Side::Outside, &udp(SERVER, udp_end));
+        rig.pair.send(Side::Inside, &Tcp::rst(1).ack(1).between(two, SERVER));
+        rig.pair.send(Side::Outside, &Tcp::rst(1).ack(1).between(SERVER, tcp_end));
+        rig.pair.send(Side::Inside, &udp(three, SERVER));
+    })?;
+    step("one flow outlives the rest", &|rig| {
+        for seconds in [200, 200, 5] {
+            rig.pair.send(Side::Inside, &udp(one, SERVER));
+            rig.pair.advance(Duration::from_secs(seconds));
+        }
+    })?;
+    step("expiry", &|rig| (0..3).for_each(|_| rig.pair.advance(Duration::from_secs(400))))?;
+    step("a new flow", &|rig| _ = rig.open(one).unwrap())
+}
+
+/// Such a record must not follow the shard: not to a backup that is being filled, and not through the log.
+#[test]
+fn no_flipped_bit_in_an_owners_table_stops_another_node() {
+    // The log's count, a block, an event, a UDP flow and a TCP one; then a mapping and one of its flows.
+    for (mapping, slots) in [("per-flow", &[0, 1, 2, 3, 6][..]), ("endpoint-independent", &[3, 4])] {
+        for (slot, bit) in slots.iter().flat_map(|&slot| (0..BITS).map(move |bit| (Slot(slot), bit))) {
+            for refills in [false, true] {
+                let outcome = outlive_damaged_owner(mapping, slot, bit, refills);
+                assert_eq!(outcome, Ok(()), "bit {bit} of {slot:?}, {mapping}, refills: {refills}");
+            }
+        }
+    }
 }
 
 /// A copy keeps a slot's parity when it writes a record that is alike. Were they to differ, a healthy table would be given up.

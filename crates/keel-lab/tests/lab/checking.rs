@@ -131,8 +131,13 @@ fn damage(pid: u32, flow: &UdpFlow) -> Result<()> {
         [flow.inside, flow.external, flow.remote].map(|end| end.ip().to_bits().to_le_bytes()).concat();
     let memory = File::options().read(true).write(true).open(format!("/proc/{pid}/mem"))?;
     let mut damaged = 0;
-    for line in fs::read_to_string(format!("/proc/{pid}/maps"))?.lines() {
-        // Tables are in writable mappings that have no name.
+    let mappings = fs::read_to_string(format!("/proc/{pid}/smaps"))?;
+    let heads =
+        mappings.lines().filter(|line| line.split(' ').next().is_some_and(|range| range.contains('-')));
+    let flags = mappings.lines().filter(|line| line.starts_with("VmFlags:"));
+    // Tables are in writable mappings that have no name, and ask for huge pages. A stack does not ask. It may have what is left
+    // of a copy of the record, with a pointer in place of the counter.
+    for (line, _) in heads.zip(flags).filter(|(_, flags)| flags.contains(" hg")) {
         let [range, "rw-p", _, _, "0"] = line.split_whitespace().collect::<Vec<_>>()[..] else { continue };
         let (start, end) = range.split_once('-').context("no range")?;
         let (start, end) = (u64::from_str_radix(start, 16)?, u64::from_str_radix(end, 16)?);

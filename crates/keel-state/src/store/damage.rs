@@ -3,9 +3,12 @@
 //! The indexes and the derived state must see each record go as it came. Shown another, they would stop the node, with
 //! all its other shards. So each slot has a parity of its record's [likeness](Record::likeness), and a copy that follows
 //! the log checks that first. Damage to the other bits can stop nothing, and is left to the digests.
+//!
+//! An owner checks it before it acts on those bits or sends them. A backup would take them for right, and they would then
+//! stop one node after another, wherever the shard went.
 
 use super::Store;
-use crate::{Derived, Record, Slot};
+use crate::{Derived, Record, Slot, invariant};
 
 /// It is zero only for a vacant slot, and changes with any one byte of the likeness.
 #[inline(always)]
@@ -34,6 +37,15 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
     #[inline(always)]
     pub(super) fn is_intact(&self, slot: Slot) -> bool {
         parity(self.get(slot)) == self.parities[slot.index()]
+    }
+
+    /// Stops an owner whose `record`, as it was read from `slot`, is not what it wrote there. Its backup takes over.
+    #[inline(always)]
+    pub(crate) fn expect_intact(&self, slot: Slot, record: &R) {
+        invariant!(
+            parity(Some(record)) == self.parities[slot.index()],
+            "a record has changed by itself, so this copy is damaged; start the node again, and test its memory"
+        );
     }
 
     #[cold]

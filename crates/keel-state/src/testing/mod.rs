@@ -58,6 +58,8 @@ pub struct Network<F: NetworkFunction> {
     pub down: Vec<usize>,
     /// The time on every engine.
     pub now: Time,
+    /// The engine that has had the last round, and so the one that has stopped if there was a panic.
+    last_run: usize,
 }
 
 /// The member that engine `n` is.
@@ -132,6 +134,7 @@ impl<F: NetworkFunction> Network<F> {
             reports: Vec::new(),
             down: Vec::new(),
             now: Time::default(),
+            last_run: 0,
         }
     }
 
@@ -201,6 +204,7 @@ impl<F: NetworkFunction> Network<F> {
             emitted: &mut self.emitted,
             reports: &mut self.reports,
         };
+        self.last_run = n;
         let engine = &mut self.engines[n];
         engine.tick(self.now);
         input(engine, self.now, &mut port);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Network, first_entry, next_entry};
-use crate::{Engine, Entry, NetworkFunction, Settings, ShardId, Side, Store, Time, Transaction};
+use crate::{Engine, Entry, Epoch, NetworkFunction, Settings, ShardId, Side, Store, Time, Transaction};
 
 /// One owner and one backup of every shard, for tests that care about a network function and not the protocol.
 pub struct Pair<F: NetworkFunction> {
@@ -70,6 +70,29 @@ impl<F: NetworkFunction> Pair<F> {
         let holders = [1, 2].map(|place| self.holder(place));
         self.entry = Entry { past: Vec::new(), ..next_entry(&self.entry, &holders) };
         self.publish();
+    }
+
+    /// After a panic has been caught: whether it was the owner's. If so, that stays down and its backup takes over.
+    pub fn take_over_from_panic(&mut self) -> bool {
+        let is_owners = self.network.last_run == self.holder(0);
+        if is_owners {
+            self.network.down.push(self.holder(0));
+            self.take_over();
+        }
+        is_owners
+    }
+
+    /// The backup is let go, and filled anew from the owner. The third node has a complete copy meanwhile.
+    pub fn refill_backup(&mut self) {
+        let [owner, backup, third] = [0, 1, 2].map(|place| self.holder(place));
+        for holders in
+            [&[owner, backup, third][..], &[owner, third], &[owner, third, backup], &[owner, backup]]
+        {
+            // The holders' places follow from the epoch, and come round again after three.
+            let epoch = Epoch(self.entry.epoch.0 + 3);
+            self.entry = Entry { epoch, past: Vec::new(), ..next_entry(&self.entry, holders) };
+            self.publish();
+        }
     }
 
     /// The time on every engine.
