@@ -110,6 +110,8 @@ struct Queue {
     trains: VecDeque<(Time, Vec<u8>)>,
     /// If so, the wire has had a backlog since then, of which an I/O thread has brought nothing.
     wire_unread_from: Option<Time>,
+    /// Whether what the flooder would send comes from all the others instead.
+    is_spread: bool,
 }
 
 impl Queue {
@@ -146,7 +148,7 @@ impl Queue {
             let mut add =
                 |subscriber| train.extend([&self.head, [subscriber, sent_at.as_nanos()].as_bytes()].concat());
             while flooder_sends_every * flood < elapsed {
-                add(FLOODER);
+                add(if self.is_spread { u64::from(flood) % OTHERS } else { FLOODER });
                 flood += 1;
             }
             while OTHERS_SEND_EVERY * others < elapsed {
@@ -228,7 +230,7 @@ fn owner(way: Way) -> (Worker<Meter>, Queue) {
     let mut head = network.in_flight.pop_back().unwrap().bytes;
     head.truncate(head.len() - size_of::<Packet>());
     meter.clock.set(network.now);
-    let queue = Queue { way, meter, head, trains: VecDeque::new(), wire_unread_from: None };
+    let queue = Queue { way, meter, head, trains: VecDeque::new(), wire_unread_from: None, is_spread: false };
     (Worker::new(network.engines.remove(0), 100 * MS, network.now), queue)
 }
 
@@ -353,6 +355,42 @@ fn a_worker_that_keeps_up_in_long_rounds_is_not_overloaded() {
     }
 }
 
+/// It is nine tenths busy, and its rounds settle at 13 to 28 ms.
+#[test]
+fn a_worker_that_keeps_up_in_rounds_of_over_10_ms_is_not_overloaded() {
+    for way in [Way::Sibling, Way::Peer(MS)] {
+        for overhead in [1200, 2000, 2500].map(Duration::from_micros) {
+            let (mut worker, mut queue) = owner(way);
+            queue.is_spread = true;
+            queue.offer(3000 * MS, Duration::from_nanos(2600));
+            run_until_empty(&mut worker, &mut queue, Pace::Overhead(overhead));
+            let dropped = dropped(&worker);
+            assert!(dropped == [0, 0] && !has_been_overloaded(&worker), "{way:?}, {overhead:?}: {dropped:?}");
+        }
+    }
+}
+
+/// No share can help, so it must shed, and soon enough for the rest to be in time.
+#[test]
+fn a_worker_that_all_its_subscribers_overload_sheds_before_its_input_is_stale() {
+    for way in [Way::Sibling, Way::Peer(MS), Way::Peer(MS / 100)] {
+        for nanos in [2200, 1800, 1400, 1000] {
+            let (mut worker, mut queue) = owner(way);
+            queue.is_spread = true;
+            queue.offer(3000 * MS, Duration::from_nanos(nanos));
+            run_until_empty(&mut worker, &mut queue, Pace::Overhead(ROUND_TAKES));
+            let waits = queue.meter.waits.take();
+            let longest = *waits.iter().max().unwrap();
+            // It could process a million and a half.
+            assert!(
+                waits.len() > 1_300_000 && longest < 190 * MS,
+                "{way:?}, {nanos}: {}, {longest:?}",
+                waits.len()
+            );
+        }
+    }
+}
+
 /// As from workers that catch up after a failover. It comes on top of a load of four fifths, and takes a while to work off.
 #[test]
 fn a_burst_of_hand_offs_is_no_overload() {
@@ -379,8 +417,7 @@ fn a_burst_of_hand_offs_is_no_overload() {
 
 /// The same, but it takes over 200 ms to work off. The backlog shrinks all the while.
 #[test]
-#[should_panic = "a backlog that drains is shed"]
-fn open_bug_a_long_burst_of_hand_offs_is_worked_off_without_loss() {
+fn a_long_burst_of_hand_offs_is_worked_off_without_loss() {
     let (mut worker, mut queue) = owner(Way::Peer(MS));
     let flooder_sends_every = Duration::from_micros(3);
     queue.offer(200 * MS, flooder_sends_every);
@@ -409,6 +446,19 @@ fn a_heavy_subscriber_is_let_go_after_a_surge_even_if_rounds_are_long() {
             assert_eq!((dropped(&worker), worker.overloaded_until()), (before, ended), "{way:?}, {pace:?}");
         }
     }
+}
+
+/// Each time that its rounds grow back to their usual length they look like the surge, and so it never tries going without.
+#[test]
+#[should_panic = "it is still cut"]
+fn open_bug_a_heavy_subscriber_is_let_go_after_a_surge_even_if_rounds_last_over_10_ms() {
+    let (mut worker, mut queue) = owner(Way::Sibling);
+    let [_, before, after] = [(1000, 1000), (3000, 2600), (1000, 2600)].map(|(lasts, nanos)| {
+        queue.offer(lasts * MS, Duration::from_nanos(nanos));
+        run_until_empty(&mut worker, &mut queue, Pace::Overhead(2 * MS));
+        dropped(&worker)
+    });
+    assert_eq!(after, before, "it is still cut");
 }
 
 #[test]
