@@ -1,5 +1,6 @@
 //! A worker that is slow keeps its node's shards, and one that has hung loses them.
 
+use keel_cluster::Readiness;
 use rand::prelude::*;
 use rayon::prelude::*;
 
@@ -76,6 +77,28 @@ fn a_node_with_a_hung_worker_is_given_up_in_250_ms_and_a_heartbeat() {
         world.run_for(SECOND / 2)?;
         assert_ne!(before, world.etcd.contents.entries);
         assert!(world.etcd.contents.entries.iter().flatten().all(|entry| !entry.is_holder(hung)));
+        world.end_and_recover()
+    });
+}
+
+#[test]
+fn a_hung_worker_is_noticed_without_waiting_for_a_heartbeat_and_replaced_within_300_ms() {
+    check(|world| {
+        world.network.make_punctual(MILLISECOND / 10);
+        let delay = world.random.random_range(0..10 * MILLISECOND);
+        world.run_for(delay)?;
+        let process = world.nodes[0].process.as_mut().expect("it has started");
+        process.workers[0].thread.paused = world.now..world.now + SECOND;
+        let hung = process.member;
+        world.timeline.note_delay(SECOND);
+        world.run_for(251 * MILLISECOND)?;
+        assert_eq!(world.process(hung).map(|it| it.control.readiness()), Some(Readiness::Withdrawn));
+        world.run_for(49 * MILLISECOND)?;
+        for other in world.nodes[1..].iter().flat_map(|node| &node.process) {
+            let mut entries = other.control.map().iter().flat_map(|(_, entry)| entry);
+            assert!(entries.all(|entry| !entry.is_holder(hung)), "{:?} has yet to replace it", other.member);
+        }
+        world.run_for(SECOND / 2)?;
         world.end_and_recover()
     });
 }

@@ -81,7 +81,8 @@ impl World {
             self.running(member).asked_etcd_at = true_now + RECONNECT;
             self.ask_etcd(Request::Follow(member, now));
         }
-        let deadline = self.running(member).control.deadline();
+        let process = self.running(member);
+        let deadline = process.control.deadline().min(process.watchdog.deadline());
         self.wake_at(member, None, deadline);
     }
 
