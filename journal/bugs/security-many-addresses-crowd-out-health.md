@@ -17,3 +17,5 @@ Each page is made at most every 30 ms, which is 100 a second in all, as before. 
 
 ## Independent check
 By reading: a client that goes while its page is made leaves no stale answer, and still spends the turn. Nothing was found. The flood from many addresses was not repeated.
+
+The limit of 1,280 has since been lifted: [security-fast-flood-crowds-out-health](security-fast-flood-crowds-out-health.md).

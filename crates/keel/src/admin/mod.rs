@@ -27,6 +27,6 @@ pub(crate) use self::outlook::{Copies, Outlook};
 pub use self::queue::Queue;
 pub(crate) use self::recall::{Recall, Repairs, addresses_to_ask};
 pub(crate) use self::rollout::{Lag, Rollout};
-pub(crate) use self::server::{Lobby, Responder, serve};
+pub(crate) use self::server::{Lobby, Responder, Seat, serve};
 pub use self::stalls::{Stall, Stalls};
 pub use self::summary::{ClusterStatus, NodeSummary, ShardSummary, Summary};

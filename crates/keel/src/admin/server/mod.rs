@@ -11,7 +11,7 @@ use keel_seal::KeyRing;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
-pub(crate) use self::lobby::Lobby;
+pub(crate) use self::lobby::{Lobby, Seat};
 use self::places::{Place, Places};
 use super::connection::{Connection, Fault, Identity};
 use super::messages::{Request, Response};
