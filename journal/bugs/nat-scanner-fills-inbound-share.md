@@ -27,4 +27,4 @@ Behind one busy remote address, the last eighth of the share admits only one flo
 
 ## Independent check
 The changed test demands the same 50, and now the very first 50. The simulator's judge excuses just the refusals of the new rule.
-That no refusal can tell a scanner from a peer holds only for a stranger. A peer at an address that the subscriber has a flow to, as in the expected failure, could be preferred. That needs a count of every flow by subscriber and remote address, and was not built.
+That no refusal can tell a scanner from a peer holds only for a stranger. A peer at an address that the subscriber has a flow to, as in the expected failure, could be preferred. That needs a count of every flow by subscriber and remote address, and was not built. A cheaper way since has been: [nat-scan-from-many-addresses](nat-scan-from-many-addresses.md).

@@ -59,3 +59,16 @@ Changed tests:
 
 The changed tests stand. The old quota test sent just what `trickles_that_fill_a_subscribers_quota_go_on` sends, and demanded the opposite. The extra round in `inbound::` is the timeout that a packet is promised.
 `misses::tests` has its old bounds. The simulator's judges only lost excuses, but none of its traffic now sweeps, so only `refresh::` holds the defence.
+
+## Ending a flow only when its block is needed
+This was looked at again, and does not keep the streams of the two corners.
+
+A block cannot change hands at the moment of need. Its ports must first rest for `nat.port_rest_s`, two minutes by default, and a sweep can keep every port of it. So take an address whose blocks are all kept by suspects, and nobody asking for one.
+In one history they are streams, and nobody ever asks. In the other they are a sweep's, and 40 subscribers ask a minute later. To serve those, the flows must have ended a minute ago, when the histories were still the same.
+To end them at the first refusal would let a sweep refuse every newcomer for two minutes, again and again. To give the ports out unrested would break the third promise.
+
+The nearest rule was tried: a suspect fails only while nothing at all is free. Both `open_bug_trickles_*` tests still failed, and the sweep won in three others, refusing subscribers: `a_sweep_leaves_room_for_everybody`, `a_sweep_leaves_a_subscriber_its_quota`
+and `a_sweep_of_a_crowded_address`. It was not kept.
+
+## In the simulator
+`faults::sweep` has since put a sweep back, through crashes of one owner after another: see [nat-sweep-widens-by-fifteen-ports](nat-sweep-widens-by-fifteen-ports.md).

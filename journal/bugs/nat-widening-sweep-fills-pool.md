@@ -12,6 +12,7 @@ A blind sweep has to send to a port before the flow opens there. So at its first
 It then counts as no stream. Misses are kept for one generation more, since that review can come two timeouts after the miss.
 
 **Still weak:** a sweep that never has 16 ports outstanding gains them 15 at a time. It must wait until each few are caught, which it cannot see. And a takeover forgets the misses, so flows that await their first review are not marked.
+Both have since been mended: [nat-sweep-widens-by-fifteen-ports](nat-sweep-widens-by-fifteen-ports.md).
 
 ## Test
 `refresh::a_sweep_that_widens_slowly_keeps_no_more_than_one_that_does_not`. The sweep keeps 128 blocks without the fix, and 81 with it, which is the two thirds that any sweep may have.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use keel_packet::{Headers, Protocol};
 use keel_state::{Record, Side, Slot};
+use zerocopy::transmute;
 
 use crate::flow::{Class, index_for};
 use crate::{Filtering, Flow, State};
@@ -42,12 +43,36 @@ pub(crate) fn inviter(
         .map(|(_, record)| record.inside())
 }
 
+/// The last different addresses that an endpoint has opened flows to, the latest first. A mapping has them where a flow has
+/// its connection.
+type Called = [u32; 6];
+
+/// Whether `remote` is among those.
+pub(crate) fn has_called(mapping: &Flow, remote: Ipv4Addr) -> bool {
+    let called: Called = transmute!(mapping.tcp);
+    !remote.is_unspecified() && called.contains(&remote.to_bits())
+}
+
+fn note_call(mapping: &mut Flow, remote: Ipv4Addr) {
+    let mut called: Called = transmute!(mapping.tcp);
+    let displaced = called.iter().position(|&it| it == remote.to_bits()).unwrap_or(called.len() - 1);
+    called[..=displaced].rotate_right(1);
+    called[0] = remote.to_bits();
+    mapping.tcp = transmute!(called);
+}
+
 /// Counts a new flow.
 pub(crate) fn join(state: &mut State<'_>, filtering: Filtering, flow: &Flow) {
     for mut fresh in records_of(filtering, flow) {
         let found = find(state, Side::Inside, &fresh);
         fresh.tally = found.map_or(0, |(_, record)| record.tally) + 1;
         fresh.deadline = state.now().after(KEEP);
+        if filtering == Filtering::EndpointIndependent {
+            fresh.tcp = found.map_or(fresh, |(_, record)| record).tcp;
+            if flow.opener() == Side::Inside {
+                note_call(&mut fresh, *flow.remote().ip());
+            }
+        }
         match found {
             Some((slot, _)) => state.update(slot, &fresh),
             None => _ = state.insert(&fresh).expect("the caller has checked for room"),

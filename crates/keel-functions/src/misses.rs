@@ -55,12 +55,18 @@ impl Misses {
         }
     }
 
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// How many different ends it has lately missed.
     pub fn count(&self, period: Period, end: FarEnd) -> usize {
         self.targets(period, end, RECENT).map(BTreeSet::len).sum()
     }
 
     /// Whether it has missed `target`, as one of `fewest` ends or more. That is remembered for two timeouts at least.
+    #[inline(never)]
     pub fn has_guessed(&self, period: Period, end: FarEnd, target: SocketAddrV4, fewest: usize) -> bool {
         let targets = || self.targets(period, end, KEPT);
         targets().any(|it| it.contains(&target)) && targets().map(BTreeSet::len).sum::<usize>() >= fewest

@@ -41,6 +41,11 @@ impl Reserve {
         2 * free > self.size
     }
 
+    /// Whether no more than an eighth of it is.
+    pub fn is_nearly_gone(self, free: usize) -> bool {
+        PART * free <= self.size
+    }
+
     /// Whether a subscriber who has `held` may have one more.
     #[inline]
     pub fn admits(self, held: usize, free: usize) -> bool {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use keel_functions::{Flow, Occupancy, Plan, Protocol};
+use keel_functions::{Filtering, Flow, Occupancy, Plan, Protocol};
 use keel_state::{Side, Slot, Store};
 
 /// A table with fewer vacancies may have no room for all the records that a new flow brings.
@@ -69,6 +69,7 @@ pub fn inbound_has_its_share(
     protocol: Protocol,
     [external, remote]: [SocketAddrV4; 2],
     plan: &Plan,
+    filtering: Filtering,
 ) -> bool {
     let block_of = |end: SocketAddrV4| Some((*end.ip(), plan.block_around(end.port())?));
     let is_translated = plan.shard_of_external(*external.ip()).is_some();
@@ -81,8 +82,10 @@ pub fn inbound_has_its_share(
     let from_remote: Vec<_> = inbound.iter().filter(|it| it.remote().ip() == remote.ip()).collect();
     let (free, is_first) =
         (share.saturating_sub(inbound.len()), from_remote.iter().all(|it| *it.inside().ip() != subscriber));
-    let of_table =
-        is_kept_from(held.max(from_remote.len()), share, free) && !(is_first && 2 * free > share / 8);
+    // This is kept for addresses that the mapping has lately called, which the flows that are left do not show.
+    let is_left_to_called = filtering == Filtering::EndpointIndependent && 8 * free <= share / 8;
+    let of_table = is_left_to_called
+        || is_kept_from(held.max(from_remote.len()), share, free) && !(is_first && 2 * free > share / 8);
 
     let known: BTreeSet<_> =
         records.iter().filter(|it| is_a_subscribers(it)).map(|it| *it.inside().ip()).collect();
@@ -116,9 +119,9 @@ pub fn inbound_has_its_share(
 
 /// Whether a packet from outside may leave the deadline of `flow` alone. `records` are all those of the shard.
 ///
-/// Never if the subscriber opened the flow, since no traffic here sweeps. Otherwise flows from outside must have their
-/// share of the entries or blocks, and for a datagram those must be short.
-pub fn may_withhold_refresh(records: &[Flow], flow: &Flow, plan: &Plan) -> bool {
+/// If the subscriber opened the flow, it must have been caught by a sweep, which `is_swept` says, and blocks must be short.
+/// Otherwise flows from outside must have their share of the entries or blocks, and for a datagram those must be short.
+pub fn may_withhold_refresh(records: &[Flow], flow: &Flow, is_swept: bool, plan: &Plan) -> bool {
     let (subscriber, external, is_tcp) =
         (*flow.inside().ip(), flow.external(), flow.protocol() == Protocol::Tcp);
     let is_rival = |it: &Flow| {
@@ -152,5 +155,10 @@ pub fn may_withhold_refresh(records: &[Flow], flow: &Flow, plan: &Plan) -> bool 
             blocks(&Flow::holds_port),
             (65_536 - first) / (last - first + 1),
         );
-    flow.opener() == Side::Outside && (of_entries || of_blocks)
+    match flow.opener() {
+        Side::Outside => of_entries || of_blocks,
+        Side::Inside => {
+            is_swept && 3 * blocks(&Flow::holds_port) > 2 * ((65_536 - first) / (last - first + 1))
+        }
+    }
 }

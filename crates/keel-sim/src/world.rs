@@ -75,6 +75,10 @@ impl World {
     pub fn new(seed: u64, overrides: Overrides, traffic: Traffic) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let setup = Setup::draw(&mut random, overrides, traffic);
+        Self::with_setup(random, setup)
+    }
+
+    pub fn with_setup(mut random: SmallRng, setup: Setup) -> Self {
         Self {
             now: 0,
             nodes: (0..setup.nodes).map(|_| Node::new(&mut random)).collect(),
@@ -88,7 +92,7 @@ impl World {
             judge: Judge::new(&setup),
             mixed: setup
                 .features
-                .filter(|_| traffic == Traffic::Mixed)
+                .filter(|_| setup.traffic == Traffic::Mixed)
                 .map(|features| Mixed::new(&setup, features)),
             bulk: setup.bulk.map(|dimensions| Bulk::new(&setup, dimensions)),
             coverage: Coverage::default(),

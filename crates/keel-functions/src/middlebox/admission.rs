@@ -12,7 +12,7 @@ use super::Middlebox;
 use crate::occupancy::FlowCounts;
 use crate::rate_limiter::Metered;
 use crate::reserve::Reserve;
-use crate::{DropReason, Flow, Occupancy, State, former, mapping};
+use crate::{DropReason, Filtering, Flow, Occupancy, State, former, mapping};
 
 impl Middlebox {
     /// Rules that are known to have been replaced let nothing new through. The sender is not told, so that it tries again.
@@ -22,7 +22,7 @@ impl Middlebox {
     }
 
     /// Whether `subscriber` may have the flow that a packet from `side` opens, in place of an `ended` one with the same
-    /// ends if there is one. Returns what to charge to its rate once the flow has opened.
+    /// ends if there is one. An outsider [`is_called`](Self::is_called) or not. Returns what to charge to its rate once the flow has opened.
     #[inline]
     pub(super) fn check_room(
         &self,
@@ -31,6 +31,7 @@ impl Middlebox {
         headers: &Headers,
         subscriber: Ipv4Addr,
         ended: Option<&Flow>,
+        is_called: bool,
     ) -> Result<Option<Metered>, DropReason> {
         let occupancy = state.derived();
         let (own, records) = occupancy.own_flows_and_records(subscriber);
@@ -51,8 +52,8 @@ impl Middlebox {
             if ended.is_none() && state.vacancies() == 0 {
                 return Err(DropReason::TableFull);
             }
-            let has_room =
-                replaced.is_some() || self.inbound_has_room(state, *headers.source.ip(), subscriber);
+            let has_room = replaced.is_some()
+                || self.inbound_has_room(state, *headers.source.ip(), subscriber, is_called);
             return if has_room { Ok(None) } else { Err(DropReason::InboundShare) };
         }
         self.check_quota(own, limits.live_flows, headers, replaced)?;
@@ -89,7 +90,7 @@ impl Middlebox {
             _ if slot.is_some() => Ok((place, slot)),
             _ if state.vacancies() == 0 => Err(DropReason::TableFull),
             Side::Inside if !self.table_has_room(state, subscriber, records) => Err(DropReason::TableFull),
-            Side::Outside if !self.inbound_has_room(state, *flow.remote().ip(), subscriber) => {
+            Side::Outside if !self.inbound_has_room(state, *flow.remote().ip(), subscriber, false) => {
                 Err(DropReason::InboundShare)
             }
             _ => Ok((place, None)),
@@ -136,14 +137,39 @@ impl Middlebox {
     /// The reserve is for flows between a subscriber and a remote address that both have few. So a flood at some subscribers
     /// leaves the others reachable, and a flood from some addresses leaves room for the others. Half of it may also go to
     /// the first flow between any two, or else a flood at every subscriber would keep everybody out.
+    ///
+    /// Strangers with many addresses can take all that. So where they are let in, the very end is for those who were called.
     #[inline(never)]
-    fn inbound_has_room(&self, state: &State<'_>, remote: Ipv4Addr, subscriber: Ipv4Addr) -> bool {
+    fn inbound_has_room(
+        &self,
+        state: &State<'_>,
+        remote: Ipv4Addr,
+        subscriber: Ipv4Addr,
+        is_called: bool,
+    ) -> bool {
         let (occupancy, limit) = (state.derived(), self.inbound_limit(state));
         let (inbound, visitors) = (occupancy.inbound(), occupancy.visitors());
         let (reserve, free) = (Reserve::new(limit, 0.0), limit.saturating_sub(occupancy.inbound_records()));
-        let held = visitors.flows_of(remote).max(inbound.of(subscriber).total() as usize);
+        if !is_called && self.lets_strangers_in() && reserve.is_nearly_gone(free) {
+            return false;
+        }
+        let of_subscriber = if is_called { 0 } else { inbound.of(subscriber).total() as usize };
+        let held = visitors.flows_of(remote).max(of_subscriber);
         reserve.admits(held, free)
             || reserve.is_mostly_free(free) && !visitors.has_reached(remote, subscriber)
+    }
+
+    fn lets_strangers_in(&self) -> bool {
+        self.plan.nat.as_ref().is_some_and(|nat| nat.filtering == Filtering::EndpointIndependent)
+    }
+
+    /// Whether a packet from outside comes from an address that the mapping of `inside` has lately opened a flow to.
+    #[inline(never)]
+    pub(super) fn is_called(&self, state: &mut State<'_>, headers: &Headers, inside: SocketAddrV4) -> bool {
+        self.lets_strangers_in()
+            && headers.destination != inside
+            && mapping::of(state, headers.protocol(), inside)
+                .is_some_and(|(_, mapping)| mapping::has_called(&mapping, *headers.source.ip()))
     }
 
     /// Each of a subscriber's flows from outside may keep another of its ports, and `nat.block_limit` may allow it few.

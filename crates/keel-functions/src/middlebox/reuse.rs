@@ -51,7 +51,7 @@ impl Middlebox {
                     return Ok(Sequel::Opens);
                 }
                 if flow.is_closed() {
-                    self.check_room(state, side, headers, *flow.inside().ip(), Some(flow))?;
+                    self.check_room(state, side, headers, *flow.inside().ip(), Some(flow), false)?;
                 }
                 Ok(Sequel::GoesOn)
             }
@@ -142,7 +142,7 @@ impl Middlebox {
         if !self.may_inherit(state, opener, &syn, old) {
             return Err(DropReason::NoFlow);
         }
-        let metered = self.check_room(state, opener, &syn, *old.inside().ip(), Some(old))?;
+        let metered = self.check_room(state, opener, &syn, *old.inside().ip(), Some(old), false)?;
         if opener == Side::Outside && !self.inbound_may_reach(state, &syn, old.inside()) {
             return Err(DropReason::InboundShare);
         }

@@ -352,13 +352,38 @@ fn one_address_that_opens_few_flows_to_each_of_many_subscribers_leaves_room_for_
     (390..400).for_each(|n| assert!(rig.inbound(&udp(stranger(n), ends[n as usize])).is_ok(), "peer {n}"));
 }
 
-/// Its first packets are those of as many peers.
 #[test]
-#[should_panic = "a peer is kept out"]
-fn open_bug_a_scan_from_many_addresses_fills_the_tables_share_for_flows_from_outside() {
+fn a_scan_from_many_addresses_leaves_room_for_a_peer_that_was_called() {
     let (mut rig, ends) = reachable(20);
     (0..1000).for_each(|n| _ = rig.inbound(&udp(stranger(n), ends[n as usize % 20])));
     assert!(rig.inbound(&udp(with_port(SERVER, 9), ends[0])).is_ok(), "a peer is kept out");
+}
+
+#[test]
+fn a_scan_of_every_subscriber_leaves_room_for_the_last_six_addresses_that_a_mapping_called() {
+    let mut rig = Rig::new(&format!("{}flows.max = 4000", OPEN.replace("64256", "1024")));
+    let ends: Vec<_> = (0..800).map(|n| rig.open(subscriber(n, 1)).unwrap()).collect();
+    let peers = [0, 1, 2, 3, 4, 5, 6].map(|n| stranger(5000 + n));
+    for n in [0, 1, 2, 3, 4, 5, 0, 6] {
+        let from_other_port = with_port(peers[n], 100 + rig.live_flows() as u16);
+        assert_eq!(rig.outbound(&udp(subscriber(0, 1), from_other_port)), Ok(ends[0]));
+    }
+    (0..1000).for_each(|n| _ = rig.inbound(&udp(stranger(n), ends[n as usize % 800])));
+    rig.take_over();
+    let reach =
+        |rig: &mut Rig, port, to| peers.map(|peer| rig.inbound(&udp(with_port(peer, port), to)).is_ok());
+    assert_eq!(reach(&mut rig, 1, ends[1]), [false; 7], "they were called by another");
+    assert_eq!(reach(&mut rig, 1, ends[0]), [true, false, true, true, true, true, true]);
+    assert_eq!(reach(&mut rig, 2, ends[0]), [false; 7], "one of them can take what is left");
+}
+
+/// Its first packets are those of as many peers, and each of those flows is promised its timeout.
+#[test]
+#[should_panic = "a peer is kept out"]
+fn open_bug_a_scan_from_many_addresses_keeps_out_a_peer_that_was_not_called() {
+    let (mut rig, ends) = reachable(20);
+    (0..1000).for_each(|n| _ = rig.inbound(&udp(stranger(n), ends[n as usize % 20])));
+    assert!(rig.inbound(&udp(stranger(1000), ends[0])).is_ok(), "a peer is kept out");
 }
 
 /// It tries too few ports to be noticed, and goes on to the next few once the queries have had time to come to those.
@@ -370,8 +395,7 @@ fn a_sweep_that_widens_slowly_keeps_no_more_than_one_that_does_not() {
 
 /// It waits so long that each few are caught, and its misses forgotten, before it goes on.
 #[test]
-#[should_panic = "it keeps"]
-fn open_bug_a_sweep_that_widens_by_fifteen_ports_keeps_no_more_than_one_that_does_not() {
+fn a_sweep_that_widens_by_fifteen_ports_keeps_no_more_than_one_that_does_not() {
     check_widening_sweep(40, |_| 15);
 }
 
@@ -394,4 +418,58 @@ fn check_widening_sweep(every: u16, more: impl Fn(usize) -> usize) {
     }
     let kept = rig.records().iter().filter(|it| it.is_kept_by_outside()).count();
     assert!(3 * kept <= 2 * 128, "it keeps {kept} blocks");
+}
+
+/// Most of the address is free, so the sweep comes to have a flow on each port that it tries, and then misses no more.
+#[test]
+fn a_sweep_is_not_acquitted_by_its_own_success() {
+    let mut rig = Rig::new(SMALL_POOL);
+    for round in 0..400 {
+        for user in (0..8).map(|n| 8 * u32::from(round / 2 % 50) + n) {
+            (0..4).for_each(|query| _ = rig.open(subscriber(user, 1 + round * 4 + query)));
+        }
+        for port in (64512..=u16::MAX).step_by(8).take(60) {
+            _ = rig.inbound(&udp(SERVER, SocketAddrV4::new([198, 18, 0, 1].into(), port)));
+        }
+        rig.wait(200.0);
+    }
+    let kept: Vec<_> = rig.records().into_iter().filter(|it| it.is_kept_by_outside()).collect();
+    assert!(kept.len() > 55, "it has caught only {}", kept.len());
+    assert_eq!(kept.iter().filter(|it| !it.is_suspect()).count(), 0, "some pass for streams");
+}
+
+/// The far end misses one port at a time, and the last miss is long forgotten when it makes the next.
+#[test]
+fn a_miss_counts_against_a_flow_only_if_its_port_was_drawn_afterwards() {
+    for (mapping, is_drawn) in [("per-flow", true), ("endpoint-independent", true), ("per-flow", false)] {
+        let nat = format!("nat = {{ first_port = 65504, port_block = 32, mapping = '{mapping}' }}");
+        let mut rig = Rig::new(&format!("{nat}\nflows.inbound_share = 1"));
+        let ends: Vec<_> = (0..32).map(|port| rig.open(subscriber(0, port)).unwrap()).collect();
+        for next in 1..=20 {
+            for _ in 0..8 {
+                rig.wait(160.0);
+                ends[..next].iter().for_each(|&to| assert!(rig.inbound(&udp(SERVER, to)).is_ok()));
+                (next..32).for_each(|port| assert!(rig.open(subscriber(0, port as u16)).is_ok()));
+            }
+            // The same two ends get the port back while it rests. After that it is the only one that can be drawn.
+            rig.end_flows(|it| it.external() == ends[next]);
+            rig.wait(if is_drawn { 121.0 } else { 1.0 });
+            assert!(rig.inbound(&udp(SERVER, ends[next])).is_err());
+            (0..2).for_each(|_| assert_eq!(rig.open(subscriber(0, next as u16)), Ok(ends[next])));
+            rig.take_over();
+        }
+        let suspects = rig.records().iter().filter(|it| it.is_suspect()).count();
+        assert_eq!(suspects, if is_drawn { 19 } else { 0 }, "{mapping}");
+    }
+}
+
+#[test]
+fn trickles_that_fill_an_address_go_on_though_fifteen_have_ports_that_their_far_end_had_missed() {
+    let mut rig = Rig::new("nat = { first_port = 65504, port_block = 1, port_rest_s = 0 }");
+    let ends: Vec<_> = (0..32).map(|n| rig.open(subscriber(n, 1)).unwrap()).collect();
+    trickle(&mut rig, &ends, "before", |_| {});
+    rig.end_flows(|it| ends[..15].contains(&it.external()));
+    ends[..15].iter().for_each(|&to| assert!(rig.inbound(&udp(SERVER, to)).is_err()));
+    (0..15).for_each(|n| assert!(rig.open(subscriber(n, 2)).is_ok()));
+    trickle(&mut rig, &ends, "after", |_| {});
 }

@@ -8,6 +8,8 @@ mod lasting;
 mod remedy;
 #[cfg(test)]
 mod slow_worker;
+#[cfg(test)]
+mod sweep;
 mod two_holders;
 mod unprotected;
 

@@ -18,7 +18,7 @@ use crate::world::World;
 pub const SERVER: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(198, 19, 0, 1), 443);
 
 impl World {
-    pub(super) fn mixed(&mut self) -> &mut Mixed {
+    pub fn mixed(&mut self) -> &mut Mixed {
         self.mixed.as_mut().expect("the run has this traffic")
     }
 
@@ -61,7 +61,7 @@ impl World {
     }
 
     /// Each fragment goes to a node of its own, in any order, and now and then one is lost.
-    pub(super) fn mail(&mut self, side: Side, letter: Letter, piece_size: Option<usize>) -> PacketId {
+    pub fn mail(&mut self, side: Side, letter: Letter, piece_size: Option<usize>) -> PacketId {
         let id = PacketId::try_from(self.mixed().journeys.len()).expect("a run is too short to run out");
         let whole = letter.build(id);
         let mut pieces = letter::split(&whole, piece_size.unwrap_or(whole.len() - IP_HEADER));

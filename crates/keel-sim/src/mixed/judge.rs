@@ -195,6 +195,7 @@ impl Mixed {
             it.is_flow()
                 && (it.protocol() == Protocol::Tcp, it.external(), it.remote()) == (is_tcp, local, remote)
         };
+        let is_swept = self.swept.is_some_and(|(far_end, stream)| remote == far_end && local != stream);
         let is_right = match verdict {
             // Not even an ICMP error may answer it.
             Ok(()) | Err(DropReason::TtlExpired | DropReason::TooBig) if is_forged => false,
@@ -203,7 +204,7 @@ impl Mixed {
                     && !(leg.from == Side::Outside
                         && (is_tcp && is_opener
                             || records.iter().any(|it| {
-                                is_its_flow(it) && may_withhold_refresh(records, it, scene.plan)
+                                is_its_flow(it) && may_withhold_refresh(records, it, is_swept, scene.plan)
                             }))) =>
             {
                 false
@@ -220,7 +221,13 @@ impl Mixed {
                 let protocol = if is_tcp { Protocol::Tcp } else { Protocol::Udp };
                 live.is_none()
                     && is_knock
-                    && inbound_has_its_share(records, protocol, [local, remote], scene.plan)
+                    && inbound_has_its_share(
+                        records,
+                        protocol,
+                        [local, remote],
+                        scene.plan,
+                        ports.features.filtering,
+                    )
             }
             Err(reason) => live.is_none() && is_lack_of_room(reason),
         };

@@ -14,13 +14,15 @@ mod log;
 mod ports;
 mod segment;
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use self::copies::Copies;
 use self::judge::Journey;
 pub use self::letter::{id_of, is_fragment, lacks_payload};
 pub use self::log::{Log, Use};
 use self::ports::Ports;
+#[cfg(test)]
+pub use self::{hosts::SERVER, letter::Letter};
 use crate::setup::{FIRST_EXTERNAL, Features, Setup, Timeouts};
 
 /// All that is known of this traffic.
@@ -35,6 +37,8 @@ pub struct Mixed {
     /// Of every TCP connection.
     first_number: Option<u32>,
     log: Log,
+    /// A far end in whose name there is a sweep, and the external end of the one stream that it had before.
+    pub swept: Option<(SocketAddrV4, SocketAddrV4)>,
 }
 
 impl Mixed {
@@ -47,6 +51,7 @@ impl Mixed {
             ports: [udp, transitory].map(|idle| Ports::new(features, idle, rest)),
             first_number: None,
             log: Log::new(features.has_collector),
+            swept: None,
         }
     }
 }

@@ -19,7 +19,7 @@ pub struct Features {
     /// How much of mixed traffic is TCP.
     pub tcp_share: f64,
     /// For each shard.
-    backlog: usize,
+    pub(super) backlog: usize,
 }
 
 impl Features {

@@ -2,6 +2,8 @@
 
 mod bulk;
 mod features;
+#[cfg(test)]
+mod sweep;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -13,6 +15,8 @@ use rand::prelude::*;
 
 pub use self::bulk::{Dimensions, Size};
 pub use self::features::{BYPASSED, Features, ICMP_SOURCE, MTU};
+#[cfg(test)]
+pub use self::sweep::SWEPT_PORTS;
 use crate::old::Boundaries;
 use crate::{MILLISECOND, Nanos};
 
