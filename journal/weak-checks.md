@@ -33,3 +33,19 @@ a parked packet that never leaves, as it does not notice a lost hand-off: most o
 
 ## The model
 See [what is not searched to the end](0006-model-check.md#what-is-not-searched-to-the-end).
+
+## The planted bugs
+An independent check planted all 156 bugs of `variants/broken` in `78f0c9d`. **155 were caught, and one was missed.** The machine was too busy to build the node again for each, so not all went through `scripts/break-rules`.
+
+| How | Bugs | Caught |
+|---|---|---|
+| By the script, in the simulator | 75 | All: one at seed 1,550, and the rest within 200 seeds |
+| By the script, with a named test | 47 | All but `timers-gap-is-lateness` |
+| `rule-15-clear`, in the simulator | 1 | At seed 19,778. The script's search from seed 0 had found nothing in 11 minutes of CPU, and was stopped. A search from 19,000 found that |
+| The 21 with a lab test, and 12 with a test in `keel`. They were put in one build, each behind a switch | 33 | All. Each test passed with the switches off, and failed with its own on |
+
+The seeds that the simulator named hold with no bug planted.
+
+- **`timers-gap-is-lateness`** needs two nodes to stop being partners for a few beats, and the simulator's two histories of 48 nodes no longer show it. It now names `a_peer_that_was_no_partner_for_some_beats_is_told_of_the_gap`, in `keel-cluster`,
+  which stages that, and was seen to fail with the bug. The old test stays.
+- **`rule-15-clear`** is rare in the simulator, so a change that shifts the histories may make the script miss it. With the node's invariants left in, `readmission` in `keel-cluster` fails at once.
