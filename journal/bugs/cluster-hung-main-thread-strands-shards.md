@@ -19,7 +19,7 @@ The node cannot be spared while it owns a shard with no complete backup in reach
 
 In `keel-cluster`'s `mass_failure`: `a_node_that_cannot_write_has_others_write_its_failovers`, which was the expected failure; `a_node_that_is_cut_off_from_etcd_replaces_its_partner_in_time`;
 and `a_node_that_may_have_the_last_complete_copy_cannot_be_spared`. All three were seen to fail with the fix switched off. On a lab, `slow_worker::a_node_whose_main_thread_has_hung_outlives_its_partner`, which was not run without the fix.
-The audit's episode, unchanged, was played three times on seed 615465217, with the death 0.7, 1.0 and 2.2 s into the hang. With none of the client's stalls excused, the outages were 370, 86 and 91 ms, where 3 s are allowed.
+The audit's episode, unchanged, was played three times on seed 615465217, with the death 0.7, 1.0 and 2.2 s into the hang. With none of the client's stalls excused, the outages were 370, 86 and 91 ms, where 3 s are allowed. On seed 847321801, with the death after 0.5 s, it was 542 ms.
 
 ## Cost
 

@@ -10,14 +10,15 @@ The protocol. A peer that is no partner counted as gone only once it had missed 
 
 ## Fix
 
-Eight peers are due at every beat, so a few beats are a sample of every zone. One from which nothing has come for a timeout, though three of its nodes were due, counts as gone as a whole (`keel-cluster/src/control/silence.rs`).
+Eight peers are due at every beat, so a few beats are a sample of every zone. One from which nothing has come for four beats, or the timeout if that is less, though three of its nodes were due, counts as gone as a whole (`keel-cluster/src/control/silence.rs`).
 That declares no node failed: it only keeps them from being chosen as backups, and from counting for this side. It ends with the first heartbeat from the zone. Asking all peers at once was not chosen, since every false alarm would cost a heartbeat between every pair.
 
 If three or more peers outside such zones fall silent together, failovers wait until the rest have had their turns, but no longer than the timeout's ceiling from the cut.
 
 ## Test
 
-`partition::a_zone_of_a_very_large_cluster_is_replaced_and_leaves_in_time` in `keel-cluster`, with 150 nodes and 250 ms. It passed with 200 nodes too, but took over a minute. It was seen to fail with the rule for zones switched off. No lab of that size was run.
+`partition::a_zone_of_a_very_large_cluster_is_replaced_and_leaves_in_time` in `keel-cluster`, with 150 nodes and 250 ms. With a timeout of 25 ms it was seen to fail with the rule for zones switched off, and passed with 200 nodes too, but took over a minute.
+It now has the timeout at its ceiling, at which a first draft that waited a whole timeout for the zone had taken only 134 of 300 shards. No lab of that size was run.
 
 ## Cost
 

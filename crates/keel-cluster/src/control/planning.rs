@@ -49,7 +49,7 @@ impl Control {
         let me = (self.routers == Routers::Lost).then_some(self.me.node);
         self.members.set_unrouted(unrouted.chain(me).collect());
         self.detector.set_partners(self.map.partners_of(self.me));
-        self.detector.set_silent_zones(self.silent_zones(now));
+        self.review_silence(now);
         self.rejections.indispensable = self.indispensable();
         let steward = self.steward(now);
         let stranded = |(shard, entry): (ShardId, Option<&Entry>)| {

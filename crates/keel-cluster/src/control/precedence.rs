@@ -41,7 +41,7 @@ impl Control {
             self.precedence.wanted_since = None;
             return false;
         }
-        let (sides, cut_at, beat) = (self.sides(now), self.cut_at(now), self.timers().heartbeat());
+        let (sides, cut_at, beat) = (&self.sides, self.cut_at(now), self.timers().heartbeat());
         // A failover that was made now might name a backup on the other side. It is no later than the timeout could make it.
         let may_wait = cut_at.is_some_and(|at| now.since(at) < self.settings.max_timeout);
         if may_wait && sides.values().any(|&side| side == Side::Unknown) {
@@ -56,20 +56,23 @@ impl Control {
             true => HEAD_START_OF_WRITERS,
             false => HEAD_START_BEATS * beat,
         };
-        now.since(*self.precedence.wanted_since.get_or_insert(now)) < head_start && self.is_lighter(&sides)
+        now.since(*self.precedence.wanted_since.get_or_insert(now)) < head_start && self.is_lighter()
     }
 
-    /// With two copies, the side that has more of them has more whole shards. Among equals, the owner of the first shard wins.
-    fn is_lighter(&self, sides: &BTreeMap<NodeId, Side>) -> bool {
-        let side = |holder: Member| match sides.get(&holder.node) {
+    /// More whole shards are heavier, and then more copies. Among equals, the owner of the first shard wins.
+    fn is_lighter(&self) -> bool {
+        let side = |holder: Member| match self.sides.get(&holder.node) {
             _ if self.members.has_ended(holder) => Side::Unknown,
             Some(&side) => side,
             None => Side::Ours,
         };
-        let holders = || self.map.iter().filter_map(|(_, entry)| entry).flat_map(Entry::holders);
+        let entries = || self.map.iter().filter_map(|(_, entry)| entry);
+        let holders = || entries().flat_map(Entry::holders);
+        let whole =
+            |wanted| entries().filter(|entry| entry.holders().all(|holder| side(holder) == wanted)).count();
         let on = |wanted| holders().filter(move |&holder| side(holder) == wanted);
         let first = holders().map(side).find(|&side| side != Side::Unknown);
-        let weight = |side| (on(side).count(), first == Some(side));
+        let weight = |side| (whole(side), on(side).count(), first == Some(side));
         // One node by itself can take nothing.
         on(Side::Theirs).min() != on(Side::Theirs).max() && weight(Side::Theirs) > weight(Side::Ours)
     }

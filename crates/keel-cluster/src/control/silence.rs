@@ -12,6 +12,8 @@ use crate::detector::Peer;
 
 /// So many peers do not miss their turns together by chance.
 const MANY: usize = 3;
+/// A zone's last heartbeat comes up to a beat after that of the first peer to be lost, whose failover should not wait for it.
+const QUIET_BEATS: u32 = 4;
 
 /// Where a peer seems to be since the last loss.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,8 +32,8 @@ impl Control {
         lost.map(|peer| peer.heard_at).filter(|&at| now.since(at) >= self.timers().timeout()).max()
     }
 
-    /// The nodes, in order, of each zone from which nothing has come for a timeout, though many were due.
-    pub(super) fn silent_zones(&self, now: Time) -> Vec<NodeId> {
+    /// The nodes, in order, of each zone from which nothing has come for a few beats, though many were due.
+    fn silent_zones(&self, now: Time) -> Vec<NodeId> {
         let Some(cut_at) = self.cut_at(now).filter(|_| self.detector.period() > 1) else { return Vec::new() };
         let mut zones = BTreeMap::<_, Vec<_>>::new();
         for peer in self.detector.peers().filter(|peer| peer.has_spoken()) {
@@ -41,7 +43,7 @@ impl Control {
         }
         let is_silent = |zone: &&Vec<&Peer>| {
             zone.iter().map(|peer| peer.heard_at).max().is_some_and(|last| {
-                now.since(last) >= self.timers().timeout()
+                now.since(last) >= self.timers().timeout().min(QUIET_BEATS * self.timers().heartbeat())
                     && last <= cut_at + self.detector.turn()
                     && zone.iter().filter(|peer| self.fell_silent(now, peer, last)).count() >= MANY
             })
@@ -51,18 +53,19 @@ impl Control {
         nodes
     }
 
-    /// The side of each peer.
-    pub(super) fn sides(&self, now: Time) -> BTreeMap<NodeId, Side> {
-        let cut_at = self.cut_at(now);
+    /// Works out the side of each peer, and tells the detector of those that it cannot yet know to be missing.
+    pub(super) fn review_silence(&mut self, now: Time) {
+        let (cut_at, zones) = (self.cut_at(now), self.silent_zones(now));
+        let is_in_zones = |peer: &Peer| zones.binary_search(&peer.member.node).is_ok();
         let is_unheard =
             |peer: &Peer| cut_at.is_some_and(|at| peer.heard_at <= at + self.timers().heartbeat());
         let fell_silent =
             |peer: &Peer| is_unheard(peer) && cut_at.is_some_and(|at| self.fell_silent(now, peer, at));
         // Those of a silent zone say nothing of the other zones.
-        let others = self.detector.peers().filter(|peer| !self.detector.is_in_silent_zone(peer.member.node));
-        let is_widespread = others.filter(|peer| fell_silent(peer)).count() >= MANY;
+        let is_widespread =
+            self.detector.peers().filter(|it| !is_in_zones(it) && fell_silent(it)).count() >= MANY;
         let side = |peer: &Peer| {
-            if !self.is_present(peer) || fell_silent(peer) {
+            if !peer.health.in_contact() || is_in_zones(peer) || fell_silent(peer) {
                 Side::Theirs
             } else if is_widespread && is_unheard(peer) {
                 Side::Unknown
@@ -70,7 +73,12 @@ impl Control {
                 Side::Ours
             }
         };
-        self.detector.peers().map(|peer| (peer.member.node, side(peer))).collect()
+        let is_gone = |peer: &&Peer| {
+            is_in_zones(peer) || is_widespread && self.detector.period() > 1 && fell_silent(peer)
+        };
+        let gone = self.detector.peers().filter(is_gone).map(|peer| peer.member.node).collect();
+        self.sides = self.detector.peers().map(|peer| (peer.member.node, side(peer))).collect();
+        self.detector.presume_missing(gone);
     }
 
     /// Whether the first heartbeat that a peer has missed was due `at` about that time, or later.

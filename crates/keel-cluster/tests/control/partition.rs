@@ -365,10 +365,11 @@ fn a_node_of_the_heavier_side_that_is_slow_to_write_still_gets_its_shards() {
     assert_eq!(carried_by(&cluster, sides[1]), 20 - had);
 }
 
-/// A round of turns takes 200 ms among so many.
+/// A round of turns takes 200 ms among so many. The timeout is at its ceiling, and the nodes beat out of step.
 #[test]
 fn a_zone_of_a_very_large_cluster_is_replaced_and_leaves_in_time() {
-    let mut cluster = Cluster::in_zones(150, 2, 150, Some(2));
+    let mut cluster = Cluster::with_timeout(150, 2, 150, Some(2), 150);
+    cluster.put_out_of_step(3);
     let (one, other): (Vec<_>, Vec<_>) = (0..150).partition(|node| node % 2 == 0);
     cut(&mut cluster, &[&one, &other], Store::With(&one));
     assert_eq!(carried_by(&cluster, &one), 150);
@@ -386,4 +387,34 @@ fn open_bug_the_one_of_three_sides_that_stays_gets_every_shard_that_it_had_a_cop
     cut(&mut cluster, &sides, Store::WithAll);
     let best = 42 - out_of_reach.into_iter().min().unwrap();
     assert_eq!(carried_by(&cluster, &in_routes(&cluster)), best, "a side that left has taken shards");
+}
+
+/// Its nodes have few partners, and half of each one's witnesses are on the other side.
+#[test]
+fn the_heavier_side_takes_every_torn_shard_though_most_peers_are_heard_by_turns() {
+    for (nodes, copies, shards, timeout) in [(12, 2, 48, 25), (12, 3, 48, 60), (48, 2, 48, 25)] {
+        for seed in 1..5 {
+            let mut cluster = Cluster::with_timeout(nodes, copies, shards, None, timeout);
+            cluster.put_out_of_step(seed);
+            let is_of_one = |node| (node * 7 + seed) * (2 * seed + 1) % 11 < 5;
+            assert_heavier_takes_all(
+                &mut cluster,
+                is_of_one,
+                &format!("{nodes}, {copies}, {timeout}, {seed}"),
+            );
+        }
+    }
+}
+
+/// A node with no partner on the other side loses its first peer there before it has missed the rest.
+#[test]
+fn the_heavier_side_does_not_leave_for_a_node_that_has_yet_to_miss_most_of_it() {
+    let mut cluster = Cluster::with_timeout(48, 2, 96, None, 150);
+    cluster.put_out_of_step(2);
+    let (lighter, heavier): (Vec<_>, Vec<_>) = (0..48).partition(|node| (node * 7 + 2) * 5 % 11 < 5);
+    let had = carried_by(&cluster, &lighter);
+    cut(&mut cluster, &[&heavier, &lighter], Store::WithAll);
+    cluster.run(500);
+    assert!(heavier.iter().all(|node| !cluster.withdrew.contains(node)), "{:?} left", cluster.withdrew);
+    assert_eq!(carried_by(&cluster, &heavier), 96 - had);
 }
