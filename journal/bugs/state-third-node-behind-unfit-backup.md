@@ -28,7 +28,7 @@ Two more faults were found on the way, and are mended.
 - In `keel-sim`, `faults::exposure::a_third_node_behind_a_backup_without_routers_saves_every_flow` plays the two crashes, and `shards_forward_while_a_backup_without_routers_relays_their_log` the traffic meanwhile.
   Every seed with lasting cuts now fails if the map comes to rest with two holders while the backup reaches a third node.
 
-None of this was run on a lab.
+With the planted bug `rule-18-no-relay` the first of those two fails, and so does seed 17 with lasting cuts on three nodes. Without it, 250 fresh seeds of those held on three nodes, and 150 on four. None of this was run on a lab.
 
 ## Cost
 - While the link is cut, packets wait for two more hops, and the node between passes on the log and the hand-offs. That was not measured.

@@ -39,10 +39,11 @@ To choose zones as well is one condition in `may_enlist`. It was not done, so th
   Every seed now fails if a shard with too few holders does not wait for a kept copy that has been in reach for 0.6 s, whatever etcd does, or starts afresh while an enlisted copy runs. The storm checks the second too, and must reach an enlistment.
 - `keel-model`: in four searches, three of them among the larger ones, the owner may enlist at any point. Whenever a kept copy says that it has everything, both holders are restarted, and the shard must come back whole (`a_third_copy_is_enlisted_at_any_point_and_outlives_both_holders`).
 - `keel-state`: five stories at the end of `kept_copies`. `keel-cluster`: `exposure::a_shard_whose_holders_have_all_ended_waits_for_a_copy_only_if_that_may_have_been_enlisted`.
-- Planted bugs: `rule-01-enlisted`, `rule-11-enlisted-passed-over`, `rule-14-enlisted-for-good` and `rule-14-enlisted-too-soon`.
+- Planted bugs: `rule-01-enlisted`, `rule-11-enlisted-passed-over`, `rule-14-enlisted-for-good` and `rule-14-enlisted-too-soon`. The test that each names was seen to fail with it. With no enlistment at all, seed 517 on three nodes fails the new check.
 - What is left has two expected failures in `keel-sim`: `open_bug_a_spare_node_that_returns_while_etcd_is_down_saves_no_flow` and `open_bug_a_zone_that_returns_while_etcd_is_down_saves_no_flow`.
 
-None of this was run on a lab.
+The storm held in 3,000 fresh runs, with 690 enlistments. So did 3,100 seeds of the simulator on three nodes with three copies, and 150 on four. The model held in 12.4 million states on a bad network, and in the nearest 3.5 million of two rewrites.
+No enlistment without etcd was tried on a lab.
 
 ## Cost
 - **Availability.** If an enlisted node stalls or dies while etcd is still down, its shards stop until it or etcd is back. They used to go on with two holders. `keel status` names it among the backups that do not acknowledge.
