@@ -50,3 +50,4 @@ No enlistment without etcd was tried on a lab.
 - If both holders lose their memory within two minutes of the third's failure, and that one stays dead, the shard stays closed until `keel forget`. It used to start afresh. That also holds if etcd has been down since then.
 - One more rewrite of each such shard, two minutes after the failure.
 - **Formats.** An entry has one more field, in etcd and in heartbeats; one in etcd without it is still read. There is one more kind of batch, of the same size. The message format is 12.
+- **A packet** costs no more that could be measured: `keel-count` gave 4,943 instructions before and 4,939 after, in a build without link-time optimisation. The shipped build was not counted.
