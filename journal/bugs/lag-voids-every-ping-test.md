@@ -34,6 +34,17 @@ A node whose socket overflows without a pause is kept if its paths only lose: a 
 ## Test
 `a_node_whose_paths_are_dead_is_given_up_in_time_although_it_lags` and `a_node_whose_paths_lose_much_is_given_up_although_it_lags`, in `keel-sim`, were the expected failures and now pass unchanged.
 `a_node_that_lags_is_not_given_up_for_a_fault_that_has_ended` and the new `no_node_is_given_up_for_what_a_lagging_worker_loses` guard against false failovers.
+The second was seen to fail when nothing is excused, and the test of the late witness without its limit.
+
+These fresh seeds were run, and none failed. The 5,000 and 500 that are wanted of the last two would take about five and three hours of a CPU, and have not been run.
+
+| `keel-sim` with | Before this change | After |
+|---|---|---|
+| no options | | 1,360 |
+| `--bad-path` | | 1,240 |
+| `--lasting-cuts` | | 1,800 |
+| `--nodes 12 --bad-path` | 170 | 220 |
+| `--nodes 24 --bad-path` | 36 | 48 |
 
 ## Cost
 A ping has 14 more bytes in place of padding, and a heartbeat up to 3 more. `FORMAT` is 12. A suspect is now pinged while it is overloaded too, 800 times a second in each test.

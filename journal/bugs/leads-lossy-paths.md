@@ -32,6 +32,10 @@ These are the longest gaps in the expected failure's eight seeds, in millisecond
 | With no kill | 145 | 245 |
 | A ceiling of 100 ms on the failure timeout | 230 | 380 |
 | A ceiling of 60 ms | 175 | 395 |
+| The log is sent again after one round trip, not two | 245 | 315 |
+| After a quarter of one | 250 | 335 |
+
+None is enough by itself, and they were not tried together. A lower ceiling costs false failovers on machines that stall, and a shorter wait sends the log twice on every long path.
 
 **So it is not mended, and it has not been shown that no design could.** `keel status` now warns of such a round trip before any failure, and [the promise](../../docs/guarantees.md#7-takeover) names it.
 Each heartbeat gives the least transit of the receiver's probes. The two transits add up to the round trip whatever the clocks say, and leave out the wait for a worker, so overload raises no warning. That costs up to 11 bytes in a heartbeat.

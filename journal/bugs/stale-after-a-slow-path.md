@@ -16,4 +16,4 @@ A time in each datagram would be more exact. It would take room from every one, 
 `no_packet_leaves_that_has_spent_long_on_a_path`, in `keel-sim`, holds up all datagrams, a share of them, or the heartbeats too. Each of the three was seen to fail without the fix.
 
 ## Cost
-One comparison for each datagram, and none for each packet. After a node has been silent for a hold, its hand-offs are dropped until its next heartbeat. While a path is dead, the workers get a command every 20 ms.
+One comparison for each datagram, and none for each packet: without link-time optimisation, `keel-count` gives 4,943 instructions for the average packet both before and after. After a node has been silent for a hold, its hand-offs are dropped until its next heartbeat. While a path is dead, the workers get a command every 20 ms.
