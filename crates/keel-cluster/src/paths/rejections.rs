@@ -231,7 +231,8 @@ impl Rejections {
         let (is_alone, mut changes) = (detector.in_contact().next().is_none(), Vec::new());
         for peer in detector.peers() {
             let (node, way) = (peer.member.node, detector.routes().worst_way(peer));
-            if way.is_none() && !self.cases.contains_key(&node) {
+            // The detector rejects a new peer by itself, in a step that may also bring it the relay that makes that needless.
+            if way.is_none() && !peer.connection.rejected && !self.cases.contains_key(&node) {
                 continue;
             }
             let is_spared = way >= Some(Grade::Down) && (is_alone || self.indispensable.contains(&node));
@@ -298,4 +299,37 @@ fn suspect(
 fn all_keep_up(detector: &Detector, suspect: &Suspect) -> bool {
     let keeps_up = |&node: &NodeId| detector.peer(node).is_some_and(|peer| !peer.view.workers_lag);
     suspect.relays.iter().flatten().chain([&suspect.node]).all(keeps_up)
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_state::testing::member;
+
+    use super::*;
+    use crate::heartbeat::{Grades, Heartbeat, View};
+    use crate::{Settings, Timers};
+
+    #[test]
+    fn a_new_peer_whose_relay_comes_just_as_its_path_fails_is_not_rejected_for_good() {
+        let [heartbeat, min_timeout, max_timeout] = [10, 25, 150].map(Duration::from_millis);
+        let settings =
+            Settings { shards: 1, copies: 2, heartbeat, min_timeout, max_timeout, rest: Duration::ZERO };
+        let [me, blocked, relay] = [0, 1, 2].map(member);
+        let now = Time::default() + Duration::from_secs(1);
+        let mut detector = Detector::new(me.node, &settings, now);
+        for (peer, other, grade) in [(blocked, relay, Grade::Blocked), (relay, blocked, Grade::Sound)] {
+            let hears = [me.node, other.node];
+            let inbound = Grades::new(hears.into_iter().map(|node| (node, Grade::Sound)));
+            let view = View { hears: hears.into_iter().collect(), inbound, ..View::default() };
+            let (stamp, timers) = (now.as_nanos(), Timers::new(heartbeat, min_timeout));
+            let heartbeat = Heartbeat { stamp, echo: Some(stamp), timers, view, ..Heartbeat::default() };
+            detector.watch(now, peer);
+            assert!(detector.hear(now, peer, &heartbeat));
+            detector.set_inbound(peer.node, grade);
+        }
+        detector.run(now);
+        let peer = detector.peer(blocked.node).unwrap();
+        assert!(peer.connection.rejected && detector.routes().worst_way(peer).is_none());
+        assert_eq!(Rejections::new(1).review(now, &detector), [(blocked.node, false)]);
+    }
 }
