@@ -34,4 +34,24 @@ These tests demanded the wrong verdict, since their packets are also those of la
 - After true reuse of ports whose connection had not ended, a blind forger has that one's window as well, for two minutes and until the subscriber next sends.
 - If the new connection ends within those two minutes, the flow keeps its port until the old one's timeout, as it would have without the reuse.
 - Segments from inside take the slow path while their flow has a former connection.
-- A node that starts within two minutes of a raised timeout does not know of that, and can disprove a connection too soon.
+- A node that starts within two minutes of a raised timeout does not know of that, and can disprove a connection too soon. That is [since mended](nat-former-connection-outlasts-its-disproof.md).
+
+## Independent check
+**Held.** After both FINs are acknowledged, or an RST of the client's, the old numbers are refused at once. Every directed test fails over between its segments, and the rig compares owner and backup.
+`keel-load` cannot tell: its forged segments are 2^30 from their own flow's numbers, and it draws each flow's remote address and port at random, so it all but never uses the same ends again.
+
+**Found.** The old numbers passed in [five cases](nat-former-connection-outlasts-its-disproof.md) where nothing needed them, so "after a connection that had ended they are still refused at once" was not true of every ending.
+And [crafted segments could make a node panic](nat-former-connection-outlives-its-flow.md).
+
+**What stays wider than before this fix.** If ports are used again within two minutes of the last segment of a connection that had not ended, that one's window is open to the outside until the subscriber's first segment
+two minutes on. If the new connection ends or falls silent sooner, it is open until the old one's timeout, and the outside can prolong that once the new one has ended. The packets are those of late copies beside a live connection.
+
+**The changed tests.** The old demands were wrong only where the old connection had not ended and had lately been heard from. The new ones had also let go of cases that were right, and those are back.
+
+| Test | Verdict |
+|---|---|
+| `assert_opens` | Too loose for a connection that had been reset, or had never existed. It demands "at once" again for those, and for one that had been quiet. Elsewhere a stale segment must now leave the flow's record untouched |
+| `if_both_ends_have_forgotten_the_second_syn_opens` | Rightly changed. Its old demand is made again, of a connection that had been quiet |
+| `a_former_connection_goes_with_its_flow_…` | Rightly changed. Its old demand is in `tcp_former::a_connection_that_had_been_quiet_…` |
+| `…waits_two_minutes_at_most` | Rightly replaced: it pinned the bug, and its other checks are kept |
+| `Connection::flow` | It allowed four records after any second SYN. It now allows one for each further SYN or answer |

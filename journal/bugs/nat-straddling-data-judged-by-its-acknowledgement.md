@@ -51,3 +51,5 @@ demands that 2,499 and 2,501 are not believed.
 piece the packets are those of the forgery, and to hold a dead connection is the lesser harm.
 
 With this and the fixes for late segments that came with it, `audit/run tight` had no breach, and G5 held 3,999 times. `keel-count` gives 2,319 instructions for the average packet and 1,598 for a TCP packet, where the record has 2,328 and 1,613.
+
+**An independent check** read the change and its test, and found nothing. The case that `any_piece_of_a_retransmission_…` lost is packet for packet the forgery, and the new cases are stricter on both sides of the true beginning.

@@ -96,8 +96,8 @@ impl Middlebox {
         }
     }
 
-    /// Lets a segment that has changed a flow from `old` to `new` disprove its [former] connections.
-    #[cold]
+    /// Lets a segment that has changed a flow from `old` to `new` disprove its [former] connections, now or later.
+    #[inline(never)]
     pub(super) fn weigh_formers(
         &self,
         state: &mut State<'_>,
@@ -106,16 +106,16 @@ impl Middlebox {
         side: Side,
         segment: &Segment,
     ) {
+        if self.idleness_unknown_ms > 0 || side == Side::Outside || !new.tcp.has_opened() {
+            return;
+        }
+        // A SYN prolongs the connection that it may be about to replace, and would so hide how long that has been quiet.
+        if matches!(segment.kind, Kind::Syn { .. }) && former::is_quiet(state, &self.plan, &old) {
+            new.set_old();
+        }
         // An RST or a SYN-ACK is also what an end with no connection answers.
-        let is_witness = side == Side::Inside && matches!(segment.kind, Kind::Plain | Kind::Fin);
-        let is_idleness_known = self.timeouts_raised_ms.is_none_or(|raised_ms| {
-            self.calendar_ms.saturating_sub(raised_ms) > former::SEGMENT_LIFETIME_MS as u64
-        });
-        if is_witness
-            && is_idleness_known
-            && new.tcp.has_opened()
-            && old.track(side, segment) == Verdict::Fits
-        {
+        let is_witness = matches!(segment.kind, Kind::Plain | Kind::Fin);
+        if is_witness && old.has_former() && old.track(side, segment) == Verdict::Fits {
             former::forget_disproved(state, &self.plan, new, segment);
         }
     }

@@ -26,6 +26,7 @@ mod settings;
 mod sharding;
 mod tcp_close;
 mod tcp_forger;
+mod tcp_former;
 mod tcp_ignored;
 mod tcp_late;
 mod tcp_lossy;

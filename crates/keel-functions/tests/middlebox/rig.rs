@@ -46,7 +46,8 @@ impl Rig {
         let function = move || {
             seed += 1;
             let mut middlebox = Middlebox::new(function_plan.clone(), [seed; 32]);
-            middlebox.set_calendar(CALENDAR_MS);
+            // It has been running for some minutes.
+            (0..200).rev().for_each(|seconds| middlebox.set_calendar(CALENDAR_MS - seconds * 1000));
             middlebox
         };
         let store =
@@ -211,19 +212,23 @@ impl Connection {
 
     pub fn flow(&self) -> Flow {
         let records = self.rig.records();
-        assert!(records.len() == 1 || self.syns.len() > 2, "one handshake needs exactly one record");
         let (flows, others): (Vec<_>, Vec<_>) = records.into_iter().partition(Flow::is_flow);
         let &[flow] = &flows[..] else { panic!("there is not exactly one flow") };
+        // One handshake needs exactly one record, and each further SYN or answer at most one more.
         assert!(
-            others.len() <= 4 && !others.iter().any(Flow::holds_port),
+            others.len() <= self.syns.len().saturating_sub(2).min(4) && !others.iter().any(Flow::holds_port),
             "the others are no former connections"
         );
         flow
     }
 
     /// The connection that was [established](Self::established) has been replaced by one whose subscriber sends `next`.
-    /// Once that can be no late copy, the old numbers must be refused, and their record be gone.
+    /// Once that can be no late copy, the old numbers must be refused, and their record be gone. Until then they must not
+    /// touch the new connection.
     pub fn assert_has_replaced_the_first(&mut self, next: Tcp) {
+        let flow = self.flow();
+        _ = self.server(Tcp::at(5_000_001).ack(1_000_001).data(1));
+        assert_eq!(self.flow(), flow);
         self.rig.wait(121.0);
         assert_eq!(self.client(next), PASS);
         for len in [0, 1] {

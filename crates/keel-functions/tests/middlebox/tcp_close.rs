@@ -77,6 +77,11 @@ fn if_both_ends_have_forgotten_the_second_syn_opens() {
     assert_eq!(tcp.client(Tcp::syn(300_000_000)), PASS);
     open_again(&mut tcp);
     tcp.assert_has_replaced_the_first(Tcp::at(300_000_001).ack(700_000_001));
+
+    let mut tcp = Connection::established("");
+    tcp.rig.wait(121.0);
+    assert_eq!(tcp.client(Tcp::syn(300_000_000)), PASS);
+    assert_opens_again(&mut tcp);
 }
 
 /// Sends each segment from the server (`true`) or the client. All must pass, whatever they mean to the tracker.

@@ -8,25 +8,25 @@ use rand::{Rng, SeedableRng};
 use crate::rig::{Connection, OUT_OF_WINDOW, PASS, Rig};
 use crate::wire::{SERVER, Tcp, subscriber, with_port};
 
-const SMALL: &str = "flows.max = 8\nsubscribers.max = 1\n";
+pub const SMALL: &str = "flows.max = 8\nsubscribers.max = 1\n";
 /// The client's and the server's next number, in the connection that is [established](Connection::established) and in another.
-const FIRST: [u32; 2] = [1_000_001, 5_000_001];
-const OTHER: [u32; 2] = [300_000_001, 700_000_001];
+pub const FIRST: [u32; 2] = [1_000_001, 5_000_001];
+pub const OTHER: [u32; 2] = [300_000_001, 700_000_001];
 
-fn answer([client, server]: [u32; 2]) -> Tcp {
+pub fn answer([client, server]: [u32; 2]) -> Tcp {
     Tcp::syn(server - 1).ack(client)
 }
 
-fn from_client([client, server]: [u32; 2]) -> Tcp {
+pub fn from_client([client, server]: [u32; 2]) -> Tcp {
     Tcp::at(client).ack(server)
 }
 
-fn from_server([client, server]: [u32; 2]) -> Tcp {
+pub fn from_server([client, server]: [u32; 2]) -> Tcp {
     Tcp::at(server).ack(client)
 }
 
 /// The other connection's SYN and its answer have passed. Nothing says whether they are new or late.
-fn replaced() -> Connection {
+pub fn replaced() -> Connection {
     let mut tcp = Connection::established(SMALL);
     assert_eq!((tcp.client(Tcp::syn(OTHER[0] - 1)), tcp.server(answer(OTHER))), (PASS, PASS));
     tcp.rig.take_over();
@@ -59,6 +59,23 @@ fn both_connections_go_on_in_any_order_once_each_has_been_heard_from() {
             };
             numbers[side] += 9;
             assert_eq!((verdict, tcp.state()), (PASS, "established"), "seed {seed}");
+            assert_eq!(tcp.server(from_server([numbers[0], numbers[1] + 200_000])), OUT_OF_WINDOW);
+            tcp.rig.wait(random.random_range(0.0..6.0));
+            tcp.rig.take_over();
+        }
+        // That was within a segment's lifetime. Whichever is the live one may now be quiet, and then go on at any pace.
+        let numbers = &mut next[random.random_range(0..2)];
+        tcp.rig.wait(random.random_range(0.0..7000.0));
+        for _ in 0..20 {
+            let side = random.random_range(0..2);
+            let verdict = if side == 0 {
+                tcp.client(from_client(*numbers).data(9))
+            } else {
+                tcp.server(from_server(*numbers).data(9))
+            };
+            numbers[side] += 9;
+            assert_eq!((verdict, tcp.state()), (PASS, "established"), "seed {seed}");
+            assert_eq!(tcp.client(from_client(*numbers)), PASS, "seed {seed}");
             assert_eq!(tcp.server(from_server([numbers[0], numbers[1] + 200_000])), OUT_OF_WINDOW);
             tcp.rig.wait(random.random_range(0.0..300.0));
             tcp.rig.take_over();
@@ -237,7 +254,7 @@ fn a_syn_that_was_never_answered_does_not_take_the_challenge_of_another() {
 }
 
 /// A second apart, the handshakes of so many other connections pass, with their third segments if they `are_whole`.
-fn shake_hands(tcp: &mut Connection, count: u32, are_whole: bool) {
+pub fn shake_hands(tcp: &mut Connection, count: u32, are_whole: bool) {
     for other in (1..=count).map(|n| OTHER.map(|it| it + n * 10_000_000)) {
         tcp.rig.wait(1.0);
         assert_eq!([0; 2].map(|_| tcp.client(Tcp::syn(other[0] - 1))), [PASS; 2]);

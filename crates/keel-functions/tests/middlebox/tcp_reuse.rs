@@ -21,13 +21,17 @@ fn old_numbers(side: Side) -> (u32, u32) {
     if side == Side::Inside { (1_000_001, 5_000_001) } else { (5_000_001, 1_000_001) }
 }
 
-/// Answers the SYN and `data` bytes of it. The new connection must work, and the old one's numbers no longer.
-fn assert_opens(tcp: &mut Connection, opener: Side, data: u32) {
+/// Answers the SYN and `data` bytes of it. The new connection must work, and the old one's numbers no longer: at once, unless
+/// the old one `may_live` and the new one be late copies.
+fn assert_opens(tcp: &mut Connection, opener: Side, data: u32, may_live: bool) {
     let (next, other) = (SYN + 1 + data, opener.opposite());
     assert_eq!(send(tcp, other, Tcp::syn(ANSWER).ack(next)), PASS);
     assert_eq!(send(tcp, opener, Tcp::at(next).ack(ANSWER + 1).data(10)), PASS);
     assert_eq!(send(tcp, other, Tcp::at(ANSWER + 1).ack(next + 10).data(10)), PASS);
     assert_eq!((tcp.state(), tcp.flow().opener()), ("established", opener));
+    if !may_live {
+        assert_eq!(tcp.server(Tcp::at(5_000_001).ack(1_000_001)), OUT_OF_WINDOW);
+    }
     let (own, others) =
         if opener == Side::Inside { (next + 10, ANSWER + 11) } else { (ANSWER + 11, next + 10) };
     tcp.assert_has_replaced_the_first(Tcp::at(own).ack(others));
@@ -36,9 +40,12 @@ fn assert_opens(tcp: &mut Connection, opener: Side, data: u32) {
 #[test]
 fn if_both_ends_have_forgotten_the_first_syn_opens_from_either_side() {
     for opener in [Side::Outside, Side::Inside] {
-        let mut tcp = Connection::established(REACHABLE);
-        assert_eq!(send(&mut tcp, opener, Tcp::syn(SYN)), PASS);
-        assert_opens(&mut tcp, opener, 0);
+        for quiet_s in [0.0, 121.0] {
+            let mut tcp = Connection::established(REACHABLE);
+            tcp.rig.wait(quiet_s);
+            assert_eq!(send(&mut tcp, opener, Tcp::syn(SYN)), PASS);
+            assert_opens(&mut tcp, opener, 0, quiet_s == 0.0);
+        }
     }
 }
 
@@ -62,7 +69,7 @@ fn an_answer_that_a_late_segment_has_overtaken_is_dropped_so_that_the_syn_comes_
             assert_eq!(send(&mut tcp, late, Tcp::at(own).ack(other)), PASS);
             assert_eq!(send(&mut tcp, opener.opposite(), Tcp::syn(ANSWER).ack(SYN + 1)), OUT_OF_WINDOW);
             assert_eq!(send(&mut tcp, opener, Tcp::syn(SYN)), PASS);
-            assert_opens(&mut tcp, opener, 0);
+            assert_opens(&mut tcp, opener, 0, true);
         }
     }
 }
@@ -85,7 +92,7 @@ fn data_on_a_syn_may_be_acknowledged_whatever_came_between_it_and_its_bare_repea
             for wrong in [SYN - 200_000, SYN + 70_000] {
                 assert_eq!(send(&mut tcp, opener.opposite(), Tcp::syn(ANSWER).ack(wrong)), OUT_OF_WINDOW);
             }
-            assert_opens(&mut tcp, opener, 200);
+            assert_opens(&mut tcp, opener, 200, !is_reset);
         }
     }
 }
@@ -149,7 +156,7 @@ fn a_server_that_has_answered_may_still_challenge_the_syn_and_be_reset() {
         {
             assert_eq!(send(&mut tcp, side, segment), PASS);
         }
-        assert_opens(&mut tcp, opener, 0);
+        assert_opens(&mut tcp, opener, 0, false);
     }
 }
 
@@ -175,7 +182,7 @@ fn the_outside_has_only_seconds_to_guess_at_a_pending_syn() {
         assert_eq!(tcp.server(guess.ack(SYN + 30_000)), OUT_OF_WINDOW);
     }
     assert_eq!(tcp.client(Tcp::syn(SYN)), PASS);
-    assert_opens(&mut tcp, Side::Inside, 200);
+    assert_opens(&mut tcp, Side::Inside, 200, true);
 }
 
 /// The numbers of quick attempts lie close together, so late segments of one can establish the record of the next.

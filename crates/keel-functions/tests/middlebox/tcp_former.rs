@@ -1,0 +1,222 @@
+//! The numbers of a connection that was replaced let nothing in once it is known to be gone, and its record does not leak.
+
+use keel_functions::{Flow, Middlebox};
+use keel_state::{ShardId, Side};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::rig::{Connection, OUT_OF_WINDOW, PASS};
+use crate::tcp_late::{FIRST, OTHER, SMALL, answer, from_client, from_server, replaced, shake_hands};
+use crate::wire::{CLIENT, SERVER, Tcp};
+
+fn open_other(tcp: &mut Connection) {
+    assert_eq!(tcp.client(Tcp::syn(OTHER[0] - 1)), PASS);
+    tcp.rig.take_over();
+    assert_eq!((tcp.server(answer(OTHER)), tcp.client(from_client(OTHER))), (PASS, PASS));
+    tcp.rig.take_over();
+}
+
+fn set_timeout(tcp: &mut Connection, tcp_s: u32) {
+    tcp.rig.apply(&format!("{SMALL}path.mtu = 65535\ntimeouts.tcp_s = {tcp_s}"));
+}
+
+/// What becomes of the first connection's data after the subscriber has used the other.
+fn stale_data(tcp: &mut Connection) -> bool {
+    assert_eq!(tcp.client(from_client(OTHER)), PASS);
+    tcp.server(from_server(FIRST).data(1)) == PASS
+}
+
+/// All that the subscriber sent of any earlier connection is gone by then, so the new one is no late copy.
+#[test]
+fn a_connection_that_had_been_quiet_for_two_minutes_is_refused_as_soon_as_another_has_opened() {
+    for (quiet_s, stale) in [(119.0, PASS), (121.0, OUT_OF_WINDOW), (7000.0, OUT_OF_WINDOW)] {
+        let mut tcp = Connection::established(SMALL);
+        tcp.rig.wait(quiet_s);
+        assert_eq!((tcp.client(Tcp::syn(OTHER[0] - 1)), tcp.flow().bytes()), (PASS, 4 * 40));
+        open_other(&mut tcp);
+        assert_eq!(tcp.server(from_server(FIRST).data(1)), stale, "after {quiet_s} s");
+        assert_eq!(tcp.rig.records().len(), 1 + usize::from(stale == PASS));
+        assert_eq!(tcp.client(Tcp::rst(OTHER[0])), PASS);
+        tcp.rig.wait(242.0);
+        assert_eq!(tcp.state(), if stale == PASS { "established" } else { "resting" });
+    }
+}
+
+#[test]
+fn a_connection_that_had_ended_is_refused_at_once_if_the_subscriber_has_all_that_the_outside_sent() {
+    let [client, server] = FIRST;
+    let endings = [
+        vec![(Side::Outside, Tcp::rst(server))],
+        vec![(Side::Inside, from_client(FIRST).data(9)), (Side::Outside, Tcp::rst(server))],
+        vec![(Side::Inside, Tcp::rst(client))],
+        vec![(Side::Outside, Tcp::fin(server).ack(client)), (Side::Inside, Tcp::fin(client).ack(server + 1))],
+        vec![
+            (Side::Inside, Tcp::fin(client).ack(server)),
+            (Side::Outside, Tcp::fin(server).ack(client + 1)),
+            (Side::Inside, from_client([client + 1, server + 1])),
+        ],
+    ];
+    for ending in endings {
+        let mut tcp = Connection::established(SMALL);
+        for (side, segment) in ending.clone() {
+            assert_eq!(if side == Side::Inside { tcp.client(segment) } else { tcp.server(segment) }, PASS);
+        }
+        open_other(&mut tcp);
+        for stale in [from_server(FIRST), from_server(FIRST).data(1), Tcp::rst(server), answer(FIRST)] {
+            assert_eq!(tcp.server(stale), OUT_OF_WINDOW, "{ending:?}");
+        }
+    }
+}
+
+#[test]
+fn a_connection_that_is_reset_after_it_was_replaced_is_refused_at_once() {
+    let mut tcp = replaced();
+    assert_eq!([from_client(OTHER).data(1), Tcp::rst(FIRST[0])].map(|it| tcp.client(it)), [PASS; 2]);
+    tcp.rig.take_over();
+    assert_eq!(tcp.server(from_server(FIRST).data(1)), OUT_OF_WINDOW);
+}
+
+#[test]
+fn a_node_that_starts_after_a_timeout_was_raised_does_not_take_a_late_segment_for_a_fresh_one() {
+    let mut tcp = replaced();
+    set_timeout(&mut tcp, 20_000);
+    tcp.rig
+        .pair
+        .transact(ShardId(0), |function, _| *function = Middlebox::new(function.plan().clone(), [9; 32]));
+    assert!(stale_data(&mut tcp));
+}
+
+#[test]
+fn two_minutes_after_a_timeout_has_changed_a_connection_is_disproved_whatever_the_calendar_does() {
+    for (tcp_s, step_ms) in
+        [20_000, 600].into_iter().flat_map(|it| [-86_400_000, 0, 86_400_000].map(|ms| (it, ms)))
+    {
+        let mut tcp = replaced();
+        set_timeout(&mut tcp, tcp_s);
+        let calendar_ms = crate::rig::CALENDAR_MS.strict_add_signed(step_ms);
+        for second in 0..=125 {
+            tcp.rig
+                .pair
+                .transact(ShardId(0), |function, _| function.set_calendar(calendar_ms + second * 1000));
+            let passes = stale_data(&mut tcp);
+            assert!(
+                if passes { second < 125 } else { second > 120 },
+                "{tcp_s} s, step {step_ms}, at {second}"
+            );
+            tcp.rig.wait(1.0);
+        }
+    }
+}
+
+#[test]
+fn a_late_segment_from_inside_does_not_let_the_outside_keep_a_replaced_connection() {
+    for late in [from_client(FIRST), from_client(FIRST).data(9)] {
+        let mut tcp = replaced();
+        assert_eq!([from_client(OTHER).data(1), late].map(|it| tcp.client(it)), [PASS; 2]);
+        for (sent, (wait_s, stale)) in
+            (0..).zip([(0.0, PASS), (60.0, PASS), (59.0, PASS), (2.0, OUT_OF_WINDOW)])
+        {
+            tcp.rig.wait(wait_s);
+            assert_eq!(tcp.client(from_client([OTHER[0] + 1, OTHER[1]])), PASS);
+            assert_eq!(tcp.server(from_server([FIRST[0], FIRST[1] + sent]).data(1)), stale);
+            tcp.rig.take_over();
+        }
+    }
+}
+
+/// Packet for packet, either of the two that had opened may as well be the live one.
+#[test]
+#[should_panic = "the live one is lost"]
+fn open_bug_three_late_handshakes_displace_one_that_waits_for_its_third_segment() {
+    let (mut tcp, live) = (replaced(), [600_000_001, 900_000_001]);
+    assert_eq!([from_client(OTHER), Tcp::syn(live[0] - 1)].map(|it| tcp.client(it)), [PASS; 2]);
+    assert_eq!(tcp.server(answer(live)), PASS);
+    shake_hands(&mut tcp, 3, false);
+    assert_eq!(tcp.client(from_client(live)), PASS, "the live one is lost");
+}
+
+/// The last SYN-ACK fits a former connection, but answers the SYN that was pending there if that may have had data.
+#[test]
+fn an_answer_to_a_syn_that_went_aside_with_a_former_connection_leaves_no_record_behind() {
+    let mut tcp = Connection::established("nat.enabled = false\nfirewall.rules = [{ action = 'accept' }]");
+    let [inside, outside] = OTHER;
+    assert_eq!(
+        (tcp.server(Tcp::syn(outside - 1)), tcp.client(Tcp::syn(inside - 1).ack(outside))),
+        (PASS, PASS)
+    );
+    // The record's digest of this number is what that of `outside` is with data.
+    let pending = outside.wrapping_mul(0x0e8b_2f51);
+    assert_eq!([Tcp::rst(outside), Tcp::syn(pending - 1)].map(|it| tcp.server(it)), [PASS; 2]);
+    assert_eq!(tcp.client(from_client(FIRST)), PASS);
+    assert_eq!([Tcp::rst(FIRST[1]), Tcp::syn(77).data(9)].map(|it| tcp.server(it)), [PASS; 2]);
+    _ = tcp.client(Tcp::syn(900_000_000).ack(outside));
+    tcp.rig.end_flows(|_| true);
+    let left = tcp.rig.records();
+    tcp.rig.wait(300.0);
+    assert_eq!(left, []);
+}
+
+/// Any segments of six connections, some of whose numbers lie close together.
+fn any_segment(random: &mut StdRng, numbers: &[[u32; 2]; 6], current: usize) -> (Side, Tcp) {
+    let side = if random.random() { Side::Inside } else { Side::Outside };
+    let mut numbers = numbers[if random.random_ratio(2, 3) { current } else { random.random_range(0..6) }];
+    numbers.rotate_left(side as usize);
+    let [own, other] = numbers.map(|number| number + [0, 0, 0, 1, 9][random.random_range(0..5)]);
+    let segment = match random.random_range(0..12) {
+        0..3 => Tcp::syn(numbers[0] - 1).data(9 * usize::from(random.random_ratio(1, 9))),
+        3..6 => Tcp::syn(numbers[0] - 1).ack(other),
+        6 => Tcp::fin(own).ack(other),
+        7 if random.random() => Tcp::rst(own),
+        7 => Tcp::rst(own).ack(other),
+        _ => Tcp::at(own).ack(other).data(9 * random.random_range(0..2)),
+    };
+    (side, segment)
+}
+
+#[test]
+fn whatever_befalls_a_flow_its_former_connections_are_few_and_go_with_it() {
+    let open = "firewall.rules = [{ action = 'accept' }]\n";
+    let nats = [
+        "nat.enabled = false",
+        "nat.port_rest_s = 5",
+        "nat = { mapping = 'endpoint-independent', filtering = 'address-dependent', port_rest_s = 0 }\nlog.directory = 'unused'",
+    ];
+    let mut most = 0;
+    for seed in 0..90 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let room = [4, 9, 40][random.random_range(0..3)];
+        let settings = format!("{open}flows.max = {room}\nsubscribers.max = 1\n{}", nats[seed as usize % 3]);
+        let (mut rig, mut external, mut current) = (Connection::new(&settings).rig, CLIENT, 0);
+        let numbers = [0; 6].map(|_| {
+            [0; 2].map(|_| 1 + random.random_range(1..9u32) * 50_000_000 + random.random_range(0..2) * 5000)
+        });
+        for _ in 0..600 {
+            match random.random_range(0..200) {
+                0 => rig.end_flows(|_| true),
+                1..3 => rig.wait([1.0, 121.0, 241.0, 7441.0][random.random_range(0..4)]),
+                3..6 => rig.take_over(),
+                6 if seed % 3 == 1 => {
+                    let bypass =
+                        ["", "nat.bypass = [{ destination = '192.0.2.0/24' }]"][random.random_range(0..2)];
+                    rig.apply(&format!("path.mtu = 65535\n{settings}\n{bypass}"));
+                }
+                6..20 => current = random.random_range(0..6),
+                _ => match any_segment(&mut random, &numbers, current) {
+                    (Side::Inside, it) => {
+                        external = rig.outbound(&it.between(CLIENT, SERVER)).unwrap_or(external)
+                    }
+                    (Side::Outside, it) => _ = rig.inbound(&it.between(SERVER, external)),
+                },
+            }
+            let records = rig.records();
+            let is_former = |it: &&Flow| !it.is_flow() && it.remote() == SERVER;
+            let formers = records.iter().filter(is_former).count();
+            let has_flow = records.iter().any(|it| it.is_flow() && !it.is_resting());
+            assert!(formers <= if has_flow { 4 } else { 0 }, "seed {seed}: {records:?}");
+            most = most.max(formers);
+        }
+        [7441.0, 1.0, 300.0].into_iter().for_each(|seconds| rig.wait(seconds));
+        assert!(rig.records().iter().all(|it| it.remote() != SERVER && !it.holds_port()), "seed {seed}");
+    }
+    assert_eq!(most, 4);
+}

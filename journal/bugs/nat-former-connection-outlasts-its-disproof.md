@@ -1,0 +1,36 @@
+# nat-former-connection-outlasts-its-disproof
+
+## How it showed
+An independent check of [nat-late-connection-keeps-server-out](nat-late-connection-keeps-server-out.md) asked where the outside could use a replaced connection's numbers though that was known to be gone.
+
+1. The connection had been quiet for hours before its ports were used again. Its numbers passed for two minutes more.
+2. Its server had reset it before sending anything, or the last FIN was the subscriber's and not yet acknowledged. The same.
+3. It was reset after it had been replaced. Its numbers went on passing.
+4. One late segment of it came from inside. It was then never disproved, and the outside could prolong it for ever.
+5. `timeouts.tcp_s` was lowered, or the calendar set back after it was raised. The proof was put off by as much.
+
+The other way round, a node that had just started, or whose calendar was set forward, could disprove a live connection just after a timeout was raised.
+
+## Cause
+1: the new SYN prolongs the old connection, and so hid how long that had been quiet. 2 and 3: a former connection's end was not looked at. 4: such a connection was exempt, as "contested".
+5: idleness is reckoned from the deadline and the present timeout, and the wait after a change was by the calendar, only for a raise, and only on nodes that saw it.
+
+## Fix
+1. A SYN from inside that finds the connection quiet for over two minutes marks it as old, in the top bit of its count of bytes. Nothing that the subscriber sent of an earlier connection is left by then, so its next segment
+   of any other open connection is proof.
+2. Nothing passes from outside in a former connection that has ended, unless the subscriber lacks something of the outside's, or has used the numbers again.
+3. Nothing passes from outside in one that is finished.
+4. The exemption is gone. The flow's record has the open connection that the subscriber last used, and the outside never changes that.
+5. A worker counts two minutes down from its start and from any change of TCP's timeouts, and takes at most a second from each advance of the calendar. After that, a deadline too far ahead shows a quiet connection too.
+
+## Test
+In `tcp_former::`, in that order: `a_connection_that_had_been_quiet_…`, `a_connection_that_had_ended_…`, `a_connection_that_is_reset_after_…`, `a_late_segment_from_inside_…`, `two_minutes_after_a_timeout_has_changed_…`
+and `a_node_that_starts_after_…`. Each was seen to fail without the fix.
+
+`tcp_late::both_connections_go_on_in_any_order_once_each_has_been_heard_from` demanded 4: the subscriber sent segments of two connections by turns for up to 100 minutes, which no late copy lasts. Its twenty turns now lie
+within two minutes. Then either connection is quiet for up to 7,000 s, and takes twenty more at the old pace. The new form passes without the fix too. The rig's middleboxes have now been running for 200 s.
+
+## Cost
+- A node forgets no former connection in its first two minutes, so after a takeover by such a node the old numbers can pass for that much longer.
+- The count of a flow's bytes begins again after 1.1 petabytes, not 2.2.
+- A connection that is over two minutes old, but was never seen to be quiet so long, is not known to be old: the record has no room for the time at which it opened.
