@@ -12,8 +12,9 @@ use keel_state::{Entry, Member, NodeId, Time};
 use super::Control;
 use super::silence::Side;
 
-/// The sides notice the cut up to a beat apart. A write only has to reach etcd first, however slowly that answers.
-const HEAD_START_BEATS: u32 = 3;
+/// The sides notice the cut up to a beat apart. A write only has to reach etcd first, however slowly that answers, so it gets
+/// two beats more, and no more than this.
+const TIME_TO_WRITE: Duration = Duration::from_millis(20);
 /// Once the other side has been seen to write, it has this long for the rest.
 const HEAD_START_OF_WRITERS: Duration = Duration::from_millis(300);
 
@@ -54,9 +55,15 @@ impl Control {
         };
         let head_start = match self.precedence.wrote_at.iter().any(has_written) {
             true => HEAD_START_OF_WRITERS,
-            false => HEAD_START_BEATS * beat,
+            false => self.head_start(),
         };
         now.since(*self.precedence.wanted_since.get_or_insert(now)) < head_start && self.is_lighter()
+    }
+
+    /// How long the lighter side waits for a heavier one that may be dead.
+    pub(super) fn head_start(&self) -> Duration {
+        let beat = self.timers().heartbeat();
+        beat + TIME_TO_WRITE.min(2 * beat)
     }
 
     /// More whole shards are heavier, and then more copies. Among equals, the owner of the first shard wins.

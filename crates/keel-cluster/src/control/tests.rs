@@ -5,10 +5,13 @@ use keel_state::{Entry, Epoch, Member, NodeId, ShardId, Time};
 
 use super::beats::STRANDED_IN_HEARTBEAT;
 use super::catch_up::MEMBERS_IN_HEARTBEAT;
+use super::reach::{PORTS_IN_HEARTBEAT, weigh};
 use super::{Action, Control};
 use crate::heartbeat::{Grades, Heartbeat, NodeSet, View};
 use crate::paths::{Grade, Paths};
-use crate::{MAX_WORKERS, PathCounts, PathReport, Received, Registration, Sent, Settings};
+use crate::{
+    BeaconPort, MAX_WORKERS, PathCounts, PathReport, Received, Registration, Sent, Settings, Timers,
+};
 
 const SETTINGS: Settings = Settings {
     shards: 4096,
@@ -67,7 +70,8 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
         policy: 100_000,
         ..first_entry(&[0, 1])
     };
-    let all = || nodes().collect::<NodeSet>();
+    let (all, address) = (|| nodes().collect::<NodeSet>(), [192, 0, 2, 1].into());
+    // Every field is named, so that a new one cannot be left out.
     let view = View {
         hears: all(),
         beyond: vec![all(); keel_state::MAX_RELAYS - 1],
@@ -79,11 +83,24 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
         life: 100_000,
         stranded: vec![(shard, epoch); STRANDED_IN_HEARTBEAT],
         policy: 100_000,
-        ..View::default()
+        workers_lag: true,
+        store_is_behind: true,
+        ready: true,
+        unrouted: true,
+        unrouted_peers: all(),
+        router_loss: u8::MAX,
+        router_traffic: [u32::MAX; 4],
+        reaches_store: true,
+        beacon_ports: vec![
+            BeaconPort { router: address, address, discriminator: u32::MAX };
+            PORTS_IN_HEARTBEAT
+        ],
+        rival: weigh((2048..4096).map(ShardId)),
     };
     let heartbeat = Heartbeat {
         stamp: years,
         echo: Some(years),
+        timers: Timers::new(Duration::from_millis(180), Duration::from_secs(60)),
         kept_up_ms: u16::MAX,
         behind_ms: u16::MAX,
         transit: Some(-(years as i64)),

@@ -70,11 +70,18 @@ impl Cluster {
         floor: u64,
     ) -> Self {
         let [heartbeat, min_timeout, max_timeout, rest] = [10, floor, 150, 0].map(Duration::from_millis);
-        let (settings, now) =
-            (Settings { shards, copies, heartbeat, min_timeout, max_timeout, rest }, Time::default());
+        Self::with_settings(
+            nodes,
+            zones,
+            Settings { shards, copies, heartbeat, min_timeout, max_timeout, rest },
+        )
+    }
+
+    pub fn with_settings(nodes: usize, zones: Option<usize>, settings: Settings) -> Self {
+        let now = Time::default();
         let mut cluster = Self {
             nodes: Vec::new(),
-            map: vec![None; shards],
+            map: vec![None; settings.shards],
             now,
             settings,
             broken: Vec::new(),
@@ -124,12 +131,13 @@ impl Cluster {
 
     /// Nodes that start together beat together. This stalls each for a moment, in an order that depends on `seed`.
     pub fn put_out_of_step(&mut self, seed: usize) {
+        let tenth = self.settings.heartbeat.as_millis() as u64 / 10;
         for left in (0..10).rev() {
             self.stalled =
                 (0..self.nodes.len()).filter(|node| (node * 7 + seed) * (seed | 1) % 10 < left).collect();
-            self.run(1);
+            self.run(tenth);
         }
-        self.run(seed as u64 % 10);
+        self.run(seed as u64 % 10 * tenth);
     }
 
     pub fn run(&mut self, millis: u64) {

@@ -1,6 +1,8 @@
 //! Which nodes stay in the routes when the cluster falls into two groups.
 
-use keel_cluster::{Readiness, Routers};
+use std::time::Duration;
+
+use keel_cluster::{Readiness, Routers, Settings};
 use keel_state::Entry;
 
 use crate::cluster::Cluster;
@@ -417,4 +419,58 @@ fn the_heavier_side_does_not_leave_for_a_node_that_has_yet_to_miss_most_of_it() 
     cluster.run(500);
     assert!(heavier.iter().all(|node| !cluster.withdrew.contains(node)), "{:?} left", cluster.withdrew);
     assert_eq!(carried_by(&cluster, &heavier), 96 - had);
+}
+
+fn with_slow_heartbeats(nodes: usize, zones: Option<usize>, heartbeat: u64) -> Cluster {
+    let [heartbeat, min_timeout, max_timeout, rest] = [heartbeat, 150, 150, 0].map(Duration::from_millis);
+    let settings = Settings { shards: 6 * nodes, copies: 2, heartbeat, min_timeout, max_timeout, rest };
+    Cluster::with_settings(nodes, zones, settings)
+}
+
+/// One of the zones is the lighter, and waits for the dead to write first. `keel status` warns of none of these timers.
+#[test]
+fn the_zone_that_survives_stays_in_the_routes_though_heartbeats_are_slow() {
+    for heartbeat in [10, 20, 30, 40, 60] {
+        for seed in 0..20 {
+            let mut cluster = with_slow_heartbeats(4, Some(2), heartbeat);
+            cluster.put_out_of_step(seed / 2);
+            cluster.run(200);
+            let (dead, left): (Vec<_>, Vec<_>) = (0..4).partition(|node| node % 2 == seed % 2);
+            cluster.dead = dead;
+            cluster.run(250);
+            let case = format!("heartbeats of {heartbeat} ms, seed {seed}");
+            assert!(cluster.withdrew.is_empty(), "{:?} left with {case}", cluster.withdrew);
+            assert_eq!(carried_by(&cluster, &left), 24, "{case}");
+        }
+    }
+}
+
+#[test]
+fn the_heavier_side_takes_every_torn_shard_though_heartbeats_are_slow() {
+    for heartbeat in [20, 40, 60] {
+        for seed in 0..30 {
+            let mut cluster = with_slow_heartbeats(4 + seed % 2, None, heartbeat);
+            cluster.put_out_of_step(seed);
+            let (one, other): (Vec<_>, Vec<_>) =
+                (0..cluster.nodes.len()).partition(|node| [0, 1 + seed % 3].contains(node));
+            let lighter_had = carried_by(&cluster, &one).min(carried_by(&cluster, &other));
+            cut(&mut cluster, &[&one, &other], Store::WithAll);
+            cluster.run(500);
+            let carried = carried_by(&cluster, &in_routes(&cluster));
+            assert_eq!(carried, cluster.map.len() - lighter_had, "heartbeats of {heartbeat} ms, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn the_zone_without_etcd_leaves_in_time_though_heartbeats_are_slow() {
+    for seed in 0..20 {
+        let mut cluster = with_slow_heartbeats(4, Some(2), 60);
+        cluster.put_out_of_step(seed / 2);
+        let (one, other): (Vec<_>, Vec<_>) = (0..4).partition(|node| node % 2 == seed % 2);
+        cut(&mut cluster, &[&one, &other], Store::With(&one));
+        cluster.run(30);
+        assert!(cluster.withdrew.iter().eq(&other), "{:?} left with seed {seed}", cluster.withdrew);
+        assert_eq!(carried_by(&cluster, &one), 24, "seed {seed}");
+    }
 }
