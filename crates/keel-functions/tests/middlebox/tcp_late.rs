@@ -235,6 +235,23 @@ fn a_late_syn_does_not_end_a_connection_that_its_server_accepted_after_an_rst() 
     assert_eq!(tcp.state(), "established");
 }
 
+/// As above, but the late SYN comes between the server's first data and the client's acknowledgement of it.
+#[test]
+#[should_panic = "the live connection is dropped"]
+fn open_bug_a_late_syn_ends_a_connection_whose_server_has_sent_data_since_its_rst() {
+    let mut tcp = Connection::established(SMALL);
+    assert_eq!(tcp.client(from_client([FIRST[0] + 9, FIRST[1]]).data(9)), PASS);
+    assert_eq!((tcp.server(Tcp::rst(FIRST[1])), tcp.client(from_client(FIRST).data(9))), (PASS, PASS));
+    assert_eq!(tcp.server(from_server([FIRST[0] + 18, FIRST[1]]).data(9)), PASS);
+    assert_eq!(tcp.client(Tcp::syn(OTHER[0] - 1)), PASS);
+    assert_eq!(
+        tcp.client(from_client([FIRST[0] + 18, FIRST[1] + 9])),
+        PASS,
+        "the live connection is dropped"
+    );
+    assert_eq!(tcp.state(), "established");
+}
+
 #[test]
 fn a_syn_that_was_never_answered_does_not_take_the_challenge_of_another() {
     let mut rig = Rig::new("nat.enabled = false\nfirewall.rules = [{ action = 'accept' }]");
