@@ -76,6 +76,35 @@ fn a_connection_that_is_reset_after_it_was_replaced_is_refused_at_once() {
     assert_eq!(tcp.server(from_server(FIRST).data(1)), OUT_OF_WINDOW);
 }
 
+/// The RST that Keel believed was lost, or the subscriber had not got so far. It challenges the next SYN.
+#[test]
+fn the_outside_may_answer_a_subscriber_that_still_uses_a_connection_that_was_reset() {
+    let mut tcp = Connection::established(SMALL);
+    assert_eq!(tcp.server(from_server(FIRST).data(9)), PASS);
+    open_other(&mut tcp);
+    assert_eq!(
+        [from_server([FIRST[0], FIRST[1] + 9]), Tcp::rst(FIRST[1] + 9)].map(|it| tcp.server(it)),
+        [PASS; 2]
+    );
+    assert_eq!(tcp.server(Tcp::rst(FIRST[1])), OUT_OF_WINDOW);
+    assert_eq!((tcp.client(from_client(FIRST)), tcp.server(Tcp::rst(FIRST[1]))), (PASS, PASS));
+}
+
+/// A SYN that is meant comes again, but an answer by SYN cookie does not.
+#[test]
+fn a_syn_that_was_never_answered_gives_up_its_place_first() {
+    let (mut tcp, live) = (replaced(), [600_000_001, 900_000_001]);
+    assert_eq!([from_client(OTHER), Tcp::syn(live[0] - 1)].map(|it| tcp.client(it)), [PASS; 2]);
+    assert_eq!(tcp.server(answer(live)), PASS);
+    shake_hands(&mut tcp, 2, true);
+    let late = OTHER.map(|it| it + 20_000_000);
+    tcp.rig.wait(1.0);
+    assert_eq!([Tcp::rst(late[0]), Tcp::syn(77), from_client(FIRST)].map(|it| tcp.client(it)), [PASS; 3]);
+    assert_eq!(tcp.client(Tcp::syn(800_000_000)), PASS);
+    assert_eq!(tcp.server(Tcp::syn(88).ack(800_000_001)), PASS);
+    assert_eq!(tcp.client(from_client(live)), PASS);
+}
+
 #[test]
 fn a_node_that_starts_after_a_timeout_was_raised_does_not_take_a_late_segment_for_a_fresh_one() {
     let mut tcp = replaced();
