@@ -19,7 +19,7 @@ The other way round, a node that had just started, or whose calendar was set for
 1. A SYN from inside that finds the connection quiet for over two minutes marks it as old, in the top bit of its count of bytes. Nothing that the subscriber sent of an earlier connection is left by then, so its next segment
    of any other open connection is proof.
 2. Nothing passes from outside in a former connection that has ended, unless the subscriber lacks something of the outside's, or has used the numbers again.
-3. Nothing passes from outside in one that is finished.
+3. Nor in one that is finished, unless the subscriber has used its numbers again for anything but an RST.
 4. The exemption is gone. The flow's record has the open connection that the subscriber last used, and the outside never changes that.
 5. A worker counts two minutes down from its start and from any change of TCP's timeouts, and takes at most a second from each advance of the calendar. After that, a deadline too far ahead shows a quiet connection too.
 
@@ -29,6 +29,16 @@ and `a_node_that_starts_after_…`. Each was seen to fail without the fix.
 
 `tcp_late::both_connections_go_on_in_any_order_once_each_has_been_heard_from` demanded 4: the subscriber sent segments of two connections by turns for up to 100 minutes, which no late copy lasts. Its twenty turns now lie
 within two minutes. Then either connection is quiet for up to 7,000 s, and takes twenty more at the old pace. The new form passes without the fix too. The rig's middleboxes have now been running for 200 s.
+
+## With Linux
+`audit/reuse.py --clients 150 --inbound --cookies` hung 6 of 4,133 connections with a first form of this fix, on a busy machine. Their segments were replayed through the middlebox.
+
+- In three, the subscriber had not obeyed an RST that Keel believed. It challenged each new SYN, and rule 3, which had no exception then, dropped the RSTs that answered. A fourth looked the same but did not replay.
+  The test is `the_outside_may_answer_a_subscriber_that_still_uses_a_connection_that_was_reset`.
+- In two, a connection's numbers were lost soon after its SYN-ACK. Neither replayed, so the cause is not known. All four places were taken, as in [the defect that is listed](nat-third-connection-displaces-live-one.md#what-no-rule-can-mend),
+  and in one of them by SYNs that had had no answer. Those now give way first (`a_syn_that_was_never_answered_gives_up_its_place_first`).
+
+Both tests were seen to fail without their fixes. Afterwards the same run hung 0 of 3,822, and without cookies 0 of 4,433.
 
 ## Cost
 - A node forgets no former connection in its first two minutes, so after a takeover by such a node the old numbers can pass for that much longer.
