@@ -26,3 +26,10 @@ The audit's episode, unchanged, was played three times on seed 615465217, with t
 - **Availability.** The hang is noticed after 1 s, so a partner that dies at its start stalls the shared shards for that long. A node passes on at most 48 failovers for each retry, which is every 12 to 20 ms.
   A hung node that was replaced has a stale map, so it comes back for a moment when a former partner dies, until it has caught up.
 - **Format.** A heartbeat has one more byte, and one with failovers may go in pieces (format 12). Nothing for a packet.
+
+## Independent check
+
+No wrong entry was found, by reading. The peer passes on the holder's own compare-and-swap, under the same check of etcd's identity, so a stale one is only a late write. A node that has been replaced or declared gone is not heard at all.
+The lab test passed six times in six, with varied workers and timers, and failed with both parts of the fix switched off.
+
+The pace is lower than the retries allow, since the node asks for no more until heartbeats have brought its map level. Of three nodes with 512 shards, one that could not write took 0.4 to 0.85 s to replace its partner, from when it knew that.

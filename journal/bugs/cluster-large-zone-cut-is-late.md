@@ -24,3 +24,7 @@ It now has the timeout at its ceiling, at which a first draft that waited a whol
 
 When three or more nodes of a cluster of over nine fail together, and are not a whole zone, the takeover waits for a round of turns: 70 ms among 48 nodes, and 150 at most. Lost heartbeats can make one failure look like that.
 A side that is not made of whole zones still leaves only after a round, for which no time is promised. Nothing for a packet, and no format.
+
+## Independent check
+
+By reading only. A healthy node can count as gone if three others of a small zone die together and its own turn has yet to come. That ends with its next heartbeat, and meanwhile it is only passed over as a backup and left out of its side's weight.

@@ -42,3 +42,13 @@ If that side leaves, their packets reach nodes that have no way to it. If it sta
 - **Left open.** Three sides of which none is a majority all wait alike, and then race: `open_bug_the_one_of_three_sides_that_stays_gets_every_shard_that_it_had_a_copy_of`. So do two if etcd is down for longer than the head start.
 - **Still slow.** In a cut of 48 nodes with two shards each, at the timeout's ceiling, up to three shards of 96 were not yet taken after 250 ms. One node of the heavier side left the routes for a moment in one of 16 cuts of 12 and 48 nodes; that was not traced.
 - Nothing for a packet, and no format.
+
+## Independent check
+
+Over 150 cuts were tried among 6 to 48 nodes, with two and three copies and timeouts from 25 to 150 ms. In each, one side stayed and got every shard that it had a copy of.
+In four, all among 48 nodes with 48 shards, one or two nodes of the heavier side left the routes for a moment. The one that was traced had both its partners on the other side. It lost every peer that it hears at each beat, took itself
+to be alone, and was back after 26 ms. That is the older rule for a node that hears nobody, and the rest of its side stayed.
+
+With slow heartbeats [the head start outlasted the survivors' patience](cluster-head-start-outlasts-patience.md), which is mended.
+By reading: a node that dies just after it has written a failover can pass for a heavier side that is writing, if etcd takes over a heartbeat to tell of that. The survivors, if lighter, then wait the 300 ms.
+The audit's episode only gained a check, and the planted bug of rule 6 means what it did.

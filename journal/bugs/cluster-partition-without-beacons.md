@@ -35,3 +35,10 @@ On a lab: `partitions::the_lighter_side_hears_of_the_heavier_through_etcd` and `
 - **Availability.** A claim counts from when it is seen, so a slow etcd keeps a side out for that much longer after its rival has died, and one that takes over 0.3 s for a write lets it in and out by turns.
   If the routers are parted too, and nothing upstream can turn to the other side's, the lighter side now stops the flows of its own shards that it could have carried.
 - **Settings.** A cluster with `[bgp]` and `keel steer` must set `bgp.steered_inside`, or it treats a partition as with plain ECMP. Nothing for a packet.
+
+## Independent check
+
+Two of five nodes of a lab were frozen for eleven minutes. A claim goes to every member of etcd, so it made 22 revisions a second, or 4 kB. With the compaction of deploy.md, what was in use fell to 266 kB every five minutes, the file stayed under 1.4 MB, and a member's memory under 64 MB.
+Without compaction that rate would fill etcd's 2 GB in six days, which deploy.md now says.
+
+Both lab tests passed six times in six, with varied workers and timers, and each failed with its fix switched off.

@@ -17,3 +17,12 @@ That expected failure is now `a_path_that_is_too_slow_for_the_hold_is_bad_though
 
 ## Cost
 A node with such a file no longer starts, and `cluster.heartbeat_ms` can be 180 at most. One lab test had heartbeats of 100 ms and the default hold, and now has a hold of 500.
+
+## Independent check
+
+No setting in the example, the package, the documents, the audit or the lab's variations breaks the new rule. The changed tests are as strict as they were:
+
+- The test of the refusal still tries both sides of the limit, and now the slow heartbeats too.
+- The test of the rounds has heartbeats of 8 ms so that its hold of 40 meets only the rule that it is about. Its limits are the same.
+- The expected failure's settings are now refused, which is tested. Its successor has the least hold that is allowed, the least delay that must be found, and asks for `Dead` where any bad grade would do.
+- `a_node_with_slower_timers_takes_its_share` is about placement and timers, and no check in it depends on the hold.

@@ -49,3 +49,7 @@ These fresh seeds were run, and none failed. The 5,000 and 500 that are wanted o
 ## Cost
 A ping has 14 more bytes in place of padding, and a heartbeat up to 3 more. `FORMAT` is 12. A suspect is now pinged while it is overloaded too, 800 times a second in each test.
 A node whose paths stay dead for 30 ms after they were found so, and are mended just as its worker stalls, can be given up. That used to take a stall of 300 ms.
+
+## Independent check
+
+By reading only, and nothing was found. A test that goes on while it fails cannot grow for long: a sure failure ends in a rejection, and a peer that is spared is not pinged.

@@ -17,3 +17,11 @@ A time in each datagram would be more exact. It would take room from every one, 
 
 ## Cost
 One comparison for each datagram, and none for each packet: without link-time optimisation, `keel-count` gives 4,943 instructions for the average packet both before and after. After a node has been silent for a hold, its hand-offs are dropped until its next heartbeat. While a path is dead, the workers get a command every 20 ms.
+
+## Independent check
+
+In the simulator, 4, 13 and 58 nodes ran with the shortest hold, 50 ms, and clocks that drifted by 2% either way. Three were paused for 70 to 400 ms, two of them with their clocks stopped. Nothing counted as overdue before the pauses,
+nor from 0.1 s after the longest. A wrong offset makes probes seem late, which fetches a fresh echo. By reading, a restart of either end starts all the counts afresh.
+
+Two ways to drop fresh packets were found by reading, and not tried. If a peer's heartbeats are lost and no relay leads from it, one pause of a hold has its hand-offs dropped until its heartbeats are back.
+And where both a round of heartbeats and a round of probes take longer than the hold, an idle path counts as silent until the next heartbeat. With the default hold that takes about a thousand paths for one worker.
