@@ -31,7 +31,7 @@ The old body is kept as the first expected failure below.
 
 1. All links carry about the same, and one begins to lose a share. Either it is faulty and must be avoided, or all are close to their limits and a flood has pushed this one over. Every counter and echo is the same. Keel avoids it (`open_bug_a_flood_that_nearly_fills_most_links_takes_none_out`).
    That costs the attacker half the cluster's links at four fifths, or one link nearly full for half an hour or more, until that is its normal share. In a cluster of two with one network, the only other node may be the one that the flood is handed off to.
-2. One link begins to carry much more than the others, and to lose a share. Either that is a flood, or a great honest flow has met a fault. Keel keeps it, and warns (`open_bug_a_faulty_link_is_avoided_though_it_has_just_become_the_busiest`).
+2. One link begins to carry much more than the others, and to lose a share. Either that is a flood, or a great honest flow has met a fault. Keel keeps it for [six minutes](router-link-busiest-stays.md), and warns (`open_bug_a_faulty_link_is_avoided_though_it_has_just_become_the_busiest`).
 
 A policer that drops BFD's own packets can still end a session, as any flood that fills a link can. So can a driver that updates its counters only every second or two hide the start of a flood; none was tried.
 

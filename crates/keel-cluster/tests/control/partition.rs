@@ -300,6 +300,35 @@ fn open_bug_the_lighter_side_leaves_though_no_router_carries_beacons() {
     assert_eq!(in_routes(&cluster), [0, 1], "both sides stay");
 }
 
+/// Nodes 0 and 1 are cut from 2 and 3, and then give way one at a time to 4 and 5. Those have never heard 2 and 3, as after a restart.
+fn renew_a_side(store: Store) -> Cluster {
+    let mut cluster = Cluster::new(4, 2, 24);
+    cut(&mut cluster, &[&[0, 1], &[2, 3]], store);
+    for (old, new) in [(0, 4), (1, 5)] {
+        cluster.broken.extend([[2, new], [3, new]]);
+        cluster.writers.iter_mut().for_each(|writers| writers.push(new));
+        cluster.add_node();
+        cluster.nodes[new].set_reaches_store(true);
+        cluster.run(3000);
+        assert!(!in_routes(&cluster).contains(&2));
+        cluster.dead.push(old);
+        cluster.run(3000);
+    }
+    assert!(carried_by(&cluster, &[4, 5]) > carried_by(&cluster, &[2, 3]));
+    cluster
+}
+
+#[test]
+fn etcd_keeps_the_lighter_side_out_though_every_node_of_the_heavier_is_new() {
+    assert_eq!(in_routes(&renew_a_side(Store::WithAll)), [4, 5]);
+}
+
+#[test]
+#[should_panic = "both sides stay"]
+fn open_bug_a_side_without_etcd_stays_out_though_every_node_of_the_heavier_is_new() {
+    assert_eq!(in_routes(&renew_a_side(Store::With(&[0, 1]))), [4, 5], "both sides stay");
+}
+
 #[test]
 fn the_side_that_stays_gets_every_shard_that_it_had_a_copy_of() {
     for (one, other) in [([0, 1], [2, 3]), ([0, 2], [1, 3]), ([0, 3], [1, 2])] {

@@ -6,6 +6,7 @@
 //!
 //! A link that is merely full is not faulty. Its traffic would fill the next node's link, and anyone can send that. It is known by its
 //! standing queue, which delays every echo that gets through, or by its [load](super::link_load). But one that is full with less than other nodes' links carry is too slow.
+//! Load alone proves nothing, since a busy link can be faulty too. So that excuse runs out, and the link is then tried without its traffic.
 
 use std::cell::OnceCell;
 use std::collections::VecDeque;
@@ -41,6 +42,8 @@ const UNDELAYED: Duration = Duration::from_micros(100);
 const MOST_IN_ROUND: u32 = 2;
 /// The link is avoided at this sum, which takes 20 s at the least, and is not clean until it has fallen to a quarter.
 const TOO_MUCH: u32 = 4096;
+/// A heavy load excuses a lossy link for this many rounds. The trial that follows moves shards, so it waits for a short flood to end.
+const LONGEST_EXCUSE: u32 = 36_000;
 /// How long a link must be clean before it is used again. That doubles each time that it soon fails again, as when only load brings the loss out.
 const SHORTEST_PROBATION: Duration = Duration::from_secs(4);
 const LONGEST_PROBATION: Duration = Duration::from_secs(512);
@@ -72,6 +75,8 @@ struct Round {
     is_full: bool,
     /// It had a standing queue under a light load.
     is_slow: bool,
+    /// It had a heavy load, and no standing queue to show that it was full.
+    is_busy: bool,
     sent_at: Time,
     /// Of the first to come back.
     round_trip: Option<Duration>,
@@ -101,6 +106,8 @@ pub(super) struct LinkCheck {
     lossy_for: usize,
     /// The sum of slight loss, up to `TOO_MUCH`.
     excess: u32,
+    /// For how many rounds it has been lossy and busy, less those in which it was not lossy.
+    excused_for: u32,
     least_round_trip: Option<Duration>,
     /// While the link is avoided, when it was last seen to be bad.
     bad_at: Option<Time>,
@@ -113,9 +120,12 @@ impl LinkCheck {
     pub fn begin_round(&mut self, now: Time, is_overloaded: bool, load: Load) -> u64 {
         self.rounds.drain(..self.rounds.len().saturating_sub(WINDOW - 1));
         let has_queue = self.has_standing_queue();
+        // What the node still carries goes by its other links.
+        let load = if self.is_avoided() { load.min(Load::Normal) } else { load };
         self.rounds.push_back(Round {
             sent_at: now,
             is_slow: has_queue && load == Load::Light,
+            is_busy: !has_queue && load == Load::Heavy,
             ..Round::default()
         });
         // A worker takes a moment to find that it is overloaded.
@@ -155,15 +165,21 @@ impl LinkCheck {
     pub fn judge(&mut self, now: Time, usual: Option<u8>) {
         self.loss = self.count();
         let Some(usual) = usual.map(u32::from) else { return };
-        let Loss { blamed, unqueued, too_slow, is_recent, .. } = self.loss;
+        let Loss { blamed, unqueued, crowded_out, too_slow, is_recent, .. } = self.loss;
         let is_lossy = blamed >= LOSSY + 4 * usual;
         // Greater loss is acted on at once, and should not delay the link's return.
         if !is_lossy {
             let sum = (self.excess + unqueued + too_slow).saturating_sub(TOLERATED + 4 * usual);
             self.excess = sum.min(self.excess + MOST_IN_ROUND).min(TOO_MUCH);
         }
+        self.excused_for = match blamed + crowded_out >= LOSSY + 4 * usual {
+            _ if self.is_avoided() => 0,
+            true => self.excused_for + u32::from(self.rounds.back().is_some_and(|round| round.is_busy)),
+            false => self.excused_for.saturating_sub(1),
+        };
+        let is_due_for_trial = self.excused_for >= LONGEST_EXCUSE;
         match self.bad_at {
-            None if is_recent && (is_lossy || self.excess == TOO_MUCH) => {
+            None if is_recent && (is_lossy || self.excess == TOO_MUCH || is_due_for_trial) => {
                 let has_relapsed = self.restored_at.is_some_and(|at| now.since(at) < SOON);
                 self.probation =
                     if has_relapsed { LONGEST_PROBATION.min(2 * self.probation) } else { SHORTEST_PROBATION };
@@ -420,7 +436,7 @@ mod tests {
         assert!(!link.run(300, 0, losing(0.2, 0)), "a flood took the link out");
     }
 
-    /// And these are the inputs of a flood.
+    /// And for the first five minutes these are the inputs of a flood.
     #[test]
     #[should_panic = "it stays in use"]
     fn open_bug_a_faulty_link_is_avoided_though_it_has_just_become_the_busiest() {
@@ -428,6 +444,57 @@ mod tests {
         link.run(300, 0, |_| true);
         link.surplus = 0.5;
         assert!(link.run(30_000, 0, losing(0.2, 0)), "it stays in use");
+    }
+
+    /// Its load stays heavy, as when the node has a second router.
+    #[test]
+    fn a_faulty_link_of_the_busiest_node_is_avoided_in_the_end_and_until_it_is_mended() {
+        for loses_all_large in [false, true] {
+            let (mut link, mut share) = (Link { surplus: 0.5, ..Link::default() }, losing(0.2, 0));
+            let mut loss = |is_large: bool| if loses_all_large { !is_large } else { share(is_large) };
+            link.run(300, 0, |_| true);
+            assert!(link.run(37_000, 0, &mut loss), "it stays in use");
+            assert!((0..3000).all(|_| link.run(1, 0, &mut loss)), "it is used again");
+            link.run(4000, 0, |_| true);
+            assert_eq!(link.check.fault(), None);
+        }
+    }
+
+    #[test]
+    fn a_faulty_link_is_not_used_again_because_the_nodes_others_are_busy() {
+        let mut link = Link::default();
+        assert!(link.run(12, 0, |is_large| !is_large));
+        link.surplus = 0.5;
+        assert!((0..3000).all(|_| link.run(1, 0, |is_large| !is_large)), "it is used again");
+    }
+
+    /// Floods whichever of three nodes' links is the first in use, through a policer. Returns how many were avoided in each round.
+    fn follow_the_routes_with_a_flood(rounds: usize) -> Vec<usize> {
+        let (mut links, mut policer): ([Link; 3], _) = (Default::default(), losing(0.2, 0));
+        let round = |_| {
+            let flooded = links.iter().position(|link| !link.check.is_avoided());
+            for me in 0..3 {
+                let usual = links[(me + 1) % 3].check.loss().max(links[(me + 2) % 3].check.loss());
+                links[me].surplus = if flooded == Some(me) { 0.5 } else { 0.0 };
+                links[me].run(1, usual, |is_large| flooded != Some(me) || policer(is_large));
+            }
+            links.iter().filter(|link| link.check.is_avoided()).count()
+        };
+        (0..rounds).map(round).collect()
+    }
+
+    #[test]
+    fn a_flood_that_goes_on_takes_out_one_link_at_a_time_and_for_a_few_seconds() {
+        let avoided = follow_the_routes_with_a_flood(100_000);
+        assert!(avoided.iter().all(|&links| links <= 1));
+        assert!(avoided.iter().sum::<usize>() <= 2 * 500);
+    }
+
+    /// Until the link has been tried without its traffic, these are the inputs of a fault.
+    #[test]
+    #[should_panic = "a flood took the link out"]
+    fn open_bug_a_flood_that_a_policer_cuts_for_over_six_minutes_takes_no_link_out() {
+        assert!(!follow_the_routes_with_a_flood(40_000).contains(&1), "a flood took the link out");
     }
 
     #[test]

@@ -26,7 +26,7 @@ const HEAVY: f64 = 1.25;
 const LIGHT: f64 = 0.9;
 
 /// What the links carry, against what is to be expected from the other nodes' links.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Load {
     /// Fewer bytes arrive.
     Light,

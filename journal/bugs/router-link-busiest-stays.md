@@ -1,0 +1,40 @@
+# router-link-busiest-stays
+
+The fix of [router-link-policed-flood](router-link-policed-flood.md) caused it. It is bounded now, and not gone.
+
+## How it showed
+
+On a test's clock, a link that lost a fifth of its packets, or every large one, stayed in use for as long as its node carried a quarter more than the others. A node learns its normal share only while nothing is lost, so that could be for good.
+An independent check found a second way: a link that was rightly avoided was taken back, still faulty, once the node's other links were that busy.
+
+## Cause
+
+A heavy load excused all loss, without end. And load is measured for the whole node, so it also excused a link that carried nothing.
+
+## Fix
+
+- No load excuses a link that is avoided.
+- The excuse runs out after 36,000 rounds of heavy load with over 5% loss, which is six minutes. The link is then avoided like any other, and that is the trial. A flood's loss leaves with the traffic, and the link is back in 4 s. A fault stays with the link, which stays out.
+  Only rounds with a heavy load count, so a flood in pulses must send as much in all as a steady one. A standing queue shows that the link really is full, so that excuse does not run out.
+
+## The weighing
+
+Without a trial the two histories are the same: `a_flood_that_a_policer_cuts_takes_no_link_out` and `open_bug_a_faulty_link_is_avoided_though_it_has_just_become_the_busiest` give the node the same inputs for five minutes, and ask for opposite actions. Every trial moves shards. So some cost is left on one side or the other.
+
+| | A flood at a policer | A fault on the busiest link |
+|---|---|---|
+| No excuse, which is to undo the first fix | Up to half the nodes are out within seconds, whenever an outsider likes | Avoided in 0.1 to 3 s |
+| An excuse without end | Nothing moves | Lasts until an operator acts |
+| An excuse that runs out | One link at a time is out for 4 s in every six minutes | Avoided after six minutes |
+
+The old bug was worse: anyone could cause it, and it took capacity away just when that was short. The new one takes a fault that meets an unusual load, and `keel status` warns of it at once. So the first fix stays.
+Half a minute would serve the faulty link better, but the flood's test demands five minutes without a move, and was not weakened. `LONGEST_EXCUSE` is the one figure to change.
+
+## Test
+
+In `keel`: `a_faulty_link_of_the_busiest_node_is_avoided_in_the_end_and_until_it_is_mended` and `a_faulty_link_is_not_used_again_because_the_nodes_others_are_busy`, each seen to fail without the fix.
+`a_flood_that_goes_on_takes_out_one_link_at_a_time_and_for_a_few_seconds` has the flood follow the routes among three nodes. The first case asks for five minutes, and is still an expected failure.
+
+## Cost
+
+A policed flood that lasts moves a node's shards away and back every six minutes (`open_bug_a_flood_that_a_policer_cuts_for_over_six_minutes_takes_no_link_out`). Loss under 5% on the busiest link is still excused without end. No format changes, and a subscriber's packet runs no new code.
