@@ -34,6 +34,7 @@ Half a minute would serve the faulty link better, but the flood's test demands f
 
 In `keel`: `a_faulty_link_of_the_busiest_node_is_avoided_in_the_end_and_until_it_is_mended` and `a_faulty_link_is_not_used_again_because_the_nodes_others_are_busy`, each seen to fail without the fix.
 `a_flood_that_goes_on_takes_out_one_link_at_a_time_and_for_a_few_seconds` has the flood follow the routes among three nodes. The first case asks for five minutes, and is still an expected failure.
+On a lab of three, the link of a node that drew a flood lost every large packet. It was avoided after 362 s, and had not returned 25 s later.
 
 ## Cost
 

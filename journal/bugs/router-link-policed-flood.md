@@ -40,3 +40,13 @@ A policer that drops BFD's own packets can still end a session, as any flood tha
 - **Availability.** The second case above was worked round before.
 - **Format** 12: a heartbeat has 4 to 16 bytes more.
 - The pulse thread reads `/proc/thread-self/net/dev` at each beat. A subscriber's packet runs no new code.
+
+## Independent check
+
+The excuse had no end, and also let an avoided link back: see [router-link-busiest-stays](router-link-busiest-stays.md), which weighs this fix against undoing it.
+On a lab of three on a crowded host, 40 s of two senders at their full speed had no link avoided and no session ended. The first cases of `router_mtu` and `cluster-lost-router-link` say mended, and the lab's `router_links`, `floods::on_*` and `tunnel_attacks` pass.
+
+The replaced test is right. The old one had no flood in it, so it could not pass together with `a_share_of_loss_counts_unless_the_node_is_overloaded`. Its body is kept unchanged, and the new one asks for more wherever there is a flood.
+
+The lab's test depended on speed, and failed once in six on a starved host. With 16 busy loops on four CPUs such a flood stayed under the policer's limit, which then dropped nothing. Its thread now has a real-time priority, and sends what it did.
+With that priority, and the same loops, the warning came after 1.5 s.

@@ -27,3 +27,8 @@ which is a secret shared with the router, or a configured address with a switch 
 ## Cost
 
 Each impostor's address delays the router by 100 ms. With over 64 of them the router must find a free place in the queue by chance. The kernel's filters are now replaced ten times a second at most, unless a claimant answers.
+
+## Independent check
+
+On a lab with AF_XDP, an impostor with ten Ethernet addresses sent 500 claims a second while a node restarted twice. The real router had the node in its routes 1.3 and 1.1 s after each start, and no warning was left.
+The first cases of `security-discriminator-given-away`, `security-arp-behind-a-packet` and `daemon-flood-ends-bfd-by-way-of-arp` say mended. The former expected failure is unchanged but for its name.

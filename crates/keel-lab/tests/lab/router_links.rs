@@ -82,6 +82,8 @@ fn a_flood_that_a_policer_cuts_takes_no_link_out() -> Result<()> {
     let is_over = AtomicBool::new(false);
     thread::scope(|scope| {
         scope.spawn(|| {
+            // Or on a busy machine the flood would stay under the limit.
+            _ = keel_io::hurry_with(1);
             while !is_over.load(Relaxed) {
                 (0..16).for_each(|_| _ = flow.server.send_to(&[0; 1200], flow.external));
                 thread::sleep(Duration::from_millis(1));
