@@ -16,3 +16,6 @@ A first fix changed only the choice of the surplus backup. The test still failed
 
 ## Cost
 A shard whose only backup in another zone drains counts as exposed, so a failover adds a backup in that zone at once, and not by the planned move that would follow.
+
+## Independent check
+The test, in its final form, fails when `is_exposed` counts a draining backup again.

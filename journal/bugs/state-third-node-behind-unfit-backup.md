@@ -28,10 +28,19 @@ Two more faults were found on the way, and are mended.
 - In `keel-sim`, `faults::exposure::a_third_node_behind_a_backup_without_routers_saves_every_flow` plays the two crashes, and `shards_forward_while_a_backup_without_routers_relays_their_log` the traffic meanwhile.
   Every seed with lasting cuts now fails if the map comes to rest with two holders while the backup reaches a third node.
 
-With the planted bug `rule-18-no-relay` the first of those two fails, and so does seed 17 with lasting cuts on three nodes. Without it, 250 fresh seeds of those held on three nodes, and 150 on four. None of this was run on a lab.
+With the planted bug `rule-18-no-relay` the first of those two fails, and so does seed 17 with lasting cuts on three nodes. Without it, 250 fresh seeds of those held on three nodes, and 150 on four.
 
 ## Cost
 - While the link is cut, packets wait for two more hops, and the node between passes on the log and the hand-offs. That was not measured.
 - The owner goes by the word of the node between. If that node's path to the far end loses datagrams but is not given up, the shard is as slow as that makes it.
 - When the node between becomes fit after a long cut, it may take the shards before they are handed to it, which drops the packets that are being held.
 - A heartbeat names the sender's peers that have lost their routers, which takes one byte while there are none. The message format is 12.
+
+## Independent check
+In the simulator, with a packet of each flow every 5 ms, these were played on 16 seeds each. The longest gap was 145 ms.
+- A crash at either end of the cut, at any time after it (`third_holder::a_crash_at_either_end_of_a_relay_stops_no_flow_for_too_long`), with the node between fit or not.
+- A cut one way, a link that flaps, dead paths between the two ends' workers, and a path of the relay that dies or loses large datagrams.
+
+On a lab under load, the node between lost its routers and the link was cut, which stopped UDP for 39 ms. All shards kept three holders. Then one end and the node between were killed, and the far end had every flow.
+
+**Found:** `keel status` said that the two ends share no shard, and now allows for this. It counts such a shard as unprotected, since the owner does not hear its second backup; docs/monitoring.md now says so.

@@ -43,11 +43,35 @@ To choose zones as well is one condition in `may_enlist`. It was not done, so th
 - What is left has two expected failures in `keel-sim`: `open_bug_a_spare_node_that_returns_while_etcd_is_down_saves_no_flow` and `open_bug_a_zone_that_returns_while_etcd_is_down_saves_no_flow`.
 
 The storm held in 3,000 fresh runs, with 690 enlistments. So did 3,100 seeds of the simulator on three nodes with three copies, and 150 on four. The model held in 12.4 million states on a bad network, and in the nearest 3.5 million of two rewrites.
-No enlistment without etcd was tried on a lab.
 
 ## Cost
-- **Availability.** If an enlisted node stalls or dies while etcd is still down, its shards stop until it or etcd is back. They used to go on with two holders. `keel status` names it among the backups that do not acknowledge.
+- **Availability.** If an enlisted node stalls or dies while etcd is still down, its shards stop until it or etcd is back. They used to go on with two holders. `keel status` names it as a lost backup.
 - If both holders lose their memory within two minutes of the third's failure, and that one stays dead, the shard stays closed until `keel forget`. It used to start afresh. That also holds if etcd has been down since then.
 - One more rewrite of each such shard, two minutes after the failure.
 - **Formats.** An entry has one more field, in etcd and in heartbeats; one in etcd without it is still read. There is one more kind of batch, of the same size. The message format is 12.
 - **A packet** costs no more that could be measured: `keel-count` gave 4,943 instructions before and 4,939 after, in a build without link-time optimisation. The shipped build was not counted.
+
+## Independent check
+**Safety held.** No way was found for an enlisted copy to serve without a released batch, or for two owners to release. These were gone through by reading: a mark that outlives its epoch or is undone, a rewrite in flight,
+a second owner, `past` losing an epoch, a fill that is half done or abandoned, late acknowledgements from a copy that was let go, and `keel forget`. After `keel restore-map --off` for both holders, an enlisted copy trusts
+its entry just as a backup does that has not heard of its eviction, and no further.
+
+**With etcd up, a node that returns and fails again costs no more than any failure.** In `keel-sim`'s new `third_holder`, a crash after the return stops flows for 45 ms at most, and flapping for 55.
+With an election of 200 ms as well it was 225 ms, and with a hung worker 260. On a lab, four pauses in a row cost UDP 133 ms at most.
+
+**The wait of two minutes is needed.** The holders' new runs have the entry and the third node's silence, and nothing else. Those are the same whether it died, or came back while the owner could not write, and then stalled.
+The wait ends when that node restarts or says that it has no table. `keel status` names the node and the remedy, and the runbook now says why it is asked for.
+
+**On real nodes** under load, `three_copies::a_node_that_returns_while_etcd_is_down_outlives_the_other_two` has the third node enlisted and stalled again, and the other two killed. Every flow survives.
+So that it can wait for the enlistment, `keel status --json` now lists each shard's `enlisted` copies.
+
+**Found and fixed.**
+- [An owner without etcd waited for good](state-enlisted-copy-never-discharged.md) for an enlisted copy that had died.
+- An owner refused no new flows for an enlisted copy that was overloaded, though packets waited for it (`refusal::it_refuses_them_for_an_enlisted_copy_that_is_behind`, seen to fail without the fix).
+- `keel status` put a dead enlisted copy down to load or the MTU, and named the healthy backup too. It now says `backup_lost` (`an_enlisted_copy_that_has_died_is_a_lost_backup`). With a second kept copy that is in contact, it still names them all.
+
+**Changed tests.**
+- The model's recovery check had followed only failovers. It was right to fail: a rewrite that is no failover can end the wait for a dead copy, and the nodes did not treat that as urgent, which is the bug above.
+  Its new form was also weaker, since it let a rewrite rescue a shard whose enlisted copy still ran. It now follows such a rewrite only if a kept copy is dead or has restarted.
+- The simulator's and the storm's judges of loss count an enlisted copy as a holder. That only takes excuses away, so both are stricter.
+- The six planted bugs that were made anew have the same meaning as before, by their diffs.

@@ -12,7 +12,12 @@ use crate::{Proposal, Rewrite};
 impl Control {
     /// Puts the first of the failovers into a heartbeat. The peers take turns, since one may be wrong about its own reach.
     pub(super) fn delegate(&mut self, rewrites: &[Rewrite]) {
-        let is_failover = |rewrite: &&Rewrite| rewrite.new.cause.is_failover();
+        // Any rewrite ends the wait for an enlisted copy, which may have failed, and so counts as one.
+        let has_enlisted = |shard: ShardId| {
+            let standing = self.reports[shard.index()].map(|report| report.standing);
+            matches!(standing, Some(Standing::Owner { has_enlisted: true, .. }))
+        };
+        let is_failover = |rewrite: &&Rewrite| rewrite.new.cause.is_failover() || has_enlisted(rewrite.shard);
         let failovers: Vec<_> = rewrites.iter().filter(is_failover).take(REWRITES_AT_ONCE).cloned().collect();
         let writers = self.detector.peers().filter(|peer| self.is_present(peer) && peer.view.reaches_store);
         let turn = self.delegations % writers.clone().count().max(1);

@@ -99,6 +99,9 @@ pub struct ShardStatus {
     pub backups: Vec<String>,
     /// The nodes that were replaced as its holders, and still keep a copy.
     pub kept: Vec<String>,
+    /// Those of them that have been enlisted, and have everything.
+    #[serde(default)]
+    pub enlisted: Vec<String>,
     /// The log that is retained for those.
     pub retained_log_bytes: usize,
     /// How many times it has lost all its state.

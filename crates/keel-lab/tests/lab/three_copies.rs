@@ -1,7 +1,9 @@
 //! With `cluster.copies = 3`, any two nodes may fail at once.
 
-use anyhow::Result;
-use keel_lab::cluster::node_name;
+use anyhow::{Result, ensure};
+use keel_lab::cluster::{Status, node_name};
+use keel_lab::system::{Daemon, wait};
+use nix::sys::signal::Signal;
 
 use crate::support::TestLab;
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
@@ -24,6 +26,47 @@ fn no_flow_is_lost_when_two_nodes_die_at_once() -> Result<()> {
         pair.iter().try_for_each(|&node| cluster.restart(node))?;
     }
     lab.wait_until_settled()?;
+    expect_service(&traffic)?;
+    expect_promises_kept(&lab, traffic)
+}
+
+/// It stalls again before they crash, so their new runs must wait for it, and say so.
+#[test]
+fn a_node_that_returns_while_etcd_is_down_outlives_the_other_two() -> Result<()> {
+    let lab = TestLab::up(3, &["cluster.copies=3"])?;
+    let cluster = lab.cluster();
+    let signal = |nodes: &[usize], signal| {
+        Daemon::signal_all(&nodes.iter().map(|&node| cluster.node_daemon(node)).collect::<Vec<_>>(), signal)
+    };
+    let expect = |what: &str, holds: fn(&Status) -> bool| {
+        wait::until(what, || {
+            let status = cluster.status()?;
+            ensure!(holds(&status), "{:?} {:?}", status.stalls, status.map);
+            Ok(())
+        })
+    };
+    let traffic = start_load(&lab)?;
+    signal(&[2], Signal::SIGSTOP)?;
+    // An enlistment holds for one epoch, so no rewrite may be on its way.
+    expect("n2 to be replaced", |it| it.shards_moving == 0 && it.map.iter().all(|it| it.kept == ["n2"]))?;
+    (0..3).try_for_each(|node| cluster.kill_etcd(node))?;
+    expect_service(&traffic)?;
+    signal(&[2], Signal::SIGCONT)?;
+    expect("n2 to be enlisted", |it| it.map.iter().all(|it| it.enlisted == ["n2"]))?;
+    expect_service(&traffic)?;
+
+    signal(&[2], Signal::SIGSTOP)?;
+    expect("n2 to be missed", |it| it.stalls.iter().any(|it| it.cause == "backup_lost"))?;
+    signal(&[0, 1], Signal::SIGKILL)?;
+    (0..3).try_for_each(|node| cluster.start_etcd(node))?;
+    (0..2).try_for_each(|node| cluster.start_stopped(node))?;
+    expect("every shard to wait for n2", |it| {
+        it.stalls.iter().any(|stall| stall.waits_for == ["n2"] && stall.shards.len() == it.map.len())
+    })?;
+
+    signal(&[2], Signal::SIGCONT)?;
+    let map = lab.wait_until_settled()?.map;
+    assert!(map.iter().all(|shard| shard.losses == 0), "{map:?}");
     expect_service(&traffic)?;
     expect_promises_kept(&lab, traffic)
 }

@@ -99,9 +99,12 @@ impl World {
                 let (step, is_stranded) =
                     machinery.adviser.advise_rightly(&self.situation(&node, entry), dead);
                 self.stranded.extend((is_stranded && !self.stranded.contains(&node.me)).then_some(node.me));
-                // Any rewrite ends the wait for an enlisted copy, and so may be a failover.
+                // Any rewrite ends the wait for an enlisted copy that is gone. While it runs, the shard must do without one.
                 let standing = node.report.map(|report| report.standing);
-                let discharges = matches!(standing, Some(Standing::Owner { has_enlisted: true, .. }));
+                let is_gone =
+                    |it: Member| Some(it.node.index()) == dead || self.nodes[it.node.index()].me != it;
+                let discharges = matches!(standing, Some(Standing::Owner { has_enlisted: true, .. }))
+                    && entry.kept().any(is_gone);
                 match step {
                     Some(Step::Write(new))
                         if discharges || new.cause.is_failover() || new.cause == Cause::Afresh =>

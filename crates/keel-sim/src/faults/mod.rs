@@ -10,6 +10,8 @@ mod remedy;
 mod slow_worker;
 #[cfg(test)]
 mod sweep;
+#[cfg(test)]
+mod third_holder;
 mod two_holders;
 mod unprotected;
 

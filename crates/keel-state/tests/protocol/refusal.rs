@@ -1,8 +1,9 @@
 //! What an overloaded worker gives up, and what it goes on carrying.
 
-use keel_state::{Event, Load};
+use keel_state::testing::{member, next_entry};
+use keel_state::{Entry, Epoch, Event, Load};
 
-use crate::counting::Story;
+use crate::counting::{SHARD, Story};
 
 /// Offers 640 new flows at node 3, and returns how many were let in.
 fn admitted(story: &mut Story, first: u32) -> usize {
@@ -41,6 +42,18 @@ fn it_refuses_none_for_a_kept_copy_that_is_behind() {
     story.adopt(&[0, 1, 2], 2, &[0, 2]);
     story.0.engines[1].set_load(Load::Behind);
     assert_eq!([0, 1000, 2000].map(|first| admitted(&mut story, first)), [640; 3]);
+}
+
+#[test]
+fn it_refuses_them_for_an_enlisted_copy_that_is_behind() {
+    let mut story = Story::new(&[1, 2]);
+    story.1.push(Entry { awaits_kept: true, may_enlist: true, ..next_entry(&story.1[0], &[0, 1]) });
+    story.adopt(&[0, 1, 2, 3], 2, &[]);
+    story.run(2);
+    story.0.engines[0].enlist(story.0.now, SHARD, Epoch(2), member(2));
+    story.0.engines[2].set_load(Load::Behind);
+    assert_eq!(admitted(&mut story, 0), 640);
+    assert!(admitted(&mut story, 1000) <= 20);
 }
 
 #[test]

@@ -115,7 +115,7 @@ impl Witnesses<'_> {
         let entries = self.0.iter().filter_map(|answer| answer.view.map.get(shard.index())?.as_ref());
         let entry = entries.max_by_key(|entry| entry.epoch).ok_or(Cause::NoOwner)?;
         self.check_copies(shard, entry)?;
-        self.check_holders(entry)?;
+        self.check_holders(shard, entry)?;
         self.check_log(shard, entry)?;
         self.check_routers(entry.owner)?;
         partitions.check(entry)
@@ -139,9 +139,11 @@ impl Witnesses<'_> {
     }
 
     /// An idle shard's log takes most of a second to show that a holder has died. Heartbeats show it sooner.
-    fn check_holders(&self, entry: &Entry) -> Result<(), Cause> {
+    fn check_holders(&self, shard: ShardId, entry: &Entry) -> Result<(), Cause> {
         let is_lost = |holder: &Member| !self.0.iter().any(|answer| answer.view.hears(*holder));
-        match entry.holders().find(is_lost) {
+        // Packets wait for an enlisted copy as for a backup. Its owner does not say which of the kept copies that is.
+        let enlisted = || self.has_enlisted(shard, entry.owner) && entry.kept().all(|kept| is_lost(&kept));
+        match entry.holders().find(is_lost).or_else(|| entry.kept().next().filter(|_| enlisted())) {
             Some(lost) if lost == entry.owner => Err(Cause::OwnerLost(self.name(lost))),
             Some(lost) => Err(Cause::BackupLost(self.name(lost))),
             None => Ok(()),

@@ -225,6 +225,37 @@ fn a_shard_whose_holders_have_all_ended_does_not_wait_for_an_awaited_copy() {
 }
 
 #[test]
+fn a_shard_whose_holders_have_all_ended_waits_for_a_copy_that_may_have_been_enlisted() {
+    use Node::{Has, OutOfReach, Restarted};
+
+    let entry =
+        Entry { awaits_kept: true, may_enlist: true, ..next_entry(&first_entry(&[0, 1, 2]), &[0, 1]) };
+    let nodes = [Restarted, Restarted, OutOfReach, Has(Standing::Bystander, 0)];
+    assert_eq!(closed_under(entry, &nodes), ("awaiting_copy", "n2".to_owned()));
+}
+
+/// The remedy is to bring back that node or etcd, and not to look at the load or the MTU.
+#[test]
+fn an_enlisted_copy_that_has_died_is_a_lost_backup() {
+    for (has_enlisted, cause) in [(true, Some("backup_lost")), (false, None)] {
+        let found = cause_after(|all| {
+            change_entry(all, |entry| *entry = next_entry(&first_entry(&[0, 1, 2]), &[OWNER, BACKUP]));
+            let standing = Standing::Owner {
+                complete_backups: 1,
+                caught_up_kept: 1,
+                has_enlisted,
+                drained: false,
+                resting: false,
+            };
+            all[OWNER].shards = vec![shard_copy(standing, 2, 2)];
+            all[OWNER].copies[0].committing = !has_enlisted;
+            kill(all, BYSTANDER);
+        });
+        assert_eq!(found, cause);
+    }
+}
+
+#[test]
 fn a_recovering_owner_waits_only_for_the_holders_of_the_epochs_that_it_missed() {
     use Node::{Has, OutOfReach, Restarted};
 

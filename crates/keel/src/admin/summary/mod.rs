@@ -114,6 +114,8 @@ pub struct ShardSummary {
     pub backups: Vec<String>,
     /// The names of the nodes that were replaced as its holders and still keep a copy, the most recent first.
     pub kept: Vec<String>,
+    /// Those of them that have been enlisted, and could serve if every holder died.
+    pub enlisted: Vec<String>,
     /// The memory of the log that is retained for those, by its owner or else by another node that answered.
     pub retained_log_bytes: usize,
     /// Whether it has as many complete copies as `cluster.copies`.
@@ -267,6 +269,7 @@ impl Answers<'_> {
             epoch: entry.epoch.0,
             owner: Some(self.name(entry.owner)),
             backups: entry.backups.iter().map(|&backup| self.name(backup)).collect(),
+            enlisted: kept.clone().filter(|&it| complete(it)).map(|member| self.name(member)).collect(),
             kept: kept.map(|member| self.name(member)).collect(),
             retained_log_bytes: retained.unwrap_or(0),
             protected: complete(entry.owner)

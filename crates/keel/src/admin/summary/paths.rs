@@ -160,7 +160,7 @@ fn have_lost_heartbeats(one: &NodeView, other: &NodeView) -> bool {
 fn lost_heartbeats(Group { culprits, troubles: pairs }: &Group<'_, [&Registration; 2]>) -> String {
     if let [[one, other]] = pairs[..] {
         return format!(
-            "heartbeats do not pass between {} and {}, so the two share no shard for now; check that UDP passes both ways between {} and {}",
+            "heartbeats do not pass between {} and {}, so the two share no shard for now, unless it has no other third copy; check that UDP passes both ways between {} and {}",
             one.name, other.name, one.address, other.address
         );
     }
