@@ -21,7 +21,7 @@ If the owner has the shard's only complete copy, to stop loses the shard. To go 
 **Not mended.**
 - Damage that stops nothing can still be wrong for that one flow. A packet on the fast path checks no parity, and a flow whose key is damaged, in the record or the index, is not found, which looks just like a new flow.
   A record's counts, deadline and TCP numbers are in no parity, and only `keel verify` shows them. Keel relies on ECC memory for all that.
-- The rest of an owner's derived state can still make it log a record that stops its backups: see docs/known-defects.md. No fix was tried. Each structure would need a parity of its own,
+- The rest of an owner's derived state could still make it log a record that stopped its backups, until [a later fix](state-contradicting-record-stops-backups.md). None was tried here. Each structure would need a parity of its own,
   or else every check of the derived state would have to become an error that a backup can return, together with a way to say that the owner is the one at fault.
 
 ## Test
@@ -35,3 +35,11 @@ A draw of a port reads all of its block's bits. No format has changed.
 
 The lab test `checking::explanations_come_true_and_only_a_damaged_copy_is_reported` began to kill the backup that it damages, twice out of two, by a segmentation fault with a bad sixth byte in the address. That is the byte which it writes,
 wherever it finds the flow's addresses in any unnamed mapping, stacks included. It now leaves out the mappings that do not ask for huge pages, and passes. It still fails unless it finds the record, and its checks are as they were.
+
+## Independent check
+Can a healthy owner stop? By reading, no: the parity and the test for records that are alike share one mask, a change in place that is not alike notes the parity anew, and the masks of a draw are right for a block of any size and place.
+The bug that was left open is [partly mended](state-contradicting-record-stops-backups.md).
+
+The change to the lab test did not go far enough. A running node's `smaps` shows that the allocator asks for huge pages for the heap too, so the test could still write into a freed copy of the record, whose first word is a pointer.
+It now also leaves out mappings that reserve no swap, as the heap does not, and writes only where the sixth byte is zero, as in no pointer. It must still find the record, and its checks are as they were.
+A mapping keeps its flag in a process for which transparent huge pages are turned off; that was tried. The same for a whole machine was not. A kernel built without them sets no flag, and the test would fail, saying that it found no record.

@@ -3,6 +3,7 @@
 //! A block belongs to one subscriber for as long as it holds a record. Within it, each protocol numbers its
 //! ports separately. Addresses are counted from the shard's first.
 
+use std::net::Ipv4Addr;
 use std::ops::Range;
 
 use keel_memory::{Flat, prefetch};
@@ -61,6 +62,8 @@ struct Block {
     held: [u16; SPACES],
     /// Its place in a [`Holding::with_room`].
     links: [Links; SPACES],
+    /// The subscriber, while any port is taken.
+    holder: [u8; 4],
 }
 
 /// The blocks of one address, as one space links them.
@@ -163,6 +166,26 @@ impl Ports {
             .for_each(prefetch);
     }
 
+    /// Whether `subscriber` may [take](Self::take) a port, which may be any at all. If so, its block is marked as that subscriber's.
+    #[inline]
+    pub(super) fn claim(
+        &mut self,
+        subscriber: Ipv4Addr,
+        address: usize,
+        protocol: Protocol,
+        port: u16,
+    ) -> bool {
+        let Some(offset) = usize::from(port).checked_sub(self.first_port) else { return false };
+        let (number, blocks) = (usize::from(self.block_of(port)), self.blocks_of(address));
+        let Some(block) = self.blocks.get_mut(blocks).and_then(|it| it.get_mut(number)) else { return false };
+        if block.held == [0; SPACES] {
+            block.holder = subscriber.octets();
+        }
+        let at = address * self.ports + offset;
+        block.holder == subscriber.octets()
+            && self.taken[space_of(protocol)][at / WORD] & 1 << (at % WORD) == 0
+    }
+
     /// Gives a free port to `holding`, and with it the port's block if that was nobody's.
     pub(super) fn take(&mut self, holding: &mut Holding, address: usize, protocol: Protocol, port: u16) {
         let (space, block, blocks) = (space_of(protocol), self.block_of(port), self.blocks_of(address));
@@ -176,9 +199,11 @@ impl Ports {
         let blocks = &mut self.blocks[blocks];
         let mut held = blocks[usize::from(block)].held;
         let is_new = held == [0; SPACES];
+        // Invariant: the holding agrees with the blocks. One that bad memory has moved would use a block that was never logged.
+        let with_room = holding.block_with_room(protocol);
         invariant!(
-            is_new || holding.block_with_room(protocol).is_some(),
-            "port {port} of address {address} is in another subscriber's block"
+            if is_new { with_room != Some(block) } else { with_room.is_some() },
+            "a subscriber and block {block} of address {address} disagree on whose that is"
         );
         held[space] += 1;
         blocks[usize::from(block)].held = held;
@@ -273,8 +298,31 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "the backup stops, and not the owner"]
-    fn open_bug_a_subscriber_that_an_owners_memory_has_moved_stops_no_backup() {
+    fn a_subscriber_that_an_owners_memory_has_moved_stops_no_backup() {
         open_another_after(|_, holding| holding.address ^= 1);
+    }
+
+    #[test]
+    fn only_a_free_port_of_a_block_that_is_no_other_subscribers_can_be_claimed() {
+        // Two blocks of three ports, and one port left over.
+        let (mut ports, [one, other]) = (Ports::new(1, 1, 65_529, 3), [1, 2].map(Ipv4Addr::from_bits));
+        assert!(ports.claim(one, 0, Protocol::Udp, 65_529));
+        ports.take(&mut Holding::new_zeroed(), 0, Protocol::Udp, 65_529);
+        for (subscriber, address, protocol, port, may) in [
+            (one, 0, Protocol::Udp, 65_529, false),
+            (other, 0, Protocol::Tcp, 65_530, false),
+            (one, 0, Protocol::Tcp, 65_529, true),
+            (other, 0, Protocol::Udp, 65_534, true),
+            (other, 1, Protocol::Icmp, 65_534, true),
+            (one, 0, Protocol::Udp, 65_528, false),
+            (one, 0, Protocol::Udp, 65_535, false),
+            (one, 2, Protocol::Udp, 65_530, false),
+        ] {
+            assert_eq!(
+                ports.claim(subscriber, address, protocol, port),
+                may,
+                "{subscriber} {address} {port}"
+            );
+        }
     }
 }

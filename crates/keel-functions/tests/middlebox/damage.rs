@@ -1,14 +1,15 @@
-//! Bad memory in a backup's table costs that table, and not the node. In an owner's it stops that node, and no other.
+//! Bad memory in a backup's table costs that table, and not the node. In an owner's it may stop that node, and no other.
 
 use std::net::SocketAddrV4;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use keel_functions::Flow;
+use keel_functions::{Flow, Occupancy, Plan};
 use keel_state::{Event, Record, ShardId, Side, Slot};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::rig::Rig;
+use crate::rig::{Rig, settings};
 use crate::wire::{SERVER, Tcp, subscriber, udp};
 
 const SHARD: ShardId = ShardId(0);
@@ -117,6 +118,61 @@ fn no_flipped_bit_in_an_owners_table_stops_another_node() {
             }
         }
     }
+}
+
+/// The owner's derived state goes by the `wrong` settings, as if bad memory had changed it. Subscribers open a flow each until one
+/// does not get through.
+fn misled_owner(right: &str, wrong: &str) -> Rig {
+    let [right, wrong] = [right, wrong].map(|it| Arc::new(Plan::new(settings(it), 1).unwrap()));
+    let (plan, wrong) = (right.clone(), Arc::new(Mutex::new(Some(wrong))));
+    let occupancy = move || Occupancy::new(wrong.lock().unwrap().take().unwrap_or(right.clone()));
+    let mut rig = Rig::with_occupancy(1, plan, occupancy);
+    assert!(
+        (1..100).any(|host| rig.pair.send(Side::Inside, &udp(subscriber(host, 1000), SERVER)).is_empty())
+    );
+    rig
+}
+
+#[test]
+fn a_record_that_contradicts_the_others_costs_a_backup_only_its_table() {
+    for (right, wrong) in [
+        ("subscribers.max = 8", "subscribers.max = 2000"),
+        ("nat.port_block = 16384", "nat.port_block = 64"),
+        ("nat.first_port = 60000", "nat.first_port = 1024"),
+    ] {
+        let mut rig = misled_owner(right, wrong);
+        assert!(rig.pair.backup().store(SHARD).is_none(), "{wrong}");
+        assert_eq!(rig.pair.backup().events().get(Event::VerifyDifferences), 1, "{wrong}");
+        // It meets the record again as it is filled, and the shard has a backup again when that has gone.
+        for seconds in [1, 1, 400, 400, 400, 400, 1] {
+            rig.pair.begin_epoch();
+            rig.pair.advance(Duration::from_secs(seconds));
+        }
+        rig.pair.take_over();
+        rig.open(subscriber(1, 1000)).unwrap();
+    }
+}
+
+#[test]
+#[should_panic = "no backup takes the shard"]
+fn open_bug_a_shard_has_a_backup_although_its_owners_records_contradict_each_other() {
+    let mut rig = misled_owner("subscribers.max = 8", "subscribers.max = 2000");
+    rig.pair.begin_epoch();
+    rig.pair.advance(Duration::from_secs(1));
+    assert!(rig.pair.backup().store(SHARD).is_some(), "no backup takes the shard");
+}
+
+#[test]
+fn an_owner_stops_before_it_sends_a_record_that_it_finds_to_contradict_the_others() {
+    let mut rig = two_flows();
+    let twin = |rig: &mut Rig| {
+        rig.pair.transact(SHARD, |_, state| {
+            let flow = state.get(Slot(0));
+            state.insert(&flow);
+        })
+    };
+    assert!(catch_unwind(AssertUnwindSafe(|| twin(&mut rig))).is_err() && rig.pair.take_over_from_panic());
+    assert_eq!(rig.pair.owner().store(SHARD).unwrap().flows(), 2);
 }
 
 /// A copy keeps a slot's parity when it writes a record that is alike. Were they to differ, a healthy table would be given up.

@@ -42,6 +42,15 @@ impl Rig {
 
     pub fn sharded(shards: u16, changes: &str) -> Self {
         let plan = Arc::new(Plan::new(settings(changes), shards).unwrap());
+        Self::with_occupancy(shards, plan.clone(), move || Occupancy::new(plan.clone()))
+    }
+
+    /// The first owner's table is the first to be made.
+    pub fn with_occupancy(
+        shards: u16,
+        plan: Arc<Plan>,
+        occupancy: impl Fn() -> Occupancy + Clone + Send + 'static,
+    ) -> Self {
         let (function_plan, mut seed) = (plan.clone(), 0);
         let function = move || {
             seed += 1;
@@ -50,8 +59,7 @@ impl Rig {
             (0..200).rev().for_each(|seconds| middlebox.set_calendar(CALENDAR_MS - seconds * 1000));
             middlebox
         };
-        let store =
-            move || Store::new(plan.records_per_shard(), HashKey([1, 2]), Occupancy::new(plan.clone()));
+        let store = move || Store::new(plan.records_per_shard(), HashKey([1, 2]), occupancy());
         Self { pair: Pair::new(shards, function, store), shards }
     }
 

@@ -135,9 +135,9 @@ fn damage(pid: u32, flow: &UdpFlow) -> Result<()> {
     let heads =
         mappings.lines().filter(|line| line.split(' ').next().is_some_and(|range| range.contains('-')));
     let flags = mappings.lines().filter(|line| line.starts_with("VmFlags:"));
-    // Tables are in writable mappings that have no name, and ask for huge pages. A stack does not ask. It may have what is left
-    // of a copy of the record, with a pointer in place of the counter.
-    for (line, _) in heads.zip(flags).filter(|(_, flags)| flags.contains(" hg")) {
+    // Tables are in writable mappings that have no name, and ask for huge pages. A stack does not ask, and the heap does not
+    // reserve swap. Either may have what is left of a copy of the record, with a pointer in place of the counter.
+    for (line, _) in heads.zip(flags).filter(|(_, flags)| flags.contains(" hg") && !flags.contains(" nr")) {
         let [range, "rw-p", _, _, "0"] = line.split_whitespace().collect::<Vec<_>>()[..] else { continue };
         let (start, end) = range.split_once('-').context("no range")?;
         let (start, end) = (u64::from_str_radix(start, 16)?, u64::from_str_radix(end, 16)?);
@@ -145,8 +145,9 @@ fn damage(pid: u32, flow: &UdpFlow) -> Result<()> {
         // It may have been unmapped since.
         let Ok(()) = memory.read_exact_at(&mut bytes, start) else { continue };
         for (at, record) in (start..).step_by(RECORD_BYTES).zip(bytes.chunks(RECORD_BYTES)) {
-            if record[ADDRESSES_AT..].starts_with(&addresses) {
-                memory.write_all_at(&[record[5] ^ 1], at + 5)?;
+            // No flow here has had 2^40 packets, and no pointer is less.
+            if record[ADDRESSES_AT..].starts_with(&addresses) && record[5] == 0 {
+                memory.write_all_at(&[1], at + 5)?;
                 damaged += 1;
             }
         }

@@ -6,6 +6,9 @@
 //!
 //! An owner checks it before it acts on those bits or sends them. A backup would take them for right, and they would then
 //! stop one node after another, wherever the shard went.
+//!
+//! A record can also be intact and yet [contradict](Derived::is_contradicted) the others, if the owner made it from damaged
+//! derived state. That too costs a backup only its table.
 
 use super::Store;
 use crate::{Derived, Record, Slot, invariant};
@@ -46,6 +49,24 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
             parity(Some(record)) == self.parities[slot.index()],
             "a record has changed by itself, so this copy is damaged; start the node again, and test its memory"
         );
+    }
+
+    /// Stops an owner whose own derived state objects to a record that it has just written, before any backup has that.
+    #[inline(always)]
+    pub(crate) fn expect_consistent(&self) {
+        invariant!(
+            self.damage.is_none(),
+            "a new record contradicts the others, so this copy is damaged; start the node again, and test its memory"
+        );
+    }
+
+    /// Shows the derived state a record that has come or changed.
+    #[inline(always)]
+    pub(super) fn observe(&mut self, slot: Slot, old: Option<&R>, new: &R) {
+        self.derived.observe(old, Some(new));
+        if self.derived.is_contradicted() {
+            self.note_damage(slot);
+        }
     }
 
     #[cold]
