@@ -18,3 +18,8 @@ A node looks at the policy that it has, and no longer follows the note.
 ## Cost
 One more field in the stored policy, written only where it is true, which earlier programs refuse. After a wipe or a restore, the next `keel apply` or a node that starts may go through the flows once more for a rejudge that was finished.
 Each node reads etcd once for each such version. While etcd is down, or has not been mended, the nodes wait, and the forbidden flows go on.
+
+## Independent check
+Read for a rejudge that is repeated without end, skipped, or inherited by a version that did not ask for it. Each maker of a version sets the flag itself. A node stops after one turn that succeeds, even if a note of a later version,
+or a damaged one, keeps it from writing its own. A node that is behind judges only by its own version. Nothing was found, and the lab test passed on a loaded machine.
+A node that starts while etcd is down warns at each turn of a rejudge that may have been finished long ago. A `--rejudge` that changes no rule makes no version if the one in force has the flag already.

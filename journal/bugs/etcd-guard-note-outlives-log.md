@@ -20,3 +20,9 @@ A copy of the disk from the very moment of joining still passes for given up. Th
 
 ## Cost
 One empty folder. etcd removes and remakes it, and a member that is killed between those two calls counts as lost, which errs on the safe side.
+
+## Independent check
+By reading: can the folder outlast the birth of a log, and so bring the bug back? Only if etcd starts on a disk that has both. A guard that is killed while it empties a disk leaves both, but no member resumes from a log that has had no leader,
+and every other start empties the disk first. Nothing was found, and the lab test passed on a loaded machine.
+
+The stand-in for etcd is faithful, as the lab test shows with the real one: it would fail if the folder stayed. The stand-in makes the folder if it is missing, as etcd does, so it is the other tests of that file that hold the guard to making it.

@@ -33,3 +33,10 @@ Each was seen to fail with its part of the fix turned off. On a lab, `log-ipfix-
 Up to 39 MB on the disk for each run whose events a node keeps, and 19 MB more while that is rewritten, in place of 25 MB of memory. One more sync on the peer for each 256 events, which the collector's thread waits for.
 While no peer can keep them, events stay in the backlog, the collector gets them again with each report, and `keel status` warns. A peer that has just died holds up a batch for 3 s, where it was 0.6.
 An errand is repeated every 100 ms, where it was four times in all. No message has changed, and nothing for a packet.
+
+## Independent check
+By reading, no peer in contact, a cluster of one, and a full or hung disk at every peer that is apart all stop the disks' own confirmation too, so no block is refused there that was not before. A slow disk was another matter,
+and two ways were found for a file to stay: [log-kept-file-repeats-and-slow-keeper](log-kept-file-repeats-and-slow-keeper.md). A run gets a file only by delivering, so none is added while the collector is down.
+Files stay, within `log.keep_days`, if the collector is taken out of every node's settings before they are delivered.
+
+The line that went from the expected failure was wrong: it required a confirmation with no peer in contact, which is the bug. It also waited until the restarted peer was known to work, which a look no longer asks. What the test requires of the collector is unchanged.

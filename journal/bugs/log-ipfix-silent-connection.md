@@ -18,3 +18,6 @@ The connection is still given up only after 20 s. To do so sooner would cut off 
 
 ## Cost
 An event that was on its way can reach the collector twice, also when the collector is only slow on this connection. By arithmetic, one now waits about 11 s at most: 4 to settle, 2 to be missed, and the peer's own delivery. Nothing changes for a packet.
+
+## Independent check
+Borrowed events could keep a node from lending its own: [log-kept-file-repeats-and-slow-keeper](log-kept-file-repeats-and-slow-keeper.md). Nothing else was found. Its test takes about 7 of the 20 s that the connection lasts, four times out of four on a loaded machine.

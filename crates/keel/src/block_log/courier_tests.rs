@@ -9,7 +9,7 @@ use keel_state::Member;
 use socket2::{SockFilter, SockRef};
 
 use super::fixtures::{Scratch, contacts, event, plan, registration};
-use super::ipfix::Session;
+use super::ipfix::{RECORDS_IN_MESSAGE, Session};
 use super::*;
 use crate::admin::Credentials;
 
@@ -183,6 +183,61 @@ fn a_peer_delivers_while_a_silent_connection_is_not_yet_given_up() {
     while node.confirmed.recv_timeout(GATHER).is_err() {
         assert!(listener.accept().is_err(), "the events have waited for a new connection");
     }
+}
+
+#[test]
+fn what_a_node_has_borrowed_does_not_keep_it_from_lending_its_own_events() {
+    let root = Scratch::new();
+    let [mut node, peer] = two_nodes(&root);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    node.export_to(listener.local_addr().unwrap().to_string());
+    let silent = listener.accept().unwrap().0;
+    SockRef::from(&silent).attach_filter(&[SockFilter::new(0x06, 0, 0, 0)]).unwrap();
+    let seems_to_work = |it: &Node| runtime().block_on(it.stand_in.handle_delivery(&it.view, &[]));
+    let borrowed = Vec::from_iter((2..2 + 2 * RECORDS_IN_MESSAGE as u64).map(event));
+    while !seems_to_work(&node) || node.stand_in.deliver_for(members()[1].member, &borrowed).is_err() {}
+    seems_to_work(&peer);
+
+    node.report.send(event(1)).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    while peer.queue.as_ref().unwrap().recv_timeout(GATHER) != Ok(event(1)) {
+        assert!(listener.accept().is_err(), "the event has waited for a new connection");
+    }
+}
+
+/// The collector's thread waits for a sync for each window of datagrams, so such a disk would set the pace of all deliveries.
+#[test]
+fn a_peer_that_is_slow_to_keep_events_is_left_for_another() {
+    let root = Scratch::new();
+    let nodes = [0, 1, 2].map(|id| registration(id, '.', SocketAddrV4::new([127, 0, 0, 1 + id].into(), 1)));
+    // Every message comes back, as if from the peer that it was for. So the node answers its own errands.
+    let (post, posted) = mpsc::channel();
+    let (courier, mail, mut inbox) = Courier::new(move |to, messages| _ = post.send((to, messages)));
+    std::thread::spawn(move || {
+        for (to, messages) in posted {
+            messages.into_iter().for_each(|message| _ = mail.try_send((to, message)));
+        }
+    });
+    let view = View { contacts: Arc::new(Mutex::new(contacts(&nodes, 0, &[]))), confirm: mpsc::channel().0 };
+    let disk = LocalDisk::new(Files::at(root.path().to_owned(), plan()), None, Troubles::default());
+    let stand_in = StandIn::new(courier.clone(), None, &disk, Troubles::default());
+    let (mut calls, mut asked) = (BTreeSet::new(), BTreeSet::new());
+    let answer_slowly = async {
+        while let Some(call) = courier.receive(&mut inbox).await {
+            if calls.insert(call.id) {
+                asked.insert(call.from);
+                tokio::time::sleep(2 * GATHER).await;
+            }
+            courier.answer(&call, &Ok(()));
+        }
+    };
+    let deliver = async {
+        for number in 0..4 {
+            stand_in.handle_delivery(&view, &[event(number)]).await;
+        }
+    };
+    runtime().block_on(async { tokio::select!(() = answer_slowly => {}, () = deliver => {}) });
+    assert_eq!(asked.len(), 2);
 }
 
 #[test]

@@ -18,16 +18,19 @@ pub(super) struct Kept {
     sound: BTreeMap<Member, Spool<Entry>>,
     /// The run whose events were last [taken](Self::take), unless it has sent more since.
     taken: Option<Member>,
+    /// The runs whose files have been delivered, and could not be deleted yet. They must not be delivered again and again.
+    spent: BTreeSet<Member>,
 }
 
 impl Kept {
     pub fn new(files: Files, keep_days: Option<u32>) -> Self {
-        Self { files, keep_days, sound: BTreeMap::new(), taken: None }
+        Self { files, keep_days, sound: BTreeMap::new(), taken: None, spent: BTreeSet::new() }
     }
 
     /// Succeeds once they are on the disk.
     pub fn add(&mut self, run: Member, entries: &[Entry]) -> Result<()> {
         self.taken.take_if(|taken| *taken == run);
+        self.spent.remove(&run);
         let mut spool = self.open(run)?;
         spool.append(entries.iter().filter(|(_, entry)| entry.event().is_some()))?;
         self.sound.insert(run, spool);
@@ -40,7 +43,8 @@ impl Kept {
         let root = self.files.root();
         let names: Vec<_> =
             self.files.hung.guard(root, list).with_context(|| format!("cannot read {}", root.display()))?;
-        let runs: BTreeSet<_> = names.iter().filter_map(|name| run_of_file(name.to_str()?)).collect();
+        let runs = names.iter().filter_map(|name| run_of_file(name.to_str()?));
+        let runs: BTreeSet<_> = runs.filter(|run| !self.spent.contains(run)).collect();
         for &run in runs.iter().filter(|_| self.keep_days.is_some()).collect::<Vec<_>>() {
             // One that fails is tried again next time.
             let spool = self.open(run).ok();
@@ -57,9 +61,13 @@ impl Kept {
     }
 
     pub fn forget_taken(&mut self) -> Result<()> {
-        let Some(run) = self.taken.take() else { return Ok(()) };
-        self.sound.remove(&run);
-        self.spool(run).delete()
+        self.spent.extend(self.taken.take());
+        let mut outcome = Ok(());
+        for run in self.spent.clone() {
+            self.sound.remove(&run);
+            outcome = self.spool(run).delete().map(|()| _ = self.spent.remove(&run)).and(outcome);
+        }
+        outcome
     }
 
     fn open(&mut self, run: Member) -> Result<Spool<Entry>> {
@@ -119,6 +127,32 @@ mod tests {
         assert_eq!(kept.take(RUN).unwrap(), [event(1), event(2)]);
         kept.forget_taken().unwrap();
         assert_eq!(kept.runs().unwrap(), [].into());
+    }
+
+    /// As on a disk that has turned read-only.
+    #[test]
+    fn a_file_that_cannot_be_deleted_is_not_taken_again_and_goes_when_it_can() {
+        let folder = Scratch::new();
+        let (mut kept, path) = (start(&folder, None), folder.path().join(format!("kept-for-7-{}", u64::MAX)));
+        kept.add(RUN, &[event(1)]).unwrap();
+        kept.take(RUN).unwrap();
+        fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+        assert!(kept.forget_taken().is_err());
+        assert_eq!(kept.runs().unwrap(), [].into());
+        fs::remove_dir(&path).and_then(|()| fs::write(&path, "")).unwrap();
+        kept.forget_taken().unwrap();
+        assert!(!path.exists());
+    }
+
+    #[test]
+    fn what_a_crash_has_left_of_a_rewrite_goes_with_its_file() {
+        let folder = Scratch::new();
+        start(&folder, None).add(RUN, &[event(1)]).unwrap();
+        fs::write(folder.path().join(format!("kept-for-7-{}.new", u64::MAX)), "half").unwrap();
+        let mut kept = start(&folder, None);
+        kept.take(RUN).unwrap();
+        kept.forget_taken().unwrap();
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
     }
 
     #[test]

@@ -121,7 +121,12 @@ impl<R: Record> Spool<R> {
     }
 
     pub fn delete(self) -> Result<()> {
-        self.write(|path, _| fs::remove_file(path))
+        let remove = |path: &Path| match fs::remove_file(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        };
+        // A crash may have left half of a replacement.
+        self.write(move |path, _| remove(&path.with_extension("new")).and_then(|()| remove(path)))
     }
 
     fn write(&self, work: impl FnOnce(&Path, Progress) -> io::Result<()> + Send + 'static) -> Result<()> {

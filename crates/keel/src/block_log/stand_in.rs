@@ -19,7 +19,7 @@ use super::courier::{Courier, Errand};
 use super::kept::Kept;
 use super::replay::KEPT;
 use super::troubles::BACKLOG_GROWS;
-use super::{Entry, Host, LocalDisk, Troubles, disk};
+use super::{Entry, GATHER, Host, LocalDisk, Troubles, disk};
 
 /// For a peer that has only to take a note.
 const PATIENCE: Duration = Duration::from_millis(600);
@@ -27,6 +27,8 @@ const PATIENCE: Duration = Duration::from_millis(600);
 const TRIED: usize = 3;
 /// After none of those would keep a batch. The collector's thread waits while they are tried.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// A peer that is slow to keep so many batches in a row is left. One is slow whenever its file is written anew.
+const SLOW_KEEPS: usize = 3;
 /// A run that is out of contact at two looks in a row has gone. Its events are offered at each, so this is more than a delivery takes.
 const LOOK_EVERY: Duration = Duration::from_secs(6);
 /// Of the events of a run that has gone, so that new ones do not wait behind them for long.
@@ -46,6 +48,20 @@ struct State {
     choices: BTreeMap<Errand, usize>,
     /// When no peer would keep a batch, and one of its entries, if none has since.
     unkept: Option<(Instant, Entry)>,
+    /// How many batches in a row took longer to keep than to gather.
+    slow_keeps: usize,
+}
+
+impl State {
+    /// The collector's thread waits for the peer's syncs, so one slow disk would fill this node's backlog. Only the first few
+    /// peers take turns, since each that was asked keeps a file for as long as this run lasts.
+    fn note_keepers_pace(&mut self, place: usize, took: Duration) {
+        self.slow_keeps = if took > GATHER { self.slow_keeps + 1 } else { 0 };
+        if self.slow_keeps == SLOW_KEEPS {
+            self.choices.insert(Errand::Keep, (place + 1) % TRIED);
+            self.slow_keeps = 0;
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -103,13 +119,14 @@ impl StandIn {
 
     /// For the entries that have come while this node has no connection to the collector.
     pub async fn pass_on(&self, host: &impl Host, entries: Vec<Entry>) {
-        self.lend(host, entries).await;
+        self.lend(host, entries, usize::MAX).await;
         self.state().borrowed.clear();
     }
 
-    /// Asks a peer to deliver the entries that are not borrowed, and returns those that it will.
-    pub async fn lend(&self, host: &impl Host, mut entries: Vec<Entry>) -> Vec<Entry> {
-        entries.retain(|entry| !self.state().borrowed.contains_key(entry));
+    /// Asks a peer to deliver the first entries that are not borrowed, up to `most`, and returns those that it will.
+    pub async fn lend(&self, host: &impl Host, entries: Vec<Entry>, most: usize) -> Vec<Entry> {
+        let own = entries.into_iter().filter(|entry| !self.state().borrowed.contains_key(entry));
+        let entries: Vec<_> = own.take(most).collect();
         let is_lent = !entries.is_empty() && self.ask_any(host, Errand::Deliver, &entries).await.is_ok();
         if is_lent { entries } else { Vec::new() }
     }
@@ -148,21 +165,18 @@ impl StandIn {
         let offered: Vec<_> = self.state().orphans.iter().take(OFFERED_AT_ONCE).copied().collect();
         match &self.queue {
             Some(queue) => offered.into_iter().for_each(|entry| _ = queue.try_send(entry)),
-            None => _ = self.lend(host, offered).await,
+            None => _ = self.lend(host, offered, usize::MAX).await,
         }
     }
 
     /// Once the last run's orphans have all been delivered, deletes its file and reads the next.
     async fn adopt(&self, host: &impl Host) -> Result<()> {
         let is_done = self.state().orphans.is_empty();
-        if is_done {
-            self.with_kept(Kept::forget_taken).await?;
-        }
+        let mut outcome = if is_done { self.with_kept(Kept::forget_taken).await } else { Ok(()) };
         let mut away = self.with_kept(Kept::runs).await?;
-        let Some(contacts) = host.contacts().await else { return Ok(()) };
+        let Some(contacts) = host.contacts().await else { return outcome };
         away.retain(|run| contacts.present.iter().all(|node| node.member != *run));
         let missed = std::mem::replace(&mut self.state().missed, away.clone());
-        let mut outcome = Ok(());
         for &run in away.intersection(&missed).filter(|_| is_done) {
             match self.with_kept(move |kept| kept.take(run)).await {
                 Ok(entries) => {
@@ -197,8 +211,14 @@ impl StandIn {
         let mut failure = anyhow!("too few other servers are in contact");
         for _ in 0..TRIED.min(peers.len()) {
             let place = *self.state().choices.entry(errand).or_default() % peers.len();
+            let began = Instant::now();
             match self.courier.ask(peers[place].member, errand, entries, patience).await {
-                Ok(()) => return Ok(()),
+                Ok(()) => {
+                    if errand == Errand::Keep {
+                        self.state().note_keepers_pace(place, began.elapsed());
+                    }
+                    return Ok(());
+                }
                 Err(error) => failure = error.context(peers[place].name.clone()),
             }
             self.state().choices.insert(errand, place + 1);
