@@ -16,3 +16,6 @@ The 250 ms stay. `slow_workers_are_reported_and_not_replaced` requires that a st
 
 ## Cost
 None. The takeover still has only 50 ms, so a slow write to etcd makes it late sooner than after a crash.
+
+## Independent check
+The lab's `slow_worker::` passes. By reading: a look still adds at most one stall's length, so waking sooner evicts no node that was not due. Every pass of the pulse thread looks, and a worker that is known to have hung sets no deadline, so it cannot spin. Nothing was found.

@@ -24,3 +24,12 @@ A slight overload is noticed later, when rounds reach 50 ms. At 1.06 times what 
 To have the trial all the same would make the others wait for over 50 ms every two seconds of a real flood. `open_bug_a_heavy_subscriber_is_let_go_after_a_surge_even_if_rounds_last_over_10_ms` shows it.
 
 **Seen, and not changed:** in a lasting overload by all subscribers, in long trains, waits as long as those at its start come again later. They stayed under the hold.
+
+## Independent check
+The lab's tests of overload, floods, stale input, monitoring and slow workers pass. No existing test was changed: the helper for rounds only sets `kept_up` to false, which is the old meaning.
+
+**Found:** a quarter of the hold is 225 ms at the longest hold. A flood of 1.06 times what can be carried then kept the others waiting for 181 ms, against 54 with the default. The limit is now 50 ms at most.
+`a_long_hold_does_not_let_a_flood_keep_the_others_waiting_for_longer` was seen to fail without that.
+
+No flood in 256 settings went unnoticed. In lumps 20 ms apart, at a worker that rests between them, the others waited up to 179 ms, which is within the hold.
+What was still open is mostly mended: [daemon-heavy-subscriber-cut-after-surge](daemon-heavy-subscriber-cut-after-surge.md).

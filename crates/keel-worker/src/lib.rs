@@ -7,12 +7,13 @@
 //! |---|---|
 //! | what the sockets must provide | `io` |
 //! | the order of a round, and what is dropped | `round`, `freshness` |
-//! | what is given up in overload | `overload` |
+//! | what is given up in overload | `overload`, `growth` |
 //! | how paths to other nodes are probed and counted | `probes` |
 //! | how a peer is tested before it is given up | `pings` |
 //! | when a worker counts as slow, and when as hung | `watchdog` |
 
 mod freshness;
+mod growth;
 mod io;
 mod overload;
 mod pings;

@@ -221,9 +221,12 @@ impl Io for Queue {
 
 /// The worker of the shard's owner.
 fn owner(way: Way) -> (Worker<Meter>, Queue) {
+    owner_with(way, Settings::new(1))
+}
+
+fn owner_with(way: Way, settings: Settings) -> (Worker<Meter>, Queue) {
     let meter = Meter::default();
-    let mut network =
-        Network::new(2, Settings::new(1), || meter.clone(), || Store::new(100, HashKey([1, 2]), ()));
+    let mut network = Network::new(2, settings, || meter.clone(), || Store::new(100, HashKey([1, 2]), ()));
     (0..2).for_each(|node| network.adopt(node, ShardId(0), &first_entry(&[0, 1])));
     network.finish_work();
     network.inject(1, Side::Inside, Packet::default().as_bytes());
@@ -448,10 +451,9 @@ fn a_heavy_subscriber_is_let_go_after_a_surge_even_if_rounds_are_long() {
     }
 }
 
-/// Each time that its rounds grow back to their usual length they look like the surge, and so it never tries going without.
+/// Each time that its rounds grow back to their usual length they look like the surge, and it is cut.
 #[test]
-#[should_panic = "it is still cut"]
-fn open_bug_a_heavy_subscriber_is_let_go_after_a_surge_even_if_rounds_last_over_10_ms() {
+fn a_heavy_subscriber_is_let_go_after_a_surge_even_if_rounds_last_over_10_ms() {
     let (mut worker, mut queue) = owner(Way::Sibling);
     let [_, before, after] = [(1000, 1000), (3000, 2600), (1000, 2600)].map(|(lasts, nanos)| {
         queue.offer(lasts * MS, Duration::from_nanos(nanos));
@@ -470,4 +472,45 @@ fn a_backlog_on_the_wire_is_an_overload_even_if_rounds_get_none_of_it() {
         run_round(&mut worker, &mut queue);
     }
     assert!(has_been_overloaded(&worker));
+}
+
+/// A cut leaves room for only one whole round before the next, and so nothing shows how its rounds would grow.
+#[test]
+#[should_panic = "it is still cut"]
+fn open_bug_a_heavy_subscriber_is_let_go_after_a_surge_even_if_an_empty_round_takes_9_ms() {
+    let (mut worker, mut queue) = owner(Way::Sibling);
+    let [_, before, after] = [(1000, 1000), (3000, 4000), (1000, 4000)].map(|(lasts, nanos)| {
+        queue.offer(lasts * MS, Duration::from_nanos(nanos));
+        run_until_empty(&mut worker, &mut queue, Pace::Overhead(9 * MS));
+        dropped(&worker)
+    });
+    assert_eq!(after, before, "it is still cut");
+}
+
+/// It is a fiftieth more than the worker can process, so its rounds grow nearly as they do after a surge.
+#[test]
+fn a_slight_flood_in_long_rounds_is_not_taken_to_be_over() {
+    for way in [Way::Sibling, Way::Peer(MS)] {
+        let (mut worker, mut queue) = owner(way);
+        for lasts in [1000, 5000] {
+            queue.meter.waits.take();
+            queue.offer(lasts * MS, Duration::from_nanos(2300));
+            run_until_empty(&mut worker, &mut queue, Pace::Overhead(2 * MS));
+        }
+        let longest = queue.meter.waits.take().into_iter().max().unwrap();
+        assert!(longest < 20 * MS, "{way:?}: the others waited {longest:?}");
+    }
+}
+
+/// The hold is as long as can be set, and the flood only a little over what the worker can process.
+#[test]
+fn a_long_hold_does_not_let_a_flood_keep_the_others_waiting_for_longer() {
+    let longest = [200, 900].map(|hold| {
+        let (mut worker, mut queue) =
+            owner_with(Way::Sibling, Settings { hold: hold * MS, ..Settings::new(1) });
+        queue.offer(3000 * MS, Duration::from_nanos(2200));
+        run_until_empty(&mut worker, &mut queue, Pace::Overhead(ROUND_TAKES));
+        queue.meter.waits.take().into_iter().max().unwrap()
+    });
+    assert!(longest[1] <= longest[0] + 5 * MS, "{longest:?}");
 }
