@@ -20,3 +20,9 @@ Two existing tests changed only in how they call `serve` and make `Turns`.
 ## Cost
 Up to 96 more open files. Amid a flood an answer can be up to 2.1 s old, and is usually under 60 ms. A client whose request trails its connection by 128 others is still ended, and a flood can still be more than one thread accepts.
 The command port keeps its grace, since its clients need a round trip to show the key.
+
+## Independent check
+**Found:** a client that had waited in a seat was the oldest in the lobby when it left it, so the very next connection ended it. A page that the socket did not take at once would be cut short. Seated clients now do not age.
+`http::tests::a_client_that_has_waited_through_a_flood_has_as_long_as_a_new_one_to_read_its_page` was seen to fail without that. A client that takes longer to read its page than 128 others take to connect is still ended.
+
+By reading, a hung node's 200 is at most 2.1 s old, and only amid a crowd. SECURITY.md said so, and docs/monitoring.md now does too. The two changed tests assert what they did. The flood on a lab was not repeated.

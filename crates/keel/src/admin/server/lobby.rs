@@ -65,6 +65,8 @@ impl Lobby {
         admit: impl Future<Output = ()> + Send + 'static,
     ) {
         self.callers.retain(|caller| !caller.task.is_finished());
+        // Those who wait for the server do not age, or the next call would end one while its long answer is on the way.
+        self.callers.make_contiguous().sort_by_key(|caller| caller.seat.0.load(Relaxed));
         while self.standing().count() >= ROOM {
             self.make_room().await;
         }
