@@ -23,3 +23,8 @@ The simulator's `inbound_has_its_share` follows the new rule: with that filterin
 
 ## Cost
 With that filtering, strangers and untranslated flows from outside have a 64th less of the share, and opening a flow changes up to 24 more bytes of its mapping in the log. A forger who knows many addresses that subscribers call can still take what is kept for them.
+
+## Independent check
+By reading: nothing takes a mapping's addresses for a connection or a silence, since each such use first asks for a flow. They are in the record, so a new owner has them. Nothing was found.
+
+`inbound_has_its_share` excused the refusal of a called address too, in the last eighth of the reserve. It no longer does. It goes by the mapping's own list, which `refresh::` holds.

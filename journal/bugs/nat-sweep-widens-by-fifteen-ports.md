@@ -30,3 +30,9 @@ and only while blocks are short. In every other run it excuses none, as before. 
 - A true stream whose port, by chance, is a dead one that its far end still sends to is never proven. That is one in 64,512 for each such port. It can be ended if that end comes to 16 misses while something is short, and suspects have their part.
 - Once any far end has missed, each new UDP or ICMP flow costs a look-up in a tree. The mark has the last four spare bytes of the record. The instructions were not counted.
 - Where no port is drawn, as without a NAT or on a mapping that is already there, 16 misses at a time are still needed. A sweep must then wait for subscribers to choose its 15 ports themselves.
+
+## Independent check
+**Found:** the chance of a foreseen port is far higher than stated on a full address, and an honest far end lost streams. That is mended, and foreseen flows are now counted from the records: [nat-late-packets-taken-for-a-sweep](nat-late-packets-taken-for-a-sweep.md).
+A slow sweep still wins on an address that is very busy with queries to its server, as that file shows.
+
+`may_withhold_refresh` excused a swept flow whenever blocks were short. It now also demands that the other suspects have their part.

@@ -47,10 +47,12 @@ pub(crate) fn inviter(
 /// its connection.
 type Called = [u32; 6];
 
-/// Whether `remote` is among those.
-pub(crate) fn has_called(mapping: &Flow, remote: Ipv4Addr) -> bool {
-    let called: Called = transmute!(mapping.tcp);
-    !remote.is_unspecified() && called.contains(&remote.to_bits())
+impl Flow {
+    /// Whether it is a mapping that has lately opened a flow to `remote`. Only those with endpoint-independent filtering remember.
+    pub fn has_called(&self, remote: Ipv4Addr) -> bool {
+        let called: Called = transmute!(self.tcp);
+        self.class() == Class::Mapping && !remote.is_unspecified() && called.contains(&remote.to_bits())
+    }
 }
 
 fn note_call(mapping: &mut Flow, remote: Ipv4Addr) {

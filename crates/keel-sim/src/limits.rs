@@ -82,8 +82,11 @@ pub fn inbound_has_its_share(
     let from_remote: Vec<_> = inbound.iter().filter(|it| it.remote().ip() == remote.ip()).collect();
     let (free, is_first) =
         (share.saturating_sub(inbound.len()), from_remote.iter().all(|it| *it.inside().ip() != subscriber));
-    // This is kept for addresses that the mapping has lately called, which the flows that are left do not show.
-    let is_left_to_called = filtering == Filtering::EndpointIndependent && 8 * free <= share / 8;
+    let is_called = records
+        .iter()
+        .any(|it| it.has_called(*remote.ip()) && (it.external(), it.protocol()) == (external, protocol));
+    let is_left_to_called =
+        filtering == Filtering::EndpointIndependent && !is_called && 8 * free <= share / 8;
     let of_table = is_left_to_called
         || is_kept_from(held.max(from_remote.len()), share, free) && !(is_first && 2 * free > share / 8);
 
@@ -119,7 +122,8 @@ pub fn inbound_has_its_share(
 
 /// Whether a packet from outside may leave the deadline of `flow` alone. `records` are all those of the shard.
 ///
-/// If the subscriber opened the flow, it must have been caught by a sweep, which `is_swept` says, and blocks must be short.
+/// If the subscriber opened the flow, it must have been caught by a sweep, which `is_swept` says, blocks must be short, and
+/// the other suspects must have their part.
 /// Otherwise flows from outside must have their share of the entries or blocks, and for a datagram those must be short.
 pub fn may_withhold_refresh(records: &[Flow], flow: &Flow, is_swept: bool, plan: &Plan) -> bool {
     let (subscriber, external, is_tcp) =
@@ -158,7 +162,9 @@ pub fn may_withhold_refresh(records: &[Flow], flow: &Flow, is_swept: bool, plan:
     match flow.opener() {
         Side::Outside => of_entries || of_blocks,
         Side::Inside => {
-            is_swept && 3 * blocks(&Flow::holds_port) > 2 * ((65_536 - first) / (last - first + 1))
+            let (whole, used) = ((65_536 - first) / (last - first + 1), blocks(&Flow::holds_port));
+            let suspects = blocks(&|it| is_rival(it) && it.is_suspect() && block_of(it) != block_of(flow));
+            is_swept && 3 * used > 2 * whole && INBOUND_PART * suspects > suspects + whole - used
         }
     }
 }

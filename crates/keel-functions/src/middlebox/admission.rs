@@ -169,7 +169,7 @@ impl Middlebox {
         self.lets_strangers_in()
             && headers.destination != inside
             && mapping::of(state, headers.protocol(), inside)
-                .is_some_and(|(_, mapping)| mapping::has_called(&mapping, *headers.source.ip()))
+                .is_some_and(|(_, mapping)| mapping.has_called(*headers.source.ip()))
     }
 
     /// Each of a subscriber's flows from outside may keep another of its ports, and `nat.block_limit` may allow it few.

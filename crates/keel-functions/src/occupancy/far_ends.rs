@@ -11,6 +11,8 @@ pub(crate) struct FarEnds {
     kept: BTreeMap<FarEnd, u32>,
     /// Those that are not [suspect](Flow::is_suspect).
     streams: BTreeMap<FarEnd, u32>,
+    /// Those whose port it had missed before that was drawn.
+    foreseen: BTreeMap<FarEnd, u32>,
 }
 
 impl FarEnds {
@@ -22,12 +24,19 @@ impl FarEnds {
         self.streams.get(&end).map_or(0, |&streams| streams as usize)
     }
 
+    pub fn foreseen_by(&self, end: FarEnd) -> usize {
+        self.foreseen.get(&end).map_or(0, |&foreseen| foreseen as usize)
+    }
+
     /// Counts a flow in, with a `step` of 1, or out, with -1.
     pub(super) fn count(&mut self, flow: &Flow, step: i32) {
         let end = (flow.protocol_number(), flow.remote());
         add(&mut self.kept, end, step);
         if !flow.is_suspect() {
             add(&mut self.streams, end, step);
+        }
+        if flow.silence().was_foreseen() {
+            add(&mut self.foreseen, end, step);
         }
     }
 }

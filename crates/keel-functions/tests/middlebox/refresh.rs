@@ -473,3 +473,45 @@ fn trickles_that_fill_an_address_go_on_though_fifteen_have_ports_that_their_far_
     (0..15).for_each(|n| assert!(rig.open(subscriber(n, 2)).is_ok()));
     trickle(&mut rig, &ends, "after", |_| {});
 }
+
+/// Few ports are free, so new streams often draw those. It never has 16 misses at a time, and there is no sweep.
+#[test]
+fn trickles_on_a_full_address_go_on_though_their_far_end_sends_a_late_packet_to_each_that_ends() {
+    let mut rig = Rig::new("nat = { first_port = 65280, port_block = 1 }");
+    let mut ends: Vec<_> = (0..210).map(|n| rig.open(subscriber(n, 1)).unwrap()).collect();
+    for round in 0..200 {
+        let ended = ends[round];
+        rig.end_flows(|it| it.external() == ended);
+        rig.wait(151.0);
+        assert!(rig.inbound(&udp(SERVER, ended)).is_err());
+        ends[round] = rig.open(subscriber(round as u32, 2)).unwrap();
+        let lost = ends.iter().filter(|&&to| rig.inbound(&udp(SERVER, to)).is_err()).count();
+        assert_eq!(lost, 0, "round {round}");
+    }
+    let foreseen = rig.records().iter().filter(|it| it.is_suspect()).count();
+    assert!(foreseen > 20, "only {foreseen} have drawn a port that was missed");
+}
+
+/// About half of the address's ports have a query to the server at any time, so most guesses hit one, and miss nothing.
+#[test]
+#[should_panic = "a subscriber is refused"]
+fn open_bug_a_slow_sweep_of_an_address_that_is_half_full_of_queries_to_one_server_leaves_room() {
+    let mut rig = Rig::new(SMALL_POOL);
+    for round in 0..400 {
+        for user in (0..35).map(|n| 35 * u32::from(round / 2 % 50) + n) {
+            for query in 0..4 {
+                assert!(
+                    rig.open(subscriber(user, 1 + round % 2 * 4 + query)).is_ok(),
+                    "a subscriber is refused"
+                );
+            }
+        }
+        for port in (64512..=u16::MAX).step_by(8).take(3 + usize::from(round / 10 * 3)) {
+            _ = rig.inbound(&udp(SERVER, SocketAddrV4::new([198, 18, 0, 1].into(), port)));
+        }
+        rig.wait(200.0);
+        if round % 7 == 0 {
+            rig.take_over();
+        }
+    }
+}
