@@ -10,10 +10,11 @@ Two milliseconds later, and before the client's acknowledgement, came a late cop
 `is_surely_reset` believes a server's RST for good if the server has sent more than its SYN. It does not ask whether that came before the RST or after it. So the SYN replaces the connection, which is not kept.
 
 ## Fix
-None yet.
+An RST of a server that has sent data since is not taken as final (`Connection::is_surely_reset`), so the connection is kept when a SYN replaces it.
 
 ## Test
-`tcp_late::open_bug_a_late_syn_ends_a_connection_whose_server_has_sent_data_since_its_rst`, in `keel-functions`, is expected to fail, and was seen to.
+`tcp_late::a_late_syn_does_not_end_a_connection_whose_server_has_sent_data_since_its_rst` was the expected failure, and is unchanged but for its name.
+`tcp_former::a_server_that_has_sent_data_since_its_rst_may_send_that_again_after_a_late_syn` was seen to fail without the fix too. `audit/reuse.py` was not run again.
 
 ## Cost
-None.
+Where a server's last data is overtaken by its true RST and the ports are used again, that connection is kept as a former one, until it is disproved or for `timeouts.tcp_transitory_s`.

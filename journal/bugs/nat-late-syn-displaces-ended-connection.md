@@ -42,3 +42,7 @@ Each figure is the connections that Keel hung, of all. "Before" is the tree befo
 
 ## Cost
 One more record, until it is disproved or for `timeouts.tcp_transitory_s`, where such a connection's ports are used again. Its segments pass meanwhile.
+
+## Independent check
+`audit/reuse.py --clients 150 --inbound --cookies --seed 2` hung 1 of 4,200 connections in a fifth way. The server of way 2 had sent its answer after its RST, and that was lost too. Keel took it for a server that had sent something and then reset,
+so a late SYN replaced the connection. That is [nat-data-after-rst-makes-it-sure](nat-data-after-rst-makes-it-sure.md).

@@ -90,6 +90,15 @@ fn the_outside_may_answer_a_subscriber_that_still_uses_a_connection_that_was_res
     assert_eq!((tcp.client(from_client(FIRST)), tcp.server(Tcp::rst(FIRST[1]))), (PASS, PASS));
 }
 
+/// The server uses SYN cookies, and resets a segment that overtakes the third. That RST is lost, and so is its first data.
+#[test]
+fn a_server_that_has_sent_data_since_its_rst_may_send_that_again_after_a_late_syn() {
+    let mut tcp = Connection::established(SMALL);
+    assert_eq!([Tcp::rst(FIRST[1]), from_server(FIRST).data(9)].map(|it| tcp.server(it)), [PASS; 2]);
+    assert_eq!(tcp.client(Tcp::syn(OTHER[0] - 1)), PASS);
+    assert_eq!(tcp.server(from_server(FIRST).data(9)), PASS);
+}
+
 /// A SYN that is meant comes again, but an answer by SYN cookie does not.
 #[test]
 fn a_syn_that_was_never_answered_gives_up_its_place_first() {

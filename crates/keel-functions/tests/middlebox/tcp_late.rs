@@ -237,8 +237,7 @@ fn a_late_syn_does_not_end_a_connection_that_its_server_accepted_after_an_rst() 
 
 /// As above, but the late SYN comes between the server's first data and the client's acknowledgement of it.
 #[test]
-#[should_panic = "the live connection is dropped"]
-fn open_bug_a_late_syn_ends_a_connection_whose_server_has_sent_data_since_its_rst() {
+fn a_late_syn_does_not_end_a_connection_whose_server_has_sent_data_since_its_rst() {
     let mut tcp = Connection::established(SMALL);
     assert_eq!(tcp.client(from_client([FIRST[0] + 9, FIRST[1]]).data(9)), PASS);
     assert_eq!((tcp.server(Tcp::rst(FIRST[1])), tcp.client(from_client(FIRST).data(9))), (PASS, PASS));
