@@ -35,7 +35,7 @@ It did not come back here, not even when each node's link to the others was held
 | 130 | 512 KB | 49 to 96 | 928 | 5.5 | Never |
 | 115 | 4 MB | Up to 631 | 6,784 | 30 | Never |
 
-**A link with no room does make a takeover late**, by another way: [state-copy-fills-thin-link](state-copy-fills-thin-link.md). That is open.
+**A link with no room does make a takeover late**, by another way: [state-copy-fills-thin-link](state-copy-fills-thin-link.md). That is mostly mended.
 
 ## A kill on lossy paths
 With 2% of the workers' datagrams lost on every path, a kill lost packets for 37 ms, against 38 with no loss. [The simulator](leads-lossy-paths.md) has the longer paths.

@@ -32,7 +32,7 @@ These were suspicions with no case, beside [the 77 bugs](../first-cases.md). *By
 ## Times and order
 | Lead | Outcome |
 |---|---|
-| A kill costs up to 1.2 s with the retained log at its bound | [Mended earlier, and not reproduced](leads-times.md#a-kill-with-the-retained-log-at-its-bound-mended-earlier). [A link with no room for the new copy](state-copy-fills-thin-link.md) does make it late, which is open |
+| A kill costs up to 1.2 s with the retained log at its bound | [Mended earlier, and not reproduced](leads-times.md#a-kill-with-the-retained-log-at-its-bound-mended-earlier). [A link with no room for the new copy](state-copy-fills-thin-link.md) did make it late, which is mostly mended |
 | A kill costs up to 10 s in overload | [Too few CPUs](leads-times.md#a-kill-in-overload-too-few-cpus). Packets are late for seconds, and lost for under 150 ms |
 | A kill costs 450 ms on lossy paths | [No fault of a timer was found](leads-lossy-paths.md). It takes a long and uneven round trip as well |
 | A zone's loss costs up to 728 ms | [One cause was mended](cluster-dead-zone-named-as-backup.md). The figures were not reproduced, and need separate machines |

@@ -44,3 +44,14 @@ an idle shard's backups then called it stalled for over a second more, and `both
 **Test.** `liveness::a_backup_says_so_too` and `a_new_owner_says_what_the_last_one_did_until_it_has_timed_a_batch`, in keel-state. Both were seen to fail without the fix. The first case says `mended` with it.
 
 **Cost.** One bit of a batch's age, in format 12. Harborline's average packet went from 4,942 instructions to 4,946, in a build without link-time optimisation. On an idle shard the backups learn of it about a second after the owner.
+
+## Independent check of the late bit
+Nothing was found. 4,800 random histories were run in keel-state with three copies, idle and loaded. A tenth of the messages were lost and a tenth came twice, out of order. Each had late acknowledgements, two new epochs with the same
+or another owner and with new or returning backups, and then a sound path.
+
+- **The bit never stuck.** After 1.2 s of a sound path every copy said that the shard commits. The four exceptions had an owner with no table, by a mistake in the test, and were rightly stalled.
+- **No healthy shard was counted.** With loss alone, 346 loaded shards were called stalled at some moment, and every one had dropped stale packets. No idle or lightly loaded one was.
+- **A batch that is sent again** carries the bit as it then is, and a duplicate does not set it. One that waited behind a gap sets its older bit until the next batch.
+- **The model** leaves the bit out of a state's hash, which is sound, since only `liveness` acts on it.
+
+The fix changed no test but to give a helper function two more arguments. The first case was not run again.

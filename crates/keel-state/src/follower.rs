@@ -5,6 +5,7 @@
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
+use crate::copy_window::CopyWindow;
 use crate::log::{Extra, Log, WINDOW};
 use crate::message::{Ack, Message, Term};
 use crate::output::Context;
@@ -40,6 +41,7 @@ pub(crate) struct Follower {
     repaired: Option<(Seq, Time)>,
     /// The batch by which the round trip is being measured, and when it was sent.
     timed: Option<(Seq, Time)>,
+    pub copy_window: CopyWindow,
 }
 
 impl Follower {
@@ -56,6 +58,7 @@ impl Follower {
             rewound: None,
             repaired: None,
             timed: None,
+            copy_window: CopyWindow::default(),
         }
     }
 
@@ -105,7 +108,13 @@ impl Follower {
         }
         let has_come = |seq| Some(seq) <= self.acked || ack.early.has(ack.position.seq, seq);
         if let Some((_, sent_at)) = self.timed.take_if(|(seq, _)| has_come(*seq)) {
-            context.round_trip.add_sample(context.now.since(sent_at));
+            let round_trip = context.now.since(sent_at);
+            if self.kind == Kind::Backup {
+                context.round_trip.add_sample(round_trip);
+            }
+            if !self.is_complete() {
+                self.copy_window.add_sample(round_trip, *context.round_trip, context.settings);
+            }
         }
         if ack.gap && self.position == Some(shared.seq) && shared.seq < self.sent {
             match is_on_our_log && !ack.early.is_empty() {
@@ -167,7 +176,7 @@ impl Follower {
             && log.window_is_open(position, self.sent, context.round_trip.window(), retained_window)
         {
             self.sent = self.sent.next();
-            if self.kind == Kind::Backup {
+            if self.kind == Kind::Backup || extra.fill {
                 self.timed.get_or_insert((self.sent, context.now));
             }
             log.send(self.sent, extra, self.member, term, context);
@@ -187,6 +196,7 @@ impl Follower {
             rewound,
             repaired,
             timed: _,
+            copy_window: _,
         } = self;
         let waited = |since: Time| now.since(since).min(retransmit);
         (member, kind, acked, complete, is_let_go, position, sent).hash(hasher);

@@ -9,7 +9,7 @@ use crate::Settings;
 use crate::log::WINDOW;
 
 /// A round trip up to this long changes nothing.
-const SHORT: Duration = Duration::from_micros(500);
+pub(crate) const SHORT: Duration = Duration::from_micros(500);
 /// The window stops growing at this many batches, which a backup can keep and report after a gap.
 pub(crate) const LARGEST_WINDOW: u64 = 256;
 /// A congested path's queue can be this long, and sending into it again would only make it longer. Beyond this, a packet whose batch

@@ -1,8 +1,9 @@
 //! The log on a path that loses messages, or that takes long.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use keel_state::{Event, ShardId};
+use keel_state::{Event, ShardId, Standing};
 
 use crate::counting::{NOTHING, Story};
 
@@ -93,7 +94,7 @@ fn the_window_grows_with_the_round_trip() {
 
 /// How many of 300 packets leave in 3 s, while the owner's link carries 100 bytes in a millisecond and queues the rest.
 fn carried_on_a_thin_link(story: &mut Story) -> usize {
-    let (mut queue, mut room) = (std::collections::VecDeque::new(), 0);
+    let (mut queue, mut room) = (VecDeque::new(), 0);
     for millis in 0..3100 {
         if millis % 10 == 0 && millis < 3000 {
             story.count(0, 7);
@@ -114,8 +115,7 @@ fn carried_on_a_thin_link(story: &mut Story) -> usize {
 
 /// The packets' log takes under a tenth of the link, and the rest would do for the copy.
 #[test]
-#[should_panic = "during the copy"]
-fn open_bug_a_new_copy_leaves_room_for_packets_on_a_thin_link() {
+fn a_new_copy_leaves_room_for_packets_on_a_thin_link() {
     let mut story = Story::new(&[1]);
     (0..9000).for_each(|flow| assert!(story.insert(0, flow)));
     story.forget_first_batch();
@@ -123,4 +123,103 @@ fn open_bug_a_new_copy_leaves_room_for_packets_on_a_thin_link() {
     story.0.down = vec![1];
     story.adopt(&[0, 2], 2, &[0, 2]);
     assert_eq!(carried_on_a_thin_link(&mut story), 300, "during the copy");
+}
+
+/// The milliseconds that a copy of 9,000 records takes beside a packet in each. A message that the owner sends at a given
+/// millisecond takes `delay` of them, and one in `lost_one_in` is lost.
+fn time_to_copy(delay: impl Fn(u64) -> u64, lost_one_in: usize) -> u64 {
+    let mut story = Story::new(&[1]);
+    (0..9000).for_each(|flow| assert!(story.insert(0, flow)));
+    story.forget_first_batch();
+    for _ in 0..50 {
+        story.count(0, 7);
+        story.0.advance(Duration::from_millis(delay(0)));
+        story.0.settle();
+    }
+    story.0.down = vec![1];
+    story.adopt(&[0, 2], 2, &[0, 2]);
+    let (mut on_the_way, mut sent) = (VecDeque::new(), 0);
+    let ends = |&millis: &u64| {
+        story.count(0, 7);
+        story.0.advance(Duration::from_millis(1));
+        story.0.settle_with(|message| {
+            sent += usize::from(message.from == 0);
+            if message.from == 0 && !sent.is_multiple_of(lost_one_in) {
+                on_the_way.push_back((millis + delay(millis), message.clone()));
+            }
+            message.from != 0
+        });
+        while let Some((_, message)) = on_the_way.pop_front_if(|(due, _)| *due <= millis) {
+            story.0.deliver(&message);
+        }
+        story.standing(2) == Some(Standing::Complete)
+    };
+    (0..60_000).find(ends).expect("the copy never ends")
+}
+
+/// The bounds are the times of a copy that has no window of its own, but for a millisecond on the shortest path.
+#[test]
+fn a_copy_does_not_take_a_long_or_lossy_path_for_a_thin_one() {
+    for (delay, bounds) in [(0, [48, 49, 49]), (10, [76, 79, 153]), (40, [159, 169, 248])] {
+        for (lost_one_in, bound) in [usize::MAX, 50, 10].into_iter().zip(bounds) {
+            let time = time_to_copy(|_| delay, lost_one_in);
+            assert!(time <= bound, "{time} ms with a delay of {delay}, and one in {lost_one_in} lost");
+        }
+    }
+}
+
+/// At its least window throughout, it would take over 4 s.
+#[test]
+fn a_copy_gathers_speed_again_on_a_path_that_has_become_longer() {
+    assert!(time_to_copy(|millis| if millis < 10 { 0 } else { 50 }, usize::MAX) < 2500);
+}
+
+/// How long 24 workers' copies take on one link, and the longest wait in its queue. One begins in every `gap` milliseconds.
+fn share_a_link(bytes_per_millisecond: usize, gap: usize) -> (usize, usize) {
+    let mut stories = [(); 24].map(|()| {
+        let mut story = Story::new(&[1]);
+        (0..9000).for_each(|flow| assert!(story.insert(0, flow)));
+        story.forget_first_batch();
+        story
+    });
+    let (mut queue, mut room, mut longest_wait) = (VecDeque::new(), 0, 0);
+    let ends = |&millis: &usize| {
+        for (worker, story) in stories.iter_mut().enumerate() {
+            if millis == gap * worker {
+                story.0.down = vec![1];
+                story.adopt(&[0, 2], 2, &[0, 2]);
+            }
+            story.0.advance(Duration::from_millis(1));
+            story.0.settle_with(|message| {
+                queue.extend((message.from == 0).then(|| (worker, millis, message.clone())));
+                message.from != 0
+            });
+        }
+        room = if queue.is_empty() { 0 } else { room + bytes_per_millisecond };
+        while let Some((worker, since, message)) = queue.pop_front_if(|(.., it)| it.bytes.len() <= room) {
+            room -= message.bytes.len();
+            longest_wait = longest_wait.max(millis - since);
+            stories[worker].0.deliver(&message);
+        }
+        stories.iter().all(|story| story.standing(2) == Some(Standing::Complete))
+    };
+    let time = (0..20_000).find(ends).expect("the copies never end");
+    (time, longest_wait)
+}
+
+/// Their records alone take 432 ms of the link.
+#[test]
+fn copies_that_share_a_link_keep_its_queue_short_and_the_link_busy() {
+    for gap in [0, 10] {
+        let (time, longest_wait) = share_a_link(8000, gap);
+        assert!(longest_wait < 40 && time < 600, "they took {time} ms, and the queue {longest_wait}");
+    }
+}
+
+/// Each sends a full batch again whenever it has heard nothing for a timeout, and no window counts those.
+#[test]
+#[should_panic = "packets would be stale"]
+fn open_bug_so_do_copies_with_under_a_megabit_each() {
+    let (_, longest_wait) = share_a_link(2000, 20);
+    assert!(longest_wait < 200, "packets would be stale after {longest_wait} ms");
 }
