@@ -24,7 +24,8 @@ In `keel-functions`:
 - `damage::a_record_that_contradicts_the_others_costs_a_backup_only_its_table`, with an owner that is wrong about the number of subscribers, the size of a block, or the first port. It goes on through refills to a takeover.
 - `damage::an_owner_stops_before_it_sends_a_record_that_it_finds_to_contradict_the_others` and `occupancy::ports::tests::only_a_free_port_of_a_block_that_is_no_other_subscribers_can_be_claimed`.
 
-Only the first was seen to fail without the fix. None of this was repeated on a real node. Five planted bugs near the change are still caught, two of which were made anew.
+The first two were seen to fail without the fix, the second with the panic that stopped a backup. The owner's test passes without it too: it holds a stop that the fix had to keep. None of this was repeated on a real node. Five planted bugs near the change are still caught, two of which were made anew.
 
 ## Cost
-Four more bytes for each block of the pool, in each copy. A few checks for each record that takes a port, on every copy; `keel-count` has not been run on that. No format has changed.
+Four more bytes for each block of the pool, in each copy. `keel-count` gives 2,354 instructions for Harborline's average packet, against the record of 2,328 and the 2,340 of the last fix to this code.
+Against the record, which other fixes have moved from too, a new UDP flow costs 6% more, a new TCP flow 3%, and a record to a new backup 10%. No format has changed.
