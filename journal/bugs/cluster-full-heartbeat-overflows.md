@@ -20,3 +20,7 @@ That one, with the same limit. It was seen to fail with 30 paths.
 ## Cost
 
 Between nodes with over 22 pairs of workers, a path's counts come less often: in every second heartbeat up to 44 pairs, and in every third up to 66. They change at every second beat. No format changes.
+
+## Independent check
+
+The test is stricter than it was. The cost was more than this says, and [is mended](cluster-many-workers-find-dead-paths-late.md).

@@ -31,6 +31,6 @@ Reading found no wrong verdict. The count goes by contact alone, so it does not 
 A chain may now have twelve relays, which takes all fifteen hops that a packet's four bits can count. `hand_offs_go_along_a_line_of_nine_nodes` was the expected failure and passes unchanged, as does a line of fourteen.
 **That moves the limit and does not remove it.** A line of fifteen, which takes 91 dead links of 105, is the expected failure now. More would need another byte before every handed-off packet, or bits of its epoch.
 
-A packet that goes round in a circle now makes fifteen hops, and ever longer chains to a dead node may be offered for twelve heartbeats. The longest heartbeat grew by 42 bytes, so it reports on 30 paths at a time and not 32. It is [22 now](cluster-full-heartbeat-overflows.md).
+A packet that goes round in a circle now makes fifteen hops, and ever longer chains to a dead node may be offered for twelve heartbeats. The longest heartbeat grew by 42 bytes, so it reports on 30 paths at a time and not 32. That [has changed since](cluster-many-workers-find-dead-paths-late.md).
 
 An independent check found the test of the circle as strict as before: it still counts the hops exactly, and one drop.

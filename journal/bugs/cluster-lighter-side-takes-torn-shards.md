@@ -50,5 +50,5 @@ In four, all among 48 nodes with 48 shards, one or two nodes of the heavier side
 to be alone, and was back after 26 ms. That is the older rule for a node that hears nobody, and the rest of its side stayed.
 
 With slow heartbeats [the head start outlasted the survivors' patience](cluster-head-start-outlasts-patience.md), which is mended.
-By reading: a node that dies just after it has written a failover can pass for a heavier side that is writing, if etcd takes over a heartbeat to tell of that. The survivors, if lighter, then wait the 300 ms.
+By reading: a node that dies just after it has written a failover can pass for a heavier side that is writing, if etcd takes over a heartbeat to tell of that. The survivors, if lighter, then wait the 300 ms. That [is mended](cluster-dead-writer-holds-up-survivors.md).
 The audit's episode only gained a check, and the planted bug of rule 6 means what it did.

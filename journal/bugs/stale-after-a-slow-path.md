@@ -25,3 +25,5 @@ nor from 0.1 s after the longest. A wrong offset makes probes seem late, which f
 
 Two ways to drop fresh packets were found by reading, and not tried. If a peer's heartbeats are lost and no relay leads from it, one pause of a hold has its hand-offs dropped until its heartbeats are back.
 And where both a round of heartbeats and a round of probes take longer than the hold, an idle path counts as silent until the next heartbeat. With the default hold that takes about a thousand paths for one worker.
+
+Both have since been shown, and are in [known-defects.md](../../docs/known-defects.md). No fix was tried. In each the counts and the heartbeats are just those of a queue that holds up both, so a fix would have to trust the probes' stamps.

@@ -22,22 +22,22 @@ const HEAD_START_OF_WRITERS: Duration = Duration::from_millis(300);
 pub(super) struct Precedence {
     /// Since when this node has had failovers to write, and has known the sides.
     wanted_since: Option<Time>,
-    /// When it last learnt of a failover by each node.
-    wrote_at: BTreeMap<NodeId, Time>,
+    /// When it last learnt that one node had replaced another, if that was lately.
+    replaced_at: BTreeMap<(NodeId, NodeId), Time>,
 }
 
 impl Precedence {
-    /// Takes in an entry that is news.
-    pub fn note_entry(&mut self, now: Time, entry: &Entry) {
-        if entry.cause.is_failover() {
-            self.wrote_at.insert(entry.owner.node, now);
-        }
+    /// Takes in an entry that is news, for a shard that had these `holders`.
+    pub fn note_entry(&mut self, now: Time, holders: &[Member], entry: &Entry) {
+        let replaced = holders.iter().filter(|&&it| entry.cause.is_failover() && !entry.is_holder(it));
+        self.replaced_at.extend(replaced.map(|it| ((entry.owner.node, it.node), now)));
     }
 }
 
 impl Control {
     /// Whether this node `has_failovers` that must wait. The loss of one node never makes them.
     pub(super) fn gives_way(&mut self, now: Time, has_failovers: bool) -> bool {
+        self.precedence.replaced_at.retain(|_, &mut at| now.since(at) < HEAD_START_OF_WRITERS);
         if !has_failovers {
             self.precedence.wanted_since = None;
             return false;
@@ -48,12 +48,12 @@ impl Control {
         if may_wait && sides.values().any(|&side| side == Side::Unknown) {
             return true;
         }
-        let has_written = |(node, &at): (&NodeId, &Time)| {
-            sides.get(node) == Some(&Side::Theirs)
-                && now.since(at) < HEAD_START_OF_WRITERS
-                && cut_at.is_some_and(|cut_at| at > cut_at + beat)
+        // A failover between two of theirs may be from before they died. One that replaces a node of ours shows a cut.
+        let is_theirs = |node: &NodeId| sides.get(node) == Some(&Side::Theirs);
+        let has_written = |((writer, replaced), &at): (&(NodeId, NodeId), &Time)| {
+            is_theirs(writer) && !is_theirs(replaced) && cut_at.is_some_and(|cut_at| at > cut_at + beat)
         };
-        let head_start = match self.precedence.wrote_at.iter().any(has_written) {
+        let head_start = match self.precedence.replaced_at.iter().any(has_written) {
             true => HEAD_START_OF_WRITERS,
             false => self.head_start(),
         };

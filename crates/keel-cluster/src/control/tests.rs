@@ -8,9 +8,10 @@ use super::catch_up::MEMBERS_IN_HEARTBEAT;
 use super::reach::{PORTS_IN_HEARTBEAT, weigh};
 use super::{Action, Control};
 use crate::heartbeat::{Grades, Heartbeat, NodeSet, View};
-use crate::paths::{Grade, Paths};
+use crate::paths::{Grade, Paths, SenderReport};
 use crate::{
     BeaconPort, MAX_WORKERS, PathCounts, PathReport, Received, Registration, Sent, Settings, Timers,
+    worker_pairs,
 };
 
 const SETTINGS: Settings = Settings {
@@ -97,7 +98,7 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
         ],
         rival: weigh((2048..4096).map(ShardId)),
     };
-    let heartbeat = Heartbeat {
+    let mut heartbeat = Heartbeat {
         stamp: years,
         echo: Some(years),
         timers: Timers::new(Duration::from_millis(180), Duration::from_secs(60)),
@@ -105,10 +106,38 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
         behind_ms: u16::MAX,
         transit: Some(-(years as i64)),
         view,
-        sent: paths.sender_reports(NodeId(1)),
-        entries: vec![(shard, entry); MEMBERS_IN_HEARTBEAT / 2],
         ..Heartbeat::default()
     };
-    let bytes = heartbeat.encode().len();
-    assert!(bytes <= ROOM, "it has {bytes} bytes");
+    for entries in [MEMBERS_IN_HEARTBEAT / 2, 0] {
+        heartbeat.entries = vec![(shard, entry.clone()); entries];
+        // The later workers' numbers take more room.
+        for _ in 0..MAX_WORKERS {
+            heartbeat.sent = paths.sender_reports(NodeId(1), entries > 0);
+            let bytes = heartbeat.encode().len();
+            assert!(bytes <= ROOM, "with {entries} entries it has {bytes} bytes");
+        }
+    }
+}
+
+/// A dead path is known by four rises of its sender's count, so it is found as much later as those are apart.
+#[test]
+fn a_partner_with_many_workers_hears_of_each_path_often_enough_to_find_it_dead_in_time() {
+    let at = |beat| Time::default() + SETTINGS.heartbeat * beat;
+    // The counts change at every second beat. At every sixth, a dead path takes 240 ms to find.
+    for (workers, peer_workers, beats) in [(64, 64, 2), (12, 13, 6), (MAX_WORKERS, MAX_WORKERS, 6)] {
+        let mut control = Control::new(&registration(0, workers), SETTINGS, at(0));
+        control.handle_registration(at(0), &registration(1, peer_workers));
+        let mut told = Vec::new();
+        for beat in 0..beats {
+            control.tick(at(beat), true);
+            for action in std::iter::from_fn(|| control.poll_action()) {
+                if let Action::Send(_, bytes) = action {
+                    told.extend(Heartbeat::decode(&bytes).unwrap().sent.iter().map(SenderReport::workers));
+                }
+            }
+        }
+        let pairs = worker_pairs(SETTINGS.shards, workers, peer_workers);
+        let untold = pairs.iter().filter(|pair| !told.contains(pair)).count();
+        assert_eq!(untold, 0, "with {workers} and {peer_workers} workers");
+    }
 }

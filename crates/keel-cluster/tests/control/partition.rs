@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_cluster::{Readiness, Routers, Settings};
-use keel_state::Entry;
+use keel_state::{Entry, ShardId};
 
 use crate::cluster::Cluster;
 
@@ -501,5 +501,30 @@ fn the_zone_without_etcd_leaves_in_time_though_heartbeats_are_slow() {
         cluster.run(30);
         assert!(cluster.withdrew.iter().eq(&other), "{:?} left with seed {seed}", cluster.withdrew);
         assert_eq!(carried_by(&cluster, &one), 24, "seed {seed}");
+    }
+}
+
+/// etcd tells of that failover only when its writer has been silent for a while, as it would of one by the other side of a cut.
+#[test]
+fn survivors_do_not_wait_for_a_node_that_died_just_after_it_wrote_a_failover() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(5, 3, 30);
+        cluster.put_out_of_step(seed);
+        cluster.run(200);
+        let (before, survivors) = (cluster.map.clone(), [3, 4]);
+        (cluster.dead, cluster.writers, cluster.not_watching) = (vec![0], Some(vec![1]), vec![2, 3, 4]);
+        while cluster.map == before {
+            cluster.run(1);
+        }
+        cluster.dead = vec![0, 1, 2];
+        cluster.run(15);
+        (cluster.writers, cluster.not_watching) = (None, Vec::new());
+        for (shard, entry) in (0..).map(ShardId).zip(cluster.map.iter().flatten()) {
+            survivors.iter().for_each(|&node| cluster.nodes[node].handle_entry(cluster.now, shard, entry));
+        }
+        let has_survivor = |entry: &&Entry| entry.holders().any(|it| survivors.contains(&it.node.index()));
+        let saved = cluster.map.iter().flatten().filter(has_survivor).count();
+        cluster.run(100);
+        assert_eq!(carried_by(&cluster, &survivors), saved, "seed {seed}");
     }
 }
