@@ -21,3 +21,6 @@ In `keel-cluster`'s `partition`: `the_zone_that_survives_stays_in_the_routes_tho
 ## Cost
 
 With heartbeats of over 10 ms, a side that is cut off may leave the routes later, by as much as they are over: 275 ms after the cut with 60 ms and a timeout of 150. Nothing changes with 10 ms or less, for a packet, or in a format.
+
+## Independent check
+The sums hold for any heartbeat, by reading. [The longer wait for a writer](cluster-dead-writer-holds-up-survivors.md) could be set off by a dead one, which is mended.

@@ -15,3 +15,6 @@ The review also takes each peer that the detector holds to be rejected.
 
 ## Cost
 None.
+
+## Independent check
+By reading, and nothing was found. A peer that the detector rejects now always has a case, and each review sets the flag to what the case says. The test is exact.

@@ -381,3 +381,22 @@ fn late_segments_of_two_connections_do_not_displace_a_third_that_has_no_data_yet
     assert_eq!((tcp.client(Tcp::syn(third[0] - 1)), tcp.server(answer(third))), (PASS, PASS));
     assert_eq!(tcp.client(from_client(OTHER).data(1)), PASS, "the live one is lost");
 }
+
+/// The server uses SYN cookies, and resets two segments that overtake the third. Its first data overtakes both RSTs, so the client's
+/// retransmission between them passes for a challenge. Neither RST reaches the client.
+#[test]
+fn a_late_syn_does_not_end_a_connection_whose_servers_data_overtook_two_rsts() {
+    let mut tcp = Connection::established(SMALL);
+    let (sent, answer) =
+        (|offset| from_client([FIRST[0] + offset, FIRST[1]]).data(9), [FIRST[0] + 9, FIRST[1]]);
+    assert_eq!([9, 18, 0].map(|offset| tcp.client(sent(offset))), [PASS; 3]);
+    assert_eq!([from_server(answer).data(9), Tcp::rst(FIRST[1])].map(|it| tcp.server(it)), [PASS; 2]);
+    assert_eq!((tcp.client(sent(9)), tcp.server(Tcp::rst(FIRST[1]))), (PASS, PASS));
+    assert_eq!(tcp.client(Tcp::syn(OTHER[0] - 1)), PASS);
+    assert_eq!(
+        tcp.client(from_client([FIRST[0] + 27, FIRST[1] + 9])),
+        PASS,
+        "the live connection is dropped"
+    );
+    assert_eq!(tcp.state(), "established");
+}
