@@ -35,4 +35,4 @@ whose shards must be served elsewhere within 300 ms. Shorter outages count for t
 ## Independent check
 
 On a test's clock, clusters of 2, 3, 4 and 7 whose links all lost the same share, from 0.2% to 3%, had no link avoided in ten minutes. Where the shares were in the ratio 1, 2, 3 and so on, at most half were out at once.
-On a lab of three under load, 2% on every link for 45 s brought only warnings. A link that was shaped to 20 Mbit/s was avoided after 20.7 s. One that lost every large packet just after the 2% had ended took 0.42 s, since the others' recent loss raises the bar.
+On a lab of three under load, 2% on every link for 45 s brought only warnings. A link that was shaped to 20 Mbit/s was avoided after 20.7 s. One that lost every large packet just after the 2% had ended took 0.42 s, since the others' recent loss raises the bar. That is [mended](router-link-total-loss-after-shared-loss.md).

@@ -22,6 +22,9 @@ const WINDOW: usize = 256;
 const LOSSY: u32 = 12;
 /// A link that is avoided must lose fewer than this to be used again.
 const CLEAN: u32 = 4;
+/// While the others have lost fewer, a link that loses every large echo is not held to a multiple of that. Over a longer
+/// run, a node whose beats are quicker than theirs could get ahead in a fault that all share.
+const FEW: u32 = 2 * LOSSY;
 /// An outage counts as no more than this. A long one is for BFD to deal with, and says nothing of the link once it is over.
 const OUTAGE: u32 = 3;
 /// A link is given up only for a loss among these last rounds, and not for a fault that has been mended.
@@ -94,6 +97,8 @@ struct Loss {
     crowded_out: u32,
     /// Those of them for which it was too slow.
     too_slow: u32,
+    /// The latest, in a row, whose small echo came back.
+    too_large: u32,
     is_recent: bool,
 }
 
@@ -165,14 +170,17 @@ impl LinkCheck {
     pub fn judge(&mut self, now: Time, usual: Option<u8>) {
         self.loss = self.count();
         let Some(usual) = usual.map(u32::from) else { return };
-        let Loss { blamed, unqueued, crowded_out, too_slow, is_recent, .. } = self.loss;
-        let is_lossy = blamed >= LOSSY + 4 * usual;
+        let Loss { blamed, unqueued, crowded_out, too_slow, too_large, is_recent, .. } = self.loss;
+        let bar = LOSSY + 4 * usual;
+        // Losing every one is no chance, so it need only be ahead of the others, who may share the fault.
+        let lead = if usual < FEW { too_large.saturating_sub(usual) } else { 0 };
+        let is_lossy = blamed >= bar || lead >= LOSSY;
         // Greater loss is acted on at once, and should not delay the link's return.
         if !is_lossy {
             let sum = (self.excess + unqueued + too_slow).saturating_sub(TOLERATED + 4 * usual);
             self.excess = sum.min(self.excess + MOST_IN_ROUND).min(TOO_MUCH);
         }
-        self.excused_for = match blamed + crowded_out >= LOSSY + 4 * usual {
+        self.excused_for = match blamed + crowded_out >= bar {
             _ if self.is_avoided() => 0,
             true => self.excused_for + u32::from(self.rounds.back().is_some_and(|round| round.is_busy)),
             false => self.excused_for.saturating_sub(1),
@@ -185,7 +193,9 @@ impl LinkCheck {
                     if has_relapsed { LONGEST_PROBATION.min(2 * self.probation) } else { SHORTEST_PROBATION };
                 self.bad_at = Some(now);
             }
-            Some(_) if blamed >= CLEAN + 2 * usual || self.excess > TOO_MUCH / 4 => self.bad_at = Some(now),
+            Some(_) if blamed >= CLEAN + 2 * usual || lead >= CLEAN || self.excess > TOO_MUCH / 4 => {
+                self.bad_at = Some(now);
+            }
             // If the others are lossy too, there is nothing to gain by waiting.
             Some(bad_at) if usual >= LOSSY || now.since(bad_at) >= self.probation => {
                 (self.bad_at, self.restored_at) = (None, Some(now));
@@ -255,8 +265,8 @@ impl LinkCheck {
         }
         // No overload loses every large packet, and not one small one. A queue that is limited in bytes does.
         let is_too_large = |round: &&Round| round.small_is_back && !round.large_is_back && !round.is_full;
-        let too_large = newest_first().take_while(is_too_large).count();
-        Loss { blamed: loss.blamed.max(too_large as u32), ..loss }
+        let too_large = newest_first().take_while(is_too_large).count() as u32;
+        Loss { blamed: loss.blamed.max(too_large), too_large, ..loss }
     }
 }
 
@@ -317,6 +327,47 @@ mod tests {
             assert_eq!(link.check.fault(), Some(Fault::Avoided));
             link.run(300, 0, |_| true);
             assert_eq!(link.check.fault(), None);
+        }
+    }
+
+    /// Ten in 256 is 2% each way.
+    #[test]
+    fn a_link_that_loses_large_packets_is_avoided_in_time_though_the_others_lose_a_few() {
+        for usual in [5, 10, 13] {
+            let mut link = Link::default();
+            link.run(300, usual, |_| true);
+            assert!(link.run(25, usual, |is_large| !is_large), "it is still in use at {usual}");
+            assert!((0..300).all(|_| link.run(1, usual + 2, |is_large| !is_large)), "it is used again");
+        }
+    }
+
+    /// The others say only how many they have lost, and not whether those were the last.
+    #[test]
+    #[should_panic = "it is still in use"]
+    fn open_bug_a_link_that_loses_large_packets_is_avoided_in_time_though_the_others_lose_a_tenth() {
+        let mut link = Link::default();
+        link.run(300, 26, |_| true);
+        assert!(link.run(30, 26, |is_large| !is_large), "it is still in use");
+    }
+
+    /// Each hears of the others' loss 100 ms late.
+    #[test]
+    fn a_router_that_loses_all_large_packets_after_a_few_takes_no_link_out() {
+        for (seed, share) in (0..60).zip([0.0, 0.02, 0.04].into_iter().cycle()) {
+            let mut links: [Link; 3] = Default::default();
+            let (mut passes, mut heard) = (losing(share, seed), VecDeque::from([[0; 3]; 10]));
+            for round in 0..900 {
+                let losses = heard.pop_front().unwrap();
+                for (me, link) in links.iter_mut().enumerate() {
+                    let usual =
+                        if round < 300 { u8::MAX } else { losses[(me + 1) % 3].max(losses[(me + 2) % 3]) };
+                    assert!(
+                        !link.run(1, usual, |is_large| passes(is_large) && !(is_large && round >= 400)),
+                        "{seed}"
+                    );
+                }
+                heard.push_back(links.each_ref().map(|link| link.check.loss()));
+            }
         }
     }
 
