@@ -24,3 +24,13 @@ Of the 18 with a takeover every 7 to 83 minutes, ten did before, and twelve afte
 ## What is left
 Those sweeps win because so many guesses hit a live query, and miss nothing. An honest far end with 90 slow streams, and 35 more that drew ports which it had missed, shows the node the same flows and the same misses, and must keep them.
 `refresh::open_bug_a_slow_sweep_of_an_address_that_is_half_full_of_queries_to_one_server_leaves_room` shows it, and failed before this fix too. Misses that outlasted a takeover would narrow it, and were not tried.
+
+## Independent check
+The three marks lie in the bits of a connection's FIN, RST and gap. Whatever they are read for is first checked to be TCP's or not, and former connections have their bits in the two counts, so nothing overlaps.
+The derived state does not recount a flow for the foreseen mark alone. It need not: the mark is set only in a new flow, which the outside does not yet keep, and a backup is shown every change in order.
+60 runs of 6,000 random steps, with UDP, pings, hairpins, kills and takeovers under three kinds of filtering, brought no panic, and no such change of a kept flow.
+
+Both judges are stricter than they were, and ask no more than the NAT's own rules.
+- `may_withhold_refresh` changed only for a swept flow, and only a test with fixed seeds has those.
+- `inbound_has_its_share` changed only where the share is 64 or more and nearly gone, but not quite. Over 600 seeds came to no such refusal. The NAT did [refuse a called peer](nat-called-peer-reconnects-in-a-scan.md) there, which is mended.
+  The judge does not count former connections, but those seeds made none: no mixed connection closes or changes its first number.

@@ -39,3 +39,6 @@ On a lab of three, the link of a node that drew a flood lost every large packet.
 ## Cost
 
 A policed flood that lasts moves a node's shards away and back every six minutes (`open_bug_a_flood_that_a_policer_cuts_for_over_six_minutes_takes_no_link_out`). Loss under 5% on the busiest link is still excused without end. No format changes, and a subscriber's packet runs no new code.
+
+## Independent check
+By reading, and by running its tests. The count towards a trial cannot rise while half the links are out, or while all lose alike, and it begins anew after each trial. Nothing was found.

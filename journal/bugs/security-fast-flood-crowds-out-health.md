@@ -26,3 +26,5 @@ The command port keeps its grace, since its clients need a round trip to show th
 `http::tests::a_client_that_has_waited_through_a_flood_has_as_long_as_a_new_one_to_read_its_page` was seen to fail without that. A client that takes longer to read its page than 128 others take to connect is still ended.
 
 By reading, a hung node's 200 is at most 2.1 s old, and only amid a crowd. SECURITY.md said so, and docs/monitoring.md now does too. The two changed tests assert what they did. The flood on a lab was not repeated.
+
+A second check read that change. The sort is stable, so the others keep their order, and no seat can change during it, since the runtime has one thread. Nothing was found.

@@ -86,11 +86,12 @@ impl Middlebox {
     ) -> Result<(usize, Option<Slot>), DropReason> {
         let (subscriber, (place, slot)) = (*flow.inside().ip(), former::place_for(state, flow));
         let records = state.derived().own_flows_and_records(subscriber).1.unwrap_or(0);
+        let is_called = self.is_reopened_by_called(state, flow, opener);
         match opener {
             _ if slot.is_some() => Ok((place, slot)),
             _ if state.vacancies() == 0 => Err(DropReason::TableFull),
             Side::Inside if !self.table_has_room(state, subscriber, records) => Err(DropReason::TableFull),
-            Side::Outside if !self.inbound_has_room(state, *flow.remote().ip(), subscriber, false) => {
+            Side::Outside if !self.inbound_has_room(state, *flow.remote().ip(), subscriber, is_called) => {
                 Err(DropReason::InboundShare)
             }
             _ => Ok((place, None)),
@@ -170,6 +171,16 @@ impl Middlebox {
             && headers.destination != inside
             && mapping::of(state, headers.protocol(), inside)
                 .is_some_and(|(_, mapping)| mapping.has_called(*headers.source.ip()))
+    }
+
+    /// The same for the `opener` of a new connection on the ends of `flow`.
+    #[cold]
+    pub(super) fn is_reopened_by_called(&self, state: &mut State<'_>, flow: &Flow, opener: Side) -> bool {
+        opener == Side::Outside
+            && self.lets_strangers_in()
+            && flow.shares_port()
+            && mapping::of(state, Protocol::Tcp, flow.inside())
+                .is_some_and(|(_, mapping)| mapping.has_called(*flow.remote().ip()))
     }
 
     /// Each of a subscriber's flows from outside may keep another of its ports, and `nat.block_limit` may allow it few.

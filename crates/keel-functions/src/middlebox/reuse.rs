@@ -29,7 +29,7 @@ impl Middlebox {
     #[inline]
     pub(super) fn follow(
         &self,
-        state: &State<'_>,
+        state: &mut State<'_>,
         flow: &mut Flow,
         side: Side,
         headers: &Headers,
@@ -51,7 +51,8 @@ impl Middlebox {
                     return Ok(Sequel::Opens);
                 }
                 if flow.is_closed() {
-                    self.check_room(state, side, headers, *flow.inside().ip(), Some(flow), false)?;
+                    let is_called = self.is_reopened_by_called(state, flow, side);
+                    self.check_room(state, side, headers, *flow.inside().ip(), Some(flow), is_called)?;
                 }
                 Ok(Sequel::GoesOn)
             }
@@ -142,7 +143,8 @@ impl Middlebox {
         if !self.may_inherit(state, opener, &syn, old) {
             return Err(DropReason::NoFlow);
         }
-        let metered = self.check_room(state, opener, &syn, *old.inside().ip(), Some(old), false)?;
+        let is_called = self.is_reopened_by_called(state, old, opener);
+        let metered = self.check_room(state, opener, &syn, *old.inside().ip(), Some(old), is_called)?;
         if opener == Side::Outside && !self.inbound_may_reach(state, &syn, old.inside()) {
             return Err(DropReason::InboundShare);
         }

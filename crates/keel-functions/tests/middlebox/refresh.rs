@@ -377,6 +377,25 @@ fn a_scan_of_every_subscriber_leaves_room_for_the_last_six_addresses_that_a_mapp
     assert_eq!(reach(&mut rig, 2, ends[0]), [false; 7], "one of them can take what is left");
 }
 
+/// As after hole punching, where both ends keep their ports. The old connection is open or reset, and the SYN ahead of it or behind.
+#[test]
+fn a_scan_leaves_room_for_a_called_peer_that_connects_again_on_the_same_ports() {
+    for (is_reset, syn) in [(false, 300_000_000), (true, 300_000_000), (true, 4_000_000)] {
+        let mut tcp = Connection::established(&format!("{}flows.max = 4000", OPEN.replace("64256", "1024")));
+        let ends: Vec<_> = (0..800).map(|n| tcp.rig.open(subscriber(100 + n, 1)).unwrap()).collect();
+        (0..1000).for_each(|n| _ = tcp.rig.inbound(&udp(stranger(n), ends[n as usize % 800])));
+        if is_reset {
+            assert_eq!(tcp.client(Tcp::rst(1_000_001).ack(5_000_001)), PASS);
+        }
+        assert_eq!(tcp.server(Tcp::syn(syn)), PASS, "{is_reset}, {syn}");
+        assert_eq!(tcp.client(Tcp::syn(700_000_000).ack(syn + 1)), PASS, "{is_reset}, {syn}");
+        assert_eq!(tcp.server(Tcp::at(syn + 1).ack(700_000_001)), PASS);
+        if !is_reset {
+            assert_eq!(tcp.client(Tcp::at(1_000_001).ack(5_000_001)), PASS, "the former connection is lost");
+        }
+    }
+}
+
 /// Its first packets are those of as many peers, and each of those flows is promised its timeout.
 #[test]
 #[should_panic = "a peer is kept out"]
