@@ -22,4 +22,4 @@ Each node reads etcd once for each such version. While etcd is down, or has not 
 ## Independent check
 Read for a rejudge that is repeated without end, skipped, or inherited by a version that did not ask for it. Each maker of a version sets the flag itself. A node stops after one turn that succeeds, even if a note of a later version,
 or a damaged one, keeps it from writing its own. A node that is behind judges only by its own version. Nothing was found, and the lab test passed on a loaded machine.
-A node that starts while etcd is down warns at each turn of a rejudge that may have been finished long ago. A `--rejudge` that changes no rule makes no version if the one in force has the flag already.
+A node that starts while etcd is down warned at each turn that a rejudge "may not be finished", however long ago that was. It now says only that it cannot check. A `--rejudge` that changes no rule makes no version if the one in force has the flag already.

@@ -29,3 +29,11 @@ In `keel`, each seen to fail without its fix:
 ## Cost
 Slow disks can spread a run's events over three peers, each of which sends its last 300,000 again when that run goes. A file that cannot be deleted is still delivered once more after each restart of its node.
 **The pace of 256 events for each sync remains where no peer is faster**, as in a cluster of two. That is a cost of keeping events on a second disk, and `keel status` shows only the growing backlog.
+
+## Independent check
+By reading, no way was found for these fixes to confirm an event that nobody keeps, or to skip one.
+- The keeper is changed only after it has said that the batch is on its disk, and the one that is left keeps its file.
+- A file counts as delivered only once none of its events is left to deliver, and no longer as soon as its run sends more. While a deletion hangs, the file takes no events, so it cannot take new ones with it.
+- Only what the peer has accepted is noted as lent.
+
+The four tests passed on a loaded machine.

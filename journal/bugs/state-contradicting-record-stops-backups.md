@@ -29,3 +29,13 @@ The first two were seen to fail without the fix, the second with the panic that 
 ## Cost
 Four more bytes for each block of the pool, in each copy. `keel-count` gives 2,354 instructions for Harborline's average packet, against the record of 2,328 and the 2,340 of the last fix to this code.
 Against the record, which other fixes have moved from too, a new UDP flow costs 6% more, a new TCP flow 3%, and a record to a new backup 10%. No format has changed.
+
+## Independent check
+Can a healthy history look like a contradiction? No way was found. Only two checks are new, since the others used to panic: the holder of a block, and a subscriber's own block that is nobody's.
+By reading, every copy's derived state sees a part of a table that its owner once had, and both checks hold for any such part:
+- A fill sends only records that have not changed since it began, and it begins between two batches, for an enlistment too. An undo, a rehearsal and a replay pass through the owner's own states.
+- A former connection and a flow that shares a port claim no port. A block's holder is set anew whenever the block is empty, so a recycled table inherits none.
+- No address is ever taken out of those that were added, so a table has a place for each.
+
+`damage::no_record_of_a_healthy_owner_contradicts_the_others` is new, since the simulator never changes the pool. It mixes pool changes, releases, shared ports, replaced connections, rehearsals, refills and takeovers on a pool of a few blocks.
+It held for 900 seeds, of which it keeps 12, and fails if a block remembers its first holder. 400 fresh seeds of the simulator held too, which has fills that are half done and undone batches, and fails at any table that is given up.

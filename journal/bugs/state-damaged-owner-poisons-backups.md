@@ -43,3 +43,6 @@ The bug that was left open is [partly mended](state-contradicting-record-stops-b
 The change to the lab test did not go far enough. A running node's `smaps` shows that the allocator asks for huge pages for the heap too, so the test could still write into a freed copy of the record, whose first word is a pointer.
 It now also leaves out mappings that reserve no swap, as the heap does not, and writes only where the sixth byte is zero, as in no pointer. It must still find the record, and its checks are as they were.
 A mapping keeps its flag in a process for which transparent huge pages are turned off; that was tried. The same for a whole machine was not. A kernel built without them sets no flag, and the test would fail, saying that it found no record.
+
+A second check found that change to the lab test right, and the test as strict: it flips the same bit, must find the record, and must see the same reports. The old one could write into a pointer.
+A table's records are always in a mapping that asks for huge pages and reserves swap, and the sixth byte of this flow's count of packets is always zero. It passed four times out of four on a loaded machine.

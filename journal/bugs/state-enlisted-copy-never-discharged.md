@@ -15,3 +15,11 @@ While an owner has enlisted a copy, any rewrite of that shard is given to a peer
 
 ## Cost
 None.
+
+## Independent check
+By reading, it is safe to delegate any such rewrite: it is the same swap of the same entry, and the peer still requires that the sender is its new owner.
+
+The change to the model's recovery check is right. Without an enlistment the check is as it always was. With one, it lets a rewrite that is no failover rescue a shard only if a kept copy has gone, which is a part of what it allowed before.
+With two kept copies, that may be the one that is not enlisted. `a_third_copy_is_enlisted_at_any_point_and_outlives_both_holders` holds.
+
+`an_enlisted_copy_that_has_died_is_a_lost_backup` fails without its fix: the cause is then `unacknowledged`.

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use keel_functions::{Flow, Occupancy, Plan};
 use keel_state::{Event, Record, ShardId, Side, Slot};
+use rand::prelude::*;
 use zerocopy::{FromBytes, IntoBytes};
 
+use crate::explain::explain;
 use crate::rig::{Rig, settings};
-use crate::wire::{SERVER, Tcp, subscriber, udp};
+use crate::wire::{SERVER, Tcp, ends, subscriber, udp};
 
 const SHARD: ShardId = ShardId(0);
 const BITS: usize = 512;
@@ -150,6 +152,50 @@ fn a_record_that_contradicts_the_others_costs_a_backup_only_its_table() {
         }
         rig.pair.take_over();
         rig.open(subscriber(1, 1000)).unwrap();
+    }
+}
+
+/// Few blocks pass between many subscribers, while the pool changes and copies are made from the records alone.
+#[test]
+fn no_record_of_a_healthy_owner_contradicts_the_others() {
+    for seed in 0..12 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let base = format!(
+            "subscribers.max = 5
+             flows.max = 500
+             timeouts = {{ udp_s = 4, tcp_s = 9, tcp_transitory_s = 3 }}
+             [nat]
+             mapping = '{}'
+             port_block = {}
+             first_port = 65529
+             port_rest_s = 2\n",
+            ["per-flow", "endpoint-independent"][seed as usize % 2],
+            1 + seed / 2 % 3,
+        );
+        let mut rig = Rig::new(&base);
+        for _ in 0..600 {
+            let from = subscriber(random.random_range(0..8), random.random_range(1..4));
+            let to = SocketAddrV4::new(*SERVER.ip(), random.random_range(80..82));
+            let number = random.random_range(0..1 << 30);
+            match random.random_range(0..24) {
+                0 | 1 => rig.wait(random.random_range(0.0..3.0)),
+                2 => rig.take_over(),
+                3 => rig.pair.refill_backup(),
+                4 => _ = rig.apply(&format!("{base}pool = ['198.18.0.{}']", random.random_range(1..4))),
+                5 => _ = rig.release(),
+                6 => rig.end_flows(|flow| flow.inside().ip() == from.ip()),
+                7 | 8 => _ = explain(&mut rig, Side::Inside, &udp(from, to)),
+                9..14 => _ = rig.pair.send(Side::Inside, &udp(from, to)),
+                kind => {
+                    let left = rig.pair.send(Side::Inside, &Tcp::syn(number).between(from, to));
+                    let Some((Side::Outside, syn)) = left.first() else { continue };
+                    let answer = if kind < 16 { Tcp::rst(0) } else { Tcp::syn(number) }.ack(number + 1);
+                    rig.pair.send(Side::Outside, &answer.between(to, ends(syn).0));
+                    rig.pair.send(Side::Inside, &Tcp::at(number + 1).ack(number + 1).between(from, to));
+                }
+            }
+            assert_eq!(rig.pair.backup().events().get(Event::VerifyDifferences), 0, "seed {seed}");
+        }
     }
 }
 

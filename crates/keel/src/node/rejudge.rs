@@ -16,6 +16,9 @@ use crate::config::{Config, policy};
 /// The command has this long to do it, and then each node in turn. Two at once do no harm, but only share the count.
 const TURN: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// The policy says that it was made with `--rejudge`, however long ago. Only etcd says that this was finished.
+const UNKNOWN: &str =
+    "cannot check that the `keel apply --rejudge` which made the policy in force was finished";
 
 pub(super) async fn finish(config: Config, etcd: Etcd, survey: Survey) {
     let (mut version, mut waits_since) = (0, None);
@@ -30,19 +33,22 @@ pub(super) async fn finish(config: Config, etcd: Etcd, survey: Survey) {
         let before = view.members.iter().filter(|it| it.member < view.me.member && view.hears(it.member));
         if waited >= TURN * (1 + before.count() as u32) {
             let client = Client::of(&view, config.credentials());
-            let outcome = take_turn(&config, &etcd, &client, plan.policy()).await.inspect_err(|error| {
-                warn!("`keel apply --rejudge` may not be finished, and will be tried again: {error:#}")
-            });
+            let outcome = take_turn(&config, &etcd, &client, plan.policy())
+                .await
+                .inspect_err(|error| warn!(version, "{error:#}; this node will try again"));
             waits_since = outcome.is_err().then(Instant::now);
         }
     }
 }
 
 async fn take_turn(config: &Config, etcd: &Etcd, client: &Client, policy: &Policy) -> Result<()> {
-    let (stored, version) = (etcd.read().await.with_context(|| config.etcd_unreachable())?, policy.version);
-    ensure!(stored.is_confirmed(), "etcd was restored or wiped");
+    let version = policy.version;
+    let stored = etcd.read().await.with_context(|| config.etcd_unreachable()).context(UNKNOWN)?;
+    ensure!(stored.is_confirmed(), "{UNKNOWN}: etcd was restored or wiped");
     if policy::owes_rejudge(policy, stored.applied) {
-        let ended = finish_rejudge(client, etcd, config, version).await?;
+        let ended = finish_rejudge(client, etcd, config, version)
+            .await
+            .context("cannot finish a `keel apply --rejudge` that etcd does not show as finished")?;
         info!(version, ended, "this node has finished a `keel apply --rejudge`");
     }
     Ok(())
