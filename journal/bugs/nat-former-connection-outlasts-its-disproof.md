@@ -44,3 +44,11 @@ Both tests were seen to fail without their fixes. Afterwards the same run hung 0
 - A node forgets no former connection in its first two minutes, so after a takeover by such a node the old numbers can pass for that much longer.
 - The count of a flow's bytes begins again after 1.1 petabytes, not 2.2.
 - A connection that is over two minutes old, but was never seen to be quiet so long, is not known to be old: the record has no room for the time at which it opened.
+
+## Independent check
+**Found.** The outside could still [prolong a former connection](nat-outside-prolongs-former-connection.md) once the new one had ended.
+
+| Changed test | Verdict |
+|---|---|
+| `both_connections_go_on_in_any_order_…` | Rightly changed. A subscriber cannot send on two connections with the same ports more than a segment's lifetime apart. The turns last under 114 s, and the second half keeps the old pace and checks for the live one, after a longer silence |
+| The rig's 200 s | Right: the tests were written for a node that may disprove, and would otherwise all see one that may not. But it left the wait after a start pinned only as under 200 s. `tcp_former::a_node_that_has_just_started_disproves_…` now pins it to the second |

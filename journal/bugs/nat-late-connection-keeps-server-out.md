@@ -44,7 +44,7 @@ These tests demanded the wrong verdict, since their packets are also those of la
 And [crafted segments could make a node panic](nat-former-connection-outlives-its-flow.md).
 
 **What stays wider than before this fix.** If ports are used again within two minutes of the last segment of a connection that had not ended, that one's window is open to the outside until the subscriber's first segment
-two minutes on. If the new connection ends or falls silent sooner, it is open until the old one's timeout, and the outside can prolong that once the new one has ended. The packets are those of late copies beside a live connection.
+two minutes on. If the new connection ends or falls silent sooner, it is open until the old one's timeout, and the outside could prolong that once the new one had ended, which is [since mended](nat-outside-prolongs-former-connection.md). The packets are those of late copies beside a live connection.
 
 **The changed tests.** The old demands were wrong only where the old connection had not ended and had lately been heard from. The new ones had also let go of cases that were right, and those are back.
 

@@ -25,6 +25,7 @@ mod rules;
 mod settings;
 mod sharding;
 mod tcp_close;
+mod tcp_collisions;
 mod tcp_forger;
 mod tcp_former;
 mod tcp_ignored;

@@ -1,7 +1,7 @@
 //! The numbers of a connection that was replaced let nothing in once it is known to be gone, and its record does not leak.
 
 use keel_functions::{Flow, Middlebox};
-use keel_state::{ShardId, Side};
+use keel_state::{Record, ShardId, Side};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -124,6 +124,22 @@ fn a_node_that_starts_after_a_timeout_was_raised_does_not_take_a_late_segment_fo
     assert!(stale_data(&mut tcp));
 }
 
+/// The rig's own have been running for longer.
+#[test]
+fn a_node_that_has_just_started_disproves_a_connection_after_two_minutes() {
+    let mut tcp = replaced();
+    tcp.rig.wait(121.0);
+    tcp.rig
+        .pair
+        .transact(ShardId(0), |function, _| *function = Middlebox::new(function.plan().clone(), [9; 32]));
+    for second in 0..=122 {
+        let calendar_ms = crate::rig::CALENDAR_MS + second * 1000;
+        tcp.rig.pair.transact(ShardId(0), |function, _| function.set_calendar(calendar_ms));
+        assert_eq!(stale_data(&mut tcp), second < 121, "at {second}");
+        tcp.rig.wait(1.0);
+    }
+}
+
 #[test]
 fn two_minutes_after_a_timeout_has_changed_a_connection_is_disproved_whatever_the_calendar_does() {
     for (tcp_s, step_ms) in
@@ -160,6 +176,64 @@ fn a_late_segment_from_inside_does_not_let_the_outside_keep_a_replaced_connectio
             tcp.rig.take_over();
         }
     }
+}
+
+/// The subscriber has truly used its ports again, and has then reset the new connection.
+fn reused_and_reset() -> Connection {
+    let mut tcp = replaced();
+    assert_eq!([from_client(OTHER), Tcp::rst(OTHER[0])].map(|it| tcp.client(it)), [PASS; 2]);
+    tcp
+}
+
+/// It may begin while the flow's record still has the new connection, or after that has timed out. And it may draw RSTs that
+/// are not exact, by the number that it acknowledges.
+#[test]
+fn the_outside_cannot_prolong_a_replaced_connection_once_the_new_one_has_ended() {
+    for (first_s, draws_rst) in [(1.0, false), (300.0, false), (1.0, true), (300.0, true)] {
+        let mut tcp = reused_and_reset();
+        for wait_s in [first_s, 300.0, 3000.0, 3000.0] {
+            tcp.rig.wait(wait_s);
+            assert_eq!(tcp.server(from_server([FIRST[0] - 1, FIRST[1]]).data(1)), PASS);
+            assert!(!draws_rst || tcp.client(Tcp::rst(FIRST[0] - 1)) == PASS);
+            tcp.rig.take_over();
+        }
+        tcp.rig.wait(7441.0 - 6300.0 - first_s);
+        assert!(tcp.server(from_server(FIRST).data(1)).is_err(), "from {first_s} s, RSTs: {draws_rst}");
+    }
+}
+
+#[test]
+fn a_replaced_connection_that_the_subscriber_takes_up_again_is_prolonged_like_any_other() {
+    for first_s in [1.0, 300.0, 7400.0] {
+        let mut tcp = reused_and_reset();
+        for wait_s in [first_s, 7400.0] {
+            tcp.rig.wait(wait_s);
+            assert_eq!((tcp.server(from_server(FIRST)), tcp.client(from_client(FIRST))), (PASS, PASS));
+        }
+        for _ in 0..3 {
+            tcp.rig.wait(7400.0);
+            assert_eq!(tcp.server(from_server(FIRST)), PASS);
+        }
+    }
+}
+
+/// Packet for packet, the first is live and the other is late copies: see `a_quiet_connection_outlasts_late_copies_of_…`.
+#[test]
+#[should_panic = "the old window is open"]
+fn open_bug_the_window_of_a_connection_that_had_not_ended_stays_open_after_its_ports_are_used_again() {
+    let mut tcp = reused_and_reset();
+    tcp.rig.wait(7000.0);
+    assert!(tcp.server(from_server(FIRST).data(1)).is_err(), "the old window is open");
+}
+
+/// Only damaged memory can leave one so. The backups would have it too.
+#[test]
+fn a_former_connection_that_has_lost_its_flow_just_expires() {
+    let mut tcp = replaced();
+    let flow = tcp.flow();
+    tcp.rig.pair.transact(ShardId(0), |_, state| state.remove(state.find(0, flow.key(0)).unwrap()));
+    tcp.rig.wait(7441.0);
+    assert_eq!(tcp.rig.records(), []);
 }
 
 /// Packet for packet, either of the two that had opened may as well be the live one.

@@ -84,14 +84,20 @@ fn take_over(pair: &mut Pair<Middlebox>) {
     let now = pair.owner().owned_time(pair.now(), ShardId(0)).expect("it is the owner");
     let is_due = |record: &Flow| now.millis_since(record.deadline()) >= 0;
     assert!(before == after || before.iter().any(is_due), "a takeover changed a record");
-    // The other records follow from flows that end.
+    // The other records follow from flows that end. Such a flow may go on with a former connection, and that one's deadline.
+    let others: Vec<_> = before.iter().filter(|record| !record.is_flow()).copied().collect();
+    let was_former = |flow: &Flow| {
+        let standing = |it: &Flow| (it.inside(), it.external(), it.remote(), it.deadline(), it.packets());
+        others.iter().any(|other| standing(other) == standing(flow))
+    };
     let [before, after] =
         [before, after].map(|all| all.into_iter().filter(Flow::is_flow).collect::<Vec<_>>());
     let gone: Vec<_> = before.iter().filter(|flow| !after.contains(flow)).collect();
     assert!(gone.iter().all(|flow| is_due(flow)), "a takeover lost a flow");
     let ends = |flow: &Flow| (flow.protocol(), flow.inside(), flow.external(), flow.remote());
     for new in after.iter().filter(|flow| !before.contains(flow)) {
-        assert!(new.is_resting() && gone.iter().any(|old| ends(old) == ends(new)), "a takeover made a flow");
+        let has_ended = gone.iter().any(|old| ends(old) == ends(new));
+        assert!(has_ended && (new.is_resting() || was_former(new)), "a takeover made a flow");
     }
 }
 

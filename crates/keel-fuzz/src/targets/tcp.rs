@@ -1,9 +1,11 @@
 //! Segments of one connection, from both ends. A segment that is dropped must change nothing, and once the
-//! connection is established none may pass that is far from every number which the two ends have used.
+//! connection is established none may pass that is far from every number which the two ends have used, but for a SYN and
+//! the empty segments that settle it.
 
 use std::net::SocketAddrV4;
 
 use etherparse::{PacketBuilder, TcpHeader, TcpOptionElement};
+use keel_functions::Flow;
 use keel_packet::Headers;
 use keel_state::Side;
 
@@ -43,19 +45,30 @@ pub fn run(input: &[u8]) {
     let plan = [&FIREWALL, &BOTH][usize::from(nat) % 2];
     let mut pair = middlebox::pair(plan, 1);
     let (mut inside, mut outside, mut external) = (End::default(), End::default(), CLIENT);
+    let mut may_syn_wait = false;
     for (choice, bytes) in steps(input) {
         let (side, sender, receiver, from, to) = match choice & FROM_OUTSIDE {
             0 => (Side::Inside, &mut inside, &mut outside, CLIENT, SERVER),
             _ => (Side::Outside, &mut outside, &mut inside, SERVER, external),
         };
         let (header, scale, len) = segment(choice, bytes, sender, receiver);
-        let established = middlebox::records(&pair).iter().any(|flow| flow.state_name() == "established");
+        let before = middlebox::records(&pair);
+        let established = before.iter().any(is_established);
         let Some(left) = middlebox::send(&mut pair, plan, side, &packet(from, to, &header, len), None) else {
             continue;
         };
-        // A SYN passes wherever it lies, so that an end which has restarted can be told (RFC 5961, section 4).
-        if established && !header.syn {
-            assert!(!sender.is_far(header.sequence_number), "a segment far outside the window passed");
+        // A SYN passes wherever it lies, so that an end which has restarted can be told (RFC 5961, section 4). While it waits, so
+        // may a refusal, a challenge and the RST that answers that. Their numbers do not become the connection's.
+        let is_empty = header.rst || len == 0 && !header.fin;
+        if established && !header.syn && sender.is_far(header.sequence_number) {
+            assert!(may_syn_wait && is_empty, "a segment far outside the window passed");
+            continue;
+        }
+        if header.syn {
+            may_syn_wait |= !header.ack;
+        } else if !is_empty && before.len() == 1 && middlebox::records(&pair).iter().all(is_established) {
+            // The only connection goes on, which shows the SYN to be false.
+            may_syn_wait = false;
         }
         if side == Side::Inside {
             external = Headers::parse(&left).expect("the packet was sound").source;
@@ -66,6 +79,10 @@ pub fn run(input: &[u8]) {
         receiver.used.extend(header.ack.then_some(header.acknowledgment_number));
         receiver.scale = receiver.scale.max(scale.min(14));
     }
+}
+
+fn is_established(record: &Flow) -> bool {
+    record.state_name() == "established"
 }
 
 /// A step's header, the shift that it offers and the length of its data.
