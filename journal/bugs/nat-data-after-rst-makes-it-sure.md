@@ -23,3 +23,6 @@ Where a server's last data is overtaken by its true RST and the ports are used a
 The same bug had another way in. If the server's data overtakes two such RSTs, and the client sends again between them, the second passes for the answer to a challenge, and counted as later than the data.
 An RST that is believed only for that reason is now not final either. `tcp_late::a_late_syn_does_not_end_a_connection_whose_servers_data_overtook_two_rsts` was seen to fail without that.
 So a connection that a server resets after losing data is kept as a former one too, if its ports are used again. `audit/reuse.py` was not run.
+
+## Independent check
+The change was read, and nothing found. `audit/reuse.py --cookies --seed 31022` was run again, and Keel hung none of 6,730 connections. Its timing is not reproducible, so that does not show that the same race occurred.

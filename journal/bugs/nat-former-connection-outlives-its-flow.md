@@ -16,3 +16,16 @@ The segment is matched against the very record that is then tracked, so it can o
 
 ## Cost
 None.
+
+## Independent check
+**Held.** No other panic or leak was found. `tcp_collisions::no_history_of_a_few_flows_panics_or_leaks` draws all numbers from three to eight that collide, and mixes in kills, rejudging, changes of pool, bypass, timeouts and quota,
+the log and its blocks, ICMP errors, hairpins, fragments, expired TTLs, small tables, failovers and waits. It passed 6,000 histories, and 12,000 more after the next change. The fuzz target `frames` found nothing in five minutes, nor `tcp` in two.
+
+**Changed.** A former connection's expiry [no longer needs its flow](nat-outside-prolongs-former-connection.md), so damaged memory cannot stop each copy in turn there.
+
+**The judges.** The simulator's hosts never open a second connection on the same ends, so it has no former connections, and tests none. `make test` only replays the fuzzer's inputs. But two checks of `make fuzz` were wrong:
+- `tcp` failed within seconds, on the subscriber's challenge of a waiting SYN, which must pass. It now excuses an empty segment while a SYN may wait, and does not count its numbers as used.
+- `frames`, by reading, would have taken a flow that goes on with a former connection during a takeover for one that the takeover made. It now demands that connection's deadline and count.
+
+**By reading only.** `--rejudge` judges all of a flow's connections by the side that opened the latest. That gives two ends nothing that the rules deny them, since they may have that one.
+A SYN that needs another external end is dropped and yet discards the former connections, which `frames` would report as a dropped packet that changed the state.

@@ -17,6 +17,7 @@ A connection that opens or ends still gets its other timeout. So the outside can
 ## Test
 `tcp_former::the_outside_cannot_prolong_a_replaced_connection_once_the_new_one_has_ended` and `a_former_connection_that_has_lost_its_flow_just_expires` were seen to fail without the fix.
 `a_replaced_connection_that_the_subscriber_takes_up_again_is_prolonged_like_any_other` passes with it and without.
+With it, `audit/reuse.py --cookies --seed 31022` had 6,730 connections, and Keel hung none. Linux hung 145 by itself.
 
 ## Cost
 Segments from outside take the slow path too while their flow is marked. The fast path has one condition less. `keel-count` was not run.
