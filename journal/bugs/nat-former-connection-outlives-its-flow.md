@@ -20,6 +20,9 @@ None.
 ## Independent check
 **Held.** No other panic or leak was found. `tcp_collisions::no_history_of_a_few_flows_panics_or_leaks` draws all numbers from three to eight that collide, and mixes in kills, rejudging, changes of pool, bypass, timeouts and quota,
 the log and its blocks, ICMP errors, hairpins, fragments, expired TTLs, small tables, failovers and waits. It passed 6,000 histories, and 12,000 more after the next change. The fuzz target `frames` found nothing in five minutes, nor `tcp` in two.
+With this bug put back, 1,800 histories did not find it, so the test does not rule out one that needs as long a sequence. The directed test does fail then.
+
+With transactions measured, the largest in 1,659 histories could have taken 792 of the 980 bytes that a batch always has room for. Some that open a flow touch eight records, one more than `MAX_RECORDS`, but took at most 652 bytes, since an insert is half as large as a change.
 
 **Changed.** A former connection's expiry [no longer needs its flow](nat-outside-prolongs-former-connection.md), so damaged memory cannot stop each copy in turn there.
 
