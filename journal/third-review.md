@@ -35,7 +35,7 @@ But with 22 paths to a heartbeat, nodes with many pairs of workers [found a dead
 
 **Relays, partitions and failovers written by a peer.** 240 random histories were run on `keel-cluster`'s real `Control`s, with three copies on three to five nodes. Each had two sets of cut links in turn; about half had a node without routers, and half one without etcd.
 Six seconds after the last cut, no node entered or left the routes, the map was not churning, and some node with routers was in the routes if any two nodes had a link. Those `Control`s have no workers, so they enlist nothing and lose no ping.
-After the mend 28 still had a shard with two copies. Each of those had a node without etcd: a peer writes only its failovers, so such an owner cannot add a third holder until it reaches etcd again.
+After the mend 28 still had a shard with two copies. Each of those had a node without etcd: a peer writes only its failovers, so such an owner could not add a third holder until it reached etcd again. That has since been [mended](bugs/state-owner-without-etcd-stays-exposed.md).
 
 The rest was only read.
 

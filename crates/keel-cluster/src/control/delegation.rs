@@ -1,4 +1,5 @@
-//! Has a peer write this node's failovers, when it cannot: it is cut off from etcd, or the thread that talks to etcd has hung.
+//! Has a peer write this node's failovers, and the backups that its exposed shards need, when it cannot: it is cut off from etcd,
+//! or the thread that talks to etcd has hung.
 //!
 //! Only a shard's holders may decide its next entry, but a [`Proposal`] is safe whoever sends it, and whenever. The node
 //! learns the outcome from heartbeats, as does any whose map is [behind](super::catch_up).
@@ -10,20 +11,27 @@ use crate::detector::Peer;
 use crate::{Proposal, Rewrite};
 
 impl Control {
-    /// Puts the first of the failovers into a heartbeat. The peers take turns, since one may be wrong about its own reach.
-    pub(super) fn delegate(&mut self, rewrites: &[Rewrite]) {
+    /// Puts the most urgent of the rewrites into a heartbeat. The peers take turns, since one may be wrong about its own reach.
+    pub(super) fn delegate(&mut self, now: Time, rewrites: &[Rewrite]) {
         // Any rewrite ends the wait for an enlisted copy, which may have failed, and so counts as one.
         let has_enlisted = |shard: ShardId| {
             let standing = self.reports[shard.index()].map(|report| report.standing);
             matches!(standing, Some(Standing::Owner { has_enlisted: true, .. }))
         };
         let is_failover = |rewrite: &&Rewrite| rewrite.new.cause.is_failover() || has_enlisted(rewrite.shard);
-        let failovers: Vec<_> = rewrites.iter().filter(is_failover).take(REWRITES_AT_ONCE).cloned().collect();
+        let steward = self.steward(now);
+        let covers = |it: &&Rewrite| it.old.as_ref().is_some_and(|old| steward.covers(old, &it.new));
+        let mut urgent: Vec<_> =
+            rewrites.iter().filter(is_failover).take(REWRITES_AT_ONCE).cloned().collect();
+        // Packets wait for a failover, and only so much fits in a heartbeat.
+        if urgent.is_empty() {
+            urgent.extend(rewrites.iter().filter(covers).take(REWRITES_AT_ONCE).cloned());
+        }
         let writers = self.detector.peers().filter(|peer| self.is_present(peer) && peer.view.reaches_store);
         let turn = self.delegations % writers.clone().count().max(1);
         let writer = writers.map(|peer| peer.member.node).nth(turn);
-        if let Some(writer) = writer.filter(|_| !failovers.is_empty()) {
-            self.delegated = Some((writer, self.proposals(&failovers).swap_remove(0)));
+        if let Some(writer) = writer.filter(|_| !urgent.is_empty()) {
+            self.delegated = Some((writer, self.proposals(&urgent).swap_remove(0)));
             self.delegations += 1;
             self.answers_due.push(writer);
         }

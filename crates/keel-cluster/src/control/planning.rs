@@ -91,7 +91,7 @@ impl Control {
                 rewrites.chunks(REWRITES_AT_ONCE).flat_map(|it| self.proposals(it)).collect();
             self.actions.extend(proposals.into_iter().map(Action::Propose));
             if !self.reaches_store {
-                self.delegate(&rewrites);
+                self.delegate(now, &rewrites);
             }
         }
         self.actions.extend(self.pace.probes(now).then_some(Action::ProbeStore));

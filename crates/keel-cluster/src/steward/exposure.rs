@@ -32,6 +32,12 @@ impl Steward<'_> {
             && (holders.len() < self.settings.copies || self.adds_zone(member, holders))
     }
 
+    /// Whether `new` leaves this node the owner, and gives an exposed shard a backup that makes it less so.
+    pub fn covers(&self, old: &Entry, new: &Entry) -> bool {
+        let holders: Vec<_> = old.holders().collect();
+        new.owner == self.me && new.backups.iter().any(|&backup| self.would_cover(backup, &holders))
+    }
+
     /// Adds a node of another zone to `holders` that are all in one, if one that is `fit` is in reach.
     pub(super) fn span_zones(&self, shard: ShardId, holders: &mut Vec<Member>, fit: impl Fn(Member) -> bool) {
         if (self.settings.copies..=MAX_BACKUPS).contains(&holders.len()) && self.is_exposed(holders) {

@@ -41,6 +41,24 @@ fn a_third_holder_that_stalls_keeps_its_copy_and_returns_without_a_probation() {
     }
 }
 
+/// The others reach etcd, but only the owner may add a backup.
+#[test]
+fn an_owner_without_etcd_has_a_peer_write_that_its_shard_is_covered() {
+    // The third of three copies, and the only node of the second zone.
+    for (copies, zones, away) in [(3, None, 2), (2, Some(2), 1)] {
+        let mut cluster = Cluster::in_zones(3, copies, 12, zones);
+        cluster.broken = (0..3).filter(|&other| other != away).map(|other| [other, away]).collect();
+        cluster.run(300);
+        assert!(entries(&cluster).all(|entry| !entry.is_holder(member(away))));
+        assert!(entries(&cluster).any(|entry| entry.owner == member(0)));
+        cluster.writers = Some(vec![1, 2]);
+        cluster.nodes[0].set_reaches_store(false);
+        cluster.broken.clear();
+        cluster.run(1000);
+        assert!(entries(&cluster).all(|entry| entry.is_holder(member(away))), "exposed with {copies} copies");
+    }
+}
+
 #[test]
 fn a_third_holder_that_has_ended_is_let_go() {
     let mut cluster = Cluster::new(3, 3, 12);
