@@ -8,7 +8,8 @@ It was not run with a paused node. The test gives a shard what the log would see
 That of [log-who-calendar-put-forward](log-who-calendar-put-forward.md).
 
 ## Fix
-The same: the loss begins an era. The backup's clock is left as it is. To keep its own later reading would let flows expire early after an owner whose clock really stood still.
+The same: the loss begins an era. For the backup to keep its own later reading would let flows expire early after an owner whose clock really stood still.
+Since [log-paused-backup-fakes-a-step](log-paused-backup-fakes-a-step.md), a batch that has waited in the socket is dated by its arrival. So the time is lost only if the backup's kernel was paused too, or the batch was held up on its way.
 
 ## Test
 `a_shards_clock_that_has_lost_hours_does_not_hide_a_block_that_is_held`, and the randomised test, which draws such losses too.

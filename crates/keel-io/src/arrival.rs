@@ -14,16 +14,39 @@ pub struct ArrivalClock {
     emptied_at: Duration,
     /// The furthest that the calendar has been ahead of the uptime since then.
     offset: Duration,
+    /// The least that it has been.
+    least_offset: Duration,
+    /// `emptied_at` and `least_offset` as they held for the input of the last read.
+    last_read: (Duration, Duration),
+}
+
+/// The calendar and the [`uptime`]. In this order, a stall between the two makes the offset too small. That has no effect
+/// on the furthest, and can only make input look newer by the least.
+fn read_clocks() -> (Duration, Duration) {
+    (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), uptime())
 }
 
 impl ArrivalClock {
     /// Calls `read`, which is [`Socket::receive`](crate::Socket::receive) or the like. Returns an [`uptime`] before which none of that input had arrived, and whether more
     /// may be waiting.
     pub fn receive(&mut self, inbox: &mut Inbox, read: impl FnOnce(&mut Inbox) -> bool) -> (Duration, bool) {
-        // In this order, a stall between the two makes the offset too small, and so has no effect.
-        let (calendar, now) = (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), uptime());
+        let (calendar, now) = read_clocks();
         let more = read(inbox);
         (self.convert(inbox.oldest_timestamp(), calendar, now, more), more)
+    }
+
+    /// The opposite bound: turns the [stamp](crate::Train::stamp) of a train of the last read into an [`uptime`] by which it had arrived.
+    pub fn arrived_by(&self) -> impl Fn(Duration) -> Duration {
+        // The calendar may have been put back since just before the read, if the thread was stopped there.
+        let (calendar, now) = read_clocks();
+        move |stamp| self.latest_arrival(stamp, calendar, now)
+    }
+
+    fn latest_arrival(&self, stamp: Duration, calendar: Duration, now: Duration) -> Duration {
+        let (emptied_at, least_offset) = self.last_read;
+        let arrived = stamp.saturating_sub(least_offset.min(calendar.saturating_sub(now)));
+        // Otherwise it has no stamp, or the calendar has been back and forth unseen.
+        if arrived > emptied_at { arrived.min(now) } else { now }
     }
 
     fn convert(
@@ -34,10 +57,11 @@ impl ArrivalClock {
         more: bool,
     ) -> Duration {
         let offset = calendar.saturating_sub(now);
-        self.offset = self.offset.max(offset);
+        (self.offset, self.least_offset) = (self.offset.max(offset), self.least_offset.min(offset));
+        self.last_read = (self.emptied_at, self.least_offset);
         let arrived = stamp.map_or(now, |stamp| stamp.saturating_sub(self.offset)).max(self.emptied_at);
         if !more {
-            (self.emptied_at, self.offset) = (now, offset);
+            (self.emptied_at, self.offset, self.least_offset) = (now, offset, offset);
         }
         arrived
     }
@@ -62,6 +86,45 @@ mod tests {
     #[test]
     fn no_step_of_the_calendar_makes_input_look_newer_or_older_than_it_can_be() {
         assert_eq!([0, -500, 500].map(arrival_with_step), [11, 11, 10]);
+    }
+
+    /// The socket is empty at 10 s, gets a train at 12 s, is read at 15 s, and the train is dated at 16 s. The calendar is so
+    /// far ahead at each of those times.
+    fn latest_arrival_with(offsets: [u64; 4]) -> u64 {
+        let (mut clock, s) = (ArrivalClock::default(), Duration::from_secs);
+        let [empty, stamp, read, dated] = offsets.map(s);
+        clock.convert(None, empty + s(10), s(10), false);
+        clock.convert(Some(stamp + s(12)), read + s(15), s(15), false);
+        clock.latest_arrival(stamp + s(12), dated + s(16), s(16)).as_secs()
+    }
+
+    #[test]
+    fn no_step_of_the_calendar_dates_a_train_before_it_came() {
+        assert_eq!(latest_arrival_with([1000; 4]), 12);
+        for (offsets, expected) in [
+            // Put forward, before the train came and after.
+            ([1000, 1001, 1001, 1001], 13),
+            ([1000, 1500, 1500, 1500], 16),
+            ([1000, 1000, 1500, 1500], 12),
+            // Put back.
+            ([1000, 999, 999, 999], 12),
+            ([1000, 1000, 999, 999], 13),
+            ([1000, 1000, 500, 500], 16),
+            // Put back while the thread was stopped between its look at the clocks and its read.
+            ([1000, 999, 1000, 999], 12),
+            // Back and forth.
+            ([1000, 999, 999, 1000], 12),
+            ([1000, 500, 1000, 1000], 16),
+        ] {
+            assert_eq!(latest_arrival_with(offsets), expected, "{offsets:?}");
+        }
+    }
+
+    /// Stamp for stamp, this is also a train that came at 11 s with no step.
+    #[test]
+    #[should_panic = "it looks older than it is"]
+    fn open_bug_a_train_that_comes_between_two_unseen_steps_is_not_dated_before_it_came() {
+        assert!(latest_arrival_with([1000, 999, 1000, 1000]) >= 12, "it looks older than it is");
     }
 
     #[test]

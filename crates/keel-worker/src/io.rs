@@ -1,5 +1,7 @@
 //! The sockets and the clock, as a round sees them.
 
+use std::time::Duration;
+
 use keel_state::{Member, Output, Side, Time};
 
 use crate::Progress;
@@ -31,6 +33,8 @@ pub struct Datagram<'a> {
     pub worker: usize,
     /// How many datagrams that worker had sent to this one before it.
     pub sequence: u64,
+    /// When the kernel saw it, by a clock that only [`Io::arrived_by`] understands.
+    pub stamp: Duration,
     /// Messages for the engine, or a probe.
     pub payload: &'a [u8],
 }
@@ -48,6 +52,9 @@ pub trait Io: Output {
 
     /// Reads some of what other nodes have sent.
     fn read_peers<'a>(&mut self, inbox: &'a mut Self::Inbox) -> Read<Datagram<'a>>;
+
+    /// For each of these, which are of the last [read](Self::read_peers), a time by which it had surely arrived.
+    fn arrived_by(&self, datagrams: &[Datagram<'_>]) -> Vec<Time>;
 
     /// Reads the messages that the node's other workers have sent.
     fn read_siblings<'a>(&mut self, inbox: &'a mut Self::Inbox) -> Read<&'a [u8]>;

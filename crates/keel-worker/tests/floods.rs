@@ -177,8 +177,18 @@ impl Io for Queue {
     fn read_peers<'a>(&mut self, inbox: &'a mut Self::Inbox) -> Read<Datagram<'a>> {
         let most = if let Way::Peer(_) = self.way { TRAINS_IN_READ } else { 0 };
         let (arrived, is_full) = self.take(most, inbox);
-        let items = inbox.iter().map(|payload| Datagram { from: member(1), worker: 0, sequence: 0, payload });
+        let items = inbox.iter().map(|payload| Datagram {
+            from: member(1),
+            worker: 0,
+            sequence: 0,
+            stamp: Duration::ZERO,
+            payload,
+        });
         Read { items: items.collect(), rejected: 0, arrived, more: is_full && most > 0 }
+    }
+
+    fn arrived_by(&self, datagrams: &[Datagram<'_>]) -> Vec<Time> {
+        vec![self.now(); datagrams.len()]
     }
 
     fn read_siblings<'a>(&mut self, inbox: &'a mut Self::Inbox) -> Read<&'a [u8]> {

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use keel_state::testing::{Network, Refused, first_entry, member};
+use keel_state::testing::{Network, Refused, first_entry, member, next_entry};
 use keel_state::*;
 use keel_worker::{Datagram, Io, Progress, Read, Worker};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -60,6 +60,8 @@ impl NetworkFunction for Slow {
 #[derive(Default)]
 struct Queues {
     peers: Vec<u8>,
+    /// Datagrams that have waited in the peers' socket, each with when it came. They are read in place of `peers`.
+    waiting: Vec<(Time, &'static [u8])>,
     siblings: Vec<u8>,
     is_flooded_with_junk: bool,
     clock: Rc<Cell<Time>>,
@@ -93,9 +95,27 @@ impl Io for Queues {
 
     fn read_peers<'a>(&mut self, inbox: &'a mut Vec<u8>) -> Read<Datagram<'a>> {
         *inbox = std::mem::take(&mut self.peers);
-        let datagram = Datagram { from: member(1), worker: 0, sequence: 0, payload: inbox };
-        let read = self.read((!inbox.is_empty()).then_some(datagram));
+        let datagram = |(came, payload): (Time, &'a [u8])| Datagram {
+            from: member(1),
+            worker: 0,
+            sequence: 0,
+            stamp: came.since(Time::default()),
+            payload,
+        };
+        if let Some(&(arrived, _)) = self.waiting.first() {
+            return Read {
+                items: self.waiting.drain(..).map(datagram).collect(),
+                rejected: 0,
+                arrived,
+                more: false,
+            };
+        }
+        let read = self.read((!inbox.is_empty()).then_some(datagram((self.now(), inbox))));
         if self.is_flooded_with_junk { Read { rejected: 32, more: true, ..read } } else { read }
+    }
+
+    fn arrived_by(&self, datagrams: &[Datagram<'_>]) -> Vec<Time> {
+        datagrams.iter().map(|it| Time::default() + it.stamp).collect()
     }
 
     fn read_siblings<'a>(&mut self, inbox: &'a mut Vec<u8>) -> Read<&'a [u8]> {
@@ -191,4 +211,44 @@ fn a_worker_does_not_wait_for_more_input_while_junk_fills_its_reads() {
         run_round(&mut worker, &mut queues);
         assert_eq!(worker.gathering_time().is_zero(), is_flooded);
     }
+}
+
+/// The owner's batches come at intervals, each a millisecond after it was sent. Then it dies, and the backup wakes a second later
+/// and takes over. Returns how many milliseconds the shard's clock has lost.
+fn clock_lost_by_a_paused_backup(kernel_too: bool) -> i32 {
+    let mut queues = Queues::default();
+    let (function, store) = (|| Slow(queues.clock.clone()), || Store::new(100, HashKey([1, 2]), ()));
+    let (mut network, entry) = (Network::new(2, Settings::new(1), function, store), first_entry(&[1, 0]));
+    (0..2).for_each(|node| network.adopt(node, ShardId(0), &entry));
+    network.finish_work();
+    for _ in 0..3 {
+        network.now = network.now + 20 * MS;
+        network.inject(1, Side::Outside, b"packet");
+        let came = network.now + MS;
+        queues.waiting.extend(network.in_flight.drain(..).map(|it| (came, &*it.bytes.leak())));
+    }
+    assert!(queues.waiting.len() >= 3);
+    let mut worker = Worker::new(network.engines.remove(0), 100 * MS, network.now);
+    let now = network.now + 1000 * MS;
+    queues.clock.set(now);
+    if kernel_too {
+        queues.waiting.iter_mut().for_each(|(came, _)| *came = now);
+    }
+    run_round(&mut worker, &mut queues);
+    worker.obey(now, keel_worker::Command::Adopt(ShardId(0), next_entry(&entry, &[0, 2])));
+    run_round(&mut worker, &mut queues);
+
+    let [old, new] = [&network.engines[0], &worker.engine].map(|it| it.owned_time(now, ShardId(0)).unwrap());
+    old.millis_since(new)
+}
+
+#[test]
+fn a_backup_that_was_paused_takes_over_with_its_owners_clock_less_only_the_time_in_transit() {
+    assert_eq!(clock_lost_by_a_paused_backup(false), 1);
+}
+
+#[test]
+#[should_panic = "the block log will see a step"]
+fn open_bug_a_backup_whose_whole_machine_was_paused_takes_over_with_its_owners_clock() {
+    assert!(clock_lost_by_a_paused_backup(true) < 500, "the block log will see a step");
 }

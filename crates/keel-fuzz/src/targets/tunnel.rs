@@ -20,7 +20,8 @@ pub fn run(input: &[u8]) {
     let router = WIRE.routers().nth(usize::from(*sender));
     let from: SocketAddrV4 = router.and_then(|(_, _, router)| router.tunnel).unwrap_or(CLIENT);
     let mut bytes = datagrams.to_vec();
-    let train = Train { from, datagrams: bytes.chunks_mut(usize::from(*segment) + 1) };
+    let train =
+        Train { from, stamp: Default::default(), datagrams: bytes.chunks_mut(usize::from(*segment) + 1) };
     let for_the_node = |_| assert!(router.is_some(), "a stranger was heard");
     for (side, _) in Ingress::new(&WIRE).packets([train].into_iter(), for_the_node) {
         assert_eq!(Some(side), router.map(|(side, ..)| side), "a packet came in on its router's other side");

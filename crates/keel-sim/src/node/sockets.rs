@@ -242,21 +242,27 @@ impl Io for Sockets {
     fn read_peers<'a>(&mut self, inbox: &'a mut Inbox) -> Read<keel_worker::Datagram<'a>> {
         let input = self.peers.take(self.read_size);
         let more = input.len() == self.read_size || self.flood.is_some();
+        let stamps: Vec<_> = input.iter().map(|(arrival, _)| arrival.stamped).chain([self.now]).collect();
         let arrived = self.keep_datagrams(input, inbox);
         for datagram in inbox.datagrams.iter().filter(|datagram| datagram.channel == Some(Channel::Log)) {
             (self.heard_at, self.step.read_the_log) = (self.heard_at.max(datagram.sent_at), true);
         }
         let opened = inbox.datagrams.iter().map(|it| (it.from, it.from_worker, it.sequence, &it.bytes[..]));
         let filler = (self.flood == Some(Flood::Overload)).then_some((self.me, NO_WORKER, 0, &[][..]));
-        let items = opened.chain(filler);
-        let items = items.map(|(from, worker, sequence, payload)| keel_worker::Datagram {
+        let items = opened.chain(filler).zip(stamps);
+        let items = items.map(|((from, worker, sequence, payload), stamped)| keel_worker::Datagram {
             from,
             worker,
             sequence,
+            stamp: stamped.since(Time::default()),
             payload,
         });
         let rejected = if self.flood == Some(Flood::Junk) { 64 * self.read_size } else { 0 };
         Read { items: items.collect(), rejected, arrived, more }
+    }
+
+    fn arrived_by(&self, datagrams: &[keel_worker::Datagram<'_>]) -> Vec<Time> {
+        datagrams.iter().map(|it| Time::default() + it.stamp).collect()
     }
 
     fn read_siblings<'a>(&mut self, inbox: &'a mut Inbox) -> Read<&'a [u8]> {

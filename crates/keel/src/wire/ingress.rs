@@ -94,7 +94,7 @@ impl Ingress {
         mut link: impl FnMut(LinkFrame),
     ) -> Vec<(Side, &'a [u8])> {
         let mut packets = Vec::with_capacity(256);
-        for Train { from, datagrams } in trains {
+        for Train { from, datagrams, .. } in trains {
             let trusted = self.networks.each_ref().map(|network| network.routers.contains(from.ip()));
             packets.reserve(datagrams.len());
             for datagram in datagrams {

@@ -107,6 +107,26 @@ fn packets_that_are_discarded_keep_their_age_and_are_counted() {
     check_age_and_order(&DISCARDED_WIRE);
 }
 
+#[test]
+fn each_datagram_of_a_late_read_is_dated_by_its_own_arrival() {
+    let [mut node, mut peer] = pair(1);
+    let End { io, inbox } = &mut node.workers[0];
+    assert!(io.read_peers(inbox).items.is_empty());
+    let sent = [0, 1].map(|number| {
+        sleep(GAP);
+        let before = now();
+        send(&mut peer.workers[0], node.member, number);
+        before..now()
+    });
+    sleep(GAP);
+    let read = io.read_peers(inbox);
+    let dates = io.arrived_by(&read.items);
+    assert_eq!(dates.len(), 2);
+    for (sent, date) in sent.iter().zip(dates) {
+        assert!(sent.start <= date && date <= sent.end + TOLERANCE, "it came at {sent:?}, not {date:?}");
+    }
+}
+
 /// The queue gets one item, then a few batches, then more than it holds. Each time it is read late, and then slowly.
 fn check_age_and_order(queue: &Queue) {
     let mut nodes = pair(queue.workers);

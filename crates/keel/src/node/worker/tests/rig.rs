@@ -85,6 +85,7 @@ impl Node {
         let siblings = Siblings::join((0..workers).map(|_| Arc::new(Bell::new().unwrap())).collect());
         let end = |(number, (Port { inlet, outlet }, siblings))| {
             let mut io = Sockets {
+                peers_clock: Default::default(),
                 me: member,
                 link: Bound::new(&config, Some(number)).unwrap().into_link(&config, member),
                 siblings,
