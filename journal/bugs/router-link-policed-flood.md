@@ -50,3 +50,6 @@ The replaced test is right. The old one had no flood in it, so it could not pass
 
 The lab's test depended on speed, and failed once in six on a starved host. With 16 busy loops on four CPUs such a flood stayed under the policer's limit, which then dropped nothing. Its thread now has a real-time priority, and sends what it did.
 With that priority, and the same loops, the warning came after 1.5 s.
+
+A second check found that change as strict, since no assertion or packet differs. The test passed twice with real-time priority and twice with it refused, where it is the old test and still depends on speed.
+The sender cannot starve a node. It sleeps for 1 ms after each 16 packets, which took under 0.3 ms, it ended within a second, and its priority is below the pulse thread's and the routers'.

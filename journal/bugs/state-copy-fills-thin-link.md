@@ -48,3 +48,7 @@ The work is for each step of a copy, and one test for each timed batch. It was n
   `open_bug_so_do_copies_with_under_a_megabit_each` is expected to fail.
 - **An overdue copy** still fills a link that cannot carry both it and the packets before the retained log is at its bound. If it yielded, every packet would be dropped there.
 - **A queue of under 10 ms** overflows before a copy yields. That was not tried.
+
+## Independent check
+A path that became 15 to 150 ms longer for good held: an idle shard of a million records took 1 to 7 s longer than with the window held open.
+A delay that comes and goes did not: see [state-copy-crawls-under-jitter](state-copy-crawls-under-jitter.md). The first case passes, and is unchanged but for its name.

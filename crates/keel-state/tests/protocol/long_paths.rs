@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use keel_state::{Event, ShardId, Standing};
+use keel_state::testing::{Network, first_entry};
+use keel_state::{Event, HashKey, Settings, ShardId, Standing, Store};
 
-use crate::counting::{NOTHING, Story};
+use crate::counting::{Counting, NOTHING, Story};
 
 /// Six batches of one packet each, of which the backup does not get those at the `lost` places.
 fn story_that_loses(lost: &[usize]) -> Story {
@@ -172,6 +173,57 @@ fn a_copy_does_not_take_a_long_or_lossy_path_for_a_thin_one() {
 #[test]
 fn a_copy_gathers_speed_again_on_a_path_that_has_become_longer() {
     assert!(time_to_copy(|millis| if millis < 10 { 0 } else { 50 }, usize::MAX) < 2500);
+}
+
+/// The milliseconds that an idle shard's copy takes, if it ends before the flows do. After the first 10, the new backup
+/// gets a message that is sent at a given one `delay` of them later, and in order.
+fn time_to_copy_idle(flows: u32, delay: impl Fn(u64) -> u64) -> Option<u64> {
+    let store = move || Store::new(flows as usize * 9 / 8, HashKey([1, 2]), ());
+    let mut story = Story(Network::new(3, Settings::new(1), || Counting, store), vec![first_entry(&[0, 1])]);
+    story.adopt(&[0, 1, 2], 1, &[0, 1]);
+    story.0.finish_work();
+    for flow in 0..flows {
+        assert!(story.insert(0, flow));
+        if flow % 1000 == 0 {
+            story.run(1);
+        }
+    }
+    story.forget_first_batch();
+    story.0.down = vec![1];
+    story.adopt(&[0, 2], 2, &[0, 2]);
+    let mut on_the_way = VecDeque::new();
+    (0..25_000).find(|&millis| {
+        story.0.advance(Duration::from_millis(1));
+        let due = millis + if millis < 10 { 0 } else { delay(millis) };
+        story.0.settle_with(|message| {
+            on_the_way.extend((message.from == 0).then(|| (due, message.clone())));
+            message.from != 0
+        });
+        while let Some((_, message)) = on_the_way.pop_front_if(|(due, _)| *due <= millis) {
+            story.0.deliver(&message);
+        }
+        story.standing(2) == Some(Standing::Complete)
+    })
+}
+
+/// From 0 to `most`, evenly and in no order.
+fn jitter(millis: u64, most: u64) -> u64 {
+    let mixed = millis.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    ((mixed ^ mixed >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % (most + 1)
+}
+
+/// The shard has one copy meanwhile, and an idle one never comes to be overdue for its retained log.
+#[test]
+#[should_panic = "with jitter of 50 ms"]
+fn open_bug_a_copy_does_not_crawl_when_the_delay_comes_and_goes() {
+    let expect = |what: &str, delay: fn(u64) -> u64, bound| {
+        let time = time_to_copy_idle(200_000, delay);
+        assert!(time.is_some_and(|time| time < bound), "{time:?} ms with {what}");
+    };
+    expect("jitter of 50 ms", |millis| jitter(millis, 50), 8000);
+    expect("jitter of 180 ms", |millis| jitter(millis, 180), 24_000);
+    expect("a backup that runs for 2 ms in 32", |millis| 30u64.saturating_sub(millis % 32), 3000);
+    expect("a detour that comes and goes", |millis| if millis % 200 < 45 { 0 } else { 40 }, 4000);
 }
 
 /// How long 24 workers' copies take on one link, and the longest wait in its queue. One begins in every `gap` milliseconds.
