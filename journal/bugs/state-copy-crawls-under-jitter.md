@@ -1,11 +1,9 @@
 # state-copy-crawls-under-jitter
 
-**This is open.**
-
 ## How it showed
 An independent check of [state-copy-fills-thin-link](state-copy-fills-thin-link.md) copied an idle shard of a million records, of 12 bytes each, on a test's clock. The link had room, but its delay came and went. The shard has one copy for all of this time.
 
-| Seconds to copy | Window held open | With the bug | With the trial fix |
+| Seconds to copy | Window held open | With the bug | Mended |
 |---|---|---|---|
 | No delay | 5 | 5 | 5 |
 | Jitter of 0 to 30 ms | 5 | 21 | 9 |
@@ -21,10 +19,16 @@ An independent check of [state-copy-fills-thin-link](state-copy-fills-thin-link.
 The least round trip aged while the window was at its least, but one short round trip undid all of that. So the window stayed near 1 KB, though the copy was not the cause of the delay. An idle shard's copy is never overdue, so nothing hurried it.
 
 ## Fix
-None is in. A trial let the 10 ms that a copy is allowed grow by a 32nd in each round trip with a window under 2 KB, for the rest of the epoch. The simulator's seeds have not all been run with it.
+In each round trip with a window under 2 KB, the 10 ms that a copy is allowed grow by a 32nd, for the rest of the epoch. Once the allowance is as long as the round trips, the window cannot shrink.
+So a copy crawls for about a hundred round trips in all, if none is over 200 ms. Copies that share a thin link raise their allowance only until each has 2 KB.
+
+Three drafts raised the allowance only at a short round trip. They left a copy to a backup that pauses for 30 or 50 ms about as slow as before.
 
 ## Test
-`long_paths::open_bug_a_copy_does_not_crawl_when_the_delay_comes_and_goes`, in `keel-state`, is expected to fail.
+`long_paths::a_copy_does_not_crawl_when_the_delay_comes_and_goes`, in `keel-state`, which was seen to fail without the fix.
 
 ## Cost
-None.
+No format changes, and a packet runs no new code. After a time of jitter, a copy may keep a thin link's queue about as long as that jitter was, until it ends.
+24 copies on 20 to 64 Mbit/s had a longest wait within 10 ms of what it was. At 16 to 18, where batches that are sent again fill the link, three trials were better and two worse. The expected failure's went from 382 ms to 864.
+
+Under jitter a copy still took up to four times as long as with no window.

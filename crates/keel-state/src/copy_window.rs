@@ -9,14 +9,16 @@ use std::time::Duration;
 use crate::Settings;
 use crate::round_trip::{LARGEST_WINDOW, RoundTrip, SHORT};
 
-/// The queue that a copy may cause within a rack. A longer path is allowed its excess too, for its jitter or a detour.
+/// The queue that a copy may at first cause within a rack. A longer path is allowed its excess too, for its jitter or a detour.
 const QUEUE: Duration = Duration::from_millis(10);
 /// However long the queue is, the copy goes on.
 const LEAST_BYTES: usize = 1024;
 /// The first batch of an epoch is empty, and says nothing about the link's rate. So the window begins with a usual round
 /// trip's worth at this rate, and that batch's acknowledgement doubles it.
 const FIRST_BYTES_PER_MICROSECOND: usize = 4;
-/// The least round trip rises by one part in this of the time that the window is at its least.
+/// A copy with a smaller window than this crawls. It is more than the least, so that a window that leaves it is growing fast.
+const CRAWL_BYTES: usize = 2 * LEAST_BYTES;
+/// In each round trip of a crawl, the least round trip rises by one part in this of that time, and the allowance by as much of itself.
 const AGEING: u32 = 32;
 
 /// It begins anew in each epoch.
@@ -26,23 +28,28 @@ pub(crate) struct CopyWindow(Option<Measured>);
 struct Measured {
     bytes: usize,
     least_round_trip: Duration,
+    /// By how much a round trip may exceed the least. It grows only until the copy no longer crawls.
+    allowance: Duration,
 }
 
 impl CopyWindow {
     /// Scales the window to what would have made this round trip as long as one may be. It at most doubles.
     pub fn add_sample(&mut self, sample: Duration, usual: RoundTrip, settings: &Settings) {
         // A copy that begins behind the queue of others must not take that for a long path.
-        let Measured { bytes, least_round_trip: least } = self.0.get_or_insert_with(|| Measured {
+        let Measured { bytes, least_round_trip: least, allowance } = self.0.get_or_insert_with(|| Measured {
             bytes: FIRST_BYTES_PER_MICROSECOND
                 * sample.clamp(SHORT, SHORT + usual.excess()).as_micros() as usize,
             least_round_trip: sample,
+            allowance: QUEUE,
         });
-        if *bytes == LEAST_BYTES {
+        if *bytes < CRAWL_BYTES {
             // Yielding has not helped. The path may have become longer, or the node busier, and the copy must not crawl for ever.
             *least += sample / AGEING;
+            // If the delay comes and goes, each short round trip undoes that. Nothing undoes this.
+            *allowance += *allowance / AGEING;
         }
         *least = sample.min(*least);
-        let target = *least + usual.excess().min(*least) + QUEUE;
+        let target = *least + usual.excess().min(*least) + *allowance;
         let scaled = *bytes as u128 * target.as_nanos() / sample.max(target / 2).as_nanos();
         *bytes = (scaled as usize).min(LARGEST_WINDOW as usize / 2 * settings.message_bytes).max(LEAST_BYTES);
     }

@@ -214,8 +214,7 @@ fn jitter(millis: u64, most: u64) -> u64 {
 
 /// The shard has one copy meanwhile, and an idle one never comes to be overdue for its retained log.
 #[test]
-#[should_panic = "with jitter of 50 ms"]
-fn open_bug_a_copy_does_not_crawl_when_the_delay_comes_and_goes() {
+fn a_copy_does_not_crawl_when_the_delay_comes_and_goes() {
     let expect = |what: &str, delay: fn(u64) -> u64, bound| {
         let time = time_to_copy_idle(200_000, delay);
         assert!(time.is_some_and(|time| time < bound), "{time:?} ms with {what}");
