@@ -30,5 +30,4 @@ A stamp is copied with each datagram from a peer, and each read makes a few more
   all, and sent the batch just now. In the first the clock should be put forward, and in the second that would put it ahead of the owner's. A batch that the network or a paused relay held up is the same. The clock stays late, and the log
   answers `gap`. The test is `open_bug_a_backup_whose_whole_machine_was_paused_takes_over_with_its_owners_clock`.
 - From reading: a step of the backup's own calendar during the pause, or a pause that begins between the two readings of the clocks that make an offset, leaves the batches looking new, as before.
-- **New with this fix:** if the calendar is put back and forward again within one pause, by less than that pause, and the dead owner's last batch comes between the two steps, nothing shows them. The shard's clock is then ahead by that step, and flows may expire that much early.
-  The test is `open_bug_a_train_that_comes_between_two_unseen_steps_is_not_dated_before_it_came`. A `timerfd` that is cancelled when the calendar is set would show such steps; that was not tried.
+- This fix at first let flows expire early after two steps that cancel out, which is [mended](state-two-steps-date-a-batch-early.md).

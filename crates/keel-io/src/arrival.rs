@@ -5,6 +5,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use crate::calendar_steps::CalendarSteps;
 use crate::{Inbox, uptime};
 
 /// Keep one for each socket, which must have [timestamps](crate::Socket::with_timestamps).
@@ -18,6 +19,7 @@ pub struct ArrivalClock {
     least_offset: Duration,
     /// `emptied_at` and `least_offset` as they held for the input of the last read.
     last_read: (Duration, Duration),
+    steps: CalendarSteps,
 }
 
 /// The calendar and the [`uptime`]. In this order, a stall between the two makes the offset too small. That has no effect
@@ -31,6 +33,7 @@ impl ArrivalClock {
     /// may be waiting.
     pub fn receive(&mut self, inbox: &mut Inbox, read: impl FnOnce(&mut Inbox) -> bool) -> (Duration, bool) {
         let (calendar, now) = read_clocks();
+        self.steps.keep_up(now);
         let more = read(inbox);
         (self.convert(inbox.oldest_timestamp(), calendar, now, more), more)
     }
@@ -39,7 +42,9 @@ impl ArrivalClock {
     pub fn arrived_by(&self) -> impl Fn(Duration) -> Duration {
         // The calendar may have been put back since just before the read, if the thread was stopped there.
         let (calendar, now) = read_clocks();
-        move |stamp| self.latest_arrival(stamp, calendar, now)
+        // It may also have been put back and forward again, so no stamp is believed if it has been set at all.
+        let is_steady = self.steps.none_since() < self.last_read.0;
+        move |stamp| if is_steady { self.latest_arrival(stamp, calendar, now) } else { now }
     }
 
     fn latest_arrival(&self, stamp: Duration, calendar: Duration, now: Duration) -> Duration {
@@ -120,11 +125,26 @@ mod tests {
         }
     }
 
-    /// Stamp for stamp, this is also a train that came at 11 s with no step.
+    /// By its stamp alone, such a train cannot be told from an earlier one with no step.
     #[test]
-    #[should_panic = "it looks older than it is"]
-    fn open_bug_a_train_that_comes_between_two_unseen_steps_is_not_dated_before_it_came() {
-        assert!(latest_arrival_with([1000, 999, 1000, 1000]) >= 12, "it looks older than it is");
+    fn a_train_that_comes_between_two_unseen_steps_is_not_dated_before_it_came() {
+        let (mut clock, step) = (ArrivalClock::default(), Duration::from_millis(10));
+        for is_stepped in [false, true, false] {
+            let (calendar, now) = read_clocks();
+            clock.convert(None, calendar, now, false);
+            std::thread::sleep(2 * step);
+            let (calendar, came) = read_clocks();
+            if is_stepped {
+                clock.steps.feign_step();
+            }
+            let (later, now) = read_clocks();
+            clock.convert(Some(calendar - step), later, now, false);
+            let (before, arrived_by) = (uptime(), clock.arrived_by()(calendar - step));
+            match is_stepped {
+                true => assert!(arrived_by >= came, "it looks older than it is"),
+                false => assert!(clock.steps.none_since() < before, "a step was found where none was"),
+            }
+        }
     }
 
     #[test]
