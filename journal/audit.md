@@ -336,3 +336,114 @@ The third had only the changes to etcd's start and to the plant for **silence**,
 | `6ec0b18` | `hairpins` | 1819894035 | 8 | 844,487 | 94 | 0% |  |
 | `6ec0b18` | `three` | 2068624065 | 7 | 854,834 | 14 | 0% |  |
 | `6ec0b18` | `io` | 760150466 | 10 | 918,596 | 13 | 0% |  |
+
+## The check after the fixes to third copies, partitions, TCP and router links
+This was independent. It had 65 labs, 476 episodes and 69 M packets, of which the client missed none, and eight runs of `audit/reuse.py`. Fixes were still being made, so it ran on four commits, of which `3b3e3f0` is the last.
+Every scenario ran on `994f845`, and again on `3c1be57` or `3b3e3f0`. **No run broke one of the six promises or a limit of 300 ms.** It found two bugs, which have both been mended. **No scenario has run on the fix to the second, `b900575`, or on anything else after `3b3e3f0`.**
+Up to three labs shared 32 busy CPUs with other work. Where the client stalled over a hundred times, the results that depend on time are weak.
+
+### Every breach
+
+| Promise | What happened | Whose |
+|---|---|---|
+| L2 and U1, in `thirds` and `tight` on `994f845`, and `upkeep` on `3c1be57` | `keel who` said `gap`, of the kind `calendar`, though no calendar had moved. Each time a backup had been paused for 0.6 to 1.3 s while its owner was killed or cut off, and the shard's clock had lost that time. The false step also blurs earlier assignments: one gap was 22 s before it. Nobody was named wrongly | **Keel's**, and [mended](bugs/log-paused-backup-fakes-a-step.md) by `b900575`. A lab aimed at it left 10 of 60 holders unnamed before, and none after |
+| N10, in `reuse.py --cookies --seed 31022` on `994f845` | One connection of 6,328 hung. A late SYN replaced it between its server's first data and the acknowledgement, after an RST that was lost | **Keel's**, and [mended](bugs/nat-data-after-rst-makes-it-sure.md) by `ada51ca` |
+| W, in `split_with_etcd_on_both_sides`, once by each checker on `994f845` | 4 s, where any shard was allowed 2 | The episode's: see below. **The first checker is unchanged, and goes on reporting it** |
+| G5, by the first checker's `defects` | Four packets got in on TCP flows that it had closed. Each flow had lost data, and was closed after shorter segments had been sent in its place | By all signs the first client's, as [before](#the-check-after-the-fixes). The record has no sequence numbers. The present client saw none |
+
+A frozen worker cost up to 290 ms. `partner_of_frozen_main_dies_at_once` once cost 813 ms, of the 3 s allowed, and the status said nothing; its client stalled often, and that was not traced.
+
+### The partition with etcd on both sides
+The shards that lie wholly on the side that leaves the routes stop for the whole cut. **That breaks no promise on the list.** K1 asks Keel to carry the traffic "or else say why not", W2 is about groups with no shard, and no row gives 2 s.
+The requirement for the fix was that the side that can carry more gets the traffic, with the price recorded. These shards are that price. It is a real loss, and stays among the [known defects](../docs/known-defects.md):
+their holders are well and reach the routers, so a design that sent packets across by way of the routers could carry them.
+
+So the limit of 2 s for all shards was replaced by the check **sides**. It asks that:
+- both routers use just the nodes of one side, at each second of the cut;
+- that side has at least as many shards of its own as the other;
+- every other shard than the leaving side's own is out for at most 300 ms;
+- from 0.8 s on, every status counts at least those shards as stalled, and gives the cause `partitioned`;
+- they are back within 300 ms of the mend. That they keep their flows is judged as everywhere.
+
+Each has a planted breach. With four nodes the two sides weigh the same, so it was also run on five and on eight. The first run allowed a second after the mend; its record was judged again by 300 ms, and held.
+**Nobody but its author has checked this replacement.**
+
+### The other changes to the checker
+They only add. The scenario `thirds` has a third copy that is enlisted or relayed to, and then two crashes. `late` has `keel apply --rejudge` amid faults, and paths that take over a second.
+As a control, `thirds` ran on the programs from before the fixes (seed 1844430781), and lost flows in `third_returns_without_etcd`. Its other three episodes and those of `late` were not seen to fail.
+An episode that aimed at the false step (`sleeper`, below) passed, since few of its 30 questions fall on the shards concerned. It was not kept: the bug's own test asks about every flow.
+
+`audit/run --selftest` ran once, on `994f845`, and noticed all 38 plants.
+
+### The runs
+`audit/reuse.py` hung no other connection. On `994f845` it also ran plainly (seed 31073), with `--inbound` (18965), with `--cookies` (2652) and with both (11402). On `3c1be57` it ran with `--cookies` (31022 again) and with both (2031),
+and on `3b3e3f0` with `--cookies` (15421). With cookies, about 2% of connections hung by themselves, as they do without Keel.
+
+The second run of seed 1113869487 was to see why it had played so few episodes. A node that got SIGTERM had waited its minute, since three copies on three nodes have nowhere to go.
+
+| Commit | Arguments | Seed | Episodes | Packets | The client's stalls | Breaches |
+|---|---|---|---|---|---|---|
+| `994f845` | `overlap` | 838171302 | 9 | 870,504 | 0 |  |
+| `994f845` | `three` | 2093312178 | 7 | 822,828 | 1 |  |
+| `994f845` | `tight` | 146855320 | 12 | 1,298,181 | 0 |  |
+| `994f845` | `thirds --seconds 60` | 1200875682 | 7 | 980,770 | 0 |  |
+| `994f845` | `late --seconds 45` | 127983382 | 7 | 851,495 | 0 |  |
+| `994f845` | `defects --episodes split_with_etcd_on_both_sides` | 1891305716 | 1 | 162,155 | 0 |  |
+| `994f845` | `votes` | 184708936 | 1 | 480,142 | 1 |  |
+| `994f845` | `disks` | 1711001932 | 2 | 401,689 | 0 |  |
+| `994f845` | `upkeep` | 774692383 | 7 | 975,246 | 432 |  |
+| `994f845` | `hairpins` | 1409467387 | 10 | 895,264 | 0 |  |
+| `994f845` | `calendars` | 1426158316 | 4 | 2,163,302 | 0 |  |
+| `994f845` | `io` | 85692404 | 9 | 919,339 | 1 |  |
+| `994f845` | `xdp` | 1509811808 | 10 | 1,076,164 | 2 |  |
+| `994f845` | `direct` | 2096072153 | 12 | 1,249,306 | 9 |  |
+| `994f845` | `zones` | 696443768 | 8 | 909,842 | 16 |  |
+| `994f845` | `votes`, by the first checker | 1827259240 | 1 | 447,597 | 33 |  |
+| `994f845` | `defects` | 1120757960 | 12 | 1,915,291 | 87 | W 1 |
+| `994f845` | `disks`, by the first checker | 1190979693 | 2 | 304,061 | 6 |  |
+| `994f845` | `strain` | 1833329633 | 9 | 1,448,786 | 124 |  |
+| `994f845` | `paths` | 108813110 | 10 | 1,004,515 | 54 |  |
+| `994f845` | `takeover` | 1831420479 | 10 | 797,529 | 12 |  |
+| `994f845` | `defects`, by the first checker, without `routes_leave_out_subscribers` | 1762644785 | 10 | 1,594,162 | 153 | G5 4, W 1 |
+| `994f845` | `paths --episodes split_with_etcd_on_both_sides --seconds 30` | 117292297 | 4 | 598,378 | 26 |  |
+| `994f845` | `zones --episodes split_with_etcd_on_both_sides,splits,zones,even_split,uneven_split --seconds 60` | 331160804 | 6 | 1,097,055 | 270 |  |
+| `994f845` | `thirds --episodes thirds,storm,chaos,fault_without_etcd --seconds 90 --set node.workers=2` | 1098372119 | 9 | 1,317,695 | 151 | L2 2 |
+| `994f845` | `strain --episodes frozen_main_thread,partner_of_frozen_main_dies,partner_of_frozen_main_dies_at_once,frozen_worker,frozen_thread,starved,partner_of_starved_dies --seconds 90` | 672496359 | 13 | 1,415,772 | 208 |  |
+| `994f845` | `upkeep --episodes collector,rejudge,restore --seconds 70` | 519886839 | 7 | 993,397 | 767 |  |
+| `994f845` | `takeover --episodes router_link_loses_large,router_link_loses_some,routers_come_and_go,lossy_router_link_then_crash,lost_routers --seconds 80` | 356010607 | 9 | 1,236,848 | 58 |  |
+| `994f845` | `xdp --episodes stale,path_turns_slow,slow_path_then_crash,slow_everywhere,stall_after_loss,small_mtu --seconds 80` | 1585146675 | 11 | 1,287,462 | 177 |  |
+| `994f845` | `takeover --episodes sleeper --seconds 0` | 1553619635 | 1 | 138,632 | 0 |  |
+| `994f845` | `three --episodes chaos,two_crashes,storm,fault_without_etcd,frozen_main_thread --seconds 90` | 347649126 | 8 | 1,427,903 | 27 |  |
+| `994f845` | `tight --episodes storm,split_then_crash,split_comes_and_goes,rejudge_amid_faults,chaos --seconds 80` | 828415844 | 7 | 2,037,463 | 201 | L2 1 |
+| `994f845` | `zones --episodes split_with_etcd_on_both_sides,split_between_shards --seconds 40` | 135174904 | 5 | 951,121 | 71 |  |
+| `994f845` | `thirds --episodes thirds --seconds 100 --set node.park_from_bytes=256` | 1712257698 | 13 | 1,566,255 | 0 |  |
+| `994f845` | `hairpins --episodes frozen_main_thread,partner_of_frozen_main_dies_at_once,split_then_crash,stale,rejudge,overload --seconds 80` | 2086738549 | 7 | 1,431,927 | 1 |  |
+| `2c8aa32` | `thirds --episodes thirds,storm --seconds 70` | 1113869487 | 4 | 1,305,640 | 0 |  |
+| `2c8aa32` | `upkeep` | 2003480001 | 7 | 1,109,884 | 123 |  |
+| `2c8aa32` | `takeover --episodes server,planned --seconds 0` | 1990239471 | 18 | 1,967,837 | 0 |  |
+| `2c8aa32` | `paths` | 936584703 | 10 | 1,115,876 | 0 |  |
+| `2c8aa32` | `strain` | 963557313 | 9 | 1,518,784 | 0 |  |
+| `2c8aa32` | `io` | 1151318361 | 9 | 1,002,885 | 7 |  |
+| `2c8aa32` | `thirds --episodes thirds,storm --seconds 70` | 1113869487 | 4 | 1,308,097 | 2 |  |
+| `2c8aa32` | `xdp` | 336903857 | 7 | 899,001 | 8 |  |
+| `2c8aa32` | `direct` | 150594236 | 8 | 969,808 | 0 |  |
+| `3c1be57` | `defects` | 1047810179 | 12 | 1,934,614 | 14 |  |
+| `3c1be57` | `overlap` | 1513968227 | 9 | 923,647 | 0 |  |
+| `3c1be57` | `upkeep` | 1485858554 | 7 | 961,972 | 149 | L2 1 |
+| `3c1be57` | `thirds` | 1243658995 | 4 | 487,429 | 2 |  |
+| `3c1be57` | `late` | 1612529985 | 3 | 345,369 | 1 |  |
+| `3c1be57` | `tight` | 1233765336 | 9 | 1,197,739 | 48 |  |
+| `3c1be57` | `takeover` | 31361889 | 11 | 820,204 | 4 |  |
+| `3c1be57` | `strain` | 36642971 | 9 | 1,302,727 | 1 |  |
+| `3c1be57` | `paths` | 2120771306 | 10 | 893,616 | 0 |  |
+| `3c1be57` | `zones` | 740079282 | 6 | 1,029,407 | 0 |  |
+| `3c1be57` | `three` | 1340488148 | 8 | 1,169,108 | 0 |  |
+| `3c1be57` | `hairpins` | 1718424150 | 9 | 1,113,115 | 8 |  |
+| `3b3e3f0` | `defects` | 616696893 | 12 | 1,956,375 | 0 |  |
+| `3b3e3f0` | `votes` | 1858817908 | 1 | 508,628 | 0 |  |
+| `3b3e3f0` | `disks` | 1829417232 | 2 | 294,836 | 0 |  |
+| `3b3e3f0` | `xdp` | 1771289175 | 7 | 964,215 | 0 |  |
+| `3b3e3f0` | `io` | 554717087 | 6 | 1,090,323 | 2 |  |
+| `3b3e3f0` | `direct` | 1419493520 | 8 | 947,656 | 0 |  |
+| `3b3e3f0` | `votes disks`, by the first checker | 1284687208, 1912150789 | 3 | 787,021 | 3 |  |
+| `3b3e3f0` | `calendars` | 1786657628 | 4 | 1,972,312 | 0 |  |
