@@ -31,3 +31,14 @@ A stamp is copied with each datagram from a peer, and each read makes a few more
   answers `gap`. The test is `open_bug_a_backup_whose_whole_machine_was_paused_takes_over_with_its_owners_clock`.
 - From reading: a step of the backup's own calendar during the pause, or a pause that begins between the two readings of the clocks that make an offset, leaves the batches looking new, as before.
 - This fix at first let flows expire early after two steps that cancel out, which is [mended](state-two-steps-date-a-batch-early.md).
+
+## Independent check
+It looked, by reading, for a way to put the backup's clock ahead of the owner's, and found none that matters. No lab was run.
+
+- **The wait counts once.** It runs up to the `now` with which the batch then sets the clock, and which is read after the socket. An overdue datagram is taken out of the read before the rest is sorted.
+- **A batch that waits for a gap** keeps its raised age together with that same `now`. A relay passes on the bytes, not the raised age, so only the last hop's wait counts.
+- **A train has one stamp.** Should that be its first datagram's, the others look older by the time for which GRO held it: one poll of the card, or `gro_flush_timeout` if that is set. That was not tried.
+- **Nothing overflows.** An age on the wire has 63 bits of milliseconds, far less than a `Duration` holds, and the subtractions saturate. The order of batches does not depend on their ages.
+
+`each_datagram_of_a_late_read_is_dated_by_its_own_arrival` passed 1,622 runs of 1,622 beside two busy loops for each CPU. It would fail if its thread lost the CPU for over a millisecond between two adjacent readings of the clocks, or if the calendar were set while it ran.
+The tests in `keel-worker` run on a test's clock. The older tests changed only to supply the stamp.

@@ -16,3 +16,9 @@ No test sets the machine's calendar, so this one has the timer fire instead. Tha
 
 ## Cost
 One file descriptor for each socket that dates its input, and one system call a second. A pause within a second or so of a real step can still leave the shard's clock late, and `keel who` with a gap.
+
+## Independent check
+The timer is read after the socket, so a step before any stamp of that read is seen. A timer that could not be made, or any answer but `EAGAIN`, counts as a step. `strace` showed the kernel accept `TFD_TIMER_CANCEL_ON_SET`. No calendar was set here either.
+
+The new test is a fair replacement. The old one could never pass: its inputs were also those of a train that must be dated earlier. The new one has the same history and the same bound, and goes through `arrived_by`. It failed when the timer's answer was ignored.
+It does not show that a stamp is believed when there was no step; `each_datagram_of_a_late_read_is_dated_by_its_own_arrival` does. It passed 433 runs of 433 beside two busy loops for each CPU, and no stall can fail it. A real step of the calendar while it runs could.
