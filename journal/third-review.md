@@ -44,3 +44,27 @@ The rest was only read.
 - **An enlisted copy** is listed, so a peer accepts its takeover. The rewrite that ends an enlistment is passed on too. The "late" bit is the top bit of a batch's age, and enlistment is the batch's kind, so neither can pass for the other. Nothing in the protocol reads that bit.
 - **Claims** have one writer for each side and one write at a time, ten a second at most with the default timers. They do not draw on the pace of proposals, and no proposal waits for one in the node.
 - **Heartbeats' pages and overdue packets.** After a pause, a path's hand-offs are taken again when a heartbeat has *its* count. With over 48 pairs of workers, that can be some heartbeats after the first.
+
+## The last fixes
+
+Another independent check, mostly by reading. It ran no lab, and only replayed the fuzzer's inputs.
+
+| Fix | Verdict |
+|---|---|
+| [Only the subscriber prolongs](bugs/nat-outside-prolongs-former-connection.md) | Holds while the subscriber answers, by a test. One that is silent for a whole timeout loses its connection although the server has sent, which is now a known defect |
+| [A peer writes a needed backup](bugs/state-owner-without-etcd-stays-exposed.md) | No churn was seen, and a failover goes first. But planned moves that nobody wrote kept shards in one zone. Mended |
+| [48 paths to a heartbeat](bugs/cluster-many-workers-find-dead-paths-late.md) | Holds, by reading: the turns skip no pair, whatever the mix of long and short pages |
+| [The wait for a dead writer](bugs/cluster-dead-writer-holds-up-survivors.md) | Holds, by reading |
+| [Data that overtook two RSTs](bugs/nat-data-after-rst-makes-it-sure.md) | Holds, by reading: it can only keep a connection that would have been forgotten |
+| [Total loss after shared loss](bugs/router-link-total-loss-after-shared-loss.md) | Nothing was found in the change, by reading, beyond what its file says |
+| [A called peer connects again](bugs/nat-called-peer-reconnects-in-a-scan.md) | The same |
+
+**A dropped SYN that discards former connections** was shown, and is a known defect. It takes a change of `nat.bypass`. It was not mended: the discard is the first half of a replacement that is too large for one transaction,
+and a SYN that passed would end those connections too, since the new flow needs their keys. To wait for a second SYN would only ask for one more late copy.
+
+### Changed tests
+
+- **The fuzz target `tcp`: the old judge was wrong.** It refused the challenge of a waiting SYN, which RFC 5961 needs. The new one still refuses all data and FINs that are far from the window, and no longer learns the numbers of what it excuses.
+  But it took even the first SYN for one that waits, and so would have missed a stray RST that passed between the handshake and the first data. Now it does not, and the kept inputs still pass.
+- **The fuzz target `frames`: the old judge was wrong, and the new one is as strict.** A flow that is new after a takeover must still replace one that was due, and must have the ends, deadline and count of a record that was there before.
+- **`a_heartbeat_with_every_list_full_fits_one_datagram`: stricter.** It has the same limit, and tries every turn of both kinds of heartbeat. As before, it has no proposal in it.

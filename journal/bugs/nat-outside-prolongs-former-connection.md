@@ -27,3 +27,10 @@ A connection is established. Then the handshake of another passes, and its RST, 
 If the other was late copies, that must pass (`tcp_late::a_quiet_connection_outlasts_late_copies_of_a_whole_connection`). If it was true, that should be refused. The packets are the same.
 To pass it gives the outside what it would have had if the ports had not been used again, and to refuse it loses a live connection.
 That is `tcp_former::open_bug_the_window_of_a_connection_that_had_not_ended_stays_open_after_its_ports_are_used_again`.
+
+## Independent check
+**Held.** A subscriber that only acknowledges data, keepalives or probes of its window keeps its connection, half-closed or not, and through takeovers (`tcp_former::a_connection_that_has_replaced_another_lasts_while_the_subscriber_only_answers`).
+By reading, so does a handshake: there are only two timeouts, and each change between them is let through.
+
+**A cost that was not listed.** If the subscriber says nothing for a whole timeout, the server's segments no longer save the connection, as they would any other. The outside sends just that to keep a dead one, which is what the fix refuses.
+That is `open_bug_a_connection_that_has_replaced_another_outlasts_a_subscriber_that_is_slow_to_answer`.

@@ -15,3 +15,10 @@ It also gives a peer each rewrite that adds a backup which an exposed shard need
 
 ## Cost
 None. Planned moves of such an owner still wait until it reaches etcd.
+
+## Independent check
+**Found, and mended.** A backup in a second zone takes one of the owner's two turns to make copies. Planned moves of earlier shards took both, and since nobody wrote those, they kept them. The later shards stayed in one zone.
+An owner that has nothing else to give a peer now gives it the first backup that a shard needs, whatever moves it has planned (`Steward::first_cover`). That may be only one shard in half a second.
+`exposure::planned_moves_of_an_owner_without_etcd_keep_no_shard_in_one_zone` was seen to fail without that.
+
+**Held.** The map came to rest in that test, and in clusters whose second zone was replaced by new nodes. By reading, a failover is always given first, and a backup that has given up its table is refilled by one.

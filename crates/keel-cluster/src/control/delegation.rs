@@ -27,6 +27,11 @@ impl Control {
         if urgent.is_empty() {
             urgent.extend(rewrites.iter().filter(covers).take(REWRITES_AT_ONCE).cloned());
         }
+        // Planned moves that nobody writes would keep their turns for ever.
+        if urgent.is_empty() {
+            let rewrite = |(shard, new)| Rewrite { shard, old: self.map.get(shard).cloned(), new };
+            urgent.extend(steward.first_cover().map(rewrite));
+        }
         let writers = self.detector.peers().filter(|peer| self.is_present(peer) && peer.view.reaches_store);
         let turn = self.delegations % writers.clone().count().max(1);
         let writer = writers.map(|peer| peer.member.node).nth(turn);

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use keel_state::{Cause, Entry, MAX_BACKUPS, Member, ShardId};
+use keel_state::{Cause, Entry, MAX_BACKUPS, Member, ShardId, Standing};
 
-use super::{Steward, all_complete, is_in};
+use super::{Step, Steward, all_complete, is_in};
 use crate::members::Willingness;
 
 /// How long a kept copy that has woken is left to catch up, before it is made a backup and packets wait for it.
@@ -36,6 +36,19 @@ impl Steward<'_> {
     pub fn covers(&self, old: &Entry, new: &Entry) -> bool {
         let holders: Vec<_> = old.holders().collect();
         new.owner == self.me && new.backups.iter().any(|&backup| self.would_cover(backup, &holders))
+    }
+
+    /// What would [cover](Self::cover) the first shard that needs it, if no planned move took its turn.
+    pub fn first_cover(&self) -> Option<(ShardId, Entry)> {
+        let mut moves = self.free_moves();
+        self.map.iter().find_map(|(shard, entry)| match self.standing(shard, entry?)? {
+            Standing::Owner { complete_backups, caught_up_kept, .. } => {
+                let new = self.cover(shard, entry?, complete_backups, caught_up_kept, &mut moves)?;
+                self.check(shard, &Step::Write(new.clone()));
+                Some((shard, new))
+            }
+            _ => None,
+        })
     }
 
     /// Adds a node of another zone to `holders` that are all in one, if one that is `fit` is in reach.

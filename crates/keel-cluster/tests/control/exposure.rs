@@ -59,6 +59,25 @@ fn an_owner_without_etcd_has_a_peer_write_that_its_shard_is_covered() {
     }
 }
 
+/// The first twenty shards are safe but misplaced, and their moves are never written.
+#[test]
+fn planned_moves_of_an_owner_without_etcd_keep_no_shard_in_one_zone() {
+    let mut cluster = Cluster::in_zones(6, 2, 24, Some(2));
+    cluster.run(3000);
+    cluster.writers = Some((1..6).collect());
+    cluster.nodes[0].set_reaches_store(false);
+    for shard in (0..24).map(ShardId) {
+        let entry = Entry { epoch: Epoch(100), ..first_entry(&[0, if shard.0 < 20 { 1 } else { 2 }]) };
+        cluster.nodes.iter_mut().for_each(|node| node.handle_entry(cluster.now, shard, &entry));
+        cluster.map[shard.index()] = Some(entry);
+    }
+    cluster.run(2000);
+    assert!(entries(&cluster).all(spans_zones), "a shard is still in one zone");
+    let settled = cluster.map.clone();
+    cluster.run(2000);
+    assert!(cluster.map == settled, "the map churns");
+}
+
 #[test]
 fn a_third_holder_that_has_ended_is_let_go() {
     let mut cluster = Cluster::new(3, 3, 12);

@@ -332,3 +332,48 @@ fn whatever_befalls_a_flow_its_former_connections_are_few_and_go_with_it() {
     }
     assert_eq!(most, 4);
 }
+
+/// The subscriber only acknowledges: data, keepalives, or probes of its closed window. So too after its FIN.
+#[test]
+fn a_connection_that_has_replaced_another_lasts_while_the_subscriber_only_answers() {
+    for (is_half_closed, len, back) in
+        [(false, 9, 0), (true, 9, 0), (false, 0, 1), (true, 0, 1), (false, 1, 1)]
+    {
+        let mut tcp = replaced();
+        let [mut client, mut server] = OTHER;
+        assert_eq!(tcp.client(from_client(OTHER)), PASS);
+        if is_half_closed {
+            assert_eq!(tcp.client(Tcp::fin(client).ack(server)), PASS);
+            client += 1;
+        }
+        for wait_s in [1.0, 100.0, 7400.0, 7400.0, 7400.0] {
+            tcp.rig.wait(wait_s);
+            assert_eq!(tcp.server(from_server([client, server - back]).data(len)), PASS);
+            server += (len as u32).saturating_sub(back);
+            tcp.rig.take_over();
+            assert_eq!(tcp.client(from_client([client, server])), PASS);
+        }
+    }
+}
+
+/// Packet for packet, the connection may as well be gone, and the outside be trying to keep its port.
+#[test]
+#[should_panic = "the live one has expired"]
+fn open_bug_a_connection_that_has_replaced_another_outlasts_a_subscriber_that_is_slow_to_answer() {
+    let mut tcp = replaced();
+    assert_eq!(tcp.client(from_client(OTHER)), PASS);
+    tcp.rig.wait(7200.0);
+    assert_eq!(tcp.server(from_server(OTHER).data(1)), PASS);
+    tcp.rig.wait(300.0);
+    assert_eq!(tcp.server(from_server(OTHER).data(1)), PASS, "the live one has expired");
+}
+
+/// The first connection is live, and the rest is late copies.
+#[test]
+#[should_panic = "the live one is lost"]
+fn open_bug_a_late_syn_that_is_dropped_after_a_change_of_bypass_leaves_a_former_connection_alone() {
+    let mut tcp = reused_and_reset();
+    tcp.rig.apply(&format!("{SMALL}path.mtu = 65535\nnat.bypass = [{{ destination = '192.0.2.0/24' }}]"));
+    assert!(tcp.client(Tcp::syn(77)).is_err());
+    assert_eq!(tcp.client(from_client(FIRST)), PASS, "the live one is lost");
+}

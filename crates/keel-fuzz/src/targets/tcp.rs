@@ -65,7 +65,8 @@ pub fn run(input: &[u8]) {
             continue;
         }
         if header.syn {
-            may_syn_wait |= !header.ack;
+            // The first SYN opens the flow, and so waits for nothing.
+            may_syn_wait |= !header.ack && !before.is_empty();
         } else if !is_empty && before.len() == 1 && middlebox::records(&pair).iter().all(is_established) {
             // The only connection goes on, which shows the SYN to be false.
             may_syn_wait = false;
