@@ -339,7 +339,7 @@ The third had only the changes to etcd's start and to the plant for **silence**,
 
 ## The check after the fixes to third copies, partitions, TCP and router links
 This was independent. It had 65 labs, 476 episodes and 69 M packets, of which the client missed none, and eight runs of `audit/reuse.py`. Fixes were still being made, so it ran on four commits, of which `3b3e3f0` is the last.
-Every scenario ran on `994f845`, and again on `3c1be57` or `3b3e3f0`. **No run broke one of the six promises or a limit of 300 ms.** It found two bugs, which have both been mended. **No scenario has run on the fix to the second, `b900575`, or on anything else after `3b3e3f0`.**
+Every scenario ran on `994f845`, and again on `3c1be57` or `3b3e3f0`. **No run broke one of the six promises or a limit of 300 ms.** It found two bugs, which have both been mended. It ran no scenario on the fix to the second, `b900575`, or on anything else after `3b3e3f0`: [the next check](#the-check-after-the-dating-of-late-batches) did.
 Up to three labs shared 32 busy CPUs with other work. Where the client stalled over a hundred times, the results that depend on time are weak.
 
 ### Every breach
@@ -447,3 +447,53 @@ The second run of seed 1113869487 was to see why it had played so few episodes. 
 | `3b3e3f0` | `direct` | 1419493520 | 8 | 947,656 | 0 |  |
 | `3b3e3f0` | `votes disks`, by the first checker | 1284687208, 1912150789 | 3 | 787,021 | 3 |  |
 | `3b3e3f0` | `calendars` | 1786657628 | 4 | 1,972,312 | 0 |  |
+
+## The check after the dating of late batches
+This was independent, and the checker was unchanged. It had 29 labs, 217 episodes and 33 M packets, of which the client missed none. **No run broke a promise, and none was repeated or left out.**
+All 18 scenarios ran on `a0d7cdb`. Then `f7cc0ba` changed the steward, and the last nine labs ran on that. Four labs at a time shared 32 busy CPUs with other work.
+The seeds were fresh, but for 1098372119 and 828415844, which had shown the false step of the calendar. A seed does not repeat the timing, so their passing says less than the labs below.
+
+Four more labs aimed at the paused backup, with a script that is not part of the project. Each had three nodes and 400 UDP flows with a timeout of 6 s. One node was paused, another was killed 10 ms later, and the first then woke.
+Each flow got one packet from outside, at a random time from 0.6 s before its timeout to 1.5 s after. Then `keel who` was asked about 58 of them. `3b3e3f0`, from before the fix, is the control.
+
+| Commit | Pause | Seed | Lost, of those sent before the timeout | The last that passed, after the timeout | Holders not named |
+|---|---|---|---|---|---|
+| `3b3e3f0` | 1.5 s | 597086435 | 0 of 97 | 1.50 s | 11 |
+| `a0d7cdb` | 0.7 s | 1320449271 | 0 of 113 | 0.10 s | 0 |
+| `a0d7cdb` | 1.5 s | 51462317 | 0 of 129 | 0.10 s | 0 |
+| `a0d7cdb` | 2.8 s | 923516542 | 0 of 121 | 0.09 s | 0 |
+
+**Not run:** the selftest, `audit/reuse.py`, the first checker, and on `f7cc0ba` the scenarios that the table does not give for it. The machine's own calendar was never set, and the checker's calendars do not fire the kernel's timer that `7211196` relies on.
+No episode aims at an exposed shard whose owner alone lacks etcd, or at a new copy under a delay that comes and goes, and none times a copy. So for those two fixes this shows only that nothing else broke.
+
+| Commit | Arguments | Seed | Episodes | Packets | The client's stalls | Breaches |
+|---|---|---|---|---|---|---|
+| `a0d7cdb` | `calendars` | 412661339 | 4 | 1,604,147 | 0 | 0 |
+| `a0d7cdb` | `thirds` | 2032934912 | 4 | 515,163 | 0 | 0 |
+| `a0d7cdb` | `tight` | 331797259 | 8 | 1,234,121 | 1 | 0 |
+| `a0d7cdb` | `upkeep` | 1657279550 | 7 | 1,061,238 | 55 | 0 |
+| `a0d7cdb` | `overlap` | 81794741 | 6 | 988,033 | 0 | 0 |
+| `a0d7cdb` | `takeover` | 925902121 | 10 | 848,412 | 20 | 0 |
+| `a0d7cdb` | `three` | 795377249 | 7 | 850,307 | 28 | 0 |
+| `a0d7cdb` | `hairpins` | 881288983 | 12 | 1,040,524 | 27 | 0 |
+| `a0d7cdb` | `tight --episodes stall_then_crash,long_pause,storm,chaos,split_then_crash --seconds 60` | 852764098 | 8 | 1,644,122 | 109 | 0 |
+| `a0d7cdb` | `defects` | 1172491001 | 12 | 1,940,558 | 22 | 0 |
+| `a0d7cdb` | `votes` | 419560544 | 1 | 449,925 | 34 | 0 |
+| `a0d7cdb` | `disks` | 1335847290 | 2 | 409,093 | 2 | 0 |
+| `a0d7cdb` | `xdp` | 1465162809 | 8 | 870,531 | 0 | 0 |
+| `a0d7cdb` | `io` | 1742511826 | 8 | 873,277 | 1 | 0 |
+| `a0d7cdb` | `strain` | 1469301658 | 9 | 1,729,508 | 1 | 0 |
+| `a0d7cdb` | `paths` | 1799503816 | 10 | 959,850 | 4 | 0 |
+| `a0d7cdb` | `direct` | 607205315 | 12 | 860,874 | 0 | 0 |
+| `a0d7cdb` | `zones` | 1390740871 | 7 | 964,089 | 2 | 0 |
+| `a0d7cdb` | `late` | 17327002 | 3 | 357,253 | 0 | 0 |
+| `a0d7cdb` | `thirds --episodes thirds,chaos,fault_without_etcd --seconds 60 --set node.workers=2` | 248804908 | 9 | 1,009,219 | 0 | 0 |
+| `f7cc0ba` | `tight --episodes forget_the_last_copy,stall_then_crash,crash_while_copying,stall_wake_crash,all_but_one_paused --seconds 60` | 909321909 | 15 | 1,619,264 | 0 | 0 |
+| `f7cc0ba` | `calendars --episodes calendars,stall_then_crash,forget_the_last_copy --seconds 45` | 455239148 | 3 | 1,957,495 | 0 | 0 |
+| `f7cc0ba` | `overlap --episodes slow_path_then_crash,path_comes_and_goes,flapping_path,crash_while_copying,deaf_etcd_leader,no_tcp --seconds 60` | 1314207578 | 9 | 1,114,449 | 0 | 0 |
+| `f7cc0ba` | `thirds --episodes thirds,storm,chaos,fault_without_etcd --seconds 90 --set node.workers=2` | 1098372119 | 10 | 1,684,718 | 0 | 0 |
+| `f7cc0ba` | `tight --episodes storm,split_then_crash,split_comes_and_goes,rejudge_amid_faults,chaos --seconds 80` | 828415844 | 7 | 2,051,939 | 0 | 0 |
+| `f7cc0ba` | `zones` | 1444362477 | 9 | 1,640,372 | 0 | 0 |
+| `f7cc0ba` | `thirds` | 574550426 | 4 | 529,260 | 0 | 0 |
+| `f7cc0ba` | `takeover --episodes planned,crash_amid_a_move,deaf_etcd_leader,no_tcp,long_pause --seconds 40` | 1037903730 | 4 | 732,921 | 0 | 0 |
+| `f7cc0ba` | `three` | 1451782727 | 9 | 1,163,521 | 0 | 0 |
