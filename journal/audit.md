@@ -449,8 +449,8 @@ The second run of seed 1113869487 was to see why it had played so few episodes. 
 | `3b3e3f0` | `calendars` | 1786657628 | 4 | 1,972,312 | 0 |  |
 
 ## The check after the dating of late batches
-This was independent, and the checker was unchanged. It had 29 labs, 217 episodes and 33 M packets, of which the client missed none. **No run broke a promise, and none was repeated or left out.**
-All 18 scenarios ran on `a0d7cdb`. Then `f7cc0ba` changed the steward, and the last nine labs ran on that. Four labs at a time shared 32 busy CPUs with other work.
+This was independent, and the checker was unchanged. It had 33 labs, 234 episodes and 34 M packets, of which the client missed none. **No run broke a promise, and none was repeated or left out.**
+All 18 scenarios ran on `a0d7cdb`. Nine labs ran on `f7cc0ba`, which changed the steward, and four short ones on `b6753fa`, which changed the failure detector. A frozen worker cost 294 ms there, of the 300 allowed. Four labs at a time shared 32 busy CPUs with other work.
 The seeds were fresh, but for 1098372119 and 828415844, which had shown the false step of the calendar. A seed does not repeat the timing, so their passing says less than the labs below.
 
 Four more labs aimed at the paused backup, with a script that is not part of the project. Each had three nodes and 400 UDP flows with a timeout of 6 s. One node was paused, another was killed 10 ms later, and the first then woke.
@@ -463,7 +463,7 @@ Each flow got one packet from outside, at a random time from 0.6 s before its ti
 | `a0d7cdb` | 1.5 s | 51462317 | 0 of 129 | 0.10 s | 0 |
 | `a0d7cdb` | 2.8 s | 923516542 | 0 of 121 | 0.09 s | 0 |
 
-**Not run:** the selftest, `audit/reuse.py`, the first checker, and on `f7cc0ba` the scenarios that the table does not give for it. The machine's own calendar was never set, and the checker's calendars do not fire the kernel's timer that `7211196` relies on.
+**Not run:** the selftest, `audit/reuse.py`, the first checker, and on the two later commits the scenarios that the table does not give for them. The machine's own calendar was never set, and the checker's calendars do not fire the kernel's timer that `7211196` relies on.
 No episode aims at an exposed shard whose owner alone lacks etcd, or at a new copy under a delay that comes and goes, and none times a copy. So for those two fixes this shows only that nothing else broke.
 
 | Commit | Arguments | Seed | Episodes | Packets | The client's stalls | Breaches |
@@ -497,3 +497,7 @@ No episode aims at an exposed shard whose owner alone lacks etcd, or at a new co
 | `f7cc0ba` | `thirds` | 574550426 | 4 | 529,260 | 0 | 0 |
 | `f7cc0ba` | `takeover --episodes planned,crash_amid_a_move,deaf_etcd_leader,no_tcp,long_pause --seconds 40` | 1037903730 | 4 | 732,921 | 0 | 0 |
 | `f7cc0ba` | `three` | 1451782727 | 9 | 1,163,521 | 0 | 0 |
+| `b6753fa` | `takeover --seconds 20` | 194716023 | 5 | 393,497 | 0 | 0 |
+| `b6753fa` | `thirds` | 470266700 | 4 | 498,347 | 0 | 0 |
+| `b6753fa` | `three --seconds 15 --episodes two_crashes,stall_then_crash,kill,all_cut` | 1405931766 | 4 | 341,005 | 1 | 0 |
+| `b6753fa` | `paths --seconds 18` | 1798120358 | 4 | 337,249 | 0 | 0 |
