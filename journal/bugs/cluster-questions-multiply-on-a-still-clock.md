@@ -15,3 +15,6 @@ The detector notes whether its last run came after a stall, so it asks once for 
 
 ## Cost
 None.
+
+## Independent check
+By reading: the question cannot be lost, since a heartbeat follows each run of the detector, and no other answer draws a question without bound. The test covers the detector alone.

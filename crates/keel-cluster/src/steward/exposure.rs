@@ -38,7 +38,7 @@ impl Steward<'_> {
         new.owner == self.me && new.backups.iter().any(|&backup| self.would_cover(backup, &holders))
     }
 
-    /// What would [cover](Self::cover) the first shard that needs it, if no planned move took its turn.
+    /// What would cover the first shard that needs it, if no planned move took its turn.
     pub fn first_cover(&self) -> Option<(ShardId, Entry)> {
         let mut moves = self.free_moves();
         self.map.iter().find_map(|(shard, entry)| match self.standing(shard, entry?)? {
