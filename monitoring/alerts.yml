@@ -47,15 +47,6 @@ groups:
           summary: "Some shards have one copy, and another failure would lose their flows"
           runbook: docs/runbook.md#keelflowswithonecopy
 
-      # Only with three copies. A shard with one has the alert above.
-      - alert: KeelShardsShortOfCopies
-        expr: sum by (job) ((keel_shards_short_of_copies - keel_shards_with_one_copy) and keel_peers_in_contact > 0) > 0
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: "Some shards have two copies of three"
-          runbook: docs/runbook.md#keelshardsshortofcopies
-
       # The drops may be over between two scrapes, so they count for ten minutes.
       - alert: KeelRetainedLogFull
         expr: increase(keel_drops_total{reason="retained_log_full"}[10m]) > 0
@@ -128,14 +119,6 @@ groups:
           summary: "etcd refuses writes, so a failure now would stall shards"
           runbook: docs/runbook.md#keeletcdfull
 
-      - alert: KeelEtcdMemberOut
-        expr: max by (job) (keel_etcd_members_out) > 0
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "A member of etcd is out, so one more failure may stall shards"
-          runbook: docs/runbook.md#keeletcdmemberout
-
       - alert: KeelEtcdBehind
         expr: max by (job) (keel_etcd_behind) > 0
         for: 15s
@@ -161,6 +144,23 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} drops more than one packet in a thousand because it cannot keep up"
           runbook: docs/runbook.md#keeloverloaded
+
+      # Only with three copies. A shard with one has KeelFlowsWithOneCopy.
+      - alert: KeelShardsShortOfCopies
+        expr: sum by (job) ((keel_shards_short_of_copies - keel_shards_with_one_copy) and keel_peers_in_contact > 0) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some shards have two copies of three"
+          runbook: docs/runbook.md#keelshardsshortofcopies
+
+      - alert: KeelEtcdMemberOut
+        expr: max by (job) (keel_etcd_members_out) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A member of etcd is out, so one more failure may stall shards"
+          runbook: docs/runbook.md#keeletcdmemberout
 
       - alert: KeelFailover
         expr: max by (job) (keel_failovers_total) > max by (job) (min_over_time(keel_failovers_total[10m]))
