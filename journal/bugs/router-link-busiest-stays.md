@@ -30,6 +30,33 @@ Without a trial the two histories are the same: `a_flood_that_a_policer_cuts_tak
 The old bug was worse: anyone could cause it, and it took capacity away just when that was short. The new one takes a fault that meets an unusual load, and `keel status` warns of it at once. So the first fix stays.
 Half a minute would serve the faulty link better, but the flood's test demands five minutes without a move, and was not weakened. `LONGEST_EXCUSE` is the one figure to change.
 
+## Why no rule can mend both
+
+This covers both expected failures, the faulty link that stays and the flood that moves shards after six minutes.
+
+- **A flood.** An outsider sends one node more than its policer allows. Half as much again as usual arrives, a fifth of the echoes are lost, and none is late. The link must stay.
+- **A fault.** An honest flow of the same size reaches that node, whose link loses a fifth. The same arrives, and the same echoes are lost. The link must go.
+
+The packets can be the same too, since the outsider chooses them. A rule that ever leaves the faulty link leaves the flooded one at the same moment. Only taking the traffic off the link tells them apart, and that is the failover.
+
+Cheaper evidence was looked for, with nftables in a network namespace: about 10,000 packets of 1,200 bytes a second, and 1,000 rounds of a large echo, a small one and a second large one.
+
+| | Random loss of a fifth | Policer of bytes | Policer of packets |
+|---|---|---|---|
+| Large echoes lost | 20% | 23% | 26% |
+| Small echoes lost | 20% | none | 38% |
+| How much arrivals vary, from a sender that changes its rate | 37% | 26% | 12% |
+| Second large echo lost, where the first was | 16% | 99% | 94% |
+| The same, sent 75 µs or 150 µs later | not run | 29%, none | not run |
+
+- **The small echoes.** A policer of packets drops them as a fault does, and one of bytes spares them as a small MTU does.
+- **A ceiling on what arrives.** The sender decides how much that varies. An honest flow at a steady rate has a ceiling too.
+- **A second large echo** looks best, but it works only while the bucket cannot refill between the two. The 75 µs at this policer's 79 Mbit/s are 1.2 µs at 5 Gbit/s, which is back to back on a link of 10 Gbit/s. At a carrier's rates a flood would thus pass for a fault within seconds, which is the old bug.
+  Nor would it end the trials, since a small MTU or short outages take both echoes, as the slow policer does.
+
+By reasoning only: a card's error counters miss whatever is lost on the way out or in a switch. And a node that loaded its own link, to see whether more can arrive, would have to send a good part of its rate, at an outsider's bidding.
+So nothing was changed.
+
 ## Test
 
 In `keel`: `a_faulty_link_of_the_busiest_node_is_avoided_in_the_end_and_until_it_is_mended` and `a_faulty_link_is_not_used_again_because_the_nodes_others_are_busy`, each seen to fail without the fix.

@@ -27,6 +27,24 @@ A link that loses 0.4% to 5% now costs a move of its node's shards, and returns 
 **Left open.** A link that loses under 0.4% stays in use (`open_bug_a_link_that_loses_one_in_five_hundred_is_avoided`). That is a choice and no impossibility: sound links drop the odd burst, and to act on less would risk moving a healthy node's shards.
 One that is too slow by under a tenth looks like a flood, and slight loss that takes both echoes of a round looks like bursts. Bursts can still pass for a fault where the queue is under 100 µs deep, or a policer's bucket under 2.5 ms of the normal load.
 
+## A lower limit: tried and failed
+
+`TOLERATED` was lowered from one lost echo in the window to three eighths of one, which is 0.15%. On a test's clock:
+
+| | At 0.4% | At 0.15% |
+|---|---|---|
+| One link loses 0.2%: runs of 40 in which it is avoided within ten minutes | 0 | 37 |
+| One link loses 0.1% | 0 | 0 |
+| All of 3, 16, 48 and 64 links lose 0.2%: links avoided in 20 minutes | 0, 0, 0, 0 | 0, 0, 2, 6 |
+
+So it finds the fault, and does two kinds of harm.
+
+- A large cluster gives up links that are no worse than the rest. Under 0.27% most windows have no loss, so the others' median is nought. A longer count in the heartbeats should mend that, and was not tried because of the next.
+- The first row is also an attack. Bursts that overflow a policer with a small bucket for 2 ms in each second take a large echo as often, spare the small one, and are too short for the counters. That history and the fault's are the same, and need opposite actions.
+  They are the same over 0.4% too, which is a [known defect](router-link-policed-flood.md). The lower limit would at least halve what a failover costs an outsider, and would take out a sound link that drops the odd burst at peak.
+
+That is worse than a link that loses one packet in 500, so the limit stays.
+
 ## Short outages of a port
 
 [cluster-lost-router-link](cluster-lost-router-link.md) notes that an outage which ends BFD, and lasts 50 ms more, moves the node's shards away and back. That is no bug. Until the moment of the decision it is the same history as a port that is dead for good,

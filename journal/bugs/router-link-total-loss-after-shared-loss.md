@@ -22,7 +22,42 @@ In `keel`, `a_link_that_loses_large_packets_is_avoided_in_time_though_the_others
 
 No format changes, and a subscriber's packet runs no new code. By reading, a node whose beats are over half as quick again as the others' can give up its link for a moment in a fault that all share.
 
+## While the others lose a tenth: fixed
+
+**How it showed.** If the others had lost over about 6%, it still took over 300 ms.
+
+**Cause.** They said how many echoes they had lost, and not whether those were the last. And on a link that shared their loss, each lost small echo ended the run.
+
+**Fix.** Heartbeats also carry how many of the last 32 large echoes are missing. The run must be 12 ahead of that, or of their older loss up to 8. A round that is lost whole no longer ends the run, unless the node is overloaded.
+The others' whole count holds as before in three cases: the node is overloaded, the link has had a burst of five in the window, or they lose so much (24%) that the link used to stay for good.
+They do not report their own runs, as was first proposed. Chance ends those at a router that loses only most large packets, and some node would then always be ahead.
+
+Rounds of 10 ms until the link is avoided, on a test's clock. Three links all lose a share, news is 30 ms late, and there are 200 runs of each:
+
+| All lose | Before: median, 95th percentile | After | Worst after |
+|---|---|---|---|
+| 2% | 20, 39 | 19, 21 | 22 |
+| 6% | 59, 98 | 21, 23 | 25 |
+| 10% | 112, 143 | 22, 25 | 29 |
+| 15% | 166, 204 | 24, 28 | 139 |
+| 20% | 222, 305 | 26, 40 | 222 |
+
+**Test.** `a_link_that_loses_large_packets_is_avoided_in_time_though_the_others_lose_a_tenth` was the expected failure. It and `a_link_that_loses_large_packets_on_top_of_a_tenth_that_all_lose_is_avoided_in_time_and_stays_so` were seen to fail without the fix.
+`a_router_that_loses_most_large_packets_after_many_takes_no_link_out` and `a_run_of_lost_large_packets_must_be_long_while_all_lose_some_and_longer_after_bursts_or_overload` hold the other side, and were seen to fail with the guards taken out.
+With two and five nodes, no link was avoided in half an hour each of nine shared losses from 2% to 80%, overloaded or not, nor in 300 runs each of eight ways in which such a fault can begin.
+The lab's `router_links` pass, and the first cases of `router_mtu` and `cluster-lost-router-link` say mended. A share of loss on every link was not tried on a lab.
+
+**Cost.** Format 13: a heartbeat has a byte more. A subscriber's packet runs no new code.
+Where every link loses large packets alone, in bursts of its own, a burst of 200 ms is the same history as the fault until the decision is due. So links that were already given up for a moment in that state are so more often.
+The first form of the fix had no rule for bursts, and was much worse. These are the times that any of three links was avoided in an hour:
+
+| Mean burst | All lose | Before | First form | Now |
+|---|---|---|---|---|
+| 30 ms | 5%, 10%, 20% | 44, 4, 0 | 47, 17, 12 | 47, 6, 1 |
+| 50 ms | 5%, 10%, 20% | 193, 61, 2 | 292, 330, 294 | 225, 103, 6 |
+
 ## What is left
 
-If the others have lost over about 6%, it still takes over 300 ms (`open_bug_a_link_that_loses_large_packets_is_avoided_in_time_though_the_others_lose_a_tenth`).
-They say how many echoes they have lost, and not whether those were the last. A heartbeat that carried their runs too would mend it, and was not tried.
+It still takes over 300 ms if the others lose over about 15%, or over 6% in the first two of those cases, and from 24% the link stays (`open_bug_a_link_that_loses_large_packets_is_avoided_though_the_others_lose_a_quarter`).
+Two histories give those inputs. In one the link's MTU has become too small while all lose a quarter, and it should be avoided. In the other all links are over a policer's limit at peak, and the busiest has room for small packets only. To avoid that one takes capacity from a cluster that is short of it.
+Under 24% they look alike too. There the line was left where it was, and only the decision comes sooner.

@@ -19,7 +19,7 @@ pub mod testing;
 mod timers;
 
 pub use control::{
-    Action, Beacon, BeaconPort, Claim, Control, REWRITES_AT_ONCE, Readiness, Routers, Traffic,
+    Action, Beacon, BeaconPort, Claim, Control, REWRITES_AT_ONCE, Readiness, RouterLoss, Routers, Traffic,
 };
 pub use detector::Verdict;
 pub use map::Map;

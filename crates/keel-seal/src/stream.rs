@@ -10,7 +10,7 @@ use crate::ClusterKey;
 use crate::replay::Window;
 
 /// The version of everything that nodes send each other, records included. Nodes that differ cannot talk.
-pub const FORMAT: u8 = 12;
+pub const FORMAT: u8 = 13;
 /// The bytes before the payload.
 pub const HEADER_LEN: usize = size_of::<Header>();
 /// The bytes before and after the payload.

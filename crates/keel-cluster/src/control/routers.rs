@@ -1,6 +1,7 @@
 //! What a node and its peers tell each other of their links to the routers.
 
 use keel_state::Time;
+use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::{Control, Routers};
@@ -12,6 +13,25 @@ const FRESH_BEATS: u32 = 3;
 /// Kilobytes and packets a second that are received, and then those that are sent.
 pub type Traffic = [u32; 4];
 
+/// How many full-size echoes a link to a router has lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RouterLoss {
+    /// Of the last 256.
+    pub all: u8,
+    /// Of the last 32, which shows whether a fault that has only just begun is shared.
+    pub latest: u8,
+}
+
+impl RouterLoss {
+    /// That of a link which must not count as doing better than any other.
+    pub const MOST: Self = Self { all: u8::MAX, latest: u8::MAX };
+
+    /// The greater of each count.
+    pub fn worst(self, other: Self) -> Self {
+        Self { all: self.all.max(other.all), latest: self.latest.max(other.latest) }
+    }
+}
+
 impl Control {
     /// Takes in the state of BFD with the routers.
     pub fn set_routers(&mut self, routers: Routers) {
@@ -21,20 +41,25 @@ impl Control {
         }
     }
 
-    /// Takes in how many of its last 256 full-size echoes were lost, on this node's worst link to a router.
-    pub fn set_router_loss(&mut self, loss: u8) {
+    /// Takes in what this node's worst link to a router has lost.
+    pub fn set_router_loss(&mut self, loss: RouterLoss) {
         self.router_loss = loss;
     }
 
     /// The loss that half of the serving nodes do not exceed, not counting this one as among that half. A node gives up a link only if
     /// it loses far more, so that enough nodes are always left to take its place.
-    pub fn usual_router_loss(&self, now: Time) -> Option<u8> {
+    pub fn usual_router_loss(&self, now: Time) -> Option<RouterLoss> {
         let mut losses: Vec<_> = self
             .serving(now)
-            .map(|peer| if peer.view.ready && !peer.view.unrouted { peer.view.router_loss } else { u8::MAX })
+            .map(|peer| {
+                if peer.view.ready && !peer.view.unrouted { peer.view.router_loss } else { RouterLoss::MOST }
+            })
             .collect();
-        losses.sort_unstable();
-        losses.get(losses.len() / 2).copied()
+        let mut median = |count: fn(&RouterLoss) -> u8| {
+            losses.sort_unstable_by_key(count);
+            losses.get(losses.len() / 2).map(count)
+        };
+        Some(RouterLoss { all: median(|loss| loss.all)?, latest: median(|loss| loss.latest)? })
     }
 
     /// Takes in what this node's links to the routers carry.

@@ -10,8 +10,8 @@ use super::{Action, Control};
 use crate::heartbeat::{Grades, Heartbeat, NodeSet, View};
 use crate::paths::{Grade, Paths, SenderReport};
 use crate::{
-    BeaconPort, MAX_WORKERS, PathCounts, PathReport, Received, Registration, Sent, Settings, Timers,
-    worker_pairs,
+    BeaconPort, MAX_WORKERS, PathCounts, PathReport, Received, Registration, RouterLoss, Sent, Settings,
+    Timers, worker_pairs,
 };
 
 const SETTINGS: Settings = Settings {
@@ -89,7 +89,7 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
         ready: true,
         unrouted: true,
         unrouted_peers: all(),
-        router_loss: u8::MAX,
+        router_loss: RouterLoss::MOST,
         router_traffic: [u32::MAX; 4],
         reaches_store: true,
         beacon_ports: vec![

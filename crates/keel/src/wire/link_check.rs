@@ -12,6 +12,7 @@ use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use keel_cluster::RouterLoss;
 use keel_state::Time;
 
 use super::link_load::Load;
@@ -25,6 +26,12 @@ const CLEAN: u32 = 4;
 /// While the others have lost fewer, a link that loses every large echo is not held to a multiple of that. Over a longer
 /// run, a node whose beats are quicker than theirs could get ahead in a fault that all share.
 const FEW: u32 = 2 * LOSSY;
+/// The rounds over which the others also count their loss, to show whether they share such a run.
+const LATEST: usize = 32;
+/// Their older loss still lengthens the run by up to this many, since it may come in bursts. More would not leave time for a takeover.
+const OLDER: u32 = 8;
+/// Chance seldom makes a run this long. After one, the next may be only a longer burst of the same kind.
+const BURST: u32 = 5;
 /// An outage counts as no more than this. A long one is for BFD to deal with, and says nothing of the link once it is over.
 const OUTAGE: u32 = 3;
 /// A link is given up only for a loss among these last rounds, and not for a fault that has been mended.
@@ -97,7 +104,7 @@ struct Loss {
     crowded_out: u32,
     /// Those of them for which it was too slow.
     too_slow: u32,
-    /// The latest, in a row, whose small echo came back.
+    /// Those whose small echo came back, since the last that got through.
     too_large: u32,
     is_recent: bool,
 }
@@ -166,14 +173,18 @@ impl LinkCheck {
         self.least_round_trip = None;
     }
 
-    /// `usual` is the [loss](Self::loss) that half of the cluster does not exceed, if that is known.
-    pub fn judge(&mut self, now: Time, usual: Option<u8>) {
+    /// `usual` is the [loss](Self::report) that half of the cluster does not exceed, if that is known.
+    pub fn judge(&mut self, now: Time, usual: Option<RouterLoss>) {
         self.loss = self.count();
-        let Some(usual) = usual.map(u32::from) else { return };
+        let Some((usual, latest)) = usual.map(|it| (u32::from(it.all), u32::from(it.latest))) else { return };
         let Loss { blamed, unqueued, crowded_out, too_slow, too_large, is_recent, .. } = self.loss;
         let bar = LOSSY + 4 * usual;
         // Losing every one is no chance, so it need only be ahead of the others, who may share the fault.
-        let lead = if usual < FEW { too_large.saturating_sub(usual) } else { 0 };
+        // All that they have lost counts under overload, after bursts, or if it is so much that no link could reach the bar.
+        let is_overloaded = self.rounds.back().is_some_and(|round| round.is_excused);
+        let is_in_doubt = is_overloaded || self.has_had_burst() || bar > WINDOW as u32;
+        let theirs = if is_in_doubt && !self.is_avoided() { usual } else { latest.max(usual.min(OLDER)) };
+        let lead = if theirs < FEW { too_large.saturating_sub(theirs) } else { 0 };
         let is_lossy = blamed >= bar || lead >= LOSSY;
         // Greater loss is acted on at once, and should not delay the link's return.
         if !is_lossy {
@@ -214,6 +225,17 @@ impl LinkCheck {
         (self.loss.all as usize * WINDOW / self.rounds.len().max(1)).try_into().unwrap_or(u8::MAX)
     }
 
+    /// What the other nodes are told. An echo that may yet come is among the latest losses, since too many only make them wait.
+    /// But a router that returns none must not hide what the node's other links lose.
+    pub fn report(&self) -> RouterLoss {
+        if self.is_avoided() {
+            return RouterLoss::MOST;
+        }
+        let rounds = || self.rounds.iter().rev().take(LATEST);
+        let missing = rounds().filter(|round| !round.large_is_back).count() as u8;
+        RouterLoss { all: self.loss(), latest: if rounds().any(Round::is_back) { missing } else { 0 } }
+    }
+
     pub fn is_avoided(&self) -> bool {
         self.bad_at.is_some()
     }
@@ -240,6 +262,15 @@ impl LinkCheck {
             .is_some_and(|(quickest, least)| quickest >= least + STANDING_QUEUE)
     }
 
+    /// Whether it has lost a run of large echoes, and not their small ones, that has since ended.
+    fn has_had_burst(&self) -> bool {
+        let mut run = 0;
+        self.rounds.iter().rev().skip_while(|round| !round.large_is_back).any(|round| {
+            run = if round.large_is_back { 0 } else { run + u32::from(round.small_is_back) };
+            run >= BURST
+        })
+    }
+
     fn median_round_trip(&self) -> Duration {
         let mut all: Vec<_> = self.rounds.iter().filter_map(|round| round.round_trip).collect();
         all.sort_unstable();
@@ -264,8 +295,12 @@ impl LinkCheck {
             }
         }
         // No overload loses every large packet, and not one small one. A queue that is limited in bytes does.
-        let is_too_large = |round: &&Round| round.small_is_back && !round.large_is_back && !round.is_full;
-        let too_large = newest_first().take_while(is_too_large).count() as u32;
+        // Without overload, a round that is lost whole says nothing either way.
+        let is_in_run = |round: &&Round| {
+            !round.large_is_back && !round.is_full && (round.small_is_back || !round.is_excused)
+        };
+        let too_large =
+            newest_first().take_while(is_in_run).filter(|round| round.small_is_back).count() as u32;
         Loss { blamed: loss.blamed.max(too_large), too_large, ..loss }
     }
 }
@@ -297,7 +332,21 @@ mod tests {
 
     impl Link {
         /// Returns whether it was ever avoided. `passes` is told whether an echo is large.
-        fn run(&mut self, rounds: usize, usual: u8, mut passes: impl FnMut(bool) -> bool) -> bool {
+        fn run(&mut self, rounds: usize, usual: u8, passes: impl FnMut(bool) -> bool) -> bool {
+            self.run_against(
+                rounds,
+                RouterLoss { all: usual, latest: usual / (WINDOW / LATEST) as u8 },
+                passes,
+            )
+        }
+
+        /// The same, where the others' loss need not be spread evenly.
+        fn run_against(
+            &mut self,
+            rounds: usize,
+            usual: RouterLoss,
+            mut passes: impl FnMut(bool) -> bool,
+        ) -> bool {
             (0..rounds).fold(false, |was_avoided, _| {
                 let load = self.meter.beat([1.0 + self.surplus; 4], self.check.loss() == 0);
                 let number = self.check.begin_round(self.now, self.is_overloaded, load);
@@ -341,13 +390,87 @@ mod tests {
         }
     }
 
-    /// The others say only how many they have lost, and not whether those were the last.
     #[test]
-    #[should_panic = "it is still in use"]
-    fn open_bug_a_link_that_loses_large_packets_is_avoided_in_time_though_the_others_lose_a_tenth() {
+    fn a_link_that_loses_large_packets_is_avoided_in_time_though_the_others_lose_a_tenth() {
         let mut link = Link::default();
         link.run(300, 26, |_| true);
         assert!(link.run(30, 26, |is_large| !is_large), "it is still in use");
+    }
+
+    /// Three links, each of which hears of the others' loss some rounds late.
+    struct Trio {
+        links: [Link; 3],
+        heard: VecDeque<[RouterLoss; 3]>,
+    }
+
+    impl Trio {
+        /// All have lost this `share` for 4 s.
+        fn after_losing(share: f64, seed: u64, late: usize) -> Self {
+            let mut trio =
+                Self { links: Default::default(), heard: vec![[RouterLoss::MOST; 3]; late].into() };
+            let mut passes = losing(share, seed);
+            for _ in 0..300 {
+                trio.heard.iter_mut().for_each(|heard| *heard = [RouterLoss::MOST; 3]);
+                trio.round(|_, is_large| passes(is_large));
+            }
+            assert!((0..100).all(|_| trio.round(|_, is_large| passes(is_large)) == [false; 3]));
+            trio
+        }
+
+        /// Returns which are avoided. `passes` is also told the link.
+        fn round(&mut self, mut passes: impl FnMut(usize, bool) -> bool) -> [bool; 3] {
+            let heard = self.heard.pop_front().unwrap();
+            let avoided = [0, 1, 2].map(|me| {
+                let usual = heard[(me + 1) % 3].worst(heard[(me + 2) % 3]);
+                self.links[me].run_against(1, usual, |is_large| passes(me, is_large))
+            });
+            self.heard.push_back(self.links.each_ref().map(|link| link.check.report()));
+            avoided
+        }
+    }
+
+    #[test]
+    fn a_link_that_loses_large_packets_on_top_of_a_tenth_that_all_lose_is_avoided_in_time_and_stays_so() {
+        for seed in 0..20 {
+            let (mut trio, mut passes) = (Trio::after_losing(0.1, seed, 2), losing(0.1, seed + 100));
+            let mut round = || trio.round(|link, is_large| passes(is_large) && !(is_large && link == 0));
+            assert!((0..30).any(|_| round()[0]), "it is still in use");
+            assert!((0..500).all(|_| round() == [true, false, false]), "{seed}");
+        }
+    }
+
+    /// The router loses `large` of the large packets, on top of a `share` of all.
+    #[test]
+    fn a_router_that_loses_most_large_packets_after_many_takes_no_link_out() {
+        for (share, large) in [(0.1, 1.0), (0.2, 1.0), (0.4, 1.0), (0.1, 0.5), (0.1, 0.8), (0.2, 0.9)] {
+            for seed in 0..10 {
+                let mut trio = Trio::after_losing(share, seed, 10);
+                let (mut passes, mut fits) = (losing(share, seed + 100), losing(large, seed + 200));
+                let mut round = || trio.round(|_, is_large| passes(is_large) && (!is_large || fits(true)));
+                assert!((0..500).all(|_| round() == [false; 3]), "{share}, {large}, {seed}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_run_of_lost_large_packets_must_be_long_while_all_lose_some_and_longer_after_bursts_or_overload() {
+        for (is_overloaded, burst, rounds) in [(false, 0, 19), (true, 0, 100), (false, 5, 100)] {
+            let (mut link, usual) =
+                (Link { is_overloaded, ..Link::default() }, RouterLoss { all: 26, latest: 0 });
+            link.run_against(300, usual, |_| true);
+            link.run_against(burst, usual, |is_large| !is_large);
+            link.run_against(100, usual, |_| true);
+            assert!(!link.run_against(rounds, usual, |is_large| !is_large));
+        }
+    }
+
+    /// Links that are all at their limit lose as much, and the busiest of them may then pass only small packets.
+    #[test]
+    #[should_panic = "it is still in use"]
+    fn open_bug_a_link_that_loses_large_packets_is_avoided_though_the_others_lose_a_quarter() {
+        let mut link = Link::default();
+        link.run(300, 64, |_| true);
+        assert!(link.run(1000, 64, |is_large| !is_large), "it is still in use");
     }
 
     /// Each hears of the others' loss 100 ms late.
@@ -355,18 +478,23 @@ mod tests {
     fn a_router_that_loses_all_large_packets_after_a_few_takes_no_link_out() {
         for (seed, share) in (0..60).zip([0.0, 0.02, 0.04].into_iter().cycle()) {
             let mut links: [Link; 3] = Default::default();
-            let (mut passes, mut heard) = (losing(share, seed), VecDeque::from([[0; 3]; 10]));
+            let (mut passes, mut heard) =
+                (losing(share, seed), VecDeque::from([[RouterLoss::default(); 3]; 10]));
             for round in 0..900 {
                 let losses = heard.pop_front().unwrap();
                 for (me, link) in links.iter_mut().enumerate() {
-                    let usual =
-                        if round < 300 { u8::MAX } else { losses[(me + 1) % 3].max(losses[(me + 2) % 3]) };
+                    let usual = if round < 300 {
+                        RouterLoss::MOST
+                    } else {
+                        losses[(me + 1) % 3].worst(losses[(me + 2) % 3])
+                    };
                     assert!(
-                        !link.run(1, usual, |is_large| passes(is_large) && !(is_large && round >= 400)),
+                        !link.run_against(1, usual, |is_large| passes(is_large)
+                            && !(is_large && round >= 400)),
                         "{seed}"
                     );
                 }
-                heard.push_back(links.each_ref().map(|link| link.check.loss()));
+                heard.push_back(links.each_ref().map(|link| link.check.report()));
             }
         }
     }
@@ -392,14 +520,22 @@ mod tests {
     }
 
     #[test]
+    fn a_router_that_returns_nothing_adds_nothing_to_the_latest_loss() {
+        let mut link = Link::default();
+        link.run(300, 0, |_| true);
+        link.run(LATEST, 0, |_| false);
+        assert_eq!(link.check.report(), RouterLoss::default());
+    }
+
+    #[test]
     fn a_fault_that_all_share_takes_no_link_out() {
         for share in [0.005, 0.01, 0.02, 0.04, 0.1, 0.5] {
             let mut links: [Link; 3] = Default::default();
             let mut losses = [0, 1, 2].map(|seed| losing(share, seed));
             for _ in 0..20_000 {
                 for me in 0..3 {
-                    let usual = links[(me + 1) % 3].check.loss().max(links[(me + 2) % 3].check.loss());
-                    assert!(!links[me].run(1, usual, &mut losses[me]), "{share}");
+                    let usual = links[(me + 1) % 3].check.report().worst(links[(me + 2) % 3].check.report());
+                    assert!(!links[me].run_against(1, usual, &mut losses[me]), "{share}");
                 }
             }
         }
@@ -604,7 +740,7 @@ mod tests {
         assert!(!Link::default().run(60_000, 0, |_| echoes.next().unwrap() % 2000 >= 20));
     }
 
-    /// A burst that overflows a sound link's buffer now and then loses as much.
+    /// These are also the inputs of a sound link whose policer is overflowed for 2 ms in each second, which anyone can do.
     #[test]
     #[should_panic = "it stays in use"]
     fn open_bug_a_link_that_loses_one_in_five_hundred_is_avoided() {

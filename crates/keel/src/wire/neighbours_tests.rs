@@ -3,7 +3,7 @@
 use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use keel_cluster::{Beacon, Registration, Routers};
+use keel_cluster::{Beacon, Registration, RouterLoss, Routers};
 use keel_packet::arp::{Arp, Operation};
 use keel_packet::bfd::{Control, Echo, Permit, Session, State};
 use keel_packet::{Mac, ethernet, vxlan};
@@ -221,7 +221,13 @@ fn the_only_router_to_some_subscribers_is_missed_unless_every_node_misses_it() {
         });
         for _ in 0..200 {
             rig.run(10);
-            rig.node.check_links(rig.now, 1450, Some(usual), false, Load::Normal);
+            rig.node.check_links(
+                rig.now,
+                1450,
+                Some(RouterLoss { all: usual, latest: 0 }),
+                false,
+                Load::Normal,
+            );
         }
         assert_eq!(rig.node.routers(rig.now), expected, "{first_routes}, {usual}");
     }
