@@ -1,9 +1,11 @@
 //! Rounds on a clock that only work moves, with input that the simulator's hosts would not send.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use keel_cluster::Registration;
 use keel_state::testing::{Network, Refused, first_entry, member, next_entry};
 use keel_state::*;
 use keel_worker::{Datagram, Io, Progress, Read, Worker};
@@ -68,6 +70,8 @@ struct Queues {
     /// When it showed progress, and when it flushed its messages.
     shown: Vec<Time>,
     flushed: Vec<Time>,
+    /// When it probed each worker of each peer.
+    probed: BTreeMap<(NodeId, usize), Vec<Time>>,
 }
 
 impl Queues {
@@ -143,7 +147,9 @@ impl Io for Queues {
 
     fn flush_wire(&mut self) {}
 
-    fn send_probe(&mut self, _: Member, _: usize, _: &[u8], _: bool) {}
+    fn send_probe(&mut self, to: Member, worker: usize, _: &[u8], _: bool) {
+        self.probed.entry((to.node, worker)).or_default().push(self.clock.get());
+    }
 
     fn datagrams_sent(&self, _: Member, _: usize) -> u64 {
         0
@@ -210,6 +216,28 @@ fn a_worker_does_not_wait_for_more_input_while_junk_fills_its_reads() {
         queues.is_flooded_with_junk = is_flooded;
         run_round(&mut worker, &mut queues);
         assert_eq!(worker.gathering_time().is_zero(), is_flooded);
+    }
+}
+
+/// The far end would take a silence of a hold for a queue, and drop the next hand-offs. One probe may be lost, too.
+#[test]
+fn an_idle_path_that_waits_for_its_turns_is_never_silent_for_a_hold() {
+    for (hold, longest) in [(200 * MS, 100 * MS), (50 * MS, 40 * MS)] {
+        let mut queues = Queues::default();
+        let (function, store) = (|| Slow(queues.clock.clone()), || Store::new(100, HashKey([1, 2]), ()));
+        let mut network = Network::new(1, Settings { hold, ..Settings::new(6) }, function, store);
+        let mut worker = Worker::new(network.engines.remove(0), 20 * MS, queues.now());
+        for peer in 1..=240 {
+            let peer = Registration::new(member(peer), "peer", "192.0.2.1:1".parse().unwrap(), 6);
+            worker.obey(queues.now(), keel_worker::Command::Meet(peer));
+        }
+        for _ in 0..50 {
+            queues.clock.set(queues.now() + 20 * MS);
+            run_round(&mut worker, &mut queues);
+        }
+        assert_eq!(queues.probed.len(), 1440);
+        let gaps = queues.probed.values().flat_map(|at| at.windows(2).map(|pair| pair[1].since(pair[0])));
+        assert_eq!(gaps.max(), Some(longest));
     }
 }
 

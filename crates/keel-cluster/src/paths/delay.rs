@@ -36,7 +36,8 @@ impl ClockOffset {
         Time::from_nanos((i128::from(stamp) + self.nanos).clamp(0, u64::MAX.into()) as u64)
     }
 
-    fn delay(self, transit: i64) -> Duration {
+    /// How long a probe with this [transit](super::Received::transit) was on its way.
+    pub fn delay(self, transit: i64) -> Duration {
         Duration::from_nanos((i128::from(transit) - self.nanos).clamp(0, u64::MAX.into()) as u64)
     }
 }

@@ -39,6 +39,8 @@ pub(super) struct InFlight {
     silent_for: Duration,
     /// Whether the heartbeats have stopped with the datagrams. One queue may hold both, and then no count comes in time.
     is_blind: bool,
+    /// The newest [transit](super::Received::transit) from before that.
+    transit: Option<i64>,
 }
 
 impl InFlight {
@@ -49,6 +51,18 @@ impl InFlight {
         }
         if self.counts.len() < MOST_COUNTS && self.counts.back().is_none_or(|&(_, last)| last < count) {
             self.counts.push_back((now, count));
+        }
+    }
+
+    /// Takes in a probe's `transit`, and the `delay` that this makes by the peer's clock as heartbeats last showed it.
+    ///
+    /// A probe that is in time shows that no queue is left, though heartbeats may be lost for good. The clocks may have moved
+    /// apart since the last one, so it must also be about as quick as those before the silence.
+    pub fn note_probe(&mut self, transit: i64, delay: Duration, hold: Duration) {
+        let slack = hold / 4;
+        let is_as_quick = |before: i64| i128::from(transit) - i128::from(before) <= slack.as_nanos() as i128;
+        if !self.is_blind || delay <= slack && self.transit.is_some_and(is_as_quick) {
+            (self.is_blind, self.transit) = (false, Some(transit));
         }
     }
 
