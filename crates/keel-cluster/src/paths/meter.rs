@@ -26,6 +26,9 @@ const HYSTERESIS: f64 = 0.6;
 const MISSES: u32 = 4;
 /// The same for full-size probes alone. There are half as many of those, so a run of losses is more often chance.
 const MISSED_PROBES: u32 = 5;
+/// Around a stall of either end, one report finds several of those lost. It counts for no more than this, since a frozen
+/// machine's network card may have lost them.
+const MISSED_PROBES_IN_REPORT: u64 = 2;
 /// A path that is down already needs more, since at 30% loss it would pass for dead every few seconds: a run of misses that
 /// its recent loss makes as unlikely as this, but no longer than [`MISSES_IF_DOWN`].
 const CHANCE_OF_MISSES: f64 = 2e-5;
@@ -148,11 +151,14 @@ struct Misses {
 
 impl Misses {
     /// A stalled sender sends nothing more, and a slow receiver has not read far enough, so neither causes a miss.
-    fn update(&mut self, now: Time, read_up_to: Time, sent: u64, seen: u64) {
+    /// Those up to `passed` cannot be waiting to be read, since something that was sent after them has been.
+    fn update(&mut self, now: Time, read_up_to: Time, sent: u64, passed: u64, seen: u64) {
         if std::mem::replace(&mut self.seen, seen) < seen || sent <= seen {
             self.in_a_row = 0;
         } else if sent > self.sent && read_up_to >= self.last_at {
-            (self.sent, self.in_a_row, self.last_at) = (sent, self.in_a_row.saturating_add(1), now);
+            let missed = passed.saturating_sub(self.sent.max(seen)).clamp(1, MISSED_PROBES_IN_REPORT);
+            (self.sent, self.in_a_row, self.last_at) =
+                (sent, self.in_a_row.saturating_add(missed as u32), now);
         }
     }
 }
@@ -258,8 +264,9 @@ impl Meter {
         if lost > self.lost || !was_working {
             (self.lost, self.lost_at_probe) = (lost, received.probe);
         }
-        self.datagrams.update(now, read_up_to, self.sent.datagrams, received.expected);
-        self.probes.update(now, read_up_to, self.sent.probes.max(received.probes_sent), received.probe);
+        self.datagrams.update(now, read_up_to, self.sent.datagrams, received.expected, received.expected);
+        let probes_sent = self.sent.probes.max(received.probes_sent);
+        self.probes.update(now, read_up_to, probes_sent, received.probes_sent, received.probe);
         if self.has_missed_too_many() {
             self.is_dead = true;
             self.degrade(now, Grade::Dead);

@@ -7,10 +7,14 @@ const OUTBOUND: PathFault = PathFault { from: Some(0), ..DEAD };
 impl World {
     /// Stalls a worker of node 0 for 45 ms in every 70, and returns how long that node keeps a shard, up to 10 s.
     fn kept_while_lagging(&mut self) -> Nanos {
+        self.kept_while_stalling(45, 70)
+    }
+
+    fn kept_while_stalling(&mut self, for_ms: Nanos, every_ms: Nanos) -> Nanos {
         let began = self.now;
         while self.entries_of(0).next().is_some() && self.now < began + 10 * SECOND {
-            if ((self.now - began) / MILLISECOND).is_multiple_of(70) {
-                self.pause_for(0, Situation::PauseOfOneWorker, 45 * MILLISECOND);
+            if ((self.now - began) / MILLISECOND).is_multiple_of(every_ms) {
+                self.pause_for(0, Situation::PauseOfOneWorker, for_ms * MILLISECOND);
             }
             self.run_for(MILLISECOND).unwrap();
         }
@@ -59,11 +63,21 @@ fn a_node_whose_paths_lose_much_is_given_up_although_it_lags() {
     assert!(times.iter().all(|&it| it * MILLISECOND <= LOSS_WORKED_ROUND_WITHIN), "it is kept: {times:?}");
 }
 
-/// Its one worker runs for a third of the time, and so takes longer to send or miss the probes that show the fault.
+#[test]
+fn a_node_whose_mtu_is_too_small_is_given_up_in_time_although_it_lags() {
+    expect_in_time(&takeovers_while_lagging(PathFault { above: 1400, ..OUTBOUND }));
+}
+
+/// A worker that does not run sends no probes, and so none are missed.
 #[test]
 #[should_panic = "it took"]
-fn open_bug_a_node_whose_mtu_is_too_small_is_given_up_in_time_although_it_lags() {
-    expect_in_time(&takeovers_while_lagging(PathFault { above: 1400, ..OUTBOUND }));
+fn open_bug_a_node_whose_mtu_is_too_small_is_given_up_in_time_although_it_hardly_runs() {
+    let time = |seed: u64| {
+        let mut world = cluster(seed, 4, 25);
+        world.network.path_faults.push(PathFault { above: 1400, ..OUTBOUND });
+        world.kept_while_stalling(125, 150)
+    };
+    expect_in_time(&(0..6).into_par_iter().map(time).collect::<Vec<_>>());
 }
 
 /// Some of these nodes' sockets overflow in each stall. Whoever lags is a suspect, a relay or a witness for seconds.
