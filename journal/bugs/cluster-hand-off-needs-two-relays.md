@@ -34,3 +34,9 @@ A chain may now have twelve relays, which takes all fifteen hops that a packet's
 A packet that goes round in a circle now makes fifteen hops, and ever longer chains to a dead node may be offered for twelve heartbeats. The longest heartbeat grew by 42 bytes, so it reports on 30 paths at a time and not 32. That [has changed since](cluster-many-workers-find-dead-paths-late.md).
 
 An independent check found the test of the circle as strict as before: it still counts the hops exactly, and one drop.
+
+## A thirteenth relay
+It was tried, with the hop that is kept for a node which no longer owns the shard. The line of fifteen then passed, and one of sixteen failed in the same way. So it only moves the limit, and packets on the longest chain would be dropped whenever their shard moves. It was taken out.
+
+This is not impossible to mend. To join any line of 48 takes a wider count before every handed-off packet, and another form of the chains in a heartbeat, which is full. A packet that goes round in a circle would then make 49 hops,
+and chains to a dead node could be offered for 46 heartbeats, which is longer than a takeover may take. That would cost every cluster something, for one that has lost 91 links of 105, and was not tried.

@@ -32,3 +32,22 @@ And a report in which nothing came has missed two probes, so on a lossy path it 
 
 **What is left.** Any design has such a limit. A path that is dead, and one that loses a share *p* and has just lost all *n* datagrams of the last 300 ms, have the same history, and the second has the chance *pⁿ*. More probes would move the limit beyond
 30%, at a cost on every healthy cluster. It has an expected failure at 50%, and `keel status` warns of any loss over 1%.
+
+## What was tried for 50%
+These are the times in the expected failure's twelve seeds, in milliseconds.
+
+| | Least | Most |
+|---|---|---|
+| As it is | 496 | 647 |
+| Four times the pings | 266 | 361 |
+| The same, and five small probes at each turn | 154 | 196 |
+| The suspect is held to a quarter of the witness's answers, with no allowance for a detour | 286 | 401 |
+| The same, and three small probes at each turn | 182 | 245 |
+
+So a design can meet 300 ms at 50%, but only by changing both the probes and the ping test. None was kept:
+
+- Four times the pings are 3,200 full-size datagrams a second to each of up to five peers, in each test. A network that loses half is most likely congested, and they would add to that.
+- The stricter test made no failover in 36 runs of 40 s at 50 to 85% loss. But by Lundberg's inequality, even loss of a half would fail it up to twice in a million tests, which is twenty times the bound that is kept now.
+- Probes that go back to back were counted as independent misses. They are so in the simulator, and not at a full queue. And every healthy cluster would send them.
+
+Each only moves the limit. With the present rates and chances, 50% cannot be met: sixteen lost probes take over 200 ms, and a detour that brings one answer in sixteen takes 250 pings, or 310 ms, to tell from a dead one.

@@ -53,3 +53,22 @@ A node whose paths stay dead for 30 ms after they were found so, and are mended 
 ## Independent check
 
 By reading only, and nothing was found. A test that goes on while it fails cannot grow for long: a sure failure ends in a rejection, and a peer that is spared is not pinged.
+
+## Probes that are found lost together
+A path was dead for large datagrams once five *reports* had each missed a probe. Around a stall, one report finds several lost: the sender's come in quick succession, or the receiver reads them all at once. They counted as one.
+They now count as two, if a small probe that was sent after them has come. So a verdict still takes five lost probes, and three reports. They count as no more, since a frozen machine's network card may have lost any number.
+
+These are the times until the node had no shard, in milliseconds, over 300 seeds. A worker stalls for 45 ms in every 70.
+
+| Large datagrams are lost | Before | Over 300 | After | Over 300 |
+|---|---|---|---|---|
+| From the node | 166 to 427 | 99 | 166 to 305 | 3 |
+| To the node | 146 to 441 | 123 | 146 to 367 | 6 |
+
+`a_node_whose_mtu_is_too_small_is_given_up_in_time_although_it_lags` was the expected failure, and passes unchanged. `large_probes_that_are_found_lost_together_count_as_several`, in `keel-cluster`, was seen to fail without the fix.
+With 2, 10 and 30% loss on every path and such a worker, twelve runs of 30 s each had no failover. Nor had twelve of 40 s each with 50, 70 and 85% and no stall. Fresh seeds held: 400 from 910000 with `--bad-path`, and 48 from 930000 with `--nodes 12` as well.
+
+**Cost.** One probe that a frozen machine or a full socket has lost may count against a path, beyond the one that did. That alone gives up no node.
+
+**That moves the limit and does not remove it.** An extra probe from a worker that wakes late was tried too, changed next to nothing (2 and 7 over 300 ms), and was taken out. With stalls of 125 ms in every 150 it takes up to 607 ms, which is the expected failure now.
+Some limit must stay: a worker that has not run since its MTU fell has sent just what one with a sound port has, and the second must be kept until it counts as hung.

@@ -35,8 +35,32 @@ These are the longest gaps in the expected failure's eight seeds, in millisecond
 | The log is sent again after one round trip, not two | 245 | 315 |
 | After a quarter of one | 250 | 335 |
 
-None is enough by itself, and they were not tried together. A lower ceiling costs false failovers on machines that stall, and a shorter wait sends the log twice on every long path.
+None is enough by itself. They were then [tried together](#both-together).
 
-**So it is not mended, and it has not been shown that no design could.** `keel status` now warns of such a round trip before any failure, and [the promise](../../docs/guarantees.md#7-takeover) names it.
+**It is not mended.** `keel status` now warns of such a round trip before any failure, and [the promise](../../docs/guarantees.md#7-takeover) names it.
 Each heartbeat gives the least transit of the receiver's probes. The two transits add up to the round trip whatever the clocks say, and leave out the wait for a worker, so overload raises no warning. That costs up to 11 bytes in a heartbeat.
 The tests are `a_round_trip_that_is_too_long_for_the_timeout_is_warned_of` in `keel`, and `the_round_trip_is_measured_whatever_the_clocks_say` in `keel-sim`.
+
+### Both together
+Each cell has the longest gap of 48 seeds, in milliseconds, and how many of them were over 300.
+
+| The log is sent again after | No kill | Ceiling of 150 ms | 100 ms | 60 ms |
+|---|---|---|---|---|
+| Two round trips, as it is | 390, 1 | 580, 24 | 425, 15 | 395, 6 |
+| One and a quarter | 290, 0 | 415, 19 | 450, 8 | 325, 3 |
+| One | 180, 0 | 355, 17 | 360, 5 | 260, 0 |
+| A half | 130, 0 | 340, 8 | 370, 1 | 240, 0 |
+| A quarter | 105, 0 | 335, 5 | 290, 0 | 235, 0 |
+
+So together they do meet 300 ms: with one round trip and a ceiling of 60 ms, or a quarter and 100. These are the false failovers.
+
+| | 150 ms | 100 ms | 60 ms |
+|---|---|---|---|
+| `--detection --noisy --nodes 6 --seconds 600`, five seeds | 27 | 29 | 27 |
+| The same with `--nodes 48 --seconds 70`, one seed | 3 | 4 | 2 |
+| This network, with no stall and no kill, in 16 runs of 60 s | 0 | 0 | 1 |
+
+The first two show no cost, but their counts are small. With a ceiling of 60 ms no longer stall can be ridden out, and this network's loss alone made a failover.
+
+**It was taken out**, above all for the shorter wait. With one round trip, three tests of `long_paths` in `keel-state` failed. Two found copies slower than their bounds. In the third, copies that share a thin link *never ended*, where now they only make packets stale.
+That would trade a shard's second copy for time, on a network that `keel status` warns of.

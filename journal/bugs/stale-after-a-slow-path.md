@@ -26,4 +26,27 @@ nor from 0.1 s after the longest. A wrong offset makes probes seem late, which f
 Two ways to drop fresh packets were found by reading, and not tried. If a peer's heartbeats are lost and no relay leads from it, one pause of a hold has its hand-offs dropped until its heartbeats are back.
 And where both a round of heartbeats and a round of probes take longer than the hold, an idle path counts as silent until the next heartbeat. With the default hold that takes about a thousand paths for one worker.
 
-Both have since been shown, and are in [known-defects.md](../../docs/known-defects.md). No fix was tried. In each the counts and the heartbeats are just those of a queue that holds up both, so a fix would have to trust the probes' stamps.
+Both have since been shown. In each the counts and the heartbeats are just those of a queue that holds up both, so a fix would have to trust the probes' stamps.
+
+## The two ways to drop fresh packets
+**A peer whose heartbeats are lost.** A probe that is in time now ends the drops, as a heartbeat does (`InFlight::note_probe`). Its stamp is trusted only if two measures agree, each to within a quarter of the hold: it is in time by the offset
+that heartbeats last showed, and it is as quick as the last probe before the silence. The first alone would be fooled if this node's clock had lost time since, and the second alone by a path that was slow already. What came before that probe stays overdue.
+
+**An idle path.** The cause was a round of probes that outlasted the hold. A worker now sends as many small probes as it takes to go round in half of one, or in two turns. The receiver's rule is as it was.
+
+Both expected failures were replaced, since each gave the receiver just what a queue would, and so could pass only if stale packets left again.
+
+| The old test | What was wrong with it | The new one |
+|---|---|---|
+| `..._after_a_pause_of_a_peer_whose_heartbeats_are_lost` | Its datagrams had no stamps, which a worker's probes have | `hand_offs_are_taken_again_after_a_pause_of_a_peer_whose_heartbeats_are_lost` has the same history with stamps, and wants the drops to end at once |
+| `..._an_idle_path_that_waits_for_its_turns_does_not_count_as_silent` | It took a round of 300 ms as given | `an_idle_path_that_waits_for_its_turns_is_never_silent_for_a_hold`, in `keel-worker`, runs a worker with the same 1,440 paths, and pins the longest silence at 100 ms |
+
+Both new tests were seen to fail without their fixes, the second with 300 ms. Two more hold the drops to going on behind a queue, one for each measure.
+
+**Cost.** None up to 480 paths a worker with the default hold, and 192 with the shortest. With 1,440 and the default it sends 288 small probes in 20 ms, and not 96. No format changes.
+
+## What is left
+A peer whose heartbeats are lost pauses for 300 ms with its clock stopped. Or it runs on, and a queue begins to hold all its datagrams for 300 ms. Either way the receiver sees 300 ms of silence, and then the next sequence numbers, with stamps that are 300 ms
+older than before. The first must be forwarded and the second dropped. Only a round trip tells them apart, and the heartbeats that make it are lost. Probes could carry an echo too, which would change their format and was not tried.
+
+So the fix stays, with that expected failure. The old bug was worse: a single fault, a queue, made packets leave seconds late. What is left needs heartbeats that are lost with no relay, a pause, and a clock that stops or has drifted, and it sends nothing wrong.
