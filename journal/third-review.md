@@ -65,6 +65,7 @@ and a SYN that passed would end those connections too, since the new flow needs 
 ### Changed tests
 
 - **The fuzz target `tcp`: the old judge was wrong.** It refused the challenge of a waiting SYN, which RFC 5961 needs. The new one still refuses all data and FINs that are far from the window, and no longer learns the numbers of what it excuses.
-  But it took even the first SYN for one that waits, and so would have missed a stray RST that passed between the handshake and the first data. Now it does not, and the kept inputs still pass. A repeated first SYN, or a simultaneous open, still excuses such an RST.
+  But it took even the first SYN for one that waits, and so would have missed a stray RST that passed between the handshake and the first data. Now it does not, and the kept inputs still pass. A repeated first SYN, or a simultaneous open, still excused such an RST.
+  That has since been closed too: no SYN waits once the only connection has opened. With a tracker that was made to keep the SYN, the judge fails on a new seed, and did not before.
 - **The fuzz target `frames`: the old judge was wrong, and the new one is as strict.** A flow that is new after a takeover must still replace one that was due, and must have the ends, deadline and count of a record that was there before.
 - **`a_heartbeat_with_every_list_full_fits_one_datagram`: stricter.** It has the same limit, and tries every turn of both kinds of heartbeat. As before, it has no proposal in it.

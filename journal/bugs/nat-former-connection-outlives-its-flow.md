@@ -32,3 +32,4 @@ With transactions measured, the largest in 1,659 histories could have taken 792 
 
 **By reading only.** `--rejudge` judges all of a flow's connections by the side that opened the latest. That gives two ends nothing that the rules deny them, since they may have that one.
 A SYN that needs another external end is dropped and yet discards the former connections, which `frames` would report as a dropped packet that changed the state.
+Both were later shown to be wrong verdicts: [the first](nat-rejudge-goes-by-the-latest-opener.md), and [the second](nat-late-syn-after-change-of-bypass.md).

@@ -28,9 +28,16 @@ If the other was late copies, that must pass (`tcp_late::a_quiet_connection_outl
 To pass it gives the outside what it would have had if the ports had not been used again, and to refuse it loses a live connection.
 That is `tcp_former::open_bug_the_window_of_a_connection_that_had_not_ended_stays_open_after_its_ports_are_used_again`.
 
+That argument was checked again, and holds for any rule that goes by the packets which pass. The two tests differ only in nine bytes of data each way, which late copies carry as well as true segments. Two ways round it were weighed, and neither was built.
+- *The first sequence numbers*, which a clock drives, would say which connection began later. But not every host has such a clock, and the record no longer has the older one's first number. A wrong guess here loses a live connection that there was room to keep.
+- *Keel could ask the subscriber*, with a keepalive of its own making, and get an RST if the connection is gone. Keel makes no segments in an end's name. And a subscriber that is out of reach, or drops what it has no connection for, leaves the two histories alike.
+
+**Why the fix that caused this stays.** Before former connections were kept, late copies of one handshake hung a live connection, which was seen with Linux's own TCP. What it costs is a window that was open a moment before, to the same far end, and that closes no later than it
+would have if the ports had not been used again. The subscriber refuses what comes through it.
+
 ## Independent check
 **Held.** A subscriber that only acknowledges data, keepalives or probes of its window keeps its connection, half-closed or not, and through takeovers (`tcp_former::a_connection_that_has_replaced_another_lasts_while_the_subscriber_only_answers`).
 By reading, so does a handshake: there are only two timeouts, and each change between them is let through.
 
 **A cost that was not listed.** If the subscriber says nothing for a whole timeout, the server's segments no longer save the connection, as they would any other. The outside sends just that to keep a dead one, which is what the fix refuses.
-That is `open_bug_a_connection_that_has_replaced_another_outlasts_a_subscriber_that_is_slow_to_answer`.
+That has [since been mended](nat-latest-connection-expires-early.md) for the latest connection.

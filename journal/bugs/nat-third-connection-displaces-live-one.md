@@ -39,7 +39,7 @@ last four are late. And so on, for each of the six. The packets are the same, an
 (`tcp_late::open_bug_five_whole_late_handshakes_displace_a_quiet_connection`). To refuse the sixth instead stalls it for two minutes in the history in which it is true, which needs no late copy at all, and is much the likelier.
 
 Likewise a live connection whose third segment has not yet passed can lose its place to three late handshakes, if all four places are taken.
-That is `tcp_former::open_bug_three_late_handshakes_displace_one_that_waits_for_its_third_segment`. To spare it, a connection that had opened would have to go, and the same packets fit a history in which that one is live.
+That has [since been mended](nat-late-handshakes-displace-a-waiting-one.md) where the numbers show it to be the latest. Otherwise, to spare it, a connection that had opened would have to go, and the same packets fit a history in which that one is live.
 
 ## Independent check of the four places
 `tcp_former::whatever_befalls_a_flow_its_former_connections_are_few_and_go_with_it` sends random segments of six connections amid kills, failovers, waits, changes of `nat.bypass` and a full table, with each kind of mapping and with the log.

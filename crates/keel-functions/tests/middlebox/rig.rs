@@ -140,6 +140,16 @@ impl Rig {
         }
     }
 
+    /// Ends what the owner's policy forbids, as `keel apply --rejudge` would, and returns the number that it would show.
+    pub fn rejudge(&mut self) -> usize {
+        let (plan, mut ended) = (self.pair.owner().function().plan().clone(), 0);
+        for flow in self.records().iter().filter(|it| it.is_flow() && (it.has_former() || plan.forbids(it))) {
+            self.pair
+                .transact(ShardId(0), |it, state| ended += usize::from(it.end_forbidden(state, &plan, flow)));
+        }
+        ended
+    }
+
     pub fn wait(&mut self, seconds: f64) {
         self.pair.advance(Duration::from_secs_f64(seconds));
     }

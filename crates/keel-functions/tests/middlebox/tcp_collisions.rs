@@ -154,7 +154,9 @@ fn run(seed: u64) -> usize {
                 let rules = if policy.contains("rules") { "" } else { ACCEPT };
                 let plan = it.rig.apply(&format!("{base}{rules}\n{policy}"));
                 if it.random.random() {
-                    it.rig.end_flows(|flow| plan.forbids(flow));
+                    it.rig.rejudge();
+                    let is_live = |flow: &&Flow| flow.is_flow() && flow.has_former();
+                    assert!(!it.rig.records().iter().filter(is_live).any(|flow| plan.forbids(flow)));
                 }
             }
             11 if mapping > 0 => _ = it.rig.release(),

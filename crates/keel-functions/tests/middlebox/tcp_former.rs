@@ -236,13 +236,60 @@ fn a_former_connection_that_has_lost_its_flow_just_expires() {
     assert_eq!(tcp.rig.records(), []);
 }
 
-/// Packet for packet, either of the two that had opened may as well be the live one.
+/// The late ones have earlier numbers, as those of a subscriber with a clock do.
 #[test]
-#[should_panic = "the live one is lost"]
-fn open_bug_three_late_handshakes_displace_one_that_waits_for_its_third_segment() {
+fn three_late_handshakes_do_not_displace_one_that_waits_for_its_third_segment() {
     let (mut tcp, live) = (replaced(), [600_000_001, 900_000_001]);
     assert_eq!([from_client(OTHER), Tcp::syn(live[0] - 1)].map(|it| tcp.client(it)), [PASS; 2]);
     assert_eq!(tcp.server(answer(live)), PASS);
+    shake_hands(&mut tcp, 3, false);
+    assert_eq!(tcp.client(from_client(live)), PASS, "the live one is lost");
+}
+
+/// A handshake passes, all but its third segment.
+fn begin(tcp: &mut Connection, numbers: [u32; 2]) {
+    assert_eq!([0; 2].map(|_| tcp.client(Tcp::syn(numbers[0] - 1))), [PASS; 2]);
+    assert_eq!(tcp.server(answer(numbers)), PASS);
+}
+
+#[test]
+fn the_handshake_that_the_subscriber_began_last_outlasts_any_number_of_late_ones_before_and_after_it() {
+    for (before, after) in [(0, 30), (1, 2), (2, 3), (30, 30)] {
+        let (mut tcp, live) = (replaced(), [800_000_001, 200_000_001]);
+        assert_eq!(tcp.client(from_client(OTHER)), PASS);
+        shake_hands(&mut tcp, before, false);
+        begin(&mut tcp, live);
+        for late in (1..=after).map(|n| [405_000_000, 1_500_000_000].map(|it| it + n * 10_000_000)) {
+            begin(&mut tcp, late);
+            tcp.rig.wait(1.0);
+        }
+        assert_eq!([FIRST, OTHER, live].map(|it| tcp.client(from_client(it))), [PASS; 3]);
+    }
+}
+
+/// Linux's clock ticks every 64 ns, and so goes half way round in 137 s.
+#[test]
+fn a_handshake_that_has_waited_for_minutes_does_not_pass_for_the_last_that_the_subscriber_began() {
+    for age_s in [1, 100, 140, 239] {
+        let live = [600_000_001u32, 900_000_001];
+        let mut tcp = replaced();
+        let stale = [live[0].wrapping_sub(age_s * 15_625_000), 77];
+        assert_eq!(tcp.client(from_client(OTHER)), PASS);
+        begin(&mut tcp, stale);
+        tcp.rig.wait(age_s.into());
+        begin(&mut tcp, live);
+        shake_hands(&mut tcp, 2, false);
+        assert_eq!(tcp.client(from_client(live)), PASS, "after {age_s} s");
+    }
+}
+
+/// Packet for packet, any of the six may be the live one, and there is room for five.
+#[test]
+#[should_panic = "the live one is lost"]
+fn open_bug_three_late_handshakes_with_later_numbers_displace_one_that_waits_for_its_third_segment() {
+    let (mut tcp, live) = (replaced(), [305_000_001, 900_000_001]);
+    assert_eq!(tcp.client(from_client(OTHER)), PASS);
+    begin(&mut tcp, live);
     shake_hands(&mut tcp, 3, false);
     assert_eq!(tcp.client(from_client(live)), PASS, "the live one is lost");
 }
@@ -356,10 +403,8 @@ fn a_connection_that_has_replaced_another_lasts_while_the_subscriber_only_answer
     }
 }
 
-/// Packet for packet, the connection may as well be gone, and the outside be trying to keep its port.
 #[test]
-#[should_panic = "the live one has expired"]
-fn open_bug_a_connection_that_has_replaced_another_outlasts_a_subscriber_that_is_slow_to_answer() {
+fn a_connection_that_has_replaced_another_outlasts_a_subscriber_that_is_slow_to_answer() {
     let mut tcp = replaced();
     assert_eq!(tcp.client(from_client(OTHER)), PASS);
     tcp.rig.wait(7200.0);
@@ -370,10 +415,154 @@ fn open_bug_a_connection_that_has_replaced_another_outlasts_a_subscriber_that_is
 
 /// The first connection is live, and the rest is late copies.
 #[test]
-#[should_panic = "the live one is lost"]
-fn open_bug_a_late_syn_that_is_dropped_after_a_change_of_bypass_leaves_a_former_connection_alone() {
+fn a_late_syn_that_is_dropped_after_a_change_of_bypass_leaves_a_former_connection_alone() {
     let mut tcp = reused_and_reset();
     tcp.rig.apply(&format!("{SMALL}path.mtu = 65535\nnat.bypass = [{{ destination = '192.0.2.0/24' }}]"));
     assert!(tcp.client(Tcp::syn(77)).is_err());
     assert_eq!(tcp.client(from_client(FIRST)), PASS, "the live one is lost");
+}
+
+fn bypass(tcp: &mut Connection, settings: &str) {
+    tcp.rig
+        .apply(&format!("{settings}\npath.mtu = 65535\nnat.bypass = [{{ destination = '192.0.2.0/24' }}]"));
+}
+
+#[test]
+fn no_number_of_different_syns_ends_a_connection_after_a_change_of_bypass_or_lets_a_stranger_in() {
+    // The server of the second uses SYN cookies, and its RST is lost.
+    let mut reset = Connection::established(SMALL);
+    assert_eq!(reset.server(Tcp::rst(FIRST[1])), PASS);
+    for mut tcp in [reused_and_reset(), reset] {
+        bypass(&mut tcp, SMALL);
+        for number in [77, 88_000_000, 99] {
+            assert!(tcp.client(Tcp::syn(number)).is_err());
+            for stranger in [Tcp::at(2_000_000_000).ack(7), Tcp::syn(2_000_000_000).ack(number + 1)] {
+                assert!(tcp.server(stranger).is_err());
+            }
+            tcp.rig.take_over();
+        }
+        assert_eq!((tcp.client(from_client(FIRST)), tcp.server(from_server(FIRST).data(1))), (PASS, PASS));
+    }
+}
+
+#[test]
+fn syns_from_outside_end_no_former_connection_after_a_change_of_bypass() {
+    let settings = "firewall.rules = [{ action = 'accept' }]";
+    let mut tcp = Connection::established(settings);
+    open_other(&mut tcp);
+    assert_eq!(tcp.client(Tcp::rst(OTHER[0])), PASS);
+    bypass(&mut tcp, settings);
+    assert_eq!([77; 3].map(|number| tcp.server(Tcp::syn(number)).is_ok()), [false; 3]);
+    assert_eq!(tcp.server(from_server(FIRST).data(1)), PASS);
+}
+
+#[test]
+fn a_syn_that_is_meant_is_bypassed_by_its_third_copy_however_many_connections_the_flow_had() {
+    let shared = "nat.mapping = 'endpoint-independent'\nnat.filtering = 'address-dependent'";
+    for (settings, count, is_reset) in
+        ["", shared].into_iter().flat_map(|it| [(it, 1, true), (it, 1, false), (it, 4, true), (it, 4, false)])
+    {
+        let mut tcp = Connection::established(settings);
+        shake_hands(&mut tcp, count, true);
+        assert!(!is_reset || tcp.client(Tcp::rst(OTHER[0] + count * 10_000_000)) == PASS);
+        bypass(&mut tcp, settings);
+        let sources = [77; 3].map(|number| tcp.rig.outbound(&Tcp::syn(number).between(CLIENT, SERVER)));
+        assert_eq!(sources[2], Ok(CLIENT));
+        assert_eq!(tcp.rig.records().iter().filter(|it| !it.is_resting()).count(), 1);
+    }
+}
+
+/// Packet for packet, the SYN may as well be meant: see `a_former_connection_does_not_keep_a_new_one_from_being_bypassed`.
+#[test]
+#[should_panic = "the live one is lost"]
+fn open_bug_two_late_copies_of_one_syn_after_a_change_of_bypass_leave_a_connection_alone() {
+    let mut tcp = reused_and_reset();
+    bypass(&mut tcp, SMALL);
+    _ = [77; 2].map(|number| tcp.client(Tcp::syn(number)));
+    assert_eq!(tcp.server(from_server(FIRST).data(1)), PASS, "the live one is lost");
+}
+
+/// Whether the server alone keeps the connection with these numbers for longer than a timeout.
+fn outlasts_silence(mut tcp: Connection, numbers: [u32; 2]) -> bool {
+    tcp.rig.wait(7200.0);
+    assert_eq!(tcp.server(from_server(numbers).data(1)), PASS);
+    tcp.rig.take_over();
+    tcp.rig.wait(300.0);
+    tcp.server(from_server(numbers).data(1)).is_ok()
+}
+
+#[test]
+fn the_outside_prolongs_the_latest_connection_only_while_the_subscriber_has_used_no_other_since() {
+    let (first, other) = (from_client(FIRST), from_client(OTHER));
+    for (sent, lasts) in [
+        (vec![other.clone(), first.clone(), other.clone()], true),
+        (vec![other.clone(), Tcp::rst(FIRST[0])], true),
+        (vec![other.clone(), first.clone()], false),
+        (vec![other, first, Tcp::rst(FIRST[0])], false),
+    ] {
+        for is_heard_at_once in [false, true] {
+            let mut tcp = replaced();
+            for segment in sent.clone() {
+                assert_eq!(tcp.client(segment), PASS);
+                assert!(!is_heard_at_once || tcp.server(from_server(OTHER)) == PASS);
+            }
+            assert_eq!(outlasts_silence(tcp, OTHER), lasts, "{sent:?}");
+        }
+    }
+}
+
+/// Packet for packet, the ports may truly have been used again: see `the_outside_cannot_prolong_a_replaced_connection_…`.
+#[test]
+#[should_panic = "the live one has expired"]
+fn open_bug_a_connection_that_late_copies_have_replaced_outlasts_a_subscriber_that_is_slow_to_answer() {
+    assert!(outlasts_silence(reused_and_reset(), FIRST), "the live one has expired");
+}
+
+/// The subscriber has opened the first connection, and the server the other, in either order. The subscriber has `last` used one.
+fn opened_from_both_sides(settings: &str, is_inbound_first: bool, last: [u32; 2]) -> Connection {
+    let mut tcp = Connection::new(&format!("{settings}\nfirewall.rules = [{{ action = 'accept' }}]"));
+    // This makes the mapping, if there is to be one.
+    tcp.rig.outbound(&Tcp::syn(7).between(CLIENT, crate::wire::with_port(SERVER, 1))).unwrap();
+    for is_inbound in [is_inbound_first, !is_inbound_first] {
+        if is_inbound {
+            assert_eq!([0; 2].map(|_| tcp.server(Tcp::syn(OTHER[1] - 1))), [PASS; 2]);
+            assert_eq!(tcp.client(Tcp::syn(OTHER[0] - 1).ack(OTHER[1])), PASS);
+            assert_eq!(tcp.server(from_server(OTHER)), PASS);
+        } else {
+            assert_eq!([0; 2].map(|_| tcp.client(Tcp::syn(FIRST[0] - 1))), [PASS; 2]);
+            assert_eq!((tcp.server(answer(FIRST)), tcp.client(from_client(FIRST))), (PASS, PASS));
+        }
+    }
+    assert_eq!(tcp.client(from_client(last)), PASS);
+    tcp.rig.take_over();
+    tcp
+}
+
+#[test]
+fn a_rejudge_judges_each_connection_of_a_flow_by_the_side_that_opened_it() {
+    let shared = "nat.mapping = 'endpoint-independent'\nnat.filtering = 'address-dependent'";
+    let histories = [("nat.enabled = false", false), ("nat.enabled = false", true), (shared, false)];
+    for ((settings, is_inbound_first), last) in
+        histories.into_iter().flat_map(|it| [(it, FIRST), (it, OTHER)])
+    {
+        for (rules, allowed) in [
+            ("{ action = 'drop', direction = 'in' }", [true, false]),
+            ("{ action = 'drop', direction = 'out' }, { action = 'accept' }", [false, true]),
+            ("{ action = 'drop' }", [false, false]),
+            ("", [true, settings == shared]),
+        ] {
+            let mut tcp = opened_from_both_sides(settings, is_inbound_first, last);
+            tcp.rig.apply(&format!("{settings}\npath.mtu = 65535\nfirewall.rules = [{rules}]"));
+            tcp.rig.rejudge();
+            assert_eq!(tcp.rig.rejudge(), 0);
+            tcp.rig.take_over();
+            let context = format!("{settings}, {is_inbound_first}, {last:?}, {rules}");
+            assert_eq!(
+                [FIRST, OTHER].map(|it| tcp.server(from_server(it).data(1)).is_ok()),
+                allowed,
+                "{context}"
+            );
+            assert_eq!([FIRST, OTHER].map(|it| tcp.client(from_client(it)).is_ok()), allowed, "{context}");
+        }
+    }
 }

@@ -64,11 +64,12 @@ pub fn run(input: &[u8]) {
             assert!(may_syn_wait && is_empty, "a segment far outside the window passed");
             continue;
         }
-        if header.syn {
+        let goes_on = !established || !header.syn && !is_empty;
+        if header.syn && !header.ack {
             // The first SYN opens the flow, and so waits for nothing.
-            may_syn_wait |= !header.ack && !before.is_empty();
-        } else if !is_empty && before.len() == 1 && middlebox::records(&pair).iter().all(is_established) {
-            // The only connection goes on, which shows the SYN to be false.
+            may_syn_wait |= !before.is_empty();
+        } else if goes_on && before.len() == 1 && middlebox::records(&pair).iter().all(is_established) {
+            // The only connection opens or goes on, which shows any other SYN to be a repeat, or false.
             may_syn_wait = false;
         }
         if side == Side::Inside {
@@ -105,7 +106,7 @@ fn packet(from: SocketAddrV4, to: SocketAddrV4, header: &TcpHeader, len: u16) ->
     packet
 }
 
-/// A whole connection, without and with window scaling. Each ends with a segment that must not pass.
+/// A whole connection, without and with window scaling, and a handshake whose SYN is repeated. Each ends with a segment that must not pass.
 pub fn seeds() -> Vec<Vec<u8>> {
     let step = |choice, sequence: u32| (choice, [sequence, 0, 0x4000_4000, 7].map(u32::to_le_bytes).concat());
     let connection = |scale| {
@@ -114,5 +115,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
             [step(ACK, 1 << 31), step(ACK | FROM_OUTSIDE, 1 << 31), step(FIN | ACK, 0), step(RST, 1 << 31)];
         script(opening.into_iter().chain(rest))
     };
-    vec![[vec![0], connection(0)].concat(), [vec![1], connection(SCALE)].concat()]
+    let repeated = [(SYN, 0), (SYN | ACK | FROM_OUTSIDE, 0), (SYN, u32::MAX), (ACK, 0), (RST, 1 << 31)];
+    let bare = |(choice, sequence): (u8, u32)| (choice, [sequence, 0, 0x4000].map(u32::to_le_bytes).concat());
+    let repeated = script(repeated.map(bare));
+    vec![
+        [vec![0], repeated].concat(),
+        [vec![0], connection(0)].concat(),
+        [vec![1], connection(SCALE)].concat(),
+    ]
 }

@@ -1,8 +1,9 @@
 //! A node's part in `keel flows`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use keel_functions::{AddressRange, Flow, Middlebox};
+use keel_functions::{AddressRange, Flow, Middlebox, Plan};
 use keel_state::{Engine, ShardId, Slot};
 use tokio::time::sleep;
 use zerocopy::IntoBytes;
@@ -19,13 +20,14 @@ const HOPELESS_AFTER: Duration = Duration::from_secs(1);
 
 impl Survey {
     /// With `kill`, it ends the flows and lists those that were live. The inner `None` means that this node does not own the shard,
-    /// or cannot be sure that it does.
+    /// or cannot be sure that it does. With a `judge` too, it ends only what that forbids of them.
     pub async fn flows(
         &self,
         shard: ShardId,
         from: Slot,
         is_chosen: impl Fn(&Flow) -> bool,
         kill: bool,
+        judge: Option<Arc<Plan>>,
     ) -> Option<Option<FlowPage>> {
         let copy_out = move |engine: &mut Engine<Middlebox>, now| {
             let now = engine.owned_time(now, shard)?;
@@ -44,9 +46,16 @@ impl Survey {
         let doomed = if kill { std::mem::take(&mut flows) } else { Vec::new() };
         let mut repeat = false;
         for chosen in doomed.chunks(CHANGES).map(<[Flow]>::to_vec) {
+            let judge = judge.clone();
             let end = move |engine: &mut Engine<Middlebox>, now| {
                 let end = |flow| {
-                    engine.transact(now, shard, |function, state| function.end(state, &flow).then_some(flow))
+                    engine.transact(now, shard, |function, state| {
+                        let has_ended = match &judge {
+                            Some(plan) => function.end_forbidden(state, plan, &flow),
+                            None => function.end(state, &flow),
+                        };
+                        has_ended.then_some(flow)
+                    })
                 };
                 chosen.into_iter().map(end).collect::<Option<Vec<_>>>()
             };
