@@ -44,9 +44,7 @@ No format changes. A copy takes longer on a thin link. It is also slower, for a 
 The work is for each step of a copy, and one test for each timed batch. It was not counted.
 
 ## Still open
-- **Batches that are sent again** are in no window, and their timeout does not back off. With 24 copies on 16 Mbit/s the queue reaches 500 to 860 ms, if they begin 15 to 25 ms apart. Without the window such copies had not ended after 20 s, and now they take 7 to 11.
-  If they begin together they have not ended after 20 s, with the window or without.
-  `open_bug_so_do_copies_with_under_a_megabit_each` is expected to fail.
+- **Batches that are sent again** were in no window. That is [mended](state-repeats-fill-thin-link.md).
 - **An overdue copy** still fills a link that cannot carry both it and the packets before the retained log is at its bound. If it yielded, every packet would be dropped there.
 - **A queue of under 10 ms** overflows before a copy yields. That was not tried.
 

@@ -20,6 +20,8 @@ const FIRST_BYTES_PER_MICROSECOND: usize = 4;
 const CRAWL_BYTES: usize = 2 * LEAST_BYTES;
 /// In each round trip of a crawl, the least round trip rises by one part in this of that time, and the allowance by as much of itself.
 const AGEING: u32 = 32;
+/// Fill is sent again on a mere timeout only if the window holds so many times as much.
+const REPEATS_IN_WINDOW: usize = 8;
 
 /// It begins anew in each epoch.
 #[derive(Default)]
@@ -52,6 +54,12 @@ impl CopyWindow {
         let target = *least + usual.excess().min(*least) + *allowance;
         let scaled = *bytes as u128 * target.as_nanos() / sample.max(target / 2).as_nanos();
         *bytes = (scaled as usize).min(LARGEST_WINDOW as usize / 2 * settings.message_bytes).max(LEAST_BYTES);
+    }
+
+    /// Whether so much fill may be sent again without being known to be lost. A queue can outlast many timeouts, and the
+    /// repeats would then be far more than a small window allows.
+    pub fn can_repeat(&self, fill_bytes: usize) -> bool {
+        fill_bytes * REPEATS_IN_WINDOW <= self.bytes()
     }
 
     pub fn bytes(&self) -> usize {

@@ -151,7 +151,7 @@ impl Follower {
     pub fn feed(&mut self, log: &Log, term: Term, context: &mut Context<'_, impl Output>) {
         let Some(position) = self.position else {
             if self.is_late(context) {
-                Message::Probe.send(self.member, term, context.output);
+                Message::Probe(Seq(0)).send(self.member, term, context.output);
             }
             return;
         };
@@ -162,15 +162,20 @@ impl Follower {
         if self.sent == log.last() && self.sent == position && extra.fill {
             // It becomes complete in its own time, and the one acknowledgement that says so may be lost.
             if self.is_late(context) {
-                Message::Probe.send(self.member, term, context.output);
+                Message::Probe(Seq(0)).send(self.member, term, context.output);
             }
         } else if self.sent == position {
             self.waiting_since = Some(context.now);
         } else if self.is_late(context) {
             // It is more likely slow than deprived, and a whole window again would slow it further. The newest
             // batch alone draws either an acknowledgement or a complaint about what is missing.
-            context.tally.count(Event::BatchesResent);
-            log.send(self.sent, extra, self.member, term, context);
+            if self.complete == Some(false) && !self.copy_window.can_repeat(log.fill_bytes_of(self.sent)) {
+                // So does this, from a copy whose log is known to be a prefix of ours. It adds next to nothing to the queue.
+                Message::Probe(self.sent).send(self.member, term, context.output);
+            } else {
+                context.tally.count(Event::BatchesResent);
+                log.send(self.sent, extra, self.member, term, context);
+            }
         }
         while self.sent < log.last()
             && log.window_is_open(position, self.sent, context.round_trip.window(), retained_window)

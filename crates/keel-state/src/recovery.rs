@@ -11,7 +11,7 @@ use std::time::Duration;
 use crate::message::{Message, Term};
 use crate::output::Context;
 use crate::replica::{Replica, Supplies};
-use crate::{Derived, Entry, Event, LogPosition, Member, Output, Record, Standing, Time};
+use crate::{Derived, Entry, Event, LogPosition, Member, Output, Record, Seq, Standing, Time};
 
 /// A source that has left this many probes in a row unanswered is passed over for another, if there is one.
 const SOURCE_PATIENCE: u8 = 4;
@@ -87,7 +87,7 @@ impl<R: Record, D: Derived<R>> Recovery<R, D> {
                 context.tally.add(Event::BatchesCaughtUp, is_new?.into());
             }
             Message::Batch(_) => {}
-            Message::Probe => return Err(Event::MessagesMalformed),
+            Message::Probe(_) => return Err(Event::MessagesMalformed),
         }
         Ok(())
     }
@@ -102,7 +102,7 @@ impl<R: Record, D: Derived<R>> Recovery<R, D> {
             (self.asked_at, self.replica.ack_due) = (Some(context.now), true);
             let ours = self.replica.log.end();
             for peer in self.peers.iter_mut().filter(|peer| peer.may_be_later_than(ours)) {
-                Message::Probe.send(peer.member, self.term, context.output);
+                Message::Probe(Seq(0)).send(peer.member, self.term, context.output);
                 peer.unanswered = SOURCE_PATIENCE.min(peer.unanswered + 1);
             }
         }

@@ -267,10 +267,43 @@ fn copies_that_share_a_link_keep_its_queue_short_and_the_link_busy() {
     }
 }
 
-/// Each sends a full batch again whenever it has heard nothing for a timeout, and no window counts those.
+/// The queue outlasts a timeout, and a full batch again after each of those would fill it.
 #[test]
-#[should_panic = "packets would be stale"]
-fn open_bug_so_do_copies_with_under_a_megabit_each() {
+fn so_do_copies_with_under_a_megabit_each() {
     let (_, longest_wait) = share_a_link(2000, 20);
     assert!(longest_wait < 200, "packets would be stale after {longest_wait} ms");
+}
+
+/// Each keeps its least window on the way, and its probes.
+#[test]
+#[should_panic = "packets would be stale"]
+fn open_bug_so_do_copies_with_a_sixth_of_a_megabit_each() {
+    let (_, longest_wait) = share_a_link(500, 20);
+    assert!(longest_wait < 200, "packets would be stale after {longest_wait} ms");
+}
+
+/// No later batch comes to show the gap, and the window is too small for a repeat on a mere timeout.
+#[test]
+fn fill_that_is_lost_at_the_end_of_the_log_is_asked_for_and_sent_again() {
+    let mut story = Story::new(&[1]);
+    (0..9000).for_each(|flow| assert!(story.insert(0, flow)));
+    story.forget_first_batch();
+    story.0.down = vec![1];
+    story.adopt(&[0, 2], 2, &[0, 2]);
+    for _ in 0..4 {
+        story.0.settle_with(|message| message.bytes.len() < 100);
+        story.0.advance(Duration::from_millis(1));
+    }
+    story.0.in_flight.clear();
+    assert!(story.events(0, Event::RecordsCopied) > 0);
+    for _ in 0..50 {
+        story.0.advance(Duration::from_millis(1));
+        assert!(
+            story.0.in_flight.drain(..).all(|message| message.bytes.len() < 100),
+            "it is repeated unasked"
+        );
+    }
+    story.run(200);
+    assert_eq!(story.standing(2), Some(Standing::Complete));
+    assert_eq!(story.records(0), story.records(2));
 }
