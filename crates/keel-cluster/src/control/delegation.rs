@@ -27,7 +27,9 @@ impl Control {
         if urgent.is_empty() {
             urgent.extend(rewrites.iter().filter(covers).take(REWRITES_AT_ONCE).cloned());
         }
-        // Planned moves that nobody writes would keep their turns for ever.
+        // Planned moves that nobody writes would keep their turns for ever. This asks the steward anew, which a node may not do
+        // if it was replaced, or its map or the store is behind. But such a node plans no rewrites, and so never gets here:
+        // `Pace::admits` refuses an empty list.
         if urgent.is_empty() {
             let rewrite = |(shard, new)| Rewrite { shard, old: self.map.get(shard).cloned(), new };
             urgent.extend(steward.first_cover().map(rewrite));
