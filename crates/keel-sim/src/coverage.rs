@@ -35,6 +35,7 @@ pub enum Situation {
     LargeDatagramsLost,
     LossyPath,
     NodeLostRouters,
+    LeftByExit,
     ZoneLostRouters,
     JunkFlood,
     NewFlowRefusedInOverload,

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use keel_state::Member;
+use keel_state::{Member, Side};
 use rand::prelude::*;
 
 use crate::bulk::Bulk;
@@ -59,6 +59,8 @@ pub struct World {
     pub mixed: Option<Mixed>,
     /// The same.
     pub bulk: Option<Bulk>,
+    /// The packets that are on their way from a gate to an exit, or were lost on it.
+    pub for_exits: Vec<(Member, Side, Vec<u8>)>,
     pub coverage: Coverage,
     /// How often any node has lost contact with another.
     pub suspicions: usize,
@@ -96,6 +98,7 @@ impl World {
                 .map(|features| Mixed::new(&setup, features)),
             bulk: setup.bulk.map(|dimensions| Bulk::new(&setup, dimensions)),
             coverage: Coverage::default(),
+            for_exits: Vec::new(),
             suspicions: 0,
             placement: Default::default(),
             agenda: BinaryHeap::new(),

@@ -14,6 +14,8 @@ pub enum Event {
     PacketsLooped,
     /// A packet was sent on towards its shard's owner.
     PacketsHandedOff,
+    /// A packet that had passed the gate of a peer without routers went to this node's wire.
+    PacketsSentForPeers,
     /// A packet stayed here, and only its headers were handed off.
     PacketsParked,
     /// A parked packet got no verdict in time. Usually the owner has dropped it, and counted the reason.

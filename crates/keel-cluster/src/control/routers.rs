@@ -4,7 +4,7 @@ use keel_state::Time;
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use super::{Control, Routers};
+use super::{Action, Control, Routers};
 use crate::detector::Peer;
 
 /// A fault that all nodes share shows at all of them at once, so older news than this would make it seem one node's own.
@@ -38,6 +38,23 @@ impl Control {
         if std::mem::replace(&mut self.routers, routers) != routers && routers == Routers::Lost {
             warn!("no router answers on one side, so this node's shards will move to nodes that have one");
             self.plan_at = Time::default();
+        }
+    }
+
+    /// Whether its released packets leave by peers, since it has lost its own routers.
+    pub fn has_exits(&self) -> bool {
+        !self.exits.is_empty()
+    }
+
+    /// Its shards go to their backups, but only to complete ones, and only by way of etcd. Until then their packets need a wire.
+    pub(super) fn review_exits(&mut self) {
+        let exits = match self.routers {
+            Routers::Lost => self.detector.routes().exits(),
+            Routers::Up | Routers::Awaited => Vec::new(),
+        };
+        if exits != self.exits {
+            self.exits.clone_from(&exits);
+            self.actions.push_back(Action::Exits(exits));
         }
     }
 

@@ -134,6 +134,16 @@ impl Routes<'_> {
             .collect()
     }
 
+    /// The peers that have their routers, and to which the direct path is fit for use. If it is to none, those to which it still carries something.
+    pub fn exits(&self) -> Vec<Member> {
+        let at_least = |grade| -> Vec<_> {
+            let routed = self.detector.in_contact().filter(|peer| peer.view.ready && !peer.view.unrouted);
+            routed.map(|peer| peer.member).filter(|peer| self.grade(self.me, peer.node) >= grade).collect()
+        };
+        let fit = at_least(Grade::Lossy);
+        if fit.is_empty() { at_least(Grade::Down) } else { fit }
+    }
+
     /// The direct path, unless a relay offers a better way. One of `from` and `to` is this node.
     pub fn route(&self, from: NodeId, to: NodeId) -> Route {
         let direct = Route { relay: None, grade: self.grade(from, to) };

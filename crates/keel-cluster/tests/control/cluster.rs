@@ -44,6 +44,8 @@ pub struct Cluster {
     unread: Vec<(usize, usize, Vec<u8>)>,
     /// Nodes that neither run nor will.
     pub dead: Vec<usize>,
+    /// The entries and exits that each node has given its workers, in order.
+    pub for_workers: Vec<(usize, Action)>,
     /// The evictions that etcd has noted.
     pub failovers: BTreeSet<Failover>,
 }
@@ -99,6 +101,7 @@ impl Cluster {
             stalled: Vec::new(),
             unread: Vec::new(),
             dead: Vec::new(),
+            for_workers: Vec::new(),
             failovers: BTreeSet::new(),
         };
         cluster.nodes =
@@ -160,6 +163,9 @@ impl Cluster {
     }
 
     fn carry_out(&mut self, node: usize, action: Action) {
+        if matches!(action, Action::Adopt(..) | Action::Exits(_)) {
+            self.for_workers.push((node, action.clone()));
+        }
         match action {
             Action::Send(to, bytes) => {
                 let to = to.node.index();

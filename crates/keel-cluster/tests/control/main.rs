@@ -3,6 +3,7 @@
 mod bad_paths;
 mod broken_link;
 mod cluster;
+mod engines;
 mod exposure;
 mod failover_count;
 mod mass_failure;

@@ -1,5 +1,8 @@
 //! Nodes that have lost their routers.
 
+use std::collections::BTreeSet;
+
+use keel_cluster::Routers::{Awaited, Lost, Up};
 use keel_cluster::{Duty, RouterLoss, Routers};
 use keel_state::Entry;
 use keel_state::testing::member;
@@ -60,15 +63,34 @@ fn the_handover_waits_for_no_newcomer_and_no_copy() {
 }
 
 #[test]
-#[should_panic = "still has shards"]
-fn open_bug_a_shard_whose_only_backup_is_filling_leaves_a_node_without_routers_in_time() {
+fn a_shard_whose_only_backup_is_filling_forwards_in_time_from_a_node_without_routers() {
     let mut cluster = Cluster::new(3, 2, 24);
     cluster.slow_to_fill.push(2);
     cluster.dead.push(0);
     cluster.run(1000);
     cluster.nodes[1].set_routers(Routers::Lost);
     cluster.run(130);
-    assert!(cluster.map.iter().flatten().all(|entry| entry.owner != member(1)), "it still has shards");
+    assert!(cluster.map.iter().flatten().any(|entry| entry.owner == member(1)), "no shard has to stay");
+    assert_eq!(cluster.ways_out(2), [Some(2); 24]);
+}
+
+#[test]
+fn packets_leave_only_by_peers_that_have_routers_and_only_while_the_owner_has_none() {
+    let mut cluster = Cluster::new(4, 2, 24);
+    // No shard can move.
+    cluster.unanswered = Some(0);
+    let usual = cluster.ways_out(0);
+    let mut ways_of_node_1 = |routers: [Routers; 4]| {
+        cluster.nodes.iter_mut().zip(routers).for_each(|(node, routers)| node.set_routers(routers));
+        cluster.run(25);
+        let ways = cluster.ways_out(0).into_iter().zip(&usual).filter(|(_, usual)| **usual == Some(1));
+        Vec::from_iter(ways.map(|(way, _)| way.unwrap()).collect::<BTreeSet<_>>())
+    };
+    assert_eq!(ways_of_node_1([Up, Lost, Up, Up]), [0, 2, 3]);
+    assert_eq!(ways_of_node_1([Lost, Lost, Awaited, Up]), [3]);
+    assert_eq!(ways_of_node_1([Lost; 4]), [1]);
+    assert_eq!(ways_of_node_1([Up, Lost, Lost, Lost]), [0]);
+    assert_eq!(ways_of_node_1([Up, Awaited, Up, Up]), [1]);
 }
 
 #[test]

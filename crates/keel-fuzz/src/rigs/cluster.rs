@@ -117,6 +117,7 @@ impl Cluster {
                 }
                 Action::Send(..) => {}
                 Action::Unreachable(nodes) => self.network.engines[node].set_unreachable(nodes),
+                Action::Exits(exits) => self.network.engines[node].set_exits(exits),
                 Action::ParkFor(owners) => self.network.engines[node].park_for(owners),
                 Action::Adopt(shard, entry) => self.network.adopt(node, shard, &entry),
                 Action::Enlist(shard, epoch, kept) => {

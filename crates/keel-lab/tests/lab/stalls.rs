@@ -56,8 +56,14 @@ fn the_stalled_shards_are_those_that_forward_nothing() -> Result<()> {
 
     let router = *router_tunnel(Side::Outside).ip();
     victim.ip(&format!("route add blackhole {router}"))?;
-    scene.expect(&["no_router"], |shard| shard.owner == "n3")?;
-    victim.ip(&format!("route delete blackhole {router}"))?;
+    // Its shards forward by way of the other nodes, for as long as one of those has its routers.
+    scene.lab.expect_logged(VICTIM, "no router answers on one side")?;
+    scene.lab.expect_counted("packets_sent_for_peers", || scene.expect(&[], |_| false))?;
+    let route =
+        |node, verb| cluster.node_namespace(node).ip(&format!("route {verb} blackhole {router}")).map(drop);
+    (0..VICTIM).try_for_each(|node| route(node, "add"))?;
+    scene.expect(&["no_router"], |_| true)?;
+    (0..=VICTIM).try_for_each(|node| route(node, "delete"))?;
 
     drop_input(&scene.lab.router(Side::Inside), "udp dport 3784")?;
     scene.expect(&["not_routed"], |_| true)?;

@@ -130,6 +130,7 @@ impl World {
             Action::Overdue(paths) => (Command::Overdue(paths), None),
             Action::Ping(suspects) => (Command::Ping(suspects), None),
             Action::Unreachable(nodes) => (Command::Unreachable(nodes), None),
+            Action::Exits(exits) => (Command::Exits(exits), None),
             Action::ParkFor(owners) => (Command::ParkFor(owners), None),
             Action::Detour(detours) => {
                 self.coverage.add(Situation::DetourUsed, detours.len() as u64);

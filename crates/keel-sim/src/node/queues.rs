@@ -11,11 +11,17 @@ use crate::{Promise, Verdict, broken};
 /// The longest that an overloaded worker may go on with rounds that do not read the wire.
 const WIRE_WAITS_AT_MOST: Duration = Duration::from_millis(25);
 
-/// For the half of a round that reads.
-pub fn check_reads(member: Member, sockets: &Sockets, step: &Step, deeds: &[Deed]) -> Verdict {
+/// For the half of a round that reads. As an exit, it has sent so many packets `for_peers`.
+pub fn check_reads(
+    member: Member,
+    sockets: &Sockets,
+    step: &Step,
+    deeds: &[Deed],
+    for_peers: usize,
+) -> Verdict {
     let node = member.node;
     let taken_up = deeds.iter().filter(|deed| matches!(deed, Deed::Met(_) | Deed::Steered(..))).count();
-    if taken_up > step.fresh_packets {
+    if taken_up + for_peers > step.fresh_packets {
         return broken(
             Promise::FailClosed,
             format!("node {node} took a packet for new that had queued too long"),

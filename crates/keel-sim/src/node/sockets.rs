@@ -61,6 +61,8 @@ pub struct Step {
     pub released: Vec<(Side, Vec<u8>, Nanos)>,
     /// The same for the headers of parked packets, whose verdicts it has written.
     pub approved: Vec<(Side, Vec<u8>, Nanos)>,
+    /// Those of the released that it sent to an exit, each with that.
+    pub for_exits: Vec<(Member, Side, Vec<u8>)>,
     pub reports: Vec<(ShardId, Vec<u8>)>,
     /// What it flushed.
     pub sent: Vec<Datagram>,
@@ -345,6 +347,11 @@ impl Output for Sockets {
     fn transmit(&mut self, packet: Released<'_>) {
         self.step.released.push((packet.side(), packet.bytes().to_vec(), self.heard_at));
         self.unemitted.push((packet.side(), packet.bytes().to_vec()));
+    }
+
+    fn sent_to_exit(&mut self, exit: Member, packet: &Released<'_>) {
+        self.step.released.push((packet.side(), packet.bytes().to_vec(), self.heard_at));
+        self.step.for_exits.push((exit, packet.side(), packet.bytes().to_vec()));
     }
 
     fn approved(&mut self, side: Side, headers: &[u8]) {

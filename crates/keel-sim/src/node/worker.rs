@@ -150,9 +150,11 @@ impl World {
         let hold = self.setup.engine.hold;
         let process = self.running(member);
         let (sockets, deeds) = (&mut process.workers[number].sockets, process.notebook.take());
-        let step = std::mem::take(&mut sockets.step);
+        let mut step = std::mem::take(&mut sockets.step);
+        let for_peers = self.follow_exits(member, &mut step);
+        let sockets = &self.running(member).workers[number].sockets;
         if !flushing {
-            queues::check_reads(member, sockets, &step, &deeds)?;
+            queues::check_reads(member, sockets, &step, &deeds, for_peers)?;
         }
         queues::check_sends(member, sockets, &step, hold)?;
         self.coverage.add(Situation::StaleInputDropped, step.stale_packets as u64);
@@ -160,6 +162,20 @@ impl World {
         self.spring_trap(member, step.read_the_log, !(step.released.is_empty() && step.approved.is_empty()));
         self.dispatch(member, number, step);
         Ok(())
+    }
+
+    /// A packet that goes by an exit is judged at its gate, since it may leave from then on. It may then leave once, unchanged, by
+    /// that exit. Anything else is left for the judge, who knows of no such packet. Returns how many did.
+    fn follow_exits(&mut self, member: Member, step: &mut Step) -> usize {
+        let before = step.released.len();
+        step.released.retain(|(side, bytes, _)| {
+            let at = self.for_exits.iter().position(|it| (it.0, it.1, &it.2) == (member, *side, bytes));
+            at.map(|at| self.for_exits.swap_remove(at)).is_none()
+        });
+        self.for_exits.append(&mut step.for_exits);
+        let left = before - step.released.len();
+        self.coverage.add(Situation::LeftByExit, left as u64);
+        left
     }
 
     /// Lets the judge see what a node has in a shard, before that can be thrown away.

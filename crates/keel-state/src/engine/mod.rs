@@ -175,17 +175,15 @@ impl<F: NetworkFunction> Engine<F> {
     /// Releases the packets that have been acknowledged, sooner than [`flush`](Self::flush) would.
     pub fn release(&mut self, now: Time, output: &mut impl Output) {
         let _stage = Stage::Release.enter();
-        let output = &mut self.detours.around(output);
-        let mut context = Context {
-            now,
-            settings: &self.settings,
-            round_trip: &mut self.round_trip,
-            tally: &mut self.events,
-            output,
-        };
-        for shard in &self.active {
+        for &shard in &self.active {
             if let Role::Owner(owner) = &mut self.shards[shard.index()].role {
-                owner.release(&mut context);
+                owner.release(&mut Context {
+                    now,
+                    settings: &self.settings,
+                    round_trip: &mut self.round_trip,
+                    tally: &mut self.events,
+                    output: &mut self.detours.around(shard, output),
+                });
             }
         }
     }
@@ -244,6 +242,11 @@ impl<F: NetworkFunction> Engine<F> {
     /// Names the nodes to which the log has no working way. A kept copy there is sent nothing until it has one.
     pub fn set_unreachable(&mut self, nodes: Vec<NodeId>) {
         self.detours.unreachable = nodes;
+    }
+
+    /// Names the peers that are to put this node's released packets on their wires, while it has no routers of its own.
+    pub fn set_exits(&mut self, exits: Vec<Member>) {
+        self.detours.exits = exits;
     }
 
     /// Names the owners for which packets may be parked. Each must have a sound direct path to this node, which must have its routers.
@@ -306,7 +309,7 @@ impl<F: NetworkFunction> Engine<F> {
 
     fn flush_role(&mut self, now: Time, shard: ShardId, output: &mut impl Output) {
         self.serve_if_recovered(now, shard);
-        let output = &mut self.detours.around(output);
+        let output = &mut self.detours.around(shard, output);
         let mut context = Context {
             now,
             settings: &self.settings,

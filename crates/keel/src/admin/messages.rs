@@ -248,6 +248,9 @@ pub struct NodeView {
     pub peers_lacking_policy: Vec<NodeId>,
     /// The routers with which its BFD is down.
     pub routers_down: Vec<SocketAddrV4>,
+    /// Whether its packets leave by other nodes, since it has lost its routers.
+    #[serde(default)]
+    pub has_exits: bool,
     /// What else is wrong with its links to the routers, or with its routes.
     #[serde(default)]
     pub router_warnings: Vec<String>,
@@ -299,6 +302,7 @@ impl NodeView {
             newest_policy: 0,
             peers_lacking_policy: Vec::new(),
             routers_down: Vec::new(),
+            has_exits: false,
             router_warnings: Vec::new(),
             bad_paths: Vec::new(),
             slow_round: None,

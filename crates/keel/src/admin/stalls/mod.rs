@@ -186,7 +186,7 @@ impl Witnesses<'_> {
     }
 
     fn check_routers(&self, owner: Member) -> Result<(), Cause> {
-        if let Some(answer) = self.of(owner)
+        if let Some(answer) = self.of(owner).filter(|answer| !answer.view.has_exits)
             && let Some(side) = SIDES.into_iter().find(|&side| !answer.router_answers[side as usize])
         {
             return Err(Cause::NoRouter(answer.view.me.name.clone(), side_name(side)));

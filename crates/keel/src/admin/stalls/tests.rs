@@ -99,6 +99,13 @@ fn each_cause_is_told_from_the_others() {
 }
 
 #[test]
+fn a_shard_whose_packets_leave_by_an_exit_is_not_stalled() {
+    let unplug =
+        |all: &mut Vec<Evidence>| (all[OWNER].router_answers[1], all[OWNER].view.has_exits) = (false, true);
+    assert_eq!(cause_after(unplug), None);
+}
+
+#[test]
 fn a_shard_whose_owner_is_too_many_relays_from_a_routed_node_is_stalled() {
     let in_a_line_of = |nodes: usize| {
         cause_after(|all| {
