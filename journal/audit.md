@@ -152,7 +152,7 @@ busy machine. Fixes were still being made, and **no run was on the last commit**
 | M1, in `no_tcp` | A node without the policy refused new flows, and nothing warned | [Mended](bugs/status-silent-node-lacks-policy.md) |
 | G5, on D and E | Up to 4% of the packets sent to expired flows got in. All that were looked at were TCP, and the seven that were traced followed a retransmission with new data in it. Since `c3fcbf9` no FIN or RST is believed until that is acknowledged | [Mended](bugs/nat-rst-after-longer-retransmission.md) afterwards. The client never acknowledges a FIN, which a real end would, but an exact RST was truly missed |
 | G5, on A | Four packets got in. The three that were traced followed an RST beyond lost data, which a real end would have challenged | The client was wrong: see below |
-| U2, once | A member of etcd with an empty disk had the leader's snapshot in 0.2 s, but answered clients only after 5.2 s, where the check allows about 5. etcd's announcement of itself got no answer, and it repeats that only after 5 s | **Open**, with no test, since it is by chance. The limit was not changed |
+| U2, once | A member of etcd with an empty disk had the leader's snapshot in 0.2 s, but answered clients only after 5.2 s, where the check allows about 5. etcd's announcement of itself got no answer, and it repeats that only after 5 s | **Open**, and [given a test later](bugs/etcd-rejoined-member-answers-late.md). The limit was not changed |
 | W and M1, in `defects` | Four outages lasted too long, and 19 statuses told of no loss | Known: `cluster-partition-both-sides-stay`, `router_mtu`, `slow_path` and `no_route` |
 
 No takeover took over 300 ms. No mapping changed, no port was held twice and no forbidden packet passed, but for the first row.
@@ -351,7 +351,7 @@ Up to three labs shared 32 busy CPUs with other work. Where the client stalled o
 | W, in `split_with_etcd_on_both_sides`, once by each checker on `994f845` | 4 s, where any shard was allowed 2 | The episode's: see below. **The first checker is unchanged, and goes on reporting it** |
 | G5, by the first checker's `defects` | Four packets got in on TCP flows that it had closed. Each flow had lost data, and was closed after shorter segments had been sent in its place | By all signs the first client's, as [before](#the-check-after-the-fixes). The record has no sequence numbers. The present client saw none |
 
-A frozen worker cost up to 290 ms. `partner_of_frozen_main_dies_at_once` once cost 813 ms, of the 3 s allowed, and the status said nothing; its client stalled often, and that was not traced.
+A frozen worker cost up to 290 ms. `partner_of_frozen_main_dies_at_once` once cost 813 ms, of the 3 s allowed, and the status said nothing; its client stalled often, and that was [traced later](bugs/daemon-hung-main-thread-delays-failover.md).
 
 ### The partition with etcd on both sides
 The shards that lie wholly on the side that leaves the routes stop for the whole cut. **That breaks no promise on the list.** K1 asks Keel to carry the traffic "or else say why not", W2 is about groups with no shard, and no row gives 2 s.

@@ -23,7 +23,7 @@ The audit's episode, unchanged, was played three times on seed 615465217, with t
 
 ## Cost
 
-- **Availability.** The hang is noticed after 1 s, so a partner that dies at its start stalls the shared shards for that long. A node passes on at most 48 failovers for each retry, which is every 12 to 20 ms.
+- **Availability.** The hang is noticed after 1 s, so a partner that dies at its start stalls the shared shards for that long. That was [mended later](daemon-hung-main-thread-delays-failover.md). A node passes on at most 48 failovers for each retry, which is every 12 to 20 ms.
   A hung node that was replaced has a stale map, so it comes back for a moment when a former partner dies, until it has caught up.
 - **Format.** A heartbeat has one more byte, and one with failovers may go in pieces (format 12). Nothing for a packet.
 

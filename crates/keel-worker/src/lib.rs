@@ -23,4 +23,4 @@ mod watchdog;
 
 pub use io::{Datagram, Io, Read};
 pub use round::{Command, Worker};
-pub use watchdog::{Progress, Watchdog};
+pub use watchdog::{Progress, Scheduling, Watchdog, Watched};

@@ -102,3 +102,26 @@ fn a_hung_worker_is_noticed_without_waiting_for_a_heartbeat_and_replaced_within_
         world.end_and_recover()
     });
 }
+
+/// A real takeover takes longer than this one, so the promise needs the margin.
+#[test]
+fn a_node_with_a_blocked_worker_is_replaced_with_50_ms_to_spare() {
+    check(|world| {
+        world.network.make_punctual(MILLISECOND / 10);
+        let delay = world.random.random_range(0..10 * MILLISECOND);
+        world.run_for(delay)?;
+        let process = world.nodes[0].process.as_mut().expect("it has started");
+        process.workers[0].thread.paused = world.now..world.now + SECOND;
+        let hung = process.member;
+        world.timeline.note_delay(SECOND);
+        world.run_for(201 * MILLISECOND)?;
+        assert_eq!(world.process(hung).map(|it| it.control.readiness()), Some(Readiness::Withdrawn));
+        world.run_for(49 * MILLISECOND)?;
+        for other in world.nodes[1..].iter().flat_map(|node| &node.process) {
+            let mut entries = other.control.map().iter().flat_map(|(_, entry)| entry);
+            assert!(entries.all(|entry| !entry.is_holder(hung)), "{:?} has yet to replace it", other.member);
+        }
+        world.run_for(SECOND / 2)?;
+        world.end_and_recover()
+    });
+}

@@ -66,7 +66,7 @@ impl World {
         for (from, bytes) in process.unread.drain(..) {
             assert!(control.handle_heartbeat(now, from, &bytes));
         }
-        let working = process.watchdog.are_working(now, process.workers.iter().map(|it| it.sockets.progress));
+        let working = process.watchdog.are_working(now, &process.workers);
         process.control.tick(now, working);
         process.was_ready = process.was_ready || process.control.readiness() == Readiness::Ready;
         met.into_iter().for_each(|node| self.command(member, Command::Meet(node), None));

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keel_functions::{Flow, Occupancy, Plan};
 use keel_state::{Engine, Entry, HashKey, Member, ShardId, Store, Stores, Time};
-use keel_worker::Command;
+use keel_worker::{Command, Progress, Scheduling, Watched};
 use rand::prelude::*;
 
 use super::sockets::{Datagram, Inbox, Sockets, Step};
@@ -25,6 +26,17 @@ pub struct Worker {
     pub slow: Option<Nanos>,
     /// Whether a half of a round is on the agenda, so that input need not wake it.
     is_awake: bool,
+}
+
+impl Watched for &Worker {
+    fn progress(&self) -> Progress {
+        self.sockets.progress
+    }
+
+    /// A step takes no CPU time here. So a long one is that of a worker that waits for a CPU, or else is paused.
+    fn scheduling(&self) -> Option<Scheduling> {
+        Some(Scheduling { is_runnable: self.slow.is_some(), cpu_time: Duration::ZERO })
+    }
 }
 
 /// Uses tables again, as the real node does.
