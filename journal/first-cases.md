@@ -90,3 +90,23 @@ The two older series found nothing: none of the 9 defects of the first, and none
 | [known-flapping-path](bugs/known-flapping-path.md) | its test passes | 1 test |
 | [audit-log-events-late](bugs/audit-log-events-late.md) | mended | 0 events were on no disk 11 s after the last fault, and 0 after 11 s |
 | [log-second-disk-hot-spot](bugs/log-second-disk-hot-spot.md) | mended | The disks have the events of [2, 2, 2, 2, 2, 2, 2, 2] nodes; with a few disks out of use, 0 of 100 events find no second one |
+
+## The carry-over of `cluster-many-shards-slow-takeover`
+
+Another independent check compared it with the case. The changed script was not kept, so it was made again from the description above.
+
+**It is as strict for a cluster that is founded as the case's is.** The refusal of 4,096 has a test of its own, 400 is the worst that four nodes accept, and the flows, the kill and the bound are the case's.
+It is stricter in that a warning no longer passes. The case's bound is four tenths of a second with loss, so neither form proves 300 ms.
+
+**It does not show that no cluster can have so many, for the limit can be got round.** It is checked only at founding, and only on average. One run of each, on a crowded machine:
+
+| Cluster | Most copies on a node | `keel status` before the kill | Tenths of a second with loss |
+|---|---|---|---|
+| 400 shards on 4 nodes | about 200 | no warning | 1 |
+| 300 on 3 nodes in two zones, and the lone node is killed | 300 | warns | 1 |
+| 800 on 8, drained to 4 | about 400 | warns | 2 |
+| 1,200 on 12, drained to 3 | about 800 | warns | 3 |
+
+No drain was refused. None of these broke the case's bound, but 400 copies [once did](bugs/cluster-many-shards-slow-takeover.md). By reading, 41 nodes that are drained to four are the case's own cluster, which was not run.
+So the bug is mended for new clusters with even zones, and only warned of in the others. To refuse a drain would not mend that, since the node can be stopped without one, and nor can a failure be refused.
+No fix was tried. It is a [known defect](../docs/known-defects.md#found-by-the-checks-of-the-fixes), with `open_bug_a_node_that_is_alone_in_its_zone_holds_no_more_shards_than_the_limit` in `keel-cluster`.

@@ -47,3 +47,5 @@ The limit is for the failure of one node. A zone of many nodes that are all near
 `keel init` makes files for 3 and for 48 nodes, with 1 and with 16 workers. A search of the examples, documents and tests found no count of shards that is refused.
 Four nodes founded a cluster at the limit, with 400 shards. After all were killed, three of them started and served, though three could not have founded it. The shards stayed closed, as they must when every copy is lost.
 The two tests of `keel init` only gained a line.
+
+A later check found that drains and uneven zones [get round the limit](../first-cases.md#the-carry-over-of-cluster-many-shards-slow-takeover). That is open, and `keel status` warns of it.

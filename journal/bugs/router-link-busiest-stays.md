@@ -69,3 +69,8 @@ A policed flood that lasts moves a node's shards away and back every six minutes
 
 ## Independent check
 By reading, and by running its tests. The count towards a trial cannot rise while half the links are out, or while all lose alike, and it begins anew after each trial. Nothing was found.
+
+A second check read "Why no rule can mend both", and did not repeat its experiments. The argument holds: a fault may lose any packets, so every flood's history, probes included, is also some fault's. Its arithmetic is right. It shows less than might be read into it, though.
+- It shows that one of the two expected failures must stay, and not both. To have both, each bounded, is a choice.
+- It is of the worst case. By the table, loss that takes small echoes too is no policer of bytes, and a node that was told what its policer counts could act on that.
+- It is of what the node can see. A router's own counters, or a policer that exempts the echoes' class, tell the two apart with no failover.

@@ -61,3 +61,30 @@ The first form of the fix had no rule for bursts, and was much worse. These are 
 It still takes over 300 ms if the others lose over about 15%, or over 6% in the first two of those cases, and from 24% the link stays (`open_bug_a_link_that_loses_large_packets_is_avoided_though_the_others_lose_a_quarter`).
 Two histories give those inputs. In one the link's MTU has become too small while all lose a quarter, and it should be avoided. In the other all links are over a policer's limit at peak, and the busiest has room for small packets only. To avoid that one takes capacity from a cluster that is short of it.
 Under 24% they look alike too. There the line was left where it was, and only the decision comes sooner.
+
+## Independent check
+
+Of the second fix, with the real check on a test's clock: three links, whose news is 30 ms late. **It stays, with two repairs.**
+
+**A new bug,** now fixed: [a router that falls silent](router-link-silent-after-large-loss.md) had every link given up.
+
+**The cost in bursts was greater than recorded,** where some packets of any size are lost too. Most of it is gone. The rule for bursts forgot one after 2.6 s, so a long burst after a lull was not in doubt.
+A burst of eight is now remembered for a minute. `a_long_burst_is_remembered_for_a_minute` was seen to fail without that. These are the times that a link was avoided in an hour, where all lose 5%, 10% and 20% of their large packets in bursts:
+
+| Mean burst | Other loss | Before the second fix | With it | Now |
+|---|---|---|---|---|
+| 30 ms | none | 25, 3, 0 | 31, 5, 0 | 25, 3, 0 |
+| 50 ms | none | 169, 49, 0 | 230, 87, 4 | 169, 49, 0 |
+| 100 ms | none | 473, 328, 49 | 623, 493, 97 | 473, 329, 49 |
+| 30 ms | 5% | 0, 0, 0 | 5, 2, 0 | 0, 0, 0 |
+| 50 ms | 5% | 0, 1, 0 | 61, 29, 2 | 1, 1, 0 |
+| 100 ms | 5% | 69, 46, 5 | 349, 246, 33 | 110, 57, 5 |
+
+What is left of it, in the last row, is by reading because a round that is lost whole no longer ends a run. What was there before had no test, and is now `open_bug_links_that_all_lose_large_packets_in_bursts_of_their_own_stay_in_use`.
+The time to leave a link while all lose 2% to 20% is unchanged in median, 95th percentile and worst of 200 runs. To remember bursts of five was tried first, but chance makes those, and it was then late at 10%.
+The cost is that for a minute after a long burst, or after the same fault, a link is judged as slowly as before the second fix.
+
+**Without a key.** By reading, no failover has become cheaper than it is in a sound cluster, where a run of 12 is enough. While all links lose a tenth, whoever can starve one link's large packets unseen by the counters needs 0.2 s of that, and needed 1.1 s.
+**The new byte** is sealed with the heartbeat and is only compared, or subtracted with saturation. Any value over 23 merely turns the rule off.
+**The changed tests** are as strict. The former expected failure has its old body, and no assertion or input of the others was eased. `Link::run` supposes that the others' loss is spread evenly, which the tests with three real links do not.
+The lab's `router_links` pass after the repairs. The first cases of `router_mtu` and `cluster-lost-router-link` say mended.

@@ -32,6 +32,9 @@ const LATEST: usize = 32;
 const OLDER: u32 = 8;
 /// Chance seldom makes a run this long. After one, the next may be only a longer burst of the same kind.
 const BURST: u32 = 5;
+/// Chance next to never makes one this long. So it can be remembered for `REMEMBERED` rounds more, which spans the lulls between bursts.
+const LONG_BURST: u32 = 8;
+const REMEMBERED: u32 = 6000;
 /// An outage counts as no more than this. A long one is for BFD to deal with, and says nothing of the link once it is over.
 const OUTAGE: u32 = 3;
 /// A link is given up only for a loss among these last rounds, and not for a fault that has been mended.
@@ -120,6 +123,8 @@ pub(super) struct LinkCheck {
     excess: u32,
     /// For how many rounds it has been lossy and busy, less those in which it was not lossy.
     excused_for: u32,
+    /// For how many more rounds a long burst is remembered.
+    bursty_for: u32,
     least_round_trip: Option<Duration>,
     /// While the link is avoided, when it was last seen to be bad.
     bad_at: Option<Time>,
@@ -182,7 +187,9 @@ impl LinkCheck {
         // Losing every one is no chance, so it need only be ahead of the others, who may share the fault.
         // All that they have lost counts under overload, after bursts, or if it is so much that no link could reach the bar.
         let is_overloaded = self.rounds.back().is_some_and(|round| round.is_excused);
-        let is_in_doubt = is_overloaded || self.has_had_burst() || bar > WINDOW as u32;
+        let burst = self.longest_burst();
+        self.bursty_for = if burst >= LONG_BURST { REMEMBERED } else { self.bursty_for.saturating_sub(1) };
+        let is_in_doubt = is_overloaded || burst >= BURST || self.bursty_for > 0 || bar > WINDOW as u32;
         let theirs = if is_in_doubt && !self.is_avoided() { usual } else { latest.max(usual.min(OLDER)) };
         let lead = if theirs < FEW { too_large.saturating_sub(theirs) } else { 0 };
         let is_lossy = blamed >= bar || lead >= LOSSY;
@@ -226,14 +233,16 @@ impl LinkCheck {
     }
 
     /// What the other nodes are told. An echo that may yet come is among the latest losses, since too many only make them wait.
-    /// But a router that returns none must not hide what the node's other links lose.
+    /// But a router that returns none must not hide what the node's other links lose. Then only what it had lost before counts,
+    /// since the others' runs stand where they were.
     pub fn report(&self) -> RouterLoss {
         if self.is_avoided() {
             return RouterLoss::MOST;
         }
         let rounds = || self.rounds.iter().rev().take(LATEST);
         let missing = rounds().filter(|round| !round.large_is_back).count() as u8;
-        RouterLoss { all: self.loss(), latest: if rounds().any(Round::is_back) { missing } else { 0 } }
+        let all = self.loss();
+        RouterLoss { all, latest: if rounds().any(Round::is_back) { missing } else { all.min(LATEST as u8) } }
     }
 
     pub fn is_avoided(&self) -> bool {
@@ -262,13 +271,14 @@ impl LinkCheck {
             .is_some_and(|(quickest, least)| quickest >= least + STANDING_QUEUE)
     }
 
-    /// Whether it has lost a run of large echoes, and not their small ones, that has since ended.
-    fn has_had_burst(&self) -> bool {
-        let mut run = 0;
-        self.rounds.iter().rev().skip_while(|round| !round.large_is_back).any(|round| {
+    /// The longest run of large echoes that it has lost, and not their small ones, that has since ended.
+    fn longest_burst(&self) -> u32 {
+        let (mut run, mut longest) = (0, 0);
+        for round in self.rounds.iter().rev().skip_while(|round| !round.large_is_back) {
             run = if round.large_is_back { 0 } else { run + u32::from(round.small_is_back) };
-            run >= BURST
-        })
+            longest = longest.max(run);
+        }
+        longest
     }
 
     fn median_round_trip(&self) -> Duration {
@@ -461,6 +471,43 @@ mod tests {
             link.run_against(burst, usual, |is_large| !is_large);
             link.run_against(100, usual, |_| true);
             assert!(!link.run_against(rounds, usual, |is_large| !is_large));
+        }
+    }
+
+    #[test]
+    fn a_long_burst_is_remembered_for_a_minute() {
+        for (quiet, is_avoided) in [(5000, false), (7000, true)] {
+            let mut link = Link::default();
+            link.run(300, 26, |_| true);
+            link.run(8, 26, |is_large| !is_large);
+            link.run(quiet, 26, |_| true);
+            assert_eq!(link.run(30, 26, |is_large| !is_large), is_avoided, "after {quiet} rounds");
+        }
+    }
+
+    #[test]
+    fn a_router_that_loses_all_large_packets_and_then_all_echoes_takes_no_link_out() {
+        for (share, rounds) in
+            [0.0, 0.1].into_iter().flat_map(|it| [15, 20, 30, 60].map(|rounds| (it, rounds)))
+        {
+            let mut trio = Trio::after_losing(share, 0, 2);
+            assert!((0..rounds).all(|_| trio.round(|_, is_large| !is_large) == [false; 3]));
+            assert!((0..300).all(|_| trio.round(|_, _| false) == [false; 3]), "{share}, {rounds}");
+        }
+    }
+
+    /// Each loses a tenth of them, in bursts of 50 ms on average. A long one is the same as a small MTU until it ends.
+    #[test]
+    #[should_panic = "a link is avoided"]
+    fn open_bug_links_that_all_lose_large_packets_in_bursts_of_their_own_stay_in_use() {
+        let (mut trio, mut random) = (Trio::after_losing(0.1, 0, 2), StdRng::seed_from_u64(0));
+        let mut is_losing = [false; 3];
+        for _ in 0..360_000 {
+            is_losing = is_losing.map(|was| random.random_bool(if was { 0.8 } else { 0.2 / 9.0 }));
+            assert!(
+                trio.round(|link, is_large| !is_large || !is_losing[link]) == [false; 3],
+                "a link is avoided"
+            );
         }
     }
 
