@@ -39,7 +39,7 @@ If that side leaves, their packets reach nodes that have no way to it. If it sta
 
 - **Availability.** When two or more nodes that held half the copies fail together, their takeover is three heartbeats (30 ms) later. So is that of a zone cut in which only the lighter zone has etcd.
   With the timeout at its ceiling, that zone then has about 35 ms for its write, where it had 65, before it too leaves the routes for a moment. One node's failure waits for nothing.
-- **Left open.** Three sides of which none is a majority all wait alike, and then race: `open_bug_the_one_of_three_sides_that_stays_gets_every_shard_that_it_had_a_copy_of`. So do two if etcd is down for longer than the head start.
+- **Left open.** Three sides of which none is a majority all wait alike, and then race, which [has since been mended](cluster-three-sides-race.md). So do two if etcd is down for longer than the head start.
 - **Still slow.** In a cut of 48 nodes with two shards each, at the timeout's ceiling, up to three shards of 96 were not yet taken after 250 ms. One node of the heavier side left the routes for a moment in one of 16 cuts of 12 and 48 nodes; that was not traced.
 - Nothing for a packet, and no format.
 

@@ -41,6 +41,6 @@ All of a side's beacons had one source port, so one dead member of a bundle coul
 The seal held, by reading. The beacons' key is derived for a context that no other stream uses, a node's keys do not change during a run, and a stream is replaced only for a later run, so no nonce repeats. Direction and both runs go into the key, which stops reflection and replay to a later run.
 The first cases of `cluster-partition-both-sides-stay`, which was also run on AF_XDP, `cluster-zone-split-takes-600-ms` and `state-zone-without-routers` say mended, and the lab's `partitions` pass.
 
-Left open: [cluster-restarted-side-has-no-beacons](cluster-restarted-side-has-no-beacons.md).
+Left open, and since mended: [cluster-restarted-side-has-no-beacons](cluster-restarted-side-has-no-beacons.md).
 
 The changed rigs are right. The simulator now drops a beacon if either end has no router, and `keel-load`'s router drops an echo that was cut short; both are stricter. Neither the simulator nor `keel-cluster`'s rig seals beacons or looks at their ports, so only `keel`'s tests and the lab cover those.

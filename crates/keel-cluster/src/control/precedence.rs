@@ -3,20 +3,26 @@
 //! If both sides reach etcd, a shard with holders on both goes to whichever writes first. It should go to the side that
 //! [stays in the routes](super::reach). Both have the same map, so each can tell which that would be, though not whether the
 //! other is alive, or reaches etcd. So the lighter one waits a moment, and then takes whatever is left.
+//!
+//! The map does not tell whether the others are one side or several, of which none might be the heavier. Their beacons do.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keel_state::{Entry, Member, NodeId, Time};
 
 use super::Control;
 use super::silence::Side;
+use crate::heartbeat::NodeSet;
 
 /// The sides notice the cut up to a beat apart. A write only has to reach etcd first, however slowly that answers, so it gets
 /// two beats more, and no more than this.
 const TIME_TO_WRITE: Duration = Duration::from_millis(20);
 /// Once the other side has been seen to write, it has this long for the rest.
 const HEAD_START_OF_WRITERS: Duration = Duration::from_millis(300);
+/// A beacon has room to name a side whose nodes are numbered below this.
+pub(super) const NODES_IN_BEACON: usize = 512;
 
 #[derive(Default)]
 pub(super) struct Precedence {
@@ -24,6 +30,8 @@ pub(super) struct Precedence {
     wanted_since: Option<Time>,
     /// When it last learnt that one node had replaced another, if that was lately.
     replaced_at: BTreeMap<(NodeId, NodeId), Time>,
+    /// The side that each peer has lately named as its own in a beacon, and when.
+    named: BTreeMap<NodeId, (NodeSet, Time)>,
 }
 
 impl Precedence {
@@ -35,9 +43,28 @@ impl Precedence {
 }
 
 impl Control {
+    /// What this node's beacons say of its side.
+    pub(super) fn own_side(&self) -> Option<NodeSet> {
+        let ours = self.sides.iter().filter(|(_, side)| **side == Side::Ours).map(|(node, _)| *node);
+        let ours = ours.chain([self.me.node]);
+        let is_known = !self.sides.values().any(|&side| side == Side::Unknown);
+        (is_known && ours.clone().all(|node| node.index() < NODES_IN_BEACON)).then(|| ours.collect())
+    }
+
+    /// Takes in what a peer's beacon says of its own.
+    pub(super) fn note_side(&mut self, now: Time, from: NodeId, side: NodeSet) {
+        let is_news = self.precedence.named.get(&from).is_none_or(|(old, _)| *old != side);
+        if is_news && self.precedence.wanted_since.is_some() {
+            self.plan_at = now;
+        }
+        self.precedence.named.insert(from, (side, now));
+    }
+
     /// Whether this node `has_failovers` that must wait. The loss of one node never makes them.
     pub(super) fn gives_way(&mut self, now: Time, has_failovers: bool) -> bool {
         self.precedence.replaced_at.retain(|_, &mut at| now.since(at) < HEAD_START_OF_WRITERS);
+        let lasts = self.beacon_life();
+        self.precedence.named.retain(|_, &mut (_, at)| now.since(at) < lasts);
         if !has_failovers {
             self.precedence.wanted_since = None;
             return false;
@@ -66,21 +93,30 @@ impl Control {
         beat + TIME_TO_WRITE.min(2 * beat)
     }
 
+    /// The nodes that are dead or cut off: each side that they have named, and all the rest as one.
+    fn other_sides(&self) -> BTreeSet<Vec<NodeId>> {
+        let theirs = || self.sides.iter().filter(|(_, side)| **side == Side::Theirs).map(|(node, _)| *node);
+        let named = || theirs().filter_map(|node| self.precedence.named.get(&node)).map(|(side, _)| side);
+        let rest = theirs().filter(|&node| !named().any(|side| side.contains(node))).collect();
+        named().map(|side| theirs().filter(|&node| side.contains(node)).collect()).chain([rest]).collect()
+    }
+
     /// More whole shards are heavier, and then more copies. Among equals, the owner of the first shard wins.
     fn is_lighter(&self) -> bool {
-        let side = |holder: Member| match self.sides.get(&holder.node) {
-            _ if self.members.has_ended(holder) => Side::Unknown,
-            Some(&side) => side,
-            None => Side::Ours,
-        };
         let entries = || self.map.iter().filter_map(|(_, entry)| entry);
-        let holders = || entries().flat_map(Entry::holders);
-        let whole =
-            |wanted| entries().filter(|entry| entry.holders().all(|holder| side(holder) == wanted)).count();
-        let on = |wanted| holders().filter(move |&holder| side(holder) == wanted);
-        let first = holders().map(side).find(|&side| side != Side::Unknown);
-        let weight = |side| (whole(side), on(side).count(), first == Some(side));
-        // One node by itself can take nothing.
-        on(Side::Theirs).min() != on(Side::Theirs).max() && weight(Side::Theirs) > weight(Side::Ours)
+        let weight = |has: &dyn Fn(NodeId) -> bool| {
+            let is_in = |holder: Member| has(holder.node) && !self.members.has_ended(holder);
+            let holders = || entries().flat_map(Entry::holders);
+            let on_side = || holders().filter(|&holder| is_in(holder));
+            let whole = entries().filter(|entry| entry.holders().all(is_in)).count();
+            let is_one_node = on_side().min() == on_side().max();
+            ((whole, on_side().count(), holders().position(is_in).map(Reverse)), is_one_node)
+        };
+        let (ours, _) = weight(&|node| self.sides.get(&node).is_none_or(|&side| side == Side::Ours));
+        self.other_sides().iter().any(|side| {
+            let (theirs, is_one_node) = weight(&|node| side.binary_search(&node).is_ok());
+            // One node by itself can take nothing.
+            !is_one_node && theirs > ours
+        })
     }
 }

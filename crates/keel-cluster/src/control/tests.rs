@@ -6,7 +6,7 @@ use keel_state::{Entry, Epoch, Member, NodeId, ShardId, Time};
 use super::beats::STRANDED_IN_HEARTBEAT;
 use super::catch_up::MEMBERS_IN_HEARTBEAT;
 use super::reach::{PORTS_IN_HEARTBEAT, weigh};
-use super::{Action, Control};
+use super::{Action, Control, Introduction};
 use crate::heartbeat::{Grades, Heartbeat, NodeSet, View};
 use crate::paths::{Grade, Paths, SenderReport};
 use crate::{
@@ -110,6 +110,8 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
     };
     for entries in [MEMBERS_IN_HEARTBEAT / 2, 0] {
         heartbeat.entries = vec![(shard, entry.clone()); entries];
+        let ports = heartbeat.view.beacon_ports.clone();
+        heartbeat.introduction = (entries == 0).then_some(Introduction { member: run, ports });
         // The later workers' numbers take more room.
         for _ in 0..MAX_WORKERS {
             heartbeat.sent = paths.sender_reports(NodeId(1), entries > 0);

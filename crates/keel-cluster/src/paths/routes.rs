@@ -68,7 +68,9 @@ impl Routes<'_> {
     /// other ever longer ones. So a way to a silent peer is offered only once the relay has had time to miss it too.
     pub fn beyond(&self, now: Time) -> Vec<NodeSet> {
         let timers = self.detector.timers();
-        let missed_within = timers.timeout() + self.detector.slack() + 3 * timers.heartbeat();
+        // Where peers are heard by turns, the relay may have heard it last up to a turn after this node did.
+        let heard_later = timers.heartbeat() * (self.detector.period() as u32 - 1);
+        let missed_within = heard_later + timers.timeout() + self.detector.slack() + 3 * timers.heartbeat();
         let heard_at = |node| self.detector.peer(node).map_or(now, |peer| peer.heard_at);
         let mut chains = self.chains();
         chains.retain(|it| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keel_cluster::testing::prove_paths;
 use keel_cluster::{
-    Action, Beacon, Control, Failover, Placement, Proposal, Readiness, Registration, Settings,
+    Action, Beacon, BeaconPort, Control, Failover, Placement, Proposal, Readiness, Registration, Settings,
 };
 use keel_state::testing::member;
 use keel_state::{Entry, Report, ShardId, Standing, Time};
@@ -27,13 +27,15 @@ pub struct Cluster {
     pub without_beacons: Vec<usize>,
     /// Those that were sent to them: from whom, and to whom.
     pub withheld_beacons: Vec<(usize, usize, Beacon)>,
+    /// Where each node takes them.
+    ports: Vec<BeaconPort>,
     /// How many claims have been written to etcd.
     pub claims: usize,
     /// Nodes take turns among this many.
     zones: Option<usize>,
     /// Whether nodes that ask for a placement are still waiting for it.
     pub placement_is_slow: bool,
-    /// Nodes that etcd tells of no entry.
+    /// Nodes that etcd tells of no entry and no registration.
     pub not_watching: Vec<usize>,
     /// While this is set etcd does not answer, and it counts the proposals.
     pub unanswered: Option<usize>,
@@ -92,6 +94,7 @@ impl Cluster {
             withdrew: BTreeSet::new(),
             without_beacons: Vec::new(),
             withheld_beacons: Vec::new(),
+            ports: Vec::new(),
             claims: 0,
             zones,
             placement_is_slow: false,
@@ -109,6 +112,7 @@ impl Cluster {
         (0..nodes).for_each(|node| cluster.register(&cluster.registration(node)));
         cluster.nodes.iter_mut().for_each(|node| node.handle_snapshot(now, now, &[]));
         cluster.nodes.iter_mut().for_each(|node| node.set_reaches_store(true));
+        (0..nodes).for_each(|node| cluster.change_port(node));
         cluster.run(2000);
         cluster.withdrew.clear();
         cluster
@@ -123,10 +127,21 @@ impl Cluster {
         (0..self.nodes.len()).for_each(|node| self.register(&self.registration(node)));
         let entries: Vec<_> = (0..).map(ShardId).zip(self.map.iter().flatten().cloned()).collect();
         self.nodes.last_mut().unwrap().handle_snapshot(self.now, self.now, &entries);
+        self.change_port(self.nodes.len() - 1);
+    }
+
+    /// Gives a node a discriminator that none has had.
+    pub fn change_port(&mut self, node: usize) {
+        let discriminator = self.ports.iter().map(|port| port.discriminator + 1).max().unwrap_or(0);
+        let port =
+            BeaconPort { router: [192, 0, 2, 1].into(), address: [192, 0, 2, 2].into(), discriminator };
+        self.ports.resize(self.nodes.len(), port);
+        self.ports[node] = port;
+        self.nodes[node].set_beacon_ports([port].into_iter());
     }
 
     pub fn register(&mut self, registration: &Registration) {
-        for node in &mut self.nodes {
+        for (_, node) in self.nodes.iter_mut().enumerate().filter(|(at, _)| !self.not_watching.contains(at)) {
             node.handle_registration(self.now, registration);
             prove_paths(node, self.now);
         }
@@ -176,6 +191,7 @@ impl Cluster {
                     self.nodes[to].handle_heartbeat(self.now, member(node), &bytes);
                 }
             }
+            Action::Beacon(to, ports, _) if !ports.contains(&self.ports[to.node.index()]) => {}
             Action::Beacon(to, _, beacon) if !self.without_beacons.contains(&to.node.index()) => {
                 let beacon = Beacon::decode(&beacon.encode()).unwrap();
                 self.nodes[to.node.index()].handle_beacon(self.now, member(node), beacon)

@@ -324,9 +324,58 @@ fn etcd_keeps_the_lighter_side_out_though_every_node_of_the_heavier_is_new() {
 }
 
 #[test]
-#[should_panic = "both sides stay"]
-fn open_bug_a_side_without_etcd_stays_out_though_every_node_of_the_heavier_is_new() {
+fn a_side_without_etcd_stays_out_though_every_node_of_the_heavier_is_new() {
     assert_eq!(in_routes(&renew_a_side(Store::With(&[0, 1]))), [4, 5], "both sides stay");
+}
+
+#[test]
+fn a_side_without_etcd_returns_when_the_new_nodes_of_the_heavier_die() {
+    let mut cluster = renew_a_side(Store::With(&[0, 1]));
+    assert_lasts(&mut cluster);
+    assert!(cluster.withdrew.is_superset(&[2, 3].into()));
+    cluster.dead.extend([4, 5]);
+    cluster.run(400);
+    assert_eq!(in_routes(&cluster), [2, 3]);
+}
+
+/// Nodes 2 and 3 have only lost etcd. They ignore the new nodes, and that becomes a partition when the last old one stops.
+#[test]
+fn nodes_without_etcd_leave_once_all_the_others_are_new() {
+    let mut cluster = Cluster::new(4, 2, 24);
+    (cluster.writers, cluster.not_watching) = (Some(vec![0, 1, 4, 5]), vec![2, 3]);
+    for (old, new) in [(0, 4), (1, 5)] {
+        cluster.add_node();
+        cluster.nodes[new].set_reaches_store(true);
+        cluster.run(3000);
+        cluster.dead.push(old);
+        cluster.run(3000);
+    }
+    let staying = in_routes(&cluster);
+    assert!(staying == [2, 3] || staying == [4, 5], "{staying:?} stay");
+    assert_lasts(&mut cluster);
+}
+
+/// As it does when its router's Ethernet address changes.
+#[test]
+fn a_side_stays_out_though_either_side_draws_new_discriminators() {
+    let mut cluster = Cluster::new(4, 2, 24);
+    cut(&mut cluster, &[&[0, 1], &[2, 3]], Store::With(&[0, 1]));
+    assert_eq!(in_routes(&cluster), [0, 1]);
+    for side in [[2, 3], [0, 1]] {
+        side.into_iter().for_each(|node| cluster.change_port(node));
+        assert_lasts(&mut cluster);
+    }
+}
+
+/// Each side's beacons say where it now is, but go to where the other was.
+#[test]
+#[should_panic = "both sides stay"]
+fn open_bug_a_side_stays_out_though_both_draw_new_discriminators_at_once() {
+    let mut cluster = Cluster::new(4, 2, 24);
+    cut(&mut cluster, &[&[0, 1], &[2, 3]], Store::With(&[0, 1]));
+    (0..4).for_each(|node| cluster.change_port(node));
+    cluster.run(1000);
+    assert_eq!(in_routes(&cluster), [0, 1], "both sides stay");
 }
 
 #[test]
@@ -408,16 +457,84 @@ fn a_zone_of_a_very_large_cluster_is_replaced_and_leaves_in_time() {
     assert!(one.iter().all(|node| !cluster.withdrew.contains(node)));
 }
 
-/// None is heavier than the rest together, and none knows that the rest are apart.
+/// None is heavier than the rest together, and only beacons tell that the rest are apart.
 #[test]
-#[should_panic = "a side that left has taken shards"]
-fn open_bug_the_one_of_three_sides_that_stays_gets_every_shard_that_it_had_a_copy_of() {
+fn the_one_of_three_sides_that_stays_gets_every_shard_that_it_had_a_copy_of() {
     let (mut cluster, sides) = (Cluster::new(7, 2, 42), [&[0, 1][..], &[2, 3], &[4, 5, 6]]);
     let without = |side: &[usize]| (0..7).filter(|node| !side.contains(node)).collect::<Vec<_>>();
     let out_of_reach = sides.map(|side| carried_by(&cluster, &without(side)));
     cut(&mut cluster, &sides, Store::WithAll);
     let best = 42 - out_of_reach.into_iter().min().unwrap();
     assert_eq!(carried_by(&cluster, &in_routes(&cluster)), best, "a side that left has taken shards");
+}
+
+/// Zones have no shard of their own, and so claim none.
+#[test]
+fn one_side_of_several_takes_all_that_it_can_whenever_the_cut_comes() {
+    for (nodes, count, zones, timeout) in [
+        (6, 3, None, 25),
+        (6, 3, Some(3), 25),
+        (7, 3, None, 150),
+        (9, 4, None, 25),
+        (24, 3, None, 25),
+        (24, 3, Some(3), 60),
+    ] {
+        for seed in 0..if nodes < 10 { 10 } else { 2 } {
+            let mut cluster = Cluster::with_timeout(nodes, 2, 6 * nodes, zones, timeout);
+            cluster.put_out_of_step(seed);
+            let sides: Vec<Vec<_>> =
+                (0..count).map(|first| (first..nodes).step_by(count).collect()).collect();
+            let without = |side: &Vec<usize>| (0..nodes).filter(|it| !side.contains(it)).collect::<Vec<_>>();
+            let out_of_reach: Vec<_> =
+                sides.iter().map(|side| carried_by(&cluster, &without(side))).collect();
+            cut(&mut cluster, &sides.iter().map(Vec::as_slice).collect::<Vec<_>>(), Store::WithAll);
+            cluster.run(700);
+            let (staying, case) = (in_routes(&cluster), format!("{nodes} nodes, {zones:?}, seed {seed}"));
+            let at = sides.iter().position(|side| *side == staying).expect(&case);
+            assert_eq!(carried_by(&cluster, &staying), 6 * nodes - out_of_reach[at], "{case}");
+        }
+    }
+}
+
+/// The heaviest cannot write, and the others must not wait for it any longer than for the dead.
+#[test]
+fn the_only_one_of_three_zones_that_reaches_etcd_never_leaves() {
+    let sides = [&[0, 3][..], &[1, 4], &[2, 5]];
+    for side in sides {
+        let mut cluster = Cluster::with_timeout(6, 2, 36, Some(3), 150);
+        cut(&mut cluster, &sides, Store::With(side));
+        assert_eq!((in_routes(&cluster), cluster.withdrew.len()), (side.to_vec(), 4));
+    }
+}
+
+/// The head start is long over by then.
+#[test]
+#[should_panic = "the lighter side has taken shards"]
+fn open_bug_the_heavier_side_gets_every_torn_shard_though_etcd_was_down_at_the_cut() {
+    for (seed, outage) in (0..10).zip((0..).step_by(330)) {
+        let (mut cluster, sides) = (Cluster::new(5, 2, 20), [&[0, 1][..], &[2, 3, 4]]);
+        cluster.put_out_of_step(seed);
+        let had = carried_by(&cluster, sides[0]);
+        cut(&mut cluster, &sides, Store::Down);
+        cluster.run(outage);
+        (cluster.writers, cluster.not_watching) = (Some((0..5).collect()), Vec::new());
+        cluster.run(2000);
+        let carried = carried_by(&cluster, &in_routes(&cluster));
+        assert_eq!(carried, 20 - had, "the lighter side has taken shards");
+    }
+}
+
+/// Neither their packets nor their state has a way across.
+#[test]
+#[should_panic = "shards have stopped"]
+fn open_bug_the_shards_that_lie_wholly_on_the_side_that_leaves_go_on() {
+    let mut cluster = Cluster::new(4, 2, 24);
+    cut(&mut cluster, &[&[0, 2], &[1, 3]], Store::WithAll);
+    cluster.run(2000);
+    // If both sides were in the routes, each would drop its share of the other's packets.
+    let staying = in_routes(&cluster);
+    assert!(staying == [0, 2] || staying == [1, 3], "{staying:?} stay");
+    assert_eq!(carried_by(&cluster, &staying), 24, "shards have stopped");
 }
 
 /// Its nodes have few partners, and half of each one's witnesses are on the other side.
@@ -527,4 +644,36 @@ fn survivors_do_not_wait_for_a_node_that_died_just_after_it_wrote_a_failover() {
         cluster.run(100);
         assert_eq!(carried_by(&cluster, &survivors), saved, "seed {seed}");
     }
+}
+
+/// Cuts in half a cluster whose round of heartbeats outlasts the timeout's ceiling, as that of over 120 nodes does with the default
+/// timers. Returns it with the number of shards that lay wholly on either half, which is the same.
+fn cut_with_a_long_round() -> (Cluster, usize) {
+    let [heartbeat, min_timeout, max_timeout, rest] = [40, 150, 150, 0].map(Duration::from_millis);
+    let settings = Settings { shards: 72, copies: 2, heartbeat, min_timeout, max_timeout, rest };
+    let mut cluster = Cluster::with_settings(36, None, settings);
+    cluster.run(2000);
+    cluster.put_out_of_step(1);
+    let (one, other): (Vec<_>, Vec<_>) = (0..36).partition(|node| (node * 7 + 1) % 13 < 7 - node % 2);
+    let had = carried_by(&cluster, &one);
+    assert_eq!(carried_by(&cluster, &other), had);
+    cut(&mut cluster, &[&one, &other], Store::WithAll);
+    cluster.run(150);
+    assert_eq!(in_routes(&cluster).len(), 18);
+    (cluster, had)
+}
+
+/// Its nodes lose each peer of the other side at different times, and must not offer each other ways to it meanwhile.
+#[test]
+fn the_lighter_side_stays_out_though_a_round_of_heartbeats_is_long() {
+    assert_lasts(&mut cut_with_a_long_round().0);
+}
+
+/// Failovers wait no longer than the ceiling, and by then neither side knows which is the heavier.
+#[test]
+#[should_panic = "the side that left has taken shards"]
+fn open_bug_one_side_takes_every_torn_shard_though_a_round_of_heartbeats_is_long() {
+    let (mut cluster, had) = cut_with_a_long_round();
+    cluster.run(1000);
+    assert_eq!(carried_by(&cluster, &in_routes(&cluster)), 72 - had, "the side that left has taken shards");
 }

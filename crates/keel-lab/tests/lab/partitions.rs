@@ -56,6 +56,31 @@ fn flows_survive_a_split_down_the_middle() -> Result<()> {
     expect_promises_kept(&lab, traffic)
 }
 
+/// Nodes 2 and 3 cannot read the registrations of the new runs, which have had no heartbeat from them.
+#[test]
+fn a_side_without_etcd_stays_out_while_the_other_is_restarted() -> Result<()> {
+    let lab = TestLab::up(5, &[])?;
+    let (cluster, heavier) = (lab.cluster(), [0, 1, 4]);
+    let routed = || -> Result<Vec<usize>> {
+        let routes = lab.router(Side::Inside).run(command("ip").args(["route", "show", "default"]))?;
+        Ok((0..5).filter(|&node| routes.contains(&format!("via {} ", Side::Inside.node(node)))).collect())
+    };
+    let expect_heavier_alone = || {
+        let routed = routed()?;
+        ensure!(routed == heavier, "{routed:?} are in the routes");
+        Ok(())
+    };
+    cluster.split(&heavier, &[2, 3])?;
+    wait::until("the lighter side to leave", expect_heavier_alone)?;
+    for node in heavier {
+        cluster.stop(node)?;
+        cluster.start_stopped(node)?;
+        wait::until("the new run to be in the routes, and the lighter side out", expect_heavier_alone)?;
+    }
+    wait::sleep(QUIET)?;
+    wait::until("the lighter side to be out", expect_heavier_alone)
+}
+
 /// Only UDP is cut, so both sides reach etcd. The routers pass on only the echoes that a node sends to itself.
 #[test]
 fn the_lighter_side_hears_of_the_heavier_through_etcd() -> Result<()> {

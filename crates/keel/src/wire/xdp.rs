@@ -21,6 +21,12 @@ use crate::Counter;
 const TAP_READS: usize = 64;
 /// Enough for ARP, for BFD, for a beacon, and for an echo without its padding.
 pub(super) const LINK_FRAME_BYTES: usize = 256;
+const _: () = assert!(
+    keel_packet::ethernet::HEADER_LEN
+        + keel_packet::bfd::Echo::SHORTEST as usize
+        + super::beacon_seals::LONGEST_SEALED
+        <= LINK_FRAME_BYTES
+);
 
 /// The queues that one worker reads.
 pub struct Queues {
