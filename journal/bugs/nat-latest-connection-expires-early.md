@@ -19,7 +19,8 @@ With this and the three fixes made beside it, `audit/reuse.py --cookies --client
 
 ## Cost
 - If the latest handshake was itself late copies, and the subscriber then uses no other connection, whoever has its numbers can keep the flow. So can they if those copies find no flow at all.
-- The mark, and [one more bit](nat-rejudge-goes-by-the-latest-opener.md), come out of the count of packets. So a retransmission in pieces is followed for a flow's first 69 GB, and not 275. The unit test of that field had a count of 2^48 to lie within it, and now names the same bit of it by its shift.
+- The mark, and [one more bit](nat-rejudge-goes-by-the-latest-opener.md), come out of the flow's two counts. So a retransmission in pieces is followed for a flow's first 137 GB, and not 275, and the count of bytes begins again after 562 TB, and not 1.1 PB.
+  A first form took both from the count of packets, which then wrapped at 2^48. The simulator's seed 5 showed that. The figures here and under Test are of that form.
 - The format is 13. With this and the three fixes made beside it, `keel-count` gives 2,358 instructions for the average packet, against the record's 2,359, and 8,901 for a new TCP flow, against 8,868.
 
 ## What no rule can mend

@@ -47,7 +47,7 @@ flight lies in, and only while that is below 2^38, so both counts stay exact and
 `any_piece_of_a_retransmission_may_straddle_the_end_until_that_is_acknowledged` had a case that sent bytes 0 to 50 again and then straddled from 2,500, which is the forgery itself. It now sends the pieces between, and also
 demands that 2,499 and 2,501 are not believed.
 
-**Cost.** If a piece is lost or overtaken before Keel, or the count has passed 2^38 (275 GB; [since lowered](nat-latest-connection-expires-early.md#cost) to 69 GB), a later piece that straddles counts only once it is acknowledged. If an RST follows at once, the flow waits for `timeouts.tcp_s`. With a lost
+**Cost.** If a piece is lost or overtaken before Keel, or the count has passed 2^38 (275 GB; [since lowered](nat-latest-connection-expires-early.md#cost) to 137 GB), a later piece that straddles counts only once it is acknowledged. If an RST follows at once, the flow waits for `timeouts.tcp_s`. With a lost
 piece the packets are those of the forgery, and to hold a dead connection is the lesser harm.
 
 With this and the fixes for late segments that came with it, `audit/run tight` had no breach, and G5 held 3,999 times. `keel-count` gives 2,319 instructions for the average packet and 1,598 for a TCP packet, where the record has 2,328 and 1,613.

@@ -16,8 +16,8 @@ const ARRIVED: u64 = 1 << 62;
 const RESENT: u64 = 1 << 63;
 /// How much is left after the last piece. A count lends these bits only while it is far from needing them.
 const REST: u64 = (LENGTH as u64) << REST_SHIFT;
-/// A flow has flags of its own in the three bits between this field and the flight.
-const REST_SHIFT: u32 = 37;
+/// A flow has flags of its own in the two bits between this field and the flight.
+const REST_SHIFT: u32 = 38;
 /// Once a count has this bit, it takes them back.
 const RECALL: u64 = 1 << (REST_SHIFT - 1);
 
@@ -100,7 +100,7 @@ mod tests {
 
     #[test]
     fn a_count_stays_exact_whether_or_not_it_lends_its_bits() {
-        for count in [0, RECALL - 1, RECALL, 1 << REST_SHIFT, 1 << (REST_SHIFT + 9)] {
+        for count in [0, RECALL - 1, RECALL, 1 << REST_SHIFT, 1 << 48] {
             let resent = Flight(count).after_sending(0, 100, 100).after_sending(100, 0, 30);
             assert_eq!((resent.count(), resent.may_straddle_from(70)), (count, count < RECALL));
             assert!(resent.may_straddle_from(100));
