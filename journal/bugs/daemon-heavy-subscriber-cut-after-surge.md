@@ -20,7 +20,7 @@ A few multiplications for each round in overload, and nothing for each packet. O
 
 ## What is left
 The line cannot be found if a cut leaves room for only a round or two before the next, or if input comes in lumps. Some loads were still cut with a cost of 3 ms or more, and with 2 ms if lumps were 7 ms or more apart.
-`open_bug_a_heavy_subscriber_is_let_go_after_a_surge_even_if_an_empty_round_takes_9_ms` shows it. A trial now and then whatever the cuts would end those too. It was not built: in a flood of four times what can be carried,
+[A later fix](daemon-heavy-subscriber-cut-in-every-round.md) mends some of those. A trial now and then whatever the cuts would end those too. It was not built: in a flood of four times what can be carried,
 rounds would go from 16 to 64 and 256 ms, and every trial would cost the others packets.
 
 ## Independent check

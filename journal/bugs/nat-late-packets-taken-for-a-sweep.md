@@ -23,7 +23,7 @@ Of the 18 with a takeover every 7 to 83 minutes, ten did before, and twelve afte
 
 ## What is left
 Those sweeps win because so many guesses hit a live query, and miss nothing. An honest far end with 90 slow streams, and 35 more that drew ports which it had missed, shows the node the same flows and the same misses, and must keep them.
-`refresh::open_bug_a_slow_sweep_of_an_address_that_is_half_full_of_queries_to_one_server_leaves_room` shows it, and failed before this fix too. Misses that outlasted a takeover would narrow it, and were not tried.
+`refresh::open_bug_a_slow_sweep_of_an_address_that_is_half_full_of_queries_to_one_server_leaves_room` shows it, and failed before this fix too. Misses that outlasted a takeover would narrow it, and were not tried. [Later attempts](nat-slow-sweep-of-a-busy-address.md) failed.
 
 ## Independent check
 The three marks lie in the bits of a connection's FIN, RST and gap. Whatever they are read for is first checked to be TCP's or not, and former connections have their bits in the two counts, so nothing overlaps.

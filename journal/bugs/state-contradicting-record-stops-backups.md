@@ -14,7 +14,7 @@ An owner stops with the batch unsent. It also stops if a subscriber's own block 
 
 **Partly mended.** Where the damage also hides the contradiction from the owner, no node stops, but the shard has no complete backup until one of those flows has gone: see docs/known-defects.md.
 At the first sight a backup cannot tell a wrong record from damage to its own derived state, and the two need opposite actions. A second sight, in a new table, would tell. The owner would then have to be told which record to end,
-which takes a new message, and a way to end a record of any class. That was not tried.
+which takes a new message, and a way to end a record of any class. That was not tried. The owner has [since been made to see](state-misled-owner-has-no-backup.md) most such damage.
 
 Damage to a node's own index or derived state still stops that node when it meets it, and no other.
 

@@ -30,6 +30,7 @@ impl PortChooser {
         subscriber: Ipv4Addr,
         protocol: Protocol,
     ) -> Result<(SocketAddrV4, bool), DropReason> {
+        occupancy.expect_layout(nat, shard);
         // A subscriber keeps to one address, and is refused if that is full (RFC 7857, section 4).
         let holding = occupancy.holding_to_keep(nat, subscriber);
         let (address, external) = match holding {

@@ -484,10 +484,9 @@ fn a_backlog_on_the_wire_is_an_overload_even_if_rounds_get_none_of_it() {
     assert!(has_been_overloaded(&worker));
 }
 
-/// A cut leaves room for only one whole round before the next, and so nothing shows how its rounds would grow.
+/// Even a round that is cut makes the next one's input late, so nothing would show how its rounds grow.
 #[test]
-#[should_panic = "it is still cut"]
-fn open_bug_a_heavy_subscriber_is_let_go_after_a_surge_even_if_an_empty_round_takes_9_ms() {
+fn a_heavy_subscriber_is_let_go_after_a_surge_even_if_an_empty_round_takes_9_ms() {
     let (mut worker, mut queue) = owner(Way::Sibling);
     let [_, before, after] = [(1000, 1000), (3000, 4000), (1000, 4000)].map(|(lasts, nanos)| {
         queue.offer(lasts * MS, Duration::from_nanos(nanos));
@@ -495,6 +494,39 @@ fn open_bug_a_heavy_subscriber_is_let_go_after_a_surge_even_if_an_empty_round_ta
         dropped(&worker)
     });
     assert_eq!(after, before, "it is still cut");
+}
+
+/// Its rounds would settle at 32 ms, and only one in a row is short enough to be spared.
+#[test]
+#[should_panic = "it is still cut"]
+fn open_bug_a_heavy_subscriber_is_let_go_after_a_surge_even_if_an_empty_round_takes_12_ms() {
+    let (mut worker, mut queue) = owner(Way::Sibling);
+    let [_, before, after] = [(1000, 1000), (3000, 4000), (1000, 4000)].map(|(lasts, nanos)| {
+        queue.offer(lasts * MS, Duration::from_nanos(nanos));
+        run_until_empty(&mut worker, &mut queue, Pace::Overhead(12 * MS));
+        dropped(&worker)
+    });
+    assert_eq!(after, before, "it is still cut");
+}
+
+/// Rounds are spared only as far as the worker is known to get through them in time.
+#[test]
+fn a_flood_in_costly_rounds_costs_only_its_subscriber() {
+    for nanos in [2300, 1000, 500] {
+        let (mut worker, mut queue) = owner(Way::Sibling);
+        let [_, sent] = [1000, 3000].map(|lasts| {
+            queue.meter.waits.take();
+            let sent = queue.offer(lasts * MS, Duration::from_nanos(nanos));
+            run_until_empty(&mut worker, &mut queue, Pace::Overhead(9 * MS));
+            sent
+        });
+        let waits = queue.meter.waits.take();
+        let (lost, longest) = (sent - waits.len(), *waits.iter().max().unwrap());
+        assert!(
+            lost < sent / 2000 && longest < 40 * MS,
+            "{nanos}: the others lost {lost}, and waited {longest:?}"
+        );
+    }
 }
 
 /// It is a fiftieth more than the worker can process, so its rounds grow nearly as they do after a surge.

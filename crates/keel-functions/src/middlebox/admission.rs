@@ -35,7 +35,7 @@ impl Middlebox {
     ) -> Result<Option<Metered>, DropReason> {
         let occupancy = state.derived();
         let (own, records) = occupancy.own_flows_and_records(subscriber);
-        if records.is_none() && occupancy.vacant_subscribers() == 0 {
+        if records.is_none() && !occupancy.admits_subscriber(&self.plan) {
             return Err(DropReason::SubscribersFull);
         }
         // Its successor takes its place in the counts.

@@ -120,6 +120,15 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
+    use crate::occupancy::tests::Flip;
+
+    impl FreeBlocks {
+        pub(in crate::occupancy) fn expose(&mut self, addresses: usize, flip: &mut Flip) {
+            flip.any_of(&mut self.bits[..addresses]);
+            flip.any_of(self.taken_in_group[..addresses].iter_mut().chain(&mut self.taken[..addresses]));
+            flip.any_of([&mut self.per_address, &mut self.words_per_address, &mut self.groups_per_address]);
+        }
+    }
 
     #[test]
     fn draws_every_block_exactly_once() {

@@ -118,6 +118,14 @@ impl Ports {
         &self.free
     }
 
+    /// Whether it still divides each address as it was [told](Self::new) to.
+    #[inline]
+    pub(super) fn has_layout(&self, first_port: u16, block_size: usize) -> bool {
+        let ports = (1 << 16) - usize::from(first_port);
+        (self.first_port, self.ports, self.block_size) == (first_port.into(), ports, block_size)
+            && self.blocks_per_address as u64 == u64::from(ports as u32 / block_size as u32)
+    }
+
     /// Whether the block that has this port is nobody's.
     pub(super) fn is_block_free(&self, address: usize, port: u16) -> bool {
         self.blocks[self.blocks_of(address)][usize::from(self.block_of(port))].held == [0; SPACES]
@@ -126,15 +134,12 @@ impl Ports {
     /// Any of the free ports in a block that has one, all equally likely.
     pub fn draw_port(&self, address: usize, block: u16, protocol: Protocol, random: &mut impl Rng) -> u16 {
         let space = space_of(protocol);
-        let first = address * self.ports + usize::from(block) * self.block_size;
         self.prefetch_block(address, protocol, block);
         let held = self.blocks[self.blocks_of(address)][usize::from(block)].held[space];
-        let (end, vacancies) = (first + self.block_size, self.block_size as u32 - u32::from(held));
+        let vacancies = self.block_size as u32 - u32::from(held);
         let (skip, mut seen, mut drawn) = (random.random_range(0..vacancies), 0, 0);
-        for word in first / WORD..end.div_ceil(WORD) {
-            let (before, beyond) =
-                (first.saturating_sub(word * WORD), ((word + 1) * WORD).saturating_sub(end));
-            let free = !self.taken[space][word] & u64::MAX << before & u64::MAX >> beyond;
+        for (word, mask) in self.words_of(address, block) {
+            let free = !self.taken[space][word] & mask;
             if (seen..seen + free.count_ones()).contains(&skip) {
                 drawn = word * WORD + nth_bit(free, skip - seen);
             }
@@ -221,8 +226,11 @@ impl Ports {
     }
 
     /// Frees one of `holding`'s ports, and the port's block if it was the last in it.
-    pub(super) fn give_back(&mut self, holding: &mut Holding, protocol: Protocol, port: u16) {
-        let address = holding.address();
+    pub(super) fn give_back(&mut self, holding: &mut Holding, address: usize, protocol: Protocol, port: u16) {
+        invariant!(
+            holding.is_on(address),
+            "a subscriber gives back a port of address {address}, and has none"
+        );
         let (space, block, blocks) = (space_of(protocol), self.block_of(port), self.blocks_of(address));
         self.mark(space, address, port, false);
         let blocks = &mut self.blocks[blocks];
@@ -241,6 +249,24 @@ impl Ports {
                 _ => {}
             }
         }
+        // Invariant: a free block has no port taken. With a count that bad memory has lowered, it would get a second holder.
+        let is_unused = |(word, mask): (usize, u64)| self.taken.iter().all(|taken| taken[word] & mask == 0);
+        invariant!(
+            !is_free || self.words_of(address, block).all(is_unused),
+            "block {block} of address {address} has ports taken that it does not count"
+        );
+    }
+
+    /// The words of [`taken`](Self::taken) that have a block's ports, each with the bits that are the block's.
+    #[inline]
+    fn words_of(&self, address: usize, block: u16) -> impl Iterator<Item = (usize, u64)> + use<> {
+        let first = address * self.ports + usize::from(block) * self.block_size;
+        let end = first + self.block_size;
+        (first / WORD..end.div_ceil(WORD)).map(move |word| {
+            let (before, beyond) =
+                (first.saturating_sub(word * WORD), ((word + 1) * WORD).saturating_sub(end));
+            (word, u64::MAX << before & u64::MAX >> beyond)
+        })
     }
 
     fn mark(&mut self, space: usize, address: usize, port: u16, taken: bool) {
@@ -268,6 +294,32 @@ mod tests {
     use rand::rngs::StdRng;
 
     use super::*;
+    use crate::occupancy::tests::Flip;
+
+    impl Holding {
+        pub(in crate::occupancy) fn expose(&mut self, flip: &mut Flip) {
+            flip.any_of([&mut self.address, &mut self.blocks]);
+            self.with_room.iter_mut().for_each(|ring| ring.expose(flip));
+        }
+    }
+
+    impl Ports {
+        pub(in crate::occupancy) fn expose(&mut self, addresses: usize, flip: &mut Flip) {
+            for block in &mut self.blocks[..addresses * self.blocks_per_address] {
+                flip.any_of(&mut block.held);
+                flip.any_of(&mut block.holder);
+                block.links.iter_mut().for_each(|links| links.expose(flip));
+            }
+            flip.any_of(self.taken.iter_mut().map(|taken| &mut taken[0]));
+            self.free.expose(addresses, flip);
+            flip.any_of([
+                &mut self.first_port,
+                &mut self.ports,
+                &mut self.block_size,
+                &mut self.blocks_per_address,
+            ]);
+        }
+    }
 
     /// An owner and its backup have one subscriber, with the first of a block's two ports. The owner's memory is damaged,
     /// and it gives out another port, unless it stops.
@@ -300,6 +352,27 @@ mod tests {
     #[test]
     fn a_subscriber_that_an_owners_memory_has_moved_stops_no_backup() {
         open_another_after(|_, holding| holding.address ^= 1);
+    }
+
+    #[test]
+    fn a_block_whose_count_has_fallen_is_not_freed_with_a_port_still_taken() {
+        let (mut ports, mut holding) = (Ports::new(1, 0, 65_532, 2), Holding::new_zeroed());
+        [Protocol::Tcp, Protocol::Udp].into_iter().for_each(|it| ports.take(&mut holding, 0, it, 65_532));
+        ports.blocks[0].held[space_of(Protocol::Tcp)] ^= 1;
+        assert!(
+            catch_unwind(AssertUnwindSafe(|| ports.give_back(&mut holding, 0, Protocol::Udp, 65_532)))
+                .is_err()
+        );
+    }
+
+    #[test]
+    fn a_subscriber_frees_no_port_of_an_address_that_it_is_not_on() {
+        let (mut ports, mut holdings) = (Ports::new(2, 0, 65_532, 2), [Holding::new_zeroed(); 2]);
+        (0..2).for_each(|address| ports.take(&mut holdings[address], address, Protocol::Udp, 65_532));
+        assert!(
+            catch_unwind(AssertUnwindSafe(|| ports.give_back(&mut holdings[0], 1, Protocol::Udp, 65_532)))
+                .is_err()
+        );
     }
 
     #[test]

@@ -49,3 +49,21 @@ fn join(links: &mut impl Linked, previous: u16, next: u16) {
     links.links(previous).next = next;
     links.links(next).previous = previous;
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::occupancy::tests::Flip;
+
+    impl Links {
+        pub(in crate::occupancy) fn expose(&mut self, flip: &mut Flip) {
+            flip.any_of([&mut self.previous, &mut self.next]);
+        }
+    }
+
+    impl Ring {
+        pub(in crate::occupancy) fn expose(&mut self, flip: &mut Flip) {
+            flip.any_of([&mut self.first]);
+        }
+    }
+}

@@ -59,6 +59,9 @@ impl Subscriber {
 pub(super) struct Subscribers {
     entries: Flat<Subscriber>,
     len: usize,
+    /// The other entries, counted apart so that damage to either count shows.
+    unused: usize,
+    /// How many an owner admits.
     capacity: usize,
     /// Secret, so that nobody can aim at one entry. It decides where an entry lies and nothing else, so
     /// copies need not agree on it, and it cannot make two runs differ.
@@ -67,9 +70,11 @@ pub(super) struct Subscribers {
 
 impl Subscribers {
     pub fn new(capacity: usize) -> Self {
+        let size = capacity + capacity / 2 + 2;
         Self {
-            entries: Flat::zeroed(capacity + capacity / 2 + 1),
+            entries: Flat::zeroed(size),
             len: 0,
+            unused: size,
             capacity,
             secret: RandomState::new().hash_one(0),
         }
@@ -80,7 +85,18 @@ impl Subscribers {
     }
 
     pub fn vacancies(&self) -> usize {
-        self.capacity - self.len
+        self.capacity.saturating_sub(self.len)
+    }
+
+    /// Whether it could hold one more. That goes on beyond the last [vacancy](Self::vacancies), since an owner with a damaged
+    /// entry can admit one too many, and that need cost no backup its table.
+    pub fn has_room(&self) -> bool {
+        self.unused > 1
+    }
+
+    /// Whether its counts agree with each other, and with the `capacity` that it was made with.
+    pub fn has_counts_for(&self, capacity: usize) -> bool {
+        self.capacity == capacity && self.len.wrapping_add(self.unused) == self.entries.len()
     }
 
     pub fn is_nearly_full(&self) -> bool {
@@ -102,10 +118,10 @@ impl Subscribers {
         let home = self.home(address);
         let at = self.find(address, home);
         if self.entries[at].records == 0 {
-            assert!(self.vacancies() > 0, "an owner admitted more than {} subscribers", self.capacity);
+            assert!(self.has_room(), "an owner admitted more than {} subscribers", self.capacity);
             self.entries[at] =
                 Subscriber { address: address.to_bits(), home: home as u32, ..FromZeros::new_zeroed() };
-            self.len += 1;
+            (self.len, self.unused) = (self.len + 1, self.unused - 1);
         }
         self.entries[at].records += 1;
         &mut self.entries[at]
@@ -123,7 +139,7 @@ impl Subscribers {
         give_back(&mut self.entries[at]);
         self.entries[at].records -= 1;
         if self.entries[at].records == 0 {
-            self.len -= 1;
+            (self.len, self.unused) = (self.len - 1, self.unused + 1);
             self.close_gap(at);
         }
     }
@@ -166,5 +182,28 @@ impl Subscribers {
 
     fn next(&self, at: usize) -> usize {
         if at + 1 == self.entries.len() { 0 } else { at + 1 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::occupancy::tests::Flip;
+
+    impl Subscribers {
+        /// Where an entry lies decides what damage to it does.
+        pub(in crate::occupancy) fn set_secret(&mut self, secret: u64) {
+            self.secret = secret;
+        }
+
+        pub(in crate::occupancy) fn expose(&mut self, flip: &mut Flip) {
+            for entry in self.entries.iter_mut() {
+                let Subscriber { address, home, records, flows, ports_in_use, holding } = entry;
+                flip.any_of([address, home, records, &mut flows.live, &mut flows.closed, ports_in_use]);
+                holding.expose(flip);
+            }
+            flip.any_of([&mut self.len, &mut self.unused, &mut self.capacity]);
+            flip.any_of([&mut self.secret]);
+        }
     }
 }

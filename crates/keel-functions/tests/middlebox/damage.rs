@@ -122,13 +122,40 @@ fn no_flipped_bit_in_an_owners_table_stops_another_node() {
     }
 }
 
-/// The owner's derived state goes by the `wrong` settings, as if bad memory had changed it. Subscribers open a flow each until one
-/// does not get through.
-fn misled_owner(right: &str, wrong: &str) -> Rig {
+/// The settings as they are, and as bad memory might leave them.
+const MISTAKES: [(&str, &str); 3] = [
+    ("subscribers.max = 8", "subscribers.max = 2000"),
+    ("nat.port_block = 16384", "nat.port_block = 64"),
+    ("nat.first_port = 60000", "nat.first_port = 1024"),
+];
+
+/// The owner's derived state goes by the `wrong` settings, as if bad memory had changed it.
+fn with_wrong_occupancy(right: &str, wrong: &str) -> Rig {
     let [right, wrong] = [right, wrong].map(|it| Arc::new(Plan::new(settings(it), 1).unwrap()));
     let (plan, wrong) = (right.clone(), Arc::new(Mutex::new(Some(wrong))));
     let occupancy = move || Occupancy::new(wrong.lock().unwrap().take().unwrap_or(right.clone()));
-    let mut rig = Rig::with_occupancy(1, plan, occupancy);
+    Rig::with_occupancy(1, plan, occupancy)
+}
+
+#[test]
+fn an_owner_whose_derived_state_is_misled_stops_and_its_shard_keeps_a_backup() {
+    for (right, wrong) in MISTAKES {
+        let mut rig = with_wrong_occupancy(right, wrong);
+        for host in 1..100 {
+            let send = || rig.pair.send(Side::Inside, &udp(subscriber(host, 1000), SERVER));
+            assert!(catch_unwind(AssertUnwindSafe(send)).is_ok() || rig.pair.take_over_from_panic());
+        }
+        assert!(rig.pair.backup().store(SHARD).is_some(), "no backup takes the shard: {wrong}");
+        assert_eq!(rig.pair.owner().events().get(Event::VerifyDifferences), 0, "{wrong}");
+        rig.open(subscriber(2, 1000)).unwrap();
+    }
+}
+
+/// The owner's plan has the same mistake as its derived state, so nothing on that node disagrees. Subscribers open a flow each
+/// until one does not get through.
+fn misled_owner(right: &str, wrong: &str) -> Rig {
+    let mut rig = with_wrong_occupancy(right, wrong);
+    rig.pair.owner_mut().function_mut().set_plan(Arc::new(Plan::new(settings(wrong), 1).unwrap()));
     assert!(
         (1..100).any(|host| rig.pair.send(Side::Inside, &udp(subscriber(host, 1000), SERVER)).is_empty())
     );
@@ -137,11 +164,7 @@ fn misled_owner(right: &str, wrong: &str) -> Rig {
 
 #[test]
 fn a_record_that_contradicts_the_others_costs_a_backup_only_its_table() {
-    for (right, wrong) in [
-        ("subscribers.max = 8", "subscribers.max = 2000"),
-        ("nat.port_block = 16384", "nat.port_block = 64"),
-        ("nat.first_port = 60000", "nat.first_port = 1024"),
-    ] {
+    for (right, wrong) in MISTAKES {
         let mut rig = misled_owner(right, wrong);
         assert!(rig.pair.backup().store(SHARD).is_none(), "{wrong}");
         assert_eq!(rig.pair.backup().events().get(Event::VerifyDifferences), 1, "{wrong}");

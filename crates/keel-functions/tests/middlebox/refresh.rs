@@ -534,3 +534,23 @@ fn open_bug_a_slow_sweep_of_an_address_that_is_half_full_of_queries_to_one_serve
         }
     }
 }
+
+/// Two fifths of the ports have a query, and no owner forgets a miss. The sweep soon has more flows that it never missed than it
+/// has ports that miss, just as a far end with that many streams and fewer dead ports.
+#[test]
+#[should_panic = "it keeps"]
+fn open_bug_a_slow_sweep_whose_first_guesses_hit_does_not_pass_for_streams() {
+    let mut rig = Rig::new("nat = { first_port = 64512, port_block = 8, port_rest_s = 0 }");
+    for round in 0..400 {
+        for user in (0..52).map(|n| 52 * u32::from(round / 2 % 50) + n) {
+            (0..4).for_each(|query| _ = rig.open(subscriber(user, 1 + round * 4 + query)));
+        }
+        for port in (64512..=u16::MAX).step_by(8).take(3 + usize::from(round / 10 * 3)) {
+            _ = rig.inbound(&udp(SERVER, SocketAddrV4::new([198, 18, 0, 1].into(), port)));
+        }
+        rig.wait(200.0);
+    }
+    let kept: Vec<_> = rig.records().into_iter().filter(|it| it.is_kept_by_outside()).collect();
+    let streams = kept.iter().filter(|it| !it.is_suspect()).count();
+    assert!(3 * kept.len() <= 2 * 128, "it keeps {} blocks, {streams} of them as streams", kept.len());
+}
