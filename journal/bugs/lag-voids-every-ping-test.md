@@ -72,3 +72,11 @@ With 2, 10 and 30% loss on every path and such a worker, twelve runs of 30 s eac
 
 **That moves the limit and does not remove it.** An extra probe from a worker that wakes late was tried too, changed next to nothing (2 and 7 over 300 ms), and was taken out. With stalls of 125 ms in every 150 it takes up to 607 ms, which is the expected failure now.
 Some limit must stay: a worker that has not run since its MTU fell has sent just what one with a sound port has, and the second must be kept until it counts as hung.
+
+### Independent check of that
+In the simulator all four nodes, or one worker of each, stalled for 5 to 100 ms at a time, with some 15 ms between stalls. Every path lost 0, 2, 10 or 30% of all datagrams, or of the large ones. There were 480 runs of 15 s, with the change and without.
+
+- **No peer was rejected for its paths in either.** The stalls themselves made 110 failovers with it and 112 without, and just as many in both with a loss of up to 10%.
+- A path that only loses passes for dead more often: 312 times and not 89 at 30%, once and not never at 10%, and never at 2% or less. The ping test absorbed all of them.
+
+The expected failure that it mended passes unchanged, and its tests are on the simulator's clock.

@@ -50,3 +50,12 @@ A peer whose heartbeats are lost pauses for 300 ms with its clock stopped. Or it
 older than before. The first must be forwarded and the second dropped. Only a round trip tells them apart, and the heartbeats that make it are lost. Probes could carry an echo too, which would change their format and was not tried.
 
 So the fix stays, with that expected failure. The old bug was worse: a single fault, a queue, made packets leave seconds late. What is left needs heartbeats that are lost with no relay, a pause, and a clock that stops or has drifted, and it sends nothing wrong.
+
+## Independent check of those two fixes
+In the simulator a queue of 300 or 600 ms held up one path or all, among 2 and 4 nodes, in 960 runs. The heartbeats were in the queue, lost with its start, or lost a second before. The receiver ran on, or was paused in whole, in one worker, or with its clock stopped.
+A probe ended the drops only where the clock had stopped, and no run had more late packets than without the fix. That limit, and a bug that was found and fixed, are in [stale-probe-dated-too-early](stale-probe-dated-too-early.md).
+Restarts and reordering were checked by reading only: a new run starts with no stamp to compare with, and a probe that overtakes a queue leaves all before it overdue.
+
+The extra probes were checked by reading and by their test. A turn never has more small probes than paths, and nothing changes up to 192 paths. Beyond that a worker that misses full-size probes also asks for them more often, so such a verdict comes sooner, on as many lost probes.
+
+Both old tests were wrong, as the table says. The first's replacement is stricter. The second's pins only the sender, so `an_idle_path_that_waits_for_its_turns_does_not_count_as_silent` is back for the receiver, with the round of 100 ms and one lost probe.

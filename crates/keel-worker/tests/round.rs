@@ -219,7 +219,7 @@ fn a_worker_does_not_wait_for_more_input_while_junk_fills_its_reads() {
     }
 }
 
-/// The far end would take a silence of a hold for a queue, and drop the next hand-offs. One probe may be lost, too.
+/// The far end would take a silence of a hold for a queue, and drop the next hand-offs. With the default hold, one probe may be lost too.
 #[test]
 fn an_idle_path_that_waits_for_its_turns_is_never_silent_for_a_hold() {
     for (hold, longest) in [(200 * MS, 100 * MS), (50 * MS, 40 * MS)] {
