@@ -35,7 +35,27 @@ The simulator still does not lose what a node without routers puts on its own wi
 `FORMAT` is 13. Harborline's average packet takes 2,372 instructions in place of 2,359, for the test that each released packet now meets.
 
 Packets that were lost before now take one more hop, and three more waits that each have their own limit. When a shard's way out changes, a packet on the old one can be overtaken, as when a relay changes.
-With parking, a verdict can overtake a packet that goes by an exit.
 
 ## What is left
 A peer that only a relay reaches is no exit. If no peer with routers is in direct reach, the shard's packets are lost until it moves, as before.
+
+## Independent check
+**On real labs, no check of the audit was broken.** It played six episodes on each of four labs: nodes with one, two and three workers, `xdp`, `direct` steering, and I/O threads. Two of them parked.
+Two episodes were `lost_routers` and `routers_come_and_go`. In the others etcd was paused, and a node unplugged from its routers. Then nothing more happened, or an exit was unplugged too, or an exit and the owner were each paused for 1.5 s, or an exit was killed.
+Of 2.3 million packets, with fragments, hairpins and ICMP errors, 180,000 left by exits. None came twice, damaged or over a second late. Where no node was paused or killed, the longest outage was 204 ms. No exit was overloaded on purpose.
+
+`cluster-lost-router-link` (207 ms), `state-zone-without-routers` and `stalls_miscounted` say `mended`.
+
+Only a sealed datagram can carry the mark, since a packet from the wire gets its flags from Keel, and a hairpin is never parked. `an_exit_takes_any_bytes_and_only_both_flags_lead_to_its_wire` tries every first byte of a hand-off.
+
+**Found:**
+- **With parking, flows were out of order for as long as the fault lasted.** That is [mended](state-verdict-overtakes-exit.md).
+- **The exception that the fourth promise gained was a weaker promise.** Without parking, nothing could be overtaken behind the gate before. It is now an open bug: `open_bug_a_flow_keeps_its_order_when_its_way_out_changes`.
+  The two labs without parking had 17 packets overtaken in twelve episodes, from all causes. A fix was not tried. The gate would have to wait at each change, for the old exit's word, which is a new message,
+  or for a whole hold, which would lose packets. The old bug lost all of them, so exits stay.
+- **A peer that only a relay reaches** now has its expected failure, `open_bug_packets_leave_by_a_peer_that_only_a_relay_reaches`. A fix was not tried.
+
+**The changed tests:**
+- The old test in `unrouted` was wrong, since it asked for a move that rule 5 forbids. The new one has the same faults and limit, and asks where every shard's packets leave. Its engines now lose what crosses a broken path, and take detours.
+- The lab's test is as strict. It still tries every flow in each state, and asks for a count at the exits too. It no longer sees `no_router` for only some shards, which the unit tests of `stalls` do. It passed three times in three, beside other labs.
+- The simulator's judge is as strict for all other packets. An exit that sends twice was caught at seed 23. One that does not shed stale packets was **not** caught in 400 seeds: of that, only `an_exit_can_shed_them_and_its_wire_has_a_limit` is a test.

@@ -39,3 +39,19 @@ beyond that by under 10% either way. Copies took up to 6% longer at up to 30% lo
 ## What is left
 A copy never stops, so each keeps 1 to 2 KB on its way, and its probes. With under about 0.2 Mbit/s for each copy those alone make a queue as long as the hold, as the last line shows.
 The test counts no headers, so on a real link that comes somewhat sooner. `open_bug_so_do_copies_with_a_sixth_of_a_megabit_each` is expected to fail.
+
+## Independent check
+A copy of 9,000 records was made on a test's clock, with and without the probe, in 4,100 runs each. They had up to 50% loss in both directions, up to 40 ms of jitter that reordered messages, and late duplicates.
+In a third the backup was replaced midway, and in a third the epoch changed. The owner never did. **No copy hung, and each ended equal to its owner's table.**
+
+The cost is higher than is said above once jitter has made the window small. Each line is 500 runs, with a packet every 40 ms:
+
+| Loss | Round trip, ms | Mean copy before, ms | After | Stale packets before | After |
+|---|---|---|---|---|---|
+| 5% | 10 to 20 | 384 | 389 | 0 of 3,942 | 0 of 4,002 |
+| 20% | 10 | 242 | 243 | 0 of 2,159 | 0 of 2,181 |
+| 10% | 20 to 40 | 935 | 1,099 | 1 of 10,841 | 1 of 12,893 |
+| 20% | 20 to 40 | 1,111 | 1,305 | 8 of 13,054 | 34 of 15,474 |
+| 30% | 10 to 30 | 825 | 921 | 61 of 9,465 | 98 of 10,655 |
+
+`keel status` warns of the paths on which it shows, and a full link lost far more, so the fix stays. The first case is unchanged but for its name, and passes.

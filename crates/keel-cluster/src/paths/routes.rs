@@ -127,11 +127,11 @@ impl Routes<'_> {
         if peers.len() > MOST_WATCHED { Vec::new() } else { peers }
     }
 
-    /// The peers whose direct path to this node is known to be sound.
-    pub fn well_heard(&self) -> Vec<NodeId> {
+    /// The peers whose direct path to this node is known to be sound, and that use no exit. A verdict would race what goes by one.
+    pub fn to_park_for(&self) -> Vec<NodeId> {
         self.detector
             .in_contact()
-            .filter(|peer| peer.connection.inbound == Grade::Sound)
+            .filter(|peer| peer.connection.inbound == Grade::Sound && !peer.view.unrouted)
             .map(|peer| peer.member.node)
             .collect()
     }

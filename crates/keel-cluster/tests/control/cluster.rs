@@ -46,7 +46,7 @@ pub struct Cluster {
     unread: Vec<(usize, usize, Vec<u8>)>,
     /// Nodes that neither run nor will.
     pub dead: Vec<usize>,
-    /// The entries and exits that each node has given its workers, in order.
+    /// The entries, exits, detours and leave to park that each node has given its workers, in order.
     pub for_workers: Vec<(usize, Action)>,
     /// The evictions that etcd has noted.
     pub failovers: BTreeSet<Failover>,
@@ -178,7 +178,7 @@ impl Cluster {
     }
 
     fn carry_out(&mut self, node: usize, action: Action) {
-        if matches!(action, Action::Adopt(..) | Action::Exits(_)) {
+        if matches!(action, Action::Adopt(..) | Action::Exits(_) | Action::Detour(_) | Action::ParkFor(_)) {
             self.for_workers.push((node, action.clone()));
         }
         match action {

@@ -65,6 +65,7 @@ impl Cluster {
             match action {
                 Action::Adopt(shard, entry) => network.adopt(*node, *shard, entry),
                 Action::Exits(exits) => network.engines[*node].set_exits(exits.clone()),
+                Action::Detour(detours) => network.engines[*node].set_detours(detours.clone()),
                 _ => {}
             }
             network.advance(Duration::from_millis(5));
@@ -73,7 +74,9 @@ impl Cluster {
         network.down.clone_from(&self.dead);
         let way_out = |shard| {
             network.inject(at, Side::Inside, &[shard as u8]);
-            network.settle();
+            network.settle_with(|it| {
+                !self.broken.iter().any(|pair| pair.contains(&it.from) && pair.contains(&it.to))
+            });
             network.emitted.pop().map(|(node, ..)| node)
         };
         (0..self.map.len()).map(way_out).collect()

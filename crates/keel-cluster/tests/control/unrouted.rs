@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use keel_cluster::Routers::{Awaited, Lost, Up};
-use keel_cluster::{Duty, RouterLoss, Routers};
+use keel_cluster::{Action, Duty, RouterLoss, Routers};
 use keel_state::Entry;
 use keel_state::testing::member;
 
@@ -91,6 +91,35 @@ fn packets_leave_only_by_peers_that_have_routers_and_only_while_the_owner_has_no
     assert_eq!(ways_of_node_1([Lost; 4]), [1]);
     assert_eq!(ways_of_node_1([Up, Lost, Lost, Lost]), [0]);
     assert_eq!(ways_of_node_1([Up, Awaited, Up, Up]), [1]);
+}
+
+/// A verdict would race the packets of its flow that go whole, and so by an exit.
+#[test]
+fn nothing_is_parked_for_an_owner_without_routers() {
+    let mut cluster = Cluster::new(3, 2, 24);
+    let mut is_parked_for = |routers| {
+        cluster.nodes[1].set_routers(routers);
+        cluster.run(25);
+        let owners = cluster.for_workers.iter().rev().find_map(|told| match told {
+            (0, Action::ParkFor(owners)) => Some(owners),
+            _ => None,
+        });
+        [1, 2].map(|node| owners.unwrap().contains(&member(node).node))
+    };
+    assert_eq!([Up, Lost, Up].map(&mut is_parked_for), [[true, true], [false, true], [true, true]]);
+}
+
+/// Node 2 relays the log and the hand-offs between the other two, but nothing that node 1 has released.
+#[test]
+#[should_panic = "took a wire without routers"]
+fn open_bug_packets_leave_by_a_peer_that_only_a_relay_reaches() {
+    let mut cluster = Cluster::new(3, 2, 24);
+    cluster.unanswered = Some(0);
+    cluster.broken = vec![[0, 1]];
+    cluster.nodes[1..].iter_mut().for_each(|node| node.set_routers(Lost));
+    cluster.run(1000);
+    let ways = Vec::from_iter(cluster.ways_out(0).into_iter().map(Option::unwrap));
+    assert_eq!(ways, [0; 24], "some took a wire without routers");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_state::testing::member;
+use keel_state::testing::{Datagram, member};
 use keel_state::{Channel, Event, Side, Standing};
 
 use crate::counting::{NOTHING, Story, Wire};
@@ -76,4 +76,35 @@ fn an_exit_can_shed_them_and_its_wire_has_a_limit() {
     assert_eq!((wire.stale_at.len(), exit.events().get(Event::DropShed)), (0, 1));
     exit.handle_datagram(now, member(0), &for_exit[0].bytes, &mut wire);
     assert_eq!(wire.stale_at, [now + exit.settings().hold]);
+}
+
+/// The owner has its routers back while a packet is on its way to the exit.
+#[test]
+#[should_panic = "it was overtaken"]
+fn open_bug_a_flow_keeps_its_order_when_its_way_out_changes() {
+    let (mut story, mut for_exit) = (story(), Vec::new());
+    for _ in 0..2 {
+        story.count(0, 7);
+        story.0.settle_with(|message| {
+            for_exit.extend((message.to == 3).then(|| message.clone()));
+            message.to != 3
+        });
+        story.0.engines[0].set_exits(Vec::new());
+    }
+    story.0.in_flight.extend(for_exit);
+    story.run(20);
+    assert_eq!(story.emitted(), [[7, 1], [7, 2]], "it was overtaken");
+}
+
+/// Whatever its flags, hops and length, a hand-off that is marked as released is neither processed nor sent on.
+#[test]
+fn an_exit_takes_any_bytes_and_only_both_flags_lead_to_its_wire() {
+    for (route, len) in (0x80..=0xff).flat_map(|route| [0, 1, 8, 40].map(|len| (route, len))) {
+        let mut story = Story::new(&[1]);
+        let bytes = [&[route, 0, len, 0][..], &vec![0; len.into()]].concat();
+        story.0.deliver(&Datagram { from: 0, to: 3, channel: Channel::HandOff, bytes });
+        let is_released = route & 0x60 == 0x60;
+        assert_eq!(story.0.emitted.len(), usize::from(is_released), "{route:#x}");
+        assert!(!is_released || story.0.in_flight.is_empty(), "{route:#x}");
+    }
 }
