@@ -40,7 +40,7 @@ The first case can no longer give a verdict, because its cluster is refused. Sta
 
 A cluster cannot be founded with more than 100 shards for each of its first nodes, or 66 with three copies. Beyond eight workers, a node has fewer than a dozen for each. No format changed.
 
-The limit is for the failure of one node. A zone of many nodes that are all near it needs that many times more rewrites, which was not measured. `keel drain` is not refused for taking a node over the limit.
+The limit is for the failure of one node. A zone of many nodes that are all near it needs that many times more rewrites, which was not measured.
 
 ## Independent check
 
@@ -48,4 +48,4 @@ The limit is for the failure of one node. A zone of many nodes that are all near
 Four nodes founded a cluster at the limit, with 400 shards. After all were killed, three of them started and served, though three could not have founded it. The shards stayed closed, as they must when every copy is lost.
 The two tests of `keel init` only gained a line.
 
-A later check found that drains and uneven zones [get round the limit](../first-cases.md#the-carry-over-of-cluster-many-shards-slow-takeover). That is open, and `keel status` warns of it.
+A later check found that drains and uneven zones [get round the limit](../first-cases.md#the-carry-over-of-cluster-many-shards-slow-takeover). That is [partly mended](cluster-shard-limit-got-round.md).

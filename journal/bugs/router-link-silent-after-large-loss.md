@@ -21,3 +21,9 @@ A silent link reports what it had lost before, up to 32. One that had lost nothi
 ## Cost
 
 For 2.6 s after a lossy router falls silent, a link to another that loses all large packets may take as long to leave as it did before that fix. No format changes, and a subscriber's packet runs no new code.
+
+## Independent check
+
+**It holds.** Three real links on a test's clock all lost their large echoes for 0 to 2.5 s, then all echoes for 0.05 to 3 s, and were then mended or went on losing the large ones.
+That was on top of 0%, 2% and 10% of loss, with news 10 to 100 ms late. No link was given up in any of 1,584 histories. With this repair and the memory of long bursts undone, one was in about a third.
+Nodes whose beats differ in speed were not tried, and nor was a lab.

@@ -88,3 +88,7 @@ The cost is that for a minute after a long burst, or after the same fault, a lin
 **The new byte** is sealed with the heartbeat and is only compared, or subtracted with saturation. Any value over 23 merely turns the rule off.
 **The changed tests** are as strict. The former expected failure has its old body, and no assertion or input of the others was eased. `Link::run` supposes that the others' loss is spread evenly, which the tests with three real links do not.
 The lab's `router_links` pass after the repairs. The first cases of `router_mtu` and `cluster-lost-router-link` say mended.
+
+A further check of those two repairs found no new bug, and saw both their tests fail without them. **The memory of long bursts works, at a little more than the recorded cost.**
+One link lost large echoes for 100 ms, and 15 s later for good. While all lost 0%, 2%, 5% and 10%, it left after 120, 200, 340 and 1,520 ms, in one run of each. Without the memory that was 120, 200, 200 and 200 ms, and 75 s after the burst it was 220 ms at most.
+So 300 ms can be missed from 5%, where the known defect said 6%, and that is corrected. The table of bursts was not measured again.

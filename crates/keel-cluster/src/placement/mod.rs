@@ -98,6 +98,21 @@ impl Placement {
         spread(chosen, count, candidates, node, |one, other| self.zone(one) == self.zone(other));
     }
 
+    /// How many shards each node that is `up` would hold, if those were all.
+    pub fn held(
+        &self,
+        copies: usize,
+        up: impl Fn(NodeId) -> bool,
+    ) -> std::collections::BTreeMap<NodeId, usize> {
+        let mut held = std::collections::BTreeMap::new();
+        for shard in 0..self.choices.len() {
+            let (mut holders, ranking) = (Vec::new(), self.ranking(ShardId(shard as u16)));
+            self.fill(&mut holders, copies, ranking.filter(|&node| up(node)), |node| node);
+            holders.into_iter().for_each(|node| *held.entry(node).or_default() += 1);
+        }
+        held
+    }
+
     /// How many shards `me` would hold if the nodes that are `up` were all, and how many more at most if any one
     /// other zone then failed.
     pub(crate) fn burden(&self, me: NodeId, copies: usize, up: impl Fn(NodeId) -> bool) -> (usize, usize) {

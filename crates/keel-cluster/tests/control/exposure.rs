@@ -123,12 +123,13 @@ fn a_zone_that_stalls_keeps_its_copies_and_returns_without_a_probation() {
     }
 }
 
-/// Three nodes may found a cluster of 300 shards, since that limit takes the copies to be spread evenly.
+/// Three such nodes could not found the cluster, but a failure cannot be refused.
 #[test]
 #[should_panic = "too many to take over in time"]
-fn open_bug_a_node_that_is_alone_in_its_zone_holds_no_more_shards_than_the_limit() {
-    let mut cluster = Cluster::in_zones(3, 2, 300, Some(2));
-    cluster.run(1000);
+fn open_bug_a_node_that_is_left_alone_in_its_zone_holds_no_more_shards_than_the_limit() {
+    let mut cluster = Cluster::in_zones(4, 2, 300, Some(2));
+    cluster.dead = vec![3];
+    cluster.run(5000);
     let held = entries(&cluster).filter(|entry| entry.is_holder(member(1))).count();
     assert!(held <= 256, "{held} are too many to take over in time");
 }

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use keel_cluster::Duty;
+use keel_cluster::{Duty, Registration};
 use tokio::time::{Instant, sleep};
 
 use crate::admin::{Client, NodeSummary, Summary};
-use crate::config::Config;
+use crate::config::{Config, shard_limit};
 use crate::output::say;
 use crate::process::block_on;
 
@@ -38,6 +38,7 @@ impl Drain {
                 others >= copies,
                 "only {others} other nodes are serving, and {copies} copies need {copies}; start or undrain another first"
             );
+            self.check_shard_limit(config, &summary).await?;
             self.set_duty(config, Duty::Drain).await?;
             if self.wait_until(&client, |summary, _| !holds_any(summary, name)).await? {
                 say!(
@@ -64,6 +65,19 @@ impl Drain {
             }
             Ok(())
         })
+    }
+
+    async fn check_shard_limit(&self, config: &Config, summary: &Summary) -> Result<()> {
+        let stored = config.etcd().await?.read().await.with_context(|| config.etcd_unreachable())?;
+        // A node may not yet have heard of a drain that etcd has.
+        let is_serving = |node: &Registration| {
+            node.duty == Duty::Serve && summary.node(&node.name).is_ok_and(|it| it.state == "serving")
+        };
+        let (shards, copies) = (summary.shards, config.cluster.copies);
+        match shard_limit::drain_refusal(&self.node, shards, copies, &stored.registrations, is_serving) {
+            Some(reason) => bail!(reason),
+            None => Ok(()),
+        }
     }
 
     async fn set_duty(&self, config: &Config, duty: Duty) -> Result<()> {

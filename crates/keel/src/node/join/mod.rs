@@ -95,16 +95,17 @@ async fn found_cluster(config: &Config, etcd: &Etcd) -> Result<()> {
     persist(config, etcd, async || etcd.set_policy(None, &policy).await).await.map(drop)
 }
 
-/// Checks this node against the cluster's charter, and registers it. Also returns how many nodes there now are.
-pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registration, usize)> {
+/// Checks this node against the cluster's charter, and registers it. Also returns what etcd then had.
+pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registration, Contents)> {
     check_etcd_is_current(config, etcd).await?;
     config.check_pool(&[])?;
     let ours = config.charter();
     loop {
         let charter = persist(config, etcd, async || etcd.establish(&ours).await).await?;
         config.check_fixed_settings(&charter)?;
-        let others = persist(config, etcd, async || etcd.read().await).await?.registrations;
-        let key_fingerprint = keys::common_key(config, &charter.key_fingerprint, &others)?;
+        let mut stored = persist(config, etcd, async || etcd.read().await).await?;
+        let others = &stored.registrations;
+        let key_fingerprint = keys::common_key(config, &charter.key_fingerprint, others)?;
         let amended = Charter { key_fingerprint, ..charter.clone() };
         if amended != charter && !persist(config, etcd, async || etcd.amend(&charter, &amended).await).await?
         {
@@ -137,7 +138,9 @@ pub(super) async fn register(config: &Config, etcd: &Etcd) -> Result<(Registrati
                      with 1 it forwards nothing; start more"
                 );
             }
-            return Ok((me, nodes));
+            stored.registrations.retain(|other| other.member.node != node);
+            stored.registrations.push(me.clone());
+            return Ok((me, stored));
         }
     }
 }
