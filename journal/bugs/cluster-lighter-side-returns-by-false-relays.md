@@ -21,3 +21,17 @@ Of twelve such cuts of 36 to 64 nodes, the lighter side came back in six before 
 ## Cost
 
 In a cluster of over nine nodes, a chain of two or more relays to a silent peer is offered later by 1.25 ms for each node. One relay is used as soon as before. No format, and nothing for a packet.
+
+## Independent check
+
+Groups of nodes were left in a line, each hearing only the next, on a test's clock. Every run ended, and every node got its relays within 300 ms, but later than before, and more nodes left the routes while they waited.
+
+| Nodes, groups | All had relays after, in ms | Before the fix | Most nodes out of the routes at once | Before the fix |
+|---|---|---|---|---|
+| 24, 4 | 129 to 141 | 106 to 119 | 0 | 0 |
+| 48, 3 | 115 to 135 | the same | 0 | 0 |
+| 48, 4 | 225 to 233 | 174 to 187 | 24 | 12 |
+| 48, 6 | 243 to 249 | 220 to 230 | 16 | 16 |
+| 48, 13 | 281 to 289 | 249 to 260 | 36 | 21 |
+
+With four groups they were back by 231 ms. With more, some were back only after 370 ms, and with thirteen and no etcd some were still out after 600 ms, both with the fix and without. The fix stays, since it mends a single cut.

@@ -41,3 +41,15 @@ On a lab, `partitions::a_side_without_etcd_stays_out_while_the_other_is_restarte
 One side must know where the other is. Neither does if every node of both draws new discriminators within one exchange of beacons (`open_bug_a_side_stays_out_though_both_draw_new_discriminators_at_once`),
 nor, by reading, if no old run of a side lives long enough to introduce a new one. Then no beacon passes, which is [the case that no rule can tell from a crash](cluster-partition-without-beacons.md).
 Only a beacon that needs no discriminator would get through, and anyone on a router's network could then flood the queue that BFD is read from. That was not tried.
+
+## Independent check
+
+Found and mended: [cluster-new-nodes-make-no-side](cluster-new-nodes-make-no-side.md).
+
+The seal held, by reading. A beacon's key depends on the receiver's run, which has 32 random bits, so one from another cluster with the same key does not open. Without the key nothing is kept, and with it one stream for each node's number.
+A forgotten run is refused. In nine cuts of 4 to 12 nodes, the heavier side gained a node and then died, and the beacons that had been held back from one survivor were played to it in both orders. No survivor left the routes.
+SECURITY.md now says that the run is in the clear, and how long a claim really lasts.
+
+The rig is stricter, as it says, and the test of the longest heartbeat only gained a field. The lab's `partitions` pass. The new one passed 26 times of 26 on a loaded machine, twelve of them three at once on four CPUs, and every check in it is a wait.
+
+Of the 390 heartbeats in the fuzzer's kept inputs, only 4 could still be decoded, so those were made anew by 75,000 runs, which found nothing. Only inputs with a heartbeat that decodes were kept. The one input that was kept for a bug had none, and was removed: a seed, which follows the format, was seen to fail without that bug's fix.

@@ -25,9 +25,14 @@ Take a shard *a* that lies wholly on side A, and a shard *b* wholly on side B. B
 What is left is to change where packets go. The routers can [send each to its owner](../../docs/steering.md), which Keel supports, and then no shard stops. Or the nodes could hand packets off through the routers, as beacons go.
 That would be a second data path, with its own filters, MTU and defence against floods, on links that outsiders reach. It is a new feature, and was not built.
 
-Keel cannot tell where the next cut will fall, but an operator often can: with zones, no shard lies wholly on either side of a cut between them.
+Keel cannot tell where the next cut will fall, but an operator often can: no shard lies wholly in one zone, so none stops when one zone is cut from the rest.
 
 ## Test
 
 `open_bug_the_shards_that_lie_wholly_on_the_side_that_leaves_go_on` in `keel-cluster` makes the audit's cut, and finds 20 shards of 24 carried.
 A copy of the audit with the limit of 2 s goes on reporting a breach. [The check that replaced it](../third-review.md#replaced-tests) holds every other shard to 300 ms.
+
+## Independent check
+
+Each row holds. The last is the fact that pairs which all meet are a star or a triangle. It shows that no choice of routes or placement mends this, and not that nothing can: the second data path would.
+The remark on zones said that any cut between them was spared. That is false of four zones cut two from two, and was corrected here and in the list of defects.

@@ -36,3 +36,9 @@ When etcd comes back to the lighter side, nothing yet says whether it is about t
 The cut needs it to wait for the round, however long that is, and the crash needs its failover within 300 ms.
 
 By reading, three sides also still race if no beacon passes between them, and so do the lighter two if the heaviest cannot write.
+
+## Independent check
+
+A node that names too small a side might make a lighter one stop waiting. So 320 cuts of 4 to 12 nodes into two were made while one node stalled for 18 ms. The side that stayed missed some torn shards in four, and in the same four with the names ignored.
+So that race is not new: it takes a stall of nearly two heartbeats just as the cut is noticed, which looks for that moment like the node's death.
+No fix was tried, and its test is `open_bug_the_heavier_side_gets_every_torn_shard_though_one_of_its_nodes_stalls`. The former expected failure passes with only its name and comment changed.

@@ -355,6 +355,24 @@ fn nodes_without_etcd_leave_once_all_the_others_are_new() {
     assert_lasts(&mut cluster);
 }
 
+/// Nodes 1 and 2 have seen the registration of only one node on the other side, which by itself could carry nothing.
+#[test]
+fn a_side_without_etcd_leaves_for_one_old_node_and_two_new() {
+    let (mut cluster, sides) = (Cluster::new(3, 2, 30), [&[0, 3, 4][..], &[1, 2]]);
+    (cluster.writers, cluster.not_watching) = (Some(sides[0].to_vec()), sides[1].to_vec());
+    for new in [3, 4] {
+        cluster.add_node();
+        cluster.nodes[new].set_reaches_store(true);
+    }
+    cluster.run(5000);
+    cut(&mut cluster, &sides, Store::With(sides[0]));
+    assert_eq!(in_routes(&cluster), sides[0]);
+    assert_lasts(&mut cluster);
+    cluster.dead.extend(sides[0]);
+    cluster.run(400);
+    assert_eq!(in_routes(&cluster), sides[1]);
+}
+
 /// As it does when its router's Ethernet address changes.
 #[test]
 fn a_side_stays_out_though_either_side_draws_new_discriminators() {
@@ -521,6 +539,27 @@ fn open_bug_the_heavier_side_gets_every_torn_shard_though_etcd_was_down_at_the_c
         cluster.run(2000);
         let carried = carried_by(&cluster, &in_routes(&cluster));
         assert_eq!(carried, 20 - had, "the lighter side has taken shards");
+    }
+}
+
+/// Without node 4, which misses a heartbeat just as the cut is noticed, its side seems no heavier than the other.
+#[test]
+#[should_panic = "the lighter side has taken shards"]
+fn open_bug_the_heavier_side_gets_every_torn_shard_though_one_of_its_nodes_stalls() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::with_timeout(5, 2, 30, None, 40);
+        cluster.put_out_of_step(seed);
+        cluster.run(200);
+        let had = carried_by(&cluster, &[0, 1]);
+        cluster.broken = (2..5).flat_map(|node| [[0, node], [1, node]]).collect();
+        cluster.writers = Some((0..5).collect());
+        cluster.run(20);
+        cluster.stalled = vec![4];
+        cluster.run(18);
+        cluster.stalled.clear();
+        cluster.run(600);
+        let carried = carried_by(&cluster, &in_routes(&cluster));
+        assert_eq!(carried, 30 - had, "the lighter side has taken shards");
     }
 }
 
