@@ -139,7 +139,7 @@ fn with_each_traffic(
     Ok(plain.merged(&run(Traffic::Mixed)?.starting_with(Situation::PortShared)))
 }
 
-fn play(mut world: World, scenario: fn(&mut World) -> Verdict) -> Result<Coverage, Violation> {
+fn play(mut world: World, scenario: impl FnOnce(&mut World) -> Verdict) -> Result<Coverage, Violation> {
     match scenario(&mut world) {
         Ok(()) => Ok(world.coverage),
         Err(violation) => Err(Violation { history: world.history(), ..violation }),

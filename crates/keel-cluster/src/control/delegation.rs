@@ -1,5 +1,5 @@
 //! Has a peer write this node's failovers, and the backups that its exposed shards need, when it cannot: it is cut off from etcd,
-//! or the thread that talks to etcd has hung.
+//! or the thread that talks to etcd is late or has hung.
 //!
 //! Only a shard's holders may decide its next entry, but a [`Proposal`] is safe whoever sends it, and whenever. The node
 //! learns the outcome from heartbeats, as does any whose map is [behind](super::catch_up).

@@ -90,7 +90,7 @@ impl Control {
             let proposals: Vec<_> =
                 rewrites.chunks(REWRITES_AT_ONCE).flat_map(|it| self.proposals(it)).collect();
             self.actions.extend(proposals.into_iter().map(Action::Propose));
-            if !self.reaches_store {
+            if !self.reaches_store || self.writes_late {
                 self.delegate(now, &rewrites);
             }
         }

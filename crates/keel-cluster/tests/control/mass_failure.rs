@@ -76,6 +76,19 @@ fn a_node_that_cannot_write_has_others_write_its_failovers() {
     );
 }
 
+/// The failovers that replace a hung node are just what makes a busy peer's writes late.
+#[test]
+fn a_node_whose_writes_are_late_has_help_and_does_not_call_a_hung_peer_back() {
+    let mut cluster = Cluster::new(3, 2, 24);
+    cluster.nodes[0].set_writes_late(true);
+    cluster.run(50);
+    assert!(cluster.nodes[2].can_be_spared(cluster.now));
+    (cluster.writers, cluster.dead) = (Some(vec![1]), vec![2]);
+    cluster.run(200);
+    let mut entries = cluster.map.iter().flatten();
+    assert!(entries.all(|entry| !entry.is_holder(member(2))), "some still name the dead");
+}
+
 /// It has had itself replaced, or is about to, and the node that would lead in its place dies.
 #[test]
 fn a_node_that_may_have_the_last_complete_copy_cannot_be_spared() {

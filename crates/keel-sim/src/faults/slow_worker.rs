@@ -8,14 +8,14 @@ use crate::world::{Event, World};
 use crate::{MILLISECOND, Nanos, Overrides, Promise, SECOND, Verdict, broken, play};
 
 /// Plays the scenario on a settled cluster with each seed, and then requires it to recover with every flow.
-fn check(scenario: fn(&mut World) -> Verdict) {
+fn check(scenario: impl Fn(&mut World) -> Verdict + Sync) {
     (0..24).into_par_iter().for_each(|seed| {
         let mut world = World::for_bad_path(seed, Overrides { nodes: Some(4), ..Overrides::default() });
         world.network.calm_down();
         (0..4).for_each(|node| world.start(node));
         world.schedule(SECOND / 2, Event::Traffic);
         world.run_for(3 * SECOND / 2).unwrap();
-        play(world, scenario).unwrap_or_else(|violation| panic!("with seed {seed}, {violation}"));
+        play(world, &scenario).unwrap_or_else(|violation| panic!("with seed {seed}, {violation}"));
     });
 }
 
@@ -83,6 +83,16 @@ fn a_node_with_a_hung_worker_is_given_up_in_250_ms_and_a_heartbeat() {
 
 #[test]
 fn a_hung_worker_is_noticed_without_waiting_for_a_heartbeat_and_replaced_within_300_ms() {
+    hang_and_expect_replacement_within_300_ms(false);
+}
+
+/// Such a worker is given the longest.
+#[test]
+fn a_hung_worker_that_seems_to_wait_for_a_cpu_is_replaced_within_300_ms() {
+    hang_and_expect_replacement_within_300_ms(true);
+}
+
+fn hang_and_expect_replacement_within_300_ms(is_runnable: bool) {
     check(|world| {
         world.network.make_punctual(MILLISECOND / 10);
         let delay = world.random.random_range(0..10 * MILLISECOND);
@@ -90,6 +100,7 @@ fn a_hung_worker_is_noticed_without_waiting_for_a_heartbeat_and_replaced_within_
         let process = world.nodes[0].process.as_mut().expect("it has started");
         process.workers[0].thread.paused = world.now..world.now + SECOND;
         let hung = process.member;
+        process.workers[0].slow = is_runnable.then_some(MILLISECOND);
         world.timeline.note_delay(SECOND);
         world.run_for(251 * MILLISECOND)?;
         assert_eq!(world.process(hung).map(|it| it.control.readiness()), Some(Readiness::Withdrawn));
@@ -98,6 +109,7 @@ fn a_hung_worker_is_noticed_without_waiting_for_a_heartbeat_and_replaced_within_
             let mut entries = other.control.map().iter().flat_map(|(_, entry)| entry);
             assert!(entries.all(|entry| !entry.is_holder(hung)), "{:?} has yet to replace it", other.member);
         }
+        world.set_slow(1, None);
         world.run_for(SECOND / 2)?;
         world.end_and_recover()
     });
