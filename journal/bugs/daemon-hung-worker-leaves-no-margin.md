@@ -31,3 +31,13 @@ The audit's `frozen_worker`, unchanged, was played nine times on seed 683884845,
 
 ## What is left
 A worker that hangs while it is short of CPU still leaves only 50 ms. The promise is for machines that get their CPUs.
+
+## Independent check
+- **Reading `/proc`** took at most 0.1 ms while the thread held the process's memory map, for which a read of `smaps_rollup` waited up to 156 ms. It works without privileges under `hidepid=invisible`, which is what the unit's `ProtectProc` sets. The unit itself was not run.
+- **A worker that loops** was made on a lab by moving its instruction pointer. It counted as hung after 183 to 199 ms, in five runs, and every flow worked a second later.
+- **A worker without a CPU**, which a real-time process took, was not replaced in five spells of 215 ms, and was after 245 ms of a longer one. A hypervisor's steal, storms of page faults, a growing table and a rejudge were not tried: they gain only the window of 200 to 250 ms that is under Cost.
+- **The lab's `a_slow_worker_is_warned_of_and_not_replaced`** stops the worker for 160 ms at each read. Only the first step on each of its two labs has the limit of 200 ms. It passed 22 times of 22, with up to three labs on four CPUs of an overloaded machine.
+  The 44 first steps took at most 171 ms, and the 1,612 others, which are allowed 250, at most 191. A worker that has been stopped for 160 ms looks just like one that has hung, so more slack could only come out of the margin.
+- **The simulator's tests had become less strict.** A paused worker now counts as blocked, so none of them timed the limit of 250 ms any more: with no deadline for that limit they all passed. `a_hung_worker_that_seems_to_wait_for_a_cpu_is_replaced_within_300_ms` is new, and fails then.
+  That a `slow` worker waits for a CPU is what that fault always stood for.
+- **The planted bugs** are both caught. `slow-worker-hung-kept` also made the watchdog panic, and so could be caught for the wrong reason. It now doubles the two limits themselves.

@@ -28,3 +28,6 @@ The expected failure is `open-bugs/cases/etcd-rejoined-member-answers-late.py`, 
 
 ## Cost
 None.
+
+## Independent check
+Two runs at once, on four CPUs of an overloaded machine, each showed the 4.0 s and ended in 35 s. By its code, `open-bugs/run` fails on no outcome of a case, and ends one after 300 s at most. The lab's daemons write to files, so none can hold its pipe open.
