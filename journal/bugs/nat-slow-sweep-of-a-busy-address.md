@@ -1,5 +1,7 @@
 # nat-slow-sweep-of-a-busy-address
 
+The [independent check](#independent-check) corrects what is said here of the run at 41%, which it mended.
+
 ## How it showed
 [nat-late-packets-taken-for-a-sweep](nat-late-packets-taken-for-a-sweep.md) left it: a slow sweep fills an address on which many ports have queries to the server that it poses as.
 
@@ -27,7 +29,14 @@ where a share *h* of the ports has queries, a sweep misses (1 - *h*) / *h* ports
 Misses could be replicated instead, and the runs without a takeover show what that would gain. It was not built: every stray packet of an outsider's could then take a record and a write to the log.
 
 ## Test
-Both are expected failures, in `refresh::`: `open_bug_a_slow_sweep_whose_first_guesses_hit_does_not_pass_for_streams`, which is new and has no takeover, and `open_bug_a_slow_sweep_of_an_address_that_is_half_full_of_queries_to_one_server_leaves_room`.
+Both are expected failures, in `refresh::`: `open_bug_a_slow_sweep_that_hits_more_often_than_it_misses_does_not_pass_for_streams`, which has no takeover, and `open_bug_a_slow_sweep_of_an_address_that_is_half_full_of_queries_to_one_server_leaves_room`.
 
 ## Cost
 Nothing was changed.
+
+## Independent check
+**The argument holds, but not for the run that it was made of.** It takes the streams for flows on ports that were never missed. Counted from outside the node, the expected failure at 41% ended with 120 flows, and only 51 were such.
+A run like the one above ended with 129, and 72 were. The other streams came from a third cause, which [is fixed](nat-sweep-gets-a-guessed-port-again.md). That test now passes.
+
+With queries on 61% or 71% of the ports the sweep still fills the address, in all eight runs but the two at 71% whose ports rest, where it kept 74 flows. The new expected failure is at 71%, and counts only what the argument is about:
+92 flows on ports that were never missed, against 28 ports that ever were. A true server can send just that. Between 41% and 61% nothing was run.

@@ -22,3 +22,13 @@ A queue holds a peer's datagrams for 300 ms and stays, while the receiver is pau
 fresh as before the silence. What follows must be dropped in the first, and forwarded in the second. Heartbeats in the same queue would mislead it in the same way.
 
 In the simulator a probe ended the drops wrongly in 97 of the 160 runs with such a pause and no heartbeats. No more packets left late for it than before probes could do that. It has an expected failure, and is in [known-defects.md](../../docs/known-defects.md).
+
+## Independent check
+**The fix held for a worker that stalls, and was one report short for a whole node.** Stalls are judged by when reports are taken in. If one had already been waiting as the stall began, it took the blame,
+the report that ended the stall was the second, and the misdated probe was in the third. That was found by reading, and `a_late_probe_does_not_end_the_drops_if_a_report_too_has_waited_through_the_stall` failed.
+
+A probe cannot be dated much before the time that the worker's last report had read up to. So it now also counts only if that time is within half a hold, or two intervals if that is longer, however many reports have waited.
+The cost is that no probe ends the drops while the receiver is that far behind. A heartbeat still does.
+
+The test helper's new argument leaves the older tests as they were. A stall of under two intervals still goes unseen, which can matter only with a hold of about that length.
+The two histories of what is left are sound. None of this was run on a real node.

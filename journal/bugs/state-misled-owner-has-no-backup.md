@@ -35,3 +35,14 @@ Nothing on such a node disagrees, and only a third node's opinion could tell it 
 ## Cost
 An owner that has the shard's only complete copy, and meets such damage, now loses the shard at once. It would have gone on without a backup. A backup also stops at the last three checks, as at any damage to its own derived state.
 No format has changed. `keel-count` gives 2,366 instructions for Harborline's average packet, against the record of 2,359. A new UDP flow costs 1.7% more, a new TCP flow 1.1% and an expiry 1.2%. A packet of a live flow is as it was.
+
+## Independent check
+**No way was found to make a healthy owner stop.**
+- The layout and the limit are compared with a plan that no policy can change in those places: `Policy::put_over` leaves them, and a node's tables and workers are made from one plan, after it has taken the stored policy.
+  Every table is assigned its shard in one place. The two counts of subscribers change together, in two places.
+- The checks of a freed block, of a holding and of an address's place follow from the bits and counts that `take` and `give_back` keep. They do not depend on the order of the records, so half-filled copies and undone logs pass them.
+- 321 random histories of 1,500 steps stopped nothing, and no backup objected. They had blocks of 1 to 129 ports with a remainder, one or two shards, tiny tables and pools, both mappings, the block log, pings, hairpins, bypass and flows from outside,
+  among changes of pool, limits and rules, releases, kills, rejudges, takeovers and refills. The fuzz corpora were replayed, and no new fuzzing was done.
+
+The change to `misled_owner` is right. Its two tests are about a backup that is sent a contradiction, and with the old helper the owner would stop first. Their assertions are unchanged.
+The old expected failure's one damage is now an ordinary test with the same demand, and what is left under its name is a narrower defect, as the documents say.

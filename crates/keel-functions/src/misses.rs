@@ -1,4 +1,5 @@
-//! The ports to which a remote end has lately sent UDP or ICMP packets for which there was no flow.
+//! The ports to which a remote end has lately sent UDP or ICMP packets for which there was no flow, or only one that it
+//! had guessed and may not keep.
 //!
 //! That is what tells a sweep from streams: one who has to guess the ports must miss. A flow may be ended on this evidence,
 //! so it is exact, and nobody is blamed for another's misses. It is not replicated, since a sweep soon misses again.

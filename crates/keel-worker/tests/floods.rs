@@ -112,6 +112,8 @@ struct Queue {
     wire_unread_from: Option<Time>,
     /// Whether what the flooder would send comes from all the others instead.
     is_spread: bool,
+    /// For each packet, even one that is then dropped.
+    reading_takes: Duration,
 }
 
 impl Queue {
@@ -122,7 +124,7 @@ impl Queue {
         let arrived = if count > 0 { self.trains[0].0 } else { now };
         *inbox = self.trains.drain(..count).map(|(_, train)| train).collect();
         let packets = inbox.iter().map(Vec::len).sum::<usize>() / (self.head.len() + size_of::<Packet>());
-        self.meter.spend(READING_TAKES * packets as u32);
+        self.meter.spend(self.reading_takes * packets as u32);
         (arrived, count == most)
     }
 
@@ -243,7 +245,15 @@ fn owner_with(way: Way, settings: Settings) -> (Worker<Meter>, Queue) {
     let mut head = network.in_flight.pop_back().unwrap().bytes;
     head.truncate(head.len() - size_of::<Packet>());
     meter.clock.set(network.now);
-    let queue = Queue { way, meter, head, trains: VecDeque::new(), wire_unread_from: None, is_spread: false };
+    let queue = Queue {
+        way,
+        meter,
+        head,
+        trains: VecDeque::new(),
+        wire_unread_from: None,
+        is_spread: false,
+        reading_takes: READING_TAKES,
+    };
     (Worker::new(network.engines.remove(0), 100 * MS, network.now), queue)
 }
 
@@ -507,6 +517,25 @@ fn open_bug_a_heavy_subscriber_is_let_go_after_a_surge_even_if_an_empty_round_ta
         dropped(&worker)
     });
     assert_eq!(after, before, "it is still cut");
+}
+
+/// Reading is a third of a packet's cost. Even a round that is cut makes the next one's input late, and that prolongs the shedding.
+#[test]
+#[should_panic = "it still sheds"]
+fn open_bug_shedding_ends_after_a_surge_even_if_an_empty_round_takes_12_ms_and_reading_is_dear() {
+    let shed_in_last_second = |flooder_sends_every_at_first| {
+        let (mut worker, mut queue) = owner(Way::Sibling);
+        queue.reading_takes = PROCESSING_TAKES / 2;
+        let phases = [(1000, flooder_sends_every_at_first), (3000, 4000), (1000, 4000)];
+        let [_, before, after] = phases.map(|(lasts, nanos)| {
+            queue.offer(lasts * MS, Duration::from_nanos(nanos));
+            run_until_empty(&mut worker, &mut queue, Pace::Overhead(12 * MS));
+            worker.engine.events().get(Event::DropShed)
+        });
+        after - before
+    };
+    assert_eq!(shed_in_last_second(4000), 0, "cuts do not suffice even without a surge");
+    assert_eq!(shed_in_last_second(1000), 0, "it still sheds");
 }
 
 /// Rounds are spared only as far as the worker is known to get through them in time.

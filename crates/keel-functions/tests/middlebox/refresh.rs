@@ -1,8 +1,10 @@
 //! A sweep from outside keeps few flows, and a stream that only the far end sends on goes on.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use keel_functions::DropReason::InboundShare;
+use keel_functions::Flow;
 
 use crate::rig::{Connection, PASS, Rig};
 use crate::wire::{SERVER, Tcp, ping, pong, subscriber, udp, with_port};
@@ -535,22 +537,40 @@ fn open_bug_a_slow_sweep_of_an_address_that_is_half_full_of_queries_to_one_serve
     }
 }
 
-/// Two fifths of the ports have a query, and no owner forgets a miss. The sweep soon has more flows that it never missed than it
-/// has ports that miss, just as a far end with that many streams and fewer dead ports.
-#[test]
-#[should_panic = "it keeps"]
-fn open_bug_a_slow_sweep_whose_first_guesses_hit_does_not_pass_for_streams() {
+/// The flows that a widening sweep keeps in the end, and the ports that it has ever missed. About a tenth of the ports is in use
+/// for each of a subscriber's `queries`, and no owner forgets a miss.
+fn sweep_among_queries(queries: u16) -> (Vec<Flow>, BTreeSet<u16>) {
     let mut rig = Rig::new("nat = { first_port = 64512, port_block = 8, port_rest_s = 0 }");
+    let mut missed = BTreeSet::new();
     for round in 0..400 {
         for user in (0..52).map(|n| 52 * u32::from(round / 2 % 50) + n) {
-            (0..4).for_each(|query| _ = rig.open(subscriber(user, 1 + round * 4 + query)));
+            (0..queries).for_each(|query| _ = rig.open(subscriber(user, 1 + round * queries + query)));
         }
-        for port in (64512..=u16::MAX).step_by(8).take(3 + usize::from(round / 10 * 3)) {
-            _ = rig.inbound(&udp(SERVER, SocketAddrV4::new([198, 18, 0, 1].into(), port)));
-        }
+        let ports = (64512..=u16::MAX).step_by(8).take(3 + usize::from(round / 10 * 3));
+        let end = |port| SocketAddrV4::new([198, 18, 0, 1].into(), port);
+        missed.extend(ports.filter(|&port| rig.inbound(&udp(SERVER, end(port))).is_err()));
         rig.wait(200.0);
     }
-    let kept: Vec<_> = rig.records().into_iter().filter(|it| it.is_kept_by_outside()).collect();
+    (rig.records().into_iter().filter(|it| it.is_kept_by_outside()).collect(), missed)
+}
+
+/// A flow that it has guessed is ended, and the port is often drawn again before the sweep comes round.
+#[test]
+fn a_slow_sweep_whose_first_guesses_hit_does_not_pass_for_streams() {
+    let (kept, _) = sweep_among_queries(4);
     let streams = kept.iter().filter(|it| !it.is_suspect()).count();
     assert!(3 * kept.len() <= 2 * 128, "it keeps {} blocks, {streams} of them as streams", kept.len());
+}
+
+/// It has more flows on ports that it never missed than it has misses, just as a far end with that many streams and fewer dead ports.
+#[test]
+#[should_panic = "it keeps"]
+fn open_bug_a_slow_sweep_that_hits_more_often_than_it_misses_does_not_pass_for_streams() {
+    let (kept, missed) = sweep_among_queries(7);
+    let unseen = kept.iter().filter(|it| !missed.contains(&it.external().port())).count();
+    assert!(
+        3 * unseen <= 2 * 128,
+        "it keeps {unseen} blocks without a miss, and missed {} ports",
+        missed.len()
+    );
 }
