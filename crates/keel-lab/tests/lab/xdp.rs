@@ -150,11 +150,26 @@ fn what_queues_up_in_a_pause_is_dropped() -> Result<()> {
 fn what_a_dead_link_did_not_send_never_leaves() -> Result<()> {
     let lab = up(&[])?;
     let flow = UdpFlow::open(&lab, subscriber(1, 5000), server(1, 53))?;
-    let owner = lab.cluster().node_namespace(lab.owner_of(flow.inside)?);
-    owner.ip("link set outside down")?;
-    lab.expect_counted("drop_send_failed", || Ok(flow.client.send_to(b"stale", flow.remote).map(drop)?))?;
-    wait::sleep(QUIET)?;
-    owner.ip("link set outside up")?;
+    let owner = lab.owner_of(flow.inside)?;
+    let set_link = |state| lab.cluster().node_namespace(owner).ip(&format!("link set outside {state}"));
+    // The owner soon notices. A packet that comes later never meets the link, and rightly leaves by another node.
+    wait::until("the dead link to refuse a packet", || {
+        while receive(&flow.server, b"stale").is_some() {}
+        let before = lab.counter("drop_send_failed")?;
+        set_link("down")?;
+        flow.client.send_to(b"stale", flow.remote)?;
+        wait::sleep(QUIET)?;
+        let after = lab.counter("drop_send_failed");
+        set_link("up")?;
+        // The ring is read only when its own worker next sends.
+        wait::until("the flow to be back with its owner", || {
+            lab.wait_until_settled()?;
+            ensure!(lab.owner_of(flow.inside)? == owner, "it is not");
+            Ok(())
+        })?;
+        ensure!(after? > before, "it came too late");
+        Ok(())
+    })?;
     let mut first = [0; 5];
     wait::until("the link to carry packets again", || {
         flow.client.send_to(b"fresh", flow.remote)?;
