@@ -40,6 +40,26 @@ A second drain may be refused, and so may any drain in a cluster that is already
 
 ## What is left
 
-A failure cannot be refused, and a SIGTERM must not be. Either, or the one drain, can double what the last node of a zone holds. Two drains that are given in the same instant can both pass.
+A failure cannot be refused, and a SIGTERM must not be. Either, or the one drain, can double what the last node of a zone holds. Two drains can both pass if the second is given while the first works out its placement.
 A node that joins as the first of a second zone holds every shard, even if it is only a second late for the founding. To refuse it would keep a cluster from ever gaining a zone.
 `keel status` warns of all these. To meet 300 ms in them would take another layout of the map, or copies in one zone, and neither was tried.
+
+## Independent check
+
+**The fix holds.** No lab was run for this part.
+
+**Where it runs**, by reading. A founding node works out the placement on its main thread, but before it has workers, heartbeats or a watch on that thread, and Keel has no lease in etcd.
+It does so only if there are zones, no map, and enough nodes, and again only when a refusal is followed by a new registration. So it delays a founding by one placement, and cannot loop.
+A restart of one node or of all finds the map, and works out none. Nor does `restore-map`. `keel drain` does it in its own process, before it writes anything.
+
+**What is refused.** The placement was worked out for 5, 7, 12 and 48 nodes, with 1 and 8 workers, 2 and 3 copies, a dozen shards for each worker up to the limit, and no zones, two or three, joining in turns or zone by zone.
+Of those 80, two would be refused, and rightly: five nodes in three zones with three copies of 333 shards, of which the lone node holds all. For 48 nodes it took 0.1 to 0.2 s with 576 shards, and up to 3.4 s with 4,096.
+In the other 78 no node held over 240, so any one may be drained, and a rolling restart is never refused.
+
+**Found.**
+- With over 256 shards and no more zones than copies, a whole zone can no longer be drained. The refusal is true and names SIGTERM; docs/operating.md now says so.
+- It comes sooner than it need. Past its first three choices a ranking goes by id, so the node after a run that is out is next for most shards. With 48 nodes in two zones and 576 shards, the 13th to 16th drain in order is refused, where an even share is about 72.
+  The placement is older than this fix. **Not reached:** another order for the rest of a ranking would change where copies go after failures, and there was no time to test that.
+  `open_bug_the_rest_of_a_zone_shares_the_shards_of_a_run_of_its_nodes_that_is_out` is expected to fail.
+
+**Changed tests.** Those of the founding only pass their census in another form, and one has gained a case. The expected failure has the same assertion and bound, and the cluster that it had before is now in a test of the founding. They are as strict.

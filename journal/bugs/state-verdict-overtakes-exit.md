@@ -17,3 +17,8 @@ Nothing is parked for an owner that says that it has lost its routers (`Routes::
 
 ## Cost
 With parking, such a node's large packets cross the cluster's network twice, as they do without it. Nothing is added to a packet's path, and no format changes.
+
+## Independent check
+**It holds, by reading.** A node has exits only while its routers are `Lost`, which is just when its heartbeats say `unrouted`. Its peers work out anew at each tick whom they park for, and it parks nothing itself.
+They learn of it with its next heartbeat, which in a large cluster may wait for its turn. Until then a verdict can still overtake, as the listed bug of a changing way out allows.
+The two planted bugs that the fix displaced keep their meaning. The rig's `ways_out` now loses datagrams on broken paths, which is stricter.
