@@ -1,5 +1,6 @@
 //! An attacker who knows a connection's addresses and ports, but not its numbers, gets nothing in.
 
+use std::fs;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
@@ -14,11 +15,15 @@ use crate::support::{QUIET, TestLab, server, subscriber};
 
 /// Clear of any slack that a tracker allows at the edges of a window.
 const MARGIN: u32 = 1 << 18;
+/// The least, first and largest size of the client's receive buffer. With Linux's first size, 128 KB, the window would depend on
+/// how fast the test runs, and on how many segments happen to arrive together at the start.
+const RECEIVE_BUFFER: &str = "4096 524288 6291456";
 
 #[test]
 fn window_checks_are_as_strict_after_a_takeover_as_before() -> Result<()> {
     let lab = TestLab::up(3, &[])?;
     let (inside, remote) = (subscriber(1, 5000), server(1, 443));
+    lab.host(Side::Inside).enter(|| Ok(fs::write("/proc/sys/net/ipv4/tcp_rmem", RECEIVE_BUFFER)?))?;
     let mut view = ServerView::new(Sniffer::new(&lab.host(Side::Outside))?);
     let flow = TcpFlow::open(&lab, inside, remote)?;
     view.grow_window(&flow)?;
@@ -26,7 +31,9 @@ fn window_checks_are_as_strict_after_a_takeover_as_before() -> Result<()> {
 
     // No real packet passes between the takeover and the attack, so the new owner has nothing to learn from.
     view.grow_window(&flow)?;
-    let owner = lab.owner_of(inside)?;
+    // A stall of the machine may just have caused a failover, and the kill must not take the only copy.
+    let owner = wait::until("the flow's owner", || lab.owner_of(inside))?;
+    lab.cluster().wait_until_protected()?;
     lab.cluster().kill(owner)?;
     lab.cluster().wait_until_protected_without(owner)?;
     attack(&lab, remote, flow.external, &view).context("after the takeover")?;
