@@ -22,3 +22,7 @@ If a host's first numbers are random, each pair has one chance in four of seemin
 ## What no rule can mend
 The numbers do not help if they are random, if the outside opened the connections, or, with Linux, if the copies are of SYNs that were sent over 34 s before the live one. Six connections then have the same packets whichever is live, and there is room for five.
 More places only raise the number. That is `open_bug_three_late_handshakes_with_later_numbers_displace_one_that_waits_for_its_third_segment`.
+
+## Independent check
+**Held**, by reading and in random histories. The order only chooses among handshakes, and displaces no connection that has opened. With Fast Open the outside can move the inside's number after all, by up to 64 KB, but only by answering that SYN, with which it could displace the first answer before too.
+The argument about six connections holds. The order among those that had opened [was wrong](nat-former-connection-displaced-by-its-deadline.md), and had been before.

@@ -21,3 +21,7 @@ Just after such a change, a true SYN on those ports may need one retransmission 
 ## What is left
 Two late copies of one SYN still end the connections, in whichever record they are (`open_bug_two_late_copies_of_one_syn_after_a_change_of_bypass_leave_a_connection_alone`). The packets are those of a true SYN and its retransmission, which must get the new external end
 (`tcp_late::a_former_connection_does_not_keep_a_new_one_from_being_bypassed`). While the same inside ends can have only one external end, the two need opposite actions. Two flows on the same inside ends would serve both. That needs other keys, and was not tried.
+
+## Independent check
+**Held.** 20,000 random histories, among them some with changes of `nat.bypass`, the log and full tables, had no panic and no leak. By reading, an answer to the SYN that was dropped opens nothing while the ends need another external end.
+What is left is not shown to be impossible, but only so with the present keys, as it says.

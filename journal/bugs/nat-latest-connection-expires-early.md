@@ -29,3 +29,13 @@ If the other was late copies, the second segment should pass (`open_bug_a_connec
 (`the_outside_cannot_prolong_a_replaced_connection_once_the_new_one_has_ended`). The packets are the same. Likewise if the SYN had two answers, or the subscriber's last segment was of another connection.
 
 **Why the earlier fix stays.** The bug that it mended needs only ports that are used again, and the far end can then exploit it at will, and without end. What is left needs late copies of a handshake, then a subscriber that sends nothing for over two hours, and that does not answer its server either.
+
+## Independent check
+**No way was found to keep a connection in doubt, or to stop a node.** `tcp_collisions` ran 20,000 more histories, half of them with many more changes of policy, and with the counts checked for stray flags. In 1,889 the outside alone then sent all but SYNs, for up to ten hours.
+No connection in doubt lasted over 7,650 s. Three were replaced by a new handshake, when the outside answered a pending SYN. That one is not in doubt, so the outside can keep it, as it can any connection whose numbers it has.
+The fuzz targets `tcp` and `frames` ran for four minutes each, and found nothing. The six first cases about TCP and bypass are mended. `audit/reuse.py` showed two older hangs: [one](nat-former-connection-displaced-by-its-deadline.md) and [another](nat-late-syn-silences-a-server-after-lost-rst.md).
+
+**The bits, by reading.** When the count of bytes begins again, its carry turns the mark over, and may set `is_old`. That needs 562 TB in one connection, and at worst lets the outside prolong it, or keeps it from doing so, while the flow has former ones.
+Past 137 GB the count lends no bits, and stays exact. A piece that straddles then counts once it is acknowledged.
+
+**The argument** under "What no rule can mend" holds. **The judge of the fuzz target `tcp` is stricter:** it ends its excuse for a waiting SYN in every case in which it did, and in more.

@@ -19,3 +19,7 @@ The rejudge in `tcp_collisions::no_history_of_a_few_flows_panics_or_leaks` now c
 ## Cost
 The counts that the commands print, and `keel flows --forbidden`, go by the connection in the flow's own record. A flow that goes on with another is counted as ended, and a former connection that is ended alone is not counted.
 For the bit, see [nat-latest-connection-expires-early](nat-latest-connection-expires-early.md#cost).
+
+## Independent check
+**Held.** In 20,000 random histories, no former connection that the outside had opened was left after a rejudge that forbade those, and nothing leaked. By reading, the bit is right in each move between records, and a rejudge does not depend on a listing that would miss former connections.
+**The step in `tcp_collisions` is as strict.** It calls what the node calls and asserts more, and another step still ends whole flows.

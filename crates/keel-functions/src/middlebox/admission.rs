@@ -84,7 +84,7 @@ impl Middlebox {
         flow: &Flow,
         opener: Side,
     ) -> Result<(usize, Option<Slot>), DropReason> {
-        let (subscriber, (place, slot)) = (*flow.inside().ip(), former::place_for(state, flow));
+        let (subscriber, (place, slot)) = (*flow.inside().ip(), former::place_for(state, &self.plan, flow));
         let records = state.derived().own_flows_and_records(subscriber).1.unwrap_or(0);
         let is_called = self.is_reopened_by_called(state, flow, opener);
         match opener {

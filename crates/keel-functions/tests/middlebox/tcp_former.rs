@@ -566,3 +566,65 @@ fn a_rejudge_judges_each_connection_of_a_flow_by_the_side_that_opened_it() {
         }
     }
 }
+
+/// Seen with Linux. The server uses SYN cookies, and resets a segment that overtakes the third. That RST is lost.
+#[test]
+fn a_connection_that_seems_to_have_ended_outlasts_those_that_have_been_quiet_for_longer() {
+    let (mut tcp, live) = (Connection::established(SMALL), [600_000_001, 900_000_001]);
+    shake_hands(&mut tcp, 2, true);
+    for [client, server] in [OTHER, live] {
+        tcp.rig.wait(1.0);
+        begin(&mut tcp, [client, server]);
+        assert_eq!((tcp.client(from_client([client, server])), tcp.server(Tcp::rst(server))), (PASS, PASS));
+    }
+    // The rest is late copies. The first gives the other connection the flow's record, and the second needs a place for that.
+    assert_eq!([from_client(OTHER), Tcp::syn(77)].map(|it| tcp.client(it)), [PASS; 2]);
+    tcp.rig.take_over();
+    assert_eq!(tcp.client(from_client(live).data(9)), PASS, "the live one is lost");
+    assert_eq!(tcp.server(from_server(live).data(9)), PASS);
+}
+
+/// The server uses SYN cookies, and resets a segment that overtakes the third. That RST is lost, and it is slow to answer.
+fn waiting_for_an_answer_after_a_lost_rst() -> Connection {
+    let (mut tcp, after) = (Connection::new(SMALL), [FIRST[0] + 9, FIRST[1]]);
+    begin(&mut tcp, FIRST);
+    assert_eq!((tcp.client(from_client(after)), tcp.server(Tcp::rst(FIRST[1]))), (PASS, PASS));
+    assert_eq!((tcp.client(from_client(FIRST).data(9)), tcp.server(from_server(after))), (PASS, PASS));
+    tcp
+}
+
+/// Seen with Linux. The SYN is a late copy, and so may its answer be.
+#[test]
+fn a_server_whose_rst_was_lost_may_send_its_first_data_after_a_late_syn() {
+    for is_answered in [false, true] {
+        let (mut tcp, after) = (waiting_for_an_answer_after_a_lost_rst(), [FIRST[0] + 9, FIRST[1]]);
+        assert_eq!(tcp.client(Tcp::syn(OTHER[0] - 1)), PASS);
+        assert!(!is_answered || tcp.server(answer(OTHER)) == PASS);
+        tcp.rig.take_over();
+        assert_eq!(tcp.server(from_server(after).data(9)), PASS);
+        assert_eq!((tcp.client(from_client([after[0], after[1] + 9])), tcp.state()), (PASS, "established"));
+    }
+}
+
+#[test]
+fn data_of_a_connection_that_was_truly_reset_does_not_hinder_the_next_and_is_refused_once_that_has_opened() {
+    for early in 0..2 {
+        let mut tcp = waiting_for_an_answer_after_a_lost_rst();
+        let stale = || from_server([FIRST[0] + 9, FIRST[1]]).data(9);
+        assert_eq!(tcp.client(Tcp::syn(OTHER[0] - 1)), PASS);
+        _ = (early == 0).then(|| tcp.server(stale()));
+        assert_eq!(tcp.server(answer(OTHER)), PASS);
+        _ = (early == 1).then(|| tcp.server(stale()));
+        assert_eq!([from_client(OTHER), Tcp::rst(FIRST[0] + 9)].map(|it| tcp.client(it)), [PASS; 2]);
+        assert_eq!((tcp.server(stale()), tcp.server(from_server(OTHER).data(9))), (OUT_OF_WINDOW, PASS));
+    }
+}
+
+/// Packet for packet, the RST may as well have arrived, and the handshake be true.
+#[test]
+#[should_panic = "the live one is lost"]
+fn open_bug_a_server_whose_rst_was_lost_may_send_its_first_data_after_a_whole_late_handshake() {
+    let mut tcp = waiting_for_an_answer_after_a_lost_rst();
+    open_other(&mut tcp);
+    assert_eq!(tcp.server(from_server([FIRST[0] + 9, FIRST[1]]).data(9)), PASS, "the live one is lost");
+}

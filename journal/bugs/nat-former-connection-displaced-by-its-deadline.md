@@ -1,0 +1,20 @@
+# nat-former-connection-displaced-by-its-deadline
+
+## How it showed
+An independent check ran `audit/reuse.py --cookies --clients 100 --seed 4711`, and Keel hung 1 of 2,084 connections. Its segments were replayed through the middlebox, with the same verdicts.
+Three places held connections that both ends had forgotten, 3 to 31 s before. The server reset a segment of the live one that had overtaken the third, and that RST was lost. A late RST gave the flow's record to a connection that had closed,
+and a late SYN then needed a place for that. The live one gave it up, although it had been heard from a tenth of a second before.
+
+## Cause
+The one that has been quiet for longest is meant to give way, and docs/tcp-verdicts.md says so. But `former::place_for` went by the deadline, which is two hours nearer for a connection that seems to have ended.
+
+## Fix
+It goes by the time since each was last prolonged.
+
+## Test
+`tcp_former::a_connection_that_seems_to_have_ended_outlasts_those_that_have_been_quiet_for_longer` was seen to fail without the fix. With it, the replay loses none of the subscriber's segments of that connection.
+For the runs with Linux, see [the other hang](nat-late-syn-silences-a-server-after-lost-rst.md#test).
+
+## Cost
+It is a guess, as [any choice among six is](nat-third-connection-displaces-live-one.md#what-no-rule-can-mend). Five whole late handshakes now displace a quiet connection even if late copies have also ended them, short of finishing them.
+That needs fifteen late copies or more, in order, and was never seen with Linux. Just after a timeout of TCP's has changed, the order is out by as much as the change.
