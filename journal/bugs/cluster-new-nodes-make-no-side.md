@@ -21,3 +21,11 @@ They are counted too (`parted` in `keel-cluster/src/control/reach.rs`).
 ## Cost
 
 None in speed or format.
+
+## Independent check
+
+It held. On a test's clock, one or two of three to five nodes lost etcd and one or two were added, with or without a short cut and etcd's return. Then nodes died, or lost one link or all: 288 runs, with the fix and without.
+Two differed. In both, two nodes without etcd lost the only peer that they knew, and left the routes for two new ones that carried 8 shards of 12. They exchange no packets with those, so that is a partition, even if a crash began it.
+No survivor left when all the new nodes died too, or once etcd had returned. By reading, a restarted node counts no side until it has read the map, and a stranger that has died can take nobody out, since only a fresh claim does.
+
+The test fails without the fix. The fuzzer's old inputs all still pass. The removed one was for a mistake of the rig, which now has two guards against it: with both taken out the seeds fail, and that input is not needed.

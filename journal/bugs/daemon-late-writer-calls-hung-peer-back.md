@@ -17,3 +17,9 @@ On the lab the hung node now left once, in each of four runs with the slow threa
 
 ## Cost
 For the first second of a hang, peers may still give that node a turn to write for them, which wastes one retry. No format changed.
+
+## Independent check
+It held. The cost is one retry for each late peer, about 18 ms. On a test's clock one node of 3 to 9 died while some others could not write and did not say so. It was replaced within 37 ms with one such node, 75 with three, and 148 with seven of eight. None left the routes.
+By reading, a node whose main thread has just hung also stays the one to write its side's claims for that second, which matters only where no beacon passes.
+
+The test also fails if a late node asks for no help. The simulator's test of a hung worker kept its workload and limits, and only gained a second case. The lab was not run again.

@@ -19,3 +19,9 @@ The others are [taken for a sweep](nat-streams-taken-for-sweeps.md) with or with
 
 ## Cost
 A test of one flag in each review, and a miss's work for each such packet. No format changes.
+
+## Independent check
+It held. By reading, misses are consulted only after a port is drawn, so they cannot refuse a flow or give a port twice, and what they decide is in the replicated record. An outsider can note no miss in this way that a packet to a free port could not, and the same bound holds.
+
+The test's sweep was run with 2 to 6 queries for each subscriber, and the backup's records were compared in every round. With 2 and 3 it keeps 47 and 32 flows, and kept 47 and 28. With 4, and 20 packets to each port, it keeps 47, and kept 102.
+With 5 and 6, where half the ports or more are in use, it keeps 120 with the fix or without, which is [the known defect](nat-slow-sweep-of-a-busy-address.md). The former expected failure has the same workload and limit, and fails without the fix.

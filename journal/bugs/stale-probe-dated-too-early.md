@@ -32,3 +32,5 @@ The cost is that no probe ends the drops while the receiver is that far behind. 
 
 The test helper's new argument leaves the older tests as they were. A stall of under two intervals still goes unseen, which can matter only with a hold of about that length.
 The two histories of what is left are sound. None of this was run on a real node.
+
+A second check, by reading, found nothing against that repair. A worker that keeps up always meets the new condition, and one that does not also takes no new measure of the path's usual transit, which errs towards dropping if the path has slowed since. Its test fails without it.
