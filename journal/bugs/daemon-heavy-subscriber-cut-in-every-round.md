@@ -25,7 +25,7 @@ A few instructions for each round, and nothing for each packet. In eight of the 
 
 ## What is left
 Those 87. They are mostly rounds that would settle at over 25 ms, input in lumps, and workers that began to shed in the surge. `open_bug_a_heavy_subscriber_is_let_go_after_a_surge_even_if_an_empty_round_takes_12_ms` shows the first.
-Shedding stays on while input is late, even if the cuts suffice. With empty rounds of 12 ms and dear reading the others go on losing packets to it after the surge, up to two thirds, as they did before this fix. That was not changed.
+Shedding stays on while input is late, even if the cuts suffice. With empty rounds of 12 ms and dear reading the others go on losing packets to it after the surge, up to two thirds, as they did before this fix. That was mended later: see [daemon-shedding-prolonged-by-costly-rounds](daemon-shedding-prolonged-by-costly-rounds.md).
 
 ## Independent check
 **The fix held.** The lab's `overload` test passes, and `daemon-shedding-outlasts-overload`, `daemon-flood-by-way-of-a-sibling` and `daemon-io-thread-hides-overload` are still mended, in one run each.
@@ -34,4 +34,4 @@ Shedding stays on while input is late, even if the cuts suffice. With empty roun
 In the last the fix let the subscriber go, and it then flooded at nearly four times what the worker can carry. Having cut nobody for 2 s, the worker met that as a new overload, and the others lost 3,702 packets in place of 39. That is the price of letting go.
 
 **The shedding that stays on is worse than is said above.** Where reading is a third of a packet's cost, the others lose 49,400 of their 50,000 packets in the fourth second after the surge. The same load without a surge sheds none.
-`open_bug_shedding_ends_after_a_surge_even_if_an_empty_round_takes_12_ms_and_reading_is_dear` shows it. No fix was tried. With empty rounds of 9 ms nothing was shed by then.
+It has [a fix of its own](daemon-shedding-prolonged-by-costly-rounds.md). With empty rounds of 9 ms nothing was shed by then.

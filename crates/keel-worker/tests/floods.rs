@@ -519,10 +519,9 @@ fn open_bug_a_heavy_subscriber_is_let_go_after_a_surge_even_if_an_empty_round_ta
     assert_eq!(after, before, "it is still cut");
 }
 
-/// Reading is a third of a packet's cost. Even a round that is cut makes the next one's input late, and that prolongs the shedding.
+/// Reading is a third of a packet's cost. Even a round that is cut makes the next one's input late, which must not prolong the shedding.
 #[test]
-#[should_panic = "it still sheds"]
-fn open_bug_shedding_ends_after_a_surge_even_if_an_empty_round_takes_12_ms_and_reading_is_dear() {
+fn shedding_ends_after_a_surge_even_if_an_empty_round_takes_12_ms_and_reading_is_dear() {
     let shed_in_last_second = |flooder_sends_every_at_first| {
         let (mut worker, mut queue) = owner(Way::Sibling);
         queue.reading_takes = PROCESSING_TAKES / 2;
