@@ -93,6 +93,20 @@ fn packets_leave_only_by_peers_that_have_routers_and_only_while_the_owner_has_no
     assert_eq!(ways_of_node_1([Up, Awaited, Up, Up]), [1]);
 }
 
+/// So its wait for the routers is part of a takeover's time.
+#[test]
+fn a_node_that_was_withdrawn_for_a_moment_keeps_its_shards() {
+    let mut cluster = Cluster::new(3, 2, 24);
+    let before = cluster.map.clone();
+    cluster.broken = vec![[0, 1], [0, 2], [1, 2]];
+    cluster.run(40);
+    assert!(cluster.withdrew.contains(&1));
+    cluster.broken.clear();
+    cluster.nodes[1].set_routers(Awaited);
+    cluster.run(300);
+    assert_eq!(cluster.map, before);
+}
+
 /// A verdict would race the packets of its flow that go whole, and so by an exit.
 #[test]
 fn nothing_is_parked_for_an_owner_without_routers() {

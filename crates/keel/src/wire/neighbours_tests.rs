@@ -26,6 +26,7 @@ struct Rig {
     routers: [Session; 2],
     now: Time,
     failure_timeout: Duration,
+    permit: Permit,
     is_cut: bool,
     /// All that the node has sent: to whom, its EtherType, and its payload.
     sent: Vec<(Mac, u16, Vec<u8>)>,
@@ -58,6 +59,7 @@ impl Rig {
             routers,
             now: crate::now(),
             failure_timeout,
+            permit: Permit::Up,
             is_cut: false,
             sent,
         }
@@ -68,7 +70,7 @@ impl Rig {
             self.now = self.now + MILLISECOND;
             let elapsed = self.now.since(Time::default());
             self.node.follow(self.failure_timeout);
-            if let Some(hops) = self.node.run(self.now, Permit::Up) {
+            if let Some(hops) = self.node.run(self.now, self.permit) {
                 self.hops = hops;
             }
             for (side, to, ether_type, payload) in self.take_sent() {
@@ -203,6 +205,20 @@ fn routers_that_fall_silent_are_given_up_in_170_ms_however_slow_the_timers() {
         rig.run(50);
         assert_eq!(rig.node.routers(rig.now), Routers::Lost, "{failure_timeout}");
     }
+}
+
+/// Until it calls them lost, it keeps its shards and has no exits. See `a_node_that_was_withdrawn_for_a_moment_keeps_its_shards` in `keel-cluster`.
+#[test]
+#[should_panic = "it still waits for them"]
+fn open_bug_routers_that_fall_silent_are_given_up_in_time_although_the_node_was_withdrawn_for_a_moment() {
+    let mut rig = Rig::new();
+    rig.run(2000);
+    assert_eq!(rig.node.routers(rig.now), Routers::Up);
+    (rig.is_cut, rig.permit) = (true, Permit::Down);
+    rig.run(10);
+    rig.permit = Permit::Up;
+    rig.run(290);
+    assert_eq!(rig.node.routers(rig.now), Routers::Lost, "it still waits for them");
 }
 
 #[test]
