@@ -21,9 +21,16 @@ pub fn note_rst(sender: &mut Peer, receiver: &mut Peer, sequence: u32) {
         // It answers the challenge, and is exact unless the receiver has got further since.
         believe_rst(sender, receiver);
         sender.set(RST_DOUBTED);
-    } else if sender.has(SYN_ACKED) && !sender.has(RESET | RST_DOUBTED) {
-        sender.set(RST_DOUBTED);
-        sender.clear(CHALLENGED);
+    } else {
+        await_challenge(sender);
+    }
+}
+
+/// Notes that an RST of this `peer`'s is not believed, though the peer may have gone.
+fn await_challenge(peer: &mut Peer) {
+    if peer.has(SYN_ACKED) && !peer.has(RESET | RST_DOUBTED) {
+        peer.set(RST_DOUBTED);
+        peer.clear(CHALLENGED);
     }
 }
 
@@ -83,6 +90,10 @@ fn undo_false_rst(sender: &mut Peer, receiver: &mut Peer, segment: &Segment, ack
     if receiver.has(RESET) && (receiver.has(ACTIVE_SINCE_RST) || receiver.has(RST_DOUBTED) && has_passed_rst)
     {
         receiver.clear(RESET);
+        if receiver.ahead(acknowledgement) < 0 {
+            // The RST was not exact, so this may be its challenge, and the data an old segment that it had overtaken.
+            await_challenge(receiver);
+        }
     }
     if receiver.has(ACTIVE_SINCE_RST) && receiver.ahead(acknowledgement) == 0 {
         sender.clear(RESET);

@@ -161,6 +161,37 @@ fn an_rst_that_answers_a_challenge_ends_a_connection_whose_last_data_was_lost() 
     assert_eq!(state_after(&mut Connection::established(""), &segments), "reset");
 }
 
+/// The server's last data is lost, and its RST overtakes an old retransmission. So the challenge seems to answer that.
+fn challenged_after_an_overtaking_rst() -> Connection {
+    let mut tcp = Connection::established("");
+    let data = |offset: u32, len| (true, Tcp::at(5_000_001 + offset).ack(1_000_001).data(len));
+    let ending = [data(0, 66), data(66, 1966), (true, Tcp::rst(5_002_033)), data(0, 58)];
+    assert_eq!(state_after(&mut tcp, &ending), "reset");
+    assert_eq!(state_after(&mut tcp, &[(false, Tcp::at(1_000_001).ack(5_000_067))]), "established");
+    tcp
+}
+
+#[test]
+fn an_rst_that_answers_a_challenge_ends_a_connection_although_that_challenge_undid_the_first() {
+    let mut tcp = challenged_after_an_overtaking_rst();
+    assert_eq!(state_after(&mut tcp, &[(true, Tcp::rst(5_000_067))]), "reset");
+    tcp.rig.wait(242.0);
+    assert_eq!(tcp.rig.live_flows(), 0);
+}
+
+#[test]
+fn a_challenge_that_undid_an_rst_lets_no_other_end_a_connection_that_goes_on() {
+    let mut tcp = challenged_after_an_overtaking_rst();
+    for number in (5_000_001..5_002_100).filter(|number| ![5_000_067, 5_002_033].contains(number)) {
+        assert_eq!((tcp.server(Tcp::rst(number)), tcp.state()), (PASS, "established"), "{number}");
+    }
+    // The subscriber had got further, and so ignores this one too.
+    let (rst, all) = ((true, Tcp::rst(5_000_067)), (false, Tcp::at(1_000_001).ack(5_002_033)));
+    for segments in [[rst.clone(), all.clone()], [all, rst]] {
+        assert_eq!(state_after(&mut challenged_after_an_overtaking_rst(), &segments), "established");
+    }
+}
+
 #[test]
 fn a_fin_that_overtakes_data_closes_once_it_is_acknowledged() {
     let mut tcp = Connection::established("");

@@ -584,6 +584,22 @@ fn a_connection_that_seems_to_have_ended_outlasts_those_that_have_been_quiet_for
     assert_eq!(tcp.server(from_server(live).data(9)), PASS);
 }
 
+/// Seen with Linux too. The places are full of connections that both ends have forgotten.
+#[test]
+fn a_connection_whose_servers_rst_was_lost_outlasts_two_late_syns_and_their_answers() {
+    let (mut tcp, live) = (Connection::established(SMALL), [600_000_001, 900_000_001]);
+    shake_hands(&mut tcp, 4, true);
+    tcp.rig.wait(1.0);
+    begin(&mut tcp, live);
+    assert_eq!((tcp.client(from_client(live).data(24)), tcp.server(Tcp::rst(live[1]))), (PASS, PASS));
+    for late in [[598_000_001, 1_500_000_001], [599_000_001, 1_600_000_001]] {
+        tcp.rig.wait(0.2);
+        assert_eq!((tcp.client(Tcp::syn(late[0] - 1)), tcp.server(answer(late))), (PASS, PASS));
+    }
+    assert_eq!(tcp.client(from_client(live).data(24)), PASS, "the live one is lost");
+    assert_eq!(tcp.server(from_server([live[0] + 24, live[1]]).data(20)), PASS);
+}
+
 /// The server uses SYN cookies, and resets a segment that overtakes the third. That RST is lost, and it is slow to answer.
 fn waiting_for_an_answer_after_a_lost_rst() -> Connection {
     let (mut tcp, after) = (Connection::new(SMALL), [FIRST[0] + 9, FIRST[1]]);
