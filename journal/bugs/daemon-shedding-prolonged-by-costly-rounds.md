@@ -23,7 +23,7 @@ Two comparisons were run on that clock, with the fix and without it:
 - 240 random histories of six changing loads, with stalls, holds of 60 to 200 ms, and floods that are partly or wholly spread over all subscribers. The others lost fewer packets in 59, and the same to within 100 in 180.
   In one they lost 418 more, on top of 207,359. Three that changed have empty rounds of 0.02 ms and dear reading, and lost fewer.
 
-The lab's `overload` test passes and `daemon-shedding-outlasts-overload` is still mended, in one run each. The fix has had no independent check.
+The lab's `overload` test passes and `daemon-shedding-outlasts-overload` is still mended, in one run each.
 
 ## Cost
 Nothing for each packet. A worker with such rounds that still needs to shed now stops, and lets a backlog stand before it begins again. More packets get through, but they wait for longer:
@@ -33,3 +33,8 @@ up to 146 ms in those settings, in some of which nearly all were lost before. In
 The heavy subscriber itself [may still be cut](daemon-heavy-subscriber-cut-in-every-round.md#what-is-left). A worker that does not keep up even while it sheds, or has a round of under 5 ms now and then, is not helped.
 Nor is every costly worker let go: with empty rounds of 20 ms, dear reading and input from a peer, the others still lost 88% after the surge. Ten settings with a peer's trains 0.1 ms apart also lose as before, 43% or more.
 Those were not run without a surge. The ten look like true overloads: a round reads at most 12.8 ms of such trains, and theirs would have to be longer.
+
+## Independent check
+**Held.** The note that rounds are costly is renewed only by a cut, so it was made to go stale: a surge in rounds of 6 or 12 ms, and then a flood from all subscribers, in rounds of 0.02 to 12 ms.
+That was 72 settings, with the fix and without. One carried about 0.1% fewer packets, and all the others that changed carried more. In all of them nothing was lost from 0.7 s after the flood.
+The cost in waiting is real, and also where empty rounds have become cheap again but reading is dear: at worst 188 ms, in a setting that carried next to nothing before. In one that carried the same, the longest wait rose from 10 to 63 ms.

@@ -21,3 +21,6 @@ With the same pauses it passed four times in four, with windows of 326,912 bytes
 
 ## Cost
 None.
+
+## Independent check
+**The new test is stricter.** With a tracker that doubles each window, the old one passed and the new one failed. The setting is written inside the lab's namespace, and the added waits send nothing on the flow. It passed five times in five on a busy machine.

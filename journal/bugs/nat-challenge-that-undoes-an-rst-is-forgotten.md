@@ -17,3 +17,8 @@ A forger gains nothing: any inexact RST already leads to the same state, and the
 
 ## Cost
 After such an undoing the connection's segments take the slower path until all is acknowledged. The path of other segments is unchanged, and was not counted again. No format changes.
+
+## Independent check
+**Held: a forger gains nothing.** The new branch is reached only after an RST has been believed, which takes an exact number, and the next RST needs one too.
+24,000 random histories had a receiver that follows RFC 5961, loss and reordering, and a forger in either end's name. They reached the new state 4,039 times. A forger who knew only the window ended none of 12,000 connections.
+One who had exact numbers left 64 of 4,481 surviving connections reset in Keel, the very same 64 as without the fix. The shortest of those were read: an exact RST had been lost behind Keel or overtaken, and no data followed.

@@ -24,3 +24,7 @@ If the RST was true, segments with the old numbers pass during the next handshak
 The server sends an RST and an acknowledgement, a whole handshake passes, and then data comes with the old numbers. If the RST was lost and the handshake was late copies, that must pass
 (`tcp_former::open_bug_a_server_whose_rst_was_lost_may_send_its_first_data_after_a_whole_late_handshake`). If the RST overtook the acknowledgement and arrived, and the handshake was true, it must be refused. The packets are the same.
 Keel refuses it, since the second history needs no late copy.
+
+## Independent check
+**Held.** After the SYN the outside alone sent data with the old numbers every 30 s for over three hours, with RSTs and without. The new handshake was unanswered, answered, refused or completed. Nothing passed after 240 s, and no record was left.
+So the cost lasts a little longer than is said above: until the old connection's own timeout, if the new one never opens, or if the subscriber neither acknowledges nor resets data that passed meanwhile.

@@ -644,3 +644,27 @@ fn open_bug_a_server_whose_rst_was_lost_may_send_its_first_data_after_a_whole_la
     open_other(&mut tcp);
     assert_eq!(tcp.server(from_server([FIRST[0] + 9, FIRST[1]]).data(9)), PASS, "the live one is lost");
 }
+
+/// Three earlier connections have closed, but for their last acknowledgements. A late FIN of each makes them seem the livelier.
+#[test]
+#[should_panic = "the live one is lost"]
+fn open_bug_a_quiet_connection_outlasts_late_fins_of_three_earlier_ones_between_two_late_syns() {
+    let (mut tcp, live) = (Connection::new(SMALL), [600_000_001, 900_000_001]);
+    let earlier = [1, 2, 3].map(|it| OTHER.map(|number| number + it * 10_000_000));
+    let fin = |[client, server]: [u32; 2]| Tcp::fin(client).ack(server);
+    for [client, server] in earlier {
+        begin(&mut tcp, [client, server]);
+        assert_eq!(tcp.client(fin([client, server])), PASS);
+        assert_eq!(tcp.server(Tcp::fin(server).ack(client + 1)), PASS);
+    }
+    begin(&mut tcp, live);
+    assert_eq!(tcp.client(from_client(live)), PASS);
+
+    // The rest is late copies.
+    let [first, second] = [[1_100_000_001, 1_500_000_001], [1_200_000_001, 1_600_000_001]];
+    assert_eq!((tcp.client(Tcp::syn(first[0] - 1)), tcp.server(answer(first))), (PASS, PASS));
+    tcp.rig.wait(1.0);
+    assert_eq!(earlier.map(|it| tcp.client(fin(it))), [PASS; 3]);
+    assert_eq!(tcp.client(Tcp::syn(second[0] - 1)), PASS);
+    assert_eq!(tcp.server(from_server(live).data(1)), PASS, "the live one is lost");
+}
