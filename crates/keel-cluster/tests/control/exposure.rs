@@ -431,3 +431,25 @@ fn a_shard_whose_holders_have_all_ended_waits_for_a_copy_only_if_that_may_have_b
         assert!(entries(&cluster).all(|entry| entry.losses == losses), "after {away_ms} ms");
     }
 }
+
+/// Node 3 took the place of node 2, and has ended before it was filled. That leaves the shard as if it had never been there.
+#[test]
+fn a_copy_may_be_enlisted_although_another_node_held_its_place_for_a_while() {
+    for (away_ms, may_enlist) in [(1000, true), (121_000, false)] {
+        let mut cluster = Cluster::new(3, 3, 1);
+        cluster.dead = vec![2];
+        cluster.run(away_ms);
+        cluster.register(&Registration { gone: true, ..registration(3) });
+        let before = Entry { epoch: Epoch(100), ..first_entry(&[0, 1, 2]) };
+        put(&mut cluster, next_entry(&before, &[0, 1, 3]));
+        for _ in 0..100 {
+            cluster.run(1);
+            let entry = cluster.map[0].as_ref().unwrap();
+            assert!(
+                entry.is_holder(member(3)) || entry.may_enlist == may_enlist,
+                "after {away_ms} ms: {entry:?}"
+            );
+        }
+        assert!(entries(&cluster).all(|entry| entry.backups.len() == 1 && entry.kept().eq([member(2)])));
+    }
+}

@@ -1,0 +1,31 @@
+# state-enlistment-forgotten-after-a-stand-in
+
+## How it showed
+At a2b73d9, `keel-sim --seeds 292200029160..292200029161 --copies 3` said "shard 2 does not wait for its copy on node 1, which is in reach". The judge was right.
+
+| Time | Shard 2 |
+|---|---|
+| By 1.61 s | Nodes 0 and 1 have been replaced, and keep their copies |
+| 1.94 s | Epoch 4 has three holders again: 2, 4 and 3. Node 2 crashes before it can let the kept copies go, and is declared gone |
+| 2.08 s | Epoch 5 has two holders, 4 and 3, and `may_enlist` is false. Shards 3 and 5 have the same holders and kept copies, and there it is true |
+| 2.10 s | etcd goes down |
+| 2.95 s | Node 1 is in reach and no link is at fault, but it is not enlisted |
+
+No flow was lost in this seed. But until etcd returned, packets left on two nodes although a third was in reach, and the loss of those two would have cost the shard.
+
+## Cause
+An entry let its owner enlist only if the entry before it did, or if a holder that it dropped might return. That keeps a permission that has lapsed after two minutes from being renewed by a node that has only just started.
+But an entry with enough holders never gives the permission, and was taken for one in which it had lapsed. So if the next holder to go had ended, the copies that were still kept were never enlisted, however short their absence.
+
+The condition is as old as [enlistment](state-third-node-needs-etcd.md) itself (ffaf111). Later changes only shifted this seed's history onto it.
+
+## Fix
+The permission counts as lapsed only if an entry with too few holders lacks it (`steward/enlistment.rs`). The limit of two minutes applies as before. The engine is unchanged: an owner that may enlist could always take any kept copy.
+
+## Test
+`keel-cluster`: `exposure::a_copy_may_be_enlisted_although_another_node_held_its_place_for_a_while`, seen to fail without the fix. It also checks that a node which has been away for over two minutes gets no permission.
+The seed passes at a2b73d9 with this change alone.
+
+## Cost
+Such a shard now bears the cost of any that may enlist: if both holders lose their memory, it waits for the kept copy's word, or for `keel forget`.
+An owner that started less than two minutes ago cannot tell how long the copy has been away, so it may give the permission for one that is long dead, until it has missed it for two minutes itself. No format changes, and no packet is dearer.
