@@ -30,6 +30,8 @@ pub struct Received {
     pub datagrams: u64,
     /// How many there would be with no loss: one more than the highest sequence number among them.
     pub expected: u64,
+    /// Those among them that a report had found missing, because they had been overtaken.
+    pub stragglers: u64,
     /// The number of the newest full-size probe. They count from 1.
     pub probe: u64,
     /// How many of those the newest probe of either size says have been sent.

@@ -140,6 +140,28 @@ impl Loss {
     }
 }
 
+/// What one report put into the CUSUM tests, and how they stood before it.
+#[derive(Clone, Copy)]
+struct Step {
+    before: [Excess; 2],
+    loss: Loss,
+    rate: Option<f64>,
+}
+
+impl Step {
+    /// How they stand after it, and the worst grade whose alarm it raises.
+    fn outcome(self) -> ([Excess; 2], Grade) {
+        let (mut after, mut worst) = (self.before, Grade::Sound);
+        for (excess, (threshold, grade)) in after.iter_mut().zip([(LOSSY, Grade::Lossy), (DOWN, Grade::Down)])
+        {
+            if threshold.is_exceeded(excess, self.loss, self.rate) {
+                worst = grade;
+            }
+        }
+        (after, worst)
+    }
+}
+
 /// Notices that the sender's count goes on rising while the receiver's stands still.
 #[derive(Default)]
 struct Misses {
@@ -174,6 +196,8 @@ pub(super) struct Meter {
     probes: Misses,
     /// For [`LOSSY`] and for [`DOWN`].
     excess: [Excess; 2],
+    /// The step that led there, if it was the last report's.
+    last_step: Option<Step>,
     /// Whether it has been found dead, and no full-size probe has come since.
     is_dead: bool,
     /// The datagrams that it has lost in all.
@@ -202,6 +226,7 @@ impl Meter {
             datagrams: Misses::default(),
             probes: Misses::default(),
             excess: Default::default(),
+            last_step: None,
             is_dead: false,
             lost: 0.0,
             lost_at_probe: 0,
@@ -240,6 +265,7 @@ impl Meter {
     /// Takes in new counts without holding what is missing from them against the path.
     pub fn excuse(&mut self, now: Time, received: Received) {
         (self.datagrams.in_a_row, self.probes.in_a_row) = (0, 0);
+        self.last_step = None;
         self.is_dead &= received.probe == self.received.probe;
         (self.received, self.at_probe, self.trial) = (received, received, (now, received));
     }
@@ -249,6 +275,8 @@ impl Meter {
         let was_working = self.received.probe > 0 && !self.is_dead;
         let has_probe = received.probe != self.received.probe;
         self.is_dead &= !has_probe;
+        let stragglers = received.stragglers.saturating_sub(self.received.stragglers) as f64;
+        let last_step = self.last_step.take();
         let loss = Loss::between(std::mem::replace(&mut self.received, received), received);
         if has_probe {
             self.is_clean = received.probe.saturating_sub(self.lost_at_probe) >= CLEAN_RUN;
@@ -278,12 +306,17 @@ impl Meter {
         }
         self.rate += (loss.sent - self.rate) / RATE_OVER;
         let rate = is_steady.then_some(self.rate.max(loss.sent - loss.lost).max(WEIGHT_OF_REPORT));
-        let alarms = [(LOSSY, Grade::Lossy), (DOWN, Grade::Down)];
-        for (at, (threshold, grade)) in alarms.into_iter().enumerate() {
-            if threshold.is_exceeded(&mut self.excess[at], loss, rate) {
-                self.degrade(now, grade);
-            }
+        let mut step = Step { before: self.excess, loss, rate };
+        // What has turned up was never lost, so the last step is taken again without it. If it were only set against this
+        // report's gaps, those of several reports would add up to an alarm although each had closed at once.
+        if let Some(mut last) = last_step {
+            last.loss.lost -= stragglers;
+            step.loss.lost += stragglers;
+            step.before = last.outcome().0;
         }
+        let (excess, grade) = step.outcome();
+        (self.excess, self.last_step) = (excess, Some(step));
+        self.degrade(now, grade);
         self.degrade(now, self.delay.grade());
         let is_as_slow_as_graded = self.grade < Grade::Sound && self.grade == self.delay.grade();
         if is_as_slow_as_graded || self.grade == Grade::Sound && self.excess[0] == Excess::default() {
@@ -339,6 +372,7 @@ impl Meter {
         let earned = earned.min(self.delay.grade());
         if earned > self.grade {
             (self.grade, self.excess, self.improved_at) = (earned, Default::default(), Some(now));
+            self.last_step = None;
         }
         self.trial = (now, self.received);
     }

@@ -1,0 +1,26 @@
+# sim-overtaken-datagrams-count-as-loss
+
+## How it showed
+`keel-sim --seeds 292200428005..292200428006 --bad-path`: node 1's paths lose 37%, and are rightly reported. But so is the path from node 5 to node 2, as recovering, and its traffic goes by a relay.
+That path had lost nothing. The judge was right, and is unchanged. The bug was not new: the seed fails in the same way without the latest changes to probes and relays.
+
+## Cause
+A report takes every gap in the sequence numbers for loss, also one whose datagram has merely been overtaken and is about to come. The next report then sets that datagram against its own gaps.
+So what the CUSUM test had added up was given back only if the next report had fewer. Three reports in a row found 1, 3 and 6 datagrams missing, each of which had come by the report after.
+That counted as a loss of 1, 2 and 3 among about 32, which raised the alarm for 1%. The path was held down for 4 s, and the judge looked within them.
+
+A network that reorders could so cause needless detours and warnings.
+
+## Fix
+The worker counts the *stragglers*: datagrams that a report had found missing, and that have come since. The meter takes its last step again without them, and charges the new report with its own gaps alone.
+So only the newest report's gaps are in doubt, and one report raises no alarm. Where nothing is reordered every step is as it was, and no alarm comes later.
+
+## Test
+In `keel-cluster`, `datagrams_that_are_overtaken_at_several_reports_in_a_row_are_not_lost` has the seed's gaps, and `overtaken_datagrams_hide_no_loss` the opposite error, in which shrinking gaps made up for true loss.
+Both were seen to fail without the fix. `a_straggler_is_a_datagram_that_a_report_had_missed_and_that_still_counts`, in `keel-worker`, pins the new count.
+
+With the fix put on the commit at which it failed, the seed passes, and not by a change of history: the same three reports come at the same nanoseconds with the same gaps, and the path stays sound.
+
+## Cost
+No format changes. A datagram that comes in order is counted with one comparison, as before; `keel-count` was not run.
+A datagram that is still missing at a second report, 20 ms later, counts against its path until it comes, as it did.
