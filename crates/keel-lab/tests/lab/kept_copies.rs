@@ -2,7 +2,8 @@
 //! memory, so no flow may be lost (rules 12 to 15).
 //!
 //! The two share a shard in each direction, so every test has both a stalled backup and a stalled owner. Those two
-//! shards are large and the workers' rounds are long, so that a new copy takes seconds.
+//! shards are large and the workers' rounds are long, so that a new copy takes most of a second. The test's next steps are
+//! usually quicker. If a new copy is seen to have won that race, there is nothing to judge, and the scene starts over.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
@@ -10,7 +11,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use keel::config::Config;
 use keel_lab::addresses::Side;
-use keel_lab::cluster::{ShardStatus, node_name};
+use keel_lab::cluster::{ShardStatus, Status, node_name};
+use keel_lab::system::wait::Hopeless;
 use keel_lab::system::{Daemon, command, wait};
 use keel_lab::traffic::Traffic;
 use nix::sys::signal::Signal;
@@ -24,7 +26,9 @@ use crate::support::{TWO_COPIES, TestLab, server, spec};
 /// etcd keeps its majority without these two.
 const STALLED: usize = 3;
 const PARTNER: usize = 2;
-/// An owner sends at most 16 batches of a copy in a round trip. With these, that is 50,000 records a second.
+/// The nodes that get the new copies.
+const OTHERS: [usize; 2] = [0, 1];
+/// An owner sends at most a window of batches in a round trip. These make the batches small and the round trip long.
 const SLOW_COPIES: [&str; 3] = ["node.round_us=5000", "cluster.mtu=1200", "node.workers=1"];
 /// In each of the two shards.
 const IDLE_FLOWS: u64 = 150_000;
@@ -33,10 +37,16 @@ const TABLES: [&str; 2] = ["cluster.shards=12", "flows.max=2400000"];
 const SUBSCRIBERS: usize = 100;
 /// A log holds on to its last batch even when it retains nothing for a kept copy.
 const LAST_BATCH_BYTES: usize = 1500;
+/// The one error after which a scene starts over.
+const OUTRUN: &str = "a new copy was complete too soon";
+const ATTEMPTS: usize = 6;
 
 #[test]
 fn flows_survive_a_kill_before_the_stalled_node_returns() -> Result<()> {
-    let mut scene = Scene::new()?;
+    play(kill_before_the_return)
+}
+
+fn kill_before_the_return(mut scene: Scene) -> Result<()> {
     let traffic = start_load(&scene.lab)?;
     scene.stall()?;
     scene.lab.cluster().kill(PARTNER)?;
@@ -50,17 +60,28 @@ fn flows_survive_a_kill_before_the_stalled_node_returns() -> Result<()> {
     assert!(text.contains("MAY GIVE UP") && text.contains("saved only by n3"), "{text}");
 
     scene.lab.cluster().resume(STALLED)?;
-    scene.expect_recovery(traffic)
+    // The shards were closed, so no new copy was complete.
+    scene.expect_recovery(traffic, false)
 }
 
 #[test]
 fn a_stalled_node_is_readmitted_and_flows_survive_a_kill_before_it_can_be() -> Result<()> {
-    let mut scene = Scene::new()?;
+    play(kill_before_the_readmission)
+}
+
+fn kill_before_the_readmission(mut scene: Scene) -> Result<()> {
     let traffic = start_load(&scene.lab)?;
     scene.stall()?;
     scene.lab.cluster().resume(STALLED)?;
     // The small shards may go either way.
-    scene.expect_event(STALLED, "readmitted", |shards| shards >= 2)?;
+    wait::until("the stalled node to be readmitted", || {
+        scene.check_event(STALLED, "readmitted", |shards| shards >= 2).or_else(|error| {
+            let status = scene.lab.cluster().status()?;
+            let entries = scene.shards.map(|shard| &status.map[shard as usize]);
+            start_over_if(entries.iter().any(|it| it.kept.is_empty() && has_new_copy(&status, it)))?;
+            Err(error)
+        })
+    })?;
     let text = scene.lab.keel(&["events"])?;
     println!("{text}");
     assert!(text.contains("were kept") && text.contains("were readmitted as backups"), "{text}");
@@ -77,14 +98,22 @@ fn a_stalled_node_is_readmitted_and_flows_survive_a_kill_before_it_can_be() -> R
         Ok(())
     })?;
     scene.lab.cluster().kill(PARTNER)?;
+    // The copies have ended with their sender, and without etcd nobody has taken over yet.
+    let mut has_new_copy = false;
+    for node in OTHERS {
+        has_new_copy |= scene.metric(node, "flows_backed_up")? >= IDLE_FLOWS as f64;
+    }
     scene.signal_etcd(Signal::SIGCONT)?;
-    scene.expect_recovery(traffic)
+    scene.expect_recovery(traffic, has_new_copy)
 }
 
 /// The kept copy is whole, but both nodes that knew what happened after it are dead.
 #[test]
 fn a_shard_whose_log_is_lost_stays_closed_until_the_operator_gives_it_up() -> Result<()> {
-    let mut scene = Scene::new()?;
+    play(lose_the_log)
+}
+
+fn lose_the_log(mut scene: Scene) -> Result<()> {
     let shard = scene.shards[0];
     scene.stall()?;
     let backup_name = scene.entry(shard)?.backups.remove(0);
@@ -93,6 +122,8 @@ fn a_shard_whose_log_is_lost_stays_closed_until_the_operator_gives_it_up() -> Re
     Daemon::signal_all(&[PARTNER, backup].map(|node| lab.cluster().node_daemon(node)), Signal::SIGKILL)?;
     lab.cluster().resume(STALLED)?;
     scene.expect_closed(shard, &[&backup_name, "n2"])?;
+    // The backup can no longer be asked, so the map's word must do that it became complete just before the kill.
+    start_over_if(scene.entry(shard)?.kept.is_empty())?;
 
     let refusal = format!("{:#}", lab.keel(&["forget", "n2"]).unwrap_err());
     assert!(refusal.contains("nothing was changed; add --yes"), "{refusal}");
@@ -118,8 +149,33 @@ fn a_shard_whose_log_is_lost_stays_closed_until_the_operator_gives_it_up() -> Re
         let was_given_up = given_up.iter().any(|line| line.starts_with(&format!("  shard {}:", entry.shard)));
         assert_eq!(entry.losses, u32::from(was_given_up), "{entry:?} after\n{text}");
     }
-    scene.expect_event(backup, "lost", |shards| shards >= 1)?;
+    wait::until("the loss to be told", || scene.check_event(backup, "lost", |shards| shards >= 1))?;
     lab.keel(&["verify"]).map(drop)
+}
+
+/// Fails at the first error but [`OUTRUN`], and also if no attempt gets to the end.
+fn play(script: fn(Scene) -> Result<()>) -> Result<()> {
+    for _ in 0..ATTEMPTS {
+        match script(Scene::new()?) {
+            Err(error) if error.downcast_ref().is_some_and(|Hopeless(why)| why == OUTRUN) => {
+                println!("The scene starts over: {OUTRUN}.");
+            }
+            outcome => return outcome,
+        }
+    }
+    anyhow::bail!("in each of {ATTEMPTS} attempts, {OUTRUN}")
+}
+
+/// This also ends any wait that it is called in.
+fn start_over_if(is_outrun: bool) -> Result<()> {
+    ensure!(!is_outrun, Hopeless(OUTRUN.into()));
+    Ok(())
+}
+
+/// Whether a new holder has the flows of a large shard. That is its own count, and not the word of the owner or the map.
+fn has_new_copy(status: &Status, entry: &ShardStatus) -> bool {
+    let others = OTHERS.map(|node| &status.nodes[node]);
+    others.iter().any(|it| entry.is_held_by(&it.name) && it.flows_owned + it.flows_backed_up >= IDLE_FLOWS)
 }
 
 struct Scene {
@@ -193,10 +249,10 @@ impl Scene {
         self.open_flows()?;
         let status = self.lab.cluster().status()?;
         for entry in self.shards.map(|shard| &status.map[shard as usize]) {
-            ensure!(
-                entry.kept == ["n3"] && entry.retained_log_bytes > LAST_BATCH_BYTES,
-                "no log is retained in {entry:?}"
-            );
+            let is_retained = entry.kept == ["n3"] && entry.retained_log_bytes > LAST_BATCH_BYTES;
+            // The nodes answer at slightly different times, so the backup is asked again after the owner.
+            start_over_if(!is_retained && has_new_copy(&self.lab.cluster().status()?, entry))?;
+            ensure!(is_retained, "no log is retained in {entry:?}");
         }
         ensure!(status.nodes[STALLED].shards_kept >= 2, "{:?}", status.nodes[STALLED]);
         Ok(())
@@ -204,7 +260,7 @@ impl Scene {
 
     fn signal_etcd(&self, signal: Signal) -> Result<()> {
         let members: Vec<_> =
-            [0, 1].iter().filter_map(|&node| self.lab.cluster().etcd_daemon(node)).collect();
+            OTHERS.iter().filter_map(|&node| self.lab.cluster().etcd_daemon(node)).collect();
         Daemon::signal_all(&members, signal)
     }
 
@@ -226,7 +282,10 @@ impl Scene {
     /// Waits until `keel status` says that the shard waits for just these nodes, and sees that it stays closed.
     fn expect_closed(&self, shard: u32, awaited: &[&str]) -> Result<()> {
         let is_closed = || {
-            let stalls = self.lab.cluster().status()?.stalls;
+            let Status { stalls, nodes, map, .. } = self.lab.cluster().status()?;
+            let mut others = OTHERS.iter().map(|&node| &nodes[node]);
+            let owner = others.find(|node| node.name == map[shard as usize].owner);
+            start_over_if(owner.is_some_and(|owner| owner.flows_owned >= IDLE_FLOWS))?;
             let stall = stalls.iter().find(|stall| stall.shards.contains(&shard));
             ensure!(stall.is_some_and(|stall| stall.waits_for == awaited), "the stalls are {stalls:?}");
             Ok(())
@@ -237,15 +296,13 @@ impl Scene {
         is_closed()
     }
 
-    /// Waits until `keel events` has a fitting count of the node's shards of this `kind`.
-    fn expect_event(&self, node: usize, kind: &str, fits: fn(u64) -> bool) -> Result<()> {
-        wait::until(&format!("an event with {kind} shards"), || {
-            let all: Value = serde_json::from_str(&self.lab.keel(&["events", "--json", "--last", "1000"])?)?;
-            let events = all["events"].as_array().into_iter().flatten();
-            let its_own = events.filter(|event| event["node"] == node_name(node));
-            ensure!(fits(its_own.filter_map(|event| event["shards"][kind].as_u64()).sum()), "{all}");
-            Ok(())
-        })
+    /// Fails unless `keel events` has a fitting count of the node's shards of this `kind`.
+    fn check_event(&self, node: usize, kind: &str, fits: fn(u64) -> bool) -> Result<()> {
+        let all: Value = serde_json::from_str(&self.lab.keel(&["events", "--json", "--last", "1000"])?)?;
+        let events = all["events"].as_array().into_iter().flatten();
+        let its_own = events.filter(|event| event["node"] == node_name(node));
+        ensure!(fits(its_own.filter_map(|event| event["shards"][kind].as_u64()).sum()), "{all}");
+        Ok(())
     }
 
     fn expect_flows_and_copies_whole(&self) -> Result<()> {
@@ -257,10 +314,14 @@ impl Scene {
     }
 
     /// The partner is dead, and the stalled node is back.
-    fn expect_recovery(&self, traffic: Traffic) -> Result<()> {
+    fn expect_recovery(&self, traffic: Traffic, had_new_copy: bool) -> Result<()> {
         self.expect_flows_and_copies_whole()?;
         // Had a new copy been complete in time, this would have been an ordinary failover.
-        self.expect_event(PARTNER, "recovered", |shards| shards >= 2)?;
+        wait::until("the recovery to be told", || {
+            let told = self.check_event(PARTNER, "recovered", |shards| shards >= 2);
+            start_over_if(told.is_err() && had_new_copy)?;
+            told
+        })?;
         let text = self.lab.keel(&["events"])?;
         println!("{text}");
         assert!(text.contains("shards recovered from another node's kept copy"), "{text}");
