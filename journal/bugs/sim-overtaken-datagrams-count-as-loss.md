@@ -24,3 +24,20 @@ With the fix put on the commit at which it failed, the seed passes, and not by a
 ## Cost
 No format changes. A datagram that comes in order is counted with one comparison, as before; `keel-count` was not run.
 A datagram that is still missing at a second report, 20 ms later, counts against its path until it comes, as it did.
+
+## Independent check
+**Held:** two million reports of arbitrary counts (0, the largest, falling), among resets and excuses, caused no panic. The new arithmetic saturates or is in floating point. By reading, replays and forgeries are refused before they are counted.
+No loss is hidden: in 26 mixes of load, reordering and skipped reports, a loss of 2% or 10% had the path graded bad for over 98% of the time, with the count of stragglers and without. No existing test was changed.
+
+**Left open: stragglers are credited to the last report that the meter saw, which may not be the one that missed them.** That causes false alarms on a path that reorders at nearly every report, in some cases more than before.
+This is the share of 40 s for which a path that lost nothing was graded bad, in 20 runs of the meter alone:
+
+| Datagrams in a report | Overtaken at each | They come within | Reports skipped | Before | Now |
+|---|---|---|---|---|---|
+| 30 | 0 to 15 | 1 report | None | 99% | 0% |
+| 30 | 0 to 3 | 3 reports | None | 97% | 98% |
+| 1,000 | 0 to 15 | 3 reports | None | 0.5% | 8% |
+| 30 | 0 to 3 | 1 report | A fifth | 0% | 94% |
+
+A report is skipped only when the pulse thread's queue is full. The cost is a detour and a warning. No fix was tried: it would take a count of stragglers for each report.
+The test is `open_bug_overtaken_datagrams_are_not_lost_although_a_report_is_skipped`.

@@ -20,7 +20,7 @@ But an entry with enough holders never gives the permission, and was taken for o
 The condition is as old as [enlistment](state-third-node-needs-etcd.md) itself (ffaf111). Later changes only shifted this seed's history onto it.
 
 ## Fix
-The permission counts as lapsed only if an entry with too few holders lacks it (`steward/enlistment.rs`). The limit of two minutes applies as before. The engine is unchanged: an owner that may enlist could always take any kept copy.
+After an entry with enough holders, the permission is given for a kept copy that the writer has heard in the last two minutes (`steward/enlistment.rs`). The limit of two minutes applies as before. The engine is unchanged: an owner that may enlist could always take any kept copy.
 
 ## Test
 `keel-cluster`: `exposure::a_copy_may_be_enlisted_although_another_node_held_its_place_for_a_while`, seen to fail without the fix. It also checks that a node which has been away for over two minutes gets no permission.
@@ -28,4 +28,11 @@ The seed passes at a2b73d9 with this change alone.
 
 ## Cost
 Such a shard now bears the cost of any that may enlist: if both holders lose their memory, it waits for the kept copy's word, or for `keel forget`.
-An owner that started less than two minutes ago cannot tell how long the copy has been away, so it may give the permission for one that is long dead, until it has missed it for two minutes itself. No format changes, and no packet is dearer.
+An owner that has not heard the copy since it started cannot tell how long it has been away, and gives no permission, as before. No format changes, and no packet is dearer.
+
+## Independent check
+**Found and fixed: a shard waited for a long-dead node where it used to start afresh.** The fix first went by the time for which the writer had missed the copy. That begins again when the writer starts, and also whenever another node joins or returns, as the stand-in itself does.
+So if a replacement for a dead node ended before it was filled, and both holders ended within two minutes of its joining, the shard stayed closed until `keel forget`. The writer now goes by the copy's last heartbeat.
+The tests are `a_node_that_comes_and_goes_makes_no_shard_wait_for_a_long_dead_copy` and `a_new_owner_makes_no_shard_wait_for_a_long_dead_copy`, both seen to fail with the first fix. The seed still passes at a2b73d9 with both changes.
+
+**Held:** there are no endless rewrites. While the holders stay the same the permission can only be withdrawn, and in five simulated minutes that took one rewrite. No existing test was changed.

@@ -66,6 +66,11 @@ pub trait Opinions {
         None
     }
 
+    /// Whether a heartbeat has come from `peer` in the `time` before `now`.
+    fn was_heard_within(&self, _peer: NodeId, _time: Duration, _now: Time) -> bool {
+        true
+    }
+
     /// Whether `peer` says that it is fit to be given shards.
     fn is_ready(&self, _peer: NodeId) -> bool {
         true

@@ -453,3 +453,46 @@ fn a_copy_may_be_enlisted_although_another_node_held_its_place_for_a_while() {
         assert!(entries(&cluster).all(|entry| entry.backups.len() == 1 && entry.kept().eq([member(2)])));
     }
 }
+
+/// Node 3 joins in the place of node 2, which has long been dead, and ends before it is filled.
+#[test]
+fn a_node_that_comes_and_goes_makes_no_shard_wait_for_a_long_dead_copy() {
+    let mut cluster = Cluster::new(3, 3, 1);
+    (cluster.dead, cluster.slow_to_fill) = (vec![2], vec![3]);
+    cluster.run(121_000);
+    cluster.add_node();
+    cluster.run(10_000);
+    assert!(entries(&cluster).all(|entry| entry.is_holder(member(3))));
+    end(&mut cluster, &[3]);
+    assert!(entries(&cluster).all(|entry| entry.backups.len() == 1 && entry.kept().eq([member(2)])));
+    (0..2).for_each(|_| cluster.add_node());
+    end(&mut cluster, &[0, 1]);
+    assert!(entries(&cluster).all(|entry| entry.losses == 1), "it waits for node 2");
+}
+
+/// Node 4 has just started when it takes the shard over, and has never heard node 2.
+#[test]
+fn a_new_owner_makes_no_shard_wait_for_a_long_dead_copy() {
+    let mut cluster = Cluster::new(4, 3, 1);
+    cluster.dead = vec![2];
+    cluster.run(121_000);
+    cluster.add_node();
+    cluster.run(5000);
+    cluster.dead = vec![0, 2, 3];
+    [0, 3].into_iter().for_each(|node| cluster.register(&Registration { gone: true, ..registration(node) }));
+    cluster.writers = Some(vec![4]);
+    let before = Entry { epoch: Epoch(100), ..first_entry(&[3, 1, 2]) };
+    put(&mut cluster, next_entry(&before, &[3, 4, 1]));
+    cluster.run(100);
+    assert!(entries(&cluster).all(|entry| entry.owner == member(4) && entry.kept().eq([member(2)])));
+    cluster.writers = None;
+    (0..2).for_each(|_| cluster.add_node());
+    end(&mut cluster, &[1, 4]);
+    assert!(entries(&cluster).all(|entry| entry.losses == 1), "it waits for node 2");
+}
+
+fn end(cluster: &mut Cluster, nodes: &[usize]) {
+    cluster.dead.extend(nodes);
+    nodes.iter().for_each(|&node| cluster.register(&Registration { gone: true, ..registration(node) }));
+    cluster.run(2000);
+}
