@@ -39,5 +39,7 @@ This is the share of 40 s for which a path that lost nothing was graded bad, in 
 | 1,000 | 0 to 15 | 3 reports | None | 0.5% | 8% |
 | 30 | 0 to 3 | 1 report | A fifth | 0% | 94% |
 
-A report is skipped only when the pulse thread's queue is full. The cost is a detour and a warning. No fix was tried: it would take a count of stragglers for each report.
-The test is `open_bug_overtaken_datagrams_are_not_lost_although_a_report_is_skipped`.
+A report is skipped only when the pulse thread's queue is full. The cost is a detour and a warning.
+
+**The skipped report has since been mended**, after that table was made: a step is credited with no more stragglers than it found missing. The test is `overtaken_datagrams_are_not_lost_although_a_report_is_skipped`, which failed before.
+Datagrams that stay overtaken for several reports still count as lost until they come, as they always did. To wait for them would delay the verdict on every true loss. That test is `open_bug_datagrams_that_stay_overtaken_for_several_reports_are_not_lost`.

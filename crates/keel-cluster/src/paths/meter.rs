@@ -310,6 +310,8 @@ impl Meter {
         // What has turned up was never lost, so the last step is taken again without it. If it were only set against this
         // report's gaps, those of several reports would add up to an alarm although each had closed at once.
         if let Some(mut last) = last_step {
+            // No more than it found missing: the rest were missed by an earlier report, or by one that never got here.
+            let stragglers = stragglers.min(last.loss.lost.max(0.0));
             last.loss.lost -= stragglers;
             step.loss.lost += stragglers;
             step.before = last.outcome().0;
