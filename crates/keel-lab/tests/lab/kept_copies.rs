@@ -3,7 +3,7 @@
 //!
 //! The two share a shard in each direction, so every test has both a stalled backup and a stalled owner. Those two
 //! shards are large and the workers' rounds are long, so that a new copy takes most of a second. The test's next steps are
-//! usually quicker. If a new copy is seen to have won that race, there is nothing to judge, and the scene starts over.
+//! usually quicker. If a new copy is seen to have won that race, and no harm has been done, the scene starts over.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
@@ -46,10 +46,11 @@ fn flows_survive_a_kill_before_the_stalled_node_returns() -> Result<()> {
     play(kill_before_the_return)
 }
 
-fn kill_before_the_return(mut scene: Scene) -> Result<()> {
-    let traffic = start_load(&scene.lab)?;
+fn kill_before_the_return(scene: &mut Scene) -> Result<()> {
+    scene.traffic = Some(start_load(&scene.lab)?);
     scene.stall()?;
     scene.lab.cluster().kill(PARTNER)?;
+    scene.killed.push(PARTNER);
 
     // The new backups have only parts of the tables, and either of the two may yet come back with the whole.
     scene.shards.into_iter().try_for_each(|shard| scene.expect_closed(shard, &["n2", "n3"]))?;
@@ -61,7 +62,7 @@ fn kill_before_the_return(mut scene: Scene) -> Result<()> {
 
     scene.lab.cluster().resume(STALLED)?;
     // The shards were closed, so no new copy was complete.
-    scene.expect_recovery(traffic, false)
+    scene.expect_recovery(false)
 }
 
 #[test]
@@ -69,8 +70,8 @@ fn a_stalled_node_is_readmitted_and_flows_survive_a_kill_before_it_can_be() -> R
     play(kill_before_the_readmission)
 }
 
-fn kill_before_the_readmission(mut scene: Scene) -> Result<()> {
-    let traffic = start_load(&scene.lab)?;
+fn kill_before_the_readmission(scene: &mut Scene) -> Result<()> {
+    scene.traffic = Some(start_load(&scene.lab)?);
     scene.stall()?;
     scene.lab.cluster().resume(STALLED)?;
     // The small shards may go either way.
@@ -98,13 +99,14 @@ fn kill_before_the_readmission(mut scene: Scene) -> Result<()> {
         Ok(())
     })?;
     scene.lab.cluster().kill(PARTNER)?;
+    scene.killed.push(PARTNER);
     // The copies have ended with their sender, and without etcd nobody has taken over yet.
     let mut has_new_copy = false;
     for node in OTHERS {
         has_new_copy |= scene.metric(node, "flows_backed_up")? >= IDLE_FLOWS as f64;
     }
     scene.signal_etcd(Signal::SIGCONT)?;
-    scene.expect_recovery(traffic, has_new_copy)
+    scene.expect_recovery(has_new_copy)
 }
 
 /// The kept copy is whole, but both nodes that knew what happened after it are dead.
@@ -113,11 +115,12 @@ fn a_shard_whose_log_is_lost_stays_closed_until_the_operator_gives_it_up() -> Re
     play(lose_the_log)
 }
 
-fn lose_the_log(mut scene: Scene) -> Result<()> {
+fn lose_the_log(scene: &mut Scene) -> Result<()> {
     let shard = scene.shards[0];
     scene.stall()?;
     let backup_name = scene.entry(shard)?.backups.remove(0);
     let (lab, backup) = (&scene.lab, scene.lab.node_named(&backup_name)?);
+    scene.killed.extend([PARTNER, backup]);
     // Their members of etcd live on.
     Daemon::signal_all(&[PARTNER, backup].map(|node| lab.cluster().node_daemon(node)), Signal::SIGKILL)?;
     lab.cluster().resume(STALLED)?;
@@ -154,10 +157,12 @@ fn lose_the_log(mut scene: Scene) -> Result<()> {
 }
 
 /// Fails at the first error but [`OUTRUN`], and also if no attempt gets to the end.
-fn play(script: fn(Scene) -> Result<()>) -> Result<()> {
+fn play(script: fn(&mut Scene) -> Result<()>) -> Result<()> {
     for _ in 0..ATTEMPTS {
-        match script(Scene::new()?) {
+        let mut scene = Scene::new()?;
+        match script(&mut scene) {
             Err(error) if error.downcast_ref().is_some_and(|Hopeless(why)| why == OUTRUN) => {
+                scene.expect_no_harm().context("in a scene that was to start over")?;
                 println!("The scene starts over: {OUTRUN}.");
             }
             outcome => return outcome,
@@ -179,6 +184,7 @@ fn has_new_copy(status: &Status, entry: &ShardStatus) -> bool {
 }
 
 struct Scene {
+    traffic: Option<Traffic>,
     lab: TestLab,
     /// One that the stalled node backs up, and one that it owns.
     shards: [u32; 2],
@@ -186,6 +192,7 @@ struct Scene {
     subscribers: [Vec<Ipv4Addr>; 2],
     /// Each with its shard.
     flows: Vec<(u32, UdpFlow)>,
+    killed: Vec<usize>,
 }
 
 impl Scene {
@@ -204,7 +211,8 @@ impl Scene {
             let all = (Ipv4Addr::new(100, 65, 0, 1).to_bits()..).map(Ipv4Addr::from_bits);
             all.filter(|&it| u32::from(plan.shard_of_subscriber(it).0) == shard).take(SUBSCRIBERS).collect()
         });
-        let mut scene = Self { lab, shards, subscribers, flows: Vec::new() };
+        let mut scene =
+            Self { traffic: None, lab, shards, subscribers, flows: Vec::new(), killed: Vec::new() };
         scene.open_idle_flows()?;
         // These have high slots, which a new copy reaches last.
         scene.open_flows()?;
@@ -285,7 +293,9 @@ impl Scene {
             let Status { stalls, nodes, map, .. } = self.lab.cluster().status()?;
             let mut others = OTHERS.iter().map(|&node| &nodes[node]);
             let owner = others.find(|node| node.name == map[shard as usize].owner);
-            start_over_if(owner.is_some_and(|owner| owner.flows_owned >= IDLE_FLOWS))?;
+            // If the new backup was killed too, an owner can have these flows only from the copy that is behind.
+            let is_backup_alive = self.killed == [PARTNER];
+            start_over_if(is_backup_alive && owner.is_some_and(|owner| owner.flows_owned >= IDLE_FLOWS))?;
             let stall = stalls.iter().find(|stall| stall.shards.contains(&shard));
             ensure!(stall.is_some_and(|stall| stall.waits_for == awaited), "the stalls are {stalls:?}");
             Ok(())
@@ -314,7 +324,7 @@ impl Scene {
     }
 
     /// The partner is dead, and the stalled node is back.
-    fn expect_recovery(&self, traffic: Traffic, had_new_copy: bool) -> Result<()> {
+    fn expect_recovery(&mut self, had_new_copy: bool) -> Result<()> {
         self.expect_flows_and_copies_whole()?;
         // Had a new copy been complete in time, this would have been an ordinary failover.
         wait::until("the recovery to be told", || {
@@ -335,7 +345,34 @@ impl Scene {
             );
             Ok(())
         })?;
+        self.end_load()
+    }
+
+    fn end_load(&mut self) -> Result<()> {
+        let Some(traffic) = self.traffic.take() else { return Ok(()) };
         expect_service(&traffic)?;
         expect_promises_kept(&self.lab, traffic)
+    }
+
+    /// A new copy also gets complete when the stalled node has crashed, and a count may be of two half copies. So a
+    /// scene that is given up must still show what holds whoever wins the race.
+    fn expect_no_harm(&mut self) -> Result<()> {
+        self.expect_no_crash()?;
+        self.lab.cluster().resume(STALLED)?;
+        if self.killed.is_empty() {
+            self.lab.wait_until_settled()?;
+        }
+        // With two holders killed, flows are lost by design.
+        if self.killed.len() < 2 {
+            self.expect_flows_and_copies_whole()?;
+            self.end_load()?;
+        }
+        self.expect_no_crash()
+    }
+
+    fn expect_no_crash(&self) -> Result<()> {
+        let cluster = self.lab.cluster();
+        let mut spared = (0..cluster.nodes()).filter(|node| !self.killed.contains(node));
+        Ok(spared.try_for_each(|node| cluster.node_daemon(node).check_alive())?)
     }
 }
