@@ -41,3 +41,21 @@ Its flood shares one CPU with the workers. With Linux's autogroups each node, be
 - In a session of its own, beside the tests of `floods` and `floods_of_flows`, three labs at a time and at a load average of 95, one thread was enough both times: it offered 2.3 and 5.9 times what was carried.
 
 So the suite's three labs alone are not expected to cause it: their daemons are in other sessions, and it would take tens of busy threads in the test program itself. That is one run and a reason, and no proof. A build or a simulation that is started from the same session can cause it.
+
+## Independent check
+**The old test was wrong.** Rules 13 and 15 let the log and the kept copy go once the shard is protected, and nothing made the test's steps come before that.
+
+**The new one was not as strict.** One attempt did have to pass every old assertion, so a fault that shows every time still failed it. But one that shows only now and then could be retried away. Two ways were found by reading, and mended:
+- A scene that started over was not judged at all. A stalled node that panicked on its return was not readmitted, so the new copy became complete, and that was taken for a lost race. Lost flows and the load's record were thrown away with the lab.
+  Now no node may have exited but those that the test killed. Unless two holders were killed, the stalled node is also resumed, the flows must be alive and counted, no shard may have a loss, `keel verify` must pass, and any load must have had its promises kept. Only then does the scene start over.
+- With owner and new backup both killed, the scene started over if another node owned the shard and counted the flows. That is how serving from the copy that is behind would look, which this test is there to catch. That start-over is taken out.
+
+Run at a load average of about 100: all three pass at the first attempt. With 2.5 s put in before the status, or after it, each of the six started over once, was found unharmed, and passed.
+With the stalled node killed just after its return, in the first attempt only, the test fails with "n3 has exited". The planted bugs were not run again, and none was planted for the second way.
+
+**Where it is still less strict than the old test.** These look like a lost race from outside. If they do no harm in that attempt, they fail the test only by coming six times running:
+- A log or kept copy that is let go early, when the new copy is complete by the time its holder is asked, or two half copies on one node pass for a whole one.
+- A node that lives, but is not readmitted before the new copy is complete.
+- After owner and backup were killed, a kept copy that the map drops wrongly. Only the map can be asked there.
+
+Tests that do not race cover retention and readmission: `kept_copies` in `keel-state`, and `readmission` in `keel-cluster`.
