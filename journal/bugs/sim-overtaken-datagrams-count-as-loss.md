@@ -43,3 +43,19 @@ A report is skipped only when the pulse thread's queue is full. The cost is a de
 
 **The skipped report has since been mended**, after that table was made: a step is credited with no more stragglers than it found missing. The test is `overtaken_datagrams_are_not_lost_although_a_report_is_skipped`, which failed before.
 Datagrams that stay overtaken for several reports still count as lost until they come, as they always did. To wait for them would delay the verdict on every true loss. That test is `open_bug_datagrams_that_stay_overtaken_for_several_reports_are_not_lost`.
+
+## A second independent check
+This one was of that limit on the credit. **It held.** A million reports of arbitrary counts, among excuses, caused no panic. The limit only changes which of two steps a loss is charged to, and not their sum.
+In 42 mixes of load, reordering and skipped reports, a loss of 2% or 10% had the path graded bad for over 99% of the time. The one test that changed lost only its mark as an expected failure.
+
+The table was made again with a new generator, so its figures differ a little from those above:
+
+| Datagrams in a report | Overtaken at each | They come within | Reports skipped | No stragglers counted | Without the limit | Now |
+|---|---|---|---|---|---|---|
+| 30 | 0 to 15 | 1 report | None | 98% | 0% | 0% |
+| 30 | 0 to 3 | 3 reports | None | 88% | 95% | 88% |
+| 1,000 | 0 to 15 | 3 reports | None | 1.5% | 5.7% | 2% |
+| 30 | 0 to 3 | 1 report | A fifth | 0% | 85% | 0% |
+| 100 | 0 to 3 | 3 reports | None | 44% | 79% | 53% |
+
+In no mix did the limit add to the false alarms, and there were none where datagrams come within one report. Where they stay overtaken for longer, which is the open bug, there can still be more than with no count of stragglers. The last row is the worst such mix.

@@ -36,3 +36,16 @@ So if a replacement for a dead node ended before it was filled, and both holders
 The tests are `a_node_that_comes_and_goes_makes_no_shard_wait_for_a_long_dead_copy` and `a_new_owner_makes_no_shard_wait_for_a_long_dead_copy`, both seen to fail with the first fix. The seed still passes at a2b73d9 with both changes.
 
 **Held:** there are no endless rewrites. While the holders stay the same the permission can only be withdrawn, and in five simulated minutes that took one rewrite. No existing test was changed.
+
+## A second independent check
+This one was of the change to the copy's last heartbeat, by reading and with directed tests.
+
+**Held:** the change can only withhold a permission that the first fix gave, and withholds none that was given before either. Its arithmetic saturates, and a node's new run does not inherit the old one's heartbeat.
+With a stand-in that ended 11, 70, 115 and 119.9 s after the copy's death the permission was given, and at 120.1 s it was not. Each time one rewrite withdrew it, and the shard started afresh when its holders ended after that. No existing test was changed.
+
+**Left open: the permission is withdrawn late.** It is given by the last heartbeat, but still withdrawn by the time for which the writer has missed the copy, which begins again whenever another node joins or returns.
+So in those runs it lasted until two minutes after the stand-in had joined, up to 230 s after the death. If both holders end meanwhile, the shard waits for `keel forget`. No flow is lost by that, since their end has lost them all.
+The cause is older than both fixes: without them, a backup that stalls for 20 ms prolongs the wait too. The way to it through a stand-in is new. The test is `open_bug_a_node_that_joins_does_not_prolong_the_wait_for_a_dead_copy`.
+
+As a trial, `may_return` also required of a copy that is no holder that it was heard in the last two minutes. That mended both ways, and the other tests in `exposure` passed.
+It was not kept, since it came too late to be run in the simulator, and an owner that has just started would withdraw the permission for a copy that has only just left.

@@ -496,3 +496,19 @@ fn end(cluster: &mut Cluster, nodes: &[usize]) {
     nodes.iter().for_each(|&node| cluster.register(&Registration { gone: true, ..registration(node) }));
     cluster.run(2000);
 }
+
+/// Node 2 has been dead for 100 s when node 3 joins in its place, and that ends before it is filled. The holders end a minute later.
+#[test]
+#[should_panic = "it waits for node 2"]
+fn open_bug_a_node_that_joins_does_not_prolong_the_wait_for_a_dead_copy() {
+    let mut cluster = Cluster::new(3, 3, 1);
+    (cluster.dead, cluster.slow_to_fill) = (vec![2], vec![3]);
+    cluster.run(100_000);
+    cluster.add_node();
+    cluster.run(10_000);
+    end(&mut cluster, &[3]);
+    cluster.run(60_000);
+    (0..2).for_each(|_| cluster.add_node());
+    end(&mut cluster, &[0, 1]);
+    assert!(entries(&cluster).all(|entry| entry.losses == 1), "it waits for node 2");
+}
