@@ -41,3 +41,6 @@ A worker that hangs while it is short of CPU still leaves only 50 ms. The promis
 - **The simulator's tests had become less strict.** A paused worker now counts as blocked, so none of them timed the limit of 250 ms any more: with no deadline for that limit they all passed. `a_hung_worker_that_seems_to_wait_for_a_cpu_is_replaced_within_300_ms` is new, and fails then.
   That a `slow` worker waits for a CPU is what that fault always stood for.
 - **The planted bugs** are both caught. `slow-worker-hung-kept` also made the watchdog panic, and so could be caught for the wrong reason. It now doubles the two limits themselves.
+
+`make break-rules` then missed `timers-hung-node-is-silent`: the test that it names allowed 265 ms, and with the sooner verdict a silent node timed out within that. The test stays, and the planted bug now names a second one,
+`a_node_with_a_blocked_worker_is_given_up_in_200_ms_and_a_heartbeat`, which is the same with 215 ms.

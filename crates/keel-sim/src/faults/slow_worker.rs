@@ -64,12 +64,22 @@ fn slow_workers_are_reported_and_not_replaced() {
 
 #[test]
 fn a_node_with_a_hung_worker_is_given_up_in_250_ms_and_a_heartbeat() {
+    hang_and_expect_to_be_given_up(265 * MILLISECOND);
+}
+
+/// That is too soon for the others to time out, so the node must tell them.
+#[test]
+fn a_node_with_a_blocked_worker_is_given_up_in_200_ms_and_a_heartbeat() {
+    hang_and_expect_to_be_given_up(215 * MILLISECOND);
+}
+
+fn hang_and_expect_to_be_given_up(within: Nanos) {
     check(|world| {
         let process = world.nodes[0].process.as_mut().expect("it has started");
         process.workers[0].thread.paused = world.now..world.now + SECOND;
         let (hung, before) = (process.member, world.etcd.contents.entries.clone());
         world.timeline.note_delay(SECOND);
-        world.run_for(265 * MILLISECOND)?;
+        world.run_for(within)?;
         let mut others = world.nodes[1..].iter().flat_map(|node| &node.process);
         if others.any(|other| other.control.health(hung.node).is_some_and(|it| it.in_contact())) {
             return broken(Promise::Recovery, "the node is still taken to be alive".to_owned());
