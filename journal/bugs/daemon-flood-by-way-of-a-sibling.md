@@ -58,3 +58,35 @@ Long rounds, bursts, the end of a surge and large packets were tried on the cloc
 
 The first case again gave no verdict, on a machine with a load of 125: its control lost 6.9%. By way of the sibling the others lost 0.0, 1.0 and 2.5% before those two fixes, and 13.4, 0.0, 9.6 and 0.0% after.
 Each run that lost any also dropped packets as stale, so the worker had been kept off its CPU. It has still to be run on a quiet machine.
+
+## The first case failed once more
+
+At a load of about 90 on 32 CPUs, the others lost 8.7% by way of the sibling, and 2.7% in the control. The node counted 156,821 packets as `drop_shed`, 104,385 as `drop_stale_at_wire` and 83,632 as `drop_worker_behind`.
+The suspects were [daemon-heavy-subscriber-cut-in-every-round](daemon-heavy-subscriber-cut-in-every-round.md) and [daemon-shedding-prolonged-by-costly-rounds](daemon-shedding-prolonged-by-costly-rounds.md). Nothing points to either.
+
+Both halves were run six times with the programs from before those fixes and after, in turn, at a load of 85 to 95. The case allows 5%. These are all the runs:
+
+| The others' loss, % | From the wire | By way of the sibling |
+|---|---|---|
+| Before | 0, 0, 0, 0, 0, 5.8 | 0, 1.8, 0, 0, 0.9, 0 |
+| After | 0, 0.1, 0, 6.2, 3.6, 7.0 | 0, 0, 0, 0.8, 0, 0 |
+| After, with a trace added | 0, 6.6, 0, 0 | 1.7, 0, 0.8, 0 |
+
+- Both fixes act only after half a second with no round under 5 ms. In the four traced runs that never happened, in either half. So they do not explain the control's higher losses either, which came with `drop_queued_in_stall`. Six runs cannot tell those from chance.
+- On the clock of `floods`, 84 settings of flood, stalls and shortage of CPU gave the same drops with both fixes switched off. The switch did fail their own two tests.
+
+The run that failed was not traced, and did not recur. Its counters fit a worker that was short of CPU, and the older weakness below.
+
+## What is left: a steep flood, until it is judged
+
+Each round takes all that the siblings have queued. If the flood is several times what the worker can process, each round is that many times the last. A backlog must stand for 100 ms, and is judged only between rounds.
+So input can be older than the hold before any share is enforced, and it is then dropped whoever sent it. That is worse than the delay that "Cost" speaks of.
+
+On the clock of `floods`, a flood of twice what the worker can process costs the others next to nothing. At 2.9 to 5 times they lose 12 to 170 ms' worth of their packets, once.
+A stall in such a flood does it again: one of 150 ms cost them another 120 to 180 ms' worth, and one of 190 ms up to 880. Without a flood those stalls cost nothing and 30 ms' worth. A worker that is short of CPU needs only a smaller flood.
+
+In the lab, about 80,000 packets were shed by way of the sibling in three of the six runs before those fixes, and three of the six after. Two traced runs each showed one read of as many, just over 200 ms old.
+The case begins to measure a second after the flood, so it does not usually see this.
+
+`open_bug_the_start_of_a_steep_flood_by_way_of_a_sibling_costs_only_its_subscriber` shows it: the others lose 8,337 of 50,000 packets. **No fix was tried.**
+One would have to enforce shares before the backlog has stood, and still spare a burst that can be worked off, as `a_long_burst_of_hand_offs_is_worked_off_without_loss` demands.
