@@ -13,4 +13,5 @@ mod readmission;
 mod slow_etcd;
 mod starved;
 mod stranded;
+mod two_runs;
 mod unrouted;
