@@ -668,3 +668,16 @@ fn open_bug_a_quiet_connection_outlasts_late_fins_of_three_earlier_ones_between_
     assert_eq!(tcp.client(Tcp::syn(second[0] - 1)), PASS);
     assert_eq!(tcp.server(from_server(live).data(1)), PASS, "the live one is lost");
 }
+
+#[test]
+fn a_refusal_of_another_answer_passes_only_from_inside_and_leaves_the_open_connection_alone() {
+    let (mut tcp, other) = (Connection::new(SMALL), [FIRST[0], OTHER[1]]);
+    assert_eq!(tcp.client(Tcp::syn(FIRST[0] - 1)), PASS);
+    assert_eq!([other, FIRST].map(|it| tcp.server(answer(it))), [PASS; 2]);
+    assert_eq!(tcp.client(from_client(FIRST)), PASS);
+    let refusal = |number| Tcp::rst(FIRST[0] ^ 1 << 31).ack(number);
+    assert_eq!(tcp.server(refusal(FIRST[0])), OUT_OF_WINDOW);
+    assert_eq!([FIRST[1], other[1] + 1].map(|it| tcp.client(refusal(it))), [OUT_OF_WINDOW; 2]);
+    assert_eq!((tcp.client(refusal(other[1])), tcp.state()), (PASS, "established"));
+    assert_eq!(tcp.server(from_server(FIRST).data(9)), PASS);
+}

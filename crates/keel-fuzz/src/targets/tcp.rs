@@ -1,6 +1,6 @@
 //! Segments of one connection, from both ends. A segment that is dropped must change nothing, and once the
 //! connection is established none may pass that is far from every number which the two ends have used, but for a SYN and
-//! the empty segments that settle it.
+//! the empty segments that settle it, or the refusal of another handshake.
 
 use std::net::SocketAddrV4;
 
@@ -31,12 +31,21 @@ struct End {
     used: Vec<u32>,
     /// The largest shift that the other end has offered.
     scale: u8,
+    /// The number after each of its SYN-ACKs.
+    answers: Vec<u32>,
+    /// It has sent data or a FIN, so an acknowledgement of a SYN-ACK may have many numbers.
+    has_sent_data: bool,
 }
 
 impl End {
     fn is_far(&self, number: u32) -> bool {
         let reach = (LARGEST << self.scale) + 2 * LARGEST;
         self.used.iter().all(|&used| (number.wrapping_sub(used) as i32).unsigned_abs() > reach)
+    }
+
+    fn has_answered_with(&self, number: u32) -> bool {
+        let reach = if self.has_sent_data { 2 * LARGEST } else { 0 };
+        self.answers.iter().any(|&next| (number.wrapping_sub(next) as i32).unsigned_abs() <= reach)
     }
 }
 
@@ -61,7 +70,13 @@ pub fn run(input: &[u8]) {
         // may a refusal, a challenge and the RST that answers that. Their numbers do not become the connection's.
         let is_empty = header.rst || len == 0 && !header.fin;
         if established && !header.syn && sender.is_far(header.sequence_number) {
-            assert!(may_syn_wait && is_empty, "a segment far outside the window passed");
+            // The subscriber may also refuse a handshake that is kept beside the connection. That RST goes by what it acknowledges.
+            let is_refusal = side == Side::Inside
+                && header.rst
+                && header.ack
+                && receiver.has_answered_with(header.acknowledgment_number)
+                && refuses_handshake(&before, &middlebox::records(&pair));
+            assert!(may_syn_wait && is_empty || is_refusal, "a segment far outside the window passed");
             continue;
         }
         let goes_on = !established || !header.syn && !is_empty;
@@ -78,6 +93,8 @@ pub fn run(input: &[u8]) {
         sender.next =
             header.sequence_number.wrapping_add(u32::from(len) + u32::from(header.syn || header.fin));
         sender.used.extend([header.sequence_number, sender.next]);
+        sender.answers.extend((header.syn && header.ack).then_some(sender.next));
+        sender.has_sent_data |= len > 0 || header.fin;
         receiver.used.extend(header.ack.then_some(header.acknowledgment_number));
         receiver.scale = receiver.scale.max(scale.min(14));
     }
@@ -85,6 +102,13 @@ pub fn run(input: &[u8]) {
 
 fn is_established(record: &Flow) -> bool {
     record.state_name() == "established"
+}
+
+/// Whether a segment found a handshake that was not complete, or was reset, and left every established connection so.
+fn refuses_handshake(before: &[Flow], after: &[Flow]) -> bool {
+    let count = |records: &[Flow], state| records.iter().filter(|it| it.state_name() == state).count();
+    count(before, "opening") + count(before, "reset") > 0
+        && count(after, "established") == count(before, "established")
 }
 
 /// A step's header, the shift that it offers and the length of its data.
