@@ -22,3 +22,15 @@ The input failed before the change, and passes now. So do 1.2 million random scr
 
 ## Cost
 None to the system. By reading, the judge would still object to the refusal of a kept handshake that the outside began, or that had Fast Open data of the outside's. No input has shown that.
+
+## Independent check
+The old judge was wrong. The RST belongs to a handshake that never opened, where Keel goes by what it acknowledges, as the judge itself allows while nothing is established. It only leaves the subscriber.
+
+The new judge was looser than it had to be in two ways, and both are tightened:
+- It only counted the established connections, so the RST could have moved the numbers or the deadline of one. Their records must now be the same, byte for byte.
+- Any data from outside, even the open connection's, gave every answer the allowance of 128 KB. Now the data must have ended that near to the acknowledged number, unless the outside has used Fast Open.
+
+The target's seeds and kept inputs pass. The tighter judge has not been fuzzed.
+
+It still cannot tell which answer belongs to which record, so it would excuse such an RST for the open connection's own answer, if that changed nothing and another handshake was kept. The test in `tcp_former` pins that one as dropped.
+By reading, it may also object wrongly if the outside has sent a FIN, or an empty segment ahead of its numbers, in the handshake that is refused. No input has shown that.

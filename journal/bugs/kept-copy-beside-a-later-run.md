@@ -30,3 +30,17 @@ so `readmit` is unchanged.
 ## Cost
 
 None for any entry that a node writes. Under such a damaged entry the shard waits for another copy to take over.
+
+## Independent check
+
+By reading, the fix keeps no shard closed in any history that nodes can write. No test was added or run for this check.
+
+- The new arm needs an entry with a holder, and a kept copy of the same node with a lower incarnation. If the holder's is the lower,
+  the kept copy's own registration shows that it has ended, and the arm does not apply. So a writer that has not yet heard of a restart does no harm.
+- A writer adds only itself, or a run that its detector watches, and `handle_registration` puts that run in `Members` first.
+  So it knows that every lower run of that node has ended.
+- Every rewrite either empties the past or filters it by `has_ended` (`next_entry`, `refill`, `create`, and the one in `moves.rs`).
+  So the entry that adds the higher run drops the lower. That can come back only as a holder, which rule 1 forbids while the higher one holds.
+- This compares only incarnations, so it also holds if a wiped etcd and a calendar that went back have put them out of order.
+
+Under a damaged entry, the kept copy does not count as unable to lead. If no other copy can take over, the shard stays closed until that node restarts.

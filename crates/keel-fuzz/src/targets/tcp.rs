@@ -33,8 +33,10 @@ struct End {
     scale: u8,
     /// The number after each of its SYN-ACKs.
     answers: Vec<u32>,
-    /// It has sent data or a FIN, so an acknowledgement of a SYN-ACK may have many numbers.
-    has_sent_data: bool,
+    /// The number after each segment with data or a FIN. Near one, an acknowledgement of a SYN-ACK may have many numbers.
+    data_ends: Vec<u32>,
+    /// It has put data on a SYN, so any of its handshakes may have had some (RFC 7413).
+    uses_fast_open: bool,
 }
 
 impl End {
@@ -44,8 +46,9 @@ impl End {
     }
 
     fn has_answered_with(&self, number: u32) -> bool {
-        let reach = if self.has_sent_data { 2 * LARGEST } else { 0 };
-        self.answers.iter().any(|&next| (number.wrapping_sub(next) as i32).unsigned_abs() <= reach)
+        let is_near = |&next: &u32| (number.wrapping_sub(next) as i32).unsigned_abs() <= 2 * LARGEST;
+        let may_cover_data = self.uses_fast_open || self.data_ends.iter().any(is_near);
+        self.answers.contains(&number) || may_cover_data && self.answers.iter().any(is_near)
     }
 }
 
@@ -94,7 +97,8 @@ pub fn run(input: &[u8]) {
             header.sequence_number.wrapping_add(u32::from(len) + u32::from(header.syn || header.fin));
         sender.used.extend([header.sequence_number, sender.next]);
         sender.answers.extend((header.syn && header.ack).then_some(sender.next));
-        sender.has_sent_data |= len > 0 || header.fin;
+        sender.data_ends.extend((len > 0 || header.fin).then_some(sender.next));
+        sender.uses_fast_open |= header.syn && !header.ack && len > 0;
         receiver.used.extend(header.ack.then_some(header.acknowledgment_number));
         receiver.scale = receiver.scale.max(scale.min(14));
     }
@@ -104,11 +108,11 @@ fn is_established(record: &Flow) -> bool {
     record.state_name() == "established"
 }
 
-/// Whether a segment found a handshake that was not complete, or was reset, and left every established connection so.
+/// Whether a segment found a handshake that was not complete, or was reset, and left every established connection untouched.
 fn refuses_handshake(before: &[Flow], after: &[Flow]) -> bool {
     let count = |records: &[Flow], state| records.iter().filter(|it| it.state_name() == state).count();
-    count(before, "opening") + count(before, "reset") > 0
-        && count(after, "established") == count(before, "established")
+    let established = |records: &[Flow]| records.iter().copied().filter(is_established).collect::<Vec<_>>();
+    count(before, "opening") + count(before, "reset") > 0 && established(after) == established(before)
 }
 
 /// A step's header, the shift that it offers and the length of its data.
