@@ -574,3 +574,21 @@ fn open_bug_a_slow_sweep_that_hits_more_often_than_it_misses_does_not_pass_for_s
         missed.len()
     );
 }
+
+/// Each flow that is counted in, and out again by its subscriber's answer, costs every copy several searches of a tree.
+/// When a million do so in a second or two, that overloads workers which would carry as many other packets.
+#[test]
+#[should_panic = "counted as kept by the outside"]
+fn open_bug_a_packet_that_wakes_a_quiet_flow_costs_no_counting_while_nothing_is_short() {
+    let mut rig = Rig::new("timeouts.udp_s = 30");
+    let ends: Vec<_> = (0..10).map(|n| rig.open(subscriber(n, 1)).unwrap()).collect();
+    let mut counted_after = |seconds| {
+        rig.wait(seconds);
+        ends.iter().for_each(|&to| assert!(rig.inbound(&udp(SERVER, to)).is_ok()));
+        let counted = rig.records().iter().filter(|flow| flow.is_kept_by_outside()).count();
+        (0..10).for_each(|n| assert_eq!(rig.open(subscriber(n, 1)), Ok(ends[n as usize])));
+        counted
+    };
+    assert_eq!(counted_after(14.0), 0, "before half a timeout");
+    assert_eq!(counted_after(16.0), 0, "counted as kept by the outside");
+}
