@@ -15,7 +15,7 @@ A UDP packet from outside, on a flow whose subscriber has been silent for half a
 (`FarEnds::kept`, `FarEnds::streams`, `Unattended::by_subscriber`) and looks up its subscriber (`Occupancy::recount`). The subscriber's next packet takes it out of them again.
 
 The load seldom does this. But the bench probes every flow from outside and then from inside, at the load's whole packet rate, and by the workload about half of the UDP flows have been silent for that long.
-Workers that only just carried the load are then overloaded, and stay so through a probe's three tries, since only a probe that gets through takes its flow off the slow path. They drop what has gone stale in their queues, mostly as `drop_queued_in_stall`, and shed some.
+Workers that only just carried the load are then overloaded, and stay so through a probe's three tries, since only a probe that gets through takes its flow off the slow path. They shed what has waited for 4 ms, mostly as `drop_queued_in_stall` and otherwise as `drop_shed`.
 
 `perf`, on the workers of a run at pace 1 with a warm-up of 35 s, found 5 to 6% of the samples in `keel-functions` under the load, and 37 to 42% for three quarters of a second of the sweep. The largest were `footprint::add` and `Subscribers::find_known`.
 
