@@ -501,3 +501,188 @@ No episode aims at an exposed shard whose owner alone lacks etcd, or at a new co
 | `b6753fa` | `thirds` | 470266700 | 4 | 498,347 | 0 | 0 |
 | `b6753fa` | `three --seconds 15 --episodes two_crashes,stall_then_crash,kill,all_cut` | 1405931766 | 4 | 341,005 | 1 | 0 |
 | `b6753fa` | `paths --seconds 18` | 1798120358 | 4 | 337,249 | 0 | 0 |
+
+## The check after the fixes to lost routers, hung threads and beacons
+This was independent, and neither checker was changed. It had 126 labs, 1,009 episodes and 135 M packets, of which the client missed none, and ten more labs as controls on `c6c4500`, from before the fixes. No run was left out.
+**On the last code, `3a39c68`, the first checker's whole check ran three times**, with `votes` and `disks`. Its `defects` ran once, and so did the present checker's `defects` and six other scenarios. No flow was lost, and no mapping or verdict was wrong.
+Four labs at a time shared 32 CPUs with other work, at a load of 30 to 210. Where the client stalled over a hundred times, the results that depend on time are weak.
+
+### Every breach
+
+| Promise | What happened | Whose |
+|---|---|---|
+| G5, in `xdp` on `a2b73d9` | A connection that had truly been reset kept its long timeout, and let in a packet | **Keel's**, and [mended](bugs/nat-challenge-that-undoes-an-rst-is-forgotten.md) by `e6f6ffe` |
+| N10, in `reuse.py --cookies` on `a2b73d9` | One connection of 7,485 hung, after a lost RST and two late SYNs | **Keel's**, and [mended](bugs/nat-former-connection-displaced-by-its-deadline.md) by `9a7847e` |
+| B1, in `stall_after_loss` on `3a39c68`, seeds 541914936 and 1205398122 | A pause just after another node's loss was mended cost 469 and 331 ms. The episode allows a second, so the checker was silent | **Not settled**: see below |
+| W, in the first checker's `split_with_etcd_on_both_sides`, all three times | 4 s, where it allows 2 | The [known defect](#the-partition-with-etcd-on-both-sides). The present checker's **sides** held |
+| G5, by the first checker, 225 times | Packets got in on TCP flows that it had closed | The first client's: see below |
+| B3 and C4, in `hairpins` with a flood on `a2b73d9` | One flow was missing from four listings | The checker's. A visitor had hit a port of the flood's subscribers, whom it does not ask `keel flows` for |
+
+**The two slow pauses.** They were among 30 on that commit, whose median was 178 ms. The control had 23, with a median of 187 and at most 279, and so few do not tell the two apart.
+In the 469 ms, two of four nodes were left. The takeover was committed after 161 ms. Packets then came up to 250 ms late and half were lost, also of shards that had not moved, until 16 new copies were complete, and one node warned of overload.
+That looks like a want of CPU, at a load of about 100, but was not shown to be. The other record was not kept.
+
+**The first client's G5.** The headers of all TCP segments were captured at both hosts, and what each received was replayed through a receiver of RFC 9293 and 5961. **In all 225 cases the connection was still open at one end.**
+For example, bytes 1 to 1,036 were lost, 1 to 49 were sent in their place, and the RST then had the number 1,037, where its receiver expected 50. A real end challenges that, and this client does not.
+Of the 37,145 connections in those 30 records that had truly ended, two let a packet in, at 2.0 and 2.9 s after the timeout, which the judge allowed since their shards had stood still.
+Each had a retransmission with new data that began before what Keel had seen acknowledged, and a FIN that the client never acknowledged, so [it is not believed](../docs/tcp-verdicts.md#how-a-connection-ends).
+As a control, the present client ran `tight` and `direct` on `3a39c68`, and none got in. In `tight` the capture had 0.2% fewer packets than the record, which was not traced.
+
+### Outages over 300 ms
+A single server's failure took at most 246 ms in 178 episodes, and that was a frozen worker. Apart from the two pauses and the W above, the longer ones were all in episodes for which no time is promised.
+
+| Episodes | Times | Longest | What the record shows |
+|---|---|---|---|
+| Partitions, also with three sides or a restart | 60 | 4.7 s | Shards with no holder on the side that stays stop for the cut |
+| Several nodes stalled, cut or dead, or one without etcd | 153 | 3.3 s | Shards lack a holder or a failover until the fault is mended |
+| `overload`, and a flood without routers | 41 | 3.5 s | The workers share one busy CPU, and some flows pass nothing while the flood lasts. The control had up to 3.3 s |
+| Every path slow, or those to a node's exits | 21 | 5.1 s | For as long as the delay lasts |
+| `old_disk_votes` | 8 | 11.3 s | etcd has no majority for 8 s, and service returned up to 3.3 s after the mend. The control had 8.2 and 10.4 s |
+
+With a crash during it, `all_cut` often ends up to 2 s after the cut is mended. On AF_XDP that was 6 of 9 times, and 5 of 9 in the control. The cause was not traced.
+
+### The runs
+*First* is the checker as it was at `722cfc6`. Its `defects` ran without `routes_leave_out_subscribers`, which it cannot play. *Extended* is the present one with ten more episodes, which are not part of the project.
+In `exits` a node loses its routers while a backup fills or etcd is down, and then also meets a second such node, a failed exit, its own death, a cut, slow paths or a flood. `sides` has three sides, and a restart in a partition.
+
+`audit/reuse.py` hung no other connection. On `a2b73d9` it ran with `--cookies` (seed 1, which hung one, and 70921), with `--inbound` (48113) and plainly (5527). On `cf1a58f` it ran with `--cookies` (83117, 26440) and with both (9312),
+and on `3a39c68` plainly (60458) and with `--cookies` (41777). **Not run:** the selftest. No episode makes a link thin.
+
+| Commit | Checker | Arguments | Seed | Episodes | Load | The client's stalls | Outages over 300 ms | Breaches |
+|---|---|---|---|---|---|---|---|---|
+| `a2b73d9` | first | `defects` | 324517882 | 10 | 144 | 6 | 3 | W 1, G5 3 |
+| `a2b73d9` | present | `overlap --episodes lost_routers,routers_come_and_go,lossy_router_link_then_crash,stall_then_crash,crash_then_stall,chaos,overload --seconds 80` | 734184610 | 9 | 148 | 0 | 3 |  |
+| `a2b73d9` | present | `strain --episodes frozen_worker,frozen_thread,frozen_main_thread,partner_of_frozen_main_dies,partner_of_frozen_main_dies_at_once,starved,partner_of_starved_dies --seconds 80` | 406344787 | 10 | 146 | 0 |  |  |
+| `a2b73d9` | present | `zones --episodes splits,zones,split_with_etcd_on_both_sides,even_split,uneven_split,lost_routers --seconds 70` | 706689702 | 8 | 147 | 3 | 5 |  |
+| `a2b73d9` | present | `xdp --episodes lost_routers,routers_come_and_go,stale,path_turns_slow,slow_path_then_crash,slow_everywhere,router_link_loses_large --seconds 80` | 718327653 | 14 | 154 | 10 | 2 | G5 1 |
+| `a2b73d9` | extended | `overlap --episodes exits --seconds 0` | 1415372972 | 8 | 158 | 0 | 4 |  |
+| `a2b73d9` | extended | `hairpins --episodes exits --seconds 0` | 1760414818 | 8 | 160 | 0 | 3 |  |
+| `a2b73d9` | extended | `xdp --episodes exits --seconds 0` | 1895474036 | 8 | 160 | 0 | 4 |  |
+| `a2b73d9` | extended | `paths --episodes sides,splits --seconds 70` | 145387482 | 6 | 158 | 0 | 6 |  |
+| `a2b73d9` | extended | `direct --episodes exits,sides --seconds 0` | 455557868 | 10 | 156 | 1 | 4 |  |
+| `a2b73d9` | extended | `three --episodes exits,sides --seconds 0` | 1118470545 | 10 | 154 | 1 | 4 |  |
+| `a2b73d9` | extended | `io --episodes exits --seconds 0` | 1126238671 | 8 | 142 | 0 | 2 |  |
+| `a2b73d9` | extended | `tight --episodes exits,rejudge --seconds 0` | 866102501 | 10 | 128 | 4 | 1 |  |
+| `a2b73d9` | present | `paths` | 733333364 | 10 | 128 | 3 |  |  |
+| `a2b73d9` | present | `defects` | 774600643 | 12 | 119 | 1 | 3 |  |
+| `a2b73d9` | first | `defects --episodes (its first seven)` | 2044498429 | 7 | 124 | 14 | 1 | G5 1 |
+| `a2b73d9` | present | `late --episodes rejudge,stale,overload,kill_in_a_flood --seconds 70` | 1026496974 | 6 | 128 | 2 | 3 |  |
+| `a2b73d9` | extended | `zones --episodes sides --seconds 60` | 708418865 | 5 | 117 | 15 | 5 |  |
+| `a2b73d9` | present | `io --episodes frozen_worker,frozen_io_thread,frozen_thread,frozen_main_thread,lost_routers --seconds 70` | 1083038559 | 14 | 139 | 5 |  |  |
+| `a2b73d9` | present | `takeover --episodes frozen_worker,partner_of_frozen_main_dies_at_once,lost_routers,router_link_loses_large --seconds 80` | 713527692 | 11 | 105 | 10 |  |  |
+| `a2b73d9` | extended | `thirds --episodes exits,thirds --seconds 0` | 52043056 | 12 | 143 | 0 | 6 |  |
+| `a2b73d9` | extended | `upkeep --episodes exits,pool --seconds 0` | 315943440 | 9 | 151 | 10 | 2 |  |
+| `a2b73d9` | extended | `hairpins --episodes exits,chaos,storm --seconds 110` | 545861554 | 16 | 45 | 1 | 7 | B3 1, C4 3 |
+| `a2b73d9` | extended | `three --episodes exits,sides,chaos --seconds 110 --set node.workers=2` | 71349685 | 13 | 45 | 0 | 7 |  |
+| `a2b73d9` | extended | `tight --episodes exits,sides,storm --seconds 110` | 680706945 | 13 | 45 | 0 | 6 |  |
+| `a2b73d9` | present | `strain --episodes strain,splits,chaos,rejudge --seconds 110` | 1140124710 | 12 | 45 | 3 | 3 |  |
+| `a2b73d9` | present | `paths --episodes paths,stale,flapping_path,stall_after_loss,loss_everywhere --seconds 110` | 372660320 | 17 | 48 | 0 |  |  |
+| `a2b73d9` | extended | `xdp --episodes exits,sides,storm --seconds 110` | 732844685 | 16 | 65 | 1 | 10 |  |
+| `e6f6ffe` | first | `overlap` | 736492541 | 6 | 116 | 134 | 2 | G5 5 |
+| `e6f6ffe` | first | `takeover` | 486018914 | 11 | 108 | 51 |  | G5 1 |
+| `e6f6ffe` | first | `hairpins` | 454168060 | 10 | 139 | 243 | 1 |  |
+| `e6f6ffe` | first | `tight` | 1322476674 | 9 | 134 | 883 | 1 | G5 11 |
+| `e6f6ffe` | first | `xdp` | 2048225053 | 5 | 144 | 92 | 1 | G5 1 |
+| `e6f6ffe` | first | `direct` | 7170042 | 11 | 157 | 271 | 3 | G5 5 |
+| `e6f6ffe` | first | `three` | 2064931065 | 5 | 201 | 664 | 2 |  |
+| `e6f6ffe` | first | `zones` | 679015825 | 8 | 199 | 735 |  |  |
+| `e6f6ffe` | first | `io` | 966864966 | 4 | 212 | 628 |  |  |
+| `e6f6ffe` | first | `disks` | 1013838504 | 2 | 201 | 360 |  |  |
+| `e6f6ffe` | first | `votes` | 2089850545 | 1 | 212 | 191 | 1 |  |
+| `e6f6ffe` | first | `defects` | 2017807521 | 10 | 201 | 176 | 3 | W 1, G5 2 |
+| `e6f6ffe` | present | `paths` | 829420311 | 10 | 208 | 243 |  |  |
+| `e6f6ffe` | present | `strain` | 538776427 | 9 | 212 | 38 | 3 |  |
+| `e6f6ffe` | present | `upkeep` | 848770425 | 7 | 212 | 233 | 1 |  |
+| `e6f6ffe` | present | `calendars` | 1058968097 | 4 | 208 | 46 |  |  |
+| `e6f6ffe` | present | `thirds` | 658242799 | 4 | 174 | 2 | 3 |  |
+| `e6f6ffe` | present | `late` | 1928925503 | 3 | 166 | 3 |  |  |
+| `e6f6ffe` | present | `defects` | 1041751946 | 12 | 136 | 20 | 3 |  |
+| `e6f6ffe` | first | `takeover` | 1685795466 | 10 | 136 | 0 |  | G5 2 |
+| `e6f6ffe` | first | `overlap` | 709257555 | 8 | 134 | 3 | 2 |  |
+| `e6f6ffe` | first | `hairpins` | 888334597 | 7 | 106 | 109 | 2 |  |
+| `e6f6ffe` | first | `tight` | 1692158670 | 11 | 104 | 218 | 2 | G5 20 |
+| `e6f6ffe` | first | `xdp` | 1847470057 | 6 | 99 | 91 | 2 | G5 6 |
+| `e6f6ffe` | first | `direct` | 125615866 | 9 | 101 | 55 | 3 | G5 3 |
+| `e6f6ffe` | first | `three` | 1641734273 | 8 | 101 | 49 | 2 |  |
+| `e6f6ffe` | first | `zones` | 1015544721 | 7 | 100 | 103 | 1 |  |
+| `e6f6ffe` | first | `io` | 1663966172 | 9 | 95 | 13 | 3 |  |
+| `e6f6ffe` | first | `disks` | 420461636 | 2 | 84 | 4 |  |  |
+| `e6f6ffe` | first | `votes` | 1172557569 | 1 | 84 | 56 | 1 |  |
+| `e6f6ffe` | first | `takeover` | 1375498836 | 12 | 126 | 78 |  | G5 2 |
+| `e6f6ffe` | first | `overlap` | 301356036 | 7 | 128 | 88 | 4 |  |
+| `e6f6ffe` | first | `hairpins` | 804164199 | 9 | 136 | 218 | 2 |  |
+| `e6f6ffe` | first | `tight` | 1452742841 | 11 | 108 | 310 | 3 | G5 42 |
+| `e6f6ffe` | first | `xdp` | 1769618478 | 10 | 126 | 7 | 4 |  |
+| `e6f6ffe` | first | `direct` | 1339480419 | 10 | 136 | 14 | 1 | G5 7 |
+| `e6f6ffe` | first | `three` | 1001024584 | 9 | 128 | 44 | 1 |  |
+| `cf1a58f` | first | `zones` | 1799841352 | 8 | 108 | 159 | 3 |  |
+| `cf1a58f` | first | `io` | 1731611303 | 12 | 111 | 2 | 5 | G5 7 |
+| `cf1a58f` | first | `disks` | 1589285777 | 2 | 110 | 2 |  |  |
+| `cf1a58f` | first | `votes` | 212427000 | 1 | 113 | 0 | 1 |  |
+| `cf1a58f` | present | `xdp --episodes lost_routers,routers_come_and_go,stale,path_turns_slow,slow_path_then_crash,slow_everywhere,router_link_loses_large --seconds 80` | 1000412986 | 12 | 106 | 44 | 2 |  |
+| `cf1a58f` | extended | `hairpins --episodes exits,sides --seconds 0` | 855344761 | 10 | 113 | 31 | 6 |  |
+| `c6c4500` | extended | `io --episodes overload --seconds 41` | 2095528784 | 7 | 98 | 52 | 7 |  |
+| `cf1a58f` | extended | `io --episodes overload --seconds 41` | 331379448 | 6 | 98 | 13 | 6 |  |
+| `c6c4500` | extended | `xdp --episodes overload --seconds 41` | 2002604448 | 6 | 94 | 1 | 6 |  |
+| `cf1a58f` | extended | `xdp --episodes overload --seconds 41` | 268712179 | 7 | 84 | 2 | 7 |  |
+| `c6c4500` | extended | `xdp --episodes all_cut --seconds 41` | 1897644377 | 9 | 75 | 2 | 9 |  |
+| `cf1a58f` | extended | `xdp --episodes all_cut --seconds 41` | 71602780 | 9 | 62 | 5 | 9 |  |
+| `c6c4500` | extended | `votes --seconds 41` | 1113896333 | 2 | 60 | 13 | 2 |  |
+| `cf1a58f` | extended | `votes --seconds 41` | 1631405798 | 2 | 63 | 64 | 2 |  |
+| `cf1a58f` | present | `strain --episodes frozen_worker,frozen_thread,frozen_main_thread,partner_of_frozen_main_dies,partner_of_frozen_main_dies_at_once --seconds 80` | 1192176046 | 9 | 58 | 62 |  |  |
+| `cf1a58f` | extended | `zones --episodes sides,splits,split_with_etcd_on_both_sides --seconds 60` | 1184417398 | 5 | 60 | 3 | 5 |  |
+| `cf1a58f` | extended | `three --episodes exits,sides --seconds 0` | 1584490183 | 10 | 68 | 31 | 5 |  |
+| `3a39c68` | first | `overlap` | 144330466 | 8 | 82 | 101 | 8 |  |
+| `3a39c68` | first | `takeover` | 1468676058 | 9 | 82 | 27 |  | G5 1 |
+| `3a39c68` | first | `hairpins` | 1818649240 | 9 | 82 | 104 | 1 |  |
+| `3a39c68` | first | `tight` | 1167563969 | 10 | 111 | 429 | 1 | G5 6 |
+| `3a39c68` | first | `xdp` | 420339239 | 10 | 110 | 84 | 1 | G5 1 |
+| `3a39c68` | first | `direct` | 93795312 | 9 | 110 | 61 | 1 | G5 4 |
+| `3a39c68` | first | `three` | 827809594 | 5 | 114 | 311 |  | G5 1 |
+| `3a39c68` | first | `zones` | 1673446393 | 9 | 111 | 689 | 2 |  |
+| `3a39c68` | first | `io` | 1217267949 | 10 | 110 | 81 | 5 |  |
+| `3a39c68` | first | `disks` | 1101045747 | 2 | 116 | 59 |  |  |
+| `3a39c68` | first | `votes` | 104526014 | 1 | 114 | 97 | 1 |  |
+| `3a39c68` | first | `defects` | 541914936 | 10 | 116 | 64 | 4 | W 1, G5 5 |
+| `3a39c68` | present | `paths` | 437793944 | 10 | 113 | 23 |  |  |
+| `3a39c68` | present | `strain` | 938837373 | 9 | 104 | 85 | 3 |  |
+| `3a39c68` | present | `upkeep` | 1664859799 | 7 | 102 | 225 | 1 |  |
+| `3a39c68` | present | `calendars` | 477188870 | 4 | 91 | 500 |  |  |
+| `3a39c68` | present | `thirds` | 1707154860 | 4 | 82 | 41 | 3 |  |
+| `3a39c68` | present | `late` | 1813622594 | 3 | 80 | 54 |  |  |
+| `3a39c68` | present | `defects` | 285469923 | 12 | 94 | 167 | 3 |  |
+| `3a39c68` | first | `takeover` | 52787439 | 10 | 91 | 22 |  |  |
+| `3a39c68` | first | `overlap` | 1006012361 | 7 | 86 | 21 | 4 | G5 2 |
+| `3a39c68` | first | `hairpins` | 715528352 | 10 | 94 | 17 | 1 |  |
+| `3a39c68` | first | `tight` | 1544097300 | 13 | 91 | 72 | 4 | G5 38 |
+| `3a39c68` | first | `xdp` | 1208433789 | 8 | 90 | 40 | 1 | G5 1 |
+| `3a39c68` | first | `direct` | 859078703 | 10 | 94 | 46 | 1 |  |
+| `3a39c68` | first | `three` | 2051145937 | 6 | 94 | 255 | 2 |  |
+| `3a39c68` | first | `zones` | 1066856163 | 8 | 91 | 253 | 1 |  |
+| `3a39c68` | first | `io` | 589214243 | 7 | 90 | 59 | 4 | G5 6 |
+| `3a39c68` | first | `disks` | 1565867991 | 2 | 93 | 4 |  |  |
+| `3a39c68` | first | `votes` | 667662564 | 1 | 88 | 29 | 1 |  |
+| `3a39c68` | first | `takeover` | 854667851 | 10 | 89 | 300 |  | G5 4 |
+| `3a39c68` | first | `overlap` | 1125502251 | 7 | 84 | 127 | 5 |  |
+| `3a39c68` | first | `hairpins` | 797887212 | 5 | 85 | 65 |  |  |
+| `3a39c68` | first | `tight` | 1677166371 | 11 | 88 | 155 | 2 | G5 30 |
+| `3a39c68` | first | `xdp` | 1599563352 | 7 | 89 | 21 | 1 | G5 3 |
+| `3a39c68` | first | `direct` | 909083354 | 9 | 83 | 63 | 2 | G5 5 |
+| `3a39c68` | first | `three` | 743650704 | 7 | 97 | 67 | 2 |  |
+| `3a39c68` | first | `zones` | 186147836 | 2 | 107 | 80 | 1 |  |
+| `3a39c68` | first | `io` | 737895271 | 7 | 102 | 64 | 5 |  |
+| `3a39c68` | first | `disks` | 1428888 | 2 | 103 | 62 |  |  |
+| `3a39c68` | first | `votes` | 541500295 | 1 | 107 | 60 | 1 |  |
+| `3a39c68` | present | `tight` | 399723387 | 9 | 103 | 101 | 2 |  |
+| `3a39c68` | present | `direct` | 1029342207 | 9 | 107 | 0 | 1 |  |
+| `c6c4500` | extended | `defects --episodes stall_after_loss --seconds 41` | 1560601037 | 4 | 74 | 1 |  |  |
+| `c6c4500` | extended | `takeover --episodes stall_after_loss --seconds 41` | 344618581 | 4 | 74 | 2 |  |  |
+| `3a39c68` | extended | `defects --episodes stall_after_loss --seconds 110` | 969603088 | 7 | 72 | 1 |  |  |
+| `3a39c68` | extended | `takeover --episodes stall_after_loss --seconds 110` | 227995507 | 6 | 72 | 14 |  |  |
+| `c6c4500` | extended | `defects --episodes stall_after_loss --seconds 41` | 570832493 | 4 | 66 | 1 |  |  |
+| `c6c4500` | extended | `defects --episodes stall_after_loss --seconds 41` | 1248621369 | 4 | 66 | 2 |  |  |
+| `3a39c68` | extended | `defects --episodes stall_after_loss --seconds 110` | 1205398122 | 8 | 102 | 4 | 1 |  |
+| `3a39c68` | extended | `defects --episodes stall_after_loss --seconds 110` | 161641322 | 7 | 112 | 2 |  |  |
+| `c6c4500` | extended | `defects --episodes stall_after_loss --seconds 41` | 1767574627 | 4 | 73 | 0 |  |  |
+| `c6c4500` | extended | `defects --episodes stall_after_loss --seconds 41` | 1086831155 | 3 | 112 | 2 |  |  |
+| `3a39c68` | extended | `hairpins --episodes exits,sides --seconds 0` | 1667440038 | 10 | 78 | 2 | 7 |  |
