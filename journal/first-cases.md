@@ -110,3 +110,9 @@ It is stricter in that a warning no longer passes. The case's bound is four tent
 No drain was refused. None of these broke the case's bound, but 400 copies [once did](bugs/cluster-many-shards-slow-takeover.md). By reading, 41 nodes that are drained to four are the case's own cluster, which was not run.
 So the bug is mended for new clusters with even zones, and only warned of in the others. To refuse a drain would not mend that, since the node can be stopped without one, and nor can a failure be refused.
 Such a founding and such drains [have since been refused](bugs/cluster-shard-limit-got-round.md). The rest is a [known defect](../docs/known-defects.md#found-by-the-checks-of-the-fixes).
+
+## Once more, at `cf1a58f`
+
+Each case ran once, at a load of 55 to 110 on 32 CPUs. **71 were mended as they stand, and one was present:** `daemon-flood-by-way-of-a-sibling`, where the other subscribers lost 8.7% and 5 are allowed.
+It did not recur in 16 more runs, and the search found [an older weakness](bugs/daemon-flood-by-way-of-a-sibling.md) that is now listed as open.
+The other five showed nothing, as before. Four are patches whose tests are in the project and pass there, and the cluster of `cluster-many-shards-slow-takeover` is refused. The two older series again found none of their 9 and 16 defects.
