@@ -686,3 +686,33 @@ and on `3a39c68` plainly (60458) and with `--cookies` (41777). **Not run:** the 
 | `c6c4500` | extended | `defects --episodes stall_after_loss --seconds 41` | 1767574627 | 4 | 73 | 0 |  |  |
 | `c6c4500` | extended | `defects --episodes stall_after_loss --seconds 41` | 1086831155 | 3 | 112 | 2 |  |  |
 | `3a39c68` | extended | `hairpins --episodes exits,sides --seconds 0` | 1667440038 | 10 | 78 | 2 | 7 |  |
+
+## The check after the fix to kept copies beside a later run
+This was independent, on `1de9fb8`, which has [that fix](bugs/kept-copy-beside-a-later-run.md). Neither checker was changed. It had 12 labs, 78 episodes and 13 M packets, of which the client missed none, four labs at a time at a load of 30 to 57.
+No run was repeated or left out. **Eleven labs had no breach but the first client's G5. `three` failed: etcd lost its majority, and the cluster never came back.**
+
+**`three`.** In `storm`, the servers of n1 and n0 were killed just as n2's member of etcd was joining them. That etcd exited ("discovery failed"), and nothing started it again.
+The package does, after a second. The lab does so from a thread of the program that started the member, and the checker's `keel-lab restart` had long exited; the checker itself restarts only nodes.
+The other two guards waited for n2, as they should, and all 24 shards stalled for the four minutes that the lab had left. `keel status` said so.
+As a control, the three members were started through their guards on copies of those disks, with no nodes. Two waited in the same way, and all three were healthy 1.4 s after n2's was started.
+So the lasting outage is put down to the lab's want of a supervisor, and the fix does not touch the guard. The run's other breaches fit that outage: connections timed out, no shard could list its flows, and the log had holes, with the blocks of 18 flows on no disk.
+**It was not shown that those flows and events would have returned with etcd**, so this run is no evidence that they survive.
+
+**G5.** The segments were captured and replayed as above. In all 43 cases the connection was still open at one end, and none that had truly ended let a packet in. In `tight` the capture again lacked 0.2% of the packets.
+
+B1 held wherever it was checked. The longest outage outside `three` was 10.6 s, in `old_disk_votes`. **Not run:** `defects`, the selftest, and the present checker's other scenarios. No episode damages an entry of the map, which the mended case needs.
+
+| Checker | Scenario | Seed | Episodes | Outages over 300 ms | Breaches |
+|---|---|---|---|---|---|
+| first | `disks` | 803530584 | 2 |  |  |
+| first | `overlap` | 370398427 | 10 | 6 |  |
+| first | `takeover` | 417065746 | 10 |  | G5 1 |
+| first | `three` | 1921170899 | 6 | 2 | U1 1, B3 (TCP) 23, B3 (listed) 299,976, L2 20, L1 (time) 1, L1 18 |
+| first | `votes` | 1819432753 | 1 | 1 |  |
+| first | `zones` | 1509992106 | 9 | 1 |  |
+| present | `thirds` | 2108181286 | 4 | 3 |  |
+| first | `hairpins` | 338298120 | 11 | 2 |  |
+| first | `tight` | 1251112681 | 6 | 1 | G5 32 |
+| first | `xdp` | 433831392 | 9 | 2 | G5 8 |
+| first | `direct` | 8682371 | 2 |  |  |
+| first | `io` | 1217904603 | 8 | 3 | G5 2 |
