@@ -1,0 +1,25 @@
+# The long checks, after the last fixes
+
+They ran side by side on one machine with 32 CPUs, mostly at a load of 60 to 130. So they show breaches, and say little about times.
+After `e6f6ffe`, the node changed only in the leave to enlist a copy, the count of overtaken datagrams (both by `3a39c68`), and a takeover under a damaged entry (`008f06b`).
+
+| Check | Commit | Result |
+|---|---|---|
+| Fresh seeds | `c6c4500` | 51,375 held |
+| | `a2b73d9` | Of 35,575, two failed. Both were older bugs, and are mended: [a copy that was not enlisted](bugs/state-enlistment-forgotten-after-a-stand-in.md), and [overtaken datagrams](bugs/sim-overtaken-datagrams-count-as-loss.md) |
+| | `e6f6ffe` | 3,500 held |
+| | `3a39c68` | Of 107,500, [one failed](bugs/sim-drain-stuck-after-a-restore.md), which is open. They were 38,500 plain, 40,000 with `--lasting-cuts`, 13,750 with `--bad-path` and 12,500 with `--copies 3`, and with `--bad-path` 2,500 on 12 nodes and 250 on 24. **That is short of the 200,000 that were wanted** |
+| `make model` | `23a55f8` | No violation in the eight whole searches, or the six that are cut short |
+| `make break-rules` | `e6f6ffe` | 160 of 161 caught. The other has [a new test](bugs/daemon-hung-worker-leaves-no-margin.md), which catches it |
+| `make fuzz` | `0461297` | Eight targets found nothing in ten minutes. `map` found [a panic](bugs/kept-copy-beside-a-later-run.md), and `tcp` [a fault of its judge](bugs/fuzz-tcp-judge-forbids-a-refusal.md). Both are mended, and at `2ee72ff` those two found nothing in ten more |
+| `make soak` | `e6f6ffe` | No breach in 30 minutes, and memory was flat. It missed the limits on p99 (15 ms), loss (0.01%), refusals, outage (823 ms) and the time to protect again, and had one failover with no fault. Each split stopped some shards while it lasted, [as is known](bugs/cluster-shards-wholly-on-the-side-that-leaves.md) |
+| `make stalls`, 4 nodes | `e6f6ffe` | No breach in five runs. Three were void, since the generator was late, and two missed limits |
+| `make stalls`, 6 nodes | `3a39c68` | No breach in five runs. Two were void. **Three had [probes dropped](bugs/bench-probes-dropped.md), which fails `make stalls`** |
+| 48 nodes, as in [the run that lost flows](bugs/48-nodes-lost-flows.md) | `3a39c68` | No breach and no unjudged flow among 21 million. The longest loss was 63 ms. Packets were up to 401 ms late after a node resumed. The run was void, since the generator was 1.3 ms late |
+| The runs of `make number` | `cf1a58f`, `722cfc6` | [Neither has a number at pace 1](../docs/performance.md#what-the-fixes-cost), and only the new code drops probes. At pace 0.6 the fixes cost 5% |
+| `make demo`, `make test` | `0461297` | Passed in a fresh clone, on a machine that already had the packages |
+| [The first cases](first-cases.md#once-more-at-cf1a58f) | `cf1a58f` | One of 77 was present, once |
+| [The promises](audit.md) | `3a39c68`, `1de9fb8` | Three whole checks on the first, and one on the second, in which a lab was left without etcd |
+
+Earlier runs are not in the table. A soak at `c6c4500`, and four runs of `make stalls` there and at `e6f6ffe`, were starved of CPU by other work and void. None had a breach, and two had probes dropped. Others were stopped unfinished for that reason.
+At `c6c4500`, `make model` and `make fuzz` found nothing.
