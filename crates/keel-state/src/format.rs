@@ -61,7 +61,7 @@ impl Format {
 
 impl Formats {
     /// What this release speaks: its own format, and that of the release before it.
-    pub const RUNTIME: Self = Self { oldest: Format::of_runtime(14), newest: Format::of_runtime(14) };
+    pub const RUNTIME: Self = Self { oldest: Format::of_runtime(14), newest: Format::of_runtime(15) };
 
     /// For a program that reads no function's records or settings.
     pub const ANY_FUNCTION: Self = Self::with_function(0..=u8::MAX);
