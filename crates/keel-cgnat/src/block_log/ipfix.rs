@@ -9,6 +9,8 @@ use super::flow_fields;
 use super::format::Format;
 
 pub(super) const RECORDS_IN_MESSAGE: usize = 2048;
+/// What the length in an IPFIX header can say.
+const LONGEST_MESSAGE: usize = u16::MAX as usize;
 /// Any path of IPv6 carries this much whole.
 const LONGEST_DATAGRAM: usize = 1232;
 /// NetFlow's.
@@ -48,13 +50,13 @@ impl Template {
 
     fn definition(self) -> Vec<u8> {
         words(
-            [self.id, self.fields.len() as u16].into_iter().chain(self.fields.as_flattened().iter().copied()),
+            [self.id, word(self.fields.len())].into_iter().chain(self.fields.as_flattened().iter().copied()),
         )
     }
 
-    /// How many records fit in a datagram after the definition.
-    fn records_in_datagram(self) -> usize {
-        (LONGEST_DATAGRAM - LONGEST_HEADER - 2 * SET_HEADER_LEN - self.definition().len()) / self.record_len()
+    /// How many records fit in a message of `len` bytes after the definition.
+    fn records_in(self, len: usize) -> usize {
+        (len - LONGEST_HEADER - 2 * SET_HEADER_LEN - self.definition().len()) / self.record_len()
     }
 }
 
@@ -89,9 +91,9 @@ impl Format for Session {
         for run in events.chunk_by(|one, next| Template::of(one) == Template::of(next)) {
             let template = Template::of(&run[0]);
             let records: Vec<u8> = run.iter().filter_map(|event| self.record(event)).flatten().collect();
-            let most = if is_datagram { template.records_in_datagram() } else { RECORDS_IN_MESSAGE };
-            // A realm may have been added since the connection opened.
-            let defined = (is_datagram || template == Template::REALM).then_some(template);
+            let most = template.records_in(if is_datagram { LONGEST_DATAGRAM } else { LONGEST_MESSAGE });
+            // The event may be of a policy that has other families than the one that the connection opened with.
+            let defined = (is_datagram || template != Template::IPV4).then_some(template);
             let chunks = records.chunks(most * template.record_len());
             messages
                 .extend(chunks.map(|records| self.message(now_ms, defined.as_slice(), template, records)));
@@ -104,7 +106,7 @@ impl Format for Session {
         let mut messages = Vec::new();
         for (id, fields) in flow_fields::TEMPLATES {
             let (template, records) = (Template { id, fields }, flow_fields::records(id, fields, flows));
-            let chunks = records.chunks(template.records_in_datagram() * template.record_len());
+            let chunks = records.chunks(template.records_in(LONGEST_DATAGRAM) * template.record_len());
             messages.extend(chunks.map(|records| self.message(now_ms, &[template], template, records)));
         }
         if self.dialect == Dialect::IpfixStream { vec![messages.concat()] } else { messages }
@@ -141,7 +143,7 @@ impl Session {
         let mut add_set = |id: u16, contents: &[u8]| {
             let len = (SET_HEADER_LEN + contents.len()).next_multiple_of(if is_netflow { 4 } else { 1 });
             let end = sets.len() + len;
-            sets.extend(words([id, len as u16]).iter().chain(contents));
+            sets.extend(words([id, word(len)]).iter().chain(contents));
             sets.resize(end, 0);
         };
         if !defined.is_empty() {
@@ -155,13 +157,17 @@ impl Session {
         }
         let (start, step) = match is_netflow {
             // The version, the records of both kinds, and an uptime, which no field is relative to.
-            true => (words([9, (count + defined.len()) as u16, 0, 0]), 1),
-            false => (words([10, (IPFIX_HEADER_LEN + sets.len()) as u16]), count as u32),
+            true => (words([9, word(count + defined.len()), 0, 0]), 1),
+            false => (words([10, word(IPFIX_HEADER_LEN + sets.len())]), count as u32),
         };
         let numbers = [(now_ms / 1000) as u32, self.sequence, self.domain].map(u32::to_be_bytes);
         self.sequence = self.sequence.wrapping_add(step);
         [&start, numbers.as_flattened(), &sets].concat()
     }
+}
+
+fn word(len: usize) -> u16 {
+    len.try_into().expect("records are divided among messages by their length")
 }
 
 fn words(words: impl IntoIterator<Item = u16>) -> Vec<u8> {
@@ -238,6 +244,29 @@ mod tests {
         assert_eq!(datagrams.len(), sets.len());
         for (datagram, set) in datagrams.iter().map(hex::encode).zip(sets) {
             assert!(datagram.ends_with(&set.replace(' ', "")), "{datagram}");
+        }
+    }
+
+    #[test]
+    fn a_stream_can_be_read_by_its_lengths_and_templates_however_many_events_of_one_family_come() {
+        for (subscriber, len) in [("100.64.0.7", 21), ("100.64.0.7%300", 25), ("2001:db8:100:700::/56", 34)] {
+            let event = BlockEvent { subscriber: subscriber.parse().unwrap(), ..event(1).1.event().unwrap() };
+            let mut session = Session::new(plan(), 7, Dialect::IpfixStream);
+            let word = |bytes: &[u8], at: usize| usize::from(u16::from_be_bytes([bytes[at], bytes[at + 1]]));
+            let (mut records, mut defined) = (0, Vec::new());
+            for message in [vec![session.probe(0)], session.events(0, &vec![event; 10_000])].concat() {
+                assert_eq!(word(&message, 2), message.len(), "{subscriber}");
+                let mut sets = &message[IPFIX_HEADER_LEN..];
+                while !sets.is_empty() {
+                    match word(sets, 0) {
+                        2 => defined.push(word(sets, 4)),
+                        id if defined.contains(&id) => records += (word(sets, 2) - SET_HEADER_LEN) / len,
+                        id => panic!("template {id} is not defined"),
+                    }
+                    sets = &sets[word(sets, 2)..];
+                }
+            }
+            assert_eq!(records, 10_000, "{subscriber}");
         }
     }
 }
