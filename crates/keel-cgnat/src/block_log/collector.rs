@@ -1,6 +1,5 @@
 //! Sends events to the collector, in any [`Format`] and over any [`Transport`]. [`Deliveries`] decides when they have arrived.
 
-use std::io::{self, ErrorKind};
 use std::sync::mpsc::Receiver;
 
 use anyhow::{Context, Result};
@@ -102,10 +101,7 @@ fn serve(
         replay.save();
         let export = |connection| export(connection, queue, &mut replay, &tell, lend);
         if let Err(error) = connect().and_then(export) {
-            // A write fails in the same way if the collector had closed the connection before it came.
-            replay.handle_end(
-                error.downcast_ref().is_some_and(|it: &io::Error| it.kind() == ErrorKind::BrokenPipe),
-            );
+            replay.handle_end();
             tell(Err(error));
         }
         // Those that no peer delivers will come again.
@@ -126,12 +122,8 @@ fn export(
     loop {
         link.deliveries.handle_reports(gather(queue));
         link.look(0)?;
-        // A message at a time, and only to a collector that keeps up, so that new events do not wait behind old ones.
-        if link.deliveries.oldest_unacknowledged().is_none() {
-            link.watcher.replay.handle_all_acknowledged();
-            let events: Vec<_> = link.watcher.replay.take(RECORDS_IN_MESSAGE).collect();
-            link.send(format.events(calendar_ms(), &events), Some(&[]))?;
-        }
+        let old = link.watcher.replay.take(link.room_for_old_events());
+        link.send(format.events(calendar_ms(), &old), Some(&[]))?;
         for _ in 0..link.deliveries.waiting().div_ceil(RECORDS_IN_MESSAGE) {
             let entries = link.deliveries.take(RECORDS_IN_MESSAGE);
             let events: Vec<_> = entries.iter().filter_map(|(_, entry)| entry.event()).collect();
@@ -173,7 +165,7 @@ impl<T: Fn(Result<Vec<Entry>>)> Watcher<Entry> for Safeguards<'_, T> {
 #[cfg(test)]
 mod tests {
     use std::io::Read;
-    use std::net::{TcpListener, UdpSocket};
+    use std::net::{Shutdown, TcpListener, UdpSocket};
     use std::sync::mpsc;
     use std::time::Duration;
 
@@ -247,10 +239,16 @@ mod tests {
         let (mut lost, mut again) = ([0; TEMPLATE + ONE_EVENT], [0; TEMPLATE + ONE_EVENT]);
         assert_eq!(hung.peek(&mut lost).unwrap(), lost.len());
         drop(hung);
-        accept().read_exact(&mut again).unwrap();
+        // Neither a FIN nor an acknowledgement of the repeat shows that it was stored.
+        for _ in 0..3 {
+            let mut collector = accept();
+            collector.read_exact(&mut again).unwrap();
+            assert_eq!(again[TEMPLATE + 16..], lost[TEMPLATE + 16..]);
+            std::thread::sleep(SETTLE / 4);
+            collector.shutdown(Shutdown::Both).unwrap();
+        }
         // The thread goes on calling this port, so no other test may get it.
         std::mem::forget(listener);
-        assert_eq!(again[TEMPLATE + 16..], lost[TEMPLATE + 16..]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use keel_functions::Plan;
 use keel_state::Member;
 use socket2::{SockFilter, SockRef};
 
-use super::fixtures::{Scratch, contacts, event, ipfix_message, ipfix_to, plan, registration};
+use super::fixtures::{Scratch, contacts, event, expect_bytes, ipfix_message, ipfix_to, plan, registration};
 use super::ipfix::RECORDS_IN_MESSAGE;
 use super::*;
 use crate::config::Credentials;
@@ -114,15 +114,8 @@ impl Node {
     }
 }
 
-fn expect_received(mut collector: TcpStream, entry: Entry) {
-    let sent = ipfix_message(entry);
-    let (record, mut bytes) = (&sent[20..], Vec::new());
-    collector.set_read_timeout(Some(LONG)).unwrap();
-    while !bytes.ends_with(record) {
-        let mut byte = [0];
-        collector.read_exact(&mut byte).expect("the collector never gets the event");
-        bytes.extend(byte);
-    }
+fn expect_received(collector: TcpStream, entry: Entry) {
+    expect_bytes(&collector, &ipfix_message(entry)[20..]);
 }
 
 #[test]

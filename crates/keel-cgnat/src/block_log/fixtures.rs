@@ -1,8 +1,10 @@
 //! What the sinks' tests send, and to whom.
 
-use std::net::SocketAddrV4;
+use std::io::Read;
+use std::net::{SocketAddrV4, TcpStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use keel_cluster::Registration;
 use keel_functions::{BlockEvent, Happening, LogEntry, OpenedFlow, Plan, Protocol, Serial};
@@ -43,6 +45,17 @@ pub fn ipfix_to(collector: &str) -> anyhow::Result<Connection> {
 /// What such a connection would send for it at time 0, if it were the first.
 pub fn ipfix_message((_, entry): Entry) -> Vec<u8> {
     Session::new(plan(), 0, Dialect::IpfixStream).events(0, entry.event().as_slice()).concat()
+}
+
+/// Reads the collector's end of a connection up to these bytes.
+pub fn expect_bytes(mut collector: &TcpStream, expected: &[u8]) {
+    let mut bytes = Vec::new();
+    collector.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+    while !bytes.ends_with(expected) {
+        let mut byte = [0];
+        collector.read_exact(&mut byte).expect("the collector never gets the event");
+        bytes.extend(byte);
+    }
 }
 
 /// A dot is no zone.

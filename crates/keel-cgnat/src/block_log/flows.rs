@@ -11,6 +11,7 @@ use super::collector::{Connection, connect};
 use super::delivery::Deliveries;
 use super::ipfix::RECORDS_IN_MESSAGE;
 use super::link::{Link, Watcher};
+use super::replay::Unstored;
 use super::{GATHER, Troubles};
 use crate::config::Config;
 use crate::process::calendar_ms;
@@ -38,27 +39,42 @@ pub(super) struct FlowSink<H> {
 }
 
 impl<H: FlowHost> FlowSink<H> {
-    /// One connection after another, while any is needed. The events that a failed one had will be reported again.
+    /// One connection after another, while any is needed. The events that a failed one had not delivered will be reported again.
     pub fn run(&self, config: &Config, me: &Registration) {
+        self.serve(|| connect(&self.collector, config, FIRST_DOMAIN + u32::from(me.member.node.0)));
+    }
+
+    fn serve(&self, connect: impl Fn() -> Result<Connection>) {
+        let mut unstored = Unstored::default();
         loop {
             let entries = self.gather();
-            if entries.is_empty() && !self.host.logs_flows() {
+            if entries.is_empty() && unstored.is_empty() && !self.host.logs_flows() {
                 self.note(Ok(()));
             } else {
-                let connection = connect(&self.collector, config, FIRST_DOMAIN + u32::from(me.member.node.0));
-                self.note(connection.and_then(|connection| self.export(connection, entries)));
+                self.note(connect().and_then(|connection| self.export(connection, entries, &mut unstored)));
+                unstored.handle_end();
             }
         }
     }
 
     /// Returns when the connection has failed.
-    fn export(&self, (transport, mut format): Connection, entries: Vec<FlowEntry>) -> Result<()> {
-        let mut link = Link::new(transport, self);
+    fn export(
+        &self,
+        (transport, mut format): Connection,
+        entries: Vec<FlowEntry>,
+        unstored: &mut Unstored<FlowEvent>,
+    ) -> Result<()> {
+        let mut link = Link::new(transport, Export { sink: self, unstored });
         link.send(vec![format.probe(calendar_ms())], Some(&[]))?;
         link.deliveries.handle_reports(entries);
         loop {
             link.deliveries.handle_reports(self.gather());
             link.look(0)?;
+            let old = link.watcher.unstored.take(link.room_for_old_events());
+            link.send(
+                format.flows(calendar_ms(), &Vec::from_iter(old.iter().map(FlowEvent::flow))),
+                Some(&[]),
+            )?;
             for _ in 0..link.deliveries.waiting().div_ceil(RECORDS_IN_MESSAGE) {
                 let entries = link.deliveries.take(RECORDS_IN_MESSAGE);
                 let flows = Vec::from_iter(entries.iter().map(|(_, event)| event.flow()));
@@ -83,17 +99,67 @@ impl<H: FlowHost> FlowSink<H> {
     }
 }
 
-impl<H: FlowHost> Watcher<FlowEntry> for &FlowSink<H> {
+/// The sink, during one connection.
+struct Export<'a, H> {
+    sink: &'a FlowSink<H>,
+    unstored: &'a mut Unstored<FlowEvent>,
+}
+
+impl<H: FlowHost> Watcher<FlowEntry> for Export<'_, H> {
     fn handle_deliveries(&mut self, delivered: Vec<Vec<FlowEntry>>) {
         if !delivered.is_empty() {
-            self.note(Ok(()));
-            self.host.confirm_flows(delivered.concat());
+            delivered.iter().flatten().for_each(|&(_, event)| self.unstored.handle_delivery(event));
+            self.sink.note(Ok(()));
+            self.sink.host.confirm_flows(delivered.concat());
         }
     }
 
     fn handle_delay(&mut self, why: anyhow::Error, deliveries: &mut Deliveries<FlowEntry>) {
-        self.note(Err(why));
+        self.sink.note(Err(why));
         // The queue has no bound but the backlog's, so repeats must not pile up in it.
-        deliveries.handle_reports(self.queue.try_iter());
+        deliveries.handle_reports(self.sink.queue.try_iter());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::sync::mpsc::{self, Sender};
+
+    use super::*;
+    use crate::block_log::fixtures::{expect_bytes, ipfix_to, plan};
+    use crate::block_log::format::Format;
+    use crate::block_log::ipfix::{Dialect, Session};
+
+    impl FlowHost for Sender<FlowEntry> {
+        fn confirm_flows(&self, entries: Vec<FlowEntry>) {
+            entries.into_iter().for_each(|entry| _ = self.send(entry));
+        }
+
+        fn logs_flows(&self) -> bool {
+            false
+        }
+    }
+
+    #[test]
+    fn a_collector_that_dies_without_reading_a_flow_is_sent_it_again() {
+        // The protocol that the event has displaced, and the marks of a flow's event.
+        let mut record = [0; 64];
+        (record[14], record[62], record[63]) = (17, 15, 4 << 5);
+        let event = FlowEvent::from_report(&record).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let ((report, queue), (host, confirmed)) = (mpsc::channel(), mpsc::channel());
+        let collector = listener.local_addr().unwrap().to_string();
+        let sink = FlowSink { collector, queue, host, troubles: Troubles::default() };
+        std::thread::spawn(move || sink.serve(|| ipfix_to(&sink.collector)));
+
+        report.send((ShardId(0), event)).unwrap();
+        let hung = listener.accept().unwrap().0;
+        assert_eq!(confirmed.recv().unwrap().1, event);
+        drop(hung);
+        let sent = Session::new(plan(), 0, Dialect::IpfixStream).flows(0, &[event.flow()]).concat();
+        expect_bytes(&listener.accept().unwrap().0, &sent[16..]);
+        // The thread goes on calling this port, so no other test may get it.
+        std::mem::forget(listener);
     }
 }

@@ -7,6 +7,7 @@ use std::time::Instant;
 use anyhow::{Result, anyhow};
 
 use super::delivery::Deliveries;
+use super::ipfix::RECORDS_IN_MESSAGE;
 use super::transport::{PATIENCE, Transport};
 
 /// Hears how the events fare, even while a write is stuck.
@@ -55,6 +56,14 @@ impl<E: Copy + Eq + Hash, W: Watcher<E>> Link<E, W> {
             self.watcher.handle_delay(anyhow!("it is slow, or does not answer"), &mut self.deliveries);
         }
         Ok(())
+    }
+
+    /// How many old events may be sent now. None go to a collector that lags, so that new ones do not wait behind them.
+    pub fn room_for_old_events(&self) -> usize {
+        match self.deliveries.oldest_unacknowledged() {
+            Some(_) => 0,
+            None => RECORDS_IN_MESSAGE,
+        }
     }
 
     pub fn needs_probe(&self) -> bool {

@@ -1,9 +1,9 @@
 //! Sends delivered events again if the collector may have died without reading them.
 //!
-//! A collector's kernel goes on acknowledging while its program hangs, until its buffer is full. If the program is then
-//! killed, the kernel resets the connection, where it would close one with nothing unread. So after any end but a close,
-//! as many events as such a buffer can hold are sent again. The end of a run of the node is such an end too, since nobody
-//! sees what becomes of its connection. So the events are [on the disk](Spool) before their shards let them go.
+//! A collector's kernel goes on acknowledging while its program hangs, until its buffer is full. No way of ending the
+//! connection shows that this was read: `shutdown` sends a FIN however much is unread. So after any end, as many events as
+//! such a buffer can hold are sent again. The end of a run of the node is an end too, since nobody sees what becomes of its
+//! connection. So the events of blocks are [on the disk](Spool) before their shards let them go.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -19,18 +19,54 @@ pub(super) const KEPT: usize = 300_000;
 /// After the disk has failed. It may hang, and the collector waits meanwhile.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
+/// The events that the collector has acknowledged, and may not have stored.
+pub(super) struct Unstored<E> {
+    /// Those of earlier connections that have yet to be sent on this one, oldest first.
+    owed: VecDeque<E>,
+    /// The last of this connection, oldest first. One that was sent again is no safer than any other.
+    sent: VecDeque<E>,
+}
+
+impl<E> Default for Unstored<E> {
+    fn default() -> Self {
+        Self { owed: VecDeque::new(), sent: VecDeque::new() }
+    }
+}
+
+impl<E: Copy> Unstored<E> {
+    pub fn handle_delivery(&mut self, event: E) {
+        if self.sent.len() == KEPT {
+            self.sent.pop_front();
+        }
+        self.sent.push_back(event);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.owed.is_empty() && self.sent.is_empty()
+    }
+
+    /// Of a connection.
+    pub fn handle_end(&mut self) {
+        self.owed.append(&mut self.sent);
+        self.owed.drain(..self.owed.len().saturating_sub(KEPT));
+    }
+
+    /// The newest that are owed, since those are the likeliest to be lost. They must now be sent.
+    pub fn take(&mut self, most: usize) -> Vec<E> {
+        let events = Vec::from_iter(self.owed.drain(self.owed.len().saturating_sub(most)..));
+        events.iter().for_each(|&event| self.handle_delivery(event));
+        events
+    }
+}
+
+/// Those of blocks, with their file.
 #[derive(Default)]
 pub(super) struct Replay {
-    /// The newest that were delivered, oldest first.
-    kept: VecDeque<BlockEvent>,
-    /// So many of the oldest are of connections that failed,
-    doubtful: usize,
-    /// and so many of those have yet to be sent on this one.
-    owed: usize,
+    events: Unstored<BlockEvent>,
     spool: Option<(Spool, Troubles)>,
     has_read_spool: bool,
-    /// So many of the newest are not in the spool. `None` if it must be written anew.
-    unsaved: Option<usize>,
+    /// What the spool lacks. `None` if it must be written anew.
+    unsaved: Option<Vec<BlockEvent>>,
     failed_at: Option<Instant>,
 }
 
@@ -49,57 +85,39 @@ impl Replay {
         let outcome = self.save_in(&mut spool);
         let consequence = "what a hung collector has not read would not be sent again after a restart";
         troubles.note("the file of what the collector was sent", consequence, &outcome);
-        self.unsaved = outcome.is_ok().then_some(0);
+        self.unsaved = outcome.is_ok().then(Vec::new);
         self.failed_at = outcome.is_err().then(Instant::now);
         self.spool = Some((spool, troubles));
     }
 
     fn save_in(&mut self, spool: &mut Spool) -> Result<()> {
         if !self.has_read_spool {
-            let mut all = spool.read()?;
-            all.append(&mut self.kept);
-            self.kept = all.split_off(all.len().saturating_sub(KEPT));
+            let mut owed = spool.read()?;
+            owed.append(&mut self.events.owed);
+            self.events.owed = owed.split_off(owed.len().saturating_sub(KEPT));
             self.has_read_spool = true;
-            self.handle_end(false);
         }
-        match self.unsaved.filter(|&it| it <= self.kept.len() && spool.len() + it <= 2 * KEPT) {
-            _ if spool.is_overdue() => spool.replace(self.kept.iter()),
-            None => spool.replace(self.kept.iter()),
-            Some(0) => Ok(()),
-            Some(unsaved) => spool.append(self.kept.range(self.kept.len() - unsaved..)),
+        let Unstored { owed, sent } = &self.events;
+        match self.unsaved.as_ref().filter(|it| spool.len() + it.len() <= 2 * KEPT && !spool.is_overdue()) {
+            None => {
+                spool.replace(owed.iter().chain(sent).skip((owed.len() + sent.len()).saturating_sub(KEPT)))
+            }
+            Some(unsaved) if unsaved.is_empty() => Ok(()),
+            Some(unsaved) => spool.append(unsaved.iter()),
         }
     }
 
     pub fn handle_delivery(&mut self, event: BlockEvent) {
-        if self.kept.len() == KEPT {
-            self.kept.pop_front();
-            (self.doubtful, self.owed) = (self.doubtful.saturating_sub(1), self.owed.saturating_sub(1));
-        }
-        self.kept.push_back(event);
-        self.unsaved = self.unsaved.map(|it| it + 1);
+        self.events.handle_delivery(event);
+        self.unsaved.iter_mut().for_each(|unsaved| unsaved.push(event));
     }
 
-    /// All that was owed has been sent and acknowledged, so it is now like any other event of this connection.
-    pub fn handle_all_acknowledged(&mut self) {
-        if self.owed == 0 {
-            self.doubtful = 0;
-        }
+    pub fn handle_end(&mut self) {
+        self.events.handle_end();
     }
 
-    /// `was_closed` if the collector closed the connection, and so had read all that it had acknowledged.
-    pub fn handle_end(&mut self, was_closed: bool) {
-        if was_closed && self.kept.len() > self.doubtful {
-            self.kept.truncate(self.doubtful);
-            self.unsaved = None;
-        }
-        (self.doubtful, self.owed) = (self.kept.len(), self.kept.len());
-    }
-
-    /// The newest that are owed, since those are the likeliest to be lost, and the last to be pushed out.
-    pub fn take(&mut self, most: usize) -> impl Iterator<Item = BlockEvent> {
-        let end = self.owed;
-        self.owed = end.saturating_sub(most);
-        self.kept.range(self.owed..end).copied()
+    pub fn take(&mut self, most: usize) -> Vec<BlockEvent> {
+        self.events.take(most)
     }
 }
 
@@ -129,17 +147,16 @@ mod tests {
     }
 
     #[test]
-    fn the_doubt_outlasts_any_number_of_runs_and_ends_with_a_close() {
+    fn the_doubt_outlasts_any_number_of_runs() {
         let (folder, [one, two]) = (Scratch::new(), events());
         let run = || start(folder.path(), None).0;
         deliver(&mut run(), [one]);
         deliver(&mut run(), [two]);
         let mut replay = run();
-        assert!(replay.take(9).eq([one, two]));
-        replay.handle_all_acknowledged();
-        replay.handle_end(true);
+        assert_eq!(replay.take(9), [one, two]);
+        replay.handle_end();
         replay.save();
-        assert!(run().take(9).eq([]));
+        assert_eq!(run().take(9), [one, two]);
     }
 
     #[test]
@@ -152,7 +169,7 @@ mod tests {
         bytes.pop();
         fs::write(&path, bytes).unwrap();
         deliver(&mut run(), [four]);
-        assert!(run().take(9).eq([two, four]));
+        assert_eq!(run().take(9), [two, four]);
     }
 
     #[test]
@@ -173,7 +190,7 @@ mod tests {
         assert_eq!(replay.failed_at.take().map(|_| troubles.list().len()), Some(1));
         replay.save();
         assert!(troubles.list().is_empty());
-        assert!(start(folder.path(), None).0.take(9).eq([one, two, three]));
+        assert_eq!(start(folder.path(), None).0.take(9), [one, two, three]);
     }
 
     #[test]
@@ -184,25 +201,33 @@ mod tests {
         (0..3).for_each(|_| deliver(&mut replay, vec![old; KEPT - 1]));
         deliver(&mut replay, [newest]);
         assert!(len() <= 2 * KEPT * 40);
-        assert!(start(folder.path(), None).0.take(2).eq([old, newest]));
+        assert_eq!(start(folder.path(), None).0.take(2), [old, newest]);
         start(folder.path(), Some(1));
         assert_eq!(len(), 0);
     }
 
     #[test]
-    fn only_a_close_after_they_were_acknowledged_ends_the_doubt_about_events() {
-        let [one, two, three] = [1, 2, 3].map(|number| event(number).1.event().unwrap());
-        let mut replay = Replay::default();
-        [one, two].into_iter().for_each(|it| replay.handle_delivery(it));
-        assert!(replay.take(9).eq([]));
-        replay.handle_end(false);
-        assert!(replay.take(1).eq([two]));
-        replay.handle_all_acknowledged();
-        replay.handle_delivery(three);
-        replay.handle_end(true);
-        assert!(replay.take(9).eq([one, two]));
-        replay.handle_all_acknowledged();
-        replay.handle_end(true);
-        assert!(replay.take(9).eq([]));
+    fn events_that_were_sent_again_are_owed_again_after_the_next_end() {
+        let mut unstored = Unstored::default();
+        [1, 2].into_iter().for_each(|it| unstored.handle_delivery(it));
+        assert!(unstored.take(9).is_empty());
+        unstored.handle_end();
+        assert_eq!(unstored.take(1), [2]);
+        unstored.handle_delivery(3);
+        for _ in 0..2 {
+            unstored.handle_end();
+            assert_eq!(unstored.take(9), [1, 2, 3]);
+        }
+    }
+
+    #[test]
+    fn new_events_push_out_none_that_is_owed() {
+        let mut unstored = Unstored::default();
+        unstored.handle_delivery(0);
+        unstored.handle_end();
+        (1..=2 * KEPT).for_each(|it| unstored.handle_delivery(it));
+        assert_eq!(unstored.take(9), [0]);
+        unstored.handle_end();
+        assert_eq!(unstored.take(usize::MAX).len(), KEPT);
     }
 }

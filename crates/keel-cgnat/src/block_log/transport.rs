@@ -6,7 +6,7 @@ use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use keel_functions::CollectorTls;
 use rustls::ClientConnection;
 use rustls::pki_types::ServerName;
@@ -42,8 +42,7 @@ pub(super) trait Transport: Send {
     /// Returns how many it took, after [`GATHER`] at most.
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize>;
 
-    /// How many of the last bytes written are outstanding. It fails once the connection has, and with
-    /// [`ErrorKind::BrokenPipe`] if the collector had read all that it acknowledged.
+    /// How many of the last bytes written are outstanding. It fails once the connection has.
     fn unacknowledged(&mut self) -> Result<usize>;
 
     /// Whether a probe is due, for lack of keepalives.
@@ -83,7 +82,7 @@ impl Tcp {
         let mut bytes = [0; 4096];
         loop {
             match self.stream.read(&mut bytes) {
-                Ok(0) => return Err(io::Error::new(ErrorKind::BrokenPipe, "it closed the connection").into()),
+                Ok(0) => bail!("it closed the connection"),
                 // A collector has nothing to say, but the end of the stream may be behind this.
                 Ok(len) => self.tls.iter_mut().try_for_each(|tls| handle_records(tls, &bytes[..len]))?,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
@@ -135,7 +134,6 @@ fn handle_records(tls: &mut ClientConnection, mut bytes: &[u8]) -> Result<()> {
     while !bytes.is_empty() {
         tls.read_tls(&mut bytes)?;
         let state = tls.process_new_packets()?;
-        // Unlike TCP's close, this does not show that all was read: a TLS library may discard the rest as it shuts down.
         ensure!(!state.peer_has_closed(), "it ended the TLS session");
         tls.reader().read_exact(&mut vec![0; state.plaintext_bytes_to_read()])?;
     }
