@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use keel_functions::{OpenedFlow, Protocol};
+use keel_functions::{OpenedFlow, Protocol, Realm};
 use keel_state::Side;
 
 /// Its number and its length.
@@ -13,6 +13,9 @@ const NAT_EVENT: Field = [230, 1];
 const FIREWALL_EVENT: Field = [233, 1];
 const ORIGINATING_REALM: Field = [229, 1];
 const INTERNAL_REALM: Field = [464, 8];
+const INGRESS_VRF: Field = [234, 4];
+/// ipNextHopIPv6Address. Of a record that has a source of each family, nfdump shows only IPv4's.
+const SOFTWIRE: Field = [62, 16];
 const PROTOCOL: Field = [4, 1];
 /// The source is the subscriber, whichever side opened the flow.
 const SOURCE: Field = [8, 4];
@@ -29,7 +32,8 @@ const POST_DESTINATION_PORT: Field = [228, 2];
 const NAT44: u16 = 300;
 const NAT64: u16 = 301;
 const IPV6: u16 = 302;
-const IN_REALM: u16 = 303;
+const DS_LITE: u16 = 303;
+const IN_REALM: u16 = 304;
 
 /// These fields, among those that every translated flow has.
 macro_rules! translated {
@@ -41,9 +45,11 @@ macro_rules! translated {
     };
 }
 
-pub(super) const TEMPLATES: [(u16, &[Field]); 4] = [
+pub(super) const TEMPLATES: [(u16, &[Field]); 5] = [
     (NAT44, translated![SOURCE, DESTINATION]),
-    (IN_REALM, translated![INTERNAL_REALM, SOURCE, DESTINATION]),
+    // nfdump discards the first field, so these two name the subscriber in another too.
+    (DS_LITE, translated![INTERNAL_REALM, SOFTWIRE, SOURCE, DESTINATION]),
+    (IN_REALM, translated![INTERNAL_REALM, INGRESS_VRF, SOURCE, DESTINATION]),
     (NAT64, translated![SOURCE_IPV6, DESTINATION_IPV6]),
     (
         IPV6,
@@ -75,7 +81,8 @@ fn template_of(flow: &OpenedFlow) -> u16 {
     match flow.nat64_prefix {
         Some(_) => NAT64,
         None if flow.remote.is_ipv6() => IPV6,
-        None if flow.subscriber.network().addr().is_ipv6() => IN_REALM,
+        None if Realm::behind(flow.subscriber.network()).is_some() => IN_REALM,
+        None if flow.subscriber.network().addr().is_ipv6() => DS_LITE,
         None => NAT44,
     }
 }
@@ -92,6 +99,8 @@ fn value(flow: &OpenedFlow, field: Field) -> u128 {
         (FIREWALL_EVENT, ..) => 1,
         (ORIGINATING_REALM, ..) => 1 + u128::from(flow.opener == Side::Outside),
         (INTERNAL_REALM, ..) => bits(flow.subscriber.network().addr()) >> u64::BITS,
+        (INGRESS_VRF, ..) => Realm::behind(flow.subscriber.network()).map_or(0, |(id, _)| id.into()),
+        (SOFTWIRE, ..) => bits(flow.subscriber.network().addr()),
         (PROTOCOL, _, IpAddr::V6(_)) if flow.protocol == Protocol::Icmp => keel_packet::ipv6::ICMP.into(),
         (PROTOCOL, ..) => flow.protocol as u128,
         (SOURCE | SOURCE_IPV6, ..) => bits(flow.inside.ip()),

@@ -232,11 +232,15 @@ mod tests {
         let (protocol, opener) = (keel_functions::Protocol::Icmp, keel_state::Side::Outside);
         let ping = OpenedFlow { protocol, opener, ..flow(["[2001::1]:0", "[2001::1]:0", "[2002::7]:3"]) };
         let home = OpenedFlow { subscriber: "2001:db8:1:200::/56".parse().unwrap(), ..nat44 };
+        let in_realm = OpenedFlow { subscriber: "100.64.0.1%300".parse().unwrap(), ..nat44 };
         let datagrams =
-            Session::new(plan(), 7, Dialect::IpfixDatagrams).flows(0, &[ping, nat64, nat44, home]);
+            Session::new(plan(), 7, Dialect::IpfixDatagrams).flows(0, &[ping, nat64, nat44, home, in_realm]);
         let sets = [
             "012c 0027 0000000000000005 04 01 06 64400001 c0000207 0001 0003 c6120001 c0000207 0002 0003",
-            "012f 002f 0000000000000005 04 01 06 20010db800010200 64400001 c0000207 0001 0003 c6120001 c0000207 0002 0003",
+            "012f 003f 0000000000000005 04 01 06 20010db800010200 20010db8000102000000000000000000 \
+             64400001 c0000207 0001 0003 c6120001 c0000207 0002 0003",
+            "0130 0033 0000000000000005 04 01 06 0000012c64400001 0000012c \
+             64400001 c0000207 0001 0003 c6120001 c0000207 0002 0003",
             "012d 003f 0000000000000005 06 01 06 20010000000000000000000000000001 0064ff9b0000000000000000c0000207 \
              0001 0003 c6120001 c0000207 0002 0003",
             "012e 0033 0000000000000005 01 02 3a 20010000000000000000000000000001 20020000000000000000000000000007 0000 0003",
