@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering};
 
 use keel_functions::{BlockEvent, Checkpoint, Plan, Serial};
 use keel_node::admin::{self, Credentials, Identity, Responder, serve};
-use keel_node::function::Envelope;
+use keel_node::function::{Envelope, FunctionStatus};
 use keel_state::Time;
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
@@ -349,6 +349,34 @@ async fn what_a_node_had_is_copied_once_it_is_forgotten_but_not_while_it_is_away
     cluster.cut_off(&[]);
     cluster.look(1, &mut scrubber).await;
     assert_eq!(cluster.counts(), [100; 3]);
+}
+
+#[tokio::test]
+async fn copies_are_in_doubt_from_each_start_and_each_forgetting_until_every_disk_has_been_compared() {
+    let mut cluster = Cluster::new("doubt", "....").await;
+    assert!(cluster.store(2, 1..=5).await);
+    let mut scrubber = cluster.scrubber(2);
+    let doubt = |cluster: &Cluster| {
+        let Node { disk, view, .. } = &cluster.nodes[2];
+        disk.doubt.trouble(view.0.lock().unwrap().as_ref().unwrap()).unwrap_or_default()
+    };
+    for _ in 0..2 {
+        cluster.members[3].member.incarnation += 1;
+        cluster.cut_off(&[]);
+        assert_eq!(doubt(&cluster), FunctionStatus::FILES_UNCHECKED);
+        cluster.look(2, &mut scrubber).await;
+        assert_eq!(doubt(&cluster), "");
+    }
+    cluster.cut_off(&[3]);
+    assert_eq!(doubt(&cluster), "");
+
+    cluster.members.pop();
+    for away in [&[1][..], &[]] {
+        cluster.cut_off(away);
+        assert_eq!(doubt(&cluster), FunctionStatus::FILES_OF_FORGOTTEN);
+        cluster.look(2, &mut scrubber).await;
+    }
+    assert_eq!((cluster.counts(), doubt(&cluster)), (vec![5, 0, 5, 5], String::new()));
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@ use keel_functions::Plan;
 use tokio::task::spawn_blocking;
 
 use super::inventory::{Listing, Query, Reply};
-use super::scrub::Shared;
+use super::scrub::{Doubt, Shared};
 use super::{Entry, Files, Troubles};
 
 /// The work is done on other threads. [`Files`] gives up on a file that hangs.
@@ -15,6 +15,7 @@ use super::{Entry, Files, Troubles};
 pub(crate) struct LocalDisk {
     pub(super) files: Files,
     pub(super) keep_days: Option<u32>,
+    pub doubt: Doubt,
     troubles: Troubles,
     /// One entry of the last write, if that failed.
     failed: Arc<Mutex<Option<Entry>>>,
@@ -24,7 +25,14 @@ pub(crate) struct LocalDisk {
 
 impl LocalDisk {
     pub fn new(files: Files, keep_days: Option<u32>, troubles: Troubles) -> Self {
-        Self { files, keep_days, troubles, failed: Arc::default(), listing: Shared::new() }
+        Self {
+            files,
+            keep_days,
+            doubt: Doubt::default(),
+            troubles,
+            failed: Arc::default(),
+            listing: Shared::new(),
+        }
     }
 
     /// Succeeds once the entries are on the disk.

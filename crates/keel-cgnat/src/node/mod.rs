@@ -109,6 +109,9 @@ impl<L: Layout> Extension for Services<L> {
             let mut status =
                 status::of(&shards, self.host.plan().max_subscribers(), self.log_troubles.list());
             status.troubles.extend(forwards::warnings::<L>(&self.host.node).await);
+            if let Some(disk) = &self.log_disk {
+                status.troubles.extend(disk.doubt.trouble(&self.host.contacts().await?));
+            }
             Some(FunctionStatus { pools, ..status })
         })
     }

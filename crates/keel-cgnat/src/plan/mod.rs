@@ -166,6 +166,10 @@ impl function::Plan for NodePlan {
         self.plan.dead_rules().into_iter().chain(misplaced).collect()
     }
 
+    fn keeps_files(&self) -> bool {
+        self.plan.has_log() || self.log.directory.is_some()
+    }
+
     fn addresses_of(&self, shard: ShardId) -> Vec<String> {
         self.plan.addresses_of(shard).iter().map(ToString::to_string).collect()
     }

@@ -161,6 +161,20 @@ fn a_node_that_comes_back_with_an_empty_disk_gets_its_events_back() -> Result<()
 }
 
 #[test]
+fn forget_succeeds_only_once_the_nodes_events_are_on_two_other_disks() -> Result<()> {
+    let lab = TestLab::of(&Spec { pool: "198.18.0.0/32".parse()?, ..spec(3, &["log.directory=blocks"])? })?;
+    UdpFlow::open(&lab, subscriber(1, 5000), server(1, 70))?;
+    wait_for_empty_backlog(&lab)?;
+    let (owner, blocks) = (owner_of_first_shard(&lab)?, lab.cluster().site().path("blocks"));
+    lab.cluster().stop(owner)?;
+    wait::until("`keel forget` to succeed", || lab.keel(&["forget", &node_name(owner), "--yes"]))?;
+    fs::remove_dir_all(blocks.join(node_name(owner)))?;
+    let files = run(command("grep").args(["-rlF", r#""100.64.0.1""#]).arg(&blocks))?;
+    ensure!(files.lines().count() == 2, "the event is only in {files}");
+    Ok(())
+}
+
+#[test]
 fn nobody_is_an_answer_only_while_the_log_is_whole() -> Result<()> {
     let lab = TestLab::of(&Spec { pool: "198.18.0.0/32".parse()?, ..spec(3, &["log.directory=blocks"])? })?;
     let owner = owner_of_first_shard(&lab)?;

@@ -1,24 +1,33 @@
 //! `keel forget`: the operator's word that a node will not be back (rule 11).
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keel_cluster::Registration;
 use keel_etcd::Contents;
 use keel_state::{Entry, Member, ShardId};
+use tokio::time::{Instant, sleep};
 
 use super::consent::Consent;
-use crate::admin::{Client, Copies, Evidence, Outlook, has_ended};
+use crate::admin::{Client, Copies, Evidence, Outlook, Summary, has_ended};
 use crate::config::Config;
-use crate::function::Plan;
+use crate::function::{FunctionStatus, Plan};
 use crate::output::say;
 use crate::process::block_on;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A node that does not answer at so many looks in a row is not waited for.
+const SILENT_LOOKS: usize = 3;
 
 /// The arguments of `keel forget`.
 #[derive(clap::Args)]
 pub struct Forget {
     /// The node's name. Make sure that it is switched off: any flows of which it has the last copy are given up.
     node: String,
+    /// Give up waiting for the others to copy its part of the log after this long; they go on. With 0, do not wait.
+    #[arg(long, default_value_t = 600, value_name = "SECONDS")]
+    wait: u64,
     #[command(flatten)]
     consent: Consent,
 }
@@ -41,19 +50,30 @@ impl Forget {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
         let name = &self.node;
-        let (node, risks, plan) = block_on(async {
-            let (client, node, risks) = self.assess(config).await?;
+        let (node, risks, summary, plan) = block_on(async {
+            let (client, node, risks, summary) = self.assess(config).await?;
             // With no node running, the file is the best guide to the pool.
-            Ok((node, risks, client.plan(config).await.unwrap_or_else(|_| config.plan.clone())))
+            Ok((node, risks, summary, client.plan(config).await.unwrap_or_else(|_| config.plan.clone())))
         })?;
         say!("{}", describe(name, &risks, &*plan, config.cluster.shards.into()).trim_end());
+        let follows_another = !node.gone && warns_of(&summary, FunctionStatus::FILES_OF_FORGOTTEN);
+        let others = if follows_another {
+            "a node that was forgotten before".to_owned()
+        } else {
+            self.silent(&summary)
+        };
+        if plan.keeps_files() && !others.is_empty() {
+            say!(
+                "It MAY GIVE UP events of the log, whose only other copy is on {others}. Keep the log's folders of those too."
+            );
+        }
         if self.consent.dry_run {
             return Ok(());
         }
         self.consent.ask()?;
         block_on(async {
             // The operator may have taken minutes to answer.
-            let (client, _, now_at_risk) = self.assess(config).await?;
+            let (client, _, now_at_risk, _) = self.assess(config).await?;
             ensure!(
                 is_no_worse(&now_at_risk, &risks),
                 "the cluster has changed, and forgetting {name} would now cost more; nothing was changed, so run \
@@ -65,12 +85,57 @@ impl Forget {
             ensure!(done, "{name} has just started again, and was not forgotten");
             client.record_command().await;
             say!("{name} is forgotten. If it is started again, it joins with no state.");
+            if plan.keeps_files() && self.wait > 0 {
+                ensure!(
+                    !follows_another,
+                    "{name} may have the last copy of some of the log; start it again until `keel status` has no \
+                     warning, or keep its folder as an archive"
+                );
+                self.wait_for_files(&client, node.member).await?;
+                say!("What {name} had of the log is on two other disks.");
+            }
             Ok(())
         })
     }
 
-    /// Returns the node's registration, and what forgetting it would put at risk.
-    async fn assess(&self, config: &Config) -> Result<(Client, Registration, Risks)> {
+    async fn wait_for_files(&self, client: &Client, forgotten: Member) -> Result<()> {
+        let (name, began, mut silent_looks) = (&self.node, Instant::now(), 0);
+        let unsafe_yet =
+            format!("some of what {name} had of the log may be on only one other disk, so keep its folder");
+        loop {
+            // First, since a node that has not heard of it has nothing to warn of.
+            let answers = client.evidence().await;
+            let has_heard =
+                |it: &&Evidence| it.view.members.iter().all(|node| node.member != forgotten || node.gone);
+            let summary = client.summary().await;
+            let (silent, others) =
+                (self.silent(&summary), summary.nodes.iter().filter(|it| it.name != *name));
+            let troubles = [FunctionStatus::FILES_OF_FORGOTTEN, FunctionStatus::FILES_UNCHECKED];
+            if silent.is_empty()
+                && answers.iter().filter(has_heard).count() >= others.count()
+                && !troubles.iter().any(|trouble| warns_of(&summary, trouble))
+            {
+                return Ok(());
+            }
+            silent_looks = if silent.is_empty() { 0 } else { silent_looks + 1 };
+            ensure!(silent_looks < SILENT_LOOKS, "{unsafe_yet}; start {silent}, and run this again");
+            ensure!(
+                began.elapsed().as_secs() < self.wait,
+                "after {} s, {unsafe_yet}; `keel status` may say why, and you can run this again to go on waiting",
+                self.wait
+            );
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// The names of the other nodes that did not answer.
+    fn silent(&self, summary: &Summary) -> String {
+        let silent = summary.nodes.iter().filter(|node| node.name != self.node && !node.answered());
+        Vec::from_iter(silent.map(|node| &*node.name)).join(", ")
+    }
+
+    /// Returns the node's registration, what forgetting it would put at risk, and how the cluster is.
+    async fn assess(&self, config: &Config) -> Result<(Client, Registration, Risks, Summary)> {
         let name = &self.node;
         // Read first, so that the write fails if the node starts after it was found silent.
         let stored = config.etcd().await?.read().await.with_context(|| config.etcd_unreachable())?;
@@ -82,8 +147,12 @@ impl Forget {
         let node = stored.registrations.iter().find(|node| node.name == *name);
         let node = node.with_context(|| format!("etcd has no node {name:?}"))?.clone();
         let risks = risks(node.member, &stored, &answers);
-        Ok((client, node, risks))
+        Ok((client, node, risks, summary))
     }
+}
+
+fn warns_of(summary: &Summary, trouble: &str) -> bool {
+    summary.warnings.iter().any(|warning| warning.ends_with(trouble))
 }
 
 /// A shard that lists the node is at risk unless another holder is known to have all its flows.

@@ -97,6 +97,11 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
         Vec::new()
     }
 
+    /// Whether nodes keep files for each other, of which a node that is forgotten takes a copy away.
+    fn keeps_files(&self) -> bool {
+        false
+    }
+
     /// The addresses by which an operator would know a shard, for `forget`.
     fn addresses_of(&self, _shard: ShardId) -> Vec<String> {
         Vec::new()

@@ -98,6 +98,12 @@ impl Limit {
 }
 
 impl FunctionStatus {
+    /// A trouble of a function that [keeps files](super::Plan::keeps_files). `forget` waits until no node has it.
+    pub const FILES_UNCHECKED: &str = "the log has not been compared with the other disks since a node started; take no disk away until it has";
+    /// Another such.
+    pub const FILES_OF_FORGOTTEN: &str = "what a forgotten node had of the log is not yet known to be on two other disks; \
+        that takes every node, so take none away";
+
     /// A warning for each limit that the cluster of these `nodes` is near.
     pub fn limit_warnings<'a>(nodes: impl IntoIterator<Item = &'a Self>) -> Vec<String> {
         let (mut totals, mut limits) = (BTreeMap::new(), BTreeMap::<_, Vec<f64>>::new());

@@ -4,6 +4,7 @@
 //! of them the lines that none has. So it does not matter how a copy was lost, nor whether its node knows: a disk came
 //! back empty or old, a node was forgotten, or a zone was away when the event was written. Nothing is ever taken away.
 
+mod doubt;
 mod ledger;
 mod pass;
 mod shared;
@@ -17,6 +18,7 @@ use anyhow::{Result, anyhow};
 use keel_state::Member;
 use tokio::time::sleep;
 
+pub(crate) use self::doubt::Doubt;
 use self::ledger::Ledger;
 use self::pass::Pass;
 pub(super) use self::shared::Shared;
@@ -82,8 +84,10 @@ pub(super) struct Scrubber {
     debt: Debt,
     /// Read in the first pass, since the disk may hang.
     ledger: Option<Ledger>,
-    /// The [`roll`] at the last look.
-    seen: (BTreeSet<Member>, usize),
+    /// The nodes that were in contact at the last look.
+    seen: BTreeSet<Member>,
+    /// Those of [`Doubt`], at the same time.
+    causes: u64,
     due_at: Instant,
     /// Before a pass may be broken off. It doubles each time, or a node that keeps flapping would stop the scrub.
     at_least: Duration,
@@ -101,6 +105,7 @@ impl Scrubber {
             debt,
             ledger: None,
             seen: Default::default(),
+            causes: 0,
             due_at: Instant::now(),
             at_least: LOOK_EVERY,
             unlisted_since: BTreeMap::new(),
@@ -138,9 +143,10 @@ impl Scrubber {
 
     /// Makes a pass if one is due: at once if a node has come back, or has been forgotten.
     pub async fn look(&mut self, contacts: &Contacts, grace: Duration) {
-        let (present, count) = std::mem::replace(&mut self.seen, roll(contacts));
+        let present = std::mem::replace(&mut self.seen, roll(contacts).0);
+        let causes = std::mem::replace(&mut self.causes, self.disk.doubt.count_causes(contacts));
         let mut is_due =
-            !self.seen.0.is_subset(&present) || self.seen.1 < count || Instant::now() >= self.due_at;
+            !self.seen.is_subset(&present) || self.causes > causes || Instant::now() >= self.due_at;
         let is_one_zone = contacts.are_other_zones_away();
         is_due |= !is_one_zone && self.debt.take();
         if !is_due {
@@ -152,8 +158,12 @@ impl Scrubber {
         let outcome = self.pass(contacts, grace).await;
         let rest = (began.elapsed().saturating_sub(grace) * REST_FACTOR).clamp(REST[0], REST[1]);
         let retry = (rest / RETRY_DIVISOR).max(REST[0]);
-        self.due_at = Instant::now() + if matches!(outcome, Ok(true)) { rest } else { retry };
+        let is_complete = matches!(outcome, Ok(true));
+        self.due_at = Instant::now() + if is_complete { rest } else { retry };
         note_copies(&self.troubles, &outcome);
+        if is_complete {
+            self.disk.doubt.settle(self.causes, contacts);
+        }
         if !is_one_zone {
             self.debt.settle();
         }
@@ -165,6 +175,9 @@ impl Scrubber {
         let own = Listing::read(files, self.disk.keep_days)?;
         let ledger = self.ledger.get_or_insert_with(|| Ledger::load(files));
         ledger.retain(|hour| own.hours.contains_key(hour));
+        if own.hours.is_empty() {
+            return Ok(true);
+        }
         sleep(grace).await;
         let earlier = &self.unlisted_since;
         let (now, mut unlisted_since) = (Instant::now(), BTreeMap::new());
