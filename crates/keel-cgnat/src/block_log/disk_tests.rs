@@ -316,6 +316,19 @@ async fn a_disk_that_comes_back_empty_or_old_gets_back_all_that_it_had() {
 }
 
 #[tokio::test]
+async fn a_small_file_that_hangs_stops_neither_the_scrub_nor_the_expiry() {
+    let mut cluster = Cluster::new("fifos", "..").await;
+    assert!(cluster.store(0, 1..=1).await);
+    let fifos = ["scrubbed.json", "scrubbed.new", "uptime"].map(|name| cluster.folder(0).join(name));
+    assert!(std::process::Command::new("mkfifo").args(fifos).status().unwrap().success());
+    assert!(cluster.nodes[0].disk.files.expiry(now()).delete_older_than(1, now(), calendar_ms()).is_err());
+    cluster.scrub(&[0]).await;
+    fs::remove_dir_all(cluster.folder(1)).unwrap();
+    cluster.scrub(&[0]).await;
+    assert_eq!(cluster.lines(1).len(), 1);
+}
+
+#[tokio::test]
 async fn a_file_of_many_pages_is_compared_whole_and_its_damage_is_not_copied() {
     let mut cluster = Cluster::new("pages", "..").await;
     let numbered = |number| match event(1) {

@@ -35,12 +35,9 @@ pub(super) struct Expiry {
 
 impl Expiry {
     pub fn new(root: &Path, hung: Hung, now: Time) -> Self {
-        Self {
-            root: root.to_owned(),
-            hung,
-            began: now,
-            earlier: read(&root.join(UPTIME)).unwrap_or_default(),
-        }
+        let earlier =
+            hung.guard(&root.join(UPTIME), |path, _| Ok(read(path))).ok().flatten().unwrap_or_default();
+        Self { root: root.to_owned(), hung, began: now, earlier }
     }
 
     /// Keeps what a search of the last `days` could need. A folder that fails or hangs does not keep the others.
@@ -59,10 +56,12 @@ impl Expiry {
             })
         };
         let failure = || format!("cannot delete old files in {}", self.root.display());
-        let folders = fs::read_dir(&self.root).with_context(failure)?.flatten();
-        let outcomes: Vec<_> = folders.map(|folder| expire(folder.path())).collect();
+        let list =
+            |root: &Path, _| Ok(Vec::from_iter(fs::read_dir(root)?.flatten().map(|folder| folder.path())));
+        let folders = self.hung.guard(&self.root, list).with_context(failure)?;
+        let outcomes: Vec<_> = folders.into_iter().map(expire).collect();
         // Last, since a full disk may have no room for it before.
-        let noted = write(&self.root.join(UPTIME), uptime);
+        let noted = self.hung.guard(&self.root.join(UPTIME), move |path, _| write(path, uptime));
         outcomes.into_iter().collect::<io::Result<()>>().and(noted).with_context(failure)
     }
 }

@@ -4,11 +4,12 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
 use crate::block_log::Files;
+use crate::block_log::hung::Hung;
 
 /// Every line of an hour was found on the disks of these witnesses.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +24,7 @@ pub(super) struct Proof {
 
 pub(super) struct Ledger {
     path: PathBuf,
+    hung: Hung,
     proofs: BTreeMap<u64, Proof>,
     is_saved: bool,
 }
@@ -30,8 +32,9 @@ pub(super) struct Ledger {
 impl Ledger {
     pub fn load(files: &Files) -> Self {
         let path = files.root().join("scrubbed.json");
-        let proofs = fs::read(&path).ok().and_then(|text| serde_json::from_slice(&text).ok());
-        Self { path, proofs: proofs.unwrap_or_default(), is_saved: true }
+        let text = files.hung.guard(&path, |path, _| fs::read(path));
+        let proofs = text.ok().and_then(|text| serde_json::from_slice(&text).ok());
+        Self { path, hung: files.hung.clone(), proofs: proofs.unwrap_or_default(), is_saved: true }
     }
 
     pub fn get(&self, hour: u64) -> Option<&Proof> {
@@ -56,9 +59,11 @@ impl Ledger {
     }
 
     pub fn save(&mut self) {
-        let draft = self.path.with_extension("new");
-        let write = || fs::write(&draft, serde_json::to_vec(&self.proofs)?);
-        self.is_saved = self.is_saved || write().and_then(|()| fs::rename(&draft, &self.path)).is_ok();
+        if !self.is_saved {
+            let (path, text) = (self.path.clone(), serde_json::to_vec(&self.proofs));
+            let write = move |draft: &Path, _| fs::write(draft, text?).and_then(|()| fs::rename(draft, path));
+            self.is_saved = self.hung.guard(&self.path.with_extension("new"), write).is_ok();
+        }
     }
 }
 
