@@ -32,10 +32,14 @@ impl Contacts {
     /// Whether the disks of these two are enough for an event: they are in two zones if two are in contact, and on two
     /// servers unless the whole cluster is on one.
     pub fn are_apart(&self, one: &Registration, other: &Registration) -> bool {
-        let is_one_server = || self.others().all(|node| node.address.ip() == self.me.address.ip());
-        one.member.node != other.member.node
-            && (one.address.ip() != other.address.ip() || is_one_server())
+        self.are_on_two_servers(one, other)
             && (domain(one) != domain(other) || !self.has_other_domain(&self.present))
+    }
+
+    /// The same, whatever their zones. That has to do while no disk of another zone works.
+    pub fn are_on_two_servers(&self, one: &Registration, other: &Registration) -> bool {
+        let is_one_server = || self.others().all(|node| node.address.ip() == self.me.address.ip());
+        one.member.node != other.member.node && (one.address.ip() != other.address.ip() || is_one_server())
     }
 
     /// Whether there are other zones, and none of them is in contact. To wait for one would stop all new subscribers

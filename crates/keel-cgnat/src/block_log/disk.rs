@@ -1,7 +1,7 @@
 //! Puts events on this node's disk and on one other's, so that the log can be read whichever node or zone is lost. While
 //! this node's disk is full, broken or hung, they go to two others'.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
@@ -9,10 +9,11 @@ use anyhow::{Context, Result, anyhow, bail};
 use keel_cluster::Registration;
 use keel_functions::Sinks;
 use keel_node::admin::{Connection, Credentials};
-use keel_state::{Member, NodeId};
+use keel_state::Member;
 use tokio::time::timeout;
 
 use super::courier::{Courier, Errand};
+use super::files::{FILES_AT_ONCE, file_of};
 use super::requests::{PATIENCE, Request, Response, connect};
 use super::scrub::Debt;
 use super::troubles::BACKLOG_GROWS;
@@ -26,17 +27,21 @@ const AT_ONCE: usize = 16_384;
 const SEARCH_FOR: Duration = Duration::from_secs(8);
 /// A node that failed to store a batch is the last to be asked for this long.
 const HOLD_DOWN: Duration = Duration::from_secs(30);
+/// Within that, it is not waited for until so many times as long as its failure took, even if the events stay in one zone.
+const SHUN_FACTOR: u32 = 10;
 /// While there is nothing to write, what failed is tried again this often, so that its warning ends with its cause.
 const RETRY_EVERY: Duration = Duration::from_secs(2);
+/// An event that no two disks have is reported again several times in this.
+const REPORTED_WITHIN: Duration = Duration::from_secs(120);
 
 pub(super) struct DiskSink<H> {
     host: H,
     disk: LocalDisk,
     peers: Peers,
     troubles: Troubles,
-    /// Events are reported until two disks have them. Written here each time, they would fill this disk while no
-    /// other works. There are no more of them than the shards' backlogs and blocks hold.
-    only_here: BTreeSet<Entry>,
+    /// Whether this disk has been slow to fail since the last gathering. It would keep each further batch waiting as long.
+    has_hung: bool,
+    only_here: Written,
     /// One entry of the last batch and whether this disk has it, if that batch did not reach two disks.
     failed: Option<(Entry, bool)>,
 }
@@ -47,11 +52,13 @@ impl<H: Host> DiskSink<H> {
             credentials,
             debt,
             connections: BTreeMap::new(),
-            failed_at: BTreeMap::new(),
+            failures: BTreeMap::new(),
+            only_at: BTreeMap::new(),
+            is_within_zone: false,
             courier: None,
             without_tcp: BTreeMap::new(),
         };
-        Self { host, disk, peers, troubles, only_here: BTreeSet::new(), failed: None }
+        Self { host, disk, peers, troubles, has_hung: false, only_here: Written::default(), failed: None }
     }
 
     /// For peers that do not answer by TCP.
@@ -61,15 +68,18 @@ impl<H: Host> DiskSink<H> {
     }
 
     pub fn run(mut self, queue: &Receiver<Entry>, calendars: &PeerCalendars) {
-        let (runtime, mut tried_at) = (runtime(), Instant::now());
+        let (runtime, mut tried_at, mut swept_at) = (runtime(), Instant::now(), Instant::now());
         loop {
+            if swept_at.elapsed() >= REPORTED_WITHIN {
+                self.only_here.forget_old();
+                self.peers.only_at.retain(|_, written| written.forget_old());
+                swept_at = Instant::now();
+            }
             self.host.checkpoint();
             let mut entries = gather(queue);
             calendars.note_in(&mut entries);
-            for entries in entries.chunks(AT_ONCE) {
-                if runtime.block_on(self.store(entries)) {
-                    self.host.confirm(entries.to_vec(), Sinks::DISK);
-                }
+            if !entries.is_empty() {
+                runtime.block_on(self.store_and_confirm(entries));
                 tried_at = Instant::now();
             }
             if tried_at.elapsed() >= RETRY_EVERY {
@@ -79,15 +89,30 @@ impl<H: Host> DiskSink<H> {
         }
     }
 
+    /// In batches of a few files, so that a slow disk ends each in time.
+    pub async fn store_and_confirm(&mut self, mut entries: Vec<Entry>) {
+        entries.sort_by_key(file_of);
+        let files = Vec::from_iter(entries.chunk_by(|one, next| file_of(one) == file_of(next)));
+        for files in files.chunks(FILES_AT_ONCE) {
+            for entries in files.concat().chunks(AT_ONCE) {
+                if self.store(entries).await {
+                    self.host.confirm(entries.to_vec(), Sinks::DISK);
+                }
+            }
+        }
+        self.has_hung = false;
+    }
+
     /// Returns whether the entries may be confirmed.
     pub async fn store(&mut self, entries: &[Entry]) -> bool {
-        let new: Vec<_> = entries.iter().filter(|entry| !self.only_here.contains(*entry)).copied().collect();
-        let is_here = self.disk.append(self.host.plan(), new.clone()).await.is_ok();
+        let (began, new) = (Instant::now(), self.only_here.lacking(entries));
+        let is_here = !self.has_hung && self.disk.append(self.host.plan(), new).await.is_ok();
+        self.has_hung |= !is_here && began.elapsed() >= PATIENCE;
         let is_safe = self.store_elsewhere(entries, is_here).await;
         if is_safe {
-            self.only_here.clear();
+            self.only_here.forget(entries);
         } else if is_here {
-            self.only_here.extend(new.into_iter().filter(|(_, entry)| entry.event().is_some()));
+            self.only_here.note(entries);
         }
         is_safe
     }
@@ -112,49 +137,110 @@ impl<H: Host> DiskSink<H> {
     }
 }
 
+/// The events that one disk has, and no second. They are reported until two have them, and written each time they would fill
+/// the one that works. Each comes with when it was last reported.
+#[derive(Default)]
+struct Written(BTreeMap<Entry, Instant>);
+
+impl Written {
+    fn lacking(&self, entries: &[Entry]) -> Vec<Entry> {
+        entries.iter().filter(|entry| !self.0.contains_key(entry)).copied().collect()
+    }
+
+    fn note(&mut self, entries: &[Entry]) {
+        let now = Instant::now();
+        self.0.extend(entries.iter().map(|&entry| (entry, now)));
+    }
+
+    fn forget(&mut self, entries: &[Entry]) {
+        entries.iter().for_each(|entry| _ = self.0.remove(entry));
+    }
+
+    /// Those that are no longer reported here, as when their shard has moved. Returns whether any is left.
+    fn forget_old(&mut self) -> bool {
+        let now = Instant::now();
+        self.0.retain(|_, reported_at| now - *reported_at < REPORTED_WITHIN);
+        !self.0.is_empty()
+    }
+}
+
 /// The other nodes that keep copies. They are chosen for each batch, so no choice outlasts its reason.
 struct Peers {
     credentials: Credentials,
     debt: Debt,
     /// To those that stored the last batch.
     connections: BTreeMap<Member, Connection>,
-    failed_at: BTreeMap<NodeId, Instant>,
+    /// When each last failed, and how long that took.
+    failures: BTreeMap<Member, (Instant, Duration)>,
+    only_at: BTreeMap<Member, Written>,
+    /// Whether the last batch stayed in one zone, though another was in contact.
+    is_within_zone: bool,
     courier: Option<Courier>,
     /// Since when these have answered only by courier. TCP is tried again after [`HOLD_DOWN`].
     without_tcp: BTreeMap<Member, Instant>,
 }
 
 impl Peers {
-    /// Succeeds once two disks that are [apart](Contacts::are_apart) have the entries.
+    /// Succeeds once two servers' disks have the entries. They are [apart](Contacts::are_apart), if any such work.
     async fn store(&mut self, entries: &[Entry], is_here: bool, contacts: &Contacts) -> Result<()> {
         let (began, mut earlier) = (Instant::now(), std::mem::take(&mut self.connections));
-        self.failed_at.retain(|_, at| at.elapsed() < HOLD_DOWN);
+        let is_present = |run: &Member| contacts.present.iter().any(|peer| peer.member == *run);
+        self.failures.retain(|run, (at, _)| at.elapsed() < HOLD_DOWN && is_present(run));
         self.without_tcp.retain(|_, since| since.elapsed() < HOLD_DOWN);
         let mut candidates = contacts.ranked();
-        candidates.sort_by_key(|peer| self.failed_at.get(&peer.member.node).copied());
+        candidates.sort_by_key(|peer| self.failures.get(&peer.member).copied());
         let mut first = is_here.then_some(&contacts.me);
         let mut failure = anyhow!("too few other servers are in contact");
-        for peer in candidates.into_iter().take_while(|_| began.elapsed() < SEARCH_FOR) {
-            if first.is_some_and(|first| !contacts.are_apart(first, peer)) {
-                continue;
-            }
-            match self.store_at(peer, earlier.remove(&peer.member), entries).await {
+        while began.elapsed() < SEARCH_FOR
+            && let Some(peer) = self.choose(&mut candidates, first, contacts)
+        {
+            let (asked_at, new) =
+                (Instant::now(), self.only_at.entry(peer.member).or_default().lacking(entries));
+            match self.store_at(peer, earlier.remove(&peer.member), &new).await {
                 Ok(connection) => {
                     self.connections.extend(connection.map(|it| (peer.member, it)));
-                    if first.replace(peer).is_some() {
-                        if contacts.are_other_zones_away() {
-                            self.debt.incur();
-                        }
+                    if let Some(first) = first.replace(peer) {
+                        self.only_at.values_mut().for_each(|written| written.forget(entries));
+                        self.note_zones(contacts.are_apart(first, peer), contacts);
                         return Ok(());
                     }
                 }
                 Err(error) => {
-                    self.failed_at.insert(peer.member.node, Instant::now());
+                    self.failures.insert(peer.member, (Instant::now(), asked_at.elapsed()));
                     failure = error.context(peer.name.clone());
                 }
             }
         }
+        if let Some(peer) = first.filter(|_| !is_here) {
+            self.only_at.entry(peer.member).or_default().note(entries);
+        }
         Err(failure)
+    }
+
+    /// Takes the next to be asked out of the `candidates`.
+    fn choose<'a>(
+        &self,
+        candidates: &mut Vec<&'a Registration>,
+        first: Option<&Registration>,
+        contacts: &Contacts,
+    ) -> Option<&'a Registration> {
+        candidates.retain(|peer| first.is_none_or(|first| contacts.are_on_two_servers(first, peer)));
+        let (best, _) = candidates.iter().enumerate().min_by_key(|(_, peer)| {
+            let is_shunned =
+                self.failures.get(&peer.member).is_some_and(|&(at, took)| at.elapsed() < took * SHUN_FACTOR);
+            (is_shunned, first.is_some_and(|first| !contacts.are_apart(first, peer)))
+        })?;
+        Some(candidates.remove(best))
+    }
+
+    /// After a batch has reached two disks. The scrub is not called for until it has somewhere to copy to.
+    fn note_zones(&mut self, are_apart: bool, contacts: &Contacts) {
+        let was_within_zone = std::mem::replace(&mut self.is_within_zone, !are_apart);
+        if !are_apart {
+            self.debt.warn();
+        } else if was_within_zone || contacts.are_other_zones_away() {
+            self.debt.incur();
+        }
     }
 
     /// Returns the connection, if it went by TCP.

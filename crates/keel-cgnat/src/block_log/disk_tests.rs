@@ -28,6 +28,8 @@ struct Faults {
     /// It never answers a scrub that sends it lines.
     is_stuck: AtomicBool,
     has_stuck: Notify,
+    /// In any one request.
+    most_files: AtomicUsize,
 }
 
 #[derive(Clone)]
@@ -50,6 +52,8 @@ impl Server {
         let words = |error: anyhow::Error| error.to_string();
         match request {
             Request::Store(entries) => {
+                let files = BTreeSet::from_iter(entries.iter().map(files::file_of));
+                self.faults.most_files.fetch_max(files.len(), Ordering::Relaxed);
                 Some(Response::Stored(self.disk.append(plan(), entries).await.map_err(words)))
             }
             Request::Scrub(Query::Digests(..)) if self.faults.is_unreadable.load(Ordering::Relaxed) => {
@@ -235,7 +239,7 @@ async fn a_zone_that_was_away_gets_the_next_event_and_those_that_it_missed() {
 }
 
 #[tokio::test]
-async fn nothing_is_confirmed_within_one_zone_while_another_is_in_contact() {
+async fn events_stay_within_one_zone_only_while_no_disk_of_another_works() {
     let mut cluster = Cluster::new("strict", "aaabbbbb").await;
     (3..7).for_each(|node| cluster.break_disk(node));
     for node in 0..3 {
@@ -243,8 +247,45 @@ async fn nothing_is_confirmed_within_one_zone_while_another_is_in_contact() {
     }
     assert_eq!(cluster.counts(), [1, 1, 1, 0, 0, 0, 0, 3]);
     cluster.break_disk(7);
-    assert!(!cluster.store(0, 2..=2).await);
-    assert!(!cluster.store(7, 2..=2).await);
+    assert!(cluster.store(0, 2..=2).await && cluster.store(7, 3..=3).await);
+    assert_eq!(cluster.counts().iter().sum::<usize>(), 3 + 4);
+    let mut scrubber = cluster.scrubber(0);
+    cluster.look(0, &mut scrubber).await;
+    assert!(cluster.warnings(0).contains("does not reach a second zone"));
+
+    (3..8).for_each(|node| fs::remove_file(cluster.folder(node)).unwrap());
+    let in_other_zone = |cluster: &Cluster| Vec::from_iter((3..8).flat_map(|node| cluster.lines(node)));
+    while in_other_zone(&cluster).is_empty() {
+        assert!(cluster.store(0, 4..=4).await);
+    }
+    cluster.look(0, &mut scrubber).await;
+    let copied = in_other_zone(&cluster);
+    assert!(cluster.lines(0).iter().all(|line| copied.contains(line)));
+    assert_eq!(cluster.warnings(0), "");
+}
+
+#[tokio::test]
+async fn the_only_disk_that_works_gets_each_event_once() {
+    let mut cluster = Cluster::new("once", "...").await;
+    (0..2).for_each(|node| cluster.break_disk(node));
+    for last in 1..=3 {
+        assert!(!cluster.store(0, 1..=last).await);
+    }
+    fs::remove_file(cluster.folder(1)).unwrap();
+    assert!(cluster.store(0, 1..=3).await);
+    assert_eq!(cluster.counts(), [0, 3, 3]);
+}
+
+#[tokio::test]
+async fn a_slow_disk_is_given_no_more_files_at_once_than_it_can_sync_in_time() {
+    let mut cluster = Cluster::new("slow", "..").await;
+    cluster.nodes[0]
+        .sink
+        .store_and_confirm((0..200).map(|at| (ShardId(at % 100), event(1).1)).collect())
+        .await;
+    assert_eq!((cluster.counts(), cluster.warnings(0)), (vec![200; 2], String::new()));
+    let most = cluster.nodes[1].faults.most_files.load(Ordering::Relaxed);
+    assert!(Duration::from_millis(150) * most as u32 <= requests::PATIENCE, "{most}");
 }
 
 #[tokio::test]

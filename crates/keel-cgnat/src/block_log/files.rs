@@ -10,18 +10,23 @@ use std::ops::Deref;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use keel_functions::{Checkpoint, LogEntry, Plan};
+use keel_functions::{BlockEvent, Checkpoint, LogEntry, Plan};
 use keel_state::{ShardId, Time};
 
 use super::directory::{Directory, STEPS};
 use super::expiry::{self, Expiry};
+use super::hung::Progress;
 use super::time::{HOUR_MS, LOOK_BACK_MS};
 use super::{Entry, line, steps};
 use crate::config::Config;
 use crate::process::calendar_ms;
+
+/// So many files are written side by side. Each waits for a sync of its own.
+pub(super) const FILES_AT_ONCE: usize = 16;
 
 /// The files of one node.
 #[derive(Clone)]
@@ -66,15 +71,24 @@ impl Files {
         let mut by_file = BTreeMap::<_, Vec<u8>>::new();
         for &(shard, entry) in entries {
             let mut line = Vec::new();
-            let time_ms = line::write(&mut line, &self.plan, shard, entry)?;
+            line::write(&mut line, &self.plan, shard, entry)?;
             if let LogEntry::Checkpoint(checkpoint) = entry {
                 self.note_step(shard, checkpoint, &line)?;
             }
-            by_file.entry((time_ms / HOUR_MS, shard)).or_default().extend(line);
+            by_file.entry(file_of(&(shard, entry))).or_default().extend(line);
         }
-        by_file
-            .into_iter()
-            .try_for_each(|((hour, shard), lines)| self.append_lines(hour, shard, lines, Duration::ZERO))
+        let mut files = by_file.into_iter();
+        while files.len() > 0 {
+            thread::scope(|scope| {
+                let write = |((hour, shard), lines)| {
+                    thread::Builder::new()
+                        .spawn_scoped(scope, move || self.append_lines(hour, shard, lines, Duration::ZERO))
+                };
+                let threads = Vec::from_iter(files.by_ref().take(FILES_AT_ONCE).map(write));
+                threads.into_iter().try_for_each(|thread| thread?.join().expect("a panic ends the process"))
+            })?;
+        }
+        Ok(())
     }
 
     /// The same, for lines of another node's file, which has had them for `age`.
@@ -98,16 +112,16 @@ impl Files {
             return Ok(());
         }
         let (path, line) = (self.steps_path(shard), line.to_vec());
-        let note = move |path: &Path, _| match steps::is_known(path, shard, &checkpoint)? {
+        let note = move |path: &Path, progress| match steps::is_known(path, shard, &checkpoint)? {
             true => Ok(()),
-            false => append(path, &line, Duration::ZERO),
+            false => append(path, &line, Duration::ZERO, &progress),
         };
         self.hung.guard(&path, note).with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn append_lines(&self, hour: u64, shard: ShardId, lines: Vec<u8>, age: Duration) -> Result<()> {
         let path = self.path(hour, shard);
-        let written = self.hung.guard(&path, move |path, _| append(path, &lines, age));
+        let written = self.hung.guard(&path, move |path, progress| append(path, &lines, age, &progress));
         written.with_context(|| format!("cannot write {}", path.display()))
     }
 
@@ -115,6 +129,13 @@ impl Files {
     pub(super) fn expiry(&self, now: Time) -> Expiry {
         Expiry::new(&self.root, self.hung.clone(), now)
     }
+}
+
+/// The hour and the shard that an entry is filed under.
+pub(super) fn file_of(&(shard, entry): &Entry) -> (u64, ShardId) {
+    let (LogEntry::Event(BlockEvent { time_ms, .. }, _) | LogEntry::Checkpoint(Checkpoint { time_ms, .. })) =
+        entry;
+    (time_ms / HOUR_MS, shard)
 }
 
 /// The first hour that a search of the last `days` could need, by this node's calendar.
@@ -143,7 +164,7 @@ pub(super) fn sync_folders(folder: &Path, mut sync: impl FnMut(&File) -> io::Res
     Ok(())
 }
 
-fn append(path: &Path, lines: &[u8], age: Duration) -> io::Result<()> {
+fn append(path: &Path, lines: &[u8], age: Duration, progress: &Progress) -> io::Result<()> {
     let folder = path.parent().expect("a file is in a folder");
     make_folder(folder)?;
     expiry::note_write(folder, age)?;
@@ -151,7 +172,7 @@ fn append(path: &Path, lines: &[u8], age: Duration) -> io::Result<()> {
     // This node's own events and another's may come at once.
     file.lock()?;
     match file.metadata()?.len().checked_sub(1) {
-        None => sync_folders(folder, File::sync_all)?,
+        None => sync_folders(folder, |folder| folder.sync_all().inspect(|()| progress.note()))?,
         Some(last) => {
             let mut byte = [0];
             file.read_exact_at(&mut byte, last)?;

@@ -74,18 +74,20 @@ struct CheckpointLine {
     port_block: u32,
 }
 
-/// Adds an entry's line to `out`, and returns its time.
-pub(super) fn write(out: &mut Vec<u8>, plan: &Plan, shard: ShardId, entry: LogEntry) -> Result<u64> {
-    let time_ms = match entry {
-        LogEntry::Event(BlockEvent { time_ms, .. }, _) | LogEntry::Checkpoint(Checkpoint { time_ms, .. }) => {
-            time_ms
-        }
-    };
+/// Adds an entry's line to `out`.
+pub(super) fn write(out: &mut Vec<u8>, plan: &Plan, shard: ShardId, entry: LogEntry) -> Result<()> {
     let mut line = match entry {
         LogEntry::Event(event, serial) => {
             serde_json::to_vec(&EventLine::new(plan, &event, Some(serial)).context("no such block")?)?
         }
-        LogEntry::Checkpoint(Checkpoint { last, punctual_from_ms, era, skew_ms, peers_ahead_ms, .. }) => {
+        LogEntry::Checkpoint(Checkpoint {
+            time_ms,
+            last,
+            punctual_from_ms,
+            era,
+            skew_ms,
+            peers_ahead_ms,
+        }) => {
             let era = Some(era).filter(|&era| era != Era::first(last.log_ms));
             let [first_port, last_port] = plan.first_block().context("there are no blocks")?;
             serde_json::to_vec(&CheckpointLine {
@@ -107,7 +109,7 @@ pub(super) fn write(out: &mut Vec<u8>, plan: &Plan, shard: ShardId, entry: LogEn
     out.extend(&line);
     out.extend(trailer(shard, &line));
     out.push(b'\n');
-    Ok(time_ms)
+    Ok(())
 }
 
 /// With the shard as the seed, a file under another shard's name counts as damaged.

@@ -29,6 +29,8 @@ const TRIED: usize = 3;
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// A peer that is slow to keep so many batches in a row is left. One is slow whenever its file is written anew.
 const SLOW_KEEPS: usize = 3;
+/// A peer of this node's own zone keeps its events for so long, before those of the others are tried again.
+const WITHIN_ZONE_FOR: Duration = Duration::from_secs(30);
 /// A run that is out of contact at two looks in a row has gone. Its events are offered at each, so this is more than a delivery takes.
 const LOOK_EVERY: Duration = Duration::from_secs(6);
 /// Of the events of a run that has gone, so that new ones do not wait behind them for long.
@@ -46,6 +48,8 @@ struct State {
     orphans: BTreeSet<Entry>,
     /// The peer that is first asked for each errand, as a place in the ranking. It moves on when one fails.
     choices: BTreeMap<Errand, usize>,
+    /// Since when such a choice has been no peer that is apart from this node.
+    within_zone_since: Option<Instant>,
     /// When no peer would keep a batch, and one of its entries, if none has since.
     unkept: Option<(Instant, Entry)>,
     /// How many batches in a row took longer to keep than to gather.
@@ -205,8 +209,12 @@ impl StandIn {
         let contacts = host.contacts().await.context("the node is too busy to say who is in contact")?;
         let (mut peers, mut patience) = (contacts.ranked(), PATIENCE);
         if errand == Errand::Keep {
-            peers.retain(|peer| contacts.are_apart(&contacts.me, peer));
+            peers.retain(|peer| contacts.are_on_two_servers(&contacts.me, peer));
             patience = requests::PATIENCE;
+            let mut state = self.state();
+            if state.within_zone_since.take_if(|since| since.elapsed() >= WITHIN_ZONE_FOR).is_some() {
+                state.choices.clear();
+            }
         }
         let mut failure = anyhow!("too few other servers are in contact");
         for _ in 0..TRIED.min(peers.len()) {
@@ -216,6 +224,9 @@ impl StandIn {
                 Ok(()) => {
                     if errand == Errand::Keep {
                         self.state().note_keepers_pace(place, began.elapsed());
+                    }
+                    if errand != Errand::Deliver && !contacts.are_apart(&contacts.me, peers[place]) {
+                        self.state().within_zone_since.get_or_insert(began);
                     }
                     return Ok(());
                 }

@@ -53,7 +53,11 @@ impl Debt {
 
     pub fn incur(&self) {
         self.is_owed.store(true, Ordering::Relaxed);
-        self.note(&Err(anyhow!("none was in contact")));
+        self.warn();
+    }
+
+    pub fn warn(&self) {
+        self.note(&Err(anyhow!("none had a disk in reach that worked")));
     }
 
     fn is_owed(&self) -> bool {
@@ -65,7 +69,7 @@ impl Debt {
         self.is_owed.swap(false, Ordering::Relaxed)
     }
 
-    /// After that pass, which has its own warning for what it could not copy.
+    /// After that pass, or the first after it that has not failed.
     fn settle(&self) {
         if !self.is_owed() {
             self.note(&Ok(()));
@@ -164,7 +168,7 @@ impl Scrubber {
         if is_complete {
             self.disk.doubt.settle(self.causes, contacts);
         }
-        if !is_one_zone {
+        if !is_one_zone && outcome.is_ok() {
             self.debt.settle();
         }
     }
