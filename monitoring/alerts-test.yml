@@ -125,6 +125,19 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'keel_transactions_refused_total{job="keel",instance="n0"}', values: 0x10 1x30}
+    alert_rule_test:
+      - {alertname: KeelTransactionsRefused, eval_time: 5m}
+      - alertname: KeelTransactionsRefused
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: keel, instance: n0}
+            exp_annotations:
+              summary: "n0 refused a change that its table could not take"
+              runbook: docs/runbook.md#keeltransactionsrefused
+
+  - interval: 30s
+    input_series:
       - {series: 'keel_drops_total{job="keel",instance="n0",reason="pool_full"}', values: 0x10 9+9x30}
       - {series: 'keel_drops_total{job="keel",instance="n0",reason="no_flow"}', values: 0+9x41}
     alert_rule_test:

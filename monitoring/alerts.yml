@@ -62,6 +62,13 @@ groups:
           summary: "{{ $labels.instance }} found a backup that differs from its owner"
           runbook: docs/runbook.md#keelcopiesdiffer
 
+      - alert: KeelTransactionsRefused
+        expr: increase(keel_transactions_refused_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refused a change that its table could not take"
+          runbook: docs/runbook.md#keeltransactionsrefused
+
       - alert: KeelPoolFull
         expr: sum by (job) (rate(keel_drops_total{reason="pool_full"}[1m])) > 0
         for: 2m

@@ -50,6 +50,10 @@ pub enum Event {
     DropStale,
     /// The packet was held when its owner was replaced, or lost the backup that it waited for.
     DropUnacknowledged,
+    /// The packet's transaction was refused.
+    DropRefused,
+    /// A transaction contradicted its shard's other records, or was too large for a batch, and so changed nothing. That is a bug.
+    TransactionsRefused,
     /// A batch was added to a log.
     BatchesSealed,
     /// A batch was sent again.

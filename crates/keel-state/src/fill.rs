@@ -21,6 +21,11 @@ pub(crate) fn records_in<R: Record>(bytes: usize) -> usize {
     (bytes - size_of::<u32>()) / (size_of::<u32>() + size_of::<R>())
 }
 
+/// The slots of a fill that has nothing but records.
+pub(crate) fn slots<R: Record>(fill: &[u8]) -> impl Iterator<Item = Slot> {
+    fill.chunks(size_of::<u32>() + size_of::<R>()).filter_map(|mut sent| take(&mut sent).ok().map(Slot))
+}
+
 /// The slot that a new copy must have reached, if it is to end before a log that is `retained` so far reaches its `bound`.
 ///
 /// That is none until half of the bound is used, and all of them at seven eighths. Going at full speed from the half
@@ -54,6 +59,11 @@ impl Fill {
             self.send(slot, record);
         }
         missing
+    }
+
+    /// Whether any backup may be filling.
+    pub fn is_under_way(&self) -> bool {
+        self.sent.is_some()
     }
 
     /// Whether a backup may be without this slot's record.

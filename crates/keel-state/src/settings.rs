@@ -15,7 +15,7 @@ pub struct Settings {
     pub worker: usize,
     /// Workers on the node.
     pub workers: usize,
-    /// The longest message that fits in one datagram.
+    /// The longest message that fits in one datagram. A batch is longer only if it has a single transaction.
     pub message_bytes: usize,
     /// A packet that has waited this long is dropped (rule 10).
     pub hold: Duration,
@@ -44,7 +44,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// The least `message_bytes` that has room for any transaction on records of type `R`.
+    /// The least `message_bytes` that has room for a transaction of [`MAX_RECORDS`](crate::Transaction::MAX_RECORDS) records of type `R`.
     pub const fn safe_message_bytes<R: Record>() -> usize {
         BATCH_OVERHEAD + largest_transaction::<R>()
     }

@@ -64,6 +64,8 @@ struct Owner {
     records: Vec<Flow>,
     chooser: PortChooser,
     random: StdRng,
+    /// It has blamed a record for what its own damage caused, and so would have gone on serving.
+    hides_damage: bool,
 }
 
 impl Owner {
@@ -94,6 +96,7 @@ impl Owner {
         let inside = SocketAddrV4::new(subscriber, 1);
         let new = Flow::aside(Class::Mapping, protocol as u8, [inside, external, inside]);
         occupancy.observe(None, Some(&new));
+        self.hides_damage |= occupancy.is_contradicted && occupancy.is_borne_out(&new, self.records.iter());
         assert!(!occupancy.is_contradicted, "the store stops an owner at that");
         self.records.push(new);
         Some([None, Some(new)])
@@ -109,7 +112,7 @@ fn backup_follows(plan: &Arc<Plan>, subscribers: &[Ipv4Addr], seed: u8, bit: usi
         occupancy
     });
     let (chooser, random) = (PortChooser::new([seed; 32]), StdRng::seed_from_u64(seed.into()));
-    let mut owner = Owner { occupancy, records: Vec::new(), chooser, random };
+    let mut owner = Owner { occupancy, records: Vec::new(), chooser, random, hides_damage: false };
     for step in 0..500 {
         if step == 100 && !flip_bit(&mut owner.occupancy, bit) {
             return None;
@@ -117,7 +120,7 @@ fn backup_follows(plan: &Arc<Plan>, subscribers: &[Ipv4Addr], seed: u8, bit: usi
         match catch_unwind(AssertUnwindSafe(|| owner.change(plan, subscribers))) {
             Ok(Some([old, new])) => backup.observe(old.as_ref(), new.as_ref()),
             Ok(None) => {}
-            Err(_) => return Some(step >= 100),
+            Err(_) => return Some(step >= 100 && !owner.hides_damage),
         }
         if backup.is_contradicted {
             return Some(false);

@@ -234,16 +234,19 @@ fn no_backup_takes_a_table_whose_records_contradict_each_other() {
 }
 
 #[test]
-fn an_owner_stops_before_it_sends_a_record_that_it_finds_to_contradict_the_others() {
+fn an_owner_refuses_a_record_that_contradicts_the_others_and_goes_on() {
     let mut rig = two_flows();
-    let twin = |rig: &mut Rig| {
-        rig.pair.transact(SHARD, |_, state| {
-            let flow = state.get(Slot(0));
-            state.insert(&flow);
-        })
-    };
-    assert!(catch_unwind(AssertUnwindSafe(|| twin(&mut rig))).is_err() && rig.pair.take_over_from_panic());
+    rig.pair.expect_refusals();
+    rig.pair.transact(SHARD, |_, state| {
+        let flow = state.get(Slot(0));
+        state.remove(Slot(1));
+        state.insert(&flow);
+    });
+    assert_eq!(rig.pair.owner().events().get(Event::TransactionsRefused), 1);
     assert_eq!(rig.pair.owner().store(SHARD).unwrap().flows(), 2);
+    rig.open(subscriber(3, 1000)).unwrap();
+    rig.pair.take_over();
+    assert_eq!(rig.pair.owner().store(SHARD).unwrap().flows(), 3);
 }
 
 /// A copy keeps a slot's parity when it writes a record that is alike. Were they to differ, a healthy table would be given up.

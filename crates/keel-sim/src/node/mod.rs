@@ -131,6 +131,7 @@ impl World {
             }
             assert_eq!(events.get(Counted::MessagesMalformed), 0, "one node could not make sense of another");
             assert_eq!(events.get(Counted::VerifyDifferences), 0, "a backup differed from its owner");
+            assert_eq!(events.get(Counted::TransactionsRefused), 0, "an owner refused a transaction");
         }
     }
 

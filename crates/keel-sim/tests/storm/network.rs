@@ -39,6 +39,10 @@ impl Output for Outbox {
     fn differs(&mut self, shard: ShardId, slots: RangeInclusive<u32>) {
         panic!("the copies of shard {shard} differ in slots {slots:?}");
     }
+
+    fn refused(&mut self, shard: ShardId) {
+        panic!("shard {shard} refused a transaction");
+    }
 }
 
 /// One direction between two nodes.

@@ -214,7 +214,10 @@ impl<F: NetworkFunction> Engine<F> {
         let held = owner.process(now, packet, |state, copy| {
             Ok((self.function.process(state, &class.parsed, found, copy)?, self.function.take_splice()))
         });
-        held.unwrap_or_else(|reason| self.drops.count(reason));
+        held.unwrap_or_else(|reason| match reason {
+            Some(reason) => self.drops.count(reason),
+            None => self.events.count(Event::DropRefused),
+        });
     }
 }
 

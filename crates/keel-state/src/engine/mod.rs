@@ -253,7 +253,7 @@ impl<F: NetworkFunction> Engine<F> {
         });
     }
 
-    /// Runs a transaction that no packet asked for, unless this worker cannot write to the shard just now.
+    /// Runs a transaction that no packet asked for, unless this worker cannot write to the shard just now, or refuses it.
     pub fn transact<T>(
         &mut self,
         now: Time,
@@ -262,7 +262,7 @@ impl<F: NetworkFunction> Engine<F> {
     ) -> Option<T> {
         let Role::Owner(owner) = &mut self.shards.get_mut(shard.index())?.role else { return None };
         owner.set_time(now);
-        owner.has_room().then(|| owner.transact(|state| run(&mut self.function, state)))
+        owner.has_room().then(|| owner.transact(|state| run(&mut self.function, state)))?
     }
 
     /// The network function.

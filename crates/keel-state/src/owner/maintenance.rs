@@ -177,7 +177,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         {
             let run = longest_run.min(*most);
             *most -= run;
-            self.copy_from = self.transact(|state| {
+            let next = self.transact(|state| {
                 let (mut records, fill) = (state.store.records_from(from), &mut state.changes.fill);
                 for (slot, record) in records.by_ref().take(run) {
                     state.store.prefetch_ahead_of(slot);
@@ -191,6 +191,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
                 }
                 next
             });
+            self.copy_from = next.expect("a run changes nothing, and fits in a batch");
         }
         sent
     }

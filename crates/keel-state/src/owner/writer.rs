@@ -1,12 +1,13 @@
 //! Turns transactions into batches.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::changes::Changes;
+use crate::changes::{self, Changes};
 use crate::log::Log;
 use crate::message::{BATCH_OVERHEAD, MOST_CHANGES, Term};
 use crate::queue::PacketQueue;
-use crate::{Derived, Epoch, Record, Seq, ShardTime, Store, Time, Transaction};
+use crate::{Derived, Epoch, Record, Seq, ShardTime, Store, Time, Transaction, fill};
 
 /// Room for what one transaction emits: the longest packet, in the shortest fragments.
 const EMITTED_BYTES: usize = 1 << 17;
@@ -15,7 +16,7 @@ pub(super) struct Writer {
     pub changes: Changes,
     /// What the last transaction emitted, each with its exit, until the gate takes it.
     pub emitted: PacketQueue<u8>,
-    /// The most bytes of changes and fill in one batch.
+    /// The most bytes of changes and fill in a batch of several transactions.
     pub batch_bytes: usize,
     /// The node's time, and the shard's age and time, as of the engine's current call.
     pub now: Time,
@@ -24,6 +25,8 @@ pub(super) struct Writer {
     pub sealed_at: Duration,
     /// Batches sealed and not yet counted.
     pub sealed: usize,
+    /// Transactions refused and not yet counted.
+    pub refused: usize,
 }
 
 impl Writer {
@@ -37,10 +40,11 @@ impl Writer {
             time: ShardTime(0),
             sealed_at: Duration::ZERO,
             sealed: 0,
+            refused: 0,
         }
     }
 
-    /// Runs one transaction, and returns the batch that will carry its changes.
+    /// Runs one transaction, and returns the batch that will carry its changes. One that is refused changes and emits nothing.
     #[inline]
     pub fn transact<R: Record, D: Derived<R>, T>(
         &mut self,
@@ -48,17 +52,52 @@ impl Writer {
         log: &mut Log,
         term: Term,
         run: impl FnOnce(&mut Transaction<'_, R, D>) -> T,
-    ) -> (T, Seq) {
+    ) -> Option<(T, Seq)> {
         let before = self.lengths();
         let (changes, emitted) = (&mut self.changes, &mut self.emitted);
         let (shard, now, outages) = (term.shard, self.time, &log.outages);
         let result = run(&mut Transaction { store, changes, emitted, shard, now, outages, vacated: None });
-        if self.changes.len() > self.batch_bytes {
-            // The batch ends before this transaction, never inside it.
-            self.seal_first(before, log, term.epoch);
-            assert!(self.changes.len() <= self.batch_bytes, "a transaction is larger than a batch");
+        if store.has_objected() || self.changes.len() - (before.0 + before.1) > MOST_CHANGES {
+            self.refuse(before, store, log, term.epoch);
+            return None;
         }
-        (result, log.last().next())
+        self.seal_if_overfull(before, log, term.epoch);
+        Some((result, log.last().next()))
+    }
+
+    /// The batch ends `before` a transaction, never inside it. One that no datagram can take has a batch to itself, which goes in pieces.
+    #[inline(always)]
+    fn seal_if_overfull(&mut self, before: (usize, usize), log: &mut Log, epoch: Epoch) {
+        if self.changes.len() > self.batch_bytes {
+            self.seal_first(before, log, epoch);
+        }
+    }
+
+    /// Takes back the last transaction, which began at these lengths.
+    #[cold]
+    #[inline(never)]
+    fn refuse<R: Record, D: Derived<R>>(
+        &mut self,
+        (changes_len, fill_len): (usize, usize),
+        store: &mut Store<R, D>,
+        log: &mut Log,
+        epoch: Epoch,
+    ) {
+        self.refused += 1;
+        self.emitted.pop_while(|_, _| true);
+        store.take_back(&self.changes.bytes, changes_len);
+        let (made, read) =
+            (self.changes.bytes.split_off(changes_len), self.changes.fill.bytes.split_off(fill_len));
+        if !self.changes.fill.is_under_way() {
+            return;
+        }
+        // The records that it touched count as sent by now, so a backup that is filling gets them from the log (rule 8).
+        for slot in BTreeSet::from_iter(changes::slots::<R>(&made).chain(fill::slots::<R>(&read))) {
+            let (before, Some(record)) = (self.lengths(), store.get(slot)) else { continue };
+            self.changes.remove(slot, record);
+            self.changes.insert(slot, record);
+            self.seal_if_overfull(before, log, epoch);
+        }
     }
 
     #[inline(never)]

@@ -64,20 +64,23 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         self.damage.inspect(|&slot| self.expect_intact(slot, &self.records[slot.index()]));
     }
 
-    /// Stops an owner whose own derived state objects to a record that it has just written, before any backup has that.
+    /// Stops an owner whose own derived state objects to a record that it had taken before.
     #[inline(always)]
     pub(crate) fn expect_consistent(&self) {
         invariant!(
             self.damage.is_none(),
-            "a new record contradicts the others, so this copy is damaged; start the node again, and test its memory"
+            "a record now contradicts the others, so this copy is damaged; start the node again, and test its memory"
         );
     }
 
-    /// Shows the derived state a record that has come or changed.
+    /// Shows the derived state a record that has come, changed or gone.
     #[inline(always)]
-    pub(super) fn observe(&mut self, slot: Slot, old: Option<&R>, new: &R) {
-        self.derived.observe(old, Some(new));
-        if self.derived.is_contradicted() {
+    pub(super) fn observe(&mut self, slot: Slot, old: Option<&R>, new: Option<&R>) {
+        if self.has_objected() {
+            return;
+        }
+        self.derived.observe(old, new);
+        if new.is_some() && self.derived.is_contradicted() {
             self.note_damage(slot);
         }
     }

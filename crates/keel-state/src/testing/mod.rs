@@ -9,8 +9,8 @@ use strum::{IntoStaticStr, VariantArray};
 
 pub use self::pair::Pair;
 use crate::{
-    Cause, Channel, Engine, Entry, Epoch, Member, NetworkFunction, NodeId, Output, PacketRef, Reason, Record,
-    Released, SHORTEST_OUTAGE, Settings, ShardId, Side, Store, Stores, Time, Transaction,
+    Cause, Channel, Engine, Entry, Epoch, Event, Member, NetworkFunction, NodeId, Output, PacketRef, Reason,
+    Record, Released, SHORTEST_OUTAGE, Settings, ShardId, Side, Store, Stores, Time, Transaction,
 };
 
 /// Far more than any test has in one exchange.
@@ -56,6 +56,8 @@ pub struct Network<F: NetworkFunction> {
     pub reports: Vec<(ShardId, Vec<u8>)>,
     /// Engines that neither run nor receive.
     pub down: Vec<usize>,
+    /// Whether a test expects transactions to be refused. Any other fails if one is.
+    pub may_refuse: bool,
     /// The time on every engine.
     pub now: Time,
     /// When each engine last had a round, or missed one by being down.
@@ -138,6 +140,7 @@ impl<F: NetworkFunction> Network<F> {
             emitted: Vec::new(),
             reports: Vec::new(),
             down: Vec::new(),
+            may_refuse: false,
             now: Time::default(),
             ran_at: vec![Time::default(); nodes],
             last_run: 0,
@@ -225,6 +228,8 @@ impl<F: NetworkFunction> Network<F> {
         input(engine, self.now, &mut port);
         engine.flush(self.now, &mut port);
         engine.poll_report().for_each(drop);
+        let refused = engine.events().get(Event::TransactionsRefused);
+        assert!(self.may_refuse || refused == 0, "a transaction was refused");
     }
 }
 

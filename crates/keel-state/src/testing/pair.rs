@@ -55,6 +55,11 @@ impl<F: NetworkFunction> Pair<F> {
         self.network.settle();
     }
 
+    /// Lets transactions be refused from now on.
+    pub fn expect_refusals(&mut self) {
+        self.network.may_refuse = true;
+    }
+
     /// The reports that have been released since the last call.
     pub fn take_reports(&mut self) -> Vec<(ShardId, Vec<u8>)> {
         std::mem::take(&mut self.network.reports)

@@ -239,6 +239,10 @@ impl Drop for TestLab {
         println!("A lab ends.");
         // The test harness shows this only for a test that failed.
         println!("{}", self.log_tails());
+        let has_refused =
+            |node: &usize| self.cluster().node_daemon(*node).log().contains("refused a transaction");
+        let refusing = Vec::from_iter((0..self.cluster().nodes()).filter(has_refused));
+        assert!(refusing.is_empty() || std::thread::panicking(), "nodes {refusing:?} refused a transaction");
     }
 }
 

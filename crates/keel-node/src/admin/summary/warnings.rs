@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use keel_cluster::{Domain, Strain};
-use keel_state::{Entry, Member, ShardId, Standing};
+use keel_state::{Entry, Event, Member, ShardId, Standing};
 
 use super::Answers;
 use crate::admin::{Absence, Detail, NodeStatus, NodeView};
@@ -27,6 +27,14 @@ impl Answers<'_> {
         };
 
         self.differing_copies(detail).into_iter().for_each(|warning| warn(true, warning));
+        let refusing =
+            nodes(&|answer| answer.counters.get(<&str>::from(Event::TransactionsRefused)) > Some(&0));
+        warn(
+            !refusing.is_empty(),
+            format!(
+                "transactions were refused on {refusing}, which is a bug, and some flows may not open or end; report it (docs/runbook.md)"
+            ),
+        );
         let up = self.answers.len();
         warn(
             up < 3,

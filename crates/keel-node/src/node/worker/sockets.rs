@@ -221,4 +221,8 @@ impl Output for Sockets {
             "this copy of shard {shard} differs from its owner's in slots {first}-{last}; run `keel verify`"
         );
     }
+
+    fn refused(&mut self, shard: ShardId) {
+        error!("shard {shard} refused a transaction that its table could not take; report a bug");
+    }
 }
