@@ -23,6 +23,8 @@ pub(crate) use self::filter::read;
 
 const POOL: &str = "nat.pool";
 const TAKES_REALMS: &str = "wire.inside.realms";
+/// What may follow the value of `nat.enabled` in the cluster's spec.
+pub(crate) const WITH_REALMS: &str = " (with `wire.inside.realms`)";
 /// The longest policy, with the addresses that have been added and retired. What etcd takes beyond that is for the released ones.
 const MOST_BYTES_GROWN: usize = 740_000;
 
@@ -64,7 +66,7 @@ impl function::Plan for NodePlan {
         let mut fixed = self.plan.fixed_settings();
         // It decides the layout of the records, unless IPv6 has. A name of its own would not be compared in a cluster that is older.
         if self.takes_realms && !self.plan.has_ipv6() {
-            *fixed.entry("nat.enabled".to_owned()).or_default() += &format!(" (with `{TAKES_REALMS}`)");
+            *fixed.entry("nat.enabled".to_owned()).or_default() += WITH_REALMS;
         }
         fixed
     }

@@ -17,6 +17,7 @@ use tracing::{info, warn};
 use super::marks::{Marks, UNMARKED};
 use super::rules::Rules;
 use crate::config::{EtcdTls, parse_prefix};
+use crate::plan::WITH_REALMS;
 use crate::process::{StopSignals, block_on};
 
 /// The kernel's `default`, `main` and `local`.
@@ -128,7 +129,7 @@ fn plan(spec: &ClusterSpec, subscribers: &[Ipv4Net]) -> Result<(Plan, u16)> {
     let pool = fixed("nat.pool").map_or(Vec::new(), |pool| pool.split(", ").collect());
     let settings = serde_json::json!({
         "subscribers": { "prefixes": subscribers },
-        "nat": { "enabled": fixed("nat.enabled")?.parse::<bool>()?, "pool": pool },
+        "nat": { "enabled": fixed("nat.enabled")?.trim_end_matches(WITH_REALMS).parse::<bool>()?, "pool": pool },
     });
     let shards = fixed("cluster.shards")?.parse()?;
     Ok((Plan::new(serde_json::from_value(settings)?, shards)?, shards))
@@ -179,7 +180,9 @@ mod tests {
         let example = include_str!("../../../../examples/keel.toml");
         let ranges = example.replace("\"198.18.0.0/24\"", "\"198.18.1.3-198.18.1.99\", \"198.18.0.0/26\"");
         let no_nat = example.replacen("# enabled = true", "enabled = false", 1);
-        for text in [example, &ranges, &no_nat] {
+        let realms = example.replacen("\n[wire.inside]", "\n[wire.inside]\nrealms = true", 1);
+        assert_ne!(realms, example);
+        for text in [example, &ranges, &no_nat, &realms] {
             let config = Config::parse(text, |_| Ok("0".repeat(64).parse()?)).unwrap();
             let (ours, _) = plan(&config.spec(), &["100.64.0.0/10".parse().unwrap()]).unwrap();
             let agree = |low| ours.shard_of_subscriber(low) == config.plan.shard_of_subscriber(low);

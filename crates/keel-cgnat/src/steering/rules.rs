@@ -8,8 +8,9 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use ipnet::Ipv4Net;
 
-/// Just ahead of the main table's 32766, and so behind the operator's own rules.
-const PRIORITY: u32 = 32_700;
+/// The last before the main table's 32766. A rule goes behind those that have its priority, so every rule of the operator's comes
+/// first, such as one that keeps a realm apart whose subscribers have the same addresses.
+const PRIORITY: u32 = 32_765;
 
 /// Dropping them removes them. If they are left behind they match no mark, and the next run replaces them.
 pub(super) struct Rules(Vec<String>);
@@ -19,7 +20,7 @@ impl Rules {
         // Only what would take the default route is for the cluster.
         let others =
             |prefix| format!("priority {PRIORITY} from {prefix} lookup main suppress_prefixlength 0");
-        let marked = |table| format!("priority {} fwmark {table} lookup {table}", PRIORITY + 1);
+        let marked = |table| format!("priority {PRIORITY} fwmark {table} lookup {table}");
         let rules = Self(subscribers.iter().map(others).chain(tables.map(marked)).collect());
         rules.remove();
         rules.0.iter().try_for_each(|rule| ip_rule("add", rule))?;

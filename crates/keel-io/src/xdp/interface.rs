@@ -11,10 +11,13 @@ use socket2::{Domain, Socket, Type};
 use crate::sys::checked;
 
 const ETHTOOL_GFLAGS: u32 = 0x25;
+const ETHTOOL_SFLAGS: u32 = 0x26;
 const ETHTOOL_GGRO: u32 = 0x2b;
+const ETHTOOL_GFEATURES: u32 = 0x3a;
 const ETHTOOL_GCHANNELS: u32 = 0x3c;
 const ETH_FLAG_RXVLAN: u32 = 1 << 8;
 const ETH_FLAG_LRO: u32 = 1 << 15;
+const NETIF_F_HW_VLAN_CTAG_RX: u32 = 1 << 8;
 
 /// `struct ethtool_channels`.
 #[derive(Default)]
@@ -63,9 +66,23 @@ impl Interface {
         Ok(ask(name, ETHTOOL_GGRO)? != 0 || ask(name, ETHTOOL_GFLAGS)? & ETH_FLAG_LRO != 0)
     }
 
-    /// Whether it takes VLAN tags off frames as it receives them.
-    pub fn strips_tags(name: &str) -> io::Result<bool> {
-        Ok(ask(name, ETHTOOL_GFLAGS)? & ETH_FLAG_RXVLAN != 0)
+    /// Whether it takes VLAN tags off frames as it receives them, and cannot be told not to.
+    pub fn must_strip_tags(name: &str) -> io::Result<bool> {
+        let [_, _, changeable, _, active, _] = ethtool(name, ETHTOOL_GFEATURES, 1)?;
+        Ok(active & !changeable & NETIF_F_HW_VLAN_CTAG_RX != 0)
+    }
+
+    /// Has it leave tags in their frames, as `ethtool -K NAME rxvlan off` does.
+    pub fn keep_tags(name: &str) -> io::Result<()> {
+        let flags = ask(name, ETHTOOL_GFLAGS)?;
+        if flags & ETH_FLAG_RXVLAN != 0 {
+            ethtool(name, ETHTOOL_SFLAGS, flags & !ETH_FLAG_RXVLAN)?;
+        }
+        // A driver may tie it to another feature, and then turns it on again with no error.
+        match ask(name, ETHTOOL_GFLAGS)? & ETH_FLAG_RXVLAN {
+            0 => Ok(()),
+            _ => Err(io::ErrorKind::Unsupported.into()),
+        }
     }
 
     /// The name of the interface on which the kernel has `address`, if there is one.
@@ -75,13 +92,16 @@ impl Interface {
 }
 
 fn ask(name: &str, command: u32) -> io::Result<u32> {
+    Ok(ethtool(name, command, 0)?[1])
+}
+
+/// Passes and returns a `struct ethtool_value`, or a `struct ethtool_gfeatures` with one block.
+fn ethtool(name: &str, command: u32, argument: u32) -> io::Result<[u32; 6]> {
     let (socket, mut request) = request_about(name)?;
-    // It is a `struct ethtool_value`.
-    let mut value = [command, 0];
-    request.ifr_ifru.ifru_data = (&raw mut value).cast();
-    // SAFETY: with this module's commands the call writes only `value`.
-    checked(unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCETHTOOL as _, &mut request) })
-        .map(|_| value[1])
+    let mut words = [command, argument, 0, 0, 0, 0];
+    request.ifr_ifru.ifru_data = (&raw mut words).cast();
+    // SAFETY: with this module's commands and arguments the call writes only `words`.
+    checked(unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCETHTOOL as _, &mut request) }).map(|_| words)
 }
 
 fn request_about(name: &str) -> io::Result<(Socket, libc::ifreq)> {

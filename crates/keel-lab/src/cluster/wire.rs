@@ -104,7 +104,6 @@ impl Cluster {
             }
             // A veth would otherwise pass a tag beside its frame, where XDP does not see it.
             if Config::load::<AnyFunction>(&self.config_file(node)).is_ok_and(|it| it.wire.inside.realms) {
-                namespace.run(command("ethtool").args(["-K", Side::Inside.name(), "rxvlan", "off"]))?;
                 switch.run(command("ethtool").args([
                     "-K",
                     &xdp_port(Side::Inside, node),

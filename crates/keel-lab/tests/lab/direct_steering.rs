@@ -118,6 +118,34 @@ fn the_agent_leaves_plain_ecmp_however_it_stops() -> Result<()> {
     expect_promises_kept(&lab, traffic)
 }
 
+/// A realm's subscribers have the same addresses, and so get the same marks.
+#[test]
+fn a_rule_of_the_operators_comes_first_whether_it_is_older_than_the_agent_or_newer() -> Result<()> {
+    let (lab, traffic) = up(3)?;
+    let router = lab.router(Side::Inside);
+    let add_realm = |id: u8| {
+        router.ip(&format!(
+            "link add name realm{id} up type veth peer name access{id}
+             link set access{id} up
+             address add 169.254.{id}.1/25 dev realm{id}
+             address add 169.254.{id}.129/25 dev access{id}
+             route add default dev realm{id} table {id}
+             rule add iif access{id} table {id}"
+        ))
+    };
+    signal(lab.agent(), Signal::SIGTERM)?;
+    wait::until("the agent to go", || lab.agent().pid().is_none().then_some(()).context("it runs"))?;
+    add_realm(30)?;
+    lab.start_agent()?;
+    expect_direct(&lab, &traffic)?;
+    add_realm(31)?;
+    for (id, to) in [30, 31].into_iter().flat_map(|id| [(id, "198.19.0.1"), (id, "100.64.9.9")]) {
+        let route = router.ip(&format!("route get {to} from 100.64.0.2 iif access{id} mark 1000"))?;
+        ensure!(route.contains(&format!("dev realm{id} ")), route);
+    }
+    Ok(())
+}
+
 /// With no etcd the map goes on naming the paused node, and so do its BIRD and the agent.
 #[test]
 fn a_silent_owner_is_left_to_ecmp_with_no_etcd() -> Result<()> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use keel_io::Instruction::Choose;
 use keel_io::xdp::{Interface, Tap};
 use keel_lab::Spec;
@@ -32,12 +32,9 @@ fn both_sides_share_a_port_and_other_vlans_are_dropped() -> Result<()> {
         "link add name trunk up {shape} type veth peer name switch {shape}\nlink set dev switch up"
     ))?;
     fs::rename(lab.changed_config(0, &SETTINGS, "tagged.toml")?, cluster.config_file(0))?;
-    let check = node.run(
-        command("env").arg(spec(3, &[])?.keel).args(["check-config", "--config"]).arg(cluster.config_file(0)),
-    );
-    let refusal = format!("{:#}", check.err().context("a port that strips tags was accepted")?);
-    ensure!(refusal.contains("run `ethtool -K trunk rxvlan off`"), "{refusal}");
-    node.run(command("ethtool").args(["-K", "trunk", "rxvlan", "off"]))?;
+    let strips_tags =
+        || node.run(command("ethtool").args(["-k", "trunk"])).map(|it| it.contains("rx-vlan-offload: on"));
+    ensure!(strips_tags()?, "a new port leaves tags alone");
 
     let running = Arc::new(());
     for (side, vlan) in [("inside", Some(100)), ("outside", Some(200))] {
@@ -47,6 +44,9 @@ fn both_sides_share_a_port_and_other_vlans_are_dropped() -> Result<()> {
     cluster.start_stopped(0)?;
     // The routers use every node once the lab has settled.
     lab.wait_until_settled()?;
+    ensure!(!strips_tags()?, "the node cannot see the tags");
+    let untagged = cluster.node_namespace(1).run(command("ethtool").args(["-k", "inside"]))?;
+    ensure!(untagged.contains("rx-vlan-offload: off"), "a side with no VLAN cannot see tags");
     let traffic = start_load(&lab)?;
     cluster.kill(1)?;
     cluster.wait_until_protected_without(1)?;

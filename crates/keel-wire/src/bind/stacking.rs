@@ -1,10 +1,14 @@
-//! Finds where AF_XDP belongs in a stack of interfaces, and refuses those on which it would seem to work, and lose packets.
+//! Finds where AF_XDP belongs in a stack of interfaces, and refuses those on which it would seem to work, and lose packets or mix VLANs.
 
 use std::io;
 
 use anyhow::{Result, ensure};
 use keel_io::xdp::Link;
 use tracing::warn;
+
+/// The kinds that are passed the frames of every VLAN from an interface beneath. By then the kernel has moved the tag out of the
+/// frame, to where XDP cannot see it.
+const HIDING_TAGS: [&str; 6] = ["bridge", "openvswitch", "macvlan", "macvtap", "ipvlan", "ipvtap"];
 
 /// Returns the interfaces to put sockets on: a bond's members, or else the one that is named. The kernel would refuse a
 /// member's frames to a socket on its bond.
@@ -44,6 +48,12 @@ fn check_beneath(
              `ethtool -K {lower} gro off lro off`"
         );
     }
+    ensure!(
+        !HIDING_TAGS.contains(&link.kind.as_str()),
+        "`{section}.interface` is {name}, and on a {} AF_XDP would take the frames of every VLAN for untagged ones; name the \
+         card or the bond beneath it, which Keel shares with the host",
+        link.kind
+    );
     if link.beneath(all).into_iter().chain([link]).any(|link| link.has_parent_elsewhere) {
         warn!(
             "{name} lies on an interface of another network namespace; turn GRO and LRO off on that, or TCP will crawl"
@@ -75,6 +85,9 @@ mod tests {
             link(6, "round-robin", "bond"),
             link(7, "team0", "team"),
             Link { parent: Some(3), ..link(4, "bond0.7", "vlan") },
+            link(8, "br0", "bridge"),
+            Link { master: Some(8), ..link(9, "eth3", "") },
+            Link { parent: Some(3), ..link(10, "guest", "macvlan") },
         ];
         let refusal = |name, merging| {
             devices("wire.inside", name, &all, |it| Ok(it == merging)).err().map(|it| it.to_string())
@@ -83,6 +96,10 @@ mod tests {
         for (name, words) in [("empty", "no members"), ("round-robin", "802.3ad"), ("team0", "a team")] {
             assert!(refusal(name, "").is_some_and(|it| it.contains(words)), "{name}");
         }
+        for name in ["br0", "guest"] {
+            assert!(refusal(name, "").is_some_and(|it| it.contains("every VLAN")), "{name}");
+        }
+        assert_eq!(refusal("eth3", ""), None);
         assert!(refusal("bond0.7", "eth2").is_some_and(|it| it.contains("ethtool -K eth2 gro off")));
         assert_eq!([refusal("bond0.7", "bond0.7"), refusal("eth1", "eth1")], [None, None]);
     }

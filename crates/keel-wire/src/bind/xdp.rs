@@ -151,6 +151,12 @@ fn open(
 ) -> Result<(Program, Vec<(Receiver, Sender)>)> {
     let explain = |error| explain(name, error);
     let mut program = Program::load(device, stations, wire.sessions().count()).map_err(explain)?;
+    Interface::keep_tags(name).with_context(|| {
+        format!(
+            "cannot turn `rxvlan` off on {name}, so AF_XDP would take the frames of every VLAN for untagged ones; run \
+             `ethtool -K {name} rxvlan off rx-vlan-stag-hw-parse off`, now and at each boot"
+        )
+    })?;
     let mode = attach(name, &mut program).map_err(explain)?;
     // virtio's driver has just added queues for XDP, and its card spreads frames over those too.
     let device = &Interface::find(name).map_err(explain)?;
@@ -212,19 +218,11 @@ fn trunks(wire: &Wire, workers: usize) -> Result<Vec<Trunk<'_>>> {
                 devices,
             });
         }
-        let Trunk { stations, vlans, has_tags, devices, .. } = trunks.last_mut().expect("there is one");
+        let Trunk { stations, vlans, has_tags, .. } = trunks.last_mut().expect("there is one");
         stations.push(Station { mac: mac_for(address), address, ipv6_address });
         vlans.push(vlan);
         vlans.dedup();
         *has_tags |= vlan.is_some() || realms;
-        for (device, _) in devices.iter().filter(|_| vlan.is_some() || realms) {
-            let key = if vlan.is_some() { "vlan" } else { "realms" };
-            ensure!(
-                !Interface::strips_tags(device)?,
-                "`{section}.{key}` is set, but {device} takes tags off before AF_XDP sees them; run \
-                 `ethtool -K {device} rxvlan off`, now and at each boot"
-            );
-        }
     }
     Ok(trunks)
 }
@@ -241,6 +239,10 @@ fn find(name: &str, wire_mtu: usize, workers: usize) -> Result<Interface> {
         workers <= queues,
         "`node.workers` is {workers}, but {name} has {queues} queues and each worker needs its own; lower it, or add \
          queues with `ethtool -L {name}`"
+    );
+    ensure!(
+        !Interface::must_strip_tags(name)?,
+        "{name} has `rxvlan` fixed on, so AF_XDP would take the frames of every VLAN for untagged ones; use another card or wire"
     );
     Ok(interface)
 }

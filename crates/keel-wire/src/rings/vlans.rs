@@ -87,10 +87,13 @@ impl Trunk {
         for mut frame in self.fresh.drain(..) {
             let id = vlan_of(&frame);
             let place = self.sorted.iter().position(|(its, _)| *its == id.unwrap_or(0));
-            if place.and(id).is_some() {
+            let loses_tag = place.and(id).is_some();
+            if loses_tag {
                 frame.copy_within(..ADDRESSES_LEN, TAG_LEN);
                 frame.resize(-(TAG_LEN as isize), 0).expect("it only shrinks");
-            } else if place.is_none() && id.is_none() {
+            }
+            // A second tag would now pass for a realm's, and a stray untagged frame for one of the first VLAN.
+            if loses_tag && vlan_of(&frame).is_some() || place.is_none() && id.is_none() {
                 frame.resize(0, -(frame.len() as isize)).expect("it only shrinks");
             }
             self.sorted[place.unwrap_or(0)].1.push(frame);

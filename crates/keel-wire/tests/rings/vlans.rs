@@ -62,6 +62,17 @@ fn a_packet_is_let_in_only_with_its_own_sides_tag() {
 }
 
 #[test]
+fn a_realms_tag_counts_only_if_it_is_the_only_one() {
+    let server = Server::start();
+    let mut settings = with_vlans(server.settings(1, "steered = true"), Some(100), Some(200));
+    settings.wire.inside.realms = true;
+    let mut rig = Rig::of(settings, server);
+    let sides = [&[300][..], &[100, 300], &[200, 300], &[300, 100], &[0, 300]]
+        .map(|tags| side_of(&mut rig, &tagged(&transit(0), tags)));
+    assert_eq!(sides, [Some(Side::Inside), None, None, None, None]);
+}
+
+#[test]
 fn one_side_may_be_untagged() {
     let (mut rig, inside, outside) = (trunk(None, Some(200)), transit(0), for_outside(&transit(0)));
     let frames = [
