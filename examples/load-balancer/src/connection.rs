@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use keel_packet::tcp::Kind;
+use keel_packet::tcp::{Kind, Segment};
 use keel_state::{Derived, Key, Record, ShardTime, Side};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -16,6 +16,8 @@ const ESTABLISHED: u32 = 1;
 const CLIENT_DONE: u32 = 2;
 const BACKEND_DONE: u32 = 4;
 const CLOSED: u32 = CLIENT_DONE | BACKEND_DONE;
+/// The rest of the flags are the low bits of the client's first sequence number, once the backend has accepted that.
+const FLAG_BITS: u32 = 8;
 
 /// All that is replicated. It names its backend by address, so that the list of backends may change under it.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -42,7 +44,18 @@ impl Connection {
     }
 
     /// Takes in a segment from `side`.
-    pub(crate) fn follow(&mut self, side: Side, kind: Kind, now: ShardTime) {
+    pub(crate) fn follow(
+        &mut self,
+        side: Side,
+        Segment { kind, acknowledgement, .. }: Segment,
+        now: ShardTime,
+    ) {
+        if let (Side::Inside, Kind::Syn { .. }, Some(next), true) =
+            (side, kind, acknowledgement, self.is_open())
+        {
+            // Any FIN so far was an earlier connection's.
+            self.flags = next.wrapping_sub(1) << FLAG_BITS | (self.flags % (1 << FLAG_BITS)) & !CLOSED;
+        }
         self.flags |= match (side, kind) {
             (_, Kind::Rst) => CLOSED,
             (Side::Outside, Kind::Fin) => CLIENT_DONE,
@@ -63,6 +76,11 @@ impl Connection {
 
     pub(crate) fn is_established(&self) -> bool {
         self.flags & ESTABLISHED != 0
+    }
+
+    /// Whether a SYN with this `sequence` number is a copy of the one that opened it.
+    pub(crate) fn began_at(&self, sequence: u32) -> bool {
+        self.flags >> FLAG_BITS << FLAG_BITS == sequence << FLAG_BITS
     }
 
     pub(crate) fn client(&self) -> SocketAddrV4 {

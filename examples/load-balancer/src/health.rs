@@ -1,7 +1,7 @@
 //! Health checks: a SYN to each backend, by the way that clients' packets go, and an RST when it answers.
 //!
 //! A probe comes from the service's address, and from a port that names a shard, so the answer finds the worker that asked.
-//! What a worker has found is not replicated: the one that takes a shard over has been asking for itself.
+//! What a worker has found is not replicated: each asks for itself, and one that has not been asking does so before it chooses.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -17,54 +17,102 @@ const FIRST_PORT: u16 = 49_152;
 /// Always the same, so that a backend which missed the last RST takes a probe for a retransmission.
 const SEQUENCE: u32 = 0x4b65_656c;
 
+/// New connections wait so long at most for the first answers. A client sends its SYN again after a second.
+const LONGEST_WAIT: Duration = Duration::from_millis(900);
+
+/// What the checks say of a backend, the best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Condition {
+    Up,
+    /// It has neither passed a check nor failed enough.
+    Unproven,
+    Down,
+}
+
+#[derive(Clone, Copy)]
+struct Checks {
+    began_at: Instant,
+    has_passed: bool,
+    /// The probes since the last that it accepted, with the one that is on its way.
+    unanswered: u32,
+}
+
 /// What one worker knows of the backends.
 pub(crate) struct Health {
     failures: u8,
+    /// Zero if there are no checks.
     interval: Duration,
-    /// For each backend, the probes since the last that it accepted, with the one that is on its way.
-    unanswered: BTreeMap<SocketAddrV4, u32>,
+    /// `None` for a backend that has not been asked.
+    checks: BTreeMap<SocketAddrV4, Option<Checks>>,
     probed_at: Instant,
 }
 
 impl Health {
-    /// Each is taken to be up until it has failed.
     pub fn new(backends: &[SocketAddrV4], interval: Duration, failures: u8) -> Self {
-        Self {
-            failures,
-            interval,
-            unanswered: backends.iter().map(|&backend| (backend, 0)).collect(),
-            probed_at: Instant::now(),
-        }
+        let checks = backends.iter().map(|&backend| (backend, None)).collect();
+        Self { failures, interval, checks, probed_at: Instant::now() }
     }
 
     /// Goes on from what was found under earlier settings.
     pub fn inherit(&mut self, old: &Self) {
-        self.probed_at = old.probed_at;
-        for (backend, count) in &mut self.unanswered {
-            *count = old.unanswered.get(backend).copied().unwrap_or(0);
+        if !self.interval.is_zero() {
+            self.checks.iter_mut().for_each(|(&backend, checks)| *checks = old.checks_of(backend));
+        }
+    }
+
+    /// A worker with no shard sends no probes, and then no longer knows.
+    fn is_out_of_date(&self) -> bool {
+        self.probed_at.elapsed() >= 2 * self.interval + Duration::from_secs(2)
+    }
+
+    fn checks_of(&self, backend: SocketAddrV4) -> Option<Checks> {
+        self.checks.get(&backend).copied()?.filter(|_| !self.is_out_of_date())
+    }
+
+    pub fn condition(&self, backend: SocketAddrV4) -> Condition {
+        match self.checks_of(backend) {
+            Some(checks) if checks.unanswered > self.failures.into() => Condition::Down,
+            Some(checks) if checks.has_passed => Condition::Up,
+            _ => Condition::Unproven,
         }
     }
 
     pub fn is_down(&self, backend: SocketAddrV4) -> bool {
-        // A worker with no shard sends no probes, and then no longer knows.
-        self.unanswered.get(&backend).is_some_and(|&count| count > self.failures.into())
-            && self.probed_at.elapsed() < 2 * self.interval + Duration::from_secs(2)
+        self.condition(backend) == Condition::Down
+    }
+
+    /// Whether no backend is known to be up, and one has had no time to say so.
+    pub fn is_undecided(&self) -> bool {
+        let may_answer = |&it| {
+            self.checks_of(it)
+                .is_none_or(|checks| checks.unanswered == 1 && checks.began_at.elapsed() < LONGEST_WAIT)
+        };
+        !self.interval.is_zero()
+            && self.checks.keys().all(|&backend| self.condition(backend) != Condition::Up)
+            && self.checks.keys().any(may_answer)
+    }
+
+    pub fn has_asked_all(&self) -> bool {
+        self.checks.keys().all(|&backend| self.checks_of(backend).is_some())
     }
 
     /// A SYN for each backend.
     pub fn probes(&mut self, service: Ipv4Addr, shard: ShardId) -> impl Iterator<Item = Vec<u8>> {
-        self.probed_at = Instant::now();
-        self.unanswered.iter_mut().map(move |(&backend, count)| {
-            *count = count.saturating_add(1);
+        let (is_out_of_date, now) = (self.is_out_of_date(), Instant::now());
+        self.probed_at = now;
+        self.checks.iter_mut().map(move |(&backend, checks)| {
+            checks.take_if(|_| is_out_of_date);
+            let checks = checks.get_or_insert(Checks { began_at: now, has_passed: false, unanswered: 0 });
+            checks.unanswered = checks.unanswered.saturating_add(1);
             segment(SocketAddrV4::new(service, FIRST_PORT + shard.0), backend, SEQUENCE, false)
         })
     }
 
     /// Takes in a backend's answer, and returns the RST for it if it needs one.
     pub fn handle_answer(&mut self, headers: &Headers, answer: Segment) -> Option<Vec<u8>> {
-        let (count, expected) = (self.unanswered.get_mut(&headers.source)?, answer.acknowledgement?);
+        let (checks, expected) = (self.checks.get_mut(&headers.source)?.as_mut()?, answer.acknowledgement?);
         if matches!(answer.kind, Kind::Syn { .. }) && expected == SEQUENCE + 1 {
-            *count = 0;
+            (checks.has_passed, checks.unanswered) = (true, 0);
         }
         (answer.kind != Kind::Rst).then(|| segment(headers.destination, headers.source, expected, true))
     }

@@ -31,7 +31,7 @@ keel_node::reasons! {
         Stray,
         /// It belongs to no connection, and opens none.
         NoConnection,
-        /// There is no backend to choose.
+        /// There is no backend to choose, or none has answered its first check yet.
         NoBackend,
         /// The shard has no room for another connection.
         TableFull,
@@ -54,18 +54,19 @@ impl Balancer {
         let first = (self.opened as usize).checked_rem(self.backends.len()).ok_or(Dropped::NoBackend)?;
         let in_turn = self.backends[first..].iter().chain(&self.backends[..first]).copied();
         let backend = in_turn
-            .min_by_key(|&backend| (self.health.is_down(backend), load.at(backend)))
+            .min_by_key(|&backend| (self.health.condition(backend), load.at(backend)))
             .ok_or(Dropped::NoBackend)?;
         self.opened += 1;
         Ok(Connection::new(client, backend))
     }
 
     /// Whether a client's SYN starts afresh, though there is a record. One that is sent again must reach the same backend.
-    fn is_replaced_by_syn(&self, known: &Connection) -> bool {
+    fn is_replaced_by_syn(&self, known: &Connection, syn: Segment) -> bool {
         let is_any_up = || self.backends.iter().any(|&backend| !self.health.is_down(backend));
         !known.is_open()
             || self.health.is_down(known.backend()) && is_any_up()
-            || !known.is_established() && !self.backends.contains(&known.backend())
+            || !(known.is_established() && known.began_at(syn.sequence))
+                && !self.backends.contains(&known.backend())
     }
 
     fn backends_down(&self) -> impl Iterator<Item = &SocketAddrV4> {
@@ -192,11 +193,17 @@ impl NetworkFunction for Balancer {
         let opens = side == Side::Outside && is_first(segment);
         let mut connection = match found.map(|slot| state.get(slot)) {
             Some(known) if side == Side::Inside && headers.source != known.backend() => Err(Dropped::Stray),
-            Some(known) if !(opens && self.is_replaced_by_syn(&known)) => Ok(known),
+            Some(known) if !(opens && self.is_replaced_by_syn(&known, segment)) => Ok(known),
+            _ if opens && self.health.is_undecided() => {
+                if !self.health.has_asked_all() {
+                    self.tick(state);
+                }
+                Err(Dropped::NoBackend)
+            }
             _ if opens => self.open(headers.source, state.derived()),
             _ => Err(Dropped::NoConnection),
         }?;
-        connection.follow(side, segment.kind, state.now());
+        connection.follow(side, segment, state.now());
         state.put(found, &connection).ok_or(Dropped::TableFull)?;
 
         let mut rewrite = Rewrite::new(&headers, packet);

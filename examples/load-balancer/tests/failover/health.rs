@@ -1,8 +1,9 @@
 //! Which backend a connection goes to, as health checks fail and the settings change.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
 
-use etherparse::PacketBuilder;
+use etherparse::{PacketBuilder, PacketBuilderStep, TcpHeader};
 use keel_node::simple::Function;
 use keel_packet::tcp::{Kind, Segment};
 use keel_packet::{Headers, Transport};
@@ -14,8 +15,16 @@ const SERVICE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(198, 18, 0, 1), 80
 const SHARDS: u16 = 2;
 
 /// Backends are told apart by their ports.
+fn backend(port: u16) -> SocketAddrV4 {
+    SocketAddrV4::new([10, 0, 0, 1].into(), port)
+}
+
+fn client(port: u16) -> SocketAddrV4 {
+    SocketAddrV4::new([198, 51, 100, 1].into(), port)
+}
+
 fn balancer(ports: impl IntoIterator<Item = u16>) -> Balancer {
-    let backends = ports.into_iter().map(|port| SocketAddrV4::new([10, 0, 0, 1].into(), port)).collect();
+    let backends = ports.into_iter().map(backend).collect();
     let settings = Settings { service: SERVICE, backends, check_interval_ms: 600_000, check_failures: 3 };
     Balancer::new(&settings, SHARDS.try_into().unwrap()).unwrap()
 }
@@ -24,9 +33,12 @@ fn pair(backends: u16) -> Pair<Balancer> {
     Pair::new(SHARDS, || balancer(1..=backends), || Store::new(64, HashKey([1, 2]), Load::default()))
 }
 
+fn builder(from: SocketAddrV4, to: SocketAddrV4) -> PacketBuilderStep<TcpHeader> {
+    PacketBuilder::ipv4(from.ip().octets(), to.ip().octets(), 64).tcp(from.port(), to.port(), 1, 1024)
+}
+
 fn segment(from: SocketAddrV4, to: SocketAddrV4, is_syn: bool, acknowledged: Option<u32>) -> Vec<u8> {
-    let tcp =
-        PacketBuilder::ipv4(from.ip().octets(), to.ip().octets(), 64).tcp(from.port(), to.port(), 1, 1024);
+    let tcp = builder(from, to);
     let tcp =
         acknowledged.into_iter().fold(if is_syn { tcp.syn() } else { tcp }, |tcp, number| tcp.ack(number));
     let mut packet = Vec::new();
@@ -60,13 +72,15 @@ fn check(pair: &mut Pair<Balancer>, times: u16, up: &[u16]) {
 
 /// The backend that a SYN, or else an ACK, from this port of a client goes to.
 fn goes_to(pair: &mut Pair<Balancer>, port: u16, is_syn: bool) -> u16 {
-    let client = SocketAddrV4::new([198, 51, 100, 1].into(), port);
-    parse(&pair.send(Side::Outside, &segment(client, SERVICE, is_syn, (!is_syn).then_some(2)))[0].1).1.port()
+    parse(&pair.send(Side::Outside, &segment(client(port), SERVICE, is_syn, (!is_syn).then_some(2)))[0].1)
+        .1
+        .port()
 }
 
 #[test]
 fn a_backend_is_down_after_three_failures_and_up_after_one_answer() {
     let mut pair = pair(2);
+    check(&mut pair, 1, &[1, 2]);
     assert_eq!([1, 2].map(|port| goes_to(&mut pair, port, true)), [1, 2]);
     // The third may yet be answered.
     check(&mut pair, 3, &[1]);
@@ -94,16 +108,60 @@ fn the_last_of_the_most_backends_is_checked_too() {
 }
 
 #[test]
-fn a_backend_that_is_taken_out_keeps_only_its_established_connections() {
+fn a_worker_that_has_not_been_asking_asks_before_it_chooses() {
+    let (mut pair, syn) = (pair(3), segment(client(1), SERVICE, true, None));
+    let probes = Vec::from_iter(pair.send(Side::Outside, &syn).iter().map(|(_, packet)| parse(packet)));
+    assert_eq!(Vec::from_iter(probes.iter().map(|(from, ..)| from.ip())), [SERVICE.ip(); 3]);
+    assert_eq!(pair.send(Side::Outside, &syn), []);
+    for &(prober, backend, probe) in &probes[1..] {
+        pair.send(Side::Inside, &segment(backend, prober, true, Some(probe.sequence + 1)));
+    }
+    assert!((1..=6).all(|port| goes_to(&mut pair, port, true) != 1));
+}
+
+/// Port 1 of the client has a connection whose first sequence number the backend took to be `first`, and port 2 has only sent a SYN.
+/// The backend is then replaced.
+fn with_backend_taken_out(first: u32) -> Pair<Balancer> {
     let mut pair = pair(1);
-    assert_eq!(
-        [(1, true), (1, false), (2, true)].map(|(port, is_syn)| goes_to(&mut pair, port, is_syn)),
-        [1; 3]
-    );
+    check(&mut pair, 1, &[1]);
+    assert_eq!([1, 2].map(|port| goes_to(&mut pair, port, true)), [1; 2]);
+    pair.send(Side::Inside, &segment(backend(1), client(1), true, Some(first + 1)));
+    assert_eq!(goes_to(&mut pair, 1, false), 1);
     pair.take_over();
     pair.owner_mut().function_mut().update(balancer([2]));
+    check(&mut pair, 1, &[2]);
+    pair
+}
+
+#[test]
+fn a_backend_that_is_taken_out_keeps_only_its_established_connections() {
+    let mut pair = with_backend_taken_out(1);
     assert_eq!(
         [(1, true), (1, false), (2, true)].map(|(port, is_syn)| goes_to(&mut pair, port, is_syn)),
         [1, 1, 2]
     );
+}
+
+#[test]
+fn it_gets_no_new_connection_from_the_port_of_one_of_those() {
+    assert_eq!(goes_to(&mut with_backend_taken_out(7000), 1, true), 2);
+}
+
+#[test]
+fn a_new_connection_inherits_no_fin() {
+    let mut pair = pair(1);
+    let fin = |from, to| {
+        let mut packet = Vec::new();
+        builder(from, to).fin().ack(2).write(&mut packet, &[]).unwrap();
+        packet
+    };
+    check(&mut pair, 1, &[1]);
+    goes_to(&mut pair, 1, true);
+    pair.send(Side::Inside, &fin(backend(1), client(1)));
+    goes_to(&mut pair, 1, true);
+    pair.send(Side::Inside, &segment(backend(1), client(1), true, Some(2)));
+    goes_to(&mut pair, 1, false);
+    pair.send(Side::Outside, &fin(client(1), SERVICE));
+    pair.advance(Duration::from_mins(10));
+    assert_eq!(pair.send(Side::Inside, &segment(backend(1), client(1), false, Some(3))).len(), 1);
 }

@@ -79,7 +79,7 @@ impl Rig {
             let settings = load_balancer::Settings {
                 service: SERVICE,
                 backends: addresses.into(),
-                check_interval_ms: 600_000,
+                check_interval_ms: 0,
                 check_failures: 3,
             };
             Balancer::new(&settings, shards.try_into().unwrap()).unwrap()
