@@ -33,8 +33,16 @@ pub(crate) enum Condition {
 struct Checks {
     began_at: Instant,
     has_passed: bool,
-    /// The probes since the last that it accepted, with the one that is on its way.
-    unanswered: u32,
+    /// Since the last that it passed.
+    failed: u32,
+    /// The last probe has had no answer. It has failed if that is still so at the next.
+    is_awaited: bool,
+}
+
+impl Checks {
+    fn fail_awaited(&mut self) {
+        self.failed = self.failed.saturating_add(std::mem::take(&mut self.is_awaited).into());
+    }
 }
 
 /// What one worker knows of the backends.
@@ -71,7 +79,7 @@ impl Health {
 
     pub fn condition(&self, backend: SocketAddrV4) -> Condition {
         match self.checks_of(backend) {
-            Some(checks) if checks.unanswered > self.failures.into() => Condition::Down,
+            Some(checks) if checks.failed >= self.failures.into() => Condition::Down,
             Some(checks) if checks.has_passed => Condition::Up,
             _ => Condition::Unproven,
         }
@@ -85,7 +93,7 @@ impl Health {
     pub fn is_undecided(&self) -> bool {
         let may_answer = |&it| {
             self.checks_of(it)
-                .is_none_or(|checks| checks.unanswered == 1 && checks.began_at.elapsed() < LONGEST_WAIT)
+                .is_none_or(|checks| checks.failed == 0 && checks.began_at.elapsed() < LONGEST_WAIT)
         };
         !self.interval.is_zero()
             && self.checks.keys().all(|&backend| self.condition(backend) != Condition::Up)
@@ -102,8 +110,14 @@ impl Health {
         self.probed_at = now;
         self.checks.iter_mut().map(move |(&backend, checks)| {
             checks.take_if(|_| is_out_of_date);
-            let checks = checks.get_or_insert(Checks { began_at: now, has_passed: false, unanswered: 0 });
-            checks.unanswered = checks.unanswered.saturating_add(1);
+            let checks = checks.get_or_insert(Checks {
+                began_at: now,
+                has_passed: false,
+                failed: 0,
+                is_awaited: false,
+            });
+            checks.fail_awaited();
+            checks.is_awaited = true;
             segment(SocketAddrV4::new(service, FIRST_PORT + shard.0), backend, SEQUENCE, false)
         })
     }
@@ -112,7 +126,9 @@ impl Health {
     pub fn handle_answer(&mut self, headers: &Headers, answer: Segment) -> Option<Vec<u8>> {
         let (checks, expected) = (self.checks.get_mut(&headers.source)?.as_mut()?, answer.acknowledgement?);
         if matches!(answer.kind, Kind::Syn { .. }) && expected == SEQUENCE + 1 {
-            (checks.has_passed, checks.unanswered) = (true, 0);
+            (checks.has_passed, checks.failed, checks.is_awaited) = (true, 0, false);
+        } else if answer.kind == Kind::Rst {
+            checks.fail_awaited();
         }
         (answer.kind != Kind::Rst).then(|| segment(headers.destination, headers.source, expected, true))
     }

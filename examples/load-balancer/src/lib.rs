@@ -63,10 +63,10 @@ impl Balancer {
     /// Whether a client's SYN starts afresh, though there is a record. One that is sent again must reach the same backend.
     fn is_replaced_by_syn(&self, known: &Connection, syn: Segment) -> bool {
         let is_any_up = || self.backends.iter().any(|&backend| !self.health.is_down(backend));
-        !known.is_open()
-            || self.health.is_down(known.backend()) && is_any_up()
-            || !(known.is_established() && known.began_at(syn.sequence))
-                && !self.backends.contains(&known.backend())
+        let is_copy = known.is_established() && known.began_at(syn.sequence);
+        let is_unfit =
+            !self.backends.contains(&known.backend()) || self.health.is_down(known.backend()) && is_any_up();
+        !known.is_open() || is_unfit && !is_copy
     }
 
     fn backends_down(&self) -> impl Iterator<Item = &SocketAddrV4> {

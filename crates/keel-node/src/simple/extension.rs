@@ -40,7 +40,7 @@ async fn tick<F: Function>(node: Handle) {
                 let owned: Vec<_> =
                     engine.standings().filter(|it| matches!(it.standing, Standing::Owner { .. })).collect();
                 if let Some(at) = turn.checked_rem(owned.len()) {
-                    engine.transact(now, owned[at].shard, |guarded, state| guarded.function.tick(state));
+                    engine.transact(now, owned[at].shard, |guarded, state| guarded.transact(state, F::tick));
                 }
             });
         }

@@ -5,14 +5,14 @@ use std::net::IpAddr;
 
 use keel_packet::ip;
 use keel_state::{
-    ClassifiedBy, Fate, InPlace, NetworkFunction, PacketRef, Record, ShardId, Side, Slot, Timeout,
+    ClassifiedBy, Exit, Fate, InPlace, NetworkFunction, PacketRef, Record, ShardId, Side, Slot, Timeout,
 };
 
 use super::function::{Function, State};
 use super::plan::SimplePlan;
 use crate::function::{Plan, Service};
 
-/// `F`, but it opens no flow by a replaced policy (rule 17), and sees no packet to or from a node, a router or etcd.
+/// `F`, but it opens no flow by a replaced policy (rule 17), and sees and forwards no packet to or from a node, a router or etcd.
 pub(super) struct Guarded<F> {
     pub function: F,
     policy: u64,
@@ -23,7 +23,20 @@ pub(super) struct Guarded<F> {
     dropped_for_infrastructure: u64,
 }
 
-impl<F> Guarded<F> {
+impl<F: Function> Guarded<F> {
+    /// Gives the function a turn, and keeps what it emits from the infrastructure.
+    pub fn transact<T>(
+        &mut self,
+        state: &mut State<'_, F>,
+        run: impl FnOnce(&mut F, &mut State<'_, F>) -> T,
+    ) -> T {
+        let result = run(&mut self.function, state);
+        let dropped =
+            state.drop_emitted(|exit, packet| exit != Exit::Report && self.is_infrastructure(packet));
+        self.dropped_for_infrastructure += dropped as u64;
+        result
+    }
+
     fn is_infrastructure(&self, packet: &[u8]) -> bool {
         ip::addresses(packet)
             .is_ok_and(|(from, to)| self.infrastructure.contains(&from) || self.infrastructure.contains(&to))
@@ -116,7 +129,12 @@ impl<F: Function> NetworkFunction for Guarded<F> {
         {
             self.dropped_for_policy += 1;
         } else {
-            return self.function.process(state, parsed, found, packet);
+            let fate =
+                self.transact(state, |function, state| function.process(state, parsed, found, packet))?;
+            if fate == Fate::Taken || !self.is_infrastructure(packet) {
+                return Ok(fate);
+            }
+            self.dropped_for_infrastructure += 1;
         }
         Ok(Fate::Taken)
     }
@@ -141,7 +159,7 @@ impl<F: Function> NetworkFunction for Guarded<F> {
     }
 
     fn expire(&mut self, state: &mut State<'_, F>, slot: Slot) {
-        self.function.expire(state, slot);
+        self.transact(state, |function, state| function.expire(state, slot));
     }
 
     fn use_format(&mut self, format: keel_state::Format) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use etherparse::PacketBuilder;
 use keel_state::testing::{Pair, Refused};
-use keel_state::{Classified, Fate, NetworkFunction, ShardId, Side, Slot, Timeout};
+use keel_state::{Classified, Exit, Fate, Key, NetworkFunction, ShardId, Side, Slot, Timeout};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
@@ -39,7 +39,7 @@ impl Function for Counting {
     }
 }
 
-/// A function that takes its timeout from its settings, unchecked.
+/// A function that takes its timeout from its settings, unchecked. It sends each packet to a node, and emits it as it was and as it is.
 struct Careless(Duration);
 
 impl NetworkFunction for Careless {
@@ -49,21 +49,24 @@ impl NetworkFunction for Careless {
     type Drop = Refused;
 
     fn steer(&self, _: Side, _: &[u8]) -> Result<ShardId, Refused> {
-        Err(Refused::Malformed)
+        Ok(ShardId(0))
     }
 
     fn classify(&self, _: Side, _: &[u8]) -> Result<Classified<()>, Refused> {
-        Err(Refused::Malformed)
+        Ok(Classified { index: 0, key: Key(0), parsed: () })
     }
 
     fn process(
         &mut self,
-        _: &mut State<'_, Self>,
+        state: &mut State<'_, Self>,
         (): &(),
         _: Option<Slot>,
-        _: &mut [u8],
+        packet: &mut [u8],
     ) -> Result<Fate, Refused> {
-        Err(Refused::Malformed)
+        state.emit(Exit::Wire(Side::Outside), packet);
+        packet[DESTINATION].copy_from_slice(&NODE);
+        state.emit(Exit::Wire(Side::Outside), packet);
+        Ok(Fate::Leaves(Side::Outside))
     }
 
     fn longest_idle_timeout(&self) -> Option<Timeout> {
@@ -99,14 +102,20 @@ fn pair(prepare: impl Fn(&mut Guarded<Counting>) + 'static) -> Pair<Guarded<Coun
     Pair::new(1, function, table)
 }
 
-fn is_forwarded(pair: &mut Pair<Guarded<Counting>>, from: [u8; 4], to: [u8; 4]) -> bool {
+fn datagram(from: [u8; 4], to: [u8; 4]) -> Vec<u8> {
     let mut packet = Vec::new();
     PacketBuilder::ipv4(from, to, 64).udp(1, 1).write(&mut packet, &[]).unwrap();
-    !pair.send(Side::Inside, &packet).is_empty()
+    packet
+}
+
+fn is_forwarded(pair: &mut Pair<Guarded<Counting>>, from: [u8; 4], to: [u8; 4]) -> bool {
+    !pair.send(Side::Inside, &datagram(from, to)).is_empty()
 }
 
 const HOST: [u8; 4] = [100, 64, 0, 1];
 const SERVER: [u8; 4] = [198, 19, 0, 1];
+const NODE: [u8; 4] = [192, 0, 2, 10];
+const DESTINATION: std::ops::Range<usize> = 16..20;
 
 #[test]
 fn a_mistake_is_named() {
@@ -162,11 +171,23 @@ fn no_flow_opens_by_a_replaced_policy_but_open_ones_go_on() {
 
 #[test]
 fn nothing_passes_to_or_from_the_infrastructure_even_if_it_has_a_record() {
-    const NODE: [u8; 4] = [192, 0, 2, 10];
     let mut pair = pair(|guarded| Guarded::set_infrastructure(guarded, &[NODE.into()].into()));
     let passes =
         [(HOST, SERVER), (HOST, NODE), (NODE, SERVER)].map(|(from, to)| is_forwarded(&mut pair, from, to));
     assert_eq!(passes, [true, false, false]);
+}
+
+#[test]
+fn nor_does_what_a_function_rewrites_or_emits() {
+    let function = || {
+        let mut guarded =
+            Guarded::<Careless>::function(plan_of::<Careless>("[function]\nmost = 1").unwrap().downcast());
+        Guarded::set_infrastructure(&mut guarded, &[NODE.into()].into());
+        guarded
+    };
+    let (mut pair, packet) = (Pair::new(1, function, table), datagram(HOST, SERVER));
+    assert_eq!(pair.send(Side::Inside, &packet), [(Side::Outside, packet)]);
+    assert!(Guarded::counters(pair.owner().function()).contains(&("drop_infrastructure", 2)));
 }
 
 #[test]

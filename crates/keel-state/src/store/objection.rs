@@ -18,11 +18,11 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
     #[inline(never)]
     pub(crate) fn sustain_objection(&mut self, now: ShardTime, slot: Slot, old: Option<&R>, offset: usize) {
         let is_recent = |pass| (0..BETWEEN_PASSES.as_millis() as i32).contains(&now.millis_since(pass));
-        let others = self.records_from(Slot(0)).filter(|&(at, _)| at != slot).map(|(_, record)| record);
+        let others = || self.records_from(Slot(0)).filter(|&(at, _)| at != slot).map(|(_, record)| record);
         let has_passed = self.objection_checked_at.is_some_and(is_recent);
         invariant!(
             self.derived.is_contradicted()
-                && (has_passed || self.derived.is_borne_out(&self.records[slot.index()], others)),
+                && (has_passed || self.derived.is_borne_out(&self.records[slot.index()], others())),
             "what follows from the records has changed by itself, so this copy is damaged; start the node again, and test its memory"
         );
         if !has_passed {

@@ -165,3 +165,29 @@ fn a_new_connection_inherits_no_fin() {
     pair.advance(Duration::from_mins(10));
     assert_eq!(pair.send(Side::Inside, &segment(backend(1), client(1), false, Some(3))).len(), 1);
 }
+
+#[test]
+fn a_late_copy_of_its_syn_does_not_move_a_connection_whose_backend_is_down() {
+    let mut pair = pair(2);
+    check(&mut pair, 1, &[1]);
+    goes_to(&mut pair, 1, true);
+    pair.send(Side::Inside, &segment(backend(1), client(1), true, Some(2)));
+    goes_to(&mut pair, 1, false);
+    check(&mut pair, 4, &[2]);
+    assert_eq!(
+        [(1, true), (1, false), (2, true)].map(|(port, is_syn)| goes_to(&mut pair, port, is_syn)),
+        [1, 1, 2]
+    );
+}
+
+#[test]
+fn a_check_that_is_refused_has_failed_at_once_and_only_once() {
+    let mut pair = pair(1);
+    for troubles in [0, 0, 1] {
+        pair.transact(ShardId(0), Balancer::tick);
+        let ((prober, backend, probe), mut reset) = (parse(&pair.send_burst([])[0].1), Vec::new());
+        builder(backend, prober).rst().ack(probe.sequence + 1).write(&mut reset, &[]).unwrap();
+        pair.send_burst([(Side::Inside, &reset[..]); 2]);
+        assert_eq!(pair.owner().function().troubles().len(), troubles);
+    }
+}
