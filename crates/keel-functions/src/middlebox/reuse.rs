@@ -40,7 +40,7 @@ impl<L: Layout> Middlebox<L> {
             side == Side::Inside
                 || (-ANSWER_WITHIN_MS..=ANSWER_WITHIN_MS).contains(&self.plan.idle_ms(state.now(), flow))
         };
-        match flow.track(side, segment) {
+        match former::track(flow, side, segment) {
             Verdict::Fits => Ok(Sequel::GoesOn),
             Verdict::NewConnection if is_admitted(flow) => Ok(Sequel::Opens),
             Verdict::StraySyn if is_admitted(flow) => {

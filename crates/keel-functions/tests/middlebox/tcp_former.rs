@@ -32,6 +32,10 @@ fn a_connection_that_had_not_ended_is_refused_as_soon_as_another_has_opened_and_
         assert_eq!(tcp.client(Tcp::rst(OTHER[0])), PASS);
         assert_eq!(tcp.server(from_server(FIRST).data(1)), OUT_OF_WINDOW);
         tcp.rig.wait(242.0);
+        for stale in [from_server(FIRST), from_server(FIRST).data(1), Tcp::rst(FIRST[1]), answer(FIRST)] {
+            assert_eq!(tcp.server(stale), OUT_OF_WINDOW, "after {quiet_s} s");
+        }
+        tcp.rig.wait(7200.0);
         assert_eq!((tcp.state(), tcp.rig.records().len()), ("resting", 1));
     }
 }
@@ -483,11 +487,26 @@ fn the_outside_prolongs_the_latest_connection_only_while_the_subscriber_has_used
 
 /// Packet for packet, the ports have truly been used again.
 #[test]
-fn a_connection_that_late_copies_have_replaced_ends_with_them_if_its_subscriber_stays_silent() {
-    let mut tcp = reused_and_reset();
-    tcp.rig.wait(200.0);
+fn a_connection_that_late_copies_have_replaced_outlasts_them_though_its_subscriber_stays_silent() {
+    let dormant = || {
+        let mut tcp = reused_and_reset();
+        for quiet_s in [200.0, 42.0, 7000.0] {
+            tcp.rig.wait(quiet_s);
+            assert_eq!(tcp.server(from_server(FIRST).data(1)), OUT_OF_WINDOW);
+        }
+        tcp.rig.take_over();
+        tcp
+    };
+    let mut tcp = dormant();
+    assert_eq!((tcp.client(from_client(FIRST)), tcp.server(from_server(FIRST).data(1))), (PASS, PASS));
+
+    // A subscriber that has restarted must hear the server's challenge.
+    let mut tcp = dormant();
+    assert_eq!((tcp.client(Tcp::syn(900_000_000)), tcp.server(from_server(FIRST))), (PASS, PASS));
     assert_eq!(tcp.server(from_server(FIRST).data(1)), OUT_OF_WINDOW);
-    tcp.rig.wait(42.0);
+
+    let mut tcp = dormant();
+    tcp.rig.wait(200.0);
     assert_is_forgotten(&mut tcp, FIRST);
     assert_eq!(tcp.rig.live_flows(), 0);
 }
@@ -543,7 +562,7 @@ fn a_rejudge_judges_each_connection_of_a_flow_by_the_side_that_opened_it() {
 }
 
 #[test]
-fn a_rejudge_does_not_fall_back_on_a_connection_that_is_shut() {
+fn a_connection_that_a_rejudge_falls_back_on_stays_shut() {
     let settings = "nat.enabled = false\npath.mtu = 65535\nfirewall.rules";
     let mut tcp = Connection::established("nat.enabled = false\nfirewall.rules = [{ action = 'accept' }]");
     assert_eq!(tcp.server(Tcp::syn(OTHER[1] - 1)), PASS);
@@ -552,7 +571,9 @@ fn a_rejudge_does_not_fall_back_on_a_connection_that_is_shut() {
         (PASS, PASS)
     );
     tcp.rig.apply(&format!("{settings} = [{{ action = 'drop', direction = 'in' }}]"));
-    assert_eq!((tcp.rig.rejudge(), tcp.rig.records()), (1, vec![]));
+    assert_eq!((tcp.rig.rejudge(), tcp.rig.records().len()), (1, 1));
+    assert_eq!([OTHER, FIRST].map(|it| tcp.server(from_server(it).data(1))), [OUT_OF_WINDOW; 2]);
+    assert_eq!([OTHER, FIRST].map(|it| tcp.client(from_client(it))), [OUT_OF_WINDOW, PASS]);
 }
 
 /// Seen with Linux. The server uses SYN cookies, and resets a segment that overtakes the third. That RST is lost.
