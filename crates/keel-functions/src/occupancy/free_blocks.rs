@@ -96,11 +96,13 @@ impl FreeBlocks {
         blocks: Range<u16>,
         random: &mut R,
     ) -> impl Iterator<Item = u16> + use<'_, R> {
-        let (start, bits) =
-            (random.random_range(blocks.clone()), &self.bits[address * self.words_per_address..]);
-        let is_free =
-            move |block: &u16| bits[usize::from(*block) / WORD] & 1 << (usize::from(*block) % WORD) == 0;
-        (start..blocks.end).chain(blocks.start..start).filter(is_free)
+        let start = random.random_range(blocks.clone());
+        (start..blocks.end).chain(blocks.start..start).filter(move |&block| self.is_free(address, block))
+    }
+
+    pub(super) fn is_free(&self, address: usize, block: u16) -> bool {
+        let block = usize::from(block);
+        self.bits[address * self.words_per_address + block / WORD] & 1 << (block % WORD) == 0
     }
 
     pub(super) fn set_taken(&mut self, address: usize, block: u16, taken: bool) {

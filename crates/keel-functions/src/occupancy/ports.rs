@@ -100,7 +100,7 @@ impl Linked for Space<'_> {
 pub(super) struct Spot {
     pub address: usize,
     space: usize,
-    block: u16,
+    pub block: u16,
     /// The first word of the block, and the port's place among its bits.
     start: usize,
     bit: usize,

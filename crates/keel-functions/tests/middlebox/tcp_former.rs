@@ -55,6 +55,8 @@ fn neither_a_later_attempt_nor_an_rst_from_inside_opens_the_old_window_again() {
         assert_eq!(tcp.server(from_server(FIRST).data(1)), OUT_OF_WINDOW);
     }
     tcp.rig.wait(242.0);
+    assert_eq!(tcp.server(from_server(FIRST).data(1)), OUT_OF_WINDOW);
+    tcp.rig.wait(7200.0);
     assert_eq!((tcp.state(), tcp.rig.records().len()), ("resting", 1));
 }
 
@@ -439,7 +441,7 @@ fn a_new_connection_keeps_the_translation_of_a_flow_that_may_live_and_is_bypasse
             tcp.rig.end_flows(|_| true);
         } else {
             assert_eq!(tcp.client(Tcp::rst(new[0])), PASS);
-            tcp.rig.wait(242.0);
+            tcp.rig.wait(7442.0);
         }
         assert_eq!(tcp.rig.outbound(&Tcp::syn(99).between(CLIENT, SERVER)), Ok(CLIENT));
         assert_eq!(tcp.rig.records().iter().filter(|it| !it.is_resting()).count(), 1);

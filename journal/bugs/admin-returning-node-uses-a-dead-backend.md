@@ -1,0 +1,12 @@
+# A node that returned used a dead backend
+
+**Found by** an independent test of the commands: 103 of 1,017 connections, over 3 to 4 s. An independent test of the balancer also found that a refused check counted only when the next was sent.
+
+**Cause.** A worker checks only while it owns a shard, and took each backend to be up until it had failed. A dead one has the fewest connections, so it got them all.
+
+**Fix.** A backend is up once it has passed a check, and those that are come first. A worker that knows of none checks at the first SYN, and drops SYNs until one answers, or for 0.9 s. An RST fails a check at once.
+Not chosen: health in the shards' records, which is a new kind of record and a new format for an example.
+
+**Tests.** `health::a_worker_that_has_not_been_asking_…` and `a_check_that_is_refused_…`. Two older tests now begin with a check, and the rig that sends none has them turned off.
+
+**Cost.** The first SYN or two at each returning worker are sent again a second later. A backend that is added waits for its first check.

@@ -1,0 +1,16 @@
+# Late copies of an earlier connection ended a quiet one
+
+**Found by** an independent test of the known limits. After late copies of four segments, an established connection was gone in `tcp_transitory_s`.
+
+**Cause.** A later handshake [shuts](../0059-shutting-a-replaced-connection.md) the connections that it replaces, and a flow did not go on with one that was shut. The record had no way to say that its own connection was shut, so going on would have opened the old window.
+
+**Fix.** It goes on with it, as *dormant*: nothing of it passes from outside until the subscriber uses it. The mark is a bit of the count of bytes that 0.2.0 already masks, so no format changes. An owner of that release takes such a connection for an open one.
+While a SYN from inside is pending, the server's challenge passes, or a subscriber that had restarted could not use those ports for two hours.
+
+Not chosen: to keep the late connection's record until then, which leaves its window open; to leave the flow overdue, which has expiry look at it in every sweep.
+
+**Left.** Late copies of five other handshakes still displace a silent connection. Any bound on the records of a flow has such a case.
+
+**Tests.** `a_connection_that_late_copies_have_replaced_outlasts_them_…`. Five others demanded that the flow end with the later connection. They now demand that the old window stay shut, or that the flow end at the earlier one's timeout.
+
+**Cost.** Where ports are truly used again, a connection that never ended holds its port and a place in the quota until its own timeout, as it would have without the later one.
