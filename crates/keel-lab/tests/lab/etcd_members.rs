@@ -1,9 +1,10 @@
 //! etcd's members follow the live servers, and an old or empty disk still never votes (rule 16).
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use keel_lab::Spec;
 use keel_lab::cluster::{EtcdDisk, node_name};
-use keel_lab::system::{command, wait};
+use keel_lab::system::{Daemon, command, wait};
+use nix::sys::signal::Signal;
 
 use crate::etcd_forks::{expect_guard_to_say, open_flows};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
@@ -186,6 +187,34 @@ fn after_a_blackout_from_which_a_member_does_not_return_a_new_etcd_has_the_last_
     cluster.restart(2)?;
     lab.wait_until_settled()?;
     flows.iter().try_for_each(UdpFlow::expect_alive)
+}
+
+/// The founder is stopped between the others' word and the change of its disk, as far as they can tell, and the late server is back.
+#[test]
+fn the_old_etcd_never_runs_once_a_log_was_left_to_a_new_one() -> Result<()> {
+    let lab = TestLab::of(&Spec { fencing: true, ..spec(4, &[SHORT_REST, SOON])? })?;
+    let cluster = lab.cluster();
+    let identity = || wait::until("a read", || cluster.get_from_etcd("identity"));
+    let old = identity()?;
+    cluster.black_out()?;
+    [0, 1].into_iter().try_for_each(|node| cluster.copy_etcd_disk(node))?;
+    for node in [0, 1, 3] {
+        cluster.restart(node)?;
+        Daemon::signal_all(&[cluster.node_daemon(node)], Signal::SIGKILL)?;
+    }
+    assert_ne!(identity()?, old);
+    let has_founded = |&node: &usize| cluster.etcd_daemon(node).is_some_and(|it| it.log().contains("has founded"));
+    let founder = (0..2).find(has_founded).context("no guard has founded it")?;
+    expect_guard_to_say(&lab, 1 - founder, "leaves this member's log to")?;
+
+    cluster.black_out()?;
+    [0, 1].into_iter().try_for_each(|node| cluster.swap_etcd_disk(node, EtcdDisk::Copy))?;
+    cluster.swap_etcd_disk(3, EtcdDisk::Empty)?;
+    std::fs::write(cluster.etcd_data_dir(1 - founder).join("member/heir"), format!("192.0.2.1{founder}"))?;
+    (0..4).try_for_each(|node| cluster.restart(node))?;
+    assert_ne!(identity()?, old);
+    expect_members(&lab, &[0, 1, 2])?;
+    lab.wait_until_settled().map(drop)
 }
 
 /// Only the member that stays off has the new policy: one of the others was down, and one comes back with an old disk.

@@ -29,9 +29,13 @@ pub enum Flaw {
     StartsBesideALeader,
     /// It starts although a majority runs.
     JoinsAMajority,
+    /// It founds a new etcd once it has found its log the latest, and waits for no other to be left to it.
+    FoundsUnasked,
+    /// It starts although another server has left its log to an heir.
+    IgnoresOthersHeirs,
 }
 
-fn address(place: Place) -> Ipv4Addr {
+pub fn address(place: Place) -> Ipv4Addr {
     Ipv4Addr::from_bits(place as u32)
 }
 
@@ -52,7 +56,7 @@ fn roster(etcd: &Etcd, log: &[Entry]) -> Roster {
     Roster { seats: (0..SERVERS).filter_map(seat).collect(), removals }
 }
 
-fn disk(etcd: &Etcd, place: Place) -> Disk {
+pub fn disk(etcd: &Etcd, place: Place) -> Disk {
     let server @ Server { log, .. } = &etcd.servers[place];
     let (term, index) = server.position();
     Disk {
@@ -133,7 +137,9 @@ pub fn joined(etcd: &Etcd, me: Place, leader: Place, flaw: Option<Flaw>) -> Opti
     let current = (does_without && is_current).then(|| roster(etcd, &own.log))?;
     match (way_back(current.seat(address(me))?, &disk(etcd, me), &current), flaw) {
         (Return::Empty, _) | (_, Some(Flaw::RejoinsUnderItsOldId)) => emptied(etcd, me, leader, flaw),
-        (Return::WithDisk, _) => Some(Server { runs: true, ..etcd.servers[me].clone() }),
+        (Return::WithDisk, _) => {
+            Some(Server { runs: true, ..etcd.servers[me].clone() }).filter(|it| it.heir.is_none())
+        }
         // The leader may remove it, and add it again, at any time.
         (Return::InNewSeat, _) => None,
     }

@@ -3,16 +3,19 @@
 
 mod guard;
 mod raft;
+mod succession;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use self::guard::{Flaw, completed, joined, may_resume};
 use self::raft::{Change, Etcd, List, Place, SERVERS, Server};
+use self::succession::{Move, Succession};
 
 const ONE_HISTORY: &str = "etcd has one history";
 const COMES_BACK: &str = "between changes, with every server on and its own disk, etcd comes back";
 const REMOVED_RETURN: &str = "two removed members are down, each with the other on its list";
 const TWO_CARRY_ON: &str = "one of two voters may resume beside the other";
+const LATE_START: &str = "a member of the old etcd runs after a new one was founded";
 
 #[derive(Clone, Copy)]
 struct Search {
@@ -20,6 +23,8 @@ struct Search {
     /// The most in any log, and the highest term. Servers stop, start and are cut off without limit.
     entries: usize,
     terms: u8,
+    /// Whether a guard may found a new etcd.
+    refounds: bool,
     flaw: Option<Flaw>,
 }
 
@@ -27,6 +32,7 @@ struct Search {
 struct State {
     etcd: Etcd,
     old_disk: OldDisk,
+    succession: Succession,
 }
 
 /// One disk goes back, once.
@@ -63,6 +69,7 @@ enum Step {
         place: Place,
         guide: Place,
     },
+    Succeed(Place, Move),
 }
 
 impl Model for Search {
@@ -70,7 +77,7 @@ impl Model for Search {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State { etcd: Etcd::new(self.founders), old_disk: OldDisk::NotCopied }]
+        vec![State { etcd: Etcd::new(self.founders), old_disk: OldDisk::NotCopied, succession: Succession::default() }]
     }
 
     fn actions(&self, State { etcd, .. }: &State, steps: &mut Vec<Step>) {
@@ -79,6 +86,9 @@ impl Model for Search {
             if !server.runs {
                 steps.extend(may_resume(etcd, place, self.flaw).then_some(Step::Resume(place)));
                 steps.push(Step::GoBack(place));
+                if self.refounds {
+                    steps.extend(Succession::moves().map(|it| Step::Succeed(place, it)));
+                }
                 continue;
             }
             steps.extend([Step::Stop(place), Step::CopyDisk(place)]);
@@ -107,6 +117,12 @@ impl Model for Search {
         let mut state = state.clone();
         let etcd = &mut state.etcd;
         match step {
+            Step::Resume(place) | Step::Complete { place, .. }
+                if state.succession.holds_back(etcd, place, self.flaw) =>
+            {
+                return None;
+            }
+            Step::Succeed(place, step) => state.succession.make(etcd, place, step, self.flaw)?,
             Step::Elect { candidate, voters } => etcd.elect(candidate, voters)?,
             Step::Propose(leader, change) => etcd.propose(leader, change)?,
             Step::Replicate { leader, to } => etcd.replicate(leader, to)?,
@@ -118,6 +134,7 @@ impl Model for Search {
             }
             Step::CopyDisk(_) => return None,
             Step::GoBack(place) => {
+                state.succession.note_old_disk(etcd, place);
                 etcd.servers[place] = match std::mem::replace(&mut state.old_disk, OldDisk::WentBack) {
                     OldDisk::NotCopied => Server::default(),
                     OldDisk::Copied(of, copy) if of == place => copy,
@@ -135,10 +152,16 @@ impl Model for Search {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::<Self>::always(ONE_HISTORY, |_, state| !state.etcd.has_forked),
+            Property::<Self>::always(ONE_HISTORY, |_, State { etcd, succession, .. }| {
+                !etcd.has_forked && !succession.has_old_etcd_gone_on(etcd)
+            }),
+            Property::<Self>::sometimes(LATE_START, |_, State { etcd, succession, .. }| {
+                succession.founded.is_some() && etcd.servers.iter().any(|it| it.runs)
+            }),
             Property::<Self>::always(COMES_BACK, |search, state| {
                 state.old_disk != OldDisk::NotCopied
                     || search.flaw.is_some()
+                    || search.refounds
                     || state.etcd.is_changing()
                     || comes_back(state.etcd.clone())
             }),
@@ -184,7 +207,11 @@ fn comes_back(mut etcd: Etcd) -> bool {
 
 impl Search {
     fn new(founders: usize, entries: usize, terms: u8) -> Self {
-        Self { founders, entries, terms, flaw: None }
+        Self { founders, entries, terms, refounds: false, flaw: None }
+    }
+
+    fn refounding(self) -> Self {
+        Self { refounds: true, ..self }
     }
 
     fn forks_with(self, flaw: Flaw) {
@@ -238,6 +265,26 @@ fn an_empty_disk_in_an_old_seat_would_elect_a_member_that_was_removed() {
         let restarted =
             take(search.init_states().remove(0), &[&remove[..], &add, &promote, &restart].concat());
         assert_eq!(take(restarted.unwrap(), &usurp).map(|state| state.etcd.has_forked), flaw.map(|_| true));
+    }
+}
+
+#[test]
+fn no_old_etcd_goes_on_beside_a_new_one() {
+    Search::new(3, 2, 2).refounding().holds(&[LATE_START]);
+}
+
+#[test]
+fn a_new_etcd_needs_most_logs_to_be_left_to_it_and_others_to_heed_that() {
+    for flaw in [Flaw::FoundsUnasked, Flaw::IgnoresOthersHeirs] {
+        Search::new(3, 2, 2).refounding().forks_with(flaw);
+    }
+}
+
+#[test]
+#[ignore = "takes minutes; see `make model`"]
+fn no_old_etcd_goes_on_beside_a_new_one_while_members_change() {
+    for (founders, entries, terms) in [(2, 4, 2), (4, 2, 2), (3, 3, 2)] {
+        Search::new(founders, entries, terms).refounding().holds(&[LATE_START]);
     }
 }
 

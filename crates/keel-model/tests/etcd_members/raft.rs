@@ -75,6 +75,10 @@ pub struct Server {
     pub applied: usize,
     /// The guard's note of the roster's version when it last emptied the disk.
     pub emptied_at: u8,
+    /// The server to which its log is left, for a new etcd. Its own is a claim, which is not on the disk.
+    pub heir: Option<Place>,
+    /// Its disk is that of a new etcd. The rest is then only what others may remember of it.
+    pub has_new_etcd: bool,
 }
 
 impl Server {
@@ -100,12 +104,11 @@ impl Etcd {
         let log = vec![Entry { term: 1, change: Change::Nothing }];
         let founder = Server {
             runs: true,
-            acknowledged: None,
             id: Some(0),
             term: 1,
             log: log.clone(),
             applied: 1,
-            emptied_at: 0,
+            ..Server::default()
         };
         let mut servers =
             std::array::from_fn(|it| if it < founders { founder.clone() } else { Server::default() });

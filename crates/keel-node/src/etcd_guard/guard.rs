@@ -167,6 +167,7 @@ impl Guard {
             }
             (self.member.peers, self.member.place) = (peers, place);
             self.urls = changing.endpoints(&self.member);
+            wait.is_vouched_for &= !changing.has_heir();
         }
         let member = &self.member;
         wait.roll = roll_call::take(&member.peers, member.place, myself).await;
@@ -221,14 +222,14 @@ impl Guard {
                  waits for you\" in docs/etcd-recovery.md",
                 names(Presence::Absent)
             ),
-            Decision::WaitForTurn => bail!("another member is to start first"),
+            Decision::WaitForTurn => anyhow!("another member is to start first"),
             Decision::TooManyDisksLost => bail!(
                 "too many members have lost their disks to know etcd's latest writes; see \"When the guard waits for \
                  you\" in docs/etcd-recovery.md"
             ),
         };
         let Some(changing) = changing else { return Err(reason) };
-        match changing.refound(member).await {
+        match changing.refound(member, roll, decision != Decision::WaitForTurn).await {
             Ok(true) => Ok(Start::Resume),
             Ok(false) => Err(reason),
             Err(obstacle) => bail!("{reason}. No new etcd is founded from this disk, since {obstacle}"),

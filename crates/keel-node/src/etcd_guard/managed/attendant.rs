@@ -15,9 +15,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use keel_cluster::Registration;
 use keel_etcd::{LocalMember, RaftStatus};
-use keel_roster::{Roster, Server, State, Step, next_step};
+use keel_roster::{Roster, Rosters, Server, State, Step, next_step};
 use nix::sys::prctl;
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
@@ -36,6 +37,8 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_millis(400);
 /// A learner has this long to catch up, however short `etcd.remove_after_s` is.
 const TIME_TO_JOIN: Duration = Duration::from_secs(20);
+/// Members that start together have elected a leader by then.
+const TIME_TO_ELECT: Duration = Duration::from_secs(3);
 
 /// Starts it as a child of this process, with the same arguments. It takes over the `listener`, so no call is refused meanwhile.
 pub fn start(listener: std::net::TcpListener, config: &Path) -> Result<()> {
@@ -59,6 +62,7 @@ pub async fn run(host: EtcdHost, member: u32) -> Result<()> {
         let attendant = answering.clone();
         async move { attendant.report().await }
     }));
+    tokio::spawn(attendant.clone().end_if_superseded(Pid::from_raw(member.cast_signed())));
     let (mut memory, pause) = (Memory::default(), LOOK_EVERY.min(attendant.host.etcd.remove_after() / 4));
     loop {
         let is_changing = attendant.look(&mut memory).await;
@@ -98,7 +102,28 @@ impl Attendant {
             status.or((!has_served).then(RaftStatus::default))?;
         seen.log.catch_up(&data_dir.join(LOG)).ok()?;
         let disk = own_disk::describe(data_dir, &seen.log, committed).ok()?;
-        Some(Report { etcd_id: seen.log.etcd_id, disk, activity: Activity::Runs { has_leader, leads } })
+        Some(Report { etcd_id: seen.log.etcd_id, disk, activity: Activity::Runs { has_leader, leads }, heir: None })
+    }
+
+    /// A member that was let start just as a new etcd took the place of its own would wait for a leader for ever. Ended, it
+    /// comes back as a guard.
+    async fn end_if_superseded(self: Arc<Self>, member: Pid) {
+        loop {
+            sleep(TIME_TO_ELECT).await;
+            let Some(own) = self.report().await else { continue };
+            if self.seen.lock().expect("nothing panics under this lock").has_served {
+                return;
+            }
+            let others = report::ask(&self.host, own.rosters().map(Rosters::servers).unwrap_or_default()).await;
+            let supersedes = |(&server, it): (&Ipv4Addr, &Report)| match it.etcd_id == own.etcd_id {
+                true => it.heir.is_some_and(|heir| heir != server),
+                false => matches!(it.activity, Activity::Runs { has_leader: true, .. }),
+            };
+            if others.given.iter().any(supersedes) {
+                warn!("a new etcd takes the place of this member's, so the member is ended");
+                _ = kill(member, Signal::SIGKILL);
+            }
+        }
     }
 
     /// Returns whether this is the leader, and has a change under way.

@@ -1,7 +1,8 @@
 //! This server's disk, as rule 16 wants it described.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
+use std::net::Ipv4Addr;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -12,6 +13,8 @@ use super::super::wal::Log;
 use super::rosters;
 
 const FILE: &str = "emptied.json";
+/// It lies beside the log, and so is put aside with it.
+const HEIR: &str = "member/heir";
 
 /// What the guard knew of etcd when it last emptied the disk.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -36,6 +39,26 @@ impl Emptied {
         };
         write().with_context(|| format!("cannot write to {}", data_dir.display()))
     }
+}
+
+/// The server to which this disk's log has been left, for a new etcd.
+pub(super) fn heir(data_dir: &Path) -> Result<Option<Ipv4Addr>> {
+    match fs::read_to_string(data_dir.join(HEIR)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        text => Ok(Some(text?.trim().parse()?)),
+    }
+}
+
+pub(super) fn leave_to(heir: Ipv4Addr, data_dir: &Path) -> Result<()> {
+    let path = data_dir.join(HEIR);
+    let write = || {
+        let draft = path.with_extension("new");
+        fs::write(&draft, format!("{heir}\n"))?;
+        File::open(&draft)?.sync_all()?;
+        fs::rename(draft, &path)?;
+        File::open(path.with_file_name(""))?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// `committed` is what its member says, if that runs.

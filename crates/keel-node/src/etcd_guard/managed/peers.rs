@@ -13,7 +13,7 @@ use super::super::admission::{Presence, Waiting};
 use super::super::disk;
 use super::super::member::Member;
 use super::own_disk::{self, Emptied};
-use super::refounding::Refounding;
+use super::refounding::{Refounding, heed_claims};
 use super::report::{self, Activity, Report, Reports};
 use crate::config::{EtcdHost, EtcdPort};
 use crate::last_run;
@@ -50,7 +50,7 @@ impl ChangingPeers {
         listener.set_nonblocking(true)?;
         let refounding = Refounding::new(&host);
         let activity = Activity::Waits { can_join: false, wants_new_seat: false, node: None };
-        let own = watch::Sender::new(Report { etcd_id: 0, disk: Disk::default(), activity });
+        let own = watch::Sender::new(Report { etcd_id: 0, disk: Disk::default(), activity, heir: None });
         Ok(Self {
             host,
             listener,
@@ -70,11 +70,13 @@ impl ChangingPeers {
     pub async fn begin(&self, me: &mut Waiting, takes_writes: bool) -> Result<()> {
         let EtcdHost { node, cluster, etcd, tls, .. } = &self.host;
         let described = disk::log(&etcd.data_dir).and_then(|log| own_disk::describe(&etcd.data_dir, &log, 0));
-        me.is_unfit |= described.is_err();
+        let heir = own_disk::heir(&etcd.data_dir);
+        me.is_unfit |= described.is_err() || heir.is_err();
         self.own.send_replace(Report {
             etcd_id: if me.etcd_id == 0 { Emptied::read(&etcd.data_dir).etcd_id } else { me.etcd_id },
             disk: described.unwrap_or_default(),
             activity: Activity::Waits { can_join: takes_writes, wants_new_seat: false, node: None },
+            heir: heir.unwrap_or_default(),
         });
         self.disown_log_unless_usable(me);
 
@@ -121,6 +123,11 @@ impl ChangingPeers {
     /// Whether the members were last [found](Self::find) by the word of an etcd that has a leader without this one.
     pub fn is_serving(&self) -> bool {
         self.is_serving
+    }
+
+    /// Whether its log has been left to a new etcd. The member then never starts from it, whatever an operator says of the disk.
+    pub fn has_heir(&self) -> bool {
+        self.own.borrow().heir.is_some()
     }
 
     /// The voters and this member, with its place among them, or `None` if the server has no member. The best word is that of
@@ -181,7 +188,10 @@ impl ChangingPeers {
             return Ok((Return::Empty, leader.clone()));
         };
         let seat = current.seat(self.host.node.address).context("this is not one of their members")?;
-        let way = way_back(seat, &own.disk, current);
+        let way = match way_back(seat, &own.disk, current) {
+            Return::WithDisk if self.has_heir() => Return::InNewSeat,
+            way => way,
+        };
         self.want_new_seat(way == Return::InNewSeat);
         Ok((way, leader.clone()))
     }
@@ -218,6 +228,9 @@ impl ChangingPeers {
         let listed =
             guide.as_ref().unwrap_or(&own).rosters().map(|rosters| rosters.servers()).unwrap_or_default();
         let reports = report::ask(&self.host, listed.iter().copied()).await;
+        if let Some(heir) = own.heir.filter(|_| own.etcd_id == etcd_id).or(heir_of(&reports.estates(etcd_id))) {
+            bail!("{} is to found a new etcd in place of this one; {SEE}", self.host.name_of(heir));
+        }
         let answer = |server: &Ipv4Addr| {
             let presence =
                 servers(member).zip(roll).find(|(it, _)| it == server).map(|(_, presence)| presence);
@@ -245,21 +258,20 @@ impl ChangingPeers {
 
     fn explain(&self, objection: Objection) -> String {
         let name = |server| self.host.name_of(server);
-        let see = "see \"When the guard waits for you\" in docs/etcd-recovery.md";
         match objection {
-            Objection::NotListed => format!("no settled list of members has it; {see}"),
+            Objection::NotListed => format!("no settled list of members has it; {SEE}"),
             Objection::Alone => {
-                format!("it is the only voter on its list, so its disk could be old unnoticed; {see}")
+                format!("it is the only voter on its list, so its disk could be old unnoticed; {SEE}")
             }
             Objection::Silent(it) => {
-                format!("{} is on its list of members, and does not answer for this etcd; {see}", name(it))
+                format!("{} is on its list of members, and does not answer for this etcd; {SEE}", name(it))
             }
             Objection::LaterRoster(it) => {
-                format!("{} has seen a change of members that this log lacks; {see}", name(it))
+                format!("{} has seen a change of members that this log lacks; {SEE}", name(it))
             }
-            Objection::Lingers(it) => format!("{} runs, although it was being removed; {see}", name(it)),
+            Objection::Lingers(it) => format!("{} runs, although it was being removed; {SEE}", name(it)),
             Objection::EmptyAfterRemoval => {
-                format!("its disk is empty, and it could vote for a member that was removed; {see}")
+                format!("its disk is empty, and it could vote for a member that was removed; {SEE}")
             }
             Objection::LaterLog(it) => format!("{} is to start first", name(it)),
             Objection::Leads(it) => format!("{} has yet to step down", name(it)),
@@ -267,14 +279,16 @@ impl ChangingPeers {
         }
     }
 
-    /// After a blackout from which a member has not returned, puts a new etcd on this disk if that is safe. `Ok(false)` means
-    /// that this is not the case at hand, and an error says what speaks against it.
-    pub async fn refound(&mut self, member: &Member) -> Result<bool> {
-        let own = self.own.borrow().clone();
-        self.refounding.attempt(&self.host, member, &own).await
+    /// After a blackout from which a member has not returned, puts a new etcd on this disk if that is safe, or lets another
+    /// guard put one on its own. `Ok(false)` means that this is not the case at hand, and an error says what speaks against it.
+    pub async fn refound(&mut self, member: &Member, roll: &[Presence], is_stuck: bool) -> Result<bool> {
+        let waiting = servers(member).zip(roll).filter(|(_, it)| matches!(it, Presence::Waiting(_)));
+        heed_claims(&self.host, &self.own, waiting.map(|(server, _)| server)).await?;
+        self.refounding.attempt(&self.host, member, &self.own, is_stuck).await
     }
 }
 
+const SEE: &str = "see \"When the guard waits for you\" in docs/etcd-recovery.md";
 const NEW_SEAT: &str =
     "its disk lacks a removal of another member, so it waits to be removed, and added again as a learner";
 

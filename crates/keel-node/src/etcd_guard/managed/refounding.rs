@@ -3,8 +3,8 @@
 //! Most members' disks are here, so the latest has every committed write unless one of them is old. No disk can show that, so
 //! the old etcd must not go on. A new one may, since nothing rests on the map once every node has restarted or is off: all flows
 //! are lost, and every shard rests in full. What is left is the policy, which must not have been replaced. See [`judge`].
+//! And the old etcd must never run again, which `keel-roster` sees to.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
@@ -12,12 +12,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use keel_cluster::Registration;
 use keel_etcd::Contents;
-use keel_roster::Seat;
+use keel_roster::{Estates, choose_heir, logs_left_to, may_claim, may_found};
+use tokio::sync::watch;
+use tokio::time::sleep;
 use tracing::warn;
 
 use super::super::member::Member;
 use super::report::{self, Activity, Report};
-use super::scratch;
+use super::{own_disk, scratch};
 use crate::config::EtcdHost;
 use crate::fence_agent::{self, Power};
 use crate::last_run::EndedRun;
@@ -26,6 +28,8 @@ use crate::last_run::EndedRun;
 const GRACE: Duration = Duration::from_secs(10);
 /// A management controller takes few sessions.
 const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(2);
+/// The other guards hear of a claim at their next roll call.
+const CLAIM_PATIENCE: Duration = Duration::from_secs(5);
 
 pub(super) struct Refounding {
     due_at: Instant,
@@ -40,49 +44,83 @@ impl Refounding {
         Self { due_at: Instant::now() + GRACE.min(host.etcd.remove_after()), contents: None, obstacle: None }
     }
 
-    pub async fn attempt(&mut self, host: &EtcdHost, member: &Member, own: &Report) -> Result<bool> {
+    /// Unless the old etcd `is_stuck`, it only finishes a founding that was cut short.
+    pub async fn attempt(
+        &mut self,
+        host: &EtcdHost,
+        member: &Member,
+        own: &watch::Sender<Report>,
+        is_stuck: bool,
+    ) -> Result<bool> {
         if Instant::now() >= self.due_at {
-            match self.found_if_safe(host, member, own).await {
+            match self.found_if_safe(host, member, own, is_stuck).await {
                 Ok(true) => return Ok(true),
                 outcome => self.obstacle = outcome.err().map(|error| format!("{error:#}")),
             }
+            own.send_modify(|own| _ = own.heir.take_if(|heir| *heir == host.node.address));
             self.due_at = Instant::now() + BETWEEN_ATTEMPTS;
         }
         self.obstacle.clone().map_or(Ok(false), |obstacle| bail!(obstacle))
     }
 
-    async fn found_if_safe(&mut self, host: &EtcdHost, member: &Member, own: &Report) -> Result<bool> {
-        let Some(disks) = disks_behind(host, own).await else { return Ok(false) };
+    async fn found_if_safe(
+        &mut self,
+        host: &EtcdHost,
+        member: &Member,
+        told: &watch::Sender<Report>,
+        is_stuck: bool,
+    ) -> Result<bool> {
+        let (me, own) = (host.node.address, &told.borrow().clone());
+        let Some(estates) = estates_at_rest(host, own).await else { return Ok(false) };
+        if !may_claim(me, &estates) || !is_stuck && logs_left_to(me, &estates) == 0 {
+            return Ok(false);
+        }
         let stored = match &self.contents {
             Some(contents) => contents,
             None => self.contents.insert(scratch::read(host, member).await?),
         };
         ensure!(stored.is_confirmed(), "this etcd was never confirmed");
-        judge(stored, &disks, &ended_runs(host, own, stored).await?)?;
-        // That took its time, in which a member may have come back.
-        if disks_behind(host, own).await != Some(disks) {
-            return Ok(false);
+        judge(stored, &Vec::from_iter(estates.keys().copied()), &ended_runs(host, own, stored).await?)?;
+        let inherit = async {
+            // That took its time. If a member has come back, the old etcd can go on, and the ports need not rest in full.
+            if estates_at_rest(host, own).await != Some(estates.clone()) {
+                return Ok(false);
+            }
+            told.send_modify(|own| own.heir = Some(me));
+            let began = Instant::now();
+            while !may_found(me, &report::ask(host, estates.keys().copied()).await.estates(own.etcd_id)) {
+                ensure!(began.elapsed() < CLAIM_PATIENCE, "too few other guards have left their logs to this one");
+                sleep(CLAIM_PATIENCE / 100).await;
+            }
+            Ok(true)
+        };
+        let has_founded = scratch::found(host, member, inherit).await?;
+        if has_founded {
+            warn!("the guard has founded a new etcd from this disk, since every node has restarted or is off");
         }
-        scratch::found(host, member).await?;
-        warn!("the guard has founded a new etcd from this disk, since every node has restarted or is off");
-        Ok(true)
+        Ok(has_founded)
     }
 }
 
-/// If no member runs, most wait with a log, and this one has the latest: the servers of those that do.
-async fn disks_behind(host: &EtcdHost, own: &Report) -> Option<Vec<Ipv4Addr>> {
-    let rosters = own.rosters().filter(|it| it.logged.voters().any(|seat| seat.id == own.disk.member))?;
-    let mut reports = report::ask(host, rosters.servers()).await.given;
-    if reports.values().any(|it| it.runs() || it.rosters().is_some() && it.etcd_id != own.etcd_id) {
-        return None;
-    }
-    reports.retain(|_, it| it.rosters().is_some());
-    let has_log = |seat: &Seat| reports.get(&seat.server).is_some_and(|it| it.disk.member == seat.id);
-    let (&latest, _) = reports.iter().max_by_key(|&(server, it)| (it.disk.position, Reverse(server)))?;
-    (latest == host.node.address
-        && rosters.applied.has_majority(has_log)
-        && rosters.logged.has_majority(has_log))
-    .then(|| reports.keys().copied().collect())
+/// Leaves this server's log for good to one of the `waiting` servers, if that claims it.
+pub(super) async fn heed_claims(
+    host: &EtcdHost,
+    own: &watch::Sender<Report>,
+    waiting: impl Iterator<Item = Ipv4Addr>,
+) -> Result<()> {
+    let others = report::ask(host, waiting).await.estates(own.borrow().etcd_id);
+    let Some(heir) = own.borrow().estate().and_then(|own| choose_heir(&own, &others)) else { return Ok(()) };
+    own_disk::leave_to(heir, &host.etcd.data_dir)?;
+    own.send_modify(|own| own.heir = Some(heir));
+    warn!("the guard leaves this member's log to {}, which founds a new etcd", host.name_of(heir));
+    Ok(())
+}
+
+/// Those of the servers on its lists, unless one of them runs a member, or has the log of another etcd.
+async fn estates_at_rest(host: &EtcdHost, own: &Report) -> Option<Estates> {
+    let reports = report::ask(host, own.rosters()?.servers()).await;
+    let is_at_rest = |it: &Report| !it.runs() && (it.rosters().is_none() || it.etcd_id == own.etcd_id);
+    reports.given.values().all(is_at_rest).then(|| reports.estates(own.etcd_id))
 }
 
 /// What each node that has restarted noted last, by its server. It fails unless all the others are off.

@@ -5,7 +5,8 @@ use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
-use keel_roster::{Disk, Rosters};
+use keel_roster::{Disk, Estate, Estates, Rosters};
+use keel_state::Since;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -24,6 +25,9 @@ pub(super) struct Report {
     pub etcd_id: u64,
     pub disk: Disk,
     pub activity: Activity,
+    /// See [`Estate::heir`].
+    #[serde(default, skip_serializing_if = "Since::<15>::omits", deserialize_with = "Since::<15>::read")]
+    pub heir: Option<Ipv4Addr>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -55,6 +59,10 @@ impl Report {
         self.disk.rosters.as_ref()
     }
 
+    pub fn estate(&self) -> Option<Estate> {
+        (!self.runs() && self.rosters().is_some()).then(|| Estate { disk: self.disk.clone(), heir: self.heir })
+    }
+
     /// That of the roster which it goes by.
     pub fn version(&self) -> usize {
         self.rosters().map_or(0, |rosters| rosters.applied.version())
@@ -66,6 +74,14 @@ pub(super) struct Reports {
     pub given: BTreeMap<Ipv4Addr, Report>,
     /// The servers that are on, and on which `keel etcd` does not run.
     pub refused: Vec<Ipv4Addr>,
+}
+
+impl Reports {
+    /// Of the servers that wait with a log of this etcd.
+    pub fn estates(&self, etcd_id: u64) -> Estates {
+        let same = self.given.iter().filter(|(_, it)| it.etcd_id == etcd_id);
+        same.filter_map(|(&server, it)| Some((server, it.estate()?))).collect()
+    }
 }
 
 pub(super) async fn ask(host: &EtcdHost, servers: impl IntoIterator<Item = Ipv4Addr>) -> Reports {

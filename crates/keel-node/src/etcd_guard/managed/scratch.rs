@@ -40,13 +40,24 @@ pub(super) async fn read(host: &EtcdHost, member: &Member) -> Result<Contents> {
     Ok(contents)
 }
 
-/// Replaces the member's disk with that of a new etcd, which holds what was [`read`]. It is its only member, and it is confirmed.
-pub(super) async fn found(host: &EtcdHost, member: &Member) -> Result<()> {
+/// Makes the disk of a new etcd, which holds what was [`read`], has this member alone, and is confirmed. If it is then `allowed`,
+/// that replaces the member's disk. Returns whether it has.
+pub(super) async fn found(
+    host: &EtcdHost,
+    member: &Member,
+    allowed: impl Future<Output = Result<bool>>,
+) -> Result<bool> {
     let token = format!("keel-{:016x}", rand::random::<u64>());
     let restored = disk::restore(&member.alone(), &contents_file(member), &token)?;
     run(host, member, &restored, async |etcd| Ok(etcd.confirm().await?)).await?;
-    fs::remove_file(contents_file(member))?;
-    disk::replace(&member.data_dir, &restored)
+    let allowed = allowed.await;
+    if matches!(allowed, Ok(true)) {
+        fs::remove_file(contents_file(member))?;
+        disk::replace(&member.data_dir, &restored)?;
+    } else {
+        fs::remove_dir_all(restored)?;
+    }
+    allowed
 }
 
 async fn run<T>(

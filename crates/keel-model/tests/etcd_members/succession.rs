@@ -1,0 +1,78 @@
+//! The founding of a new etcd, in steps between which anything else may happen.
+
+use keel_roster::{Estate, Estates, choose_heir, heir_of, may_claim, may_found};
+
+use crate::guard::{Flaw, address, disk};
+use crate::raft::{Etcd, Place, SERVERS};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Move {
+    /// It has heard from this set of places. The others may even run.
+    Claim(u8),
+    Withdraw,
+    LeaveLogTo(Place),
+    Found,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Succession {
+    /// Who founded a new etcd, and how many entries the old one may have without having gone on.
+    pub founded: Option<(Place, usize)>,
+    /// The server whose disk went back after a claim. Only its guard is sure to have asked the others since.
+    informed: Option<Place>,
+}
+
+fn estates(etcd: &Etcd, heard: u8) -> Estates {
+    let waits = |&place: &Place| {
+        let server = &etcd.servers[place];
+        heard & 1 << place != 0 && !server.runs && !server.log.is_empty() && !server.has_new_etcd
+    };
+    let estate = |place| Estate { disk: disk(etcd, place), heir: etcd.servers[place].heir.map(address) };
+    (0..SERVERS).filter(waits).map(|place| (address(place), estate(place))).collect()
+}
+
+impl Succession {
+    pub fn moves() -> impl Iterator<Item = Move> {
+        let claims = (0..1 << SERVERS).map(Move::Claim);
+        claims.chain((0..SERVERS).map(Move::LeaveLogTo)).chain([Move::Withdraw, Move::Found])
+    }
+
+    pub fn make(&mut self, etcd: &mut Etcd, me: Place, step: Move, flaw: Option<Flaw>) -> Option<()> {
+        let own = estates(etcd, 1 << me).into_values().next()?;
+        let claims = own.heir == Some(address(me));
+        match step {
+            Move::Claim(heard) if may_claim(address(me), &estates(etcd, heard)) => etcd.servers[me].heir = Some(me),
+            Move::Withdraw if claims => etcd.servers[me].heir = None,
+            Move::LeaveLogTo(heir) if flaw != Some(Flaw::FoundsUnasked) => {
+                choose_heir(&own, &estates(etcd, 1 << heir))?;
+                etcd.servers[me].heir = Some(heir);
+            }
+            Move::Found
+                if claims && (flaw == Some(Flaw::FoundsUnasked) || may_found(address(me), &estates(etcd, !0))) =>
+            {
+                etcd.has_forked |= self.founded.is_some_and(|(founder, _)| founder != me);
+                self.founded = Some((me, etcd.committed.len().max(etcd.servers[me].log.len())));
+                etcd.servers[me].has_new_etcd = true;
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    pub fn note_old_disk(&mut self, etcd: &Etcd, place: Place) {
+        self.informed = etcd.servers.iter().any(|it| it.heir.is_some()).then_some(place);
+    }
+
+    /// Whether a guard keeps its member from starting while the old etcd has no leader. It knows its own disk, but may go by
+    /// what the others said before any claim.
+    pub fn holds_back(&self, etcd: &Etcd, me: Place, flaw: Option<Flaw>) -> bool {
+        let is_informed = self.informed == Some(me) && flaw != Some(Flaw::IgnoresOthersHeirs);
+        let heard = if is_informed { !0 } else { 1 << me };
+        let is_silent = |place: Place| heard & 1 << place != 0 && etcd.servers[place].has_new_etcd;
+        heir_of(&estates(etcd, heard)).is_some() || (0..SERVERS).any(is_silent)
+    }
+
+    pub fn has_old_etcd_gone_on(&self, etcd: &Etcd) -> bool {
+        self.founded.is_some_and(|(_, entries)| etcd.committed.len() > entries)
+    }
+}

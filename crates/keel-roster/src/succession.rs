@@ -1,0 +1,99 @@
+//! How a new etcd takes the place of one that cannot start, so that the old one never runs again (rule 16).
+//!
+//! One guard claims to be the heir. Each other that hears of it notes on its disk that its log goes to that heir, and never
+//! starts from it again. The heir founds the new etcd only once most voters have. Any majority of the old etcd, and any other
+//! heir, would need one of those, so it does not matter how late a server returns, or how old the answers are that it goes by.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+
+use crate::{Disk, Seat};
+
+/// A log of the old etcd, on a server whose guard waits.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Estate {
+    /// What is on the disk.
+    pub disk: Disk,
+    /// The server to which it has been left. If that is its own, this is only a claim, which may be withdrawn.
+    pub heir: Option<Ipv4Addr>,
+}
+
+/// Those that have answered, by their servers.
+pub type Estates = BTreeMap<Ipv4Addr, Estate>;
+
+/// Whether the server `me` is the one to claim: most voters are free to follow it, and it has the latest log. One to which logs
+/// have been left already comes before that, since they can go to no other.
+pub fn may_claim(me: Ipv4Addr, estates: &Estates) -> bool {
+    let is_free = |server, it: &Estate| it.heir.is_none_or(|heir| heir == server);
+    let first = estates
+        .iter()
+        .filter(|&(&server, it)| is_free(server, it))
+        .max_by_key(|&(&server, it)| (logs_left_to(server, estates), it.disk.position, Reverse(server)));
+    first.is_some_and(|(&server, _)| server == me)
+        && has_majority(me, estates, |server, it| is_free(server, it) || it.heir == Some(me))
+}
+
+/// How many other servers have left their logs to `heir`.
+pub fn logs_left_to(heir: Ipv4Addr, estates: &Estates) -> usize {
+    estates.iter().filter(|&(&server, it)| server != heir && it.heir == Some(heir)).count()
+}
+
+/// The server among the `others` to which a guard is now to leave its `own` log.
+pub fn choose_heir(own: &Estate, others: &Estates) -> Option<Ipv4Addr> {
+    let claims =
+        |&(&server, it): &(_, &Estate)| it.heir == Some(server) && it.disk.position >= own.disk.position;
+    others.iter().find(claims).map(|(&server, _)| server).filter(|_| own.heir.is_none())
+}
+
+/// A server that has claimed any of these logs. While there is one, no member starts unless the old etcd has a leader.
+pub fn heir_of(estates: &Estates) -> Option<Ipv4Addr> {
+    estates.values().find_map(|it| it.heir)
+}
+
+/// Whether the server `me`, which has made its claim, may found the new etcd.
+pub fn may_found(me: Ipv4Addr, estates: &Estates) -> bool {
+    has_majority(me, estates, |_, it| it.heir == Some(me))
+}
+
+fn has_majority(me: Ipv4Addr, estates: &Estates, counts: impl Fn(Ipv4Addr, &Estate) -> bool) -> bool {
+    let Some(Disk { member, rosters: Some(rosters), .. }) = estates.get(&me).map(|own| &own.disk) else {
+        return false;
+    };
+    let is_counted = |seat: &Seat| {
+        estates.get(&seat.server).is_some_and(|it| it.disk.member == seat.id && counts(seat.server, it))
+    };
+    rosters.logged.voters().any(|seat| seat.id == *member)
+        && rosters.applied.has_majority(is_counted)
+        && rosters.logged.has_majority(is_counted)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Position, Roster, Rosters};
+
+    /// The first of three members, each with the length of its log and its heir.
+    fn estates(logs: &[(u64, Option<u32>)]) -> Estates {
+        let seat = |number: u32| Seat { id: number.into(), server: number.into(), votes: true };
+        let roster = Roster { seats: (0..3).map(seat).collect(), removals: 0 };
+        let estate = |(number, &(index, heir)): (u32, &(u64, Option<u32>))| {
+            let rosters = Some(Rosters { applied: roster.clone(), logged: roster.clone() });
+            let disk = Disk { member: number.into(), position: Position { term: 2, index }, rosters, emptied_at: 0 };
+            (number.into(), Estate { disk, heir: heir.map(Ipv4Addr::from) })
+        };
+        (0..).zip(logs).map(estate).collect()
+    }
+
+    fn claimants(logs: &[(u64, Option<u32>)]) -> Vec<u32> {
+        (0..3).filter(|&it| may_claim(Ipv4Addr::from(it), &estates(logs))).collect()
+    }
+
+    #[test]
+    fn the_latest_log_claims_unless_a_founding_was_cut_short() {
+        assert_eq!(claimants(&[(5, None)]), [0; 0]);
+        assert_eq!(claimants(&[(5, None), (6, None)]), [1]);
+        assert_eq!(claimants(&[(5, None), (5, Some(0)), (6, None)]), [0]);
+        assert_eq!(claimants(&[(5, None), (5, Some(2))]), [0; 0]);
+    }
+}
