@@ -22,9 +22,15 @@ pub struct Tls {
 }
 
 impl Tls {
-    /// Checks that each file can be read, and holds what it should.
+    /// Checks that each file can be read, and holds what it should, and that the key is the certificate's.
     pub fn check(&self) -> Result<(), Error> {
-        self.options().map(drop)
+        self.options()?;
+        let Some((_, key)) = &self.identity else { return Ok(()) };
+        configure(Some(self)).map(drop).map_err(|error| Error::File {
+            file: key.clone(),
+            wanted: "the certificate's own private key",
+            reason: error.to_string(),
+        })
     }
 
     /// Checks the files, and returns what a client needs to connect with them.

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, anyhow};
 
 use crate::config::machine::{self, Network};
-use crate::config::{Config, Sections, shard_limit};
+use crate::config::{Config, EtcdHost, Sections, shard_limit};
+use crate::last_run;
 use crate::output::{complain, fact, say};
 
 /// The arguments of `keel check-config`.
@@ -24,6 +25,10 @@ impl CheckConfig {
         let path = self.file.as_deref().unwrap_or(path);
         let config =
             if self.other_machine { Config::load_without_keys::<S>(path) } else { Config::load::<S>(path) }?;
+        // No service runs with a reader's file.
+        if config.managed_etcd.is_some() && config.key.reader().is_none() {
+            if self.other_machine { EtcdHost::load_without_keys(path) } else { EtcdHost::load(path) }?;
+        }
         let unchecked = match self.other_machine {
             true => {
                 Some("its keys, CPUs, folders, addresses and interfaces; run this on the node too".to_owned())
@@ -54,6 +59,7 @@ impl CheckConfig {
 /// Returns what could not be checked.
 fn check_machine(config: &Config) -> Result<Option<String>> {
     machine::check_resources(config)?;
+    last_run::check_format(config)?;
     let network = machine::check_network(config)?;
     let slow = keel_wire::interface_warnings(&config.wire_settings(), &config.node.cpus);
     machine::mtu_warnings(config)

@@ -107,17 +107,25 @@ pub(crate) struct EtcdHost {
 
 impl EtcdHost {
     pub fn load(path: &Path) -> Result<Self> {
+        let (mut host, folder) = (Self::load_without_keys(path)?, path.parent().unwrap_or(Path::new("")));
+        let tls = host.cluster.etcd_tls.load(EtcdTls::SETTINGS, &host.cluster.etcd, folder);
+        host.tls = tls.with_context(|| path.display().to_string())?;
+        Ok(host)
+    }
+
+    /// Reads and checks the file alone, for another machine.
+    pub fn load_without_keys(path: &Path) -> Result<Self> {
         Self::parse(&super::read(path)?, path.parent().unwrap_or(Path::new("")))
             .with_context(|| path.display().to_string())
     }
 
-    pub fn parse(text: &str, folder: &Path) -> Result<Self> {
+    fn parse(text: &str, folder: &Path) -> Result<Self> {
         ensure!(
             text.parse::<toml::Table>()?.contains_key("etcd"),
             "there is no `[etcd]`, so this cluster's etcd is your own; start its members through `keel guard-etcd`"
         );
         let mut host: Self = toml::from_str(text)?;
-        let Self { node, cluster, etcd, fencing, tls } = &mut host;
+        let Self { node, cluster, etcd, fencing, .. } = &mut host;
         check::node(node)?;
         check::cluster(cluster)?;
         etcd.check(node, cluster)?;
@@ -136,9 +144,9 @@ impl EtcdHost {
                 node.address
             );
         }
-        *tls = cluster.etcd_tls.load(EtcdTls::SETTINGS, &cluster.etcd, folder)?;
+        cluster.etcd_tls.check(EtcdTls::SETTINGS, &cluster.etcd)?;
         ensure!(
-            tls.as_ref().is_none_or(|tls| tls.identity.is_some()),
+            cluster.etcd_tls.ca_file.is_none() || cluster.etcd_tls.cert_file.is_some(),
             "`[etcd]` with https needs `cluster.etcd_tls.cert_file`, which the member shows too"
         );
         etcd.data_dir = folder.join(&etcd.data_dir);
