@@ -29,7 +29,7 @@ const LENGTH: usize = 512;
 struct Note {
     run: Member,
     at: Reading,
-    /// The cluster id of the etcd that it registered in.
+    /// The cluster id of the etcd that it last believed.
     etcd_id: u64,
     revision: i64,
     format: Option<Format>,
@@ -49,25 +49,36 @@ pub(crate) struct EndedRun {
     pub revision: i64,
 }
 
-/// The latest revision of etcd that this run has seen. A later one is noted at once.
+/// A revision, which means something only in its own etcd.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Seen {
+    etcd_id: u64,
+    revision: i64,
+}
+
+/// The latest revision that this run has seen of the etcd which it believes. A new one is noted at once.
 #[derive(Clone, Default)]
-pub(crate) struct SeenRevision(Arc<(Mutex<i64>, Condvar)>);
+pub(crate) struct SeenRevision(Arc<(Mutex<Seen>, Condvar)>);
 
 impl SeenRevision {
-    pub fn raise(&self, stored: &Contents) {
-        let (revision, has_grown) = &*self.0;
-        let mut revision = revision.lock().expect("a panic ends the process");
-        if stored.revision > *revision {
-            *revision = stored.revision;
-            has_grown.notify_one();
+    /// `stored` is from a confirmed etcd. One that was wiped or restored counts its revisions anew.
+    pub fn raise(&self, &Contents { etcd_id, revision, .. }: &Contents) {
+        let (seen, has_changed) = &*self.0;
+        let mut seen = seen.lock().expect("a panic ends the process");
+        let new = match [0, seen.etcd_id].contains(&etcd_id) {
+            true => Seen { revision: revision.max(seen.revision), ..*seen },
+            false => Seen { etcd_id, revision },
+        };
+        if std::mem::replace(&mut *seen, new) != new {
+            has_changed.notify_one();
         }
     }
 
-    /// Returns once it is past `noted`, or the next note is due.
-    fn after(&self, noted: i64) -> i64 {
-        let (revision, has_grown) = &*self.0;
-        let revision = revision.lock().expect("a panic ends the process");
-        *has_grown.wait_timeout_while(revision, NOTE_EVERY, |it| *it <= noted).expect("likewise").0
+    /// Returns once it differs from `noted`, or the next note is due.
+    fn after(&self, noted: Seen) -> Seen {
+        let (seen, has_changed) = &*self.0;
+        let seen = seen.lock().expect("a panic ends the process");
+        *has_changed.wait_timeout_while(seen, NOTE_EVERY, |it| *it == noted).expect("likewise").0
     }
 }
 
@@ -162,7 +173,7 @@ pub(crate) fn keep_noting(
     stored: &Contents,
     formats: FormatsInUse,
 ) -> Result<SeenRevision> {
-    let (node, seen, &Contents { etcd_id, mut revision, .. }) =
+    let (node, seen, &Contents { mut etcd_id, mut revision, .. }) =
         (node.clone(), SeenRevision::default(), stored);
     seen.raise(stored);
     let watched = seen.clone();
@@ -184,7 +195,7 @@ pub(crate) fn keep_noting(
                     }
                 }
             }
-            revision = watched.after(revision);
+            Seen { etcd_id, revision } = watched.after(Seen { etcd_id, revision });
         }
     })?;
     Ok(seen)
@@ -242,6 +253,17 @@ mod tests {
         held.unlock().unwrap();
         assert_eq!([while_held, ended(&path).map(|it| it.revision)], [None, Some(7)]);
         fs::remove_file(path).unwrap();
+    }
+
+    #[test]
+    fn the_revision_of_an_etcd_that_was_wiped_is_forgotten() {
+        let seen = SeenRevision::default();
+        for (etcd_id, revision) in [(1, 90), (2, 7), (0, 9), (2, 8)] {
+            let mut stored = Contents::default();
+            (stored.etcd_id, stored.revision) = (etcd_id, revision);
+            seen.raise(&stored);
+        }
+        assert_eq!(seen.after(Seen::default()), Seen { etcd_id: 2, revision: 9 });
     }
 
     #[test]

@@ -173,7 +173,8 @@ impl Cluster {
         self.rebuild_etcd(|_| Ok(()))
     }
 
-    fn rebuild_etcd(&self, fill_disk: impl FnMut(usize) -> Result<()>) -> Result<()> {
+    /// Deletes every member's disk, has `fill_disk` make each anew, and starts them.
+    pub fn rebuild_etcd(&self, fill_disk: impl FnMut(usize) -> Result<()>) -> Result<()> {
         self.etcd_hosts().try_for_each(|node| self.destroy_etcd_member(node))?;
         self.etcd_hosts().try_for_each(fill_disk)?;
         self.etcd_hosts().try_for_each(|node| self.start_etcd(node))?;

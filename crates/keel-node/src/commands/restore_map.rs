@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use keel_cluster::{Proposal, REWRITES_AT_ONCE};
-use keel_etcd::{Contents, Etcd};
+use keel_cluster::{Proposal, REWRITES_AT_ONCE, Registration};
+use keel_etcd::{ClusterSpec, Contents, Etcd};
 
 use crate::admin::{Recall, Repairs, addresses_to_ask};
 use crate::config::Config;
@@ -48,6 +48,9 @@ impl RestoreMap {
                 // A swap that another writer beats shows in the next reading.
                 write(&etcd, repairs).await.with_context(|| config.etcd_unreachable())?;
             };
+            if recall.witnesses().next().is_none() {
+                take_own_keys(config, &etcd, &mended).await.with_context(|| config.etcd_unreachable())?;
+            }
             let formats = recall.formats(&mended);
             if !mended.is_confirmed() || formats != mended.formats {
                 mended.formats = formats;
@@ -97,6 +100,20 @@ pub(super) async fn ask_everyone(config: &Config, stored: &Contents) -> Recall {
         recall.ask(config, &addresses, PATIENCE).await;
         addresses = recall.registrations().filter(|node| !node.gone).map(|node| node.address).collect();
     }
+}
+
+/// The key may have been rotated since the snapshot, and no node is left to say so. The nodes then have the keys that the
+/// operator has.
+async fn take_own_keys(config: &Config, etcd: &Etcd, stored: &Contents) -> Result<(), keel_etcd::Error> {
+    let keys = config.key.fingerprints();
+    for old in stored.registrations.iter().filter(|node| !node.gone && node.keys != keys) {
+        etcd.register(Some(old), &Registration { keys: keys.clone(), ..old.clone() }).await?;
+    }
+    if let Some(old) = stored.spec.as_ref().filter(|spec| !keys.contains(&spec.key_fingerprint)) {
+        say!("The snapshot has the key {}. The cluster now takes this file's, {}.", old.key_fingerprint, keys[0]);
+        etcd.amend(old, &ClusterSpec { key_fingerprint: keys[0].clone(), ..old.clone() }).await?;
+    }
+    Ok(())
 }
 
 /// The map comes last, because nodes trust etcd again as soon as they find all of that there.

@@ -64,10 +64,15 @@ pub(super) fn leave_to(heir: Ipv4Addr, data_dir: &Path) -> Result<()> {
 /// `committed` is what its member says, if that runs.
 pub(super) fn describe(data_dir: &Path, log: &Log, committed: u64) -> Result<Disk> {
     let emptied = Emptied::read(data_dir);
+    let rosters = match (log.last.index > 0).then(|| rosters::read(data_dir, log, committed)).transpose() {
+        // An operator's restore may list anything, such as localhost. The guard restores it again, for the founders.
+        Err(_) if !log.last.has_had_a_leader() => None,
+        rosters => rosters?,
+    };
     Ok(Disk {
         member: log.member,
         position: log.last,
-        rosters: (log.last.index > 0).then(|| rosters::read(data_dir, log, committed)).transpose()?,
+        rosters,
         emptied_at: if [0, emptied.etcd_id].contains(&log.etcd_id) { emptied.version } else { 0 },
     })
 }

@@ -1,0 +1,61 @@
+//! The recoveries of `docs/etcd-recovery.md`, with the commands that the page shows, and one after another.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use keel_lab::system::{Daemon, command, require_tools, run, wait};
+use keel_lab::{Cluster, Spec};
+use nix::sys::signal::Signal;
+
+use crate::deploy_guide::page::commands_in;
+use crate::etcd_forks::open_flows;
+use crate::support::sockets::UdpFlow;
+use crate::support::{TestLab, spec};
+
+const PAGE: &str = include_str!("../../../../docs/etcd-recovery.md");
+const SHORT_REST: &str = "nat.port_rest_s=1";
+
+/// With the lab's paths and user in place of the package's.
+fn restore_as_the_page_says(cluster: &Cluster) -> Result<()> {
+    let block = commands_in(PAGE).find(|it| it.contains("snapshot restore")).context("the page has no restore")?;
+    let tool = if require_tools(&["etcdutl"]).is_ok() { "etcdutl" } else { "etcdctl" };
+    let snapshot = cluster.site().path("etcd.snapshot").display().to_string();
+    let block = block.replace("etcdutl", tool).replace("SNAPSHOT", &snapshot).replace("keel:", "root:");
+    cluster.rebuild_etcd(|node| {
+        let commands = block.replace("/var/lib/keel-etcd", &cluster.etcd_data_dir(node).display().to_string());
+        run(command("sh").args(["-ec", &commands])).map(drop)
+    })
+}
+
+#[test]
+fn a_restore_loses_no_flow_and_a_later_blackout_needs_no_operator() -> Result<()> {
+    let lab = TestLab::of(&Spec { fencing: true, ..spec(4, &[SHORT_REST])? })?;
+    let (cluster, flows) = (lab.cluster(), open_flows(&lab)?);
+    cluster.snapshot_etcd()?;
+    // The nodes then see revisions that the restored etcd does not reach.
+    (0..50).try_for_each(|_| cluster.put_in_etcd("later", b""))?;
+    cluster.edit_in_etcd("shards/0", |entry| Ok(entry.to_owned()))?;
+    restore_as_the_page_says(cluster)?;
+    wait::until("the map to be restored", || lab.keel(&["restore-map"]))?;
+    lab.wait_until_settled()?;
+    lab.expect_no_warning()?;
+    flows.iter().try_for_each(UdpFlow::expect_alive)?;
+
+    cluster.black_out()?;
+    [0, 1, 3].into_iter().try_for_each(|node| cluster.restart(node))?;
+    cluster.wait_until_protected_without(2).map(drop)
+}
+
+#[test]
+fn a_snapshot_from_before_the_key_was_replaced_lets_the_nodes_in() -> Result<()> {
+    let lab = TestLab::up(3, &[SHORT_REST])?;
+    let cluster = lab.cluster();
+    cluster.snapshot_etcd()?;
+    Daemon::signal_all(&[0, 1, 2].map(|node| cluster.node_daemon(node)), Signal::SIGKILL)?;
+    fs::write(cluster.site().path("key"), "5a".repeat(32))?;
+    restore_as_the_page_says(cluster)?;
+    wait::until("the map to be restored", || lab.keel(&["restore-map", "--off=n0", "--off=n1", "--off=n2"]))?;
+    (0..3).try_for_each(|node| cluster.start_stopped(node))?;
+    lab.wait_until_settled()?;
+    open_flows(&lab).map(drop)
+}
