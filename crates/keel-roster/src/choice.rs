@@ -19,6 +19,8 @@ pub struct Server {
     pub zone: Option<String>,
     /// How the leader finds it.
     pub state: State,
+    /// How often it has lately been a learner that came to nothing, as with a full disk.
+    pub failed_joins: usize,
 }
 
 /// What a server's member, or its guard, is doing.
@@ -80,7 +82,7 @@ pub fn next_step(roster: &Roster, leader: u64, servers: &[Server], most: usize) 
 }
 
 /// Each is the first live server of a zone that has the fewest so far. That does not depend on who is a member now, so the
-/// changes come to an end.
+/// changes come to an end. One that has failed to join comes after all others, or it would be invited for ever.
 fn choose(servers: &[Server], wanted: usize) -> Vec<Ipv4Addr> {
     let mut left: Vec<_> =
         servers.iter().filter(|it| matches!(it.state, State::Current | State::Spare)).collect();
@@ -88,7 +90,7 @@ fn choose(servers: &[Server], wanted: usize) -> Vec<Ipv4Addr> {
     while chosen.len() < wanted {
         let crowd =
             |at: &usize| chosen.iter().filter(|it| it.zone.is_some() && it.zone == left[*at].zone).count();
-        let Some(next) = (0..left.len()).min_by_key(crowd) else { break };
+        let Some(next) = (0..left.len()).min_by_key(|at| (left[*at].failed_joins, crowd(at))) else { break };
         chosen.push(left.remove(next));
     }
     chosen.iter().map(|server| server.address).collect()
@@ -104,13 +106,14 @@ mod tests {
         zones: &'static str,
         roster: Roster,
         leader: u64,
+        failed: Vec<u32>,
     }
 
     impl Site {
         /// A letter for each server's zone, or a dot for none.
         fn new(zones: &'static str) -> Self {
             let founder = |number: u32| Seat { id: number.into(), server: number.into(), votes: true };
-            Self { zones, roster: Roster { seats: (0..3).map(founder).collect(), removals: 0 }, leader: 0 }
+            Self { zones, roster: Roster { seats: (0..3).map(founder).collect(), removals: 0 }, leader: 0, failed: Vec::new() }
         }
 
         fn step(&self, down: &[u32], how: State) -> Option<Step> {
@@ -122,6 +125,7 @@ mod tests {
                     Some(_) => State::Current,
                     None => State::Spare,
                 },
+                failed_joins: self.failed.iter().filter(|&&it| it == number).count(),
             };
             let servers: Vec<_> = (0..).zip(self.zones.chars()).map(server).collect();
             next_step(&self.roster, self.leader, &servers, 5)
@@ -162,6 +166,19 @@ mod tests {
         assert_eq!(site.step(&[1], State::Out), None);
         assert_eq!(site.settle(&[1]), [0, 2, 3]);
         assert_eq!(site.settle(&[]), [0, 1, 2]);
+    }
+
+    #[test]
+    fn a_spare_that_has_failed_to_join_comes_last_whatever_its_zone() {
+        for zones in [".....", "abcba"] {
+            let invited = |failed: &[u32]| {
+                let mut site = Site { failed: failed.into(), ..Site::new(zones) };
+                site.roster.apply(Change::Remove(1));
+                site.step(&[1], State::Dead)
+            };
+            let expected = [3, 4, 3].map(|number: u32| Some(Step::Invite(number.into())));
+            assert_eq!([invited(&[]), invited(&[3]), invited(&[3, 4])], expected);
+        }
     }
 
     #[test]

@@ -37,6 +37,8 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_millis(400);
 /// A learner has this long to catch up, however short `etcd.remove_after_s` is.
 const TIME_TO_JOIN: Duration = Duration::from_secs(20);
+/// A server that has failed to join is the last choice for so many times as long as a learner has.
+const PASSED_OVER_FOR: u32 = 10;
 /// Members that start together have elected a leader by then.
 const TIME_TO_ELECT: Duration = Duration::from_secs(3);
 
@@ -86,6 +88,8 @@ struct Seen {
 struct Memory {
     /// By the member's id. Every attendant keeps this, so that a new leader does not begin the delay again.
     out_since: BTreeMap<u64, Instant>,
+    /// Likewise, the server of each learner that has yet to get a vote, and when it was last listed.
+    learners: BTreeMap<u64, (Ipv4Addr, Instant)>,
     refusal: String,
 }
 
@@ -137,6 +141,11 @@ impl Attendant {
         };
         let roster = &own.rosters()?.applied;
         let mut states = self.judge_members(&own, roster, memory).await;
+        memory.learners.extend(roster.seats.iter().map(|seat| (seat.id, (seat.server, Instant::now()))));
+        memory.learners.retain(|_, (server, listed_at)| {
+            roster.voters().all(|seat| seat.server != *server)
+                && listed_at.elapsed() < PASSED_OVER_FOR * self.host.etcd.remove_after().max(TIME_TO_JOIN)
+        });
         if !own.leads() || own.rosters()?.logged != *roster {
             return None;
         }
@@ -146,7 +155,10 @@ impl Attendant {
         let spares =
             spares.filter(|(_, report)| matches!(report.activity, Activity::Waits { can_join: true, .. }));
         states.extend(spares.map(|(server, _)| (server, State::Spare)));
-        servers.iter_mut().for_each(|it| it.state = states.get(&it.address).copied().unwrap_or(State::Out));
+        for it in &mut servers {
+            it.state = states.get(&it.address).copied().unwrap_or(State::Out);
+            it.failed_joins = memory.learners.values().filter(|(server, _)| *server == it.address).count();
+        }
 
         let has_learner = roster.seats.iter().any(|seat| !seat.votes);
         let Some(step) = next_step(roster, own.disk.member, &servers, self.host.etcd.max_members) else {
@@ -215,6 +227,7 @@ impl Attendant {
                     address,
                     zone: node.and_then(|node| node.zone.clone()),
                     state: State::Out,
+                    failed_joins: 0,
                 });
             }
         }
