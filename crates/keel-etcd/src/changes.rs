@@ -48,13 +48,15 @@ impl Etcd {
 /// The member on this server.
 #[derive(Clone)]
 pub struct LocalMember {
-    client: Client,
-    layout: Layout,
+    pub(crate) client: Client,
+    pub(crate) layout: Layout,
 }
 
 /// Where a member stands in Raft.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RaftStatus {
+    /// The cluster id of its etcd.
+    pub etcd_id: u64,
     /// Whether it knows of a leader.
     pub has_leader: bool,
     /// Whether that is itself.
@@ -73,6 +75,7 @@ impl LocalMember {
     pub async fn status(&self) -> Result<RaftStatus, Error> {
         let status = self.client.clone().status().await?;
         Ok(RaftStatus {
+            etcd_id: status.header().map_or(0, |header| header.cluster_id()),
             has_leader: status.leader() != 0,
             leads: status.header().is_some_and(|header| header.member_id() == status.leader()),
             committed: status.raft_index(),

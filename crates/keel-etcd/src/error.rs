@@ -26,6 +26,11 @@ pub enum Error {
          out\" in docs/etcd-recovery.md"
     )]
     Stray(String),
+    /// Each of these etcds answers at some of the cluster's servers.
+    #[error(
+        "there is more than one etcd: {}; see \"There are two etcds\" in docs/etcd-recovery.md", .0.join(" and ")
+    )]
+    Several(Vec<String>),
     /// That server has no member at present.
     #[error("it is no member of etcd")]
     NoMember,

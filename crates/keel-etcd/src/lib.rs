@@ -7,6 +7,7 @@
 //! Whatever answers at a member's address is not believed blindly. It must belong with the other members,
 //! and its etcd must be the one that an operator [confirmed](Contents::is_confirmed), and not a restored or new one.
 
+mod census;
 mod changes;
 mod client;
 mod compression;
@@ -25,6 +26,7 @@ mod relay;
 mod tls;
 mod writes;
 
+pub use census::Census;
 pub use changes::{LocalMember, RaftStatus, server_in};
 pub use client::Etcd;
 pub use compression::{MOST_POLICY_BYTES, MOST_POLICY_TEXT, stored_policy};

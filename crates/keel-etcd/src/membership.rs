@@ -126,14 +126,16 @@ impl Etcd {
         self.race_once(|contact| std::future::ready(Ok(contact.etcd_id))).await
     }
 
-    /// Fails if any member that answers is a stray.
+    /// Fails if any member that answers is a stray, or if two etcds have leaders.
     pub async fn check_for_strays(&self) -> Result<(), Error> {
         for member in self.members() {
             if let Err(error @ Error::Stray(_)) = in_time(member.identify(&mut member.client())).await {
                 return Err(error);
             }
         }
-        Ok(())
+        let mut census = self.census().await;
+        census.0.retain(|_, it| it.has_leader);
+        census.check()
     }
 }
 

@@ -4,7 +4,8 @@ use anyhow::{Context, Result, ensure};
 use keel_lab::Spec;
 use keel_lab::cluster::{EtcdDisk, node_name};
 use keel_lab::system::{Daemon, command, wait};
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 
 use crate::etcd_forks::{expect_guard_to_say, open_flows};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
@@ -90,6 +91,54 @@ fn five_members_are_spread_over_the_zones_and_outlast_one() -> Result<()> {
     cluster.kill_together(&[0, 1, 2])?;
     (0..3).try_for_each(|node| cluster.wait_until_protected_without(node).map(drop))?;
     flows.iter().try_for_each(UdpFlow::expect_alive)
+}
+
+fn children(pid: u32) -> Vec<u32> {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let lists: String = threads.filter_map(|it| std::fs::read_to_string(it.path().join("children")).ok()).collect();
+    lists.split_whitespace().filter_map(|it| it.parse().ok()).collect()
+}
+
+#[test]
+fn an_attendant_that_dies_is_started_again_or_warned_of() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let only_child = |pid| wait::until("a child", || children(pid).pop().context("there is none"));
+    let end = |pid: u32| kill(Pid::from_raw(pid.cast_signed()), Signal::SIGKILL);
+    let supervisor = only_child(lab.cluster().etcd_daemon(0).and_then(|it| it.pid()).context("no member")?)?;
+    let attendant = only_child(supervisor)?;
+    end(attendant)?;
+    wait::until("another attendant to answer", || {
+        ensure!(only_child(supervisor)? != attendant, "it has yet to end");
+        let said = lab.cluster().admin().run(command("timeout").args(["2", "bash", "-c", "cat </dev/tcp/192.0.2.10/2382"]))?;
+        ensure!(said.contains("Runs"), said);
+        Ok(())
+    })?;
+    end(supervisor)?;
+    lab.expect_warning("the member of etcd at http://192.0.2.10:2379 has no attendant")
+}
+
+/// The second is on the spares, which no URL in `cluster.etcd` leads to.
+#[test]
+fn a_second_etcd_is_named() -> Result<()> {
+    let lab = TestLab::up(5, &[])?;
+    let cluster = lab.cluster();
+    let apart = [
+        r#"etcd.founders={ n3 = "192.0.2.13", n4 = "192.0.2.14" }"#,
+        r#"cluster.etcd=["http://192.0.2.13:2379", "http://192.0.2.14:2379"]"#,
+    ];
+    for node in [3, 4] {
+        std::fs::rename(lab.changed_config(node, &apart, "new.toml")?, cluster.config_file(node))?;
+        cluster.kill_etcd(node)?;
+        cluster.start_etcd(node)?;
+    }
+    lab.expect_warning("there is more than one etcd")?;
+    let both = [r#"cluster.etcd=["http://192.0.2.10:2379", "http://192.0.2.14:2379"]"#];
+    std::fs::rename(lab.changed_config(0, &both, "new.toml")?, cluster.config_file(0))?;
+    wait::until("a refusal", || {
+        let said = lab.keel(&["restore-map"]).unwrap_or_else(|error| format!("{error:#}"));
+        ensure!(said.contains("there is more than one etcd"), said);
+        Ok(())
+    })
 }
 
 /// As docs/etcd-recovery.md has it, from where the nodes run with an `[etcd]`.

@@ -53,7 +53,7 @@ impl EtcdPort {
         SocketAddrV4::new(server, first.saturating_add(self as u16))
     }
 
-    fn url(self, server: Ipv4Addr, cluster: &Cluster) -> String {
+    pub fn url(self, server: Ipv4Addr, cluster: &Cluster) -> String {
         url(self.on(server, cluster), cluster)
     }
 }

@@ -9,7 +9,7 @@ use anyhow::Result;
 use keel_etcd::{Membership, Tls};
 
 use super::guard::{Guard, start_logging};
-use super::managed::{ChangingPeers, attendant};
+use super::managed::{ChangingPeers, attendant, supervisor};
 use super::member::Member;
 use crate::config::{EtcdHost, EtcdPort};
 use crate::process::block_on;
@@ -36,8 +36,11 @@ pub struct RunEtcd {
     /// Print etcd's command line, a word to a line, and start nothing.
     #[arg(long)]
     dry_run: bool,
-    /// Be the attendant of the member with this process id.
+    /// End with the process that has this id. Unless told to attend, be the supervisor of that member's attendant.
     #[arg(long, hide = true)]
+    parent: Option<u32>,
+    /// Be the attendant of the member with this process id.
+    #[arg(long, hide = true, requires = "parent")]
     attend: Option<u32>,
     /// Further arguments for etcd.
     #[arg(last = true, value_name = "ARGUMENT")]
@@ -47,6 +50,12 @@ pub struct RunEtcd {
 impl RunEtcd {
     /// Becomes etcd, once this server is to have a member.
     pub fn run(self, config: &Path) -> Result<()> {
+        if let Some(parent) = self.parent {
+            start_logging();
+            supervisor::belong_to(parent, self.attend.map_or(c"keel-supervisor", |_| c"keel-attendant"))?;
+            let Some(member) = self.attend else { supervisor::run(parent, config) };
+            return block_on(attendant::run(EtcdHost::load(config)?, member));
+        }
         let host = EtcdHost::load(config)?;
         let command = [command_line(&host), self.arguments].concat();
         if self.dry_run {
@@ -54,9 +63,6 @@ impl RunEtcd {
             return Ok(());
         }
         start_logging();
-        if let Some(member) = self.attend {
-            return block_on(attendant::run(host, member));
-        }
         let mut guard = Guard {
             member: Member::new(&command, |name| std::env::var(name).ok())?,
             urls: host.cluster.etcd.clone(),
@@ -66,7 +72,7 @@ impl RunEtcd {
         let mut peers = ChangingPeers::new(host)?;
         let start = block_on(guard.wait(Some(&mut peers)))?;
         let settings = guard.prepare(start)?;
-        attendant::start(peers.into_listener(), config)?;
+        supervisor::start(peers.into_listener(), config)?;
         guard.member.exec(settings)
     }
 }

@@ -1,16 +1,18 @@
-//! What would keep etcd from taking the next failover, for `keel status`: a member that is out or has no guard, or a lack of space.
+//! What would keep etcd from taking the next failover, for `keel status`: a member that is out or has no guard or attendant, a
+//! second etcd, or a lack of space.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use keel_etcd::{Error, Etcd, Listed};
-use tokio::time::sleep;
+use keel_etcd::{Error, Etcd, Listed, LocalMember};
+use tokio::time::{sleep, timeout};
 use tracing::{error, info};
 
 use crate::admin::{Absence, EtcdRole};
-use crate::etcd_guard::is_guarded;
+use crate::config::{Config, EtcdPort};
+use crate::etcd_guard::{is_attended, is_guarded};
 
 const ALARMS_EVERY: Duration = Duration::from_secs(2);
 /// A trial write goes through etcd's log, so it is made before only one in so many looks at the alarms.
@@ -21,6 +23,9 @@ const LEADERLESS_LOOKS: u32 = 3;
 const OWN_MEMBER_EVERY: Duration = Duration::from_millis(100);
 /// Longer than an election.
 const OWN_MEMBER_PATIENCE: Duration = Duration::from_millis(400);
+const CENSUS_EVERY: Duration = Duration::from_secs(2);
+/// An attendant that has been silent at so many of those in a row is not merely starting.
+const UNATTENDED_LOOKS: u32 = 3;
 
 #[derive(Clone, Default)]
 pub(super) struct EtcdMembers(Arc<Mutex<Findings>>);
@@ -36,6 +41,8 @@ struct Findings {
     alarms_refused: Option<String>,
     /// Whether each member was started through its guard. It is asked again whenever it has been lost.
     guarded: BTreeMap<String, bool>,
+    /// The warnings of the last census.
+    census: BTreeSet<String>,
 }
 
 impl EtcdMembers {
@@ -88,7 +95,36 @@ impl EtcdMembers {
         let blind = findings.alarms_refused.iter().map(|why| {
             format!("etcd does not tell its alarms ({why}), so it could fill up unnoticed; if it has roles, give the nodes `root`")
         });
-        unguarded.chain(blind).collect()
+        unguarded.chain(blind).chain(findings.census.clone()).collect()
+    }
+
+    /// Looks for a second etcd, and whether this server's member has its attendant. That member may be of an etcd that no URL in
+    /// `cluster.etcd` leads to, so it is asked too.
+    pub async fn take_censuses(self, etcd: Etcd, config: Config) {
+        let (server, cluster) = (config.node.address, &config.cluster);
+        let (url, mut unattended_looks) = (EtcdPort::Clients.url(server, cluster), 0u32);
+        let attendant = EtcdPort::Guards.on(server, cluster);
+        let own = match config.managed_etcd {
+            Some(_) => LocalMember::new(&url, config.etcd_tls.as_ref(), &cluster.name).await.ok(),
+            None => None,
+        };
+        loop {
+            sleep(CENSUS_EVERY).await;
+            let status = async { timeout(OWN_MEMBER_PATIENCE, own.as_ref()?.status()).await.ok()?.ok() };
+            let (status, mut census) = tokio::join!(status, etcd.census());
+            census.0.extend(status.map(|status| (url.clone(), status)));
+            let is_unattended = status.is_some() && !is_attended(attendant).await;
+            unattended_looks = if is_unattended { unattended_looks.saturating_add(1) } else { 0 };
+            let unattended = (unattended_looks >= UNATTENDED_LOOKS).then(|| {
+                format!(
+                    "the member of etcd at {url} has no attendant that answers, so a dead member may not be replaced; \
+                     restart `keel-etcd` there"
+                )
+            });
+            let found: BTreeSet<_> = census.check().err().iter().map(Error::to_string).chain(unattended).collect();
+            let known = std::mem::replace(&mut self.lock().census, found.clone());
+            found.difference(&known).for_each(|warning| error!("{warning}"));
+        }
     }
 
     /// Asks each member how it was started.

@@ -241,6 +241,7 @@ async fn serve(mut config: Config, function: Parts) -> Result<()> {
     tokio::spawn(introspection.etcd_members.clone().watch_own_member(etcd.clone(), *me.address.ip()));
     tokio::spawn(introspection.etcd_members.clone().watch_alarms(etcd.clone()));
     tokio::spawn(introspection.etcd_members.clone().watch_guards(etcd.clone()));
+    tokio::spawn(introspection.etcd_members.clone().take_censuses(etcd.clone(), config.clone()));
     tokio::spawn(introspection.etcd_members.clone().assist_members(etcd.clone(), *me.address.ip()));
     tokio::spawn(store::recheck_while_behind(etcd.clone(), introspection.clone()));
     fencing::start(&config, &etcd, introspection.handle.clone(), introspection.fencing_faults.clone())?;

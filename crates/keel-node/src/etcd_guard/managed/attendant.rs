@@ -5,18 +5,14 @@
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
-use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::process::{CommandExt, parent_id};
-use std::path::Path;
-use std::process::Command;
+use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use keel_cluster::Registration;
 use keel_etcd::{LocalMember, RaftStatus};
 use keel_roster::{Roster, Rosters, Server, State, Step, next_step};
-use nix::sys::prctl;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::net::TcpListener;
@@ -42,19 +38,8 @@ const PASSED_OVER_FOR: u32 = 10;
 /// Members that start together have elected a leader by then.
 const TIME_TO_ELECT: Duration = Duration::from_secs(3);
 
-/// Starts it as a child of this process, with the same arguments. It takes over the `listener`, so no call is refused meanwhile.
-pub fn start(listener: std::net::TcpListener, config: &Path) -> Result<()> {
-    let mut keel = Command::new("/proc/self/exe");
-    keel.arg0("keel");
-    keel.args(["etcd", &format!("--attend={}", std::process::id()), "--config"]).arg(config);
-    keel.stdin(OwnedFd::from(listener)).spawn().map(drop).context("cannot start the member's attendant")
-}
-
-/// Runs until the process `member` ends.
+/// Attends to the process `member`. Its standard input is the listener for other servers' calls.
 pub async fn run(host: EtcdHost, member: u32) -> Result<()> {
-    prctl::set_pdeathsig(Signal::SIGKILL)?;
-    prctl::set_name(c"keel-attendant")?;
-    ensure!(parent_id() == member, "etcd has ended already");
     let listener = TcpListener::from_std(std::io::stdin().as_fd().try_clone_to_owned()?.into())?;
     let endpoint = host.url(EtcdPort::Clients, host.node.address);
     let etcd = LocalMember::new(&endpoint, host.tls.as_ref(), &host.cluster.name).await?;
@@ -102,7 +87,7 @@ impl Attendant {
         let status = status.ok().and_then(Result::ok);
         let (mut seen, data_dir) = (lock(), &self.host.etcd.data_dir);
         seen.has_served |= status.is_some();
-        let RaftStatus { has_leader, leads, committed } =
+        let RaftStatus { has_leader, leads, committed, .. } =
             status.or((!has_served).then(RaftStatus::default))?;
         seen.log.catch_up(&data_dir.join(LOG)).ok()?;
         let disk = own_disk::describe(data_dir, &seen.log, committed).ok()?;

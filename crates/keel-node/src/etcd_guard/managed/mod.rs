@@ -8,5 +8,7 @@ mod refounding;
 mod report;
 mod rosters;
 mod scratch;
+pub(super) mod supervisor;
 
 pub(super) use self::peers::ChangingPeers;
+pub(crate) use self::report::is_attended;

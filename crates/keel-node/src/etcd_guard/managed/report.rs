@@ -100,6 +100,11 @@ pub(super) async fn ask(host: &EtcdHost, servers: impl IntoIterator<Item = Ipv4A
     reports
 }
 
+/// Whether an attendant, or a guard, answers there.
+pub(crate) async fn is_attended(address: SocketAddrV4) -> bool {
+    matches!(timeout(PATIENCE, call(address)).await, Ok(Ok(_)))
+}
+
 async fn call(address: SocketAddrV4) -> std::io::Result<Report> {
     let mut json = Vec::new();
     TcpStream::connect(address).await?.take(LONGEST_REPORT).read_to_end(&mut json).await?;
