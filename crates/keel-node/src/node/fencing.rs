@@ -89,7 +89,9 @@ impl Fencer {
 
     async fn watch(&self) {
         let look = || self.node.inspect_control_thread(ControlThread::awaited);
-        while let Some((awaited, nodes)) = look().await {
+        loop {
+            sleep(LOOK_EVERY).await;
+            let Some((awaited, nodes)) = look().await else { continue };
             let is_awaited = |node: &str| awaited.runs.iter().any(|run| run.name == node);
             let unknown: Vec<_> = nodes.into_iter().filter(|node| !self.settings.knows(node)).collect();
             self.faults.keep_only(|it| {
@@ -101,7 +103,6 @@ impl Fencer {
                 let runs = look().await.into_iter().flat_map(|(awaited, _)| awaited.runs);
                 runs.map(|run| self.clone().forget_if_off(run)).collect::<JoinSet<_>>().join_all().await;
             }
-            sleep(LOOK_EVERY).await;
         }
     }
 
