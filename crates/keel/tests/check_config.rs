@@ -147,6 +147,27 @@ fn what_this_machine_lacks_is_refused_unless_the_file_is_for_another() {
 }
 
 #[test]
+fn what_keel_etcd_refuses_is_refused() {
+    for (old, new, named) in [
+        (r#"name = "n0""#, "name = 'n7'", "this is n7 at 192.0.2.10"),
+        (r#"address = "192.0.2.10""#, "address = '192.0.2.17'", "this is n0 at 192.0.2.17"),
+        (r#", "http://192.0.2.12:2379""#, "", "lacks n2"),
+    ] {
+        let file = file("founders", &[(old, new)]);
+        for words in [&["etcd", "--dry-run"][..], &["check-config"], &["check-config", "--other-machine"]] {
+            expect_refused(&file, words, named);
+        }
+    }
+}
+
+#[test]
+fn the_files_of_a_later_release_are_refused() {
+    let file = file("later", &[("\n[node]\n", "\n[node]\nlast_run_file = 'last-run'\n")]);
+    fs::write(file.with_file_name("last-run"), r#"{"format": {"runtime": 99, "function": 0}}"#).unwrap();
+    expect_refused(&file, &["check-config"], "so it is too old");
+}
+
+#[test]
 fn addresses_and_ports_are_checked_on_the_machine_that_has_the_nodes_address() {
     let elsewhere = file("elsewhere", &[("[log]", "[log]\ndirectory = 'new/blocks'")]);
     assert!(keel(&elsewhere, &["check-config"]).unwrap().contains("does not have `node.address`"));
@@ -160,7 +181,7 @@ fn addresses_and_ports_are_checked_on_the_machine_that_has_the_nodes_address() {
     let here = format!("127.77.{}.{}", std::process::id() / 250 % 250, 1 + std::process::id() % 250);
     let (address, http, listen) =
         (format!("address = '{here}'"), format!("http = '{here}:9740'"), format!("{here}:4789"));
-    let local = [(r#"address = "192.0.2.10""#, address.as_str()), (r#"# http = "127.0.0.1:9740""#, &http)];
+    let local = [(r#"address = "192.0.2.10""#, address.as_str()), (r#"# http = "127.0.0.1:9740""#, &http), (r#"name = "n0""#, "name = 'n3'")];
     expect_refused(&file("local", &local), &["check-config"], "wire.listen");
     let xdp = [("\nlisten", "\n#"), ("\ntunnel", "\n#"), ("\nvni", "\ninterface = 'absent0' #")];
     expect_refused(&file("local", &[&local[..], &xdp].concat()), &["check-config"], "wire.inside.interface");
@@ -174,7 +195,7 @@ fn addresses_and_ports_are_checked_on_the_machine_that_has_the_nodes_address() {
         ["check-config", "node"].iter().for_each(|command| expect_refused(&file, &[command], named));
     }
 
-    let file = file("local", &[local[0], local[1], (LISTEN, &listen)]);
+    let file = file("local", &[local[0], local[1], local[2], (LISTEN, &listen)]);
     assert!(!keel(&file, &["check-config"]).unwrap().contains("Not checked"));
     let _worker = UdpSocket::bind((here.as_str(), 7401)).unwrap();
     expect_refused(&file, &["check-config"], "node.port");

@@ -84,6 +84,22 @@ fn a_mistake_is_named_and_no_key_is_quoted() {
 }
 
 #[test]
+fn another_nodes_private_key_is_refused() {
+    let folder = folder("another").join("files");
+    _ = fs::remove_dir_all(&folder);
+    let site = "--nodes n0=192.0.2.10,n1=192.0.2.11,n2=192.0.2.12 --pool 198.18.0.0/24 --max-subscribers 4000 \
+        --grow-to 4000 --flows 100000 --mapping per-flow --vxlan 198.51.100.10 --no-log \
+        --inside 203.0.113.10 --inside-routers 203.0.113.1@198.51.100.1 \
+        --outside 203.0.113.138 --outside-routers 203.0.113.129@198.51.100.2";
+    Command::new(env!("CARGO_BIN_EXE_keel")).arg("init").arg(&folder).args(site.split(' ')).output().unwrap();
+    let config = fs::read_to_string(folder.join("n0.toml")).unwrap();
+    assert!(check(&folder, &config, KEY, 0o600).0);
+    let config = config.replace(r#"key_file = "n0.pem""#, r#"key_file = "n1.pem""#);
+    let (accepted, complaints) = check(&folder, &config, KEY, 0o600);
+    assert!(!accepted && complaints.contains("check `cluster.etcd_tls.key_file`"), "{complaints}");
+}
+
+#[test]
 fn a_key_that_anyone_can_read_gets_a_warning() {
     let folder = folder("modes");
     assert_eq!(check(&folder, EXAMPLE, KEY, 0o640), (true, String::new()));
