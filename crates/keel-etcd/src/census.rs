@@ -15,7 +15,10 @@ impl Etcd {
     pub async fn census(&self) -> Census {
         let mut asked = JoinSet::new();
         for member in self.known().iter() {
-            let (url, local) = (member.endpoint.clone(), LocalMember { client: member.client(), layout: self.layout.clone() });
+            let (url, local) = (
+                member.endpoint.clone(),
+                LocalMember { client: member.client(), layout: self.layout.clone() },
+            );
             asked.spawn(async move { Some((url, in_time(local.status()).await.ok()?)) });
         }
         Census(asked.join_all().await.into_iter().flatten().collect())

@@ -75,7 +75,8 @@ mod tests {
     fn an_agent_that_is_given_up_leaves_no_child() {
         let folder = tempfile::tempdir().unwrap();
         let note = folder.path().join("pid");
-        let text = format!("agent = '/bin/sh'\nservers.n0.hang = '$(sleep 20 & echo $! >{}; wait)'", note.display());
+        let text =
+            format!("agent = '/bin/sh'\nservers.n0.hang = '$(sleep 20 & echo $! >{}; wait)'", note.display());
         let (settings, pause): (Fencing, _) = (toml::from_str(&text).unwrap(), Duration::from_millis(10));
         let child = || fs::read_to_string(&note).ok()?.trim().parse::<u32>().ok();
         let runs = |pid| fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|it| !it.contains(") Z "));

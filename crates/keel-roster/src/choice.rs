@@ -113,7 +113,12 @@ mod tests {
         /// A letter for each server's zone, or a dot for none.
         fn new(zones: &'static str) -> Self {
             let founder = |number: u32| Seat { id: number.into(), server: number.into(), votes: true };
-            Self { zones, roster: Roster { seats: (0..3).map(founder).collect(), removals: 0 }, leader: 0, failed: Vec::new() }
+            Self {
+                zones,
+                roster: Roster { seats: (0..3).map(founder).collect(), removals: 0 },
+                leader: 0,
+                failed: Vec::new(),
+            }
         }
 
         fn step(&self, down: &[u32], how: State) -> Option<Step> {

@@ -79,7 +79,8 @@ mod tests {
         let roster = Roster { seats: (0..3).map(seat).collect(), removals: 0 };
         let estate = |(number, &(index, heir)): (u32, &(u64, Option<u32>))| {
             let rosters = Some(Rosters { applied: roster.clone(), logged: roster.clone() });
-            let disk = Disk { member: number.into(), position: Position { term: 2, index }, rosters, emptied_at: 0 };
+            let disk =
+                Disk { member: number.into(), position: Position { term: 2, index }, rosters, emptied_at: 0 };
             (number.into(), Estate { disk, heir: heir.map(Ipv4Addr::from) })
         };
         (0..).zip(logs).map(estate).collect()

@@ -181,7 +181,11 @@ fn addresses_and_ports_are_checked_on_the_machine_that_has_the_nodes_address() {
     let here = format!("127.77.{}.{}", std::process::id() / 250 % 250, 1 + std::process::id() % 250);
     let (address, http, listen) =
         (format!("address = '{here}'"), format!("http = '{here}:9740'"), format!("{here}:4789"));
-    let local = [(r#"address = "192.0.2.10""#, address.as_str()), (r#"# http = "127.0.0.1:9740""#, &http), (r#"name = "n0""#, "name = 'n3'")];
+    let local = [
+        (r#"address = "192.0.2.10""#, address.as_str()),
+        (r#"# http = "127.0.0.1:9740""#, &http),
+        (r#"name = "n0""#, "name = 'n3'"),
+    ];
     expect_refused(&file("local", &local), &["check-config"], "wire.listen");
     let xdp = [("\nlisten", "\n#"), ("\ntunnel", "\n#"), ("\nvni", "\ninterface = 'absent0' #")];
     expect_refused(&file("local", &[&local[..], &xdp].concat()), &["check-config"], "wire.inside.interface");

@@ -95,7 +95,8 @@ fn five_members_are_spread_over_the_zones_and_outlast_one() -> Result<()> {
 
 fn children(pid: u32) -> Vec<u32> {
     let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let lists: String = threads.filter_map(|it| std::fs::read_to_string(it.path().join("children")).ok()).collect();
+    let lists: String =
+        threads.filter_map(|it| std::fs::read_to_string(it.path().join("children")).ok()).collect();
     lists.split_whitespace().filter_map(|it| it.parse().ok()).collect()
 }
 
@@ -109,7 +110,12 @@ fn an_attendant_that_dies_is_started_again_or_warned_of() -> Result<()> {
     end(attendant)?;
     wait::until("another attendant to answer", || {
         ensure!(only_child(supervisor)? != attendant, "it has yet to end");
-        let said = lab.cluster().admin().run(command("timeout").args(["2", "bash", "-c", "cat </dev/tcp/192.0.2.10/2382"]))?;
+        let said = lab.cluster().admin().run(command("timeout").args([
+            "2",
+            "bash",
+            "-c",
+            "cat </dev/tcp/192.0.2.10/2382",
+        ]))?;
         ensure!(said.contains("Runs"), said);
         Ok(())
     })?;
@@ -252,7 +258,8 @@ fn the_old_etcd_never_runs_once_a_log_was_left_to_a_new_one() -> Result<()> {
         Daemon::signal_all(&[cluster.node_daemon(node)], Signal::SIGKILL)?;
     }
     assert_ne!(identity()?, old);
-    let has_founded = |&node: &usize| cluster.etcd_daemon(node).is_some_and(|it| it.log().contains("has founded"));
+    let has_founded =
+        |&node: &usize| cluster.etcd_daemon(node).is_some_and(|it| it.log().contains("has founded"));
     let founder = (0..2).find(has_founded).context("no guard has founded it")?;
     expect_guard_to_say(&lab, 1 - founder, "leaves this member's log to")?;
 

@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::{Context, Result};
-use keel_lab::system::{Daemon, command, require_tools, run, wait};
+use keel_lab::system::{Daemon, command, run, wait};
 use keel_lab::{Cluster, Spec};
 use nix::sys::signal::Signal;
 
@@ -17,12 +17,14 @@ const SHORT_REST: &str = "nat.port_rest_s=1";
 
 /// With the lab's paths and user in place of the package's.
 fn restore_as_the_page_says(cluster: &Cluster) -> Result<()> {
-    let block = commands_in(PAGE).find(|it| it.contains("snapshot restore")).context("the page has no restore")?;
-    let tool = if require_tools(&["etcdutl"]).is_ok() { "etcdutl" } else { "etcdctl" };
+    let block =
+        commands_in(PAGE).find(|it| it.contains("snapshot restore")).context("the page has no restore")?;
+    let tool = if run(command("etcdutl").arg("version")).is_ok() { "etcdutl" } else { "etcdctl" };
     let snapshot = cluster.site().path("etcd.snapshot").display().to_string();
     let block = block.replace("etcdutl", tool).replace("SNAPSHOT", &snapshot).replace("keel:", "root:");
     cluster.rebuild_etcd(|node| {
-        let commands = block.replace("/var/lib/keel-etcd", &cluster.etcd_data_dir(node).display().to_string());
+        let commands =
+            block.replace("/var/lib/keel-etcd", &cluster.etcd_data_dir(node).display().to_string());
         run(command("sh").args(["-ec", &commands])).map(drop)
     })
 }

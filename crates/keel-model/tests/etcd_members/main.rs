@@ -77,7 +77,11 @@ impl Model for Search {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State { etcd: Etcd::new(self.founders), old_disk: OldDisk::NotCopied, succession: Succession::default() }]
+        vec![State {
+            etcd: Etcd::new(self.founders),
+            old_disk: OldDisk::NotCopied,
+            succession: Succession::default(),
+        }]
     }
 
     fn actions(&self, State { etcd, .. }: &State, steps: &mut Vec<Step>) {

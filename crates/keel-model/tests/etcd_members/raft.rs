@@ -102,14 +102,8 @@ impl Etcd {
     /// The first server leads, and every founder has its first entry.
     pub fn new(founders: usize) -> Self {
         let log = vec![Entry { term: 1, change: Change::Nothing }];
-        let founder = Server {
-            runs: true,
-            id: Some(0),
-            term: 1,
-            log: log.clone(),
-            applied: 1,
-            ..Server::default()
-        };
+        let founder =
+            Server { runs: true, id: Some(0), term: 1, log: log.clone(), applied: 1, ..Server::default() };
         let mut servers =
             std::array::from_fn(|it| if it < founders { founder.clone() } else { Server::default() });
         servers[0].acknowledged = Some(1);

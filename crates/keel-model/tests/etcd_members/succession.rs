@@ -41,14 +41,17 @@ impl Succession {
         let own = estates(etcd, 1 << me).into_values().next()?;
         let claims = own.heir == Some(address(me));
         match step {
-            Move::Claim(heard) if may_claim(address(me), &estates(etcd, heard)) => etcd.servers[me].heir = Some(me),
+            Move::Claim(heard) if may_claim(address(me), &estates(etcd, heard)) => {
+                etcd.servers[me].heir = Some(me)
+            }
             Move::Withdraw if claims => etcd.servers[me].heir = None,
             Move::LeaveLogTo(heir) if flaw != Some(Flaw::FoundsUnasked) => {
                 choose_heir(&own, &estates(etcd, 1 << heir))?;
                 etcd.servers[me].heir = Some(heir);
             }
             Move::Found
-                if claims && (flaw == Some(Flaw::FoundsUnasked) || may_found(address(me), &estates(etcd, !0))) =>
+                if claims
+                    && (flaw == Some(Flaw::FoundsUnasked) || may_found(address(me), &estates(etcd, !0))) =>
             {
                 etcd.has_forked |= self.founded.is_some_and(|(founder, _)| founder != me);
                 self.founded = Some((me, etcd.committed.len().max(etcd.servers[me].log.len())));

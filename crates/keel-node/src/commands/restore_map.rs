@@ -110,7 +110,11 @@ async fn take_own_keys(config: &Config, etcd: &Etcd, stored: &Contents) -> Resul
         etcd.register(Some(old), &Registration { keys: keys.clone(), ..old.clone() }).await?;
     }
     if let Some(old) = stored.spec.as_ref().filter(|spec| !keys.contains(&spec.key_fingerprint)) {
-        say!("The snapshot has the key {}. The cluster now takes this file's, {}.", old.key_fingerprint, keys[0]);
+        say!(
+            "The snapshot has the key {}. The cluster now takes this file's, {}.",
+            old.key_fingerprint,
+            keys[0]
+        );
         etcd.amend(old, &ClusterSpec { key_fingerprint: keys[0].clone(), ..old.clone() }).await?;
     }
     Ok(())

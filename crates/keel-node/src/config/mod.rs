@@ -70,7 +70,7 @@ pub struct Config {
     /// Read from `cluster.key_file`.
     pub key: KeyRing,
     /// From `cluster.etcd_tls`, once the files have been found.
-    etcd_tls: Option<Tls>,
+    pub(crate) etcd_tls: Option<Tls>,
     pub(crate) source: Source,
     /// [`Self::load_without_keys`] for the same function.
     pub(crate) load_another: fn(&Path) -> Result<Self>,

@@ -121,7 +121,8 @@ impl EtcdMembers {
                      restart `keel-etcd` there"
                 )
             });
-            let found: BTreeSet<_> = census.check().err().iter().map(Error::to_string).chain(unattended).collect();
+            let found: BTreeSet<_> =
+                census.check().err().iter().map(Error::to_string).chain(unattended).collect();
             let known = std::mem::replace(&mut self.lock().census, found.clone());
             found.difference(&known).for_each(|warning| error!("{warning}"));
         }

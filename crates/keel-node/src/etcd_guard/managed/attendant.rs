@@ -91,7 +91,12 @@ impl Attendant {
             status.or((!has_served).then(RaftStatus::default))?;
         seen.log.catch_up(&data_dir.join(LOG)).ok()?;
         let disk = own_disk::describe(data_dir, &seen.log, committed).ok()?;
-        Some(Report { etcd_id: seen.log.etcd_id, disk, activity: Activity::Runs { has_leader, leads }, heir: None })
+        Some(Report {
+            etcd_id: seen.log.etcd_id,
+            disk,
+            activity: Activity::Runs { has_leader, leads },
+            heir: None,
+        })
     }
 
     /// A member that was let start just as a new etcd took the place of its own would wait for a leader for ever. Ended, it
@@ -103,7 +108,8 @@ impl Attendant {
             if self.seen.lock().expect("nothing panics under this lock").has_served {
                 return;
             }
-            let others = report::ask(&self.host, own.rosters().map(Rosters::servers).unwrap_or_default()).await;
+            let others =
+                report::ask(&self.host, own.rosters().map(Rosters::servers).unwrap_or_default()).await;
             let supersedes = |(&server, it): (&Ipv4Addr, &Report)| match it.etcd_id == own.etcd_id {
                 true => it.heir.is_some_and(|heir| heir != server),
                 false => matches!(it.activity, Activity::Runs { has_leader: true, .. }),

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use keel_etcd::{Etcd, Membership, Peer, server_in};
-use keel_roster::{Answer, Disk, Objection, Return, Seat, objections, way_back};
+use keel_roster::{Answer, Disk, Objection, Return, Seat, heir_of, objections, way_back};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -228,7 +228,8 @@ impl ChangingPeers {
         let listed =
             guide.as_ref().unwrap_or(&own).rosters().map(|rosters| rosters.servers()).unwrap_or_default();
         let reports = report::ask(&self.host, listed.iter().copied()).await;
-        if let Some(heir) = own.heir.filter(|_| own.etcd_id == etcd_id).or(heir_of(&reports.estates(etcd_id))) {
+        if let Some(heir) = own.heir.filter(|_| own.etcd_id == etcd_id).or(heir_of(&reports.estates(etcd_id)))
+        {
             bail!("{} is to found a new etcd in place of this one; {SEE}", self.host.name_of(heir));
         }
         let answer = |server: &Ipv4Addr| {

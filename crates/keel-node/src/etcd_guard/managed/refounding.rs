@@ -89,14 +89,19 @@ impl Refounding {
             told.send_modify(|own| own.heir = Some(me));
             let began = Instant::now();
             while !may_found(me, &report::ask(host, estates.keys().copied()).await.estates(own.etcd_id)) {
-                ensure!(began.elapsed() < CLAIM_PATIENCE, "too few other guards have left their logs to this one");
+                ensure!(
+                    began.elapsed() < CLAIM_PATIENCE,
+                    "too few other guards have left their logs to this one"
+                );
                 sleep(CLAIM_PATIENCE / 100).await;
             }
             Ok(true)
         };
         let has_founded = scratch::found(host, member, inherit).await?;
         if has_founded {
-            warn!("the guard has founded a new etcd from this disk, since every node has restarted or is off");
+            warn!(
+                "the guard has founded a new etcd from this disk, since every node has restarted or is off"
+            );
         }
         Ok(has_founded)
     }

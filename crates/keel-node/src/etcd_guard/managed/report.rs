@@ -60,7 +60,8 @@ impl Report {
     }
 
     pub fn estate(&self) -> Option<Estate> {
-        (!self.runs() && self.rosters().is_some()).then(|| Estate { disk: self.disk.clone(), heir: self.heir })
+        (!self.runs() && self.rosters().is_some())
+            .then(|| Estate { disk: self.disk.clone(), heir: self.heir })
     }
 
     /// That of the roster which it goes by.
