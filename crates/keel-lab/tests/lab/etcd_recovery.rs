@@ -61,3 +61,21 @@ fn a_snapshot_from_before_the_key_was_replaced_lets_the_nodes_in() -> Result<()>
     lab.wait_until_settled()?;
     open_flows(&lab).map(drop)
 }
+
+#[test]
+fn a_restore_keeps_the_way_back_from_a_trial_and_the_snapshots_policy() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let apply = |setting, flags: &[&str]| {
+        let file = lab.changed_config(0, &[setting], "new.toml")?.display().to_string();
+        lab.keel(&[&["apply", "--yes", "--force", &file], flags].concat())
+    };
+    lab.cluster().snapshot_etcd()?;
+    apply("timeouts.udp_s=402", &[])?;
+    apply("timeouts.udp_s=403", &["--confirm-within=1h"])?;
+    restore_as_the_page_says(lab.cluster())?;
+    wait::until("the map to be restored", || lab.keel(&["restore-map"]))?;
+    lab.keel(&["policy", "show", "1"])?;
+    lab.keel(&["policy", "rollback", "--yes"])?;
+    assert!(lab.keel(&["policy", "show"])?.contains("udp_s = 402"));
+    Ok(())
+}

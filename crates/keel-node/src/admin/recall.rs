@@ -78,6 +78,17 @@ impl Recall {
         self.0.iter().map(|answer| &answer.policy).max()
     }
 
+    /// The earlier policies that etcd's history must have once the newest is written back, by their versions: the one that a
+    /// trial goes back to, and the one that is `stored` if it is to be replaced.
+    pub fn earlier_policies<'a>(&'a self, stored: &'a Contents) -> BTreeMap<u64, &'a [u8]> {
+        let newest = self.newest_policy().map_or(0, |(version, _)| *version);
+        let replaced = stored.policy.as_deref().filter(|_| !self.refuses_policy(stored));
+        let replaced = replaced.and_then(|text| Some((policy::parse(text).ok()?.version, text)));
+        let before_trials = self.0.iter().flat_map(|answer| &answer.before_trial);
+        let all = replaced.into_iter().chain(before_trials.map(|(version, text)| (*version, text.as_bytes())));
+        all.filter(|(version, _)| *version < newest).collect()
+    }
+
     /// The latest formats that any of them, or etcd, knows to be in use.
     pub fn formats(&self, stored: &Contents) -> Option<Formats> {
         self.0.iter().map(|answer| answer.formats).chain(stored.formats).reduce(Formats::join)

@@ -35,6 +35,9 @@ impl RestoreMap {
                 let stored = read().await?;
                 self.check_all_answered(&recall, &stored)?;
                 let repairs = recall.repairs(&stored)?;
+                for (version, text) in recall.earlier_policies(&stored) {
+                    etcd.restore_archived(version, text).await.with_context(|| config.etcd_unreachable())?;
+                }
                 if repairs.is_empty() && stored.unreadable.is_empty() {
                     break stored;
                 }

@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use keel_cluster::Registration;
+use keel_etcd::Etcd;
 use tracing::{error, info};
 
 use super::mailbox::Sender;
@@ -21,11 +22,13 @@ struct Current {
     since: Instant,
     /// Whether etcd has gone back to before it.
     is_lost: bool,
+    /// The version that a trial goes back to, and its text. etcd's history may be lost before the trial ends.
+    before_trial: Option<(u64, String)>,
 }
 
 impl CurrentPlan {
     pub fn new(plan: Arc<dyn Plan>) -> Self {
-        Self(Arc::new(Mutex::new(Current { plan, since: Instant::now(), is_lost: false })))
+        Self(Arc::new(Mutex::new(Current { plan, since: Instant::now(), is_lost: false, before_trial: None })))
     }
 
     pub fn get(&self) -> Arc<dyn Plan> {
@@ -34,6 +37,18 @@ impl CurrentPlan {
 
     pub fn is_lost_from_etcd(&self) -> bool {
         self.lock().is_lost
+    }
+
+    pub fn before_trial(&self) -> Option<(u64, String)> {
+        self.lock().before_trial.clone()
+    }
+
+    /// Fetches that from etcd, if this node has never gone by it.
+    pub async fn fetch_before_trial(&self, etcd: &Etcd) -> Option<()> {
+        let version = self.get().policy().trial().filter(|_| self.lock().before_trial.is_none())?.back_to;
+        let text = String::from_utf8(etcd.archived_policy(version).await.ok()??).ok()?;
+        let mut current = self.lock();
+        (current.plan.policy().trial()?.back_to == version).then(|| current.before_trial = Some((version, text)))
     }
 
     /// Fails if the policy cannot be used. An etcd that was restored may offer an old one, which is ignored like an old map.
@@ -54,7 +69,12 @@ impl CurrentPlan {
                 let plan = plan.clone();
                 worker.send(Command::Drive(Box::new(move |engine, _| engine.set_plan(&*plan))));
             }
-            *current = Current { plan, since: Instant::now(), is_lost: false };
+            let replaced = current.plan.policy();
+            let before_trial = plan.policy().trial().and_then(|trial| match trial.back_to == replaced.version {
+                true => Some((replaced.version, policy::text(replaced))),
+                false => current.before_trial.clone().filter(|(version, _)| *version == trial.back_to),
+            });
+            *current = Current { plan, since: Instant::now(), is_lost: false, before_trial };
         }
         Ok(())
     }

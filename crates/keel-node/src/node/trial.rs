@@ -24,6 +24,7 @@ pub(super) async fn watch(config: Config, etcd: Etcd, introspection: Introspecti
         if std::mem::replace(&mut version, plan.policy().version) != version {
             due_at = plan.policy().trial().map(|it| Instant::now() + Duration::from_secs(it.seconds.into()));
         }
+        introspection.plan.fetch_before_trial(&etcd).await;
         let Some(overdue) = due_at.and_then(|at| Instant::now().checked_duration_since(at)) else { continue };
         let Some(view) = introspection.view().await.filter(|view| overdue >= TURN * view.turn()) else {
             continue;

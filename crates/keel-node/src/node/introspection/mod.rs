@@ -171,6 +171,7 @@ impl Introspection {
             me: view.me,
             registrations,
             entries,
+            before_trial: self.plan.before_trial(),
         })
     }
 }
