@@ -10,7 +10,7 @@ It also broke ties by address and they by name, so they did not wait for its tur
 
 ## Fix
 The founder prepares the new disk, and then claims to be the heir. Each other guard whose log is no later notes the heir on its disk, and never starts from that log again. The founder
-replaces its disk only once most voters have (`keel-roster/src/succession.rs`). Every majority of the old etcd, and every other founder, needs one of them.
+replaces its disk only once most voters have (`keel-roster/src/succession.rs`). Every majority of the old etcd needs one of them, and so does any other founder.
 
 - A founder that was cut short finishes at its next start, even if the late server is back, since the logs that were left to it can go to no other.
 - A member that started on answers from before the claim can never get a leader. Its attendant ends it, so that it comes back as a guard. That is the likely story of the two old members that were once seen to run on, with five.
@@ -26,6 +26,8 @@ replaces its disk only once most voters have (`keel-roster/src/succession.rs`). 
 ## Test
 `keel-model`'s `etcd_members` now has the founding in steps, with guards that go by answers from before any claim, and one disk that goes back. It finds the fork with the old rule
 (`FoundsUnasked`), and if guards ignore each other's heirs. It does not model the nodes' notes. With an old disk and seven or so entries, a founder's list could be wholly out of date; only the notes rule that out, as before.
+The guess that the majority also rules out a second founder with an old disk was wrong: the model shows two majorities that share only that disk. The old etcd stays excluded. A second founding then needs every server to be off or waiting again,
+and no node that is back to have registered in the first new etcd. For both to run, all members of the first must also return cut off from the second. No disk that is present can tell of that case.
 In the lab: `etcd_members::the_old_etcd_never_runs_once_a_log_was_left_to_a_new_one` and `a_second_etcd_is_named`.
 
 ## Cost

@@ -1,8 +1,8 @@
 //! How a new etcd takes the place of one that cannot start, so that the old one never runs again (rule 16).
 //!
 //! One guard claims to be the heir. Each other that hears of it notes on its disk that its log goes to that heir, and never
-//! starts from it again. The heir founds the new etcd only once most voters have. Any majority of the old etcd, and any other
-//! heir, would need one of those, so it does not matter how late a server returns, or how old the answers are that it goes by.
+//! starts from it again. The heir founds the new etcd only once most voters have. Any majority of the old etcd
+//! would need one of those, so it does not matter how late a server returns, or how old the answers are that it goes by.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -126,6 +126,9 @@ impl Model for Search {
             {
                 return None;
             }
+            Step::Join { place, leader } if state.succession.rules_out_election(etcd, place, leader) => {
+                return None;
+            }
             Step::Succeed(place, step) => state.succession.make(etcd, place, step, self.flaw)?,
             Step::Elect { candidate, voters } => etcd.elect(candidate, voters)?,
             Step::Propose(leader, change) => etcd.propose(leader, change)?,

@@ -16,8 +16,8 @@ pub enum Move {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Succession {
-    /// Who founded a new etcd, and how many entries the old one may have without having gone on.
-    pub founded: Option<(Place, usize)>,
+    /// Once a new etcd is founded, how many entries the old one may have without having gone on.
+    pub founded: Option<usize>,
     /// The server whose disk went back after a claim. Only its guard is sure to have asked the others since.
     informed: Option<Place>,
 }
@@ -53,8 +53,10 @@ impl Succession {
                 if claims
                     && (flaw == Some(Flaw::FoundsUnasked) || may_found(address(me), &estates(etcd, !0))) =>
             {
-                etcd.has_forked |= self.founded.is_some_and(|(founder, _)| founder != me);
-                self.founded = Some((me, etcd.committed.len().max(etcd.servers[me].log.len())));
+                // Two majorities may share only the disk that went back. What then keeps a second founder from the first one's
+                // etcd is that no member may run anywhere, and the nodes' notes. Neither is modelled.
+                etcd.has_forked |= self.founded.is_some() && self.informed.is_none();
+                self.founded = Some(etcd.committed.len().max(etcd.servers[me].log.len()));
                 etcd.servers[me].has_new_etcd = true;
             }
             _ => return None,
@@ -75,7 +77,13 @@ impl Succession {
         heir_of(&estates(etcd, heard)).is_some() || (0..SERVERS).any(is_silent)
     }
 
+    /// A guard joins only on an election that it has just asked for. So one that has seen a claim needs a majority that runs since.
+    pub fn rules_out_election(&self, etcd: &Etcd, me: Place, leader: Place) -> bool {
+        (etcd.servers[me].heir.is_some() || self.informed == Some(me))
+            && !etcd.list(leader).is_majority(|place| etcd.servers[place].runs)
+    }
+
     pub fn has_old_etcd_gone_on(&self, etcd: &Etcd) -> bool {
-        self.founded.is_some_and(|(_, entries)| etcd.committed.len() > entries)
+        self.founded.is_some_and(|entries| etcd.committed.len() > entries)
     }
 }

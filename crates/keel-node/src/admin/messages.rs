@@ -117,7 +117,11 @@ pub struct Recollection {
     pub(crate) registrations: Vec<Registration>,
     pub(crate) entries: Vec<(ShardId, Entry)>,
     /// If the policy is on trial, the one that it goes back to, with its version.
-    #[serde(default, skip_serializing_if = "keel_state::Since::<15>::omits", deserialize_with = "keel_state::Since::<15>::read")]
+    #[serde(
+        default,
+        skip_serializing_if = "keel_state::Since::<15>::omits",
+        deserialize_with = "keel_state::Since::<15>::read"
+    )]
     pub(crate) before_trial: Option<(u64, String)>,
 }
 

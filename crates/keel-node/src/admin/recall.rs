@@ -85,7 +85,8 @@ impl Recall {
         let replaced = stored.policy.as_deref().filter(|_| !self.refuses_policy(stored));
         let replaced = replaced.and_then(|text| Some((policy::parse(text).ok()?.version, text)));
         let before_trials = self.0.iter().flat_map(|answer| &answer.before_trial);
-        let all = replaced.into_iter().chain(before_trials.map(|(version, text)| (*version, text.as_bytes())));
+        let all =
+            replaced.into_iter().chain(before_trials.map(|(version, text)| (*version, text.as_bytes())));
         all.filter(|(version, _)| *version < newest).collect()
     }
 

@@ -28,7 +28,12 @@ struct Current {
 
 impl CurrentPlan {
     pub fn new(plan: Arc<dyn Plan>) -> Self {
-        Self(Arc::new(Mutex::new(Current { plan, since: Instant::now(), is_lost: false, before_trial: None })))
+        Self(Arc::new(Mutex::new(Current {
+            plan,
+            since: Instant::now(),
+            is_lost: false,
+            before_trial: None,
+        })))
     }
 
     pub fn get(&self) -> Arc<dyn Plan> {
@@ -48,7 +53,8 @@ impl CurrentPlan {
         let version = self.get().policy().trial().filter(|_| self.lock().before_trial.is_none())?.back_to;
         let text = String::from_utf8(etcd.archived_policy(version).await.ok()??).ok()?;
         let mut current = self.lock();
-        (current.plan.policy().trial()?.back_to == version).then(|| current.before_trial = Some((version, text)))
+        (current.plan.policy().trial()?.back_to == version)
+            .then(|| current.before_trial = Some((version, text)))
     }
 
     /// Fails if the policy cannot be used. An etcd that was restored may offer an old one, which is ignored like an old map.
@@ -70,10 +76,11 @@ impl CurrentPlan {
                 worker.send(Command::Drive(Box::new(move |engine, _| engine.set_plan(&*plan))));
             }
             let replaced = current.plan.policy();
-            let before_trial = plan.policy().trial().and_then(|trial| match trial.back_to == replaced.version {
-                true => Some((replaced.version, policy::text(replaced))),
-                false => current.before_trial.clone().filter(|(version, _)| *version == trial.back_to),
-            });
+            let before_trial =
+                plan.policy().trial().and_then(|trial| match trial.back_to == replaced.version {
+                    true => Some((replaced.version, policy::text(replaced))),
+                    false => current.before_trial.clone().filter(|(version, _)| *version == trial.back_to),
+                });
             *current = Current { plan, since: Instant::now(), is_lost: false, before_trial };
         }
         Ok(())
