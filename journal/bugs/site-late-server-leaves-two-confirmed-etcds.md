@@ -25,7 +25,7 @@ replaces its disk only once most voters have (`keel-roster/src/succession.rs`). 
 
 ## Test
 `keel-model`'s `etcd_members` now has the founding in steps, with guards that go by answers from before any claim, and one disk that goes back. It finds the fork with the old rule
-(`FoundsUnasked`), and if guards ignore each other's heirs. It does not model the nodes' notes. With an old disk and seven or so entries, a founder's list could be wholly out of date; only the notes rule that out, as before.
+(`FoundsUnasked`), and if guards ignore each other's heirs. It holds for three founders (822,549 states), and for two that become three (3,663,632). A search with four was stopped after nine minutes. It does not model the nodes' notes. With an old disk and seven or so entries, a founder's list could be wholly out of date; only the notes rule that out, as before.
 The guess that the majority also rules out a second founder with an old disk was wrong: the model shows two majorities that share only that disk. The old etcd stays excluded. A second founding then needs every server to be off or waiting again,
 and no node that is back to have registered in the first new etcd. For both to run, all members of the first must also return cut off from the second. No disk that is present can tell of that case.
 In the lab: `etcd_members::the_old_etcd_never_runs_once_a_log_was_left_to_a_new_one` and `a_second_etcd_is_named`.

@@ -50,7 +50,6 @@ fn expect_wrong_certificates_named(lab: &TestLab) -> Result<()> {
             r#"ca_file = "elsewhere/ca.pem", cert_file = "client.pem", key_file = "client.key""#,
             "invalid peer certificate",
         ),
-        (r#"ca_file = "ca.pem", cert_file = "client.pem", key_file = "elsewhere/client.key""#, "KeyMismatch"),
         // etcd hangs up, and its alert may or may not be read first.
         (r#"ca_file = "ca.pem", cert_file = "elsewhere/client.pem", key_file = "elsewhere/client.key""#, ""),
         (r#"ca_file = "ca.pem""#, ""),
@@ -58,7 +57,8 @@ fn expect_wrong_certificates_named(lab: &TestLab) -> Result<()> {
         let settings = [NO_NODE, &format!("cluster.etcd_tls={{ {files} }}")];
         expect_refusal(lab, "status", &settings, &["certificates in `cluster.etcd_tls`", cause])?;
     }
-    Ok(())
+    let mismatch = r#"cluster.etcd_tls={ ca_file = "ca.pem", cert_file = "client.pem", key_file = "elsewhere/client.key" }"#;
+    expect_refusal(lab, "status", &[NO_NODE, mismatch], &["check `cluster.etcd_tls.key_file`", "KeyMismatch"])
 }
 
 /// As SECURITY.md describes it. Returns the old key and the new.

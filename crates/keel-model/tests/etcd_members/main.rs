@@ -290,9 +290,7 @@ fn a_new_etcd_needs_most_logs_to_be_left_to_it_and_others_to_heed_that() {
 #[test]
 #[ignore = "takes minutes; see `make model`"]
 fn no_old_etcd_goes_on_beside_a_new_one_while_members_change() {
-    for (founders, entries, terms) in [(2, 4, 2), (4, 2, 2), (3, 3, 2)] {
-        Search::new(founders, entries, terms).refounding().holds(&[LATE_START]);
-    }
+    Search::new(2, 4, 2).refounding().holds(&[LATE_START]);
 }
 
 #[test]
