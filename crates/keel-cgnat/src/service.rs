@@ -48,6 +48,10 @@ impl<L: Layout> Service for Nat<L> {
         function.notes().iter().collect()
     }
 
+    fn listed(flow: &Flow<L>, occupancy: &Occupancy) -> Flow<L> {
+        occupancy.listed(flow)
+    }
+
     fn end(
         function: &mut Middlebox<L>,
         state: &mut StateOf<'_, Self>,

@@ -68,7 +68,7 @@ pub enum DropReason {
     InboundShare,
     /// Its subscriber's external address has no port for it, or keeps its last ones for subscribers that have fewer.
     PoolFull,
-    /// Its subscriber's external address already has a tunnel of that protocol to that far end, or has just had one.
+    /// Its subscriber's external address already has a tunnel of that protocol to that far end, has just had one, or is that far end.
     TunnelTaken,
     /// Its shard has no room for another flow, or keeps the last of it for subscribers that have fewer.
     TableFull,

@@ -317,6 +317,7 @@ impl Layout for Wide {
         }
     }
 
+    #[inline(always)]
     fn subscriber_name(&self) -> SubscriberName {
         match self.ipv6_address(Place::Inside) {
             Some(address) => SubscriberName::of_prefix(address, self.tail.subscriber_length),

@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::plan::{NatPlan, PoolId, Translation};
-use crate::{DropReason, Flow, Occupancy, SubscriberId};
+use crate::{DropReason, Flow, Occupancy, SubscriberId, SubscriberName};
 
 /// Chooses ports, and remembers none: a port is taken by storing the flow that has it.
 pub(crate) struct PortChooser {
@@ -29,7 +29,7 @@ impl PortChooser {
         Translation { pool, block_limit, .. }: Translation,
         shard: ShardId,
         occupancy: &Occupancy,
-        subscriber: SubscriberId,
+        subscriber: SubscriberName,
         protocol: Protocol,
     ) -> Result<(SocketAddrV4, bool), DropReason> {
         occupancy.expect_layout(nat, shard);
@@ -37,12 +37,17 @@ impl PortChooser {
             return self.choose_unreserved(nat, (pool, block_limit), shard, occupancy, subscriber, protocol);
         }
         // A subscriber keeps to one address, and is refused if that is full (RFC 7857, section 4).
-        let holding = occupancy.holding_to_keep(nat, pool, subscriber);
+        let holding = occupancy.holding_to_keep(nat, pool, subscriber.id());
         let (address, external) = match holding {
             Some(holding) => (holding.address(), occupancy.address_at(nat, holding.address())),
-            None => first_address(nat, pool, shard, occupancy, subscriber).ok_or(DropReason::PoolFull)?,
+            None => {
+                first_address(nat, pool, shard, occupancy, subscriber.id()).ok_or(DropReason::PoolFull)?
+            }
         };
         let (ports, own_block) = (occupancy.ports(), holding.and_then(|it| it.block_with_room(protocol)));
+        if own_block.is_some_and(|block| !ports.was_given_to(subscriber, address, block)) {
+            return self.choose_unreserved(nat, (pool, block_limit), shard, occupancy, subscriber, protocol);
+        }
         if let (None, Some(holding)) = (own_block, holding) {
             if holding.blocks() >= block_limit {
                 return Err(DropReason::Quota);
@@ -59,7 +64,7 @@ impl PortChooser {
         Ok((SocketAddrV4::new(external, port), own_block.is_none()))
     }
 
-    /// The same where the policy keeps some ports for certain subscribers.
+    /// The same where some blocks must be passed over: those of forwards, and those from before a change of `subscriber_length`.
     #[inline(never)]
     fn choose_unreserved(
         &mut self,
@@ -67,17 +72,17 @@ impl PortChooser {
         (pool, block_limit): (PoolId, usize),
         shard: ShardId,
         occupancy: &Occupancy,
-        subscriber: SubscriberId,
+        subscriber: SubscriberName,
         protocol: Protocol,
     ) -> Result<(SocketAddrV4, bool), DropReason> {
         let (ports, free) = (occupancy.ports(), occupancy.ports().free_blocks());
-        let fixed = nat.reserved.address_of(subscriber);
-        let holding = occupancy.holding_for(nat, pool, subscriber, fixed);
+        let fixed = nat.reserved.address_of(subscriber.id());
+        let holding = occupancy.holding_for(nat, pool, subscriber.id(), fixed);
         let (place, address) = match (holding, fixed) {
             (Some(holding), _) => (holding.address(), occupancy.address_at(nat, holding.address())),
             (None, Some(address)) => (occupancy.place_of(address), address),
             (None, None) => {
-                first_address(nat, pool, shard, occupancy, subscriber).ok_or(DropReason::PoolFull)?
+                first_address(nat, pool, shard, occupancy, subscriber.id()).ok_or(DropReason::PoolFull)?
             }
         };
         let start_of = |block: u16| {
@@ -85,7 +90,7 @@ impl PortChooser {
         };
         let may_use = |block: &u16| !nat.is_for_forwards(start_of(*block));
         let with_room = || holding.into_iter().flat_map(|it| ports.blocks_with_room(it, protocol));
-        let own_block = with_room().find(may_use);
+        let own_block = with_room().filter(may_use).find(|&it| ports.was_given_to(subscriber, place, it));
         let block = match own_block {
             Some(block) => block,
             None => {

@@ -1,7 +1,7 @@
 //! Limits each subscriber's new flows a second (RFC 6888, REQ-4 and REQ-5), with a token bucket that holds a second's worth.
 //!
-//! Only a subscriber that already has a second's worth of records is metered. One with fewer cannot have been too fast
-//! for long, and so the many ordinary subscribers cost neither memory nor a look-up. The buckets are not replicated:
+//! A flow that adds a record is metered only if its subscriber already has a second's worth. One with fewer cannot have been
+//! too fast for long, and so the many ordinary subscribers cost neither memory nor a look-up. The buckets are not replicated:
 //! a new owner starts with full ones, which refuses nobody wrongly and gives a flooder one second's worth more.
 
 use std::collections::BTreeMap;

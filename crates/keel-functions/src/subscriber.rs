@@ -89,6 +89,7 @@ pub struct SubscriberName {
 
 impl SubscriberName {
     /// The subscriber that has the first `length` bits of an address.
+    #[inline(always)]
     pub fn of_prefix(address: Ipv6Addr, length: u8) -> Self {
         let length = length.min(SubscriberId::LONGEST_PREFIX);
         Self { id: SubscriberId::of_prefix(address, length), length }
@@ -98,6 +99,12 @@ impl SubscriberName {
     #[inline(always)]
     pub fn id(self) -> SubscriberId {
         self.id
+    }
+
+    /// How many bits of an address it is. Prefixes that begin at the same address differ only in this.
+    #[inline(always)]
+    pub(crate) fn length(self) -> u8 {
+        self.length
     }
 
     /// All its addresses.

@@ -143,7 +143,8 @@ impl function::Plan for NodePlan {
     fn check_keeps_flows(&self, next: &dyn function::Plan) -> Result<()> {
         ensure!(
             within(next).has_subscribers_of(&self.plan),
-            "taking addresses out of `subscribers.prefixes`, `ipv6.prefixes`, a realm or DS-Lite ends their flows; add --rejudge to do that"
+            "taking addresses out of `subscribers.prefixes`, `ipv6.prefixes`, a realm or DS-Lite ends their flows, and so does \
+             keeping none of `ipv6.nat64.prefixes`; add --rejudge to do that"
         );
         Ok(())
     }

@@ -74,7 +74,7 @@ impl<L: Layout> Middlebox<L> {
         if ended.is_none() && !self.table_has_room(state, subscriber, records) {
             return Err(DropReason::TableFull);
         }
-        match self.metered(state, subscriber, records) {
+        match self.metered(state, subscriber, records, ended.is_some()) {
             Some(metered) if self.rate_limiter.allowance(metered) == 0 => Err(DropReason::RateLimit),
             metered => Ok(metered),
         }
@@ -133,16 +133,23 @@ impl<L: Layout> Middlebox<L> {
         Ok(())
     }
 
-    /// `None` if a subscriber with so few `records` of its own is not metered.
+    /// `None` if a subscriber with so few `records` of its own is not metered. A flow that `replaces` another adds none, and so
+    /// always is.
     #[inline(always)]
     pub(super) fn metered(
         &self,
         state: &State<'_, L>,
         subscriber: SubscriberId,
         records: u32,
+        replaces: bool,
     ) -> Option<Metered> {
         let per_s = self.plan.class_of(subscriber).quotas.new_flows_per_s;
-        (records >= per_s).then(|| Metered { shard: state.shard(), subscriber, per_s, now: state.now() })
+        (replaces || records >= per_s).then(|| Metered {
+            shard: state.shard(),
+            subscriber,
+            per_s,
+            now: state.now(),
+        })
     }
 
     /// The most flows from outside that the shard may have now.

@@ -64,13 +64,28 @@ impl<L: Layout> Middlebox<L> {
         let Some((envelope, kind)) =
             self.plan.envelope(packet).ok().and_then(|it| Some((it, kind_of(&packet[it.len..])?)))
         else {
-            return super::as_unusual::<L>(Side::Inside, false);
+            return self.classify_other_enveloped(packet);
         };
         let headers = envelope.headers::<L>(kind.without_flags(), packet);
         self.classify_sound(Side::Inside, &headers, packet.len() - envelope.len, Path::Ordinary(kind))
     }
 
-    /// How much of such a packet its owner needs, unless that is all of it.
+    /// A ping or a packet of a tunnel has its key too, by which an overloaded worker sees that it would open a flow.
+    #[cold]
+    fn classify_other_enveloped(&self, packet: &[u8]) -> Classified<Parsed, L::Key> {
+        let (realm, contents) = self.contents(Side::Inside, packet);
+        match realm.and(Headers::read(contents).ok()) {
+            Some(headers) => self.classify_sound(
+                Side::Inside,
+                &qualified::<L>(realm, headers),
+                contents.len(),
+                Path::Other,
+            ),
+            None => super::as_unusual::<L>(Side::Inside, false),
+        }
+    }
+
+    /// How much of a packet in an envelope its owner needs, unless that is all of it.
     #[inline(never)]
     pub(super) fn headers_len_enveloped(&self, packet: &[u8]) -> Option<usize> {
         let Path::Ordinary(kind) = self.classify_enveloped(packet, Ordinary::of::<L::End>).parsed.path else {

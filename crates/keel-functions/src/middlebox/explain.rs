@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use strum::EnumMessage;
 
 use super::envelope::qualified;
+use super::ports::Grant;
 use super::{Middlebox, is_live};
-use crate::{DropReason, Filtering, Flow, Layout, Mapping, Realm, State, flow, mapping};
+use crate::{DropReason, Filtering, Flow, Layout, Mapping, Note, Realm, State, flow, mapping};
 
 /// One packet's prospects in its shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -231,16 +232,8 @@ impl<L: Layout> Middlebox<L> {
         let local = (side == Side::Inside || nat.is_none()).then(|| flow::local_and_remote(side, &headers).0);
         let inside = live.map(|flow| flow.inside()).or(invited_by).or(local);
         let room = inside.map(|end| self.room(state, end));
-        let is_mapped = nat.is_some_and(|nat| nat.shares_ports())
-            && mapping::of(state, headers.protocol(), headers.source)
-                .is_some_and(|(_, mapping)| self.may_have_port_again(state, &mapping));
-        let inherits = known.is_some_and(|known| self.may_inherit(state, side, &headers, &known));
-        let port_is_drawn = side == Side::Inside
-            && nat.is_some()
-            && !inherits
-            && !is_mapped
-            && !is_forwarded
-            && !headers.protocol().is_tunnel();
+        let grant =
+            (side == Side::Inside).then(|| self.grant(state, side, &headers, headers.source, known.as_ref()));
         let is_untracked = self.passes_untracked(state, side, &headers);
 
         // A stand-in, so that this one's counters, allowances and random numbers stay as they are.
@@ -250,6 +243,9 @@ impl<L: Layout> Middlebox<L> {
         stand_in.set_infrastructure(self.infrastructure.clone());
         let found = state.find(class.index, class.key);
         let fate = stand_in.process(state, &class.parsed, found, &mut packet.to_vec());
+        let port_is_drawn = stand_in.notes.get(Note::FlowsOpened) > 0
+            && matches!(grant, Some(Ok(Grant::Own(_) | Grant::NewMapping(..))))
+            && !headers.protocol().is_tunnel();
         let leaves_with = match is_untracked {
             true => Some([headers.source.into(), headers.destination.into()]),
             false => record(state).map(|flow| ends_after(&flow, side)),
@@ -260,6 +256,7 @@ impl<L: Layout> Middlebox<L> {
             matches!(
                 fate,
                 Err(NoFlow
+                    | NotASubscriber
                     | NotInPool
                     | NotUnicast
                     | SpoofedSource
@@ -326,7 +323,7 @@ impl<L: Layout> Middlebox<L> {
             closed_limit: limits.closed_flows,
             new_flows_per_s: limits.new_flows_per_s,
             rate_allowance: self
-                .metered(state, subscriber, records)
+                .metered(state, subscriber, records, false)
                 .map(|it| self.rate_limiter.allowance(it)),
             inbound: occupancy.inbound().of(subscriber).total(),
             shard_inbound: occupancy.inbound_records(),

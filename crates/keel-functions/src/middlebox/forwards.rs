@@ -52,19 +52,10 @@ impl<L: Layout> Middlebox<L> {
         (state.derived().port_of(&forward) != ForwardedPort::Taken).then_some(forward)
     }
 
-    /// The inside end of `flow`, if the outside may open a new connection on its ports: they are a mapping's, or a forward's that
-    /// the policy still has.
+    /// The inside end of `flow`, if the outside may open a new connection on its ports.
     #[inline(never)]
     pub(super) fn inviter_on(&self, state: &State<'_, L>, flow: &Flow<L>) -> Option<L::End> {
-        let is_gone = || state.derived().is_forwarded(flow.as_ipv4()) && !self.lists_forward(flow.as_ipv4());
-        (flow.shares_port() && !is_gone()).then(|| flow.inside())
-    }
-
-    /// Whether the policy forwards a record's external end to its inside one.
-    fn lists_forward(&self, record: &Flow) -> bool {
-        let nat = self.plan.nat.as_ref();
-        nat.and_then(|nat| nat.reserved.forward_at(Side::Outside, record.protocol(), record.external()))
-            .is_some_and(|it| it.inside == record.inside())
+        self.plan.inviter_on(&state.derived().listed(flow))
     }
 
     /// Gives one of [the shard's forwards](crate::Plan::forwards_in) its port and logs that, if the port is free and there is room.
@@ -104,7 +95,7 @@ impl<L: Layout> Middlebox<L> {
     /// Puts off the deadline of a forward's `record`, and returns true, unless neither a flow nor the policy has that any more.
     #[cold]
     pub(super) fn keep_forward(&self, state: &mut State<'_, L>, slot: Slot, record: &Flow<L>) -> bool {
-        let is_wanted = record.tally > 0 || self.lists_forward(record.as_ipv4());
+        let is_wanted = record.tally > 0 || self.plan.lists_forward(record.as_ipv4());
         if is_wanted {
             state.update(slot, &record.with_deadline(state.now().after(REVIEW)));
         }
@@ -112,10 +103,9 @@ impl<L: Layout> Middlebox<L> {
     }
 }
 
-/// Removes the `flow` in `slot`, which shares the port of a forward.
+/// Counts a `flow` that has ended, and that shared the port of a forward.
 #[cold]
-pub(super) fn leave<L: Layout>(state: &mut State<'_, L>, slot: Slot, flow: &Flow) {
-    state.remove(slot);
+pub(super) fn leave<L: Layout>(state: &mut State<'_, L>, flow: &Flow) {
     let sought = Flow::<L>::of_forward(flow.protocol(), flow.inside(), flow.external());
     if let Some((slot, mut record)) = mapping::find(state, Side::Outside, &sought) {
         record.tally = record.tally.saturating_sub(1);

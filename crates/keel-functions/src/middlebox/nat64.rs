@@ -17,8 +17,29 @@ impl<L: Layout> Middlebox<L> {
         self.plan.nat64_prefix_of(ipv6::addresses(packet)?.1)
     }
 
-    /// The prefix of the flow that a packet opens for an IPv6 `inside` end, unless that flow is IPv6 throughout. One from outside
-    /// gets the prefix by which the subscriber last opened a flow on that port.
+    /// A NAT64 `flow` after a `packet` from inside. Answers come by the prefix that the subscriber last used, and so do new flows to
+    /// that port, so both outlive a change of it.
+    #[inline(never)]
+    pub(super) fn with_prefix_used_by(
+        &self,
+        state: &mut State<'_, L>,
+        stored: &Flow<L>,
+        flow: Flow<L>,
+        packet: &[u8],
+    ) -> Flow<L> {
+        let prefix = self.prefix_used_by(packet);
+        // With former connections the transaction may have no room for the mapping.
+        if flow.shares_port()
+            && stored.nat64().map(|it| it.prefix) != prefix
+            && !stored.has_former()
+            && let Some((slot, mapping)) = mapping::of(state, flow.protocol(), flow.inside())
+        {
+            state.update(slot, &mapping.with_nat64_prefix(prefix));
+        }
+        flow.with_nat64_prefix(prefix)
+    }
+
+    /// The prefix of the flow that a packet opens for an `inside` end, if that flow is NAT64's.
     #[inline(always)]
     pub(super) fn prefix_for_new_flow(
         &self,
@@ -27,12 +48,12 @@ impl<L: Layout> Middlebox<L> {
         inside: L::End,
         packet: &[u8],
     ) -> Result<Option<Prefix>, DropReason> {
-        if Realm::of(inside).is_some() {
+        if inside.ipv4().is_some() || Realm::of(inside).is_some() {
             return Ok(None);
         }
         let Some(remote) = headers.source.ipv4() else { return Ok(self.prefix_used_by(packet)) };
         let session = mapping::of(state, headers.protocol(), inside).and_then(|(_, mapping)| mapping.nat64());
-        let prefix = session.map(|it| it.prefix).filter(|it| it.may_embed(*remote.ip()));
+        let prefix = session.and_then(|it| self.plan.nat64_prefix_for(*remote.ip(), it.prefix));
         prefix.map(Some).ok_or(DropReason::Untranslatable)
     }
 

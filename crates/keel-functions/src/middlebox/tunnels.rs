@@ -8,10 +8,10 @@
 
 use keel_packet::icmp_error::IcmpError;
 use keel_packet::{Endpoint, Headers, Protocol};
-use keel_state::Side;
+use keel_state::{Record, Side};
 
 use super::{Middlebox, is_live};
-use crate::flow::{self, Class};
+use crate::flow::{self, Port};
 use crate::plan::Translation;
 use crate::{DropReason, Flow, Layout, State, mapping};
 
@@ -33,16 +33,23 @@ impl<L: Layout> Middlebox<L> {
             translation,
             state.shard(),
             state.derived(),
-            subscriber.id(),
+            subscriber,
             Protocol::Icmp,
         )?;
-        let ends = [tunnel.as_ipv4().inside(), external, tunnel.as_ipv4().remote()];
-        if mapping::find(state, Side::Outside, &Flow::aside(Class::Flow, tunnel.protocol_number(), ends))
-            .is_some()
-        {
+        // Its packets would come round as its own answers.
+        if external.ip() == tunnel.as_ipv4().remote().ip() {
             return Err(DropReason::TunnelTaken);
         }
-        self.take_port(state, translation, subscriber, Protocol::Icmp, 1)
+        let earlier = mapping::find(state, Side::Outside, &tunnel.with_port(Port::Own(external)));
+        if earlier.is_some_and(|(_, it)| it.with_inside_port(0).inside() != tunnel.inside()) {
+            return Err(DropReason::TunnelTaken);
+        }
+        let external = self.take_port(state, translation, subscriber, Protocol::Icmp, 1)?;
+        // The new tunnel keeps others away from now on. One that its packet has found is left to make way as any flow does.
+        if let Some((slot, aside)) = earlier.filter(|(_, it)| it.inside() != tunnel.inside()) {
+            state.update(slot, &aside.set_aside());
+        }
+        Ok(external)
     }
 
     /// Whether a packet is of a tunnel that `firewall.pass_protocols` lets pass without a flow.
@@ -75,10 +82,18 @@ impl<L: Layout> Middlebox<L> {
 }
 
 /// A record in which a `resting` tunnel goes on keeping others from its external address and far end, and which its subscriber's
-/// packets no longer find.
-pub(super) fn set_aside<L: Layout>(state: &mut State<'_, L>, resting: &Flow<L>) -> Flow<L> {
+/// packets no longer find. If its `successor` has those, only the port is left to rest.
+pub(super) fn set_aside<L: Layout>(
+    state: &mut State<'_, L>,
+    resting: &Flow<L>,
+    successor: &Flow<L>,
+) -> Flow<L> {
+    if successor.external().address() == resting.external().address() {
+        return resting.set_aside();
+    }
+    let index = flow::index_for(Side::Inside);
     let mut records = (1..=u16::MAX).map(|port| resting.with_inside_port(port));
     records
-        .find(|record| mapping::find(state, Side::Inside, record).is_none())
+        .find(|record| state.find(index, record.key(index)).is_none())
         .expect("it has left fewer addresses")
 }

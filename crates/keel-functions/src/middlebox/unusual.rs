@@ -262,6 +262,11 @@ impl<L: Layout> Middlebox<L> {
         match parsed.side {
             _ if self.plan.is_stranger(remote) => Ok(()),
             _ if !ip::is_unicast(remote) => Err(DropReason::NotUnicast),
+            // Whether the inside may open a flow to there depends on its realm, and is judged with the rules.
+            Side::Inside if self.plan.is_only_in_realms(remote) => Ok(()),
+            Side::Outside if self.plan.is_only_in_realms(remote) => {
+                is_reachable().then_some(()).ok_or(DropReason::SpoofedSource)
+            }
             side if (side == Side::Inside || parsed.looped) && is_reachable() => Ok(()),
             Side::Inside if self.plan.is_in_nat64_prefix(remote) => Err(DropReason::Untranslatable),
             Side::Inside => Err(DropReason::BetweenSubscribers),

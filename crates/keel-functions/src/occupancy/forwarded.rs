@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 
 use super::Occupancy;
 use super::footprint::add;
-use crate::{Flow, Forward};
+use crate::{Flow, Forward, Layout};
 
 #[derive(Default)]
 pub(super) struct Forwarded {
@@ -68,6 +68,11 @@ impl Occupancy {
     /// Whether a flow shares the port of a forward, even of one that is no longer in the policy.
     #[inline]
     pub(crate) fn is_forwarded(&self, flow: &Flow) -> bool {
-        self.forwarded.holders.contains_key(&(flow.external(), flow.protocol_number()))
+        flow.shares_port() && self.forwarded.holders.contains_key(&(flow.external(), flow.protocol_number()))
+    }
+
+    /// A copy of one of the shard's records that can be [judged](crate::Plan::forbids) without the others.
+    pub fn listed<L: Layout>(&self, record: &Flow<L>) -> Flow<L> {
+        record.marked_as_forwarded(self.is_forwarded(record.as_ipv4()))
     }
 }

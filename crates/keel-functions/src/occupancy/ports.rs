@@ -3,8 +3,6 @@
 //! A block belongs to one subscriber for as long as it holds a record. Within it, each protocol numbers its
 //! ports separately. Addresses are counted from the shard's first.
 
-use std::net::Ipv4Addr;
-
 use keel_memory::{Flat, prefetch_element};
 use keel_packet::Protocol;
 use keel_state::invariant;
@@ -13,6 +11,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, transmut
 
 use super::free_blocks::{FreeBlocks, WORD, nth_bit};
 use super::ring::{Linked, Links, Ring};
+use crate::SubscriberName;
 
 const SPACES: usize = 3;
 
@@ -64,7 +63,8 @@ struct Head {
     holder: [u8; 4],
     /// How many ports are taken.
     held: [u16; SPACES],
-    unused: u16,
+    /// The [length](SubscriberName::length) of the subscriber that it was given to, and logged for.
+    holders_length: u16,
 }
 
 const HEAD_WORDS: usize = size_of::<Head>() / size_of::<u64>();
@@ -191,6 +191,13 @@ impl Ports {
         self.block(address, (port - self.first_port as u16) / self.block_size as u16).0.held == [0; SPACES]
     }
 
+    /// Whether a block of a subscriber's holding was given to that very one, and not to a prefix of another length with its identity.
+    #[inline(always)]
+    pub fn was_given_to(&self, subscriber: SubscriberName, address: usize, block: u16) -> bool {
+        subscriber.id().ipv4().is_some()
+            || self.block(address, block).0.holders_length == u16::from(subscriber.length())
+    }
+
     /// A subscriber's blocks that have a free port, in the order that they are to be filled.
     pub fn blocks_with_room(
         &self,
@@ -260,12 +267,13 @@ impl Ports {
 
     /// Whether `subscriber` may [take](Self::take) a port. If so, its block is marked as that subscriber's.
     #[inline(always)]
-    pub(super) fn claim(&mut self, subscriber: Ipv4Addr, Spot { start, bit, .. }: Spot) -> bool {
+    pub(super) fn claim(&mut self, subscriber: SubscriberName, Spot { start, bit, .. }: Spot) -> bool {
         let (head, taken) = split_mut(&mut self.blocks[start..]);
+        let holder = subscriber.id().folded().octets();
         if head.held == [0; SPACES] {
-            head.holder = subscriber.octets();
+            (head.holder, head.holders_length) = (holder, subscriber.length().into());
         }
-        head.holder == subscriber.octets() && taken[bit / WORD] & 1 << (bit % WORD) == 0
+        head.holder == holder && taken[bit / WORD] & 1 << (bit % WORD) == 0
     }
 
     /// Gives a free port to `holding`, and with it the port's block if that was nobody's.
@@ -388,6 +396,7 @@ fn words_of(first: usize, end: usize) -> impl Iterator<Item = (usize, u64)> {
 
 #[cfg(test)]
 mod tests {
+    use std::net::Ipv4Addr;
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
     use rand::SeedableRng;
@@ -432,7 +441,7 @@ mod tests {
             protocol: Protocol,
             port: u16,
         ) -> bool {
-            self.spot(address, protocol, port).is_some_and(|spot| self.claim(subscriber, spot))
+            self.spot(address, protocol, port).is_some_and(|spot| self.claim(subscriber.into(), spot))
         }
     }
 

@@ -1,6 +1,6 @@
 //! How each [`Realm`]'s packets are told from others as they come, and are marked as they go.
 
-use keel_packet::{Endpoint, ipv4, ipv6, label, softwire};
+use keel_packet::{ipv4, ipv6, label, softwire};
 use keel_state::Splice;
 
 use super::Plan;
@@ -79,16 +79,5 @@ impl Plan {
                 .any(|it| it.id == number)
                 .then(|| [&label::for_network(number), packet].concat()),
         }
-    }
-
-    /// Whether an inside end is a subscriber's, and could send.
-    pub(crate) fn serves(&self, inside: impl Endpoint) -> bool {
-        self.is_subscriber(inside.address())
-            && match Realm::of(inside).zip(Realm::unqualified(inside).ipv4()) {
-                Some((Realm::Softwire(_), end)) => {
-                    self.ds_lite.as_ref().is_some_and(|it| it.allows(*end.ip()))
-                }
-                _ => true,
-            }
     }
 }

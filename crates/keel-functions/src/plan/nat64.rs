@@ -3,7 +3,7 @@
 //! A packet to one of them is [resolved](Plan::resolve) as soon as it is read. From then on it has an IPv6 source and an IPv4
 //! destination, and so meets the same rules, hairpins and protection of the infrastructure as a packet of NAT44.
 
-use std::net::{IpAddr, Ipv6Addr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddrV4};
 
 use ipnet::Ipv6Net;
 use keel_packet::nat64::Prefix;
@@ -58,6 +58,11 @@ impl Nat64Plan {
         let prefixes = prefixes.iter().map(|it| Prefix::new(it.network(), it.prefix_len())).collect();
         Ok(Self { prefixes, lowest_ipv6_mtu })
     }
+
+    /// Whether it has a prefix to which the flows of `other` can have moved, if that has any.
+    pub fn carries_on(&self, other: &Self) -> bool {
+        other.prefixes.is_empty() || other.prefixes.iter().any(|it| self.prefixes.contains(it))
+    }
 }
 
 fn check_prefix(prefix: Ipv6Net) -> Result<(), SettingsError> {
@@ -85,6 +90,17 @@ impl Plan {
     #[inline(always)]
     pub(crate) fn nat64_prefix_of(&self, address: Ipv6Addr) -> Option<Prefix> {
         self.nat64.prefixes.iter().copied().find(|prefix| prefix.contains(address))
+    }
+
+    pub(crate) fn offers_nat64_by(&self, prefix: Prefix) -> bool {
+        self.nat64.prefixes.contains(&prefix)
+    }
+
+    /// The prefix by which a new flow from `remote` comes to a subscriber: the one that it `last_used`, unless that has been removed.
+    pub(crate) fn nat64_prefix_for(&self, remote: Ipv4Addr, last_used: Prefix) -> Option<Prefix> {
+        let candidates =
+            if self.offers_nat64_by(last_used) { &[last_used] } else { &self.nat64.prefixes[..] };
+        candidates.iter().copied().find(|it| it.may_embed(remote))
     }
 
     #[inline(always)]

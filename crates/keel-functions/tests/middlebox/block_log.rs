@@ -17,12 +17,12 @@ fn rig(changes: &str) -> Rig {
     Rig::new(&format!("log.directory = 'unused'\n{changes}"))
 }
 
-fn reported(rig: &mut Rig) -> Vec<(BlockEvent, Sinks)> {
+fn reported(rig: &mut Rig<impl keel_functions::Layout>) -> Vec<(BlockEvent, Sinks)> {
     rig.pair.take_reports().iter().map(|(_, report)| BlockEvent::from_report(report).unwrap()).collect()
 }
 
 /// Confirms what has been reported, and returns it.
-pub fn deliver(rig: &mut Rig, sinks: Sinks) -> Vec<BlockEvent> {
+pub fn deliver(rig: &mut Rig<impl keel_functions::Layout>, sinks: Sinks) -> Vec<BlockEvent> {
     let events: Vec<_> = reported(rig).into_iter().map(|(event, _)| event).collect();
     for event in &events {
         rig.pair.transact(Default::default(), |function, state| function.confirm(state, event, sinks));

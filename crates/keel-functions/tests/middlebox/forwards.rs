@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use keel_functions::DropReason::{NoFlow, PoolFull, Rule};
+use keel_functions::DropReason::{self, NoFlow, PoolFull, Rule};
 use keel_functions::Happening::{self, Assigned, Released};
 use keel_functions::{Outcome, Plan, Policy, Sinks};
 use keel_state::Side::{Inside, Outside};
@@ -245,4 +245,108 @@ fn a_free_port_in_its_own_subscribers_block_works_at_once() {
     let own = rig.open(CLIENT).unwrap();
     rig.apply(&listing(&[("tcp", own, CLIENT)]));
     assert_eq!(rig.inbound(&Tcp::syn(1).between(SERVER, own)), Ok(CLIENT));
+}
+
+/// Makes a whole connection between the client and the server, and returns its external end. The server opens it if it is `called`.
+fn converse(rig: &mut Rig, called: Option<SocketAddrV4>, first: u32) -> Result<SocketAddrV4, DropReason> {
+    let (opener, external) = match called {
+        Some(external) => {
+            (Outside, rig.inbound(&Tcp::syn(first).between(SERVER, external)).map(|_| external)?)
+        }
+        None => (Inside, rig.outbound(&Tcp::syn(first).between(CLIENT, SERVER))?),
+    };
+    let (next, last) = (first + 1, first + 2);
+    let rest = [
+        Tcp::syn(first).ack(next),
+        Tcp::fin(next).ack(next),
+        Tcp::fin(next).ack(last),
+        Tcp::at(last).ack(last),
+    ];
+    for (segment, side) in rest.into_iter().zip([opener.opposite(), opener].repeat(2)) {
+        let (from, to) = if side == Inside { (CLIENT, SERVER) } else { (SERVER, external) };
+        rig.send(side, &segment.between(from, to))?;
+    }
+    Ok(external)
+}
+
+#[test]
+fn an_ended_flow_does_not_keep_its_ends_from_a_new_forward() {
+    for mapping in ["per-flow", "endpoint-independent"].map(|it| format!("nat.mapping = '{it}'")) {
+        for is_called in [true, false] {
+            let mut rig = Rig::new(&format!("{FEW_PORTS}{mapping}"));
+            rig.open(CLIENT).unwrap();
+            rig.end_flows(|_| true);
+            converse(&mut rig, None, 1).unwrap();
+            rig.apply(&(listing(&[("udp", external(80), CLIENT), ("tcp", external(80), CLIENT)]) + &mapping));
+            if is_called {
+                assert_eq!(rig.inbound(&udp(SERVER, external(80))), Ok(CLIENT));
+            }
+            assert_eq!(rig.open(CLIENT), Ok(external(80)));
+            assert_eq!(converse(&mut rig, is_called.then_some(external(80)), 1_000_000), Ok(external(80)));
+            assert_eq!(rig.records().iter().filter(|it| it.is_resting()).count(), 2, "the old ports rest");
+        }
+    }
+}
+
+#[test]
+fn a_removed_forward_gives_its_port_to_no_new_connection_of_its_subscriber() {
+    for mapping in ["per-flow", "endpoint-independent"].map(|it| format!("nat.mapping = '{it}'")) {
+        let (mut rig, heir) =
+            (Rig::new(&(listing(&[("tcp", external(80), CLIENT)]) + &mapping)), subscriber(9, 9));
+        assert_eq!(converse(&mut rig, None, 1), Ok(external(80)));
+        rig.apply(&(listing(&[("tcp", external(80), heir)]) + &mapping));
+        assert_ne!(converse(&mut rig, None, 1_000_000).unwrap(), external(80));
+        wait(&mut rig, 130);
+        assert_eq!(rig.inbound(&Tcp::syn(1).between(SERVER, external(80))), Ok(heir));
+    }
+}
+
+#[test]
+fn former_connections_that_have_expired_keep_no_port() {
+    let mut rig = Rig::new(&listing(&[("tcp", external(80), CLIENT)]));
+    // Its last FIN is never acknowledged, so the next connection keeps it as a former one.
+    rig.outbound(&Tcp::syn(1).between(CLIENT, SERVER)).unwrap();
+    rig.inbound(&Tcp::syn(1).ack(2).between(SERVER, external(80))).unwrap();
+    rig.outbound(&Tcp::fin(2).ack(2).between(CLIENT, SERVER)).unwrap();
+    rig.inbound(&Tcp::fin(2).ack(3).between(SERVER, external(80))).unwrap();
+    let is_refused_at = |rig: &mut Rig, first: u32| {
+        let external = rig.outbound(&Tcp::syn(first).between(CLIENT, SERVER)).unwrap();
+        rig.inbound(&Tcp::rst(0).ack(first + 1).between(SERVER, external)).unwrap();
+        external
+    };
+    rig.apply(FEW_PORTS);
+    wait(&mut rig, 200);
+    assert_eq!(is_refused_at(&mut rig, 1_000_000), external(80));
+    wait(&mut rig, 50);
+    assert!(rig.records().iter().any(|it| it.is_flow() && it.has_former()));
+    assert_ne!(is_refused_at(&mut rig, 2_000_000), external(80));
+}
+
+#[test]
+fn a_caller_whose_connection_is_over_reaches_another_forward_to_the_same_port() {
+    let mut rig = Rig::new(&listing(&[("tcp", external(80), CLIENT), ("tcp", external(443), CLIENT)]));
+    for (first, port) in [(5_000_000, 80), (9_000_000, 443), (1, 80)] {
+        assert_eq!(converse(&mut rig, Some(external(port)), first), Ok(external(port)));
+    }
+    rig.apply(FEW_PORTS);
+    wait(&mut rig, 380);
+    logged(&mut rig);
+    assert_eq!(rig.records(), []);
+}
+
+#[test]
+fn a_rejudge_ends_what_came_in_by_a_forward_that_is_gone() {
+    let open = "nat.mapping = 'endpoint-independent'\n nat.filtering = 'endpoint-independent'";
+    for port in PORTS {
+        for (policy, ended) in
+            [(to(port, CLIENT), 0), (FEW_PORTS.to_owned(), 1), (to(port, with_port(CLIENT, 1)), 1)]
+        {
+            let (mut rig, other) = (Rig::new(&(to(port, CLIENT) + open)), subscriber(9, 9));
+            let knocks = [external(port), rig.open(other).unwrap()].map(|it| udp(with_port(SERVER, 1), it));
+            assert_eq!(knocks.each_ref().map(|it| rig.inbound(it)), [Ok(CLIENT), Ok(other)]);
+            rig.apply(&(policy + open));
+            assert_eq!(rig.rejudge(), ended);
+            assert_eq!(knocks.map(|it| rig.inbound(&it).is_ok()), [ended == 0, true]);
+        }
+    }
 }

@@ -87,3 +87,16 @@ fn a_routers_own_errors_pass() {
     assert!(rig.send(Outside, &error(*NODE.ip(), TIME_EXCEEDED, 0, &left, TTL)).is_ok());
     assert!(rig.send(Inside, &error(*ROUTER.ip(), TIME_EXCEEDED, 0, &udp(SERVER, CLIENT), TTL)).is_ok());
 }
+
+#[test]
+fn neither_a_forward_nor_an_open_port_leads_to_a_router() {
+    let mut rig = Rig::new(&format!(
+        "nat.mapping = 'endpoint-independent'\n nat.filtering = 'endpoint-independent'
+         nat.forwards = [{{ protocol = 'udp', external = '198.18.0.1:80', inside = '{ROUTER}' }}]"
+    ));
+    let open = rig.open(SocketAddrV4::new(*ROUTER.ip(), 9)).unwrap();
+    rig.pair.owner_mut().function_mut().set_infrastructure([*ROUTER.ip()].into_iter().collect());
+    for external in ["198.18.0.1:80".parse().unwrap(), open] {
+        assert_eq!(rig.inbound(&udp(SocketAddrV4::new(*SERVER.ip(), 9), external)), Err(Infrastructure));
+    }
+}

@@ -175,3 +175,15 @@ fn the_default_rate_suits_the_busiest_subscribers_at_three_times_their_pace() {
         rig.wait(1.0 / (3.0 * 650.0));
     }
 }
+
+#[test]
+fn the_rate_holds_for_connections_that_replace_each_other_on_one_port() {
+    for changes in ["", "nat.mapping = 'endpoint-independent'", "nat.enabled = false"] {
+        let mut rig = Rig::new(&format!("subscribers.new_flows_per_s = 10\n{changes}"));
+        let syn = |rig: &mut Rig, n: u32| rig.outbound(&Tcp::syn(n * 1000).between(CLIENT, SERVER)).map(drop);
+        assert_eq!((1..100).filter(|&n| syn(&mut rig, n).is_ok()).count(), 11);
+        assert_eq!(syn(&mut rig, 100), Err(RateLimit));
+        rig.wait(0.2);
+        assert_eq!(syn(&mut rig, 101), PASS);
+    }
+}

@@ -148,7 +148,9 @@ impl<L: Layout> Rig<L> {
     /// Ends what the owner's policy forbids, as `keel apply --rejudge` would, and returns the number that it would show.
     pub fn rejudge(&mut self) -> usize {
         let (plan, mut ended) = (self.pair.owner().function().plan().clone(), 0);
-        for flow in self.records().iter().filter(|it| it.is_flow() && (it.has_former() || plan.forbids(it))) {
+        let occupancy = self.pair.owner().store(ShardId(0)).unwrap().derived();
+        let listed = Vec::from_iter(self.records().iter().map(|it| occupancy.listed(it)));
+        for flow in listed.iter().filter(|it| it.is_flow() && (it.has_former() || plan.forbids(it))) {
             self.pair
                 .transact(ShardId(0), |it, state| ended += usize::from(it.end_forbidden(state, &plan, flow)));
         }

@@ -179,3 +179,40 @@ fn an_explanation_shows_no_port() {
     let due = SocketAddr::from((EXTERNAL, 0));
     assert!(matches!(outcome, Outcome::Forwarded { source, port_is_drawn: false, .. } if source == due));
 }
+
+#[test]
+fn a_tunnel_is_not_kept_from_its_far_end_by_its_own_rest() {
+    let pools = "nat.pools = [{ name = 'other', addresses = ['198.18.1.1'] }]\n";
+    let class = "subscribers.classes = [{ name = 'moved', prefixes = ['100.64.0.7'], pool = 'other' }]";
+    for is_moved in [true, false] {
+        let mut rig = Rig::new("");
+        gre(&mut rig, Inside, HOME).unwrap();
+        let in_its_block = rig.open(CLIENT).unwrap();
+        rig.end_flows(|_| true);
+        if is_moved {
+            rig.apply(&format!("{pools}{class}"));
+            gre(&mut rig, Inside, HOME).unwrap();
+            rig.end_flows(|_| true);
+            rig.apply(pools);
+        } else {
+            rig.apply(&format!(
+                "nat.forwards = [{{ protocol = 'tcp', external = '{in_its_block}', inside = '{CLIENT}' }}]"
+            ));
+        }
+        assert_eq!([NEIGHBOUR, HOME].map(|it| gre(&mut rig, Inside, it)), [Err(TunnelTaken), Ok(EXTERNAL)]);
+        rig.take_over();
+        rig.wait(121.0);
+        assert_eq!(
+            [gre(&mut rig, Inside, NEIGHBOUR), gre(&mut rig, Outside, EXTERNAL)],
+            [Err(TunnelTaken), Ok(HOME)]
+        );
+        assert_eq!(rig.records().len(), 1);
+    }
+}
+
+#[test]
+fn a_tunnel_to_its_own_external_address_is_refused() {
+    let mut rig = Rig::new("");
+    assert_eq!(rig.outcome(Inside, &packet(GRE, HOME, EXTERNAL)).1, Some(TunnelTaken));
+    assert_eq!(rig.records(), []);
+}

@@ -41,6 +41,14 @@ pub trait Service: 'static {
     /// What it has counted, by name. The engine counts its drops.
     fn counters(function: &Self::Function) -> Vec<(&'static str, u64)>;
 
+    /// A record as commands see it. They get nothing else of its shard, so it may say more than the one that is stored.
+    fn listed(
+        record: &RecordOf<Self>,
+        _derived: &<Self::Function as NetworkFunction>::Derived,
+    ) -> RecordOf<Self> {
+        *record
+    }
+
     /// Ends a flow that was listed a moment ago, or with a `judge` what that forbids of it. Returns whether any of it was live.
     fn end(
         function: &mut Self::Function,

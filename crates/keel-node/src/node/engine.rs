@@ -135,12 +135,12 @@ impl<S: Service> AnyEngine for EngineOf<'_, S> {
     }
 
     fn copy_out(&self, now: Time, shard: ShardId, from: Slot, most: usize) -> Option<FlowPage> {
-        let (mut records, shard_now) =
-            (self.0.store(shard)?.records_from(from), self.0.owned_time(now, shard)?);
+        let store = self.0.store(shard)?;
+        let (mut records, shard_now) = (store.records_from(from), self.0.owned_time(now, shard)?);
         let mut page = FlowPage { arrangement: self.0.arrangement(shard)?, ..FlowPage::default() };
         for (_, record) in records.by_ref().take(most) {
             page.push(
-                record.as_bytes(),
+                S::listed(record, store.derived()).as_bytes(),
                 self.0.due_at(now, shard, record)?.millis_since(shard_now).max(0) as u32,
             );
         }

@@ -1,6 +1,7 @@
 //! NAT64. What leaves is compared, byte for byte, with the packet that etherparse builds in the other family.
 
 mod errors;
+mod lengths;
 mod policy;
 pub mod same_as_nat44;
 mod sizes;

@@ -35,6 +35,49 @@ fn it_is_turned_on_and_its_prefix_is_replaced_with_no_flow_lost() {
 }
 
 #[test]
+fn new_flows_from_outside_come_by_the_prefix_that_was_last_used_unless_that_is_gone() {
+    let offering = |prefixes: &str| with_nat64(&format!("ipv6.nat64.prefixes = [{prefixes}]\n{OPEN}"));
+    let renumbered = |port| at("2001:db8:65::c000:201", port);
+    for has_moved in [true, false] {
+        let (mut rig, external) = with_flow(OPEN);
+        rig.apply(&offering("'2001:db8:64::/96', '2001:db8:65::/96'"));
+        match has_moved {
+            true => assert_eq!(rig.outbound(&v6::udp(CLIENT, renumbered(443))), Ok(external)),
+            false => _ = rig.apply(&offering("'2001:db8:65::/96'")),
+        }
+        rig.take_over();
+        let came = rig.send(Outside, &wire::udp(wire::with_port(wire::SERVER, 9), external));
+        assert_eq!(came, Ok(forwarded(&v6::udp(renumbered(9), CLIENT))));
+    }
+}
+
+#[test]
+fn to_keep_none_of_its_prefixes_ends_flows() {
+    let plan = |text: &str| Plan::new(settings(text), 1).unwrap();
+    let offering = |prefixes: &str| plan(&with_nat64(&format!("ipv6.nat64.prefixes = [{prefixes}]")));
+    let [old, both, new] =
+        ["'64:ff9b::/96'", "'64:ff9b::/96', '64:ff9b:1::/96'", "'64:ff9b:1::/96'"].map(offering);
+    let none = plan(&with_prefixes(HOMES, ""));
+    assert!(old.has_subscribers_of(&none) && both.has_subscribers_of(&old) && new.has_subscribers_of(&both));
+    assert!(!none.has_subscribers_of(&old) && !new.has_subscribers_of(&old));
+}
+
+#[test]
+fn the_outside_opens_no_flow_that_a_rejudge_would_end() {
+    let class =
+        "subscribers.classes = [{ name = 'modern', prefixes = ['2001:db8:100::/48'], translate = false }]";
+    for policy in [with_nat64(&format!("{class}\n{OPEN}")), with_prefixes(HOMES, OPEN)] {
+        let (mut rig, external) = with_flow(OPEN);
+        rig.apply(&policy);
+        assert_eq!(
+            rig.send(Outside, &wire::udp(wire::with_port(wire::SERVER, 9), external)),
+            Err(Untranslatable)
+        );
+        assert_eq!(rig.rejudge(), 1);
+    }
+}
+
+#[test]
 fn a_class_has_its_pool_its_rules_or_no_nat64_at_all() {
     let mut rig = rig("subscribers.prefixes = []
         nat.pools = [{ name = 'firms', addresses = ['198.18.1.1'] }]

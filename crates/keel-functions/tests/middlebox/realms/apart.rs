@@ -206,3 +206,17 @@ fn a_forward_waits_for_the_block_of_any_subscriber_in_a_realm() {
     [301.0, 121.0].into_iter().for_each(|seconds| rig.wait(seconds));
     assert_eq!(rig.inbound(&udp(SERVER, beside)), Ok(CLIENT));
 }
+
+#[test]
+fn in_an_overload_pings_and_tunnels_go_on_but_open_no_flow() {
+    let gre = |to| edit_ip(&udp(CLIENT, to), |ip| ip.protocol = 47.into());
+    let elsewhere = "192.0.2.2:0".parse().unwrap();
+    for realm in REALMS {
+        for [old, new] in [[SERVER, elsewhere].map(|to| ping(CLIENT, to)), [SERVER, elsewhere].map(gre)] {
+            let mut rig = rig("");
+            rig.send(Inside, &from(realm, &old)).unwrap();
+            rig.pair.owner_mut().set_load(keel_state::Load::Behind);
+            assert_eq!([old, new].map(|it| rig.pair.send(Inside, &from(realm, &it)).len()), [1, 0]);
+        }
+    }
+}

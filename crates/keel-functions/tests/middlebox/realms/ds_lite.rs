@@ -218,3 +218,15 @@ fn judging_again_ends_the_flows_of_a_home_that_is_no_longer_translated() {
     rig.apply(&with_realms(&format!("subscribers.classes = [{class}]")));
     assert_eq!(rig.rejudge(), 1);
 }
+
+#[test]
+fn the_outside_opens_no_flow_to_a_home_whose_class_has_lost_it() {
+    let mut rig = rig(OPEN);
+    let external = rig.outbound(&from(HOME, &udp(CLIENT, SERVER))).unwrap();
+    let class =
+        "subscribers.classes = [{ name = 'modern', prefixes = ['2001:db8:100::/48'], translate = false }]";
+    rig.apply(&with_realms(&format!("{class}\n{OPEN}")));
+    assert_eq!(rig.send(Outside, &udp(with_port(SERVER, 9), external)), Err(DropReason::Untranslatable));
+    assert!(rig.send(Outside, &udp(SERVER, external)).is_ok());
+    assert_eq!(rig.rejudge(), 1);
+}

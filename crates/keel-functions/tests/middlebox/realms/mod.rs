@@ -13,7 +13,7 @@ use keel_functions::{Realm, Wide};
 use crate::ipv6::{HOMES, with_prefixes};
 use crate::rig::Rig;
 
-const AFTR: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0xaf, 0, 0, 0, 0, 1);
+pub const AFTR: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0xaf, 0, 0, 0, 0, 1);
 const OPEN: &str = "nat.mapping = 'endpoint-independent'\n nat.filtering = 'endpoint-independent'";
 /// The first two are of one subscriber.
 const REALMS: [Realm; 6] = [
@@ -64,7 +64,7 @@ fn to(realm: impl Into<Option<Realm>>, packet: &[u8]) -> Vec<u8> {
     }
 }
 
-fn in_tunnel(ends: [Ipv6Addr; 2], packet: &[u8]) -> Vec<u8> {
+pub fn in_tunnel(ends: [Ipv6Addr; 2], packet: &[u8]) -> Vec<u8> {
     let header = Ipv6Header {
         traffic_class: packet[1],
         payload_length: packet.len() as u16,

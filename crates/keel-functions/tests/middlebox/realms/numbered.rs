@@ -160,3 +160,22 @@ fn settings_that_cannot_work_are_refused() {
     }
     assert!(Plan::new(settings(&format!("{BOTH}\n subscribers.prefixes = []")), 1).is_ok());
 }
+
+#[test]
+fn a_new_realm_cuts_no_flow_and_bars_only_the_realms_from_its_addresses() {
+    let mut rig = rig(OPEN);
+    let senders = [None, Some(FIRST)];
+    let externals = senders.map(|realm| rig.outbound(&from(realm, &udp(CLIENT, SERVER))).unwrap());
+    rig.apply(
+        &(BOTH.replace("{ id = 300", "{ id = 7, prefixes = ['192.0.2.0/24'] }, { id = 300") + "\n" + OPEN),
+    );
+    for (realm, external) in senders.into_iter().zip(externals) {
+        assert_eq!(rig.outbound(&from(realm, &udp(CLIENT, SERVER))), Ok(external));
+        let due = super::to(realm, &after_hops(1, &udp(SERVER, CLIENT)));
+        assert_eq!(rig.send(Outside, &udp(SERVER, external)), Ok(due));
+        assert_eq!(rig.send(Outside, &udp(with_port(SERVER, 9), external)), Err(DropReason::SpoofedSource));
+    }
+    let refusals = senders.map(|realm| rig.outbound(&from(realm, &udp(with_port(CLIENT, 9), SERVER))).err());
+    assert_eq!(refusals, [None, Some(DropReason::BetweenSubscribers)]);
+    assert_eq!((rig.rejudge(), rig.inbound(&udp(SERVER, externals[0]))), (1, Ok(CLIENT)));
+}

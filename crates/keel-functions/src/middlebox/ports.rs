@@ -1,0 +1,209 @@
+//! Which external address and port a new flow gets.
+//!
+//! Records outlast the policy that made them: flows that have ended, resting ports, mappings. Only [`Middlebox::grant`] decides
+//! whether a new flow may use one, and it goes by today's policy.
+
+use std::net::SocketAddrV4;
+
+use keel_packet::{Headers, Protocol};
+use keel_state::{Side, Slot};
+
+use super::{Middlebox, is_live};
+use crate::flow::Port;
+use crate::plan::Translation;
+use crate::{
+    DropReason, Filtering, Flow, Forward, Layout, Note, State, SubscriberName, block_log, former, mapping,
+};
+
+/// Where a new flow's external end is to come from.
+#[derive(Clone, Copy)]
+pub(super) enum Grant {
+    /// The ended flow with the same two ends, whose record it takes too. No other flow could be confused by that.
+    Inherited,
+    Untranslated,
+    Forward(Forward),
+    /// The mapping that its inside end has.
+    Mapping(SocketAddrV4, Filtering),
+    /// A free port for a new mapping. A resting one that its inside end may not have again is in this slot.
+    NewMapping(Translation, Option<Slot>),
+    /// A free port for itself.
+    Own(Translation),
+}
+
+impl<L: Layout> Middlebox<L> {
+    /// For the flow that a packet from `side` opens for `inside`, in place of an `ended` one if there is one. It changes nothing.
+    ///
+    /// The flow inherits only what it could have anyway, unless a TCP connection may still live there. That needs its translation,
+    /// and a flow has only one.
+    #[inline(always)]
+    pub(super) fn grant(
+        &self,
+        state: &mut State<'_, L>,
+        side: Side,
+        headers: &Headers<L::End>,
+        inside: L::End,
+        ended: Option<&Flow<L>>,
+    ) -> Result<Grant, DropReason> {
+        if ended.is_some_and(|ended| may_have_connection(state, ended)) {
+            return Ok(Grant::Inherited);
+        }
+        let grant = self.grant_afresh(state, side, headers, inside)?;
+        let Some(ended) = ended.filter(|ended| self.plan.has_subscriber_of(ended)) else { return Ok(grant) };
+        let has_it = match grant {
+            Grant::Untranslated => !ended.is_translated(),
+            Grant::Forward(Forward { external, .. }) | Grant::Mapping(external, _) => {
+                ended.shares_port() && ended.as_ipv4().external() == external
+            }
+            Grant::Own(translation) => {
+                ended.holds_port() && self.may_have_port_again(state, translation, ended)
+            }
+            Grant::Inherited | Grant::NewMapping(..) => false,
+        };
+        Ok(if has_it { Grant::Inherited } else { grant })
+    }
+
+    /// Whether a new connection would have the external end of `flow`.
+    #[inline(never)]
+    pub(super) fn may_inherit(
+        &self,
+        state: &mut State<'_, L>,
+        side: Side,
+        headers: &Headers<L::End>,
+        flow: &Flow<L>,
+    ) -> bool {
+        matches!(self.grant(state, side, headers, flow.inside(), Some(flow)), Ok(Grant::Inherited))
+    }
+
+    #[inline(always)]
+    fn grant_afresh(
+        &self,
+        state: &mut State<'_, L>,
+        side: Side,
+        headers: &Headers<L::End>,
+        inside: L::End,
+    ) -> Result<Grant, DropReason> {
+        let Some(translation) = self.plan.translation(side, headers) else { return Ok(Grant::Untranslated) };
+        if let Some(forward) = self.usable_forward(state, side, headers) {
+            return Ok(Grant::Forward(forward));
+        }
+        if headers.protocol().is_tunnel() || side == Side::Inside && !translation.shares_ports() {
+            return Ok(Grant::Own(translation));
+        }
+        let Some((slot, mapping)) = mapping::of(state, headers.protocol(), inside) else {
+            return Ok(Grant::NewMapping(translation, None));
+        };
+        let is_its_own = self.plan.has_subscriber_of(&mapping);
+        match mapping.is_resting() {
+            true if !is_its_own || !self.may_have_port_again(state, translation, &mapping) => {
+                Ok(Grant::NewMapping(translation, Some(slot)))
+            }
+            // An end has one mapping, and the flows of this one are forbidden, and wait for a `--rejudge` to end them.
+            false if !is_its_own => Err(DropReason::NoFlow),
+            _ => Ok(Grant::Mapping(mapping.as_ipv4().external(), mapping.filtering())),
+        }
+    }
+
+    /// Whether a record's port is one that its subscriber could be given now: of the right kind, on the address that it keeps, and in
+    /// no forward's block.
+    fn may_have_port_again(&self, state: &State<'_, L>, translation: Translation, record: &Flow<L>) -> bool {
+        let (occupancy, external) = (state.derived(), record.as_ipv4().external());
+        let is_of_kind = record.is_flow() || record.filtering() == translation.filtering;
+        is_of_kind
+            && self.plan.nat.as_ref().is_some_and(|nat| !nat.is_for_forwards(external))
+            && occupancy
+                .holding_of(&self.plan, record.subscriber())
+                .is_some_and(|holding| holding.is_on(occupancy.place_of(*external.ip())))
+    }
+
+    /// A new `flow` that inherits nothing, with the external end that it was granted. If that is a port, there is room for its record.
+    #[inline(always)]
+    pub(super) fn with_granted_port(
+        &mut self,
+        state: &mut State<'_, L>,
+        flow: Flow<L>,
+        subscriber: SubscriberName,
+        protocol: Protocol,
+        grant: Grant,
+    ) -> Result<Flow<L>, DropReason> {
+        let records = 1 + mapping::RECORDS;
+        let (external, filtering) = match grant {
+            Grant::Inherited | Grant::Untranslated => return Ok(flow),
+            Grant::Forward(forward) => {
+                self.join_forward(state, forward, 1)?;
+                return Ok(flow.with_port(Port::Shared(forward.external)));
+            }
+            Grant::Own(translation) if protocol.is_tunnel() => {
+                return Ok(flow.with_port(Port::Own(self.take_port_for_tunnel(state, translation, flow)?)));
+            }
+            Grant::Own(translation) => {
+                return Ok(flow.with_port(Port::Own(self.take_port(
+                    state,
+                    translation,
+                    subscriber,
+                    protocol,
+                    1,
+                )?)));
+            }
+            Grant::Mapping(..) if state.vacancies() < records => return Err(DropReason::TableFull),
+            Grant::Mapping(external, filtering) => (external, filtering),
+            Grant::NewMapping(translation, resting) => {
+                let external = self.take_port(state, translation, subscriber, protocol, records)?;
+                if let Some(slot) = resting {
+                    let aside = state.get(slot).set_aside();
+                    state.update(slot, &aside);
+                }
+                (external, translation.filtering)
+            }
+        };
+        let flow = flow.with_port(Port::Shared(external));
+        mapping::join(state, filtering, &flow);
+        Ok(flow)
+    }
+
+    /// A free port. The caller must give it to one of the `records` that it then inserts, for which there is room.
+    #[inline(always)]
+    pub(super) fn take_port(
+        &mut self,
+        state: &mut State<'_, L>,
+        translation: Translation,
+        subscriber: SubscriberName,
+        protocol: Protocol,
+        records: usize,
+    ) -> Result<SocketAddrV4, DropReason> {
+        let nat = self.plan.nat.as_ref().expect("only a NAT has ports");
+        let (external, is_new_block) =
+            self.chooser.choose(nat, translation, state.shard(), state.derived(), subscriber, protocol)?;
+        self.account_for_port(state, subscriber, external, is_new_block, records).map(|()| external)
+    }
+
+    /// Checks for room for the `records` that come with an `external` port, and logs its block if that is new.
+    #[inline(always)]
+    pub(super) fn account_for_port(
+        &mut self,
+        state: &mut State<'_, L>,
+        subscriber: SubscriberName,
+        external: SocketAddrV4,
+        is_new_block: bool,
+        records: usize,
+    ) -> Result<(), DropReason> {
+        let nat = self.plan.nat.as_ref().expect("only a NAT has ports");
+        let log = self.plan.log.as_ref().filter(|_| is_new_block);
+        if state.vacancies() < records + log.map_or(0, |_| block_log::room_to_assign(state)) {
+            return Err(DropReason::TableFull);
+        }
+        if let Some(log) = log {
+            block_log::assign(state, log, self.calendar_ms, subscriber, nat.block_of(external))?;
+        } else if is_new_block && state.derived().has_log() {
+            block_log::count::end(state, self.calendar_ms);
+        }
+        self.notes.add(Note::BlocksAssigned, is_new_block.into());
+        Ok(())
+    }
+}
+
+/// Whether a flow has a TCP connection that may still live, be it its own or a former one.
+pub(super) fn may_have_connection<L: Layout>(state: &State<'_, L>, flow: &Flow<L>) -> bool {
+    flow.is(Protocol::Tcp)
+        && (is_live(state, flow) && flow.tcp.is_answered() && !flow.is_finished()
+            || former::is_any_left(state, flow))
+}

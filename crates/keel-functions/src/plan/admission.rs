@@ -1,0 +1,124 @@
+//! Whether the policy lets a flow exist. A first packet, `--rejudge` and `keel apply` all ask here, so that they cannot disagree.
+
+use std::net::IpAddr;
+
+use keel_packet::{Endpoint, Protocol};
+use keel_state::Side;
+
+use super::Plan;
+use crate::{DropReason, Flow, Layout, Realm};
+
+impl Plan {
+    /// Whether a packet from `side` may open a flow, given its source and destination. One from outside has an `inviter` if a mapping
+    /// or a forward lets it in to that end. `on_hit` is as in [`judge`](Self::judge).
+    #[inline(always)]
+    pub(crate) fn admits<E: Endpoint>(
+        &self,
+        side: Side,
+        protocol: Protocol,
+        ends: [E; 2],
+        inviter: Option<E>,
+        on_hit: impl Fn(usize) + Copy,
+    ) -> Result<(), DropReason> {
+        let opening = self.opening(side, protocol, ends, inviter);
+        let (inside, remote) = (opening.inside(), if side == Side::Inside { ends[1] } else { ends[0] });
+        if side == Side::Outside
+            && inviter.is_none()
+            && self.translation_between(protocol, inside, remote).is_some()
+        {
+            return Err(self.reason_for_no_flow(inside.address()));
+        }
+        self.check_subscriber(side, inside, remote)?;
+        if !self.is_stranger(remote.address()) {
+            self.check_nearby_remote(side, Realm::of(inside), remote.address())?;
+        }
+        self.judge(opening, on_hit)
+    }
+
+    /// Whether a flow could not open now as it is. It must be as its shard [lists](crate::Occupancy::listed) it. Of a flow with
+    /// several TCP connections, this judges the one that has the record.
+    pub fn forbids<L: Layout>(&self, flow: &Flow<L>) -> bool {
+        let (side, protocol) = (flow.client(), flow.protocol());
+        let (ends, inviter) = match side {
+            Side::Inside => ([flow.inside(), flow.remote()], None),
+            Side::Outside => ([flow.remote(), flow.external()], self.inviter_on(flow)),
+        };
+        !self.has_subscriber_of(flow)
+            || flow.nat64().is_some_and(|session| !self.offers_nat64_by(session.prefix))
+            || self.admits(side, protocol, ends, inviter, |_| {}).is_err()
+    }
+
+    /// The inside end of a listed `flow`, if the outside may open a flow on its ports: they are a mapping's, or a forward's that the
+    /// policy still has.
+    pub(crate) fn inviter_on<L: Layout>(&self, flow: &Flow<L>) -> Option<L::End> {
+        let is_gone = flow.is_marked_as_forwarded() && !self.lists_forward(flow.as_ipv4());
+        (flow.shares_port() && !is_gone).then(|| flow.inside())
+    }
+
+    /// Whether a record's external end is forwarded to its inside one.
+    pub(crate) fn lists_forward(&self, record: &Flow) -> bool {
+        let nat = self.nat.as_ref();
+        nat.and_then(|nat| nat.reserved.forward_at(Side::Outside, record.protocol(), record.external()))
+            .is_some_and(|it| it.inside == record.inside())
+    }
+
+    /// Whether a record counts against the subscriber that has its inside end now, and so is not of another `subscriber_length`.
+    #[inline(always)]
+    pub(crate) fn has_subscriber_of<L: Layout>(&self, record: &Flow<L>) -> bool {
+        record.subscriber_name() == self.subscriber_name_at(record.inside())
+    }
+
+    /// Whether an `inside` end is a subscriber's, and has a way to the family of `remote`.
+    #[inline(always)]
+    fn check_subscriber<E: Endpoint>(&self, side: Side, inside: E, remote: E) -> Result<(), DropReason> {
+        let realm = Realm::of(inside);
+        let could_send = match realm.zip(Realm::unqualified(inside).ipv4()) {
+            Some((Realm::Softwire(_), end)) => self.ds_lite.as_ref().is_some_and(|it| it.allows(*end.ip())),
+            _ => true,
+        };
+        if !could_send || !self.is_subscriber(inside.address()) {
+            return Err(if side == Side::Inside { DropReason::NotASubscriber } else { DropReason::NoFlow });
+        }
+        let needs_translation = inside.ipv4().is_none() && remote.ipv4().is_some();
+        if needs_translation
+            && (realm.is_none() && !self.has_nat64()
+                || self.class_of(self.subscriber_at(inside)).translation.is_none())
+        {
+            return Err(DropReason::Untranslatable);
+        }
+        Ok(())
+    }
+
+    /// Whether packets can still find the flows of everybody whom `other` serves. If not, those end
+    /// even without `--rejudge`. A class does not matter here, since a flow keeps its translation.
+    pub fn has_subscribers_of(&self, other: &Self) -> bool {
+        other.subscribers.ranges().all(|theirs| self.subscribers.covers(theirs))
+            && self.ipv6.iter().zip(&other.ipv6).all(|(ours, theirs)| ours.has_subscribers_of(theirs))
+            && self.realms.covers(&other.realms)
+            && self.nat64.carries_on(&other.nat64)
+            && other
+                .ds_lite
+                .iter()
+                .all(|theirs| self.ds_lite.as_ref().is_some_and(|ours| ours.covers(theirs)))
+    }
+
+    /// Whether `side` may open a flow between a subscriber of `realm` and a `remote` address that is no [stranger](Self::is_stranger).
+    #[cold]
+    #[inline(never)]
+    fn check_nearby_remote(
+        &self,
+        side: Side,
+        realm: Option<Realm>,
+        remote: IpAddr,
+    ) -> Result<(), DropReason> {
+        let is_barred = match self.is_only_in_realms(remote) {
+            true => side == Side::Outside || matches!(realm, Some(Realm::Numbered(_))),
+            false => !self.is_public(remote),
+        };
+        match side {
+            _ if !is_barred => Ok(()),
+            Side::Inside => Err(DropReason::BetweenSubscribers),
+            Side::Outside => Err(DropReason::SpoofedSource),
+        }
+    }
+}
