@@ -112,6 +112,8 @@ impl<L: Layout> Extension for Services<L> {
             if let Some(disk) = &self.log_disk {
                 status.troubles.extend(disk.doubt.trouble(&self.host.contacts().await?));
             }
+            let blind_rule = crate::plan::within(&*self.host.node.plan()).check_far_ends_of_rules().err();
+            status.troubles.extend(blind_rule.map(|error| error.to_string()));
             Some(FunctionStatus { pools, ..status })
         })
     }

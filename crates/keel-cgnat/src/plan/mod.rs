@@ -163,6 +163,10 @@ impl function::Plan for NodePlan {
         "rules, timeouts, quotas and pool"
     }
 
+    fn check_new(&self) -> Result<()> {
+        Ok(self.plan.check_far_ends_of_rules()?)
+    }
+
     fn warnings(&self) -> Vec<String> {
         let misplaced = self.plan.check_places_of_forwards().err();
         let misplaced = misplaced.map(|error| format!("in a cluster that this file founds, {error}"));

@@ -1,4 +1,4 @@
-//! Finds the firewall's rules that can decide nothing. They are allowed, but their author surely meant something else.
+//! Finds the firewall's rules that can decide nothing. Their author surely meant something else.
 
 use std::net::SocketAddr;
 
@@ -6,8 +6,9 @@ use ipnet::IpNet;
 use keel_packet::Protocol;
 use keel_state::Side;
 
+use super::check::error;
 use super::membership::section_of;
-use super::{ClassPlan, Plan, Translation, ipv6};
+use super::{Addresses, ClassPlan, Plan, SettingsError, Translation, ipv6};
 use crate::firewall::{Firewall, Opening};
 use crate::{Direction, Filtering, PortSet, Realm, Rule};
 
@@ -50,6 +51,23 @@ impl Plan {
         warnings
     }
 
+    /// Refuses the first rule that has subscribers' own addresses at its far end. It would seem to keep them from each other, while
+    /// their hairpins pass it. A policy that is stored already may have one.
+    pub fn check_far_ends_of_rules(&self) -> Result<(), SettingsError> {
+        let is_blind = |rule: &Rule| {
+            (rule.direction == Some(Direction::In) || self.is_to_hidden_subscribers(rule))
+                && (rule.direction == Some(Direction::Out) || self.is_hidden_in_any_realm(rule.source))
+        };
+        let Some((class, at, _)) = self.policy().rules().find(|(.., rule)| is_blind(rule)) else {
+            return Ok(());
+        };
+        Err(error(
+            &format!("{}.rules[{at}]", class.map_or("firewall".to_owned(), section_of)),
+            "can match nothing, since subscribers behind the NAT know each other only by their external addresses",
+            "remove it, or name the pool as the `destination` of what goes `out`, or as the `source` of what comes `in`",
+        ))
+    }
+
     /// Why no flow's first packet can match, in any direction that the rule is for. It is of one `class`, or for all.
     fn why_unmatched(&self, rule: &Rule, class: Option<&ClassPlan>) -> Option<String> {
         if self.ipv6.is_none() && matches!(rule.source.or(rule.destination), Some(IpNet::V6(_))) {
@@ -74,7 +92,7 @@ impl Plan {
         }
         let why =
             "its `destination` has only subscribers, who reach each other by their addresses in `nat.pool`";
-        self.is_behind_nat(rule.destination).then_some(why)
+        self.is_to_hidden_subscribers(rule).then_some(why)
     }
 
     fn why_none_in(&self, rule: &Rule, class: Option<&ClassPlan>) -> Option<&'static str> {
@@ -102,7 +120,7 @@ impl Plan {
         } else {
             let why =
                 "its `source` has only subscribers, who reach each other from their addresses in `nat.pool`";
-            self.is_behind_nat(rule.source).then_some(why)
+            self.is_hidden_in_any_realm(rule.source).then_some(why)
         }
     }
 
@@ -124,9 +142,23 @@ impl Plan {
         }
     }
 
-    fn is_behind_nat(&self, prefix: Option<IpNet>) -> bool {
-        self.nat.is_some()
-            && matches!(prefix, Some(IpNet::V4(prefix)) if self.subscribers.covers(&prefix.into()))
+    /// A subscriber that is in no realm can reach a realm's addresses on the outside.
+    fn is_to_hidden_subscribers(&self, rule: &Rule) -> bool {
+        let is_from_realms = matches!(rule.source, Some(IpNet::V4(source))
+            if self.realms.addresses.covers(&source.into()) && !self.subscribers.ranges().any(|it| it.overlaps(&source.into())));
+        self.is_hidden_among(&self.subscribers, rule.destination)
+            || is_from_realms && self.is_hidden_in_any_realm(rule.destination)
+    }
+
+    fn is_hidden_in_any_realm(&self, prefix: Option<IpNet>) -> bool {
+        [&self.subscribers, &self.realms.addresses].into_iter().any(|all| self.is_hidden_among(all, prefix))
+    }
+
+    /// Whether a prefix has only some of these `subscribers`, and they are all translated.
+    fn is_hidden_among(&self, subscribers: &Addresses, prefix: Option<IpNet>) -> bool {
+        let Some(prefix @ IpNet::V4(addresses)) = prefix.filter(|_| self.nat.is_some()) else { return false };
+        let mut public = self.classes.iter().filter(|it| it.translation.is_none()).flat_map(|it| &it.members);
+        subscribers.covers(&addresses.into()) && !public.any(|it| it.contains(&prefix) || prefix.contains(it))
     }
 }
 

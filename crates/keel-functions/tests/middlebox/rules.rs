@@ -274,3 +274,27 @@ fn a_rule_that_can_decide_nothing_is_warned_of() {
     let many = warnings("", &"{ action = 'drop', direction = 'in' },".repeat(50));
     assert_eq!((many.len(), &many[10][..]), (11, "40 more rules have no effect"));
 }
+
+#[test]
+fn a_rule_that_would_only_seem_to_keep_subscribers_apart_is_refused_in_a_file() {
+    let public = "subscribers.classes = [{ name = 'public', prefixes = ['100.64.0.8'], translate = false }]";
+    let realm = "subscribers.realms = [{ id = 300, prefixes = ['10.0.0.0/8'] }]";
+    let between = "source = '100.64.0.7', destination = '100.64.0.8'";
+    for (way, conditions, is_refused) in [
+        (OPEN, between, true),
+        ("", "direction = 'out', destination = '100.64.0.0/24'", true),
+        (OPEN, "direction = 'in', source = '100.64.0.7'", true),
+        (realm, "source = '10.0.0.7', destination = '10.0.0.8'", true),
+        (realm, "direction = 'out', destination = '10.0.0.8'", false),
+        (public, between, false),
+        ("nat.enabled = false", between, false),
+        (OPEN, "source = '100.64.0.7'", false),
+        ("", "destination = '100.64.0.8'", false),
+    ] {
+        let plan =
+            Plan::new(settings(&format!("{way}\nfirewall.rules = [{{ action = 'drop', {conditions} }}]")), 1);
+        let refusal = plan.unwrap().check_far_ends_of_rules().err().map(|it| it.to_string());
+        assert_eq!(refusal.is_some(), is_refused, "{way}: {conditions}");
+        assert!(refusal.is_none_or(|it| it.starts_with("`firewall.rules[0]` can match nothing")));
+    }
+}

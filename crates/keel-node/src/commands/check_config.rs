@@ -37,6 +37,7 @@ impl CheckConfig {
                 anyhow!("{error:#}\nIf the file is for another machine, add --other-machine.")
             })?,
         };
+        config.plan.check_new()?;
         config.plan.warnings().iter().for_each(|warning| complain(format!("warning: {warning}")));
         say!("The configuration of node {:?} is valid. Every node must agree on:", config.node.name);
         if !self.other_machine {

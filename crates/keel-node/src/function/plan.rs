@@ -92,6 +92,11 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
         "settings of the function"
     }
 
+    /// What `check-config` and `apply` refuse in a file, though a stored policy may have it.
+    fn check_new(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// What is valid but probably a mistake, for `check-config` and `apply`.
     fn warnings(&self) -> Vec<String> {
         Vec::new()

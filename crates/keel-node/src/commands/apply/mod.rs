@@ -100,6 +100,7 @@ impl Apply {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
         let wanted = self.file.as_deref().map_or_else(|| Ok(config.clone()), config.load_another)?;
+        wanted.plan.check_new().context("nothing was changed")?;
         self.change.make(config, wanted, Wish::File { force: self.force })
     }
 }
