@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use etherparse::Icmpv4Type;
 use etherparse::icmpv4::{DestUnreachableHeader, TimeExceededCode};
-use keel_functions::{DropReason, Flow, Plan, Protocol};
+use keel_functions::{DropReason, Flow, Forward, Plan, Protocol};
 use keel_state::{Member, ShardTime, Side};
 
 use super::copies::{self, Subject};
@@ -142,6 +142,18 @@ fn is_lack_of_room(reason: DropReason) -> bool {
     matches!(reason, BacklogFull | PoolFull | Quota | SubscribersFull | TableFull | TunnelTaken)
 }
 
+/// The record that holds a forward's port has its external end as its remote one too.
+fn has_port_of_removed_forward(flow: &Flow, records: &[Flow], listed: &[Vec<Forward>]) -> bool {
+    let forward = Forward { protocol: flow.protocol(), external: flow.external(), inside: flow.inside() };
+    let holds_it = |it: &Flow| {
+        !it.is_flow()
+            && !it.is_resting()
+            && (it.protocol(), it.inside()) == (forward.protocol, forward.inside)
+            && [it.external(), it.remote()] == [forward.external; 2]
+    };
+    records.iter().any(holds_it) && !listed.iter().any(|it| it.contains(&forward))
+}
+
 impl Mixed {
     pub fn witness(&mut self, deed: Deed, scene: &mut Scene<'_>) -> Verdict {
         match deed {
@@ -254,6 +266,20 @@ impl Mixed {
             return broken(
                 Promise::Survival,
                 format!("{what}, given the flow {live:?} and the inviter {inviter:?}"),
+            );
+        }
+        let is_new = |it: &&Flow| {
+            let end = if leg.from == Side::Inside { it.inside() } else { it.external() };
+            it.is_flow()
+                && (it.protocol() == Protocol::Tcp, end, it.remote()) == (is_tcp, local, remote)
+                && (it.opener(), it.packets()) == (leg.from, 1)
+        };
+        if let Some(flow) = records.iter().find(is_new).filter(|_| verdict.is_ok() && is_opener)
+            && has_port_of_removed_forward(flow, records, &self.forwards)
+        {
+            return broken(
+                Promise::FailClosed,
+                format!("{:?} opened a flow on the port of a removed forward", leg.letter),
             );
         }
         if verdict.is_ok() && is_opener && leg.from == Side::Inside {

@@ -22,7 +22,7 @@ mod tests;
 
 use std::net::Ipv4Addr;
 
-use keel_functions::SubscriberName;
+use keel_functions::{Forward, SubscriberName};
 
 use self::copies::Copies;
 use self::judge::Journey;
@@ -45,6 +45,8 @@ pub struct Mixed {
     pub copies: Copies,
     /// For UDP, and for TCP.
     ports: [Ports; 2],
+    /// Those of the last two policies, of which each worker has one.
+    forwards: [Vec<Forward>; 2],
     /// Of every TCP connection.
     first_number: Option<u32>,
     pub log: Log,
@@ -62,6 +64,7 @@ impl Mixed {
             decisions: 0,
             copies: Copies::default(),
             ports: [udp, transitory].map(|idle| Ports::new(features, idle, rest)),
+            forwards: Default::default(),
             first_number: None,
             log: Log::new(features.has_collector),
             is_nat64: setup.plan.has_nat64(),
@@ -70,8 +73,9 @@ impl Mixed {
         }
     }
 
-    /// Some worker may have these from now on.
-    pub fn note_forwards(&mut self, forwards: &[keel_functions::Forward]) {
+    /// Some worker may have these from now on. All have the last ones.
+    pub fn note_forwards(&mut self, forwards: &[Forward]) {
+        self.forwards = [std::mem::take(&mut self.forwards[1]), forwards.to_vec()];
         for forward in forwards {
             let is_tcp = forward.protocol == keel_functions::Protocol::Tcp;
             self.ports[usize::from(is_tcp)]
