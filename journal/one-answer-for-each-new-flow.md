@@ -16,6 +16,8 @@ Independent tests found a dozen bugs in which a record of an older policy was us
 
 `Plan::admits` is the other answer, for a packet and for a record. `has_subscribers_of` compares two policies, with no flow to ask about, so it could only be put beside that.
 
+The check of the far end was part of `admits` at first. The simulator then found a live hairpin whose peer's SYN was refused, since that peer's class had become translated meanwhile. So that check is made only where there is no live flow.
+
 A TCP connection that may still live is the one exception: its successor inherits whatever the policy says, since a flow has one translation.
 
 ## Also changed

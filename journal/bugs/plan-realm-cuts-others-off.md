@@ -10,7 +10,7 @@ Every realm's addresses counted as everybody's inside, so packets to them were t
 
 ## Fix
 
-They are never hairpinned, and a live flow's packets pass. `Plan::admits` ([the decision](../one-answer-for-each-new-flow.md)) bars only new flows: those of realms' subscribers to them, and any from them. The latter was kept as the guard against forged sources.
+They are never hairpinned, and a live flow's packets pass. `Plan::check_far_end` ([the decision](../one-answer-for-each-new-flow.md)) bars only new flows: those of realms' subscribers to them, and any from them. The latter was kept as the guard against forged sources.
 
 ## Test
 

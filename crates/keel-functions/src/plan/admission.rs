@@ -29,9 +29,6 @@ impl Plan {
             return Err(self.reason_for_no_flow(inside.address()));
         }
         self.check_subscriber(side, inside, remote)?;
-        if !self.is_stranger(remote.address()) {
-            self.check_nearby_remote(side, Realm::of(inside), remote.address())?;
-        }
         self.judge(opening, on_hit)
     }
 
@@ -45,6 +42,7 @@ impl Plan {
         };
         !self.has_subscriber_of(flow)
             || flow.nat64().is_some_and(|session| !self.offers_nat64_by(session.prefix))
+            || self.check_far_end(side, flow.inside(), flow.remote().address()).is_err()
             || self.admits(side, protocol, ends, inviter, |_| {}).is_err()
     }
 
@@ -102,7 +100,22 @@ impl Plan {
                 .all(|theirs| self.ds_lite.as_ref().is_some_and(|ours| ours.covers(theirs)))
     }
 
-    /// Whether `side` may open a flow between a subscriber of `realm` and a `remote` address that is no [stranger](Self::is_stranger).
+    /// Whether `side` may open a flow between a subscriber's `local` end and a `remote` address. A live flow keeps its far end, even
+    /// for a new connection on its ports.
+    #[inline(always)]
+    pub(crate) fn check_far_end(
+        &self,
+        side: Side,
+        local: impl Endpoint,
+        remote: IpAddr,
+    ) -> Result<(), DropReason> {
+        if self.is_stranger(remote) {
+            Ok(())
+        } else {
+            self.check_nearby_remote(side, Realm::of(local), remote)
+        }
+    }
+
     #[cold]
     #[inline(never)]
     fn check_nearby_remote(
