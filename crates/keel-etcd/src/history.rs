@@ -12,8 +12,8 @@ const KEPT: usize = 50;
 const MOST_DELETED: usize = 100;
 
 impl Etcd {
-    /// Keeps the policy in force, before it is replaced. It forgets the oldest but for `spared`, and any that claim to be later:
-    /// those are of an earlier cluster of the same name. It does nothing if `text` has been replaced meanwhile.
+    /// Keeps the policy in force, before it is replaced. It forgets the oldest but for `spared` and the one that is
+    /// [begun](Self::begun), and any that claim to be later: those are of an earlier cluster of the same name. It does nothing if `text` has been replaced meanwhile.
     pub async fn archive_policy(&self, version: u64, text: &[u8], spared: Option<u64>) -> Result<(), Error> {
         let in_force = self.get(self.layout.policy(), GetOptions::new()).await?;
         let Some(stored) = in_force.first().filter(|pair| policy_text(pair.value()) == text) else {
@@ -26,7 +26,8 @@ impl Etcd {
             .into_iter()
             .filter(|&it| it != version)
             .partition(|&it| it < version);
-        let oldest = earlier.into_iter().rev().skip(KEPT - 1).filter(|&it| Some(it) != spared);
+        let spared = [spared, self.begun().await?];
+        let oldest = earlier.into_iter().rev().skip(KEPT - 1).filter(|&it| !spared.contains(&Some(it)));
         let deletions = later
             .into_iter()
             .chain(oldest)
@@ -48,6 +49,25 @@ impl Etcd {
     pub async fn archived_policy(&self, version: u64) -> Result<Option<Vec<u8>>, Error> {
         let pairs = self.get(self.layout.archived(version), GetOptions::new()).await?;
         Ok(pairs.first().map(|pair| policy_text(pair.value())))
+    }
+
+    /// The version that a command has begun to return to or to confirm, unless it has finished. The cluster's state cannot tell,
+    /// since the nodes go on with a change whose command has failed.
+    pub async fn begun(&self) -> Result<Option<u64>, Error> {
+        let pairs = self.get(self.layout.begun(), GetOptions::new()).await?;
+        Ok(pairs.first().and_then(|pair| pair.value_str().ok()?.parse().ok()))
+    }
+
+    /// Notes that such a command is about to store a policy.
+    pub async fn note_begun(&self, version: u64) -> Result<(), Error> {
+        self.transact(&[], vec![TxnOp::put(self.layout.begun(), version.to_string(), None)]).await.map(drop)
+    }
+
+    /// Notes that it has finished, unless another has begun since.
+    pub async fn note_finished(&self, version: u64) -> Result<(), Error> {
+        let is_own = Compare::value(self.layout.begun(), CompareOp::Equal, version.to_string());
+        let deletion = Txn::new().when([is_own]).and_then([TxnOp::delete(self.layout.begun(), None)]);
+        self.transact(&[], vec![TxnOp::txn(deletion)]).await.map(drop)
     }
 
     async fn get(&self, key: String, options: GetOptions) -> Result<Vec<KeyValue>, Error> {

@@ -6,6 +6,7 @@ use keel_lab::addresses::Side;
 use keel_lab::system::wait;
 use serde_json::{Value, json};
 
+use crate::support::nftables::Table;
 use crate::support::sockets::{UdpFlow, expect_blocked, udp};
 use crate::support::{TestLab, server, subscriber};
 
@@ -78,6 +79,9 @@ fn a_change_that_nobody_confirms_is_undone_though_the_first_node_dies() -> Resul
     assert_eq!(history(&lab)?[0]["action"], "not confirmed, so back to version 1");
     assert_eq!(UdpFlow::open(&lab, subscriber(3, 1), server(3, 70))?.external.ip().octets()[2], 0);
     assert!(lab.keel(&["policy", "confirm"]).is_err(), "it is too late for that");
+    let error = lab.keel(&["policy", "rollback", "--yes"]).expect_err("that would put the change back");
+    assert!(error.to_string().contains("undone it already"), "{error}");
+    assert!(lab.keel(&["audit-log"])?.contains("not confirmed, so back to version 1"));
     flow.expect_alive()
 }
 
@@ -97,5 +101,70 @@ fn a_command_that_was_overtaken_leaves_the_way_back() -> Result<()> {
     })?;
     lab.keel(&["policy", "rollback", "--yes"])?;
     assert_eq!(settings(&lab, &[])?, second);
+    Ok(())
+}
+
+#[test]
+fn a_rollback_or_a_confirmation_that_is_run_again_finishes_the_same_change() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    // The command stores its version, and then waits in vain for the node that it cannot ask.
+    let fail_and_repeat = |words: &[&str]| {
+        let node = lab.cluster().node_namespace(3);
+        Table::new(&node, "chain input { type filter hook input priority 0; tcp dport 7400 drop; }")?;
+        let error = lab.keel(words).expect_err("n3 does not answer");
+        assert!(error.to_string().contains("run this again"), "{error}");
+        Table::remove(&node)?;
+        lab.keel(words)
+    };
+    let first = settings(&lab, &[])?;
+    apply(&lab, &[DROP_ALL], &["--confirm-within", "1h"])?;
+    let second = settings(&lab, &[])?;
+    fail_and_repeat(&["policy", "confirm"])?;
+    assert!(lab.keel(&["policy", "confirm"]).is_err(), "nothing is left to confirm");
+    fail_and_repeat(&["policy", "rollback", "--yes"])?;
+    assert_eq!(settings(&lab, &[])?, first);
+    lab.keel(&["policy", "rollback", "--yes"])?;
+    assert_eq!(settings(&lab, &[])?, second, "a rollback undoes one that has finished");
+    Ok(())
+}
+
+#[test]
+fn no_command_but_a_confirmation_takes_a_change_off_trial() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let (first, tried) = (settings(&lab, &[])?, [DROP_ALL, NEW_POOL]);
+    let rollback = |words: &[&str]| lab.keel(&[&["policy", "rollback", "--yes"], words].concat());
+    apply(&lab, &tried, &["--confirm-within", "1h"])?;
+    apply(&lab, &tried, &["--confirm-within", "2h"])?;
+    assert_eq!(history(&lab)?[0]["trial"], json!({ "back_to": 1, "seconds": 7200 }));
+    assert!(apply(&lab, &tried, &[])?.contains("keel policy confirm"));
+    apply(&lab, &[DROP_ALL, NEW_POOL, "timeouts.udp_s=200"], &["--confirm-within", "1h"])?;
+    let error = rollback(&["3"]).expect_err("version 3 is not confirmed");
+    assert!(error.to_string().contains("add --confirm-within"), "{error}");
+    rollback(&["3", "--confirm-within", "1h"])?;
+    rollback(&[])?;
+    assert_eq!(settings(&lab, &[])?, first);
+
+    // Each command could have been cut off at any of these, such as the last one's first step.
+    let versions = history(&lab)?;
+    assert!(versions[0]["trial"].is_null() && versions[1]["is_step"] == true, "{versions:#?}");
+    assert!(versions[1..versions.len() - 1].iter().all(|it| it["trial"]["back_to"] == 1), "{versions:#?}");
+    Ok(())
+}
+
+#[test]
+fn an_apply_that_only_releases_addresses_is_audited() -> Result<()> {
+    let lab = TestLab::up(3, &["nat.port_rest_s=1"])?;
+    let _flow = UdpFlow::open(&lab, subscriber(1, 1), server(1, 70))?;
+    assert!(apply(&lab, &[NEW_POOL], &[])?.contains("is retired"));
+    lab.keel(&["flows", "kill", "--yes", "--subscriber", "100.64.0.1"])?;
+    wait::until("the last address to be released", || {
+        let said = apply(&lab, &[NEW_POOL], &[])?;
+        ensure!(!said.contains("is retired"), said);
+        Ok(())
+    })?;
+    // The first run may have stored a release too, but is one entry.
+    let releases = history(&lab)?.iter().filter(|it| it["action"] == "release unused addresses").count();
+    let log = lab.keel(&["audit-log"])?;
+    assert!((2..=1 + releases).contains(&log.matches(": apply ").count()), "{log}");
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! The audit log: who ran the commands that change the cluster, or that look at what subscribers do.
 
 use std::net::IpAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use jiff::Timestamp;
@@ -63,10 +64,22 @@ impl Invocation {
 }
 
 impl Client {
-    /// Puts this process's command line in the audit log of every node that answers. If none can store it, that is only warned of:
-    /// the command may be what mends the cluster.
+    /// Puts this process's command line in the audit log of every node that answers, once however often it is called. If none can
+    /// store it, that is only warned of: the command may be what mends the cluster.
     pub async fn record_command(&self) {
-        let invocation = Invocation::of_this_process();
+        static IS_RECORDED: AtomicBool = AtomicBool::new(false);
+        if !IS_RECORDED.swap(true, Ordering::Relaxed) {
+            self.record(Invocation::of_this_process()).await;
+        }
+    }
+
+    /// The same for what a node does by itself.
+    pub(crate) async fn record_action(&self, user: &str, action: &str) {
+        self.record(Invocation { id: rand::random(), user: user.to_owned(), command: action.to_owned() })
+            .await;
+    }
+
+    async fn record(&self, invocation: Invocation) {
         let tell = |node: &Registration| {
             ask(node.address, self.credentials().clone(), Request::Record(invocation.clone()))
         };

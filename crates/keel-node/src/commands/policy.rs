@@ -3,11 +3,10 @@
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
-use keel_etcd::Etcd;
+use anyhow::{Context, Result};
 use serde_json::json;
 
-use super::apply::{Change, Wish, trial};
+use super::apply::{Change, rollback, trial};
 use super::versions::{self, as_file};
 use crate::admin::Client;
 use crate::config::{Config, policy};
@@ -41,7 +40,7 @@ pub enum Policy {
     },
     /// Return to the settings of an earlier version. Like `keel apply`, it shows the change, and asks.
     Rollback {
-        /// [default: the last one before an unconfirmed change, or else the last that has other settings]
+        /// [default: that of a rollback that was cut off, or else the last one before an unconfirmed change, or else the last that has other settings]
         #[arg(value_name = "VERSION")]
         to: Option<u64>,
         /// How to go about it.
@@ -59,10 +58,7 @@ impl Policy {
             Self::Show { earlier, json } => block_on(show(config, earlier, json)),
             Self::History { limit, json } => block_on(history(config, limit, json)),
             Self::Confirm => block_on(trial::confirm(config)),
-            Self::Rollback { to, ref change } => {
-                let (to, wanted) = block_on(rollback_target(config, to))?;
-                change.make(config, wanted, Wish::Rollback { to })
-            }
+            Self::Rollback { to, ref change } => rollback::run(config, to, change),
         }
     }
 }
@@ -92,16 +88,10 @@ async fn in_force(config: &Config) -> Result<Arc<dyn Plan>> {
     policy::plan(&*config.plan, text.as_bytes())
 }
 
-/// The versions that etcd keeps from before `newest`, newest first.
-async fn earlier_versions(etcd: &Etcd, config: &Config, newest: &dyn Plan) -> Result<Vec<u64>> {
-    let all = etcd.archived_versions().await.with_context(|| config.etcd_unreachable())?;
-    Ok(all.into_iter().rev().filter(|&it| it < newest.policy().version).collect())
-}
-
 async fn history(config: &Config, limit: usize, json: bool) -> Result<()> {
     let etcd = config.etcd().await?;
     let (_, newest) = versions::stored(&etcd, config).await?;
-    let mut earlier = earlier_versions(&etcd, config, &*newest).await?.into_iter();
+    let mut earlier = versions::earlier(&etcd, config, &*newest).await?.into_iter();
     let (mut next, mut entries) = (Some(newest.policy().clone()), Vec::new());
     while let Some(this) = next.take().filter(|_| entries.len() < limit) {
         if let Some(version) = earlier.next() {
@@ -149,29 +139,4 @@ impl Entry {
         lines.extend(self.changes.iter().map(|line| format!("    {line}")));
         lines.iter().try_for_each(|line| writeln!(out, "{}", printable(line)))
     }
-}
-
-/// The version to return to, and its settings as a file that is based on the policy in force.
-async fn rollback_target(config: &Config, named: Option<u64>) -> Result<(u64, Config)> {
-    let etcd = config.etcd().await?;
-    let (_, newest) = versions::stored(&etcd, config).await?;
-    let old = match named.or(newest.policy().trial().map(|trial| trial.back_to)) {
-        Some(version) => versions::numbered(&etcd, config, &*newest, version).await?,
-        None => last_that_differs(&etcd, config, &*newest).await?,
-    };
-    let mut wanted = versions::as_config(config, &*old)?;
-    wanted.source.based_on = Some(newest.policy().version);
-    Ok((old.policy().version, wanted))
-}
-
-async fn last_that_differs(etcd: &Etcd, config: &Config, newest: &dyn Plan) -> Result<Arc<dyn Plan>> {
-    let is_step = |plan: &dyn Plan| plan.policy().origin.as_ref().is_some_and(|origin| origin.is_step);
-    for version in earlier_versions(etcd, config, newest).await? {
-        let old = versions::numbered(etcd, config, newest, version).await?;
-        // A first step has the settings from before it, so what lies before those is another change's to undo.
-        if !is_step(&*old) && (is_step(newest) || policy::differs(&*old, newest)) {
-            return Ok(old);
-        }
-    }
-    bail!("etcd keeps no earlier version with other settings; see `keel policy history`")
 }

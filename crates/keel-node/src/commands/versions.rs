@@ -37,6 +37,12 @@ pub(super) async fn numbered(
     policy::plan(newest, &text)
 }
 
+/// The versions that etcd keeps from before `newest`, newest first.
+pub(super) async fn earlier(etcd: &Etcd, config: &Config, newest: &dyn Plan) -> Result<Vec<u64>> {
+    let all = etcd.archived_versions().await.with_context(|| config.etcd_unreachable())?;
+    Ok(all.into_iter().rev().filter(|&it| it < newest.policy().version).collect())
+}
+
 /// The configuration that [`as_file`] would be read as. It lacks what `plan` remembers of its own past.
 pub(super) fn as_config(config: &Config, plan: &dyn Plan) -> Result<Config> {
     (config.parse_another)(&as_file(config, plan)?)

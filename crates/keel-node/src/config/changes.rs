@@ -1,62 +1,81 @@
 //! What differs between two policies, as `keel apply` shows it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::Value;
 
 use crate::function::Policy;
 
-/// The lines that go and those that come, with those about one setting together.
+/// The lines that go and those that come, with those about one setting together. There are none only if the settings are equal.
 pub(crate) fn changes(old: &Policy, new: &Policy) -> Vec<String> {
-    let [old, new] = [old, new].map(|policy| {
-        let mut lines = Vec::new();
-        describe("", &serde_json::to_value(policy).expect("it is stored as JSON"), &mut lines);
-        lines
+    let [old, new] = [old, new].map(|Policy { cluster, settings, .. }| {
+        let bare = Policy { cluster: *cluster, settings: settings.clone(), ..Policy::default() };
+        serde_json::to_value(bare).expect("it is stored as JSON")
     });
-    let only_in = |these: &[(String, String)], others: &[(String, String)], is_new| {
-        let others = BTreeSet::from_iter(others);
-        these
-            .iter()
-            .filter(|line| !others.contains(line))
-            .map(|(name, value)| (name.clone(), is_new, value.clone()))
-            .collect::<Vec<_>>()
-    };
-    let mut changes = [only_in(&old, &new, false), only_in(&new, &old, true)].concat();
-    changes.sort_by(|one, other| (&one.0, one.1).cmp(&(&other.0, other.1)));
-    changes
-        .iter()
-        .map(|(name, is_new, value)| format!("{} {name} {value}", if *is_new { '+' } else { '-' }))
-        .collect()
+    compare("", &old, &new)
 }
 
-fn describe(name: &str, value: &Value, lines: &mut Vec<(String, String)>) {
-    match (name, value) {
-        ("version" | "rejudge" | "origin", _) | (_, Value::Null) => {}
-        (_, Value::Object(fields)) => fields.iter().for_each(|(key, value)| {
-            describe(format!("{name}.{key}").trim_start_matches('.'), value, lines);
-        }),
-        (_, Value::Array(items)) if items.iter().all(|item| item["name"].is_string()) => {
-            for item in items {
-                for (key, value) in item.as_object().into_iter().flatten().filter(|(key, _)| *key != "name") {
-                    describe(&format!("{name}[{}].{key}", item["name"]), value, lines);
-                }
-            }
+/// A setting that is left out is null.
+fn compare(name: &str, old: &Value, new: &Value) -> Vec<String> {
+    if old == new {
+        return Vec::new();
+    }
+    let are = |is_kind: fn(&Value) -> bool| [old, new].into_iter().all(|it| is_kind(it) || it.is_null());
+    let mut lines = Vec::new();
+    if are(Value::is_object) {
+        let keys = [old, new].into_iter().filter_map(Value::as_object).flat_map(|fields| fields.keys());
+        for key in BTreeSet::from_iter(keys) {
+            lines.extend(compare(format!("{name}.{key}").trim_start_matches('.'), &old[key], &new[key]));
         }
-        (_, Value::Array(items)) => lines.extend(items.iter().enumerate().map(|(at, item)| {
-            let text = match item {
-                Value::Object(fields) => {
-                    let set = fields.iter().filter(|(_, value)| !value.is_null());
-                    format!(
-                        "[{at}]: {}",
-                        set.map(|(key, value)| format!("{key} = {value}")).collect::<Vec<_>>().join(", ")
-                    )
-                }
-                Value::Array(share) => format!("{}, to shard {}", share[0], share[1]),
-                item => item.to_string(),
-            };
-            (name.to_owned(), text)
-        })),
-        _ => lines.push((name.to_owned(), format!("= {value}"))),
+    } else if are(Value::is_array) {
+        let [old, new] = [old, new].map(|it| it.as_array().map_or(&[][..], Vec::as_slice));
+        lines = compare_by_name(name, old, new).unwrap_or_else(|| compare_items(name, old, new));
+    }
+    // No part shows the difference, as between an empty list and none, or between two orders.
+    if lines.is_empty() && !(old.is_object() && new.is_object()) {
+        let whole = [('-', old), ('+', new)].into_iter().filter(|(_, value)| !value.is_null());
+        lines.extend(whole.map(|(sign, value)| format!("{sign} {name} = {value}")));
+    }
+    lines
+}
+
+/// `None` unless each entry has a name of its own.
+fn compare_by_name(name: &str, old: &[Value], new: &[Value]) -> Option<Vec<String>> {
+    let by_name = |items: &[Value]| {
+        let named = items.iter().filter_map(|item| {
+            let mut fields = item.as_object()?.clone();
+            Some((fields.remove("name").filter(Value::is_string)?.to_string(), Value::Object(fields)))
+        });
+        Some(BTreeMap::from_iter(named)).filter(|named| named.len() == items.len())
+    };
+    let (old, new) = (by_name(old)?, by_name(new)?);
+    let of_entry = |key: &String| {
+        let [old, new] = [&old, &new].map(|entries| entries.get(key).unwrap_or(&Value::Null));
+        compare(&format!("{name}[{key}]"), old, new)
+    };
+    Some(BTreeSet::from_iter(old.keys().chain(new.keys())).into_iter().flat_map(of_entry).collect())
+}
+
+fn compare_items(name: &str, old: &[Value], new: &[Value]) -> Vec<String> {
+    let [old, new] = [old, new].map(|items| Vec::from_iter(items.iter().enumerate().map(describe)));
+    let only_in = |these: &[String], others: &[String], sign| {
+        let others = BTreeSet::from_iter(others);
+        Vec::from_iter(these.iter().filter(|it| !others.contains(it)).map(|it| format!("{sign} {name} {it}")))
+    };
+    [only_in(&old, &new, '-'), only_in(&new, &old, '+')].concat()
+}
+
+fn describe((at, item): (usize, &Value)) -> String {
+    match item {
+        Value::Object(fields) => {
+            let set = fields.iter().filter(|(_, value)| !value.is_null());
+            format!(
+                "[{at}]: {}",
+                Vec::from_iter(set.map(|(key, value)| format!("{key} = {value}"))).join(", ")
+            )
+        }
+        Value::Array(share) if share.len() == 2 => format!("{}, to shard {}", share[0], share[1]),
+        item => item.to_string(),
     }
 }
 
@@ -74,5 +93,35 @@ mod tests {
         let new =
             policy(json!([{ "name": "b", "rules": [{ "action": "drop" }] }, { "name": "a", "limit": 2 }]));
         assert_eq!(changes(&old, &new), [r#"- classes["a"].limit = 1"#, r#"+ classes["a"].limit = 2"#]);
+    }
+
+    #[test]
+    fn any_two_settings_that_differ_give_a_line() {
+        let values = [
+            json!(null),
+            json!([]),
+            json!({}),
+            json!({ "ports": [] }),
+            json!([1, 2]),
+            json!([2, 1]),
+            json!([1, 1, 2]),
+            json!([[1]]),
+            json!([[1, 2, 3]]),
+            json!([[1, 2, 4]]),
+            json!([{ "name": "a" }]),
+            json!([{ "name": "a", "ports": [] }]),
+            json!([{ "name": "a", "limit": 1 }, { "name": "b", "limit": 2 }]),
+            json!([{ "name": "b", "limit": 2 }, { "name": "a", "limit": 1 }]),
+            json!([{ "name": "a", "limit": 1 }, { "name": "a", "limit": 2 }]),
+            json!([{ "name": "a", "limit": 2 }]),
+        ];
+        let policy = |version, value| Policy::of(&json!({ "version": version, "own": { "it": value } }));
+        for (old, new) in values.iter().flat_map(|old| values.iter().map(move |new| (old, new))) {
+            assert_eq!(changes(&policy(1, old), &policy(2, new)).is_empty(), old == new, "{old} and {new}");
+        }
+        assert_eq!(
+            changes(&policy(1, &values[10]), &policy(1, &values[11])),
+            [r#"+ own.it["a"].ports = []"#]
+        );
     }
 }

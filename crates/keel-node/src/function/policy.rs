@@ -83,6 +83,14 @@ impl Policy {
         self.origin.as_ref()?.trial
     }
 
+    pub(crate) fn was_made_by(&self, action: &str) -> bool {
+        self.origin.as_ref().is_some_and(|origin| origin.action == action)
+    }
+
+    pub(crate) fn is_step(&self) -> bool {
+        self.origin.as_ref().is_some_and(|origin| origin.is_step)
+    }
+
     /// `cluster.copies`.
     pub(crate) fn copies(&self) -> Option<usize> {
         self.cluster.map(|cluster| cluster.copies)

@@ -2,6 +2,7 @@
 
 mod base;
 mod capacity;
+pub(super) mod rollback;
 mod store;
 pub(crate) mod trial;
 
@@ -13,7 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use keel_etcd::{ClusterSpec, Contents};
 
 pub(crate) use self::store::finish_rejudge;
-use self::store::{OVERTAKEN, Predecessor, following, wait_until_in_force};
+use self::store::{Author, OVERTAKEN, Predecessor, following, wait_until_in_force};
 use super::consent::Consent;
 use super::records;
 use crate::admin::{Client, Recall, Rollout, addresses_to_ask};
@@ -58,7 +59,7 @@ pub struct Change {
 
 /// Where the wanted settings come from.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Wish {
+enum Wish {
     File { force: bool },
     Rollback { to: u64 },
 }
@@ -92,7 +93,8 @@ impl Apply {
         }
         self.change.consent.ask()?;
         let mut old = Predecessor { text: stored, version: Some(version) };
-        old.replace(&etcd, config, &step, &base::carried_over(sources, version)).await?;
+        old.replace(&client, &etcd, config, Author::Command, &step, &base::carried_over(sources, version))
+            .await?;
         wait_until_in_force(&client, step.version).await?;
         Ok(Some(step.version))
     }
@@ -107,7 +109,7 @@ impl Apply {
 
 impl Change {
     /// Gives the cluster the policy of `wanted`.
-    pub(super) fn make(&self, config: &Config, mut wanted: Config, wish: Wish) -> Result<()> {
+    fn make(&self, config: &Config, mut wanted: Config, wish: Wish) -> Result<()> {
         block_on(async {
             let (client, etcd) = (Client::find(config).await?, config.etcd().await?);
             let stored = etcd.read().await.with_context(|| config.etcd_unreachable())?;
@@ -131,6 +133,7 @@ impl Change {
                 ensure!(now_stored.policy == stored.policy, OVERTAKEN);
             }
             let (running, must_replace, owed, base) = start?;
+            ensure!(matches!(wish, Wish::File { .. }) || wanted.source.based_on == Some(base), OVERTAKEN);
             let mut steps = running.steps_to(&*wanted.plan).context("nothing was changed")?;
             let last = steps.last().expect("there is always one");
             let new_copies = last.copies().filter(|&copies| Some(copies) > running.policy().copies());
@@ -141,7 +144,13 @@ impl Change {
             wanted.check_routes_of(&stored.registrations, &*running).context("nothing was changed")?;
 
             let changes = policy::changes(running.policy(), last);
-            let must_store = must_replace || !changes.is_empty() || self.rejudge && !running.policy().rejudge;
+            let on_trial = running.policy().trial();
+            let ended_trial = on_trial.filter(|it| matches!(wish, Wish::Rollback { to } if to <= it.back_to));
+            let must_store = must_replace
+                || !changes.is_empty()
+                || self.rejudge && !running.policy().rejudge
+                || ended_trial.is_some()
+                || on_trial.and(self.confirm_within).is_some();
             changes.iter().for_each(|line| say!("{line}"));
             fact("changes", &changes);
             fact("version", base);
@@ -168,9 +177,7 @@ impl Change {
                 }
                 None => None,
             };
-            if let Some(pending) =
-                trial::pending(running.policy()).filter(|_| matches!(wish, Wish::File { .. }))
-            {
+            if let Some(pending) = trial::pending(running.policy()).filter(|_| ended_trial.is_none()) {
                 ensure!(
                     !must_store || must_replace || trial.is_some() || self.consent.dry_run,
                     "nothing was changed: {pending} first, or add --confirm-within to have this undone with it"
@@ -217,18 +224,20 @@ impl Change {
             let adds_work = new_copies.is_some()
                 || (running.table_size(), running.needs()) != (wanted.plan.table_size(), wanted.plan.needs());
             let mut old = Predecessor { text: stored.policy, version: (!must_replace).then_some(base) };
-            let origin = Origin {
-                comment: self.comment.clone(),
-                trial,
-                ..Origin::now(user_name(), wish.action(&wanted))
-            };
+            let origin =
+                Origin { comment: self.comment.clone(), ..Origin::now(user_name(), wish.action(&wanted)) };
+            if let (Wish::Rollback { to }, true) = (wish, must_store) {
+                etcd.note_begun(to).await.with_context(|| config.etcd_unreachable())?;
+            }
             for step in steps.iter_mut().filter(|_| must_store) {
-                // A step before the last has the old rules.
+                // A step before the last has the old rules, so it owes what they owe, and is on trial if they are.
                 step.rejudge = rejudge && (step.version == version || owed.is_some());
                 let sources = base::only(&wanted.source, step.version);
-                step.origin = Some(Origin { is_step: step.version != version, ..origin.clone() });
+                let is_step = step.version != version;
+                let trial = trial.or(ended_trial.filter(|_| is_step));
+                step.origin = Some(Origin { is_step, trial, ..origin.clone() });
                 let is_in_force = async {
-                    old.replace(&etcd, config, step, &sources).await?;
+                    old.replace(&client, &etcd, config, Author::Command, step, &sources).await?;
                     wait_until_in_force(&client, step.version).await
                 };
                 is_in_force.await.with_context(|| match step.version == version {
@@ -288,7 +297,7 @@ impl Wish {
     /// What the history says of it.
     fn action(self, wanted: &Config) -> String {
         match (self, &wanted.source.file) {
-            (Self::Rollback { to }, _) => format!("rollback to version {to}"),
+            (Self::Rollback { to }, _) => rollback::action(to),
             (Self::File { .. }, Some(file)) => format!("apply {}", file.path.display()),
             (Self::File { .. }, None) => "apply".to_owned(),
         }

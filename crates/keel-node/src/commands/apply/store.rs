@@ -9,14 +9,23 @@ use tokio::time::{Instant, sleep};
 use crate::admin::{Client, Rollout};
 use crate::commands::records;
 use crate::config::{Config, policy};
-use crate::function::{Policy, Selection};
+use crate::function::{Origin, Policy, Selection};
 use crate::output::fact;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// For the next shard to take up a version.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// It must not say to run the command again: a rollback or a confirmation would then be about that other change.
 pub(super) const OVERTAKEN: &str =
-    "someone else has just changed the policy; run this again to see what is left";
+    "someone else has just changed the policy; see `keel policy history` for what is left to do";
+
+/// Whom the audit log names for a new version.
+pub(super) enum Author<'a> {
+    /// This process, by its command line.
+    Command,
+    /// A node, which acts by itself.
+    Node(&'a Origin),
+}
 
 /// What a new version replaces.
 pub(super) struct Predecessor {
@@ -27,14 +36,20 @@ pub(super) struct Predecessor {
 }
 
 impl Predecessor {
-    /// Puts `new` in its place. It is not in force yet.
+    /// Puts `new` in its place. It is not in force yet. No version is stored in any other way, so each is audited.
     pub async fn replace(
         &mut self,
+        client: &Client,
         etcd: &Etcd,
         config: &Config,
+        author: Author<'_>,
         new: &Policy,
         sources: &Sources,
     ) -> Result<()> {
+        match author {
+            Author::Command => client.record_command().await,
+            Author::Node(Origin { by, action, .. }) => client.record_action(by, action).await,
+        }
         if let Some((version, text)) = self.version.zip(self.text.as_ref()) {
             let spared = new.trial().map(|trial| trial.back_to);
             etcd.archive_policy(version, text, spared).await.with_context(|| config.etcd_unreachable())?;
@@ -46,6 +61,17 @@ impl Predecessor {
         *self = Self { text: Some(text.into()), version: Some(new.version) };
         Ok(())
     }
+}
+
+/// The version that the command which stored `newest` was about, if that was cut off, and gave it the `action` of that version.
+pub(super) async fn unfinished(
+    etcd: &Etcd,
+    config: &Config,
+    newest: &Policy,
+    action: fn(u64) -> String,
+) -> Result<Option<u64>> {
+    let begun = etcd.begun().await.with_context(|| config.etcd_unreachable())?;
+    Ok(begun.filter(|&version| newest.was_made_by(&action(version))))
 }
 
 /// Does what a run with `--rejudge` has left undone. No later version may judge, since that may be meant to end no flow.

@@ -5,7 +5,7 @@ use jiff::SignedDuration;
 use keel_etcd::{Etcd, Sources};
 
 use super::base;
-use super::store::{Predecessor, following, wait_until_in_force};
+use super::store::{Author, Predecessor, following, unfinished, wait_until_in_force};
 use crate::admin::Client;
 use crate::commands::versions;
 use crate::config::{Config, policy};
@@ -58,23 +58,44 @@ fn way_back(config: &Config, from: &dyn Plan, old: &dyn Plan) -> Result<Vec<Poli
 pub(crate) async fn confirm(config: &Config) -> Result<()> {
     let (etcd, client) = (config.etcd().await?, Client::find(config).await?);
     let (stored, plan) = versions::stored(&etcd, config).await?;
-    let (running, version) = (plan.policy(), plan.policy().version);
+    let running = plan.policy();
+    let (tried, version) = match unfinished(&etcd, config, running, confirmation).await? {
+        Some(tried) => (tried, running.version),
+        None => {
+            check_waits(running)?;
+            let tried = running.version;
+            let origin = Some(Origin::now(user_name(), confirmation(tried)));
+            let next = following(running, stored.applied, Policy { origin, ..running.clone() });
+            let mut old = Predecessor { text: stored.policy, version: Some(tried) };
+            let sources = base::carried_over(stored.sources, tried);
+            etcd.note_begun(tried).await.with_context(|| config.etcd_unreachable())?;
+            old.replace(&client, &etcd, config, Author::Command, &next, &sources).await?;
+            (tried, next.version)
+        }
+    };
+    say!("The change is confirmed, as version {version}.");
+    wait_until_in_force(&client, version).await?;
+    etcd.note_finished(tried).await.with_context(|| config.etcd_unreachable())
+}
+
+fn check_waits(running: &Policy) -> Result<()> {
     let action = running.origin.as_ref().map_or("the first", |origin| &origin.action);
     ensure!(
         running.trial().is_some_and(|trial| trial.seconds > 0),
-        "no change waits to be confirmed; the policy is version {version}: {action:?}"
+        "no change waits to be confirmed; the policy is version {}: {action:?}",
+        running.version
     );
-    ensure!(
-        running.origin.as_ref().is_some_and(|origin| !origin.is_step),
-        "the change has only begun; run its command again, and then this"
-    );
-    client.record_command().await;
-    let origin = Some(Origin::now(user_name(), format!("confirm version {version}")));
-    let next = following(running, stored.applied, Policy { origin, ..running.clone() });
-    let mut old = Predecessor { text: stored.policy, version: Some(version) };
-    old.replace(&etcd, config, &next, &base::carried_over(stored.sources, version)).await?;
-    say!("The change is confirmed, as version {}.", next.version);
-    wait_until_in_force(&client, next.version).await
+    ensure!(!running.is_step(), "the change has only begun; run its command again, and then this");
+    Ok(())
+}
+
+/// What the history says of each outcome.
+fn confirmation(version: u64) -> String {
+    format!("confirm version {version}")
+}
+
+pub(super) fn undoing(back_to: u64) -> String {
+    format!("not confirmed, so back to version {back_to}")
 }
 
 /// Undoes the trial of `version`, unless etcd has another by now. Returns the version that it stored.
@@ -85,10 +106,7 @@ pub(crate) async fn undo(client: &Client, etcd: &Etcd, config: &Config, version:
     else {
         return Ok(None);
     };
-    let origin = Origin::now(
-        format!("node {}", config.node.name),
-        format!("not confirmed, so back to version {back_to}"),
-    );
+    let origin = Origin::now(format!("node {}", config.node.name), undoing(back_to));
     let rejudge = policy::owes_rejudge(plan.policy(), stored.applied);
     let mut old = Predecessor { text: stored.policy, version: Some(version) };
     let wanted = versions::numbered(etcd, config, &*plan, back_to).await?;
@@ -101,7 +119,8 @@ pub(crate) async fn undo(client: &Client, etcd: &Etcd, config: &Config, version:
             origin: Some(Origin { is_step: trial.is_some(), trial, ..origin.clone() }),
             ..step
         };
-        old.replace(etcd, config, &step, &Sources { version: step.version, files: Vec::new() }).await?;
+        let sources = Sources { version: step.version, files: Vec::new() };
+        old.replace(client, etcd, config, Author::Node(&origin), &step, &sources).await?;
         if trial.is_some() {
             wait_until_in_force(client, step.version).await?;
         }

@@ -1,0 +1,70 @@
+//! `keel policy rollback`: an apply of an earlier version's settings.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use keel_etcd::Etcd;
+
+use super::store::unfinished;
+use super::{Change, Wish, trial};
+use crate::commands::versions;
+use crate::config::{Config, policy};
+use crate::function::Plan;
+use crate::output::say;
+use crate::process::block_on;
+
+/// Runs the command.
+pub(crate) fn run(config: &Config, named: Option<u64>, change: &Change) -> Result<()> {
+    let (to, wanted) = block_on(target(config, named, change))?;
+    change.make(config, wanted, Wish::Rollback { to })?;
+    if change.consent.dry_run {
+        return Ok(());
+    }
+    let noting =
+        async { config.etcd().await?.note_finished(to).await.with_context(|| config.etcd_unreachable()) };
+    block_on(noting).with_context(|| {
+        format!("the rollback is in force, but run `keel policy rollback {to}` to note that")
+    })
+}
+
+/// What the history says of it.
+pub(super) fn action(to: u64) -> String {
+    format!("rollback to version {to}")
+}
+
+/// The version to return to, and its settings as a file that is based on the policy in force.
+async fn target(config: &Config, named: Option<u64>, change: &Change) -> Result<(u64, Config)> {
+    let etcd = config.etcd().await?;
+    let (_, newest) = versions::stored(&etcd, config).await?;
+    let back_to = newest.policy().trial().map(|trial| trial.back_to);
+    // Without --confirm-within, this is not the command that put a rollback on trial, but is to undo that.
+    let is_same = |&to: &u64| change.confirm_within.is_some() || back_to.is_none_or(|back_to| to <= back_to);
+    let begun = unfinished(&etcd, config, newest.policy(), action).await?.filter(is_same);
+    let begun = || begun.inspect(|to| say!("A rollback to version {to} was cut off. This finishes it."));
+    let old = match named.or_else(begun).or(back_to) {
+        Some(version) => versions::numbered(&etcd, config, &*newest, version).await?,
+        None => last_that_differs(&etcd, config, &*newest).await?,
+    };
+    let mut wanted = versions::as_config(config, &*old)?;
+    wanted.source.based_on = Some(newest.policy().version);
+    Ok((old.policy().version, wanted))
+}
+
+async fn last_that_differs(etcd: &Etcd, config: &Config, newest: &dyn Plan) -> Result<Arc<dyn Plan>> {
+    let mut next = newest.policy().clone();
+    for version in versions::earlier(etcd, config, newest).await? {
+        let old = versions::numbered(etcd, config, newest, version).await?;
+        // Whoever comes a moment too late to undo a trial must not put it back for good.
+        ensure!(
+            old.policy().trial().is_none_or(|it| !next.was_made_by(&trial::undoing(it.back_to))),
+            "nothing was changed: the last change was not confirmed, and the nodes have undone it already; to return to \
+             any other settings, name a version from `keel policy history`"
+        );
+        // A first step has the settings from before it, so what lies before those is another change's to undo.
+        if !old.policy().is_step() && (newest.policy().is_step() || policy::differs(&*old, newest)) {
+            return Ok(old);
+        }
+        next = old.policy().clone();
+    }
+    bail!("etcd keeps no earlier version with other settings; see `keel policy history`")
+}

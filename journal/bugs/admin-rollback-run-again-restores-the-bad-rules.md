@@ -1,0 +1,25 @@
+# admin-rollback-run-again-restores-the-bad-rules
+
+## How it showed
+
+An independent test of the commands ran `keel policy rollback` while one node could not reach etcd. It failed, and said to run it again. The second run exited 0, and put the bad rules back. By reading, `keel policy confirm` gave the same advice, and then failed with "no change waits".
+
+## Cause
+
+A rollback with no version goes to the last one that has other settings. Once the first run had stored its version, that was the bad one. The cluster cannot tell a failed command from a finished one, since the nodes go on with the change.
+
+## Fix
+
+Both commands note in etcd, at `@history/begun`, which version they are about, and delete the note when they succeed. A run that finds the note, and whose kind of command stored the newest version, finishes that change. The version is spared when the history is shortened. The key lies beside the history, where 0.2.0 passes over it.
+
+Only to name the version in the advice was considered. It does nothing after Ctrl-C, for which the manual also says to run the same command again.
+
+The error for a command that another has overtaken also said "run this again". The second of two operators who rolled back at once would so have undone the first. It now points to the history.
+
+## Test
+
+`policy_history::a_rollback_or_a_confirmation_that_is_run_again_finishes_the_same_change` in the lab.
+
+## Cost
+
+Two more writes to etcd for each of these commands. A rollback that 0.2.0 began leaves no note.
