@@ -95,24 +95,35 @@ impl Client {
             .context("no node answers; see `keel status`")
     }
 
-    /// How a shard's calendar stands beside this machine's and most nodes', by each node that takes itself for the owner.
-    pub async fn calendars(&self, summary: &Summary, shard: ShardId) -> Vec<Present> {
+    /// How the calendar of each of `shards` stands beside this machine's and most nodes', by each node that takes itself for the owner.
+    pub async fn calendars(&self, summary: &Summary, shards: &[ShardId]) -> Vec<Vec<Present>> {
         let read = |node: &Registration| {
-            let (address, key) = (node.address, self.credentials().clone());
-            timeout(PATIENCE, async move {
-                read_calendar(&mut Connection::connect(address, &key).await.ok()?, Some(shard)).await
-            })
+            let (address, key, shards) = (node.address, self.credentials().clone(), shards.to_vec());
+            async move {
+                let mut connection =
+                    timeout(PATIENCE, Connection::connect(address, &key)).await.ok()?.ok()?;
+                let mut readings = Vec::new();
+                for shard in shards {
+                    readings
+                        .push(timeout(PATIENCE, read_calendar(&mut connection, Some(shard))).await.ok()??);
+                }
+                Some(readings)
+            }
         };
         let asking: JoinSet<_> =
             self.members().iter().filter(|node| summary.answered(&node.name)).map(read).collect();
-        let readings: Vec<_> = asking.join_all().await.into_iter().flatten().flatten().collect();
-        // Not every node's, or one wrong calendar would make a gap of every shard's whole log.
-        let medians = || medians(readings.iter().map(|(ahead_ms, _)| *ahead_ms).collect());
-        let present = |&(owner_ms, checkpoint): &(i64, Option<_>)| {
-            let others_ahead_ms = medians().into_iter().chain([0]).map(|ms| ms - owner_ms).collect();
-            Some(Present { checkpoint: checkpoint?, others_ahead_ms })
+        let nodes: Vec<_> = asking.join_all().await.into_iter().flatten().collect();
+        let of_shard = |at: usize| {
+            let readings = nodes.iter().map(|readings| readings[at]);
+            // Not every node's, or one wrong calendar would make a gap of every shard's whole log.
+            let medians = || medians(readings.clone().map(|(ahead_ms, _)| ahead_ms).collect());
+            let present = |(owner_ms, checkpoint): (i64, Option<_>)| {
+                let others_ahead_ms = medians().into_iter().chain([0]).map(|ms| ms - owner_ms).collect();
+                Some(Present { checkpoint: checkpoint?, others_ahead_ms })
+            };
+            readings.clone().filter_map(present).collect()
         };
-        readings.iter().filter_map(present).collect()
+        (0..shards.len()).map(of_shard).collect()
     }
 
     /// Where the nodes' files have `subject` around `times`, and the nodes that could not be searched.
@@ -125,8 +136,8 @@ impl Client {
         let (mut located, mut silent) = (Located::default(), Vec::new());
         for window in Located::windows(subject, times) {
             if located.blocks.is_empty() {
-                let request = || Request::LoggedBlocks { subject, times: window.clone() };
-                let take = |answer| match answer {
+                let request = || vec![Request::LoggedBlocks { subject, times: window.clone() }];
+                let take = |_, answer| match answer {
                     Response::LoggedBlocks(found) => Some(found.map(|found| located.merge(found))),
                     _ => None,
                 };
@@ -136,40 +147,52 @@ impl Client {
         (located, silent)
     }
 
-    /// What the nodes' files have for a search, and the nodes that could not be searched.
+    /// What the nodes' files have for each search, and the nodes that could not be searched.
     pub async fn block_events(
         &self,
         summary: &Summary,
-        search: impl Into<Search>,
+        searches: &[Search],
         times: &RangeInclusive<u64>,
-    ) -> (Excerpt, Vec<String>) {
-        let (search, mut excerpt) = (search.into(), Excerpt::default());
-        let request = || Request::BlockEvents { search, times: times.clone() };
-        let silent = self.search_files(summary, times, request, |answer| match answer {
-            Response::BlockEvents(found) => Some(found.map(|found| excerpt.merge(found))),
+    ) -> (Vec<Excerpt>, Vec<String>) {
+        let mut excerpts = Vec::from_iter(searches.iter().map(|_| Excerpt::default()));
+        let requests =
+            || searches.iter().map(|&search| Request::BlockEvents { search, times: times.clone() }).collect();
+        let silent = self.search_files(summary, times, requests, |at, answer| match answer {
+            Response::BlockEvents(found) => Some(found.map(|found| excerpts[at].merge(found))),
             _ => None,
         });
         let silent = silent.await;
-        (excerpt, silent)
+        (excerpts, silent)
     }
 
-    /// Gives `take` each node's answer. Returns the nodes that could not be searched, each with the reason.
+    /// Gives `take` each node's answer to each request, after its index. Returns the nodes that could not be searched, each with the reason.
     async fn search_files(
         &self,
         summary: &Summary,
         times: &RangeInclusive<u64>,
-        request: impl Fn() -> Request,
-        mut take: impl FnMut(Response) -> Option<Result<(), String>>,
+        requests: impl Fn() -> Vec<Request>,
+        mut take: impl FnMut(usize, Response) -> Option<Result<(), String>>,
     ) -> Vec<String> {
         let patience = SEARCH_PATIENCE * (1 + ((times.end() - times.start()) / 3_600_000) as u32);
         let search = |node: &Registration| {
             let (name, answered) = (node.name.clone(), summary.answered(&node.name));
-            let asking = timeout(patience, ask(node.address, self.credentials().clone(), request()));
-            async move { (name, if answered { asking.await.ok().and_then(Result::ok) } else { None }) }
+            let (address, key, requests) = (node.address, self.credentials().clone(), requests());
+            let asking = async move {
+                let mut connection =
+                    timeout(patience, Connection::connect(address, &key)).await.ok()?.ok()?;
+                let mut answers = Vec::new();
+                for request in requests {
+                    answers.push(timeout(patience, connection.ask_function(&request)).await.ok()?.ok()?);
+                }
+                Some(answers)
+            };
+            async move { (name, if answered { asking.await } else { None }) }
         };
         let answers = self.members().iter().map(search).collect::<JoinSet<_>>().join_all().await;
-        let failure = |(name, answer): (String, Option<Response>)| {
-            let outcome = answer.and_then(&mut take).unwrap_or_else(|| Err("no answer".to_owned()));
+        let failure = |(name, answers): (String, Option<Vec<Response>>)| {
+            let outcome: Option<Result<(), String>> =
+                answers.and_then(|all| all.into_iter().enumerate().map(|(at, it)| take(at, it)).collect());
+            let outcome = outcome.unwrap_or_else(|| Err("no answer".to_owned()));
             outcome.err().map(|reason| format!("{name} ({reason})"))
         };
         answers.into_iter().filter_map(failure).collect()

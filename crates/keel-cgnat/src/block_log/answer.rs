@@ -43,7 +43,7 @@ impl Holding {
 }
 
 /// All that the log can say.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Answer {
     /// Those who certainly had the block at some moment of the time.
     pub holders: Vec<Holding>,
@@ -79,12 +79,16 @@ impl Answer {
         events.sort_by_key(|(event, _)| event.block);
         for of_one in events.chunk_by(|one, other| one.0.block == other.0.block) {
             excerpt.events = of_one.to_vec();
-            let Self { holders, possible_holders, gap } = Self::of_block(&excerpt, &passage, times, now_ms);
-            all.holders.extend(holders);
-            all.possible_holders.extend(possible_holders);
-            all.gap = all.gap.or(gap);
+            all.merge(Self::of_block(&excerpt, &passage, times, now_ms));
         }
         all
+    }
+
+    /// Adds the answer for other blocks.
+    pub(super) fn merge(&mut self, Self { holders, possible_holders, gap }: Self) {
+        self.holders.extend(holders);
+        self.possible_holders.extend(possible_holders);
+        self.gap = self.gap.or(gap);
     }
 
     fn of_block(

@@ -1,14 +1,17 @@
 //! Copies of the nodes' folders, as an operator names them.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io;
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use keel_state::ShardId;
 
 use super::directory::{Directory, hour_of_folder};
-use super::{Excerpt, Located, Search, Subject};
+use super::{Answer, Excerpt, Located, Search, Subject, Survey};
 
 /// The files of any number of nodes, of any number of clusters.
 pub struct Archive {
@@ -59,6 +62,26 @@ impl Archive {
             excerpt.merge(files.search(search, times)?);
         }
         Ok(excerpt)
+    }
+
+    /// What all shards' files say of a subscriber at `now_ms`, and which of them are damaged.
+    pub fn survey(
+        &self,
+        subscriber: IpAddr,
+        times: &RangeInclusive<u64>,
+        now_ms: u64,
+    ) -> Result<(Answer, Vec<String>)> {
+        let (mut survey, mut damage, mut shards) =
+            (Survey::new(times.clone()), Vec::new(), BTreeSet::<ShardId>::new());
+        for window in Located::windows(Subject::Subscriber(subscriber), times) {
+            shards.extend(self.nodes.iter().flat_map(|files| files.shards(&window)));
+        }
+        for shard in shards {
+            let mut excerpt = self.search(Search::Subscriber(shard, subscriber), times)?;
+            damage.append(&mut excerpt.damage);
+            survey.add(shard, excerpt, now_ms);
+        }
+        Ok((survey.answer(), damage))
     }
 }
 

@@ -138,7 +138,7 @@ pub(super) fn overlap(one: &RangeInclusive<u64>, other: &RangeInclusive<u64>) ->
 }
 
 /// All that shows how the calendar of each log stood, oldest first.
-fn logs(excerpt: &Excerpt) -> BTreeMap<u64, Vec<Checkpoint>> {
+pub(super) fn logs(excerpt: &Excerpt) -> BTreeMap<u64, Vec<Checkpoint>> {
     let mut logs = BTreeMap::<_, Vec<_>>::new();
     let present = excerpt.present.iter().map(|it| &it.checkpoint);
     for &checkpoint in excerpt.checkpoints.iter().chain(&excerpt.steps).chain(present) {

@@ -57,7 +57,7 @@ impl Directory {
         }
         excerpt.merge(self.scan(&self.steps_path(search.shard()), move |line, excerpt| {
             let step = match reader.read(line) {
-                Line::Checkpoint(step) => {
+                Line::Checkpoint(step, _) => {
                     excerpt.stepped_with_block.insert(step.last.log_ms);
                     step
                 }
@@ -142,10 +142,12 @@ fn add(line: Line, excerpt: &mut Excerpt) -> bool {
             serial.into_iter().for_each(|serial| excerpt.note(serial));
         }
         Line::OtherEvent(serial) => serial.into_iter().for_each(|serial| excerpt.note(serial)),
-        Line::Checkpoint(checkpoint) | Line::OtherCheckpoint(checkpoint) => {
+        Line::Checkpoint(checkpoint, shards) => {
             excerpt.reached_ms = excerpt.reached_ms.max(checkpoint.time_ms);
-            excerpt.checkpoints.extend(matches!(line, Line::Checkpoint(_)).then_some(checkpoint));
+            excerpt.checkpoints.push(checkpoint);
+            excerpt.shards.extend(shards.map(|shards| (checkpoint.last.log_ms, shards)));
         }
+        Line::OtherCheckpoint(checkpoint) => excerpt.reached_ms = excerpt.reached_ms.max(checkpoint.time_ms),
         Line::Damaged => return false,
     }
     true

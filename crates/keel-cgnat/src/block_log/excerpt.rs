@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use keel_functions::{BlockEvent, Checkpoint, Serial};
+use keel_state::Since;
 use serde::{Deserialize, Serialize};
 
 /// How a shard's calendar stands at the moment of asking.
@@ -37,6 +38,9 @@ pub struct Excerpt {
     numbers: BTreeMap<u64, Vec<RangeInclusive<u64>>>,
     /// Files that could not be read, or have damaged lines.
     pub damage: Vec<String>,
+    /// For each log that says so, how many shards its cluster had.
+    #[serde(default, skip_serializing_if = "Since::<15>::omits", deserialize_with = "Since::<15>::read")]
+    pub(super) shards: BTreeMap<u64, u16>,
 }
 
 impl Excerpt {
@@ -57,21 +61,10 @@ impl Excerpt {
         all
     }
 
-    /// For a search by subscriber. No checkpoint says whose shard it is, so a log counts only if it has an event of that subscriber,
-    /// or is kept by the subscriber's present shard.
-    pub fn forget_other_logs(&mut self) {
-        let present = self.present.iter().map(|it| it.checkpoint.last);
-        let logs =
-            BTreeSet::from_iter(present.chain(self.events.iter().filter_map(|it| it.1)).map(|it| it.log_ms));
-        self.checkpoints.retain(|it| logs.contains(&it.last.log_ms));
-        self.stepped_with_block.clear();
-    }
-
-    /// Whether both have a log that began in the same millisecond, so that they cannot be joined.
-    pub fn shares_log_with(&self, other: &Self) -> bool {
-        let [ours, theirs] =
-            [self, other].map(|it| BTreeSet::from_iter(it.checkpoints.iter().map(|it| it.last.log_ms)));
-        !ours.is_disjoint(&theirs)
+    /// Adds what the shard's owner says, in a cluster of so many `shards`.
+    pub fn add_present(&mut self, present: Vec<Present>, shards: u16) {
+        self.shards.extend(present.iter().map(|it| (it.checkpoint.last.log_ms, shards)));
+        self.present.extend(present);
     }
 
     /// From `time_ms` to the nearest checkpoint.
@@ -95,6 +88,7 @@ impl Excerpt {
         self.steps.extend(other.steps);
         self.present.extend(other.present);
         self.damage.extend(other.damage);
+        self.shards.extend(other.shards);
         other
             .numbers
             .into_iter()

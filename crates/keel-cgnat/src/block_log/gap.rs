@@ -1,6 +1,7 @@
 //! Why the log may not have the whole answer.
 
 use jiff::Timestamp;
+use keel_state::ShardId;
 
 /// Why the log does not prove who had a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
@@ -14,6 +15,12 @@ pub enum Gap {
         "no log of that address was found for that time: it had not begun, was deleted, or is on a disk that was not searched"
     )]
     NoLog,
+    /// Nor was any of this shard, in a search by subscriber.
+    #[error(
+        "the subscriber may have been in shard {0}, whose log was not found for that time: it had not begun, was deleted, or is on a disk that was not searched"
+    )]
+    #[strum(serialize = "no_log")]
+    NoLogOf(ShardId),
     /// The last checkpoint is of this earlier time.
     #[error("the log that was found ends at {0}")]
     Ends(Timestamp),

@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use keel_functions::{
     AddressRange, BlockEvent, Checkpoint, Era, Happening, LogEntry, Plan, Realm, Serial, SubscriberName,
 };
-use keel_state::ShardId;
+use keel_state::{ShardId, Since};
 use memchr::memmem::Finder;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -72,6 +72,9 @@ struct CheckpointLine {
     addresses: Vec<AddressRange>,
     first_port: u16,
     port_block: u32,
+    /// `cluster.shards`, or 0 where an earlier version wrote the line.
+    #[serde(default, skip_serializing_if = "Since::<15>::omits", deserialize_with = "Since::<15>::read")]
+    shards: u16,
 }
 
 /// Adds an entry's line to `out`.
@@ -102,6 +105,7 @@ pub(super) fn write(out: &mut Vec<u8>, plan: &Plan, shard: ShardId, entry: LogEn
                 addresses: plan.addresses_of(shard),
                 first_port,
                 port_block: u32::from(last_port - first_port) + 1,
+                shards: plan.shards(),
             })?
         }
     };
@@ -131,7 +135,8 @@ pub(super) enum Line {
     /// With its block's last port.
     Event(BlockEvent, u16, Option<Serial>),
     OtherEvent(Option<Serial>),
-    Checkpoint(Checkpoint),
+    /// With the number of shards, if it has that.
+    Checkpoint(Checkpoint, Option<u16>),
     /// Of a time when the shard had no such block.
     OtherCheckpoint(Checkpoint),
     Damaged,
@@ -194,8 +199,9 @@ impl Reader {
             Search::Address(_, address) => line.has(address),
             Search::Subscriber(..) => true,
         };
+        let shards = Some(line.shards).filter(|&it| it > 0);
         match is_about_it {
-            true => Line::Checkpoint(line.into()),
+            true => Line::Checkpoint(line.into(), shards),
             false => Line::OtherCheckpoint(line.into()),
         }
     }

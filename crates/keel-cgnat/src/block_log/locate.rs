@@ -77,6 +77,12 @@ impl Directory {
         }
         located
     }
+
+    /// The shards that have a file for one of those hours. A folder that cannot be read is for [`locate`](Self::locate) to note.
+    pub(super) fn shards(&self, window: &RangeInclusive<u64>) -> Vec<ShardId> {
+        let of_hour = |hour| self.hung.guard(&self.folder(hour), |folder, _| shards_in(folder));
+        (window.start() / HOUR_MS..=window.end() / HOUR_MS).flat_map(of_hour).flatten().collect()
+    }
 }
 
 fn shards_in(folder: &Path) -> io::Result<Vec<ShardId>> {

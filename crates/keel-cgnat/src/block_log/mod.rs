@@ -43,6 +43,7 @@ mod sink;
 mod spool;
 mod stand_in;
 mod steps;
+mod survey;
 mod syslog;
 #[cfg(test)]
 mod tests;
@@ -78,6 +79,7 @@ use self::scrub::{Debt, Scrubber};
 pub(crate) use self::sink::{Entry, Host};
 use self::sink::{GATHER, QUEUE, gather, runtime};
 use self::stand_in::StandIn;
+pub use self::survey::Survey;
 pub(crate) use self::time::{CHECKPOINT_EVERY, LONGEST_QUESTION, LONGEST_TOLERANCE_S, check_times};
 use self::time::{LAPSE_MS, timestamp};
 pub(crate) use self::troubles::Troubles;

@@ -3,6 +3,7 @@
 mod calendars;
 mod clusters;
 mod subjects;
+mod surveys;
 
 use std::fs;
 use std::ops::RangeInclusive;

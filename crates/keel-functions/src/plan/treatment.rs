@@ -35,6 +35,11 @@ impl Plan {
         }
     }
 
+    /// `cluster.shards`.
+    pub fn shards(&self) -> u16 {
+        self.sharding.shards() as u16
+    }
+
     /// Whether any class has a log of its flows.
     #[inline(always)]
     pub fn logs_flows(&self) -> bool {

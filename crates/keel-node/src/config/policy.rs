@@ -16,7 +16,7 @@ pub(super) const COPIES: RangeInclusive<usize> = 2..=3;
 /// More versions than a node can have missed, and few enough that the numbers never run out.
 pub(crate) const LONGEST_JUMP: u64 = 1 << 32;
 /// The version under which a cluster's first node stores its file's policy. `keel apply` makes the later ones.
-pub(crate) const FOUNDING: u64 = 1;
+pub const FOUNDING: u64 = 1;
 
 /// A longer policy might be stored, and could then not be replaced by one like it.
 pub fn check_length(policy: &Policy, what: &str) -> Result<()> {

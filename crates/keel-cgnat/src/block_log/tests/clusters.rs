@@ -114,15 +114,3 @@ fn a_log_that_ended_an_hour_earlier_is_found_and_proves_nothing() {
     Files::at(folder.path().join("n0"), plan.clone()).append(&log(&plan, 2, 0, 1)).unwrap();
     assert_eq!(ask(&folder, 70), (vec![], Some(Gap::Ends(timestamp(ms(10))))));
 }
-
-/// In the next cluster, the subscriber may be in a shard whose files are lost.
-#[test]
-fn a_later_log_in_a_subscribers_old_shard_does_not_prove_that_it_had_no_port() {
-    let (folder, plan) = (Scratch::new(), plan(1, "pool = ['198.18.0.1']"));
-    let files = Files::at(folder.path().join("n0"), plan.clone());
-    files.append(&[log(&plan, 1, 0, 1), log(&plan, 1, 12, 2)].concat()).unwrap();
-    let (search, times) = (Search::Subscriber(ShardId(0), [100, 64, 0, 1].into()), ms(17)..=ms(17));
-    let mut excerpt = files.search(search, &times).unwrap();
-    excerpt.forget_other_logs();
-    assert_eq!(Answer::of_blocks(excerpt, &times, u64::MAX).gap, Some(Gap::Ends(timestamp(ms(10)))));
-}

@@ -7,9 +7,14 @@ use crate::block_log::{Archive, Subject};
 fn ask(story: &Story, subject: Subject, minutes: RangeInclusive<u64>) -> (Vec<(u8, u16)>, Option<Gap>) {
     let archive = Archive::open(std::slice::from_ref(&story.root)).unwrap();
     let times = story.ms(*minutes.start())..=story.ms(*minutes.end());
-    let searches = archive.locate(subject, &times).blocks.into_iter();
-    let excerpt = Excerpt::of_port(searches.map(|search| archive.search(search, &times).unwrap()));
-    let Answer { holders, gap, .. } = Answer::of_blocks(excerpt, &times, calendar_ms());
+    let Answer { holders, gap, .. } = match subject {
+        Subject::Subscriber(address) => archive.survey(address, &times, calendar_ms()).unwrap().0,
+        _ => {
+            let searches = archive.locate(subject, &times).blocks.into_iter();
+            let excerpt = Excerpt::of_port(searches.map(|search| archive.search(search, &times).unwrap()));
+            Answer::of_blocks(excerpt, &times, calendar_ms())
+        }
+    };
     (holders.iter().map(|it| (it.subscriber.id().to_bits() as u8, it.first_port)).collect(), gap)
 }
 
@@ -35,10 +40,10 @@ fn a_whole_log_names_everyone_on_an_address_and_every_block_of_a_subscriber() {
         (subscriber(2), 205..=225, vec![(2, CHANGING)]),
         (subscriber(2), 225..=225, vec![]),
         (subscriber(3), 205..=205, vec![]),
+        (subscriber(10), 205..=205, vec![]),
     ] {
         assert_eq!(ask(&story, subject, minutes.clone()), (holders, None), "{subject} {minutes:?}");
     }
-    assert_eq!(ask(&story, subscriber(10), 205..=205), (vec![], Some(Gap::NoLog)), "its shard is not known");
 }
 
 /// The block that is known is proven, since it comes up before and after.

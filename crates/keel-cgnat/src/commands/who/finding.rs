@@ -19,33 +19,28 @@ pub(super) struct Finding {
     ports: Option<[u16; 2]>,
     pub answer: Answer,
     /// Each with the reason.
-    nodes_not_searched: BTreeSet<String>,
+    pub nodes_not_searched: BTreeSet<String>,
     pub damage: BTreeSet<String>,
 }
 
 impl Finding {
-    /// From all that was found in each place where the subject has been.
-    pub fn new(question: Question, mut excerpts: Vec<(Search, Excerpt)>, silent: BTreeSet<String>) -> Self {
-        let (times, mut is_mixed) = (question.times(), false);
+    /// From all that was found in each place where the subject has been, if it was only ever in one at a time.
+    pub fn of_places(question: Question, excerpts: Vec<(Search, Excerpt)>) -> Self {
+        let times = question.times();
         let nearest =
             excerpts.iter().min_by_key(|(_, it)| it.distance_ms(times.start().midpoint(*times.end())));
         let ports = if let Some((Search::Block(block), _)) = nearest { Some(block.ports) } else { None };
-        if let Subject::Subscriber(_) = question.subject {
-            excerpts.iter_mut().for_each(|(_, excerpt)| excerpt.forget_other_logs());
-            // One whose prefix was taken out and put back may have been in two shards of one cluster.
-            is_mixed = (0..excerpts.len())
-                .any(|at| excerpts[..at].iter().any(|it| it.1.shares_log_with(&excerpts[at].1)));
-        }
         let excerpt = Excerpt::of_port(excerpts.into_iter().map(|(_, excerpt)| excerpt));
         let damage = excerpt.damage.iter().cloned().collect();
-        let mut answer = match question.subject {
+        let answer = match question.subject {
             Subject::Port(_) => Answer::new(&excerpt, &times, calendar_ms()),
             _ => Answer::of_blocks(excerpt, &times, calendar_ms()),
         };
-        if is_mixed {
-            answer.doubt_calendar();
-        }
-        Self { question, ports, answer, nodes_not_searched: silent, damage }
+        Self { ports, damage, ..Self::new(question, answer) }
+    }
+
+    pub fn new(question: Question, answer: Answer) -> Self {
+        Self { question, ports: None, answer, nodes_not_searched: BTreeSet::new(), damage: BTreeSet::new() }
     }
 
     /// The answer in a word, and as an exit status.

@@ -1,6 +1,7 @@
 //! `keel who`.
 
 mod finding;
+mod inquiry;
 mod question;
 mod sheet;
 mod source;

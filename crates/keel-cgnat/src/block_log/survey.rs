@@ -1,0 +1,93 @@
+//! Which blocks a subscriber had, by the logs of all shards.
+//!
+//! No checkpoint says whose shard it is, and a subscriber changes shard when its prefix is pinned or gets another length. Its old blocks
+//! then rest in one shard while it has new ones in another. So each shard's log is judged by itself, and all must be whole.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use keel_state::ShardId;
+
+use super::calendar::{logs, overlap};
+use super::gap::Gap;
+use super::{Answer, Excerpt};
+
+/// What the shards that have been searched say of one subscriber.
+pub struct Survey {
+    times: RangeInclusive<u64>,
+    shards: BTreeMap<ShardId, Searched>,
+}
+
+struct Searched {
+    answer: Answer,
+    logs: Vec<Log>,
+}
+
+/// One log of one shard.
+struct Log {
+    /// Those that it is known to have run through.
+    dates: RangeInclusive<u64>,
+    /// How many its cluster had. Logs of 0.2.0 and earlier do not say.
+    shards: Option<u16>,
+    has_subscriber: bool,
+}
+
+impl Survey {
+    /// For `times`, in milliseconds since 1970.
+    pub fn new(times: RangeInclusive<u64>) -> Self {
+        Self { times, shards: BTreeMap::new() }
+    }
+
+    /// Takes all that was found of the subscriber in one shard at `now_ms`, in place of any earlier search of it.
+    pub fn add(&mut self, shard: ShardId, excerpt: Excerpt, now_ms: u64) -> &mut Answer {
+        let mut found = Vec::new();
+        for (log_ms, checkpoints) in logs(&excerpt) {
+            let dates = checkpoints.iter().flat_map(|it| [it.era.from_ms, it.time_ms]);
+            found.push(Log {
+                dates: dates.clone().fold(log_ms, u64::min)..=dates.fold(log_ms, u64::max),
+                shards: excerpt.shards.get(&log_ms).copied(),
+                has_subscriber: excerpt.events.iter().filter_map(|it| it.1).any(|it| it.log_ms == log_ms),
+            });
+        }
+        let searched = Searched { answer: Answer::of_blocks(excerpt, &self.times, now_ms), logs: found };
+        &mut self.shards.entry(shard).insert_entry(searched).into_mut().answer
+    }
+
+    /// The shards that there are known to have been at that time, and that have not been added.
+    pub fn unsearched(&self) -> Vec<ShardId> {
+        (0..self.count()).map(ShardId).filter(|shard| !self.shards.contains_key(shard)).collect()
+    }
+
+    /// All that those shards can say together.
+    pub fn answer(&self) -> Answer {
+        let count = self.count();
+        // Any further shards were another cluster's. If no log ran at that time, each can say why.
+        let mut shards =
+            Vec::from_iter(self.shards.iter().filter(|(shard, _)| shard.0 < count || count == 0));
+        // The gap of the subscriber's own shard says most.
+        shards.sort_by_key(|(_, it)| !it.logs.iter().any(|log| log.has_subscriber));
+        let mut all = Answer::default();
+        for (&shard, Searched { answer, .. }) in shards {
+            let gap = answer.gap.map(|gap| if gap == Gap::NoLog { Gap::NoLogOf(shard) } else { gap });
+            all.merge(Answer { gap, ..answer.clone() });
+        }
+        // Files that may be those of only the first shards must at least know the subscriber.
+        let is_its_cluster = self.cluster().any(|(_, log)| log.shards.is_some() || log.has_subscriber);
+        let unsearched = self.unsearched().first().copied().map(Gap::NoLogOf);
+        Answer { gap: all.gap.or(unsearched).or((!is_its_cluster).then_some(Gap::NoLog)), ..all }
+    }
+
+    /// How many shards there were at that time, at the least.
+    fn count(&self) -> u16 {
+        self.cluster().map(|(shard, log)| log.shards.unwrap_or(shard.0.saturating_add(1))).max().unwrap_or(0)
+    }
+
+    /// The logs that ran at that time, or at any time beside one that did.
+    fn cluster(&self) -> impl Iterator<Item = (ShardId, &Log)> {
+        let all = self.shards.iter().flat_map(|(&shard, it)| it.logs.iter().map(move |log| (shard, log)));
+        let running = all.clone().map(|(_, log)| log.dates.clone()).filter(|it| overlap(it, &self.times));
+        let dates =
+            running.reduce(|one, other| *one.start().min(other.start())..=*one.end().max(other.end()));
+        all.filter(move |(_, log)| dates.as_ref().is_some_and(|dates| overlap(dates, &log.dates)))
+    }
+}
