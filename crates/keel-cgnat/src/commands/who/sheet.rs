@@ -186,12 +186,16 @@ fn table(text: &str, delimiter: char, clock: &Clock) -> Option<Rows> {
         Err(why) => return Some(vec![(first, Err(why))]),
     };
     let row = |&(line, ref cells): &(usize, StringRecord)| {
-        let has_address = cells.iter().any(|cell| bare(cell).parse::<Subject>().is_ok());
         if line < first {
+            let has_address = cells.iter().any(|cell| is_like_address(first_word(cell).0));
             return has_address.then(|| (line, Err("it stands above the header; move it below".to_owned())));
         }
-        let is_blank = !has_address && is_blank(cells.as_slice());
-        (!is_blank && cells != header.titles).then(|| (line, header.row(line, cells, clock)))
+        let is_question = |text: &str| header.row(line, &text.split(delimiter).collect(), clock).is_ok();
+        if cells.iter().flat_map(|cell| cell.lines().skip(1)).any(is_question) {
+            return Some((line, Err("a quote is not closed, and takes in later questions".to_owned())));
+        }
+        (!is_blank(&Vec::from_iter(cells)) && cells != header.titles)
+            .then(|| (line, header.row(line, cells, clock)))
     };
     Some(records.iter().filter_map(row).collect())
 }
@@ -209,7 +213,7 @@ fn list(text: &str, clock: &Clock) -> Rows {
             _ => Err(why),
         })
     };
-    let lines = (1..).zip(text.lines()).filter(|(_, text)| !is_blank(text));
+    let lines = (1..).zip(text.lines()).filter(|(_, text)| !is_blank(&[text]));
     lines
         .map(|(line, text)| (line, question(text).map(|question| Row { line, question, notes: Vec::new() })))
         .collect()
@@ -226,8 +230,23 @@ fn first_word(text: &str) -> (&str, &str) {
     bare(text).split_once(is_padding).map_or((bare(text), ""), |(word, rest)| (word, bare(rest)))
 }
 
-fn is_blank(text: &str) -> bool {
-    bare(text).is_empty() || bare(text).starts_with('#')
+/// Whether a line is empty or a comment. A question may begin with `#` too, if its first cell has a case's number.
+fn is_blank(cells: &[&str]) -> bool {
+    let mut filled = cells.iter().map(|cell| bare(cell)).filter(|cell| !cell.is_empty());
+    let Some(first) = filled.next() else { return true };
+    let has_digit = |text: &str| text.contains(|letter: char| letter.is_ascii_digit());
+    first.starts_with('#')
+        && !has_digit(first_word(first).0)
+        && !first.split(is_padding).any(is_like_address)
+        && !filled.any(has_digit)
+}
+
+/// Of either family, though it may be mistyped.
+fn is_like_address(word: &str) -> bool {
+    let count = |sign| word.matches(sign).count();
+    word.starts_with(|letter: char| letter.is_ascii_digit()) && count('.') == 3
+        || word.chars().all(|letter| letter.is_ascii_hexdigit() || ":/".contains(letter))
+            && (word.contains("::") || count(':') > 3)
 }
 
 fn bare(text: &str) -> &str {
@@ -284,6 +303,13 @@ mod tests {
             ("IP (server),port,time\n198.18.0.7,8080,1799401430", "line 1: the column"),
             ("ip,Time (UTC) +01:00\n198.18.0.7,2027-01-08 09:43:50", "line 1: the column"),
             ("ip,Time UTC (+01:00)\n198.18.0.7,2027-01-08 09:43:50", "line 1: the column"),
+            ("case,subscriber,time\n#1042,100.64.0.777,1799401430", "line 2: cannot use"),
+            ("case,subscriber,time\n# 1042,,1799401430", "line 2: it must have"),
+            ("case,subscriber,time\n#A-17,unknown,", "line 2: cannot use"),
+            ("case,ip,time\n# 7;198.18.0.7;1799401430", "line 2: it must have"),
+            ("#1042 198.18.0.7 1799401430\n198.18.0.8 1799401430", "line 1: cannot use"),
+            ("2001:db8::5,1799401430\nsubscriber,time\n100.64.0.7,1799401430", "line 1: it stands above"),
+            ("ip,time,note\n198.18.0.7,1799401430,\"\n198.18.0.8,1799401430,\"", "line 2: a quote"),
             ("ip,time\n", "no question"),
             ("host,when\n", "a header such as"),
         ] {
@@ -298,6 +324,14 @@ mod tests {
         let asked = until("2027-01-08,09:00:00,2027-01-10,10:00:00").unwrap();
         assert_eq!(asked[0].until.to_string(), "2027-01-10T10:00:00Z");
         assert!(until("2027-01-08,09:00:00,2027-01-10,").is_err());
+    }
+
+    #[test]
+    fn a_numbered_question_is_no_comment() {
+        let text = "Case,Subscriber,Time,Note\n# Sent on 8 January, by mail\n#1,2001:db8::5,1799401430\n\
+                    # 2,100.64.0.7%300,1799401430,\"Seen as\n198.18.0.7, twice\"\n#,100.64.0.7/32,1799401430";
+        let rows = read(text.as_bytes(), &Clock::default()).unwrap();
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row.line)), [3, 4, 6]);
     }
 
     #[test]

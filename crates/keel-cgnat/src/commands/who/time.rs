@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use jiff::fmt::strtime;
-use jiff::tz::TimeZone;
-use jiff::{SignedDuration, Timestamp};
+use jiff::tz::{Offset, TimeZone};
+use jiff::{SignedDuration, Timestamp, Zoned};
 
 /// Each is tried with the zone as `+0100`.
 const FORMATS: [&str; 9] = [
@@ -26,28 +26,41 @@ const DATES: [&str; 7] = ["%Y/%m/%d", "%d.%m.%Y", "%d-%b-%Y", "%d/%m/%Y", "%m/%d
 /// Of seconds since 1970, from 2001 to 2286. With more or fewer, it is more likely a date without its dashes.
 const EPOCH_DIGITS: usize = 10;
 
+/// The smallest unit that a time names.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Precision {
+    Hour,
+    Minute,
+    Second,
+}
+
 /// All the moments that `text` may stand for: without seconds, that is a whole minute. `zone` is for a text that names none.
 pub(super) fn moments(
     text: &str,
     zone: Option<&TimeZone>,
 ) -> Result<RangeInclusive<Timestamp>, &'static str> {
-    let first = parse(text).or_else(|error| {
-        let as_if_utc = parse(&format!("{} UTC", text.trim())).map_err(|_| error)?;
+    let (first, precision) = parse(text).or_else(|error| {
+        let (as_if_utc, precision) = parse(&format!("{} UTC", text.trim())).map_err(|_| error)?;
         let zone = zone.ok_or("it has no zone; add one, such as UTC or +0100, or name it with --zone")?;
-        zone.to_ambiguous_timestamp(TimeZone::UTC.to_datetime(as_if_utc)).unambiguous().map_err(
+        let first = zone.to_ambiguous_timestamp(TimeZone::UTC.to_datetime(as_if_utc)).unambiguous();
+        first.map(|first| (first, precision)).map_err(
             |_| "the clocks were changed then, so that time came twice or never; add its offset, such as +0100",
         )
     })?;
-    let lacks_seconds = text.split_once(':').is_some_and(|(_, rest)| rest.as_bytes().get(2) != Some(&b':'));
-    let length_ms = if lacks_seconds && first.as_second() % 60 == 0 { 59_999 } else { 0 };
-    Ok(first..=first.checked_add(SignedDuration::from_millis(length_ms)).unwrap_or(first))
+    match precision {
+        Precision::Hour => Err("it has no minutes; add them, or ask about the whole hour with --until"),
+        Precision::Minute => {
+            Ok(first..=first.checked_add(SignedDuration::from_millis(59_999)).unwrap_or(first))
+        }
+        Precision::Second => Ok(first..=first),
+    }
 }
 
 /// Reads `UTC`, `+01:00` or `Europe/Berlin`. The database has `EST` and `CET` too, but people write those for other zones as well.
 pub(super) fn zone(text: &str) -> Result<TimeZone, &'static str> {
     let by_offset = || {
-        let midnight = parse(&format!("1970-01-02 00:00:00 {text}")).ok()?;
-        Some(jiff::tz::Offset::from_seconds(86_400 - midnight.as_second() as i32).ok()?.to_time_zone())
+        let (midnight, _) = parse(&format!("1970-01-02 00:00:00 {text}")).ok()?;
+        Some(Offset::from_seconds(86_400 - midnight.as_second() as i32).ok()?.to_time_zone())
     };
     let zone = if text.contains('/') { TimeZone::get(text.trim()).ok() } else { by_offset() };
     zone.ok_or(
@@ -56,15 +69,52 @@ pub(super) fn zone(text: &str) -> Result<TimeZone, &'static str> {
 }
 
 /// A zone is needed, and no name but UTC's will do: `CST` is three different ones, and a wrong guess names the wrong subscriber.
-fn parse(text: &str) -> Result<Timestamp, &'static str> {
+fn parse(text: &str) -> Result<(Timestamp, Precision), &'static str> {
     let text = text.trim();
     let text = text.strip_prefix('[').and_then(|it| it.strip_suffix(']')).unwrap_or(text);
     let text = &*with_iso_date(text)?;
-    let time = text.parse().ok().or_else(|| since_1970(text)).or_else(|| in_words(text));
-    time.filter(|it| *it >= Timestamp::UNIX_EPOCH).ok_or(
+    // Mail names the zone once more, as in `+0100 (CET)`.
+    let remarked = text.strip_suffix(')').and_then(|it| it.rsplit_once(" ("));
+    let time = match remarked.and_then(|(time, remark)| Some((in_words(time)?, remark))) {
+        Some(((time, precision, offset), remark)) if is_name_of(offset, remark, time) => {
+            Some((time, precision))
+        }
+        Some(_) => return Err("its offset does not go with what is in brackets; keep only the right offset"),
+        None => iso_8601(text)
+            .or_else(|| Some((since_1970(text)?, Precision::Second)))
+            .or_else(|| in_words(text).map(|(time, precision, _)| (time, precision))),
+    };
+    time.filter(|(it, _)| *it >= Timestamp::UNIX_EPOCH).ok_or(
         "write a date, a time and a zone in numbers or as UTC, such as 2027-01-01T09:30:00Z or \"2027-01-01 10:30:00 +0100\"; \
          or seconds since 1970",
     )
+}
+
+/// Whether `name` stands for that `offset` at that `time`, anywhere in the world.
+fn is_name_of(offset: Offset, name: &str, time: Timestamp) -> bool {
+    let is_called_so = |zone: TimeZone| {
+        let info = zone.to_offset_info(time);
+        info.offset() == offset && info.abbreviation().eq_ignore_ascii_case(name)
+    };
+    match zone(name) {
+        Ok(zone) => zone.to_offset(time) == offset,
+        Err(_) => {
+            jiff::tz::db().available().filter_map(|it| TimeZone::get(it.as_str()).ok()).any(is_called_so)
+        }
+    }
+}
+
+fn iso_8601(text: &str) -> Option<(Timestamp, Precision)> {
+    // A `Timestamp` alone would pass over a zone that contradicts the offset, as in `+01:00[Asia/Tokyo]`.
+    let time =
+        if text.ends_with(']') { text.parse::<Zoned>().ok()?.timestamp() } else { text.parse().ok()? };
+    let (_, of_day) = text.split_once(['T', 't', ' '])?;
+    let precision = match of_day.chars().filter(|&it| it != ':').take_while(char::is_ascii_digit).count() {
+        ..4 => Precision::Hour,
+        4 => Precision::Minute,
+        _ => Precision::Second,
+    };
+    Some((time, precision))
 }
 
 fn with_iso_date(text: &str) -> Result<String, &'static str> {
@@ -86,9 +136,7 @@ fn since_1970(text: &str) -> Option<Timestamp> {
     Timestamp::from_duration(seconds).ok()
 }
 
-fn in_words(text: &str) -> Option<Timestamp> {
-    // Mail names the zone once more, as in `+0100 (CET)`.
-    let text = text.strip_suffix(')').and_then(|it| it.rsplit_once(" (")).map_or(text, |(time, _)| time);
+fn in_words(text: &str) -> Option<(Timestamp, Precision, Offset)> {
     let word = |word: &str| match word.to_ascii_uppercase().as_str() {
         "UTC" | "GMT" | "UT" | "Z" => "+0000".to_owned(),
         _ if word.starts_with(['+', '-']) => format!("{:0<5}", word.replace(':', "")),
@@ -104,7 +152,11 @@ fn in_words(text: &str) -> Option<Timestamp> {
         .all(|it| matches!(it.replace(':', "").len(), 3 | 5))
         .then_some(())?;
     let text = text.split_whitespace().map(word).collect::<Vec<_>>().join(" ");
-    FORMATS.iter().find_map(|format| strtime::parse(format, &text).ok()?.to_timestamp().ok())
+    FORMATS.iter().find_map(|format| {
+        let read = strtime::parse(format, &text).ok()?;
+        let precision = if format.contains("%S") { Precision::Second } else { Precision::Minute };
+        Some((read.to_timestamp().ok()?, precision, read.offset()?))
+    })
 }
 
 #[cfg(test)]
@@ -129,9 +181,9 @@ mod tests {
             "1799401430",
             "@1799401430.000",
         ] {
-            assert_eq!(parse(text), Ok(moment), "{text}");
+            assert_eq!(parse(text), Ok((moment, Precision::Second)), "{text}");
         }
-        assert_eq!(parse("1799401430.25").map(|it| it.subsec_millisecond()), Ok(250));
+        assert_eq!(parse("1799401430.25").map(|it| it.0.subsec_millisecond()), Ok(250));
     }
 
     #[test]
@@ -172,6 +224,30 @@ mod tests {
     }
 
     #[test]
+    fn a_time_without_seconds_is_a_whole_minute_and_one_without_minutes_is_refused() {
+        let read = |text| {
+            moments(text, Some(&TimeZone::UTC)).map(|it| it.end().duration_since(*it.start()).as_millis())
+        };
+        for text in [
+            "20270131T1759Z",
+            "2027-01-31 1759Z",
+            "2027-01-31t1759+01:00:00",
+            "31.01.2027 1759+0100",
+            "2027-01-31T17:59+01:00[Europe/Berlin]",
+            "1/31/2027 5:59 PM",
+            "Sun, 31 Jan 2027 17:59 -0800 (PST)",
+        ] {
+            assert_eq!(read(text), Ok(59_999), "{text}");
+        }
+        for text in ["20270131T175900+01:00", "2027-01-31 17:59:00", "1801418340"] {
+            assert_eq!(read(text), Ok(0), "{text}");
+        }
+        for text in ["2027-01-31T17Z", "20270131T17+01:00", "2027-01-31 17-15", "2027-01-31 17"] {
+            assert!(read(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
     fn what_could_be_another_moment_is_refused() {
         for text in [
             "",
@@ -185,6 +261,11 @@ mod tests {
             "08 Jan 27 09:43:50 GMT",
             "01/08/2027 09:43:50 UTC",
             "20270108",
+            "2027-01-08 09:43:50 +0100 (UTC)",
+            "2027-01-08 09:43:50 UTC (+01:00)",
+            "2027-01-08 09:43:50 UTC (CET)",
+            "2027-01-08 09:43:50 UTC (PM)",
+            "2027-01-08T09:43:50+01:00[Asia/Tokyo]",
             "20270108094350",
         ] {
             assert!(parse(text).is_err(), "{text}");
