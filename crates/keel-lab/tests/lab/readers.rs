@@ -77,17 +77,28 @@ fn a_read_only_key_can_look_and_not_touch_and_commands_are_recorded() -> Result<
         assert!(entry["reader"].as_str() == reader && entry["user"].to_string().contains("root@"), "{log}");
     }
 
-    for node in [1, 2] {
-        let revoking = lab.changed_config(node, &["cluster.revoked_readers=['désk']"], "new.toml")?;
-        fs::rename(revoking, cluster.config_file(node))?;
-    }
     let at_a_live_node = lab.changed_config(1, &["cluster.key_file='read-only.key'"], "new.toml")?;
     fs::rename(at_a_live_node, &file)?;
-    wait::until("the key to be refused", || {
-        let answer = as_desk("flows");
-        ensure!(answer.as_ref().is_err_and(|error| error.to_string().contains("revoked")), "{answer:?}");
-        Ok(())
-    })
+    let sound = [fs::read_to_string(cluster.config_file(1))?, fs::read_to_string(cluster.config_file(2))?];
+    for (list, mistake, is_revoked) in [
+        ("['désk']", "[[firewall.rules]]\naction = 'deny'", true),
+        ("['other']", "[[firewall", false),
+        ("[désk]", "", true),
+        ("[]", "", false),
+        ("['désk']", "", true),
+    ] {
+        for (node, text) in (1..).zip(&sound) {
+            let text = text.replace("[cluster]\n", &format!("[cluster]\nrevoked_readers = {list}\n"));
+            fs::write(cluster.config_file(node), format!("{text}\n{mistake}\n"))?;
+        }
+        wait::until(list, || {
+            let answer = as_desk("flows");
+            let is_refused = answer.as_ref().is_err_and(|error| error.to_string().contains("revoked"));
+            ensure!(if is_revoked { is_refused } else { answer.is_ok() }, "{answer:?}");
+            Ok(())
+        })?;
+    }
+    Ok(())
 }
 
 /// Puts both requests for the log's files as a client of one's own could, and returns the nodes' refusals.

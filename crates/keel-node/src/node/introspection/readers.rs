@@ -10,9 +10,7 @@ impl Introspection {
     /// Fails with the words for the caller. A reader's own account of its command proves nothing, so this also logs what it really asks.
     pub(super) fn admit(&self, caller: &Caller, request: &Request) -> Result<(), String> {
         let Some(reader) = caller.reader.as_ref().map(ToString::to_string) else { return Ok(()) };
-        if self.own_file.has_revoked(&reader) {
-            return Err(format!("the read-only key of {reader:?} has been revoked"));
-        }
+        self.own_file.admit(&reader)?;
         match self.access(request) {
             Access::Change => return Err(format!("the key of {reader:?} is read-only")),
             Access::Read => {}
