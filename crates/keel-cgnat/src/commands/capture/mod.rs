@@ -3,11 +3,14 @@
 mod pcapng;
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::fs::File;
+use std::future::pending;
 use std::io::{self, BufWriter, IsTerminal, Write};
 use std::net::IpAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -26,6 +29,8 @@ use crate::output::{complain, say};
 use crate::process::{StopSignals, block_on};
 
 const COLLECT_EVERY: Duration = Duration::from_millis(50);
+/// For nodes that have joined.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// From one answer of a node to the next. Its taps last for longer than that.
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -82,7 +87,7 @@ impl Capture {
             shard_of(&*client.plan(config).await?, self.address)?;
             let out = BufWriter::with_capacity(1 << 20, self.open()?);
             client.record_command().await;
-            self.capture(&client, out).await
+            self.capture(config, &client, out).await
         })?;
         let list = |names: &BTreeSet<String>| Vec::from_iter(names.iter().cloned()).join(", ");
         ensure!(
@@ -113,12 +118,16 @@ impl Capture {
         Ok(Box::new(file.with_context(|| format!("cannot make {}; name a new file", path.display()))?))
     }
 
-    async fn capture(&self, client: &Client, mut out: impl Write) -> Result<Outcome> {
+    async fn capture(&self, config: &Config, client: &Client, mut out: impl Write) -> Result<Outcome> {
         let (mut signals, (stop, stopped)) = (StopSignals::catch()?, watch::channel(false));
         let (tell, mut told) = mpsc::channel(client.members().len().max(1));
         let (key, subscriber) = (client.credentials().clone(), self.address.addr());
         let collector = Collector { id: rand::random(), subscriber, key, stopped, tell };
-        client.members().iter().for_each(move |node| drop(tokio::spawn(collector.clone().run(node.clone()))));
+        let recruiting = collector.recruit(config, client.members().to_vec());
+        let mut recruiting = pin!(async {
+            recruiting.await;
+            pending::<Infallible>().await
+        });
         let ends_at = Instant::now() + Duration::from_secs(self.seconds.into());
         let (most, most_bytes) =
             (self.count.unwrap_or(u64::MAX), self.snaplen.map_or(usize::MAX, usize::from));
@@ -131,6 +140,7 @@ impl Capture {
                     outcome.add(node, news, most, most_bytes, &mut out).context("cannot write the capture")?;
                     outcome.written == most || !outcome.refused.is_empty()
                 }
+                never = &mut recruiting => match never {},
                 () = signals.next() => true,
                 () = sleep_until(ends_at), if !*stop.borrow() => true,
             };
@@ -175,6 +185,23 @@ struct Collector {
 }
 
 impl Collector {
+    /// Runs one for each of the `first` nodes, and for each that joins until the capture is stopped.
+    async fn recruit(self, config: &Config, first: Vec<Registration>) {
+        let mut known = BTreeSet::from_iter(first.iter().map(|node| (node.name.clone(), node.address)));
+        first.into_iter().for_each(|node| drop(tokio::spawn(self.clone().run(node))));
+        let (mut stopped, mut is_last) = (self.stopped.clone(), false);
+        while !is_last {
+            is_last = timeout(LOOK_EVERY, stopped.wait_for(|&is_over| is_over)).await.is_ok();
+            let Ok(Ok(client)) = timeout(PATIENCE, Client::find(config)).await else { continue };
+            for node in client.members().iter().filter(|node| known.insert((node.name.clone(), node.address)))
+            {
+                tokio::spawn(self.clone().run(node.clone()));
+                // It may have been given the shard before it was found.
+                let _ = self.tell.send((node.name.clone(), News::Interrupted)).await;
+            }
+        }
+    }
+
     async fn run(self, node: Registration) -> Option<()> {
         let (mut connection, mut asked_at) = (None, Instant::now());
         loop {
