@@ -69,9 +69,12 @@ impl Realm {
         }
     }
 
-    /// The reverse, where `parse` reads what comes before any `%`.
+    /// The reverse, where `parse` reads what comes before any `%`. An IPv6 address that would pass for a stand-in is refused.
     pub fn read(text: &str, parse: impl Fn(&str) -> Result<IpNet, String>) -> Result<IpNet, String> {
-        let Some((addresses, number)) = text.split_once('%') else { return parse(text) };
+        let Some((addresses, number)) = text.split_once('%') else {
+            let addresses = Some(parse(text)?).filter(|&it| Self::behind(it).is_none());
+            return addresses.ok_or_else(|| "no subscriber has an address in ::/8".to_owned());
+        };
         match (parse(addresses)?, number.trim().parse()) {
             (IpNet::V4(prefix), Ok(number @ 1..=Self::HIGHEST)) => Ok(Self::stand_ins(number, prefix)),
             _ => Err("write a realm's number last, after IPv4, as in 100.64.0.7%300".to_owned()),

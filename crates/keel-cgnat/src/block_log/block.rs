@@ -43,11 +43,11 @@ pub enum Search {
 
 impl Subject {
     /// Reads a subscriber's address.
-    pub fn subscriber(text: &str) -> Result<Self, &'static str> {
+    pub fn subscriber(text: &str) -> Result<Self, String> {
+        const ADVICE: &str = "write one address, such as 100.64.0.7, or 100.64.0.7%300 in a realm, or any of an IPv6 subscriber's, with no length";
         let address = |text: &str| text.trim().trim_end_matches("/32").parse::<IpAddr>();
-        Realm::read(text, |text| address(text).map(Into::into).map_err(|it| it.to_string())).map(|it| Self::Subscriber(it.addr())).map_err(
-            |_| "write one address, such as 100.64.0.7, or 100.64.0.7%300 in a realm, or any of an IPv6 subscriber's, with no length",
-        )
+        let read = Realm::read(text, |text| address(text).map(Into::into).map_err(|_| ADVICE.to_owned()))?;
+        Ok(Self::Subscriber(read.addr()))
     }
 
     /// Its search under one plan. `None` if that has no such address or port.

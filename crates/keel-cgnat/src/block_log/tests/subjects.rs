@@ -56,3 +56,9 @@ fn a_hole_may_hide_a_whole_holding_of_another_block() {
         assert_eq!(ask(&story, subject, 205..=205), (vec![(1, BUSY)], Some(Gap::Missing(1))));
     }
 }
+
+#[test]
+fn an_address_of_nat64s_well_known_prefix_is_not_taken_for_a_realms() {
+    assert!(Subject::subscriber("64:ff9b::808:808").is_err_and(|why| why.contains("no subscriber")));
+    assert_eq!(Subject::subscriber("100.64.0.7%6619035").unwrap().to_string(), "100.64.0.7%6619035");
+}
