@@ -21,7 +21,7 @@ pub const GROWTH: usize = ipv6::HEADER_LEN - size_of::<ipv4::Header>();
 /// The same in a fragment.
 pub const GROWTH_OF_FRAGMENT: usize = GROWTH + size_of::<ipv6::FragmentHeader>();
 /// No IPv6 host can be told to send less than this becomes, so IPv4's routers must be left free to split it (section 5).
-const LONGEST_TO_SPLIT: usize = ipv6::LEAST_MTU - GROWTH;
+pub const LONGEST_TO_SPLIT: usize = ipv6::LEAST_MTU - GROWTH;
 
 /// A flow's ends in both families.
 #[derive(Clone, Copy, Debug)]

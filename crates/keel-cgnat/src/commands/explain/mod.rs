@@ -80,8 +80,7 @@ impl Explain {
             if let Outcome::Forwarded { side, source, destination, hairpin: true, .. } =
                 account.explanation.outcome
             {
-                let mut packet = self.packet.clone();
-                (packet.source, packet.destination, packet.ttl) = (source, destination, packet.ttl - 1);
+                let packet = self.packet.forwarded_as(source, destination);
                 let probe = Probe { packet: packet.build()?, side: Some(side), looped: true };
                 account.then = Some(Box::new(ask_owner(&client, &packet, probe).await?));
             }

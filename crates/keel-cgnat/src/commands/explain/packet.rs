@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use anyhow::{Result, bail, ensure};
 use etherparse::{IpHeaders, Ipv4Header, PacketBuilder, TcpHeader};
 use keel_functions::Protocol;
+use keel_packet::nat64::{GROWTH, LONGEST_TO_SPLIT};
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum Flag {
@@ -36,7 +37,7 @@ pub(super) struct Packet {
     ack: Option<u32>,
     /// How many more routers it may pass.
     #[arg(long, default_value_t = 64)]
-    pub ttl: u8,
+    ttl: u8,
     /// The length of the IP packet, if it has more than its headers.
     #[arg(long, value_name = "BYTES")]
     length: Option<u16>,
@@ -46,6 +47,16 @@ pub(super) struct Packet {
 }
 
 impl Packet {
+    /// What leaves the NAT, if that gives it these ends.
+    pub fn forwarded_as(&self, source: SocketAddr, destination: SocketAddr) -> Self {
+        let mut packet = Self { source, destination, ttl: self.ttl - 1, ..self.clone() };
+        if self.source.is_ipv6() && source.is_ipv4() {
+            packet.length = self.length.map(|length| length - GROWTH as u16);
+            packet.may_fragment = packet.length.is_none_or(|length| usize::from(length) <= LONGEST_TO_SPLIT);
+        }
+        packet
+    }
+
     pub fn build(&self) -> Result<Vec<u8>> {
         let Self { protocol, source, destination, .. } = *self;
         ensure!(
@@ -132,4 +143,27 @@ fn end(text: &str) -> Result<SocketAddr, &'static str> {
     text.parse()
         .or_else(|_| bare())
         .map_err(|_| "write 100.64.0.7:5000 or [2001:db8::7]:5000, or for icmp and tunnels the address alone")
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn nat64_shortens_a_hairpin_and_lets_a_short_one_be_split() {
+        for (from, length, expected) in [
+            ("[2001:db8::1]:1", "1500", (1480, true)),
+            ("[2001:db8::1]:1", "1280", (1260, false)),
+            ("100.64.0.1:1", "1280", (1280, true)),
+        ] {
+            let words = Packet::augment_args(Command::new(""))
+                .get_matches_from(["", "udp", from, from, "--length", length]);
+            let external = "198.18.0.1:1024".parse().unwrap();
+            let bytes =
+                Packet::from_arg_matches(&words).unwrap().forwarded_as(external, external).build().unwrap();
+            assert_eq!((bytes.len(), Ipv4Header::from_slice(&bytes).unwrap().0.dont_fragment), expected);
+        }
+    }
 }
