@@ -70,7 +70,7 @@ impl Etcd {
         self.transact(&[], vec![TxnOp::txn(deletion)]).await.map(drop)
     }
 
-    async fn get(&self, key: String, options: GetOptions) -> Result<Vec<KeyValue>, Error> {
+    pub(crate) async fn get(&self, key: String, options: GetOptions) -> Result<Vec<KeyValue>, Error> {
         self.race(|Contact { mut client, .. }| {
             let (key, options) = (key.clone(), options.clone());
             async move { Ok(client.get(key, Some(options)).await?.take_kvs()) }

@@ -11,6 +11,7 @@ mod census;
 mod changes;
 mod client;
 mod compression;
+mod drains;
 mod error;
 mod follow;
 mod health;

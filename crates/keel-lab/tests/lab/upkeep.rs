@@ -36,6 +36,21 @@ fn a_drained_node_holds_nothing_even_after_a_restart_until_it_is_undrained() -> 
 }
 
 #[test]
+fn of_drains_that_come_at_once_only_as_many_pass_as_can_be_spared() -> Result<()> {
+    let lab = &TestLab::up(4, &[TWO_COPIES])?;
+    let outcomes = std::thread::scope(|scope| {
+        let start = |name| scope.spawn(move || lab.keel(&["drain", name, "--wait=0"]));
+        ["n0", "n1", "n2", "n3"].map(start).map(|run| run.join().unwrap())
+    });
+    let refusals = Vec::from_iter(outcomes.iter().filter_map(|it| Some(it.as_ref().err()?.to_string())));
+    assert!(
+        refusals.len() == 2 && refusals.iter().all(|it| it.contains("other nodes are serving")),
+        "{outcomes:?}"
+    );
+    Ok(())
+}
+
+#[test]
 fn each_node_in_turn_drains_on_sigterm_and_comes_back() -> Result<()> {
     let lab = TestLab::up(3, &[TWO_COPIES])?;
     let traffic = start_load(&lab)?;

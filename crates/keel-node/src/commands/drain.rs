@@ -31,16 +31,11 @@ impl Drain {
             let client = Client::find(config).await?;
             let summary = client.summary().await;
             summary.node(name)?;
-            let others =
-                summary.nodes.iter().filter(|node| node.name != *name && node.state == "serving").count();
-            let copies = summary.copies;
-            ensure!(
-                others >= copies,
-                "only {others} other nodes are serving, and {copies} copies need {copies}; start or undrain another first"
-            );
-            self.check_shard_limit(config, &summary).await?;
+            let (etcd, choose) = (config.etcd().await?, |nodes: &[Registration]| self.check(&summary, nodes));
+            // One that is refused is not audited.
+            choose(&etcd.read().await.with_context(|| config.etcd_unreachable())?.registrations)?;
             client.record_command().await;
-            self.set_duty(config, Duty::Drain).await?;
+            etcd.drain(choose).await.with_context(|| config.etcd_unreachable())??;
             if self.wait_until(&client, |summary, _| !holds_any(summary, name)).await? {
                 say!(
                     "{name} holds no shard, and may be stopped. It stays drained until `keel undrain {name}`."
@@ -57,7 +52,8 @@ impl Drain {
             let client = Client::find(config).await?;
             let is_running = client.summary().await.node(name)?.answered();
             client.record_command().await;
-            self.set_duty(config, Duty::Serve).await?;
+            let is_set = config.etcd().await?.change_duty(|node| node.name == *name, |_| Duty::Serve).await;
+            ensure!(is_set.with_context(|| config.etcd_unreachable())?, self.unknown());
             let is_back =
                 |summary: &Summary, node: &NodeSummary| node.state == "serving" && summary.shards_moving == 0;
             if !is_running {
@@ -69,29 +65,32 @@ impl Drain {
         })
     }
 
-    async fn check_shard_limit(&self, config: &Config, summary: &Summary) -> Result<()> {
-        let stored = config.etcd().await?.read().await.with_context(|| config.etcd_unreachable())?;
+    /// The node's registration among etcd's `nodes`, unless the others could not do without it.
+    fn check(&self, summary: &Summary, nodes: &[Registration]) -> Result<Registration> {
+        let own =
+            nodes.iter().find(|node| node.name == self.node && !node.gone).with_context(|| self.unknown())?;
+        if own.duty == Duty::Drain {
+            return Ok(own.clone());
+        }
         // A node may not yet have heard of a drain that etcd has.
         let is_serving = |node: &Registration| {
             node.duty == Duty::Serve && summary.node(&node.name).is_ok_and(|it| it.state == "serving")
         };
+        let others =
+            nodes.iter().filter(|node| node.name != self.node && !node.gone && is_serving(node)).count();
         let (shards, copies) = (summary.shards, summary.copies);
-        match shard_limit::drain_refusal(&self.node, shards, copies, &stored.registrations, is_serving) {
+        ensure!(
+            others >= copies,
+            "only {others} other nodes are serving, and {copies} copies need {copies}; start or undrain another first"
+        );
+        match shard_limit::drain_refusal(&self.node, shards, copies, nodes, is_serving) {
             Some(reason) => bail!(reason),
-            None => Ok(()),
+            None => Ok(own.clone()),
         }
     }
 
-    async fn set_duty(&self, config: &Config, duty: Duty) -> Result<()> {
-        let etcd = config.etcd().await?;
-        let is_set = etcd.change_duty(|node| node.name == self.node, |_| duty).await;
-        let is_set = is_set.with_context(|| config.etcd_unreachable())?;
-        ensure!(
-            is_set,
-            "etcd has no node {:?}; if it was restored or wiped, run `keel restore-map`",
-            self.node
-        );
-        Ok(())
+    fn unknown(&self) -> String {
+        format!("etcd has no node {:?}; if it was restored or wiped, run `keel restore-map`", self.node)
     }
 
     /// Returns false if it was asked not to wait.
