@@ -127,3 +127,34 @@ fn a_capture_has_one_subscribers_whole_packets_and_drops_from_each_owner_in_turn
     assert!(summary["nodes_interrupted"] != json!([]) && !text.contains("198.19.0.2"), "{summary} {text}");
     [flow, neighbour].iter().try_for_each(UdpFlow::expect_alive)
 }
+
+#[test]
+fn a_capture_follows_a_subscriber_to_a_node_that_joins() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let open = |host| UdpFlow::open(&lab, subscriber(host, 1), server(host, 70));
+    let is_on_n3 = |flow: &UdpFlow| lab.owner_of(flow.inside).is_ok_and(|owner| owner == 3);
+    let flow =
+        (1..200).map(open).find(|flow| flow.as_ref().map_or(true, is_on_n3)).expect("n3 owns some shard")?;
+    let cluster = lab.cluster();
+    cluster.stop(3)?;
+    wait::until("n3 to be forgotten", || lab.keel(&["forget", "n3", "--yes"]))?;
+    wait::until("three nodes to settle", || cluster.status()?.check_settled(3))?;
+
+    let (file, mut keel) = (cluster.site().path("one.pcapng"), cluster.keel()?);
+    keel.args(["capture", &flow.inside.ip().to_string(), "--seconds=150", "--write"]).arg(&file);
+    let mut capture = cluster.admin().enter(|| Ok(keel.stderr(Stdio::null()).spawn()?))?;
+    let expect_captured = |filter: &str| {
+        wait::until(filter, || {
+            flow.client.send_to(&[1], flow.remote)?;
+            let output = command("tshark").args(["-n", "-Y", filter, "-r"]).arg(&file).output()?;
+            ensure!(!output.stdout.is_empty(), "{output:?}");
+            Ok(())
+        })
+    };
+    let outcome = expect_captured("udp")
+        .and_then(|()| cluster.start_stopped(3))
+        .and_then(|()| expect_captured(r#"frame.comment == "n3""#));
+    kill(Pid::from_raw(capture.id().cast_signed()), Signal::SIGINT)?;
+    assert!(capture.wait()?.success());
+    outcome
+}
