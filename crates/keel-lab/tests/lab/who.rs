@@ -7,20 +7,66 @@ use jiff::Timestamp;
 use keel_lab::system::wait;
 use serde_json::{Value, json};
 
+use crate::apply::apply;
 use crate::support::sockets::UdpFlow;
 use crate::support::{TestLab, server, subscriber};
+
+fn who(lab: &TestLab, words: &[&str]) -> Result<Value> {
+    let mut keel = lab.cluster().keel()?;
+    keel.args(["who", "--json", "--tolerance=0"]).args(words);
+    Ok(serde_json::from_slice(&lab.cluster().admin().enter(|| Ok(keel.output()?))?.stdout)?)
+}
+
+/// An idle shard's log begins a moment after it has opened, and cannot vouch for any earlier time. Once the policy has changed, a question
+/// about a subscriber needs them all.
+fn wait_for_every_log(lab: &TestLab) -> Result<()> {
+    apply(lab, &["timeouts.udp_s=301"], "--yes")?;
+    wait::until("every shard's log to begin", || {
+        let answer = who(lab, &["--subscriber=100.64.0.2"])?;
+        ensure!(answer["answer"] == "nobody", "{answer}");
+        Ok(())
+    })
+}
+
+#[test]
+fn subscribers_that_were_moved_to_other_shards_are_found_in_their_old_ones() -> Result<()> {
+    const BOTH: &str = "subscribers.prefixes=['100.127.0.0/16', '100.64.0.0/24']";
+    let lab = TestLab::up(3, &["log.directory=blocks", "log.backlog=10000", BOTH])?;
+    wait_for_every_log(&lab)?;
+    let open = |host| UdpFlow::open(&lab, subscriber(host, 1), server(host, 70));
+    let (flows, at) = ((1..=8).map(open).collect::<Result<Vec<_>>>()?, Timestamp::now().to_string());
+    let without = lab.changed_config(0, &["subscribers.prefixes=['100.127.0.0/16']"], "wanted.toml")?;
+    lab.keel(&["apply", "--yes", "--rejudge", &without.display().to_string()])?;
+    let class = "subscribers.classes=[{name='few', prefixes=['100.64.0.0/24'], pool='few'}]";
+    apply(&lab, &[BOTH, class, "nat.pools=[{name='few', addresses=['198.18.64.0/31']}]"], "--yes")?;
+
+    let blocks = lab.cluster().site().path("blocks").display().to_string();
+    for flow in flows {
+        let ask = |words: &[&str]| {
+            who(&lab, &[&["--subscriber", &flow.inside.ip().to_string(), "--at", &at], words].concat())
+        };
+        for words in [&[][..], &["--archive", &blocks]] {
+            wait::until("the block to be found", || {
+                let answer = ask(words)?;
+                ensure!(
+                    answer["answer"] == "held"
+                        && answer["holders"][0]["address"] == json!(flow.external.ip()),
+                    "{answer}"
+                );
+                Ok(())
+            })?;
+        }
+        for node in 0..3 {
+            assert_ne!(ask(&["--archive", &format!("{blocks}/n{node}")])?["answer"], "nobody");
+        }
+    }
+    Ok(())
+}
 
 #[test]
 fn a_file_of_questions_of_each_kind_is_answered_after_a_kill_and_with_no_key() -> Result<()> {
     let lab = TestLab::up(3, &["log.directory=blocks", "log.backlog=10000"])?;
-    // An idle shard's log begins a moment after it has opened, and cannot vouch for any earlier time.
-    wait::until("the log of the idle subscriber's shard to begin", || {
-        let mut keel = lab.cluster().keel()?;
-        keel.args(["who", "--tolerance=0", "--subscriber=100.64.0.2"]);
-        let output = lab.cluster().admin().enter(|| Ok(keel.output()?))?;
-        ensure!(output.status.code() == Some(3), "{output:?}");
-        Ok(())
-    })?;
+    wait_for_every_log(&lab)?;
     let (cluster, flow) = (lab.cluster(), UdpFlow::open(&lab, subscriber(1, 1), server(1, 70))?);
     let (address, port, time) =
         (flow.external.ip(), flow.external.port(), Timestamp::now().strftime("%d.%m.%Y %T%.f"));

@@ -1,0 +1,33 @@
+# disk-who-says-a-moved-subscriber-had-no-port
+
+## How it showed
+
+An independent test of the logs moved a prefix to a small pool, which pins it to other shards. With two nodes stopped, or from one node's archive, `keel who --subscriber` said `nobody` for 21 of 100 subscribers that had had ports.
+
+## Cause
+
+The subscriber's present shard, or one with a later event of it, vouched for a time at which it was in another. No checkpoint says whose shard it is.
+
+## Fix
+
+`Survey` judges each shard's log by itself, and the answer has a gap if any has. A checkpoint now says how many shards there are, so that an archive can tell that it lacks some. A cluster whose policy has never changed still asks only the subscriber's own shard.
+
+These were considered, and not built:
+
+| Option | Why not |
+|---|---|
+| A gap whenever two nodes cannot be searched | It does nothing for archives or lost files, and no other answer rests on who answered |
+| The pins and lengths in each checkpoint | Old logs lack them. And a block rests in the old shard after its subscriber has left, so the shard of that time is not enough |
+| The policy's history in etcd | It keeps 50 versions, and neither a read-only key nor an archive has it |
+
+## Test
+
+`block_log::tests::surveys` in `keel-cgnat`, which asks with every part of four shards, and `who::subscribers_that_were_moved_to_other_shards_are_found_in_their_old_ones` in the lab.
+
+## Cost
+
+A gap in any shard is now a gap for every subscriber, though its proved blocks are still listed. So one node's archive no longer gives `held`, nor does a joint archive of clusters that ran side by side. Questions by address or port are as before.
+
+A question by subscriber reads every shard's files twice, where it read them once. A checkpoint is 12 bytes longer. Format 15 has the count in a node's answer.
+
+Logs of 0.2.0 have no count. If an archive of those has every shard up to some number whole, nothing of the rest, and an event of a subscriber that moved between the two parts, it can still leave that subscriber's block out.
