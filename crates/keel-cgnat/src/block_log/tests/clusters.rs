@@ -9,7 +9,7 @@ use keel_state::ShardId;
 use super::MINUTE_MS;
 use crate::block_log::fixtures::Scratch;
 use crate::block_log::gap::Gap;
-use crate::block_log::{Answer, Archive, Excerpt, Files, Search, timestamp};
+use crate::block_log::{Answer, Archive, Excerpt, Files, timestamp};
 
 const HOUR_BEGAN_MS: u64 = 1_800_000_000_000;
 const EXTERNAL: &str = "198.18.0.1:5000";

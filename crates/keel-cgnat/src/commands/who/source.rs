@@ -8,7 +8,7 @@ use keel_functions::Plan;
 use super::finding::Finding;
 use super::inquiry::Inquiry;
 use super::question::Question;
-use crate::admin::{Client, Location, Request, Summary};
+use crate::admin::{Client, Location, Summary};
 use crate::block_log::{Archive, Located, Subject};
 use crate::config::Config;
 use crate::process::calendar_ms;

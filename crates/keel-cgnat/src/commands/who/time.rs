@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use jiff::fmt::strtime;
 use jiff::tz::{Offset, TimeZone};
-use jiff::{SignedDuration, Timestamp, Zoned};
+use jiff::{SignedDuration, Timestamp, ZonedDateTime};
 
 /// Each is tried with the zone as `+0100`.
 const FORMATS: [&str; 9] = [
@@ -106,8 +106,11 @@ fn is_name_of(offset: Offset, name: &str, time: Timestamp) -> bool {
 
 fn iso_8601(text: &str) -> Option<(Timestamp, Precision)> {
     // A `Timestamp` alone would pass over a zone that contradicts the offset, as in `+01:00[Asia/Tokyo]`.
-    let time =
-        if text.ends_with(']') { text.parse::<Zoned>().ok()?.timestamp() } else { text.parse().ok()? };
+    let time = if text.ends_with(']') {
+        text.parse::<ZonedDateTime>().ok()?.timestamp()
+    } else {
+        text.parse().ok()?
+    };
     let (_, of_day) = text.split_once(['T', 't', ' '])?;
     let precision = match of_day.chars().filter(|&it| it != ':').take_while(char::is_ascii_digit).count() {
         ..4 => Precision::Hour,
