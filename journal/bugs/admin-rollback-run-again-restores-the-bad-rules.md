@@ -16,6 +16,8 @@ Only to name the version in the advice was considered. It does nothing after Ctr
 
 The error for a command that another has overtaken also said "run this again". The second of two operators who rolled back at once would so have undone the first. It now points to the history.
 
+Two more were mended with it. A rollback with no version stepped over versions that a restored etcd had lost, as an independent test of the tools showed; it now refuses. And by reading, an apply of a third copy that was run again returned without waiting for the copies; that has no test of its own.
+
 ## Test
 
 `policy_history::a_rollback_or_a_confirmation_that_is_run_again_finishes_the_same_change` in the lab.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use keel_etcd::{ClusterSpec, Contents};
+use keel_etcd::{ClusterSpec, Contents, Etcd};
 
 pub(crate) use self::store::finish_rejudge;
 use self::store::{Author, OVERTAKEN, Predecessor, following, wait_until_in_force};
@@ -207,8 +207,12 @@ impl Change {
             if self.consent.dry_run {
                 return Ok(());
             }
+            let new_copies = match must_store {
+                true => new_copies,
+                false => copies_added_by(&etcd, config, &*running).await,
+            };
             if !must_store && !rejudge {
-                return capacity::wait_until_done(&client, None).await;
+                return capacity::wait_until_done(&client, new_copies).await;
             }
             if !self.rejudge {
                 running.check_keeps_flows(&*wanted.plan).context("nothing was changed")?;
@@ -221,7 +225,7 @@ impl Change {
                 )?;
                 say!("{ended} flows were ended for version {owed}.");
             }
-            let adds_work = new_copies.is_some()
+            let adds_work = !must_store || new_copies.is_some()
                 || (running.table_size(), running.needs()) != (wanted.plan.table_size(), wanted.plan.needs());
             let mut old = Predecessor { text: stored.policy, version: (!must_replace).then_some(base) };
             let origin =
@@ -309,6 +313,12 @@ fn comment(text: &str) -> Result<String, String> {
         ..=LONGEST_COMMENT => Ok(text.to_owned()),
         bytes => Err(format!("it has {bytes} bytes, and may have {LONGEST_COMMENT}")),
     }
+}
+
+/// `cluster.copies`, if the version of `running` raised it. The run that stored that version may have left them half made.
+async fn copies_added_by(etcd: &Etcd, config: &Config, running: &dyn Plan) -> Option<usize> {
+    let before = versions::numbered(etcd, config, running, running.policy().version.checked_sub(1)?).await.ok()?;
+    running.policy().copies().filter(|&copies| Some(copies) > before.policy().copies())
 }
 
 /// The plan to start from, and whether etcd's policy must be replaced even if that does not change.

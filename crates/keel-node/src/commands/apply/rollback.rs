@@ -53,6 +53,12 @@ async fn target(config: &Config, named: Option<u64>, change: &Change) -> Result<
 async fn last_that_differs(etcd: &Etcd, config: &Config, newest: &dyn Plan) -> Result<Arc<dyn Plan>> {
     let mut next = newest.policy().clone();
     for version in versions::earlier(etcd, config, newest).await? {
+        ensure!(
+            version + 1 == next.version,
+            "nothing was changed: etcd has lost the version before {}, so this would undo more than the last change; name \
+             a version from `keel policy history`, or use `keel apply`",
+            next.version
+        );
         let old = versions::numbered(etcd, config, newest, version).await?;
         // Whoever comes a moment too late to undo a trial must not put it back for good.
         ensure!(
