@@ -28,6 +28,6 @@ These were considered, and not built:
 
 A gap in any shard is now a gap for every subscriber, though its proved blocks are still listed. So one node's archive no longer gives `held`, nor does a joint archive of clusters that ran side by side. Questions by address or port are as before.
 
-A question by subscriber reads every shard's files twice, where it read them once. A checkpoint is 12 bytes longer. Format 15 has the count in a node's answer.
+A question by subscriber reads every shard's files twice, where it read them once. A checkpoint is 12 bytes longer. Format 15 has a request for the count. It was first a `Since` field of the excerpt, which made every such answer unreadable, since a function's messages know no format. The reported case passed even so, with a gap for all.
 
 Logs of 0.2.0 have no count. If an archive of those has every shard up to some number whole, nothing of the rest, and an event of a subscriber that moved between the two parts, it can still leave that subscriber's block out.

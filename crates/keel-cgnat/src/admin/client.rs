@@ -10,11 +10,12 @@ use anyhow::{Context, Result};
 use keel_cluster::Registration;
 use keel_functions::{AddressRange, Flow, Plan, Wide};
 use keel_node::admin::{self, Connection, Credentials, Fault, FoundRecord, Summary};
+use keel_node::function::FunctionRequest;
 use keel_state::ShardId;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::messages::{Location, Measure, Request, Response, Weight};
+use super::messages::{Location, Measure, Request, Response, ShardCounts, Weight};
 use crate::block_log::{Excerpt, Located, Present, Search, Subject, medians, read_calendar};
 use crate::config::Config;
 use crate::plan;
@@ -165,13 +166,32 @@ impl Client {
         (excerpts, silent)
     }
 
+    /// Adds to the excerpt of each shard how many shards there were, where it has a log that has ended and that says so.
+    pub async fn count_shards(
+        &self,
+        summary: &Summary,
+        excerpts: &mut [(ShardId, Excerpt)],
+        times: &RangeInclusive<u64>,
+    ) {
+        let ended = excerpts.iter_mut().filter(|(_, excerpt)| !excerpt.is_up_to_date());
+        let (shards, mut ended): (Vec<_>, Vec<_>) = ended.map(|(shard, excerpt)| (*shard, excerpt)).unzip();
+        if !shards.is_empty() {
+            let requests =
+                || shards.iter().map(|&shard| ShardCounts { shard, times: times.clone() }).collect();
+            let take = |at: usize, counts: Result<BTreeMap<u64, u16>, String>| {
+                Some(counts.map(|it| ended[at].shards.extend(it)))
+            };
+            self.search_files::<ShardCounts>(summary, times, requests, take).await;
+        }
+    }
+
     /// Gives `take` each node's answer to each request, after its index. Returns the nodes that could not be searched, each with the reason.
-    async fn search_files(
+    async fn search_files<Q: FunctionRequest<Response: Send> + Send + Sync + 'static>(
         &self,
         summary: &Summary,
         times: &RangeInclusive<u64>,
-        requests: impl Fn() -> Vec<Request>,
-        mut take: impl FnMut(usize, Response) -> Option<Result<(), String>>,
+        requests: impl Fn() -> Vec<Q>,
+        mut take: impl FnMut(usize, Q::Response) -> Option<Result<(), String>>,
     ) -> Vec<String> {
         let patience = SEARCH_PATIENCE * (1 + ((times.end() - times.start()) / 3_600_000) as u32);
         let search = |node: &Registration| {
@@ -189,7 +209,7 @@ impl Client {
             async move { (name, if answered { asking.await } else { None }) }
         };
         let answers = self.members().iter().map(search).collect::<JoinSet<_>>().join_all().await;
-        let failure = |(name, answers): (String, Option<Vec<Response>>)| {
+        let failure = |(name, answers): (String, Option<Vec<Q::Response>>)| {
             let outcome: Option<Result<(), String>> =
                 answers.and_then(|all| all.into_iter().enumerate().map(|(at, it)| take(at, it)).collect());
             let outcome = outcome.unwrap_or_else(|| Err("no answer".to_owned()));

@@ -1,5 +1,6 @@
 //! What the NAT's commands can ask a node, and what they hear back.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
@@ -82,6 +83,20 @@ pub(crate) enum Response {
     Capture(Option<Catch>),
 }
 
+/// How many shards the cluster of each of one shard's logs had, by the node's files around those times. A node of format 14 hangs up.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ShardCounts {
+    pub shard: ShardId,
+    /// In milliseconds since 1970.
+    pub times: RangeInclusive<u64>,
+}
+
+impl FunctionRequest for ShardCounts {
+    const TOPIC: u8 = 3;
+    /// By when each log began.
+    type Response = Result<BTreeMap<u64, u16>, String>;
+}
+
 /// Where one node would look for a subject.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Location {
@@ -161,11 +176,15 @@ mod tests {
 
     #[test]
     fn format_sample() {
-        keel_samples::check("nat-requests", |_| {
+        keel_samples::check("nat-requests", |format| {
+            let counts = keel_samples::message::<(ShardCounts, <ShardCounts as FunctionRequest>::Response)>(
+                "ShardCounts",
+            );
             [
                 keel_samples::message::<Request>("Request"),
                 keel_samples::message::<Response>("Response"),
                 keel_samples::message::<crate::plan::Filter>("Filter"),
+                if format.runtime >= 15 { counts } else { String::new() },
             ]
             .concat()
         });

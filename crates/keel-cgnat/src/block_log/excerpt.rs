@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use keel_functions::{BlockEvent, Checkpoint, Serial};
-use keel_state::Since;
 use serde::{Deserialize, Serialize};
 
 /// How a shard's calendar stands at the moment of asking.
@@ -38,9 +37,9 @@ pub struct Excerpt {
     numbers: BTreeMap<u64, Vec<RangeInclusive<u64>>>,
     /// Files that could not be read, or have damaged lines.
     pub damage: Vec<String>,
-    /// For each log that says so, how many shards its cluster had.
-    #[serde(default, skip_serializing_if = "Since::<15>::omits", deserialize_with = "Since::<15>::read")]
-    pub(super) shards: BTreeMap<u64, u16>,
+    /// For each log that says so, how many shards its cluster had. A node is asked for this apart.
+    #[serde(skip)]
+    pub shards: BTreeMap<u64, u16>,
 }
 
 impl Excerpt {

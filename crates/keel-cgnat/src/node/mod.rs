@@ -16,6 +16,7 @@ mod questions;
 mod status;
 
 use std::marker::PhantomData;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,7 +29,7 @@ use keel_state::{Entry, Member, ShardId};
 use tokio::time::timeout;
 
 use self::log_host::LogHost;
-use crate::admin::{Location, Request, Response};
+use crate::admin::{Location, Request, Response, Search, ShardCounts};
 use crate::block_log::{self, Courier, Files, Host, LocalDisk, Located, Reports, Troubles, check_times};
 use crate::config::Config;
 use crate::process::calendar_ms;
@@ -88,6 +89,13 @@ impl<L: Layout> Extension for Services<L> {
 
     fn respond(&self, request: Envelope) -> Answer<'_, Vec<u8>> {
         Box::pin(async move {
+            if let Some(ShardCounts { shard, times }) = request.open() {
+                let search = Search::Subscriber(shard, Ipv4Addr::UNSPECIFIED.into());
+                let work = move |log: &Files| {
+                    check_times(&times, 0).and_then(|()| Ok(log.search(search, &times)?.shards))
+                };
+                return Some(Envelope::reply::<ShardCounts>(&self.with_log(work).await?));
+            }
             Some(match request.open() {
                 Some(request) => Envelope::reply::<Request>(&self.answer_command(request).await?),
                 None => Envelope::reply::<block_log::Request>(&self.answer_log(request.open()?).await?),
@@ -99,6 +107,7 @@ impl<L: Layout> Extension for Services<L> {
         match (request.open::<Request>(), request.open()) {
             (Some(request), _) => request.access(),
             (_, Some(block_log::Request::Calendar(_))) => Access::Read,
+            _ if request.open::<ShardCounts>().is_some() => Access::Read,
             _ => Access::Change,
         }
     }

@@ -168,3 +168,17 @@ fn an_apply_that_only_releases_addresses_is_audited() -> Result<()> {
     assert!((2..=1 + releases).contains(&log.matches(": apply ").count()), "{log}");
     Ok(())
 }
+
+#[test]
+fn a_rollback_does_not_step_over_versions_that_etcd_has_lost() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    apply(&lab, &["timeouts.udp_s=200"], &[])?;
+    lab.cluster().snapshot_etcd()?;
+    apply(&lab, &[DROP_ALL], &[])?;
+    apply(&lab, &[DROP_ALL, "timeouts.udp_s=100"], &[])?;
+    lab.cluster().restore_etcd()?;
+    wait::until("etcd to be mended", || lab.keel(&["restore-map"]))?;
+    let error = lab.keel(&["policy", "rollback", "--yes"]).expect_err("version 3 is lost");
+    assert!(error.to_string().contains("has lost the version before 4"), "{error}");
+    Ok(())
+}

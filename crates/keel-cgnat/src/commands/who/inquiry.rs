@@ -90,7 +90,9 @@ impl Inquiry<'_> {
             let searches = Vec::from_iter(wanted.iter().map(|&shard| Search::Subscriber(shard, address)));
             for searches in searches.chunks(SHARDS_AT_ONCE) {
                 let (excerpts, silent) = self.gather(searches, |search| is_own(search.shard())).await;
-                for (shard, mut excerpt) in searches.iter().map(|search| search.shard()).zip(excerpts) {
+                let mut excerpts = Vec::from_iter(searches.iter().map(|search| search.shard()).zip(excerpts));
+                self.client.count_shards(self.summary, &mut excerpts, &self.question.times()).await;
+                for (shard, mut excerpt) in excerpts {
                     finding.damage.extend(excerpt.damage.drain(..));
                     let is_doubtful = may_lack_step(&excerpt, &silent);
                     let answer = survey.add(shard, excerpt, calendar_ms());

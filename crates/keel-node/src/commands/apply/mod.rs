@@ -16,7 +16,7 @@ use keel_etcd::{ClusterSpec, Contents, Etcd};
 pub(crate) use self::store::finish_rejudge;
 use self::store::{Author, OVERTAKEN, Predecessor, following, wait_until_in_force};
 use super::consent::Consent;
-use super::records;
+use super::{records, versions};
 use crate::admin::{Client, Recall, Rollout, addresses_to_ask};
 use crate::config::{Config, policy};
 use crate::function::{Origin, Plan, Policy, Selection};
@@ -225,7 +225,8 @@ impl Change {
                 )?;
                 say!("{ended} flows were ended for version {owed}.");
             }
-            let adds_work = !must_store || new_copies.is_some()
+            let adds_work = !must_store
+                || new_copies.is_some()
                 || (running.table_size(), running.needs()) != (wanted.plan.table_size(), wanted.plan.needs());
             let mut old = Predecessor { text: stored.policy, version: (!must_replace).then_some(base) };
             let origin =
@@ -317,7 +318,8 @@ fn comment(text: &str) -> Result<String, String> {
 
 /// `cluster.copies`, if the version of `running` raised it. The run that stored that version may have left them half made.
 async fn copies_added_by(etcd: &Etcd, config: &Config, running: &dyn Plan) -> Option<usize> {
-    let before = versions::numbered(etcd, config, running, running.policy().version.checked_sub(1)?).await.ok()?;
+    let before =
+        versions::numbered(etcd, config, running, running.policy().version.checked_sub(1)?).await.ok()?;
     running.policy().copies().filter(|&copies| Some(copies) > before.policy().copies())
 }
 
