@@ -30,4 +30,4 @@ A gap in any shard is now a gap for every subscriber, though its proved blocks a
 
 A question by subscriber reads every shard's files twice, where it read them once. A checkpoint is 12 bytes longer. Format 15 has a request for the count. It was first a `Since` field of the excerpt, which made every such answer unreadable, since a function's messages know no format. The reported case passed even so, with a gap for all.
 
-Logs of 0.2.0 have no count. If an archive of those has every shard up to some number whole, nothing of the rest, and an event of a subscriber that moved between the two parts, it can still leave that subscriber's block out.
+Logs of 0.2.0 have no count. The highest shard that was found was first taken for the last, on the guess that no node has just the first few. The first lab that tried this had such a node, and 13 of 40 answers were a wrong `nobody`. So the count now comes from the operator's configuration, and with none `nobody` is not said. A `held` from part of such an archive, with no configuration, can still lack a block that the subscriber had in another shard at the same time.

@@ -64,12 +64,13 @@ impl Archive {
         Ok(excerpt)
     }
 
-    /// What all shards' files say of a subscriber at `now_ms`, and which of them are damaged.
+    /// What all shards' files say of a subscriber at `now_ms`, and which of them are damaged. See [`Survey::answer`] for `at_least`.
     pub fn survey(
         &self,
         subscriber: IpAddr,
         times: &RangeInclusive<u64>,
         now_ms: u64,
+        at_least: Option<u16>,
     ) -> Result<(Answer, Vec<String>)> {
         let (mut survey, mut damage, mut shards) =
             (Survey::new(times.clone()), Vec::new(), BTreeSet::<ShardId>::new());
@@ -81,7 +82,7 @@ impl Archive {
             damage.append(&mut excerpt.damage);
             survey.add(shard, excerpt, now_ms);
         }
-        Ok((survey.answer(), damage))
+        Ok((survey.answer(at_least), damage))
     }
 }
 

@@ -58,8 +58,9 @@ impl Survey {
         (0..self.count()).map(ShardId).filter(|shard| !self.shards.contains_key(shard)).collect()
     }
 
-    /// All that those shards can say together.
-    pub fn answer(&self) -> Answer {
+    /// All that those shards can say together. Where no log says how many shards there were, that is taken to be `at_least` so many.
+    /// If that is unknown too, the files may be those of only the first shards, and cannot show that the subscriber had no port.
+    pub fn answer(&self, at_least: Option<u16>) -> Answer {
         let count = self.count();
         // Any further shards were another cluster's. If no log ran at that time, each can say why.
         let mut shards =
@@ -71,10 +72,12 @@ impl Survey {
             let gap = answer.gap.map(|gap| if gap == Gap::NoLog { Gap::NoLogOf(shard) } else { gap });
             all.merge(Answer { gap, ..answer.clone() });
         }
-        // Files that may be those of only the first shards must at least know the subscriber.
-        let is_its_cluster = self.cluster().any(|(_, log)| log.shards.is_some() || log.has_subscriber);
-        let unsearched = self.unsearched().first().copied().map(Gap::NoLogOf);
-        Answer { gap: all.gap.or(unsearched).or((!is_its_cluster).then_some(Gap::NoLog)), ..all }
+        let is_stated = self.cluster().any(|(_, log)| log.shards.is_some());
+        let is_its_cluster = is_stated || self.cluster().any(|(_, log)| log.has_subscriber);
+        let has_last = is_stated || at_least.map_or(!all.holders.is_empty(), |least| count >= least);
+        let lacking = self.unsearched().first().copied().or((!has_last).then_some(ShardId(count)));
+        let gap = if is_its_cluster { lacking.map(Gap::NoLogOf) } else { Some(Gap::NoLog) };
+        Answer { gap: all.gap.or(gap), ..all }
     }
 
     /// How many shards there were at that time, at the least.

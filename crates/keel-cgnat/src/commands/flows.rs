@@ -86,7 +86,7 @@ impl Choice {
     async fn kill(self, config: &Config, consent: Consent) -> Result<()> {
         ensure!(
             self != Self::default(),
-            "say which flows to end; `--subscriber 0.0.0.0/0` means all of IPv4, and `::/0` all of IPv6"
+            "say which flows to end; `--subscriber 0.0.0.0/0` means all of IPv4 that is in no realm, and `::/0` all of IPv6"
         );
         config.check_full_key()?;
         let client = Client::find(config).await?;

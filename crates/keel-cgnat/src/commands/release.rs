@@ -14,12 +14,15 @@ use crate::process::block_on;
 pub fn apply(command: &Apply, config: &Config) -> Result<()> {
     command.run(config)?;
     let releasing = async |running: &dyn Plan| {
+        let (vacated, condition) = match running.policy().is_on_trial() {
+            true => (Vec::new(), "the change is confirmed, and "),
+            false => (Client::find(config).await?.vacated(within(running)).await, ""),
+        };
         let running = within(running);
-        let step =
-            keel_functions::Policy::releasing(running, &Client::find(config).await?.vacated(running).await);
+        let step = keel_functions::Policy::releasing(running, &vacated);
         for range in running.with_policy(&step)?.draining() {
             say!(
-                "{range} is retired, but not known to be unused, so it is still the cluster's. Run this again when its ports have rested."
+                "{range} is retired, but not known to be unused, so it is still the cluster's. Run this again when {condition}its ports have rested."
             );
         }
         Ok(Policy::of(&step))

@@ -37,7 +37,7 @@ use crate::steering::Announcer;
 
 /// With a stuck worker, questions about the calendar would otherwise take up the node's connections.
 const CALENDAR_PATIENCE: Duration = Duration::from_secs(2);
-const NO_LOG: &str = "it keeps no log";
+pub(crate) const NO_LOG: &str = "it keeps no log";
 
 struct Services<L> {
     host: LogHost<L>,

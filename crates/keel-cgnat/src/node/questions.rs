@@ -44,6 +44,10 @@ pub(super) async fn vacated<L: Layout>(
     for shard in shards {
         let look = move |engine: &mut Engine<Middlebox<L>>, now| {
             engine.owned_time(now, shard)?;
+            // A shard that has lost its state has no record of its ports, which all rest.
+            engine.standings().find(|it| {
+                it.shard == shard && matches!(it.standing, Standing::Owner { resting: false, .. })
+            })?;
             let plan = Some(engine.function().plan()).filter(|plan| plan.policy().version == policy)?;
             Some(engine.store(shard)?.derived().vacated(plan, shard))
         };

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use ipnet::IpNet;
-use keel_functions::{Flow, Narrow, Plan, Protocol, Wide};
+use keel_functions::{Flow, Narrow, Plan, Protocol, Realm, Wide};
 use keel_node::function::Selection;
 use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
@@ -45,9 +45,14 @@ impl Filter {
                 address == end.ip() && port.is_none_or(|port| port == end.port())
             }
         };
+        // `::/0` covers the addresses that stand in for realms' subscribers, but does not mean them.
+        let inside = flow.inside().ip();
+        let has_inside = |prefix: IpNet| {
+            prefix.contains(&inside) && Realm::behind(prefix).is_some() == Realm::behind(inside).is_some()
+        };
         // A port that was shared, or that was set aside, rests in a record that is no flow's.
         (if flow.is_resting() { self.resting } else { flow.is_flow() })
-            && self.subscriber.is_none_or(|prefix| prefix.contains(&flow.inside().ip()))
+            && self.subscriber.is_none_or(has_inside)
             && self.external.is_none_or(is(flow.listed_ends()[1]))
             && self.remote.is_none_or(|remote| flow.is_flow() && is(flow.remote())(remote))
             && (!self.forbidden || flow.is_flow() && plan.forbids(flow))

@@ -120,3 +120,18 @@ fn what_is_shown_would_change_nothing_whatever_was_added_and_retired() {
     };
     assert_eq!(own(&shown), own(&file));
 }
+
+#[test]
+fn a_release_from_a_named_pool_leaves_nothing_for_the_same_file_to_change() {
+    let file = |addresses| {
+        let rest = "subscribers.prefixes = ['100.64.0.0/10']\nnat.pool = ['198.18.0.0/30']";
+        plan_of(&format!("{rest}\nnat.pools = [{{ name = 'b', addresses = ['{addresses}'] }}]"), 2)
+    };
+    let (founded, wanted) = (file("198.18.1.0/29"), file("198.18.1.0/30"));
+    let last_step = |from: &dyn function::Plan| from.steps_to(&*wanted).unwrap().pop().unwrap();
+    let retired = founded.with_policy(&last_step(&*founded)).unwrap();
+    let release =
+        Policy::of(&keel_functions::Policy::releasing(within(&*retired), &within(&*retired).draining()));
+    assert_ne!(release.settings, retired.policy().settings);
+    assert_eq!(last_step(&*retired.with_policy(&release).unwrap()).settings, release.settings);
+}

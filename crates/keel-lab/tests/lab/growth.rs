@@ -145,6 +145,7 @@ fn a_log_begins_with_the_blocks_that_are_held_and_ends_again() -> Result<()> {
     // Over half a terabyte on each node.
     expect_refused(&lab, &["flows.max=3200000000"], "of memory")?;
     expect_refused(&lab, &["log.directory=blocks"], "`log.directory`")?;
+    let earlier = lab.changed_config(0, &[], "earlier.toml")?.display().to_string();
     for node in 0..3 {
         let file = lab.changed_config(node, &["log.directory=blocks"], "next.toml")?;
         fs::rename(file, cluster.config_file(node))?;
@@ -152,7 +153,7 @@ fn a_log_begins_with_the_blocks_that_are_held_and_ends_again() -> Result<()> {
         lab.wait_until_settled()?;
     }
     apply(&lab, &[])?;
-    let who = || lab.keel(&["who", &flow.external.to_string()]);
+    let who = || lab.keel(&["who", &flow.external.to_string(), "--config", &earlier]);
     wait::until("the log to know the block", || {
         let answer = who()?;
         ensure!(answer.starts_with("100.64.0.201 "), "{answer}");

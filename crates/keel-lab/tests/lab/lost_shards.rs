@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use keel_lab::addresses::Side;
 use keel_lab::cluster::node_name;
+use keel_lab::system::wait;
 
+use crate::apply::apply;
 use crate::support::promises::start_load;
 use crate::support::sockets::{UdpFlow, deliver, expect_blocked, udp};
 use crate::support::{TWO_COPIES, TestLab, server, subscriber};
@@ -32,6 +34,21 @@ fn when_both_holders_are_forgotten() -> Result<()> {
 #[test]
 fn when_the_whole_cluster_restarts() -> Result<()> {
     lose(&[0, 1, 2, 3], |lab, node| lab.cluster().restart(node))
+}
+
+#[test]
+fn a_retired_address_is_not_released_while_its_lost_shard_rests() -> Result<()> {
+    let lab = TestLab::up(3, &["nat.port_rest_s=3600"])?;
+    let flow = UdpFlow::open(&lab, subscriber(1, 1), server(1, 70))?;
+    let retire = || apply(&lab, &["nat.pool=['198.18.1.0/26']"], "--yes");
+    let words = format!("{} is retired", flow.external.ip());
+    assert!(retire()?.contains(&words));
+    lab.refresh_files()?;
+    lab.cluster().kill_together(&[0, 1, 2])?;
+    (0..3).try_for_each(|node| lab.cluster().restart(node))?;
+    let said = wait::until("the shards to have owners", retire)?;
+    assert!(said.contains(&words), "{said}");
+    Ok(())
 }
 
 fn lose(victims: &[usize], end: fn(&TestLab, usize) -> Result<()>) -> Result<()> {

@@ -136,7 +136,8 @@ fn no_command_but_a_confirmation_takes_a_change_off_trial() -> Result<()> {
     apply(&lab, &tried, &["--confirm-within", "1h"])?;
     apply(&lab, &tried, &["--confirm-within", "2h"])?;
     assert_eq!(history(&lab)?[0]["trial"], json!({ "back_to": 1, "seconds": 7200 }));
-    assert!(apply(&lab, &tried, &[])?.contains("keel policy confirm"));
+    let said = apply(&lab, &tried, &[])?;
+    assert!(said.contains("keel policy confirm") && said.contains("is retired"), "{said}");
     apply(&lab, &[DROP_ALL, NEW_POOL, "timeouts.udp_s=200"], &["--confirm-within", "1h"])?;
     let error = rollback(&["3"]).expect_err("version 3 is not confirmed");
     assert!(error.to_string().contains("add --confirm-within"), "{error}");

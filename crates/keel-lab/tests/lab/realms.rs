@@ -78,6 +78,12 @@ fn expect_apart(lab: &TestLab, subscribers: [Subscriber; 2], hop: Ipv4Addr) -> R
         flows.pop().filter(|_| flows.is_empty()).context("it is not the only one")
     })?;
     assert_eq!([flow.inside, flow.external], [(HOST, 5000).into(), calls[0].external()?]);
+    let of_ipv6 = wait::until("a list", || lab.cluster().flows_of_both_families(&["--subscriber", "::/0"]))?;
+    assert_eq!(
+        of_ipv6.is_empty(),
+        subscribers[0].name.contains('%'),
+        "only a home is known by an IPv6 address"
+    );
     lab.kill_and_wait(lab.node_named(&flow.node)?)?;
 
     for ((Subscriber { host, name, option }, call), connection) in

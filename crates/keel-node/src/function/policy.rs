@@ -83,6 +83,11 @@ impl Policy {
         self.origin.as_ref()?.trial
     }
 
+    /// Whether the nodes will undo it unless it is confirmed.
+    pub fn is_on_trial(&self) -> bool {
+        self.trial().is_some()
+    }
+
     pub(crate) fn was_made_by(&self, action: &str) -> bool {
         self.origin.as_ref().is_some_and(|origin| origin.action == action)
     }

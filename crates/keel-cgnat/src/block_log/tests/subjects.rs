@@ -8,7 +8,7 @@ fn ask(story: &Story, subject: Subject, minutes: RangeInclusive<u64>) -> (Vec<(u
     let archive = Archive::open(std::slice::from_ref(&story.root)).unwrap();
     let times = story.ms(*minutes.start())..=story.ms(*minutes.end());
     let Answer { holders, gap, .. } = match subject {
-        Subject::Subscriber(address) => archive.survey(address, &times, calendar_ms()).unwrap().0,
+        Subject::Subscriber(address) => archive.survey(address, &times, calendar_ms(), None).unwrap().0,
         _ => {
             let searches = archive.locate(subject, &times).blocks.into_iter();
             let excerpt = Excerpt::of_port(searches.map(|search| archive.search(search, &times).unwrap()));

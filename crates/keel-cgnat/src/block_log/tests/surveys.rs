@@ -43,6 +43,11 @@ fn store(folder: &Scratch, shards: u16, minutes: Range<u64>, holdings: &[(u16, R
 
 /// The last byte of each address that the subscriber had, and the gap. A log that `is_old` does not say how many shards there were.
 fn ask(files: &Files, shards: &[u16], minute: u64, is_old: bool) -> (Vec<u8>, Option<Gap>) {
+    let Answer { holders, gap, .. } = survey(files, shards, minute, is_old).answer(Some(0));
+    (holders.iter().map(|it| it.address.octets()[3]).collect(), gap)
+}
+
+fn survey(files: &Files, shards: &[u16], minute: u64, is_old: bool) -> Survey {
     let times = ms(minute)..=ms(minute);
     let mut survey = Survey::new(times.clone());
     for shard in shards.iter().copied().map(ShardId) {
@@ -51,8 +56,7 @@ fn ask(files: &Files, shards: &[u16], minute: u64, is_old: bool) -> (Vec<u8>, Op
         excerpt.shards.retain(|_, _| !is_old);
         survey.add(shard, excerpt, u64::MAX);
     }
-    let Answer { holders, gap, .. } = survey.answer();
-    (holders.iter().map(|it| it.address.octets()[3]).collect(), gap)
+    survey
 }
 
 #[test]
@@ -67,6 +71,9 @@ fn a_subscriber_that_moved_is_found_in_each_shard_and_no_part_of_the_shards_prov
         for part in 0..0b1111 {
             let shards = Vec::from_iter((0..4).filter(|shard| part >> shard & 1 == 1));
             assert!(ask(&files, &shards, minute, false).1.is_some(), "{shards:?} in minute {minute}");
+            let old = survey(&files, &shards, minute, true);
+            assert!(old.answer(Some(4)).gap.is_some(), "{shards:?} in minute {minute}");
+            assert_ne!(old.answer(None), Answer::default(), "{shards:?} in minute {minute}");
         }
     }
 }

@@ -14,6 +14,7 @@ use super::question::Question;
 use super::source::NO_SUCH_PORT;
 use crate::admin::{Client, Location, Request, Summary};
 use crate::block_log::{Answer, CHECKPOINT_EVERY, Excerpt, Located, Search, Subject, Survey};
+use crate::node::NO_LOG;
 use crate::process::calendar_ms;
 
 /// How long to wait for the log to reach a time that is only just past, or nearly here.
@@ -34,6 +35,10 @@ impl Inquiry<'_> {
         let (subject, times) = (question.subject, &question.times());
         let (location, (Located { mut blocks, damage }, silent)) =
             tokio::join!(client.locate(summary, subject), client.logged_blocks(summary, subject, times));
+        ensure!(
+            silent.len() < client.members().len() || !silent.iter().any(|why| why.contains(NO_LOG)),
+            "there is no log of port blocks on any node that answers; set `log.directory` to keep one"
+        );
         let Location { search: current, is_unused_port, policy } = location?;
         // This cluster's own may be too new for any file to tell of it.
         blocks.extend(current);
@@ -111,7 +116,9 @@ impl Inquiry<'_> {
                 wanted.extend(behind);
             }
         }
-        finding.answer = survey.answer();
+        // Each shard's files are on two disks, so it takes two nodes to hide a whole shard of an earlier cluster.
+        let at_least = if finding.nodes_not_searched.len() > 1 { self.summary.shards as u16 } else { 0 };
+        finding.answer = survey.answer(Some(at_least));
         finding
     }
 

@@ -24,10 +24,6 @@ pub(super) enum Source {
 
 impl Source {
     pub async fn cluster(config: &Config) -> Result<Self> {
-        ensure!(
-            config.log.directory.is_some(),
-            "there is no log of port blocks; set `log.directory` to keep one"
-        );
         let client = Client::find(config).await?;
         let (summary, ()) = tokio::join!(client.summary(), client.record_command());
         Ok(Self::Cluster(Arc::new((client, summary))))
@@ -58,7 +54,7 @@ fn search_archive(archive: &Archive, plan: Option<&Plan>, question: Question) ->
     }
     let mut finding = match question.subject {
         Subject::Subscriber(address) if !blocks.is_empty() => {
-            let (answer, damaged) = archive.survey(address, &times, calendar_ms())?;
+            let (answer, damaged) = archive.survey(address, &times, calendar_ms(), plan.map(Plan::shards))?;
             damage.extend(damaged);
             Finding::new(question, answer)
         }

@@ -80,12 +80,12 @@ impl Apply {
         let Some(Ok(running)) = stored.as_deref().map(|text| policy::plan(&*config.plan, text)) else {
             return Ok(None);
         };
-        // Nothing is to follow from a change that may yet be undone.
-        if running.policy().trial().is_some() {
-            return Ok(None);
-        }
         let (origin, version) = (Some(Origin::now(user_name(), action.to_owned())), running.policy().version);
         let step = following(running.policy(), applied, Policy { origin, ..next(&*running).await? });
+        // Nothing is to follow from a change that may yet be undone.
+        if running.policy().is_on_trial() {
+            return Ok(None);
+        }
         let changes = policy::changes(running.policy(), &step);
         changes.iter().for_each(|line| say!("{line}"));
         if changes.is_empty() || self.change.consent.dry_run {
