@@ -154,19 +154,18 @@ fn no_command_but_a_confirmation_takes_a_change_off_trial() -> Result<()> {
 
 #[test]
 fn an_apply_that_only_releases_addresses_is_audited() -> Result<()> {
-    let lab = TestLab::up(3, &["nat.port_rest_s=1"])?;
-    let _flow = UdpFlow::open(&lab, subscriber(1, 1), server(1, 70))?;
-    assert!(apply(&lab, &[NEW_POOL], &[])?.contains("is retired"));
-    lab.keel(&["flows", "kill", "--yes", "--subscriber", "100.64.0.1"])?;
+    let lab = TestLab::up(3, &[])?;
+    // Nothing is released during a trial.
+    apply(&lab, &[NEW_POOL], &["--confirm-within", "1h"])?;
+    lab.keel(&["policy", "confirm"])?;
     wait::until("the last address to be released", || {
         let said = apply(&lab, &[NEW_POOL], &[])?;
         ensure!(!said.contains("is retired"), said);
         Ok(())
     })?;
-    // The first run may have stored a release too, but is one entry.
     let releases = history(&lab)?.iter().filter(|it| it["action"] == "release unused addresses").count();
     let log = lab.keel(&["audit-log"])?;
-    assert!((2..=1 + releases).contains(&log.matches(": apply ").count()), "{log}");
+    assert!(releases > 0 && log.matches(": apply ").count() == 1 + releases, "{log}");
     Ok(())
 }
 
