@@ -41,7 +41,7 @@ fn a_retired_address_is_not_released_while_its_lost_shard_rests() -> Result<()> 
     let lab = TestLab::up(3, &["nat.port_rest_s=3600"])?;
     let flow = UdpFlow::open(&lab, subscriber(1, 1), server(1, 70))?;
     let retire = || apply(&lab, &["nat.pool=['198.18.1.0/26']"], "--yes");
-    let words = format!("{} is retired", flow.external.ip());
+    let words = format!("{}/32 is retired", flow.external.ip());
     assert!(retire()?.contains(&words));
     lab.refresh_files()?;
     lab.cluster().kill_together(&[0, 1, 2])?;

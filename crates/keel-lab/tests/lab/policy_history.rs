@@ -158,9 +158,9 @@ fn an_apply_that_only_releases_addresses_is_audited() -> Result<()> {
     // Nothing is released during a trial.
     apply(&lab, &[NEW_POOL], &["--confirm-within", "1h"])?;
     lab.keel(&["policy", "confirm"])?;
-    wait::until("the last address to be released", || {
+    wait::until("addresses to be released", || {
         let said = apply(&lab, &[NEW_POOL], &[])?;
-        ensure!(!said.contains("is retired"), said);
+        ensure!(said.contains("that it releases"), said);
         Ok(())
     })?;
     let releases = history(&lab)?.iter().filter(|it| it["action"] == "release unused addresses").count();
