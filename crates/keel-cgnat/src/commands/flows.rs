@@ -8,17 +8,18 @@ use ipnet::IpNet;
 use keel_functions::{Plan, Protocol};
 use keel_node::admin::FoundRecord;
 use keel_node::commands::consent::Consent;
-use keel_node::commands::records::{Action, Layout, Listing, kill, show_count};
+use keel_node::commands::records::{Action, Layout, Listing, kill_each, show_count};
 use keel_node::function::Selection;
 use keel_state::ShardId;
 
 use crate::admin::{Client, Filter, FoundFlow};
 use crate::config::{Config, parse_subscribers};
 use crate::output::{complain, fact, say};
+use crate::plan::read;
 use crate::process::block_on;
 
-/// A subscriber stays on a retired address if it opens a flow while its others are being ended.
-const PASSES_OVER_RETIRED: usize = 20;
+/// A subscriber keeps a retired address, or an outdated mapping, if a flow opens there while the others are being ended.
+const MOST_PASSES: usize = 20;
 
 /// The arguments of `keel flows`.
 #[derive(clap::Args)]
@@ -103,14 +104,26 @@ impl Choice {
         consent.ask()?;
         client.record_command().await;
         let is_retired = matches!(self.external, Some((IpAddr::V4(address), _)) if plan.is_retired(address));
-        let mut ended = 0;
-        for _ in 0..if is_retired { PASSES_OVER_RETIRED } else { 1 } {
-            match kill(&client, self.shards(&plan), &self.filter(false)).await? {
-                0 => break,
-                more => ended += more,
+        // Other choices leave some of a mapping's flows, and so the mapping.
+        let ends_mappings = self.remote.is_none() && !self.forbidden;
+        let (mut ended, mut may_be_kept) = (0, false);
+        for _ in 0..MOST_PASSES {
+            may_be_kept = false;
+            let note = |found: FoundRecord<'_>| {
+                may_be_kept |=
+                    ends_mappings && read(found.record).is_some_and(|it| plan.has_outdated_mapping(&it));
+            };
+            let more = kill_each(&client, self.shards(&plan), &self.filter(false), note).await?;
+            ended += more;
+            if more == 0 || !is_retired && !may_be_kept {
+                break;
             }
         }
         fact("flows_ended", ended);
+        ensure!(
+            !may_be_kept,
+            "{ended} flows were ended, but new ones keep opening on their old ports; try again"
+        );
         say!("{ended} flows were ended.");
         Ok(())
     }

@@ -6,9 +6,9 @@ use keel_packet::Endpoint;
 use keel_state::{ShardId, Side};
 
 use super::timeouts::IdleTimeouts;
-use super::{ClassPlan, Plan, Translation};
+use super::{ClassPlan, NatPlan, Plan, Translation};
 use crate::firewall::Opening;
-use crate::{DropReason, Flow, Layout, SubscriberId};
+use crate::{DropReason, Filtering, Flow, Layout, SubscriberId};
 
 impl Plan {
     #[inline(always)]
@@ -38,6 +38,23 @@ impl Plan {
     /// `cluster.shards`.
     pub fn shards(&self) -> u16 {
         self.sharding.shards() as u16
+    }
+
+    /// Whether a [listed](crate::Occupancy::listed) flow shares a mapping that its subscriber would not be given now. New flows
+    /// join that all the same, for as long as it has any.
+    pub fn has_outdated_mapping(&self, flow: &Flow<impl Layout>) -> bool {
+        let (subscriber, external) = (flow.subscriber(), flow.as_ipv4().external());
+        let would_give = |(nat, translation): (&NatPlan, Translation)| {
+            translation.shares_ports()
+                && (flow.opener() == Side::Inside
+                    || translation.filtering != Filtering::AddressAndPortDependent)
+                && nat.pools.of(*external.ip()) == translation.pool
+                && nat.reserved.address_of(subscriber).is_none_or(|it| it == *external.ip())
+                && !nat.is_for_forwards(external)
+        };
+        flow.shares_port()
+            && !flow.is_marked_as_forwarded()
+            && !self.nat.as_ref().zip(self.class_of(subscriber).translation).is_some_and(would_give)
     }
 
     /// Whether any class has a log of its flows.

@@ -169,3 +169,31 @@ fn a_bypassed_end_cannot_have_a_second_flow_with_an_endpoint_by_way_of_its_port(
     assert_eq!(rig.outbound(&udp(CLIENT, OTHER_SERVER)), Ok(CLIENT));
     assert_eq!(rig.inbound(&udp(OTHER_SERVER, external)), Err(NoFlow));
 }
+
+#[test]
+fn a_mapping_is_outdated_if_its_port_would_be_another_once_its_flows_had_ended() {
+    let shared = "nat.mapping = 'endpoint-independent'\n";
+    for (change, is_outdated) in [
+        (shared.to_owned(), false),
+        (String::new(), true),
+        (format!("{shared} nat.exclude = ['ADDRESS']"), true),
+        (
+            format!(
+                "{shared} nat.forwards = [{{ protocol = 'tcp', external = 'END', inside = '100.64.0.9:1' }}]"
+            ),
+            true,
+        ),
+    ] {
+        let pool = "nat.pool = ['198.18.0.0/31']\n";
+        let mut rig = Rig::new(&format!("{pool}{shared}"));
+        let old = rig.open(CLIENT).unwrap();
+        let change = change.replace("ADDRESS", &old.ip().to_string()).replace("END", &old.to_string());
+        let plan = rig.apply(&format!("{pool}{change}"));
+        assert_eq!(
+            plan.has_outdated_mapping(&rig.records().into_iter().find(|it| it.is_flow()).unwrap()),
+            is_outdated
+        );
+        rig.end_flows(|_| true);
+        assert_eq!(rig.open(CLIENT).unwrap() != old, is_outdated, "{change}");
+    }
+}

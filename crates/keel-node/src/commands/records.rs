@@ -137,8 +137,19 @@ pub async fn show_count(
 
 /// Ends flows, and returns how many were live.
 pub async fn kill(client: &Client, shards: impl Fn(ShardId) -> bool, selection: &Selection) -> Result<usize> {
+    kill_each(client, shards, selection, |_| {}).await
+}
+
+/// The same, and shows each of those to `visit`.
+pub async fn kill_each(
+    client: &Client,
+    shards: impl Fn(ShardId) -> bool,
+    selection: &Selection,
+    mut visit: impl FnMut(FoundRecord<'_>),
+) -> Result<usize> {
     let mut ended = 0;
-    let count = |_: FoundRecord<'_>| {
+    let count = |found: FoundRecord<'_>| {
+        visit(found);
         ended += 1;
         ControlFlow::Continue(())
     };
