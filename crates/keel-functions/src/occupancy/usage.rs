@@ -1,11 +1,13 @@
 //! How full a shard is, for the operator.
 
+use std::net::Ipv4Addr;
 use std::ops::Add;
 
 use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
 
 use super::Occupancy;
+use crate::plan::NatPlan;
 use crate::{AddressRange, Plan};
 
 /// How much of its limits one shard uses.
@@ -91,21 +93,29 @@ impl Occupancy {
         };
         plan.nat.iter().flat_map(move |nat| {
             nat.pools.names().map(move |(pool, name)| {
-                (
-                    name,
-                    self.places_in_use(nat, pool, shard).map(of_address).fold(PoolUsage::default(), Add::add),
-                )
+                let offered = self.places_in_use(nat, pool, shard).map(of_address);
+                // Those who are on a retired address stay, so its blocks are still their limit.
+                let draining = self.draining(nat, shard).filter(|&address| nat.pools.of(address) == pool);
+                let draining = draining.map(|address| PoolUsage {
+                    fullest_address: of_address((self.place_of(address), address)).fullest_address,
+                    ..PoolUsage::default()
+                });
+                (name, offered.chain(draining).fold(PoolUsage::default(), Add::add))
             })
         })
+    }
+
+    fn draining(&self, nat: &NatPlan, shard: ShardId) -> impl Iterator<Item = Ipv4Addr> {
+        let founding = (0..self.founding_addresses()).map(|place| self.address_at(nat, place));
+        (founding.chain(nat.added_to(shard).iter().copied()))
+            .filter(|&address| nat.is_retired(address) && !nat.is_released(address))
     }
 
     /// Those of the shard's [draining](Plan::draining) addresses on which no port is in use or rests.
     pub fn vacated(&self, plan: &Plan, shard: ShardId) -> Vec<AddressRange> {
         let Some(nat) = &plan.nat else { return Vec::new() };
         let free = self.ports.free_blocks();
-        let founding = (0..self.founding_addresses()).map(|place| self.address_at(nat, place));
-        let mut vacated: Vec<_> = (founding.chain(nat.added_to(shard).iter().copied()))
-            .filter(|&address| nat.is_retired(address) && !nat.is_released(address))
+        let mut vacated: Vec<_> = (self.draining(nat, shard))
             .filter(|&address| free.count(self.place_of(address)) == free.per_address())
             .filter(|&address| !self.forwarded.has_lone_port_on(address))
             .collect();

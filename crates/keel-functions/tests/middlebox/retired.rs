@@ -149,3 +149,20 @@ fn a_large_range_that_is_vacated_in_many_pieces_leaves_the_policy_small() {
     }
     assert_eq!(pieces(&plan.with_policy(&Policy::releasing(&plan, &plan.draining())).unwrap()), 0);
 }
+
+#[test]
+fn a_retired_address_can_be_the_fullest_unless_it_is_excluded() {
+    for (is_excluded, fullest) in [(false, 0.5), (true, 0.0)] {
+        let (ports, both) =
+            ("nat.first_port = 65528\n nat.port_block = 4\n", "nat.pool = ['198.18.0.0/31']\n");
+        let mut rig = Rig::new(&format!("{ports}{both}"));
+        let address = *rig.open(crate::wire::CLIENT).unwrap().ip();
+        let plan = rig.apply(&match is_excluded {
+            true => format!("{ports}{both} nat.exclude = ['{address}']"),
+            false => format!("{ports} nat.pool = ['198.18.0.{}']", address.octets()[3] ^ 1),
+        });
+        let usage =
+            rig.pair.owner().store(Default::default()).unwrap().derived().usage(&plan, Default::default());
+        assert_eq!((usage.blocks, usage.blocks_taken, usage.fullest_address), (2, 0, fullest));
+    }
+}
