@@ -1,6 +1,6 @@
 //! The ways to a collector: TCP, with or without TLS, and UDP. Each says how much of what it was given may not have arrived.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::sync::Mutex;
@@ -31,6 +31,12 @@ const REFUSAL_WITHIN: Duration = Duration::from_millis(200);
 const QUIET_FIRST: Duration = Duration::from_millis(1100);
 /// UDP has no flow control, and a socket of Linux's default size holds under a hundred datagrams.
 const DATAGRAM_EVERY: Duration = Duration::from_millis(1);
+/// A server that is down or cut off sends no ICMP error, so it is asked this often whether it is there.
+const KNOCK_EVERY: Duration = Duration::from_secs(1);
+/// For the answer. TCP would ask again after a second, and so hide a cut.
+const KNOCK_PATIENCE: Duration = Duration::from_millis(900);
+/// The same if it has never answered, as behind a firewall. Events wait for each try.
+const KNOCK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
 /// One connection.
 pub(super) trait Transport: Send {
@@ -146,6 +152,24 @@ pub(super) struct Udp {
     /// When each was sent that may still be refused, and its length.
     recent: VecDeque<(Instant, usize)>,
     last_write: Instant,
+    server: SocketAddr,
+    /// When the server was last asked whether it is there, and whether it answered.
+    knocked: (Instant, bool),
+}
+
+/// Whether the server answers a TCP SYN, which takes no privilege to send. A refusal will do. Fails if it no longer does.
+fn knock(server: SocketAddr) -> io::Result<(Instant, bool)> {
+    static HAVE_ANSWERED: Mutex<BTreeSet<SocketAddr>> = Mutex::new(BTreeSet::new());
+    let error = TcpStream::connect_timeout(&server, KNOCK_PATIENCE).err();
+    let answers = error.is_none_or(|error| error.kind() == ErrorKind::ConnectionRefused);
+    let mut have_answered = HAVE_ANSWERED.lock().expect("nothing panics under this lock");
+    if !answers && have_answered.contains(&server) {
+        return Err(io::Error::other(
+            "its server no longer answers TCP on that port, so it is down or cut off",
+        ));
+    }
+    have_answered.extend(answers.then_some(server));
+    Ok((Instant::now(), answers))
 }
 
 impl Udp {
@@ -154,12 +178,13 @@ impl Udp {
         static TURN: Mutex<()> = Mutex::new(());
         let _turn = TURN.lock();
         std::thread::sleep(QUIET_FIRST);
-        let socket = connect_to_any(collector, |address| {
+        let (socket, server, knocked) = connect_to_any(collector, |address| {
             let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-            socket.connect(&address.into()).map(|()| socket)
+            socket.connect(&address.into())?;
+            Ok((socket, address, knock(address)?))
         })?;
         socket.set_write_timeout(Some(GATHER))?;
-        Ok(Box::new(Self { socket, recent: VecDeque::new(), last_write: Instant::now() }))
+        Ok(Box::new(Self { socket, recent: VecDeque::new(), last_write: Instant::now(), server, knocked }))
     }
 }
 
@@ -175,10 +200,37 @@ impl Transport for Udp {
     }
 
     fn unacknowledged(&mut self) -> Result<usize> {
+        let (knocked_at, has_answered) = self.knocked;
+        if knocked_at.elapsed() >= if has_answered { KNOCK_EVERY } else { KNOCK_AGAIN_AFTER } {
+            self.knocked = knock(self.server)?;
+            ensure!(self.knocked.1 == has_answered, "its server has only just begun to answer");
+        }
         self.recent.retain(|(sent, _)| sent.elapsed() < REFUSAL_WITHIN);
         match self.socket.take_error()? {
             Some(error) => Err(error.into()),
             None => Ok(self.recent.iter().map(|(_, len)| len).sum()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use socket2::SockFilter;
+
+    use super::*;
+
+    #[test]
+    fn a_udp_collector_is_given_up_for_as_long_as_its_server_is_silent() {
+        let server = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = server.local_addr().unwrap().to_string();
+        let mut udp = Udp::connect(&address).unwrap();
+        // BPF for "return 0".
+        SockRef::from(&server).attach_filter(&[SockFilter::new(0x06, 0, 0, 0)]).unwrap();
+        std::thread::sleep(KNOCK_EVERY);
+        assert!(udp.unacknowledged().is_err() && Udp::connect(&address).is_err());
+        SockRef::from(&server).detach_filter().unwrap();
+        assert_eq!(Udp::connect(&address).unwrap().unacknowledged().unwrap(), 0);
     }
 }
