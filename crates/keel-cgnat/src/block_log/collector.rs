@@ -15,13 +15,13 @@ use super::spool::Spool;
 use super::stand_in::StandIn;
 use super::syslog::Syslog;
 use super::transport::{Tcp, Transport, Udp};
-use super::{Entry, Files, Host, QUEUE, Troubles, gather, runtime};
+use super::{Entry, Host, LocalDisk, QUEUE, Troubles, gather, runtime};
 use crate::config::Config;
 use crate::process::calendar_ms;
 
 pub(super) type Connection = (Box<dyn Transport>, Box<dyn Format>);
 
-/// Asks a peer to deliver the first of some entries, and returns those that it will.
+/// Finds another way for the first of some entries, and returns those.
 type Lend<'a> = &'a dyn Fn(Vec<Entry>) -> Vec<Entry>;
 
 pub(super) fn run(
@@ -29,12 +29,13 @@ pub(super) fn run(
     me: &Registration,
     queue: &Receiver<Entry>,
     host: &impl Host,
+    disk: &LocalDisk,
     stand_in: &StandIn,
     troubles: &Troubles,
 ) {
     let collector = config.log.collector.as_deref().expect("there is no such sink without a collector");
-    let files = Files::of(config).expect("there is no collector without a directory");
-    let replay = Replay::spooled(Spool::new(&files, config.log.keep_days), troubles.clone());
+    let replay = Replay::spooled(Spool::new(&disk.files, disk.keep_days), troubles.clone())
+        .with_arrears(disk.arrears.clone());
     deliver(
         collector,
         || connect(collector, config, me.member.node.0.into()),
@@ -76,7 +77,7 @@ pub(super) fn deliver(
         let outcome = outcome.with_context(|| collector.to_owned());
         troubles.note(
             "the collector",
-            "unless another node does, new blocks are refused once `log.backlog` is full",
+            "unless another node does, events wait for it in memory and then on two disks",
             &outcome,
         );
         let Ok(entries) = outcome else { return stand_in.handle_trouble() };
@@ -118,9 +119,19 @@ fn export(
     lend: Lend<'_>,
 ) -> Result<()> {
     let mut link = Link::new(transport, Safeguards { queue, replay, tell, lend });
+    let outcome = send_all(&mut link, &mut *format);
+    // Or they would keep their room until they are reported again.
+    (link.watcher.lend)(link.deliveries.to_lend(usize::MAX));
+    outcome
+}
+
+fn send_all(
+    link: &mut Link<Entry, Safeguards<'_, impl Fn(Result<Vec<Entry>>)>>,
+    format: &mut dyn Format,
+) -> Result<()> {
     link.send(vec![format.probe(calendar_ms())], Some(&[]))?;
     loop {
-        link.deliveries.handle_reports(gather(queue));
+        link.deliveries.handle_reports(gather(link.watcher.queue));
         link.look(0)?;
         let old = link.watcher.replay.take(link.room_for_old_events());
         link.send(format.events(calendar_ms(), &old), Some(&[]))?;
@@ -172,6 +183,7 @@ mod tests {
     use socket2::SockRef;
 
     use super::*;
+    use crate::block_log::Files;
     use crate::block_log::delivery::SETTLE;
     use crate::block_log::fixtures::{Scratch, event, ipfix_message, ipfix_to, plan};
 

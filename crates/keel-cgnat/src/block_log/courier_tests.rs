@@ -21,6 +21,7 @@ const LONG: Duration = Duration::from_secs(120);
 struct View {
     contacts: Arc<Mutex<Contacts>>,
     confirm: mpsc::Sender<Entry>,
+    needs_room: bool,
 }
 
 impl Host for View {
@@ -32,6 +33,10 @@ impl Host for View {
 
     fn plan(&self) -> Arc<Plan> {
         plan()
+    }
+
+    async fn needs_room(&self) -> bool {
+        self.needs_room
     }
 
     async fn contacts(&self) -> Option<Contacts> {
@@ -67,7 +72,11 @@ fn two_nodes(root: &Scratch) -> [Node; 2] {
         });
         mailboxes[me].set(mail).unwrap();
         let ((confirm, confirmed), (report, queue)) = (mpsc::channel(), mpsc::sync_channel(QUEUE));
-        let view = View { contacts: Arc::new(Mutex::new(contacts(&members(), me, &[]))), confirm };
+        let view = View {
+            contacts: Arc::new(Mutex::new(contacts(&members(), me, &[]))),
+            confirm,
+            needs_room: false,
+        };
         let disk =
             LocalDisk::new(Files::at(root.path().join(me.to_string()), plan()), None, Troubles::default());
         let troubles = Troubles::default();
@@ -215,7 +224,11 @@ fn a_peer_that_is_slow_to_keep_events_is_left_for_another() {
             messages.into_iter().for_each(|message| _ = mail.try_send((to, message)));
         }
     });
-    let view = View { contacts: Arc::new(Mutex::new(contacts(&nodes, 0, &[]))), confirm: mpsc::channel().0 };
+    let view = View {
+        contacts: Arc::new(Mutex::new(contacts(&nodes, 0, &[]))),
+        confirm: mpsc::channel().0,
+        needs_room: false,
+    };
     let disk = LocalDisk::new(Files::at(root.path().to_owned(), plan()), None, Troubles::default());
     let stand_in = StandIn::new(courier.clone(), None, &disk, Troubles::default());
     let (mut calls, mut asked) = (BTreeSet::new(), BTreeSet::new());
@@ -235,6 +248,19 @@ fn a_peer_that_is_slow_to_keep_events_is_left_for_another() {
     };
     runtime().block_on(async { tokio::select!(() = answer_slowly => {}, () = deliver => {}) });
     assert_eq!(asked.len(), 2);
+}
+
+#[test]
+fn events_that_nobody_can_deliver_leave_their_shard_and_outlast_the_loss_of_either_node() {
+    let root = Scratch::new();
+    let [mut node, _peer] = two_nodes(&root);
+    node.view.needs_room = true;
+    node.export_to("127.0.0.1:1".to_owned());
+    node.report_until_confirmed(event(1));
+    for Node { disk, .. } in two_nodes(&root) {
+        disk.arrears.list().unwrap();
+        assert_eq!(disk.arrears.read_next().unwrap().unwrap().1.pop(), event(1).1.event());
+    }
 }
 
 #[test]

@@ -23,14 +23,15 @@ pub(super) async fn serve(
     stand_in: &StandIn,
 ) {
     // A disk or a worker may hang, and the answers to this node's own errands must not wait for those.
-    let [(to_store, stores), (to_keep, keeps), (to_confirm, confirmations)] =
-        [(); 3].map(|()| mpsc::channel(QUEUE));
+    let [(to_store, stores), (to_keep, keeps), (to_defer, deferrals), (to_confirm, confirmations)] =
+        [(); 4].map(|()| mpsc::channel(QUEUE));
     let sort = async {
         while let Some(call) = courier.receive(&mut inbox).await {
             match call.errand {
                 Errand::Store if call.entries.is_empty() => courier.answer(&call, &Ok(())),
                 Errand::Store => _ = to_store.try_send(call),
                 Errand::Keep => _ = to_keep.try_send(call),
+                Errand::Defer => _ = to_defer.try_send(call),
                 Errand::Confirm => _ = to_confirm.try_send(call),
                 Errand::Deliver => courier.answer(&call, &stand_in.deliver_for(call.from, &call.entries)),
             }
@@ -46,6 +47,7 @@ pub(super) async fn serve(
         () = sort => {}
         () = together(courier, stores, async |batch| disk.append(host.plan(), all(batch)).await) => {}
         () = together(courier, keeps, async |batch| stand_in.keep_for(batch).await) => {}
+        () = together(courier, deferrals, async |batch| stand_in.owe(all(batch)).await) => {}
         () = together(courier, confirmations, confirm) => {}
     }
 }

@@ -1,14 +1,12 @@
 //! The files `NODE/kept-for-ID-RUN`: what other nodes have delivered to the collector, in case they are lost before it has read that.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::fs;
-use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use keel_state::{Member, NodeId};
 
 use super::replay::KEPT;
-use super::spool::Spool;
+use super::spool::{self, Spool};
 use super::{Entry, Files};
 
 pub(super) struct Kept {
@@ -39,11 +37,8 @@ impl Kept {
 
     /// The runs that have a file, also from before this node started. It deletes what `log.keep_days` says to.
     pub fn runs(&mut self) -> Result<BTreeSet<Member>> {
-        let list = |root: &Path, _| fs::read_dir(root)?.map(|it| Ok(it?.file_name())).collect();
-        let root = self.files.root();
-        let names: Vec<_> =
-            self.files.hung.guard(root, list).with_context(|| format!("cannot read {}", root.display()))?;
-        let runs = names.iter().filter_map(|name| run_of_file(name.to_str()?));
+        let runs =
+            spool::list(&self.files, "kept-for-")?.into_iter().filter_map(|(name, _)| run_of_file(&name));
         let runs: BTreeSet<_> = runs.filter(|run| !self.spent.contains(run)).collect();
         for &run in runs.iter().filter(|_| self.keep_days.is_some()).collect::<Vec<_>>() {
             // One that fails is tried again next time.
@@ -101,6 +96,8 @@ fn run_of_file(name: &str) -> Option<Member> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
     use crate::block_log::fixtures::{Scratch, event, plan};
 

@@ -6,6 +6,7 @@ use anyhow::Result;
 use keel_functions::Plan;
 use tokio::task::spawn_blocking;
 
+use super::arrears::Arrears;
 use super::inventory::{Listing, Query, Reply};
 use super::scrub::{Doubt, Shared};
 use super::{Entry, Files, Troubles};
@@ -15,6 +16,7 @@ use super::{Entry, Files, Troubles};
 pub(crate) struct LocalDisk {
     pub(super) files: Files,
     pub(super) keep_days: Option<u32>,
+    pub arrears: Arrears,
     pub doubt: Doubt,
     troubles: Troubles,
     /// One entry of the last write, if that failed.
@@ -26,6 +28,7 @@ pub(crate) struct LocalDisk {
 impl LocalDisk {
     pub fn new(files: Files, keep_days: Option<u32>, troubles: Troubles) -> Self {
         Self {
+            arrears: Arrears::new(files.clone()),
             files,
             keep_days,
             doubt: Doubt::default(),

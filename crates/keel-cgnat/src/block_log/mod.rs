@@ -5,6 +5,7 @@
 
 mod answer;
 mod archive;
+mod arrears;
 mod block;
 mod calendar;
 mod collector;
@@ -159,7 +160,7 @@ impl Queues {
             let (disk, stand_in) = (disk.clone(), stand_in.clone());
             if sink == Sinks::COLLECTOR {
                 spawn("log-collector", move || {
-                    collector::run(&config, &me, &queue, &host, &stand_in, &troubles)
+                    collector::run(&config, &me, &queue, &host, &disk, &stand_in, &troubles)
                 })?;
                 continue;
             }

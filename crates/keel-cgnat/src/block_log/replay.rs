@@ -12,6 +12,7 @@ use anyhow::Result;
 use keel_functions::BlockEvent;
 
 use super::Troubles;
+use super::arrears::Arrears;
 use super::spool::Spool;
 
 /// Linux lets a socket's buffer grow to 6 MB, which is this many events.
@@ -59,7 +60,7 @@ impl<E: Copy> Unstored<E> {
     }
 }
 
-/// Those of blocks, with their file.
+/// Those of blocks, with their file. Once none is owed, it goes on with the arrears.
 #[derive(Default)]
 pub(super) struct Replay {
     events: Unstored<BlockEvent>,
@@ -68,12 +69,19 @@ pub(super) struct Replay {
     /// What the spool lacks. `None` if it must be written anew.
     unsaved: Option<Vec<BlockEvent>>,
     failed_at: Option<Instant>,
+    arrears: Option<Arrears>,
+    /// The file of those that this connection is sending.
+    paying: Option<String>,
 }
 
 impl Replay {
     /// One that outlasts the node's run. It takes in what the last run left when it is first [saved](Self::save).
     pub fn spooled(spool: Spool, troubles: Troubles) -> Self {
         Self { spool: Some((spool, troubles)), ..Self::default() }
+    }
+
+    pub fn with_arrears(self, arrears: Arrears) -> Self {
+        Self { arrears: Some(arrears), ..self }
     }
 
     /// Brings the spool up to date. A disk that fails is warned of, and holds up no event: two others have them all.
@@ -92,6 +100,7 @@ impl Replay {
 
     fn save_in(&mut self, spool: &mut Spool) -> Result<()> {
         if !self.has_read_spool {
+            self.arrears.iter().try_for_each(Arrears::list)?;
             let mut owed = spool.read()?;
             owed.append(&mut self.events.owed);
             self.events.owed = owed.split_off(owed.len().saturating_sub(KEPT));
@@ -114,15 +123,40 @@ impl Replay {
 
     pub fn handle_end(&mut self) {
         self.events.handle_end();
+        self.paying = None;
     }
 
+    /// `most` is 0 unless the collector has acknowledged all that was taken before.
     pub fn take(&mut self, most: usize) -> Vec<BlockEvent> {
+        if most > 0 && self.events.owed.is_empty() {
+            let outcome = self.take_up_arrears();
+            if let Some((_, troubles)) = &self.spool {
+                troubles.note(
+                    "the files of what the collector is owed",
+                    "another node has them too",
+                    &outcome,
+                );
+            }
+        }
         self.events.take(most)
+    }
+
+    /// The last file can go, since its events are now sent again like any others.
+    fn take_up_arrears(&mut self) -> Result<()> {
+        let Some(arrears) = &self.arrears else { return Ok(()) };
+        self.paying.take().iter().try_for_each(|name| arrears.delete(name))?;
+        if let Some((name, events)) = arrears.read_next()? {
+            self.unsaved.iter_mut().for_each(|unsaved| unsaved.extend(&events));
+            (self.paying, self.events.owed) = (Some(name), events.into());
+            self.save();
+        }
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
     use std::fs;
     use std::path::Path;
 
@@ -229,5 +263,27 @@ mod tests {
         assert_eq!(unstored.take(9), [0]);
         unstored.handle_end();
         assert_eq!(unstored.take(usize::MAX).len(), KEPT);
+    }
+
+    #[test]
+    fn arrears_stay_until_one_connection_has_taken_them_and_are_then_sent_again_like_others() {
+        let (folder, all) = (Scratch::new(), events::<3>());
+        let files = Files::at(folder.path().to_owned(), plan());
+        let run = || {
+            let arrears = Arrears::new(files.clone());
+            let mut replay =
+                Replay::spooled(Spool::new(&files, None), Troubles::default()).with_arrears(arrears.clone());
+            replay.save();
+            (replay, arrears)
+        };
+        run().1.add(&[event(0), event(1)]).unwrap();
+        let (mut replay, arrears) = run();
+        assert_eq!((replay.take(1), arrears.count()), (vec![all[1]], 2));
+        arrears.add(&[event(2)]).unwrap();
+        replay.handle_end();
+        let pay = |replay: &mut Replay| BTreeSet::from_iter((0..9).flat_map(|_| replay.take(9)));
+        assert_eq!((pay(&mut replay), arrears.count()), (all.into(), 0));
+        let (mut replay, arrears) = run();
+        assert_eq!((arrears.count(), pay(&mut replay)), (0, all.into()));
     }
 }

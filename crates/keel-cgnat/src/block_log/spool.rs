@@ -1,5 +1,6 @@
-//! A file of events that were delivered to the collector. `NODE/sent-to-collector` is a copy of what the
-//! [replay](super::replay) keeps, for the node's next run. The others are [kept](super::kept) for peers.
+//! A file of events for the collector. `NODE/sent-to-collector` is a copy of what the
+//! [replay](super::replay) keeps, for the node's next run. The others are [kept](super::kept) for peers, or are
+//! [arrears](super::arrears).
 //!
 //! The log's own files have the same events, but cannot tell which of them a node delivered, nor when.
 
@@ -152,6 +153,21 @@ impl<R: Record> Spool<R> {
     fn keeps_from(&self) -> u64 {
         self.keep_days.map_or(0, oldest_hour)
     }
+}
+
+/// The names of a node's files that begin with `prefix`, each with its bytes.
+pub(super) fn list(files: &Files, prefix: &'static str) -> Result<Vec<(String, usize)>> {
+    let list = move |root: &Path, _| {
+        let mut found = Vec::new();
+        for file in fs::read_dir(root)? {
+            let file = file?;
+            if let Some(name) = file.file_name().to_str().filter(|name| name.starts_with(prefix)) {
+                found.push((name.to_owned(), file.metadata().map_or(0, |it| it.len() as usize)));
+            }
+        }
+        Ok(found)
+    };
+    files.hung.guard(files.root(), list).with_context(|| format!("cannot read {}", files.root().display()))
 }
 
 fn write(mut file: File, bytes: &[u8], progress: &Progress) -> io::Result<()> {

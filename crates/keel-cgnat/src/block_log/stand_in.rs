@@ -1,6 +1,7 @@
 //! How nodes stand in for each other with the collector.
 //!
 //! - A node that does not get through to the collector has a peer deliver its events, and say when it has.
+//! - If none does, and a backlog is filling, the node and a peer add the events to their [arrears](super::arrears).
 //! - What a hung collector has not read is [sent again](super::replay) by the node that delivered it, which may be lost with
 //!   its disk. So a peer [keeps](super::kept) those events on its own disk, before their shards let them go, and delivers them if
 //!   that run of the node goes. The log's own files have the same events, but cannot tell which were delivered, by whom or when.
@@ -11,10 +12,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use keel_functions::Sinks;
 use keel_state::Member;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use super::arrears::Arrears;
 use super::courier::{Courier, Errand};
 use super::kept::Kept;
 use super::replay::KEPT;
@@ -35,6 +38,8 @@ const WITHIN_ZONE_FOR: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_secs(6);
 /// Of the events of a run that has gone, so that new ones do not wait behind them for long.
 const OFFERED_AT_ONCE: usize = 16_384;
+/// Events that are put among the arrears before their shards are told.
+const DEFERRED_AT_ONCE: usize = 4096;
 
 #[derive(Default)]
 struct State {
@@ -74,6 +79,7 @@ pub(super) struct StandIn {
     /// This node's queue for the collector. Nodes are given a collector one at a time, and one without must still keep others' events.
     queue: Option<SyncSender<Entry>>,
     kept: Arc<Mutex<Kept>>,
+    arrears: Arrears,
     troubles: Troubles,
     state: Arc<Mutex<State>>,
 }
@@ -86,7 +92,7 @@ impl StandIn {
         troubles: Troubles,
     ) -> Self {
         let kept = Arc::new(Mutex::new(Kept::new(disk.files.clone(), disk.keep_days)));
-        Self { courier, queue, kept, troubles, state: Arc::default() }
+        Self { courier, queue, kept, arrears: disk.arrears.clone(), troubles, state: Arc::default() }
     }
 
     /// Returns whether the entries may be confirmed, since a peer keeps them. If not, their shards report them again.
@@ -127,12 +133,43 @@ impl StandIn {
         self.state().borrowed.clear();
     }
 
-    /// Asks a peer to deliver the first entries that are not borrowed, up to `most`, and returns those that it will.
+    /// Asks a peer to deliver the first entries that are not borrowed, up to `most`, or else defers them. Returns those
+    /// that need not be written now.
     pub async fn lend(&self, host: &impl Host, entries: Vec<Entry>, most: usize) -> Vec<Entry> {
         let own = entries.into_iter().filter(|entry| !self.state().borrowed.contains_key(entry));
         let entries: Vec<_> = own.take(most).collect();
-        let is_lent = !entries.is_empty() && self.ask_any(host, Errand::Deliver, &entries).await.is_ok();
-        if is_lent { entries } else { Vec::new() }
+        if entries.is_empty() || self.ask_any(host, Errand::Deliver, &entries).await.is_ok() {
+            return entries;
+        }
+        let mut deferred = Vec::new();
+        if host.needs_room().await {
+            for entries in entries.chunks(DEFERRED_AT_ONCE) {
+                // The disk that failed has a warning of its own.
+                if self.defer(host, entries).await.is_err() {
+                    break;
+                }
+                deferred.extend(entries);
+            }
+        }
+        deferred
+    }
+
+    /// Has their shards let them go, once they are among the arrears of two nodes.
+    async fn defer(&self, host: &impl Host, entries: &[Entry]) -> Result<()> {
+        // Or the peer's disk would get them each time that they are reported, while this one is broken.
+        self.owe(entries[..1].to_vec()).await?;
+        self.ask_any(host, Errand::Defer, entries).await?;
+        self.owe(entries[1..].to_vec()).await?;
+        self.forget_orphans(entries);
+        host.confirm(entries.to_vec(), Sinks::COLLECTOR);
+        Ok(())
+    }
+
+    /// Succeeds once they are among this node's arrears.
+    pub async fn owe(&self, entries: Vec<Entry>) -> Result<()> {
+        ensure!(self.queue.is_some(), "it has no collector");
+        let arrears = self.arrears.clone();
+        spawn_blocking(move || arrears.add(&entries)).await?
     }
 
     /// It refuses while it has trouble itself, so that an outage of the collector sends no events round.
@@ -208,7 +245,7 @@ impl StandIn {
     async fn ask_any(&self, host: &impl Host, errand: Errand, entries: &[Entry]) -> Result<()> {
         let contacts = host.contacts().await.context("the node is too busy to say who is in contact")?;
         let (mut peers, mut patience) = (contacts.ranked(), PATIENCE);
-        if errand == Errand::Keep {
+        if errand != Errand::Deliver {
             peers.retain(|peer| contacts.are_on_two_servers(&contacts.me, peer));
             patience = requests::PATIENCE;
             let mut state = self.state();

@@ -119,6 +119,7 @@ impl<L: Layout> Extension for Services<L> {
                 status::of(&shards, self.host.plan().max_subscribers(), self.log_troubles.list());
             status.troubles.extend(forwards::warnings::<L>(&self.host.node).await);
             if let Some(disk) = &self.log_disk {
+                status.log_backlog += disk.arrears.count();
                 status.troubles.extend(disk.doubt.trouble(&self.host.contacts().await?));
             }
             let blind_rule = crate::plan::within(&*self.host.node.plan()).check_far_ends_of_rules().err();

@@ -15,6 +15,7 @@ use keel_lab::addresses::{SUBSCRIBERS, Side, host};
 use keel_lab::cluster::node_name;
 use keel_lab::system::{command, run, wait};
 use keel_state::ShardId;
+use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 use serde_json::Value;
 
 use crate::support::collector::{BlockRecord, COLLECTOR, Collector};
@@ -75,12 +76,38 @@ fn every_port_seen_outside_is_attributed_after_a_kill_under_churn() -> Result<()
 }
 
 #[test]
-fn a_full_backlog_refuses_only_new_blocks_until_the_collector_is_back() -> Result<()> {
-    // One address makes one shard, so the lab's probe and three subscribers fill the backlog.
+fn a_dead_collector_locks_nobody_out_and_gets_what_it_missed_though_the_owner_is_lost() -> Result<()> {
     let lab = logging_lab("198.18.0.0/32", &["log.backlog=4"])?;
+    let (remote, mut sightings) = (udp(&lab, Side::Outside, server(1, 70))?, Vec::new());
+    for inside in (1..=12).map(|host| subscriber(host, 5000)) {
+        let external = deliver(&udp(&lab, Side::Inside, inside)?, server(1, 70), &remote)?;
+        sightings.push(Sighting { time: Timestamp::now(), external, subscriber: *inside.ip() });
+    }
+    let victim = owner_of_first_shard(&lab)?;
+    lab.cluster().kill(victim)?;
+    lab.cluster().wait_until_protected_without(victim)?;
+    let _collector = Collector::start(&lab)?;
+    wait_for_empty_backlog(&lab)?;
+    wait::until("the collector to have every block", || {
+        let records = BlockRecord::all(&lab)?;
+        sightings.iter().try_for_each(|seen| expect_attributed(&lab, &records, seen))
+    })
+}
+
+#[test]
+fn a_full_backlog_refuses_only_new_blocks_until_the_disks_are_back() -> Result<()> {
+    // One address makes one shard, so four subscribers fill the backlog.
+    let lab = logging_lab("198.18.0.0/32", &["log.backlog=4"])?;
+    let _collector = Collector::start(&lab)?;
+    wait_for_empty_backlog(&lab)?;
+    let [blocks, aside] = ["blocks", "aside"].map(|name| lab.cluster().site().path(name));
+    // In one step, since a node would make the folder again.
+    let swap = || renameat2(AT_FDCWD, &blocks, AT_FDCWD, &aside, RenameFlags::RENAME_EXCHANGE);
+    fs::write(&aside, "not a folder")?;
+    swap()?;
     let open = |host| UdpFlow::open(&lab, subscriber(host, 5000), server(host, 70));
-    let flows = [open(1)?, open(2)?, open(3)?];
-    let (newcomer, remote) = (udp(&lab, Side::Inside, subscriber(4, 5000))?, &flows[0]);
+    let flows = [open(1)?, open(2)?, open(3)?, open(4)?];
+    let (newcomer, remote) = (udp(&lab, Side::Inside, subscriber(5, 5000))?, &flows[0]);
     let expect_only_newcomer_refused = |new_port| {
         flows.iter().try_for_each(UdpFlow::expect_alive)?;
         deliver(&udp(&lab, Side::Inside, subscriber(1, new_port))?, remote.remote, &remote.server)?;
@@ -93,9 +120,9 @@ fn a_full_backlog_refuses_only_new_blocks_until_the_collector_is_back() -> Resul
     lab.cluster().wait_until_protected_without(victim)?;
     expect_only_newcomer_refused(5002)?;
 
-    let _collector = Collector::start(&lab)?;
+    swap()?;
     lab.cluster().restart(victim)?;
-    let admitted = (subscriber(4, 5000), deliver(&newcomer, remote.remote, &remote.server)?);
+    let admitted = (subscriber(5, 5000), deliver(&newcomer, remote.remote, &remote.server)?);
     lab.expect_no_warning()?;
     wait_for_empty_backlog(&lab)?;
     let (records, time) = (BlockRecord::all(&lab)?, Timestamp::now());

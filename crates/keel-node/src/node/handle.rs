@@ -98,6 +98,11 @@ impl Handle {
         self.inspect_control_thread(ControlThread::contacts).await
     }
 
+    /// The format that the cluster writes. `None` if the node is too busy to say.
+    pub async fn format(&self) -> Option<keel_state::Format> {
+        self.inspect_control_thread(ControlThread::format).await
+    }
+
     /// Sends datagrams that begin with the [`DATAGRAM_MARK`](crate::function::DATAGRAM_MARK) by the heartbeats' path, or loses them.
     pub fn send(&self, to: Member, datagrams: Vec<Vec<u8>>) {
         self.control_thread.try_send(Input::Send(to, datagrams));

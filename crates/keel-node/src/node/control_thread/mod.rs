@@ -250,6 +250,10 @@ impl ControlThread {
         others.cloned().partition(is_present)
     }
 
+    pub fn format(&self) -> keel_state::Format {
+        self.control.formats().newest
+    }
+
     pub fn registrations(&self) -> Vec<Registration> {
         self.control.members().all().cloned().collect()
     }
