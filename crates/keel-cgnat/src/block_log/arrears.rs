@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::Result;
 use keel_functions::BlockEvent;
 
+use super::sink::events_of;
 use super::spool::{self, Record, Spool};
 use super::{Entry, Files};
 use crate::process::calendar_ms;
@@ -57,7 +58,7 @@ impl Arrears {
 
     /// Succeeds once they are on the disk.
     pub(super) fn add(&self, entries: &[Entry]) -> Result<()> {
-        let events = Vec::from_iter(entries.iter().filter_map(|(_, entry)| entry.event()));
+        let events = events_of(entries);
         self.with_state(|state| {
             let (name, spool) = match state.open.take().filter(|(_, spool)| spool.len() < FULL) {
                 Some((name, mut spool)) => spool.append(events.iter()).map(|()| (name, spool))?,

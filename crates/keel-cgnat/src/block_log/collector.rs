@@ -11,6 +11,7 @@ use super::format::Format;
 use super::ipfix::{Dialect, RECORDS_IN_MESSAGE, Session};
 use super::link::{Link, Watcher};
 use super::replay::Replay;
+use super::sink::events_of;
 use super::spool::Spool;
 use super::stand_in::StandIn;
 use super::syslog::Syslog;
@@ -137,8 +138,7 @@ fn send_all(
         link.send(format.events(calendar_ms(), &old), Some(&[]))?;
         for _ in 0..link.deliveries.waiting().div_ceil(RECORDS_IN_MESSAGE) {
             let entries = link.deliveries.take(RECORDS_IN_MESSAGE);
-            let events: Vec<_> = entries.iter().filter_map(|(_, entry)| entry.event()).collect();
-            link.send(format.events(calendar_ms(), &events), Some(&entries))?;
+            link.send(format.events(calendar_ms(), &events_of(&entries)), Some(&entries))?;
         }
         link.look(0)?;
         if link.needs_probe() {
@@ -157,8 +157,9 @@ struct Safeguards<'a, T> {
 
 impl<T: Fn(Result<Vec<Entry>>)> Watcher<Entry> for Safeguards<'_, T> {
     fn handle_deliveries(&mut self, delivered: Vec<Vec<Entry>>) {
-        let events = delivered.iter().flatten().filter_map(|(_, entry)| entry.event());
-        events.for_each(|event| self.replay.handle_delivery(event));
+        events_of(delivered.iter().flatten())
+            .into_iter()
+            .for_each(|event| self.replay.handle_delivery(event));
         // Before their shards let them go.
         self.replay.save();
         delivered.into_iter().for_each(|entries| (self.tell)(Ok(entries)));
@@ -180,12 +181,13 @@ mod tests {
     use std::sync::mpsc;
     use std::time::Duration;
 
+    use keel_functions::{BlockEvent, Happening, LogEntry};
     use socket2::SockRef;
 
     use super::*;
     use crate::block_log::Files;
     use crate::block_log::delivery::SETTLE;
-    use crate::block_log::fixtures::{Scratch, event, ipfix_message, ipfix_to, plan};
+    use crate::block_log::fixtures::{Scratch, event, expect_bytes, ipfix_message, ipfix_to, plan};
 
     #[test]
     fn events_that_are_still_in_the_nodes_socket_are_not_confirmed() {
@@ -293,5 +295,19 @@ mod tests {
         collector.read_exact(&mut bytes).expect("the collector never gets the event");
         let sent = ipfix_message(event(1));
         assert!(bytes.ends_with(&sent[16..]));
+    }
+
+    #[test]
+    fn a_block_that_was_held_when_the_log_began_is_assigned_before_it_is_released() {
+        let (shard, LogEntry::Event(assigned, serial)) = event(0) else { unreachable!() };
+        let released =
+            BlockEvent { time_ms: assigned.time_ms + 9, happening: Happening::Released, ..assigned };
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (connection, (report, queue)) =
+            (ipfix_to(&listener.local_addr().unwrap().to_string()).unwrap(), mpsc::channel());
+        report.send((shard, LogEntry::Event(released, serial))).unwrap();
+        std::thread::spawn(move || export(connection, &queue, &mut Replay::default(), drop, &|_| Vec::new()));
+        let both = Session::new(plan(), 0, Dialect::IpfixStream).events(0, &[assigned, released]).concat();
+        expect_bytes(&listener.accept().unwrap().0, &both[16..]);
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
-use keel_functions::{LogEntry, Plan, Sinks};
+use keel_functions::{BlockEvent, Happening, LogEntry, Plan, Sinks};
 use keel_state::ShardId;
 
 use super::contacts::Contacts;
@@ -33,6 +33,20 @@ pub(crate) trait Host: Clone + Send + 'static {
 
     /// `None` if the node is too busy to say.
     async fn contacts(&self) -> Option<Contacts>;
+}
+
+/// What the collector is sent for some entries. A block that was held when its log began may be released before its turn to be
+/// logged as assigned, and a release in IPFIX does not say since when. So the assignment is sent too, perhaps as a repeat.
+pub(super) fn events_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<BlockEvent> {
+    let mut events = Vec::new();
+    for &(_, entry) in entries {
+        let LogEntry::Event(event, serial) = entry else { continue };
+        if event.happening == Happening::Released && event.since_ms == serial.log_ms {
+            events.push(BlockEvent { time_ms: event.since_ms, happening: Happening::Assigned, ..event });
+        }
+        events.push(event);
+    }
+    events
 }
 
 pub(super) fn runtime() -> tokio::runtime::Runtime {

@@ -18,7 +18,7 @@ use crate::plan::{LogPlan, Sinks};
 use crate::{DropReason, Flow, Layout, State, SubscriberName, Wide, mapping};
 
 /// It stands where the event of a block has its [`Happening`](super::Happening).
-const OPENED: u8 = 15;
+pub(crate) const OPENED: u8 = 15;
 const REMOTE: usize = Place::Remote as usize;
 
 /// What the event keeps elsewhere of the flow's record.
@@ -101,7 +101,8 @@ pub(crate) fn check_room<L: Layout>(
     side: Side,
 ) -> Result<(), DropReason> {
     let parts = if side == Side::Inside { 2 } else { 4 };
-    if log.is_none_or(|log| parts * state.derived().backlog() >= log.backlog) {
+    let taken = (parts * state.derived().flow_events()).max(state.derived().backlog());
+    if log.is_none_or(|log| taken >= log.backlog) {
         return Err(DropReason::BacklogFull);
     }
     let most_records = 2 + mapping::RECORDS + super::room_to_assign(state);

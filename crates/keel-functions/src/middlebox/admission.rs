@@ -80,10 +80,18 @@ impl<L: Layout> Middlebox<L> {
         }
     }
 
+    /// The vacancies that the reserve goes by. Only a subscriber within its assured share may take the room of the log's backlog,
+    /// or events would later come out of the reserve.
+    #[inline(always)]
+    pub(super) fn free_beside_backlog(&self, state: &State<'_, L>) -> usize {
+        let (all, Some(log)) = (state.vacancies(), &self.plan.log) else { return state.vacancies() };
+        all.saturating_sub(log.backlog.saturating_sub(state.derived().backlog())).max(all.min(1))
+    }
+
     /// Whether a subscriber that has so many `records` of its own, besides those of former connections, may have one more.
     #[inline(always)]
     fn table_has_room(&self, state: &State<'_, L>, subscriber: SubscriberId, records: u32) -> bool {
-        let (reserve, free) = (self.plan.limits.table_reserve, state.vacancies());
+        let (reserve, free) = (self.plan.limits.table_reserve, self.free_beside_backlog(state));
         reserve.limit(free).is_none()
             || reserve.admits((records + state.derived().formers().of(subscriber)) as usize, free)
     }

@@ -338,7 +338,7 @@ impl<L: Layout> Middlebox<L> {
                 .and_then(|(nat, holding)| nat.block_reserve.limit(free.count(holding.address()))),
             records,
             free_records: state.vacancies(),
-            reserve_record_limit: self.plan.limits.table_reserve.limit(state.vacancies()),
+            reserve_record_limit: self.plan.limits.table_reserve.limit(self.free_beside_backlog(state)),
         }
     }
 }

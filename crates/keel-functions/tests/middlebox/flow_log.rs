@@ -87,16 +87,30 @@ fn flows_leave_half_of_the_backlog_to_blocks_and_the_outside_gets_half_of_their_
     let unlogged = subscriber(1, 1);
     let class = format!("{{ name = 'a', prefixes = ['{}'], log_flows = false }}", unlogged.ip());
     let mut rig = Rig::new(&logging(&format!("{OPEN}\nlog.backlog = 16\nsubscribers.classes = [{class}]")));
-    // Its block is an event too.
     let external = rig.open(subscriber(0, 100)).unwrap();
-    let inbound = [1, 2, 3].map(|port| rig.inbound(&wire::udp(with_port(SERVER, port), external)).err());
-    assert_eq!(inbound, [None, None, Some(BacklogFull)]);
+    let inbound = [1, 2, 3, 4].map(|port| rig.inbound(&wire::udp(with_port(SERVER, port), external)).err());
+    assert_eq!(inbound, [None, None, None, Some(BacklogFull)]);
     let own = [1, 2, 3, 4, 5].map(|port| rig.open(subscriber(0, port)).err());
     assert_eq!(own, [None, None, None, None, Some(BacklogFull)]);
     assert!(rig.open(unlogged).is_ok() && rig.open(subscriber(0, 100)).is_ok());
     let events = reported(&mut rig);
     confirm(&mut rig, &events);
     assert!(rig.open(subscriber(0, 5)).is_ok());
+}
+
+#[test]
+fn events_of_blocks_refuse_no_logged_flow_until_the_backlog_is_full() {
+    let mut rig = Rig::new(&format!("{LOG}\nlog.backlog = 16"));
+    (0..14).for_each(|host| _ = rig.open(subscriber(host, 1)).unwrap());
+    rig.apply(&logging("log.backlog = 16"));
+    assert_eq!([2, 3, 4].map(|port| rig.open(subscriber(0, port)).err()), [None, None, Some(BacklogFull)]);
+}
+
+#[test]
+fn a_greedy_subscriber_does_not_get_the_backlogs_room() {
+    let mut rig = Rig::new(&format!("{LOG}\nflows.max = 200\nlog.backlog = 200"));
+    let opened = (1..).take_while(|&port| rig.open(with_port(CLIENT, port)).is_ok()).count();
+    assert!((150..=175).contains(&opened), "{opened}");
 }
 
 #[test]
