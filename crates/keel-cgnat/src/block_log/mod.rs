@@ -79,6 +79,7 @@ pub(crate) use self::requests::{Request, Response};
 use self::scrub::{Debt, Scrubber};
 pub(crate) use self::sink::{Entry, Host};
 use self::sink::{GATHER, QUEUE, gather, runtime};
+use self::spool::Spool;
 use self::stand_in::StandIn;
 pub use self::survey::Survey;
 pub(crate) use self::time::{CHECKPOINT_EVERY, LONGEST_QUESTION, LONGEST_TOLERANCE_S, check_times};
@@ -174,18 +175,21 @@ impl Queues {
             spawn("log-disk", move || sink.run(&queue, &calendars))?;
             spawn("log-scrub", move || scrubber.run(&host))?;
             if let Some(days) = config.log.keep_days {
-                spawn("log-expiry", move || expire(&files, days))?;
+                let spool = config.log.collector.is_none().then(|| Spool::new(&files, Some(days)));
+                spawn("log-expiry", move || expire(&files, days, spool))?;
             }
         }
         Ok(())
     }
 }
 
-fn expire(files: &Files, days: u32) {
+/// `spool` is what an earlier run sent to a collector, if this one has none whose thread would see to that.
+fn expire(files: &Files, days: u32, mut spool: Option<Spool>) {
     let expiry = files.expiry(now());
     loop {
         expiry
             .delete_older_than(days, now(), calendar_ms())
+            .and(spool.iter_mut().try_for_each(Spool::expire))
             .unwrap_or_else(|error| tracing::warn!("{error:#}"));
         std::thread::sleep(EXPIRE_EVERY);
     }

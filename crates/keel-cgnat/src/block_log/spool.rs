@@ -86,6 +86,16 @@ impl<R: Record> Spool<R> {
         self.oldest_hour < self.keeps_from()
     }
 
+    /// Deletes those, from a file that nothing else writes.
+    pub fn expire(&mut self) -> Result<()> {
+        let (events, keeps_from) = (self.read()?, self.keeps_from());
+        if events.iter().any(|event| event.time_ms() / HOUR_MS < keeps_from) {
+            self.replace(events.iter())
+        } else {
+            Ok(())
+        }
+    }
+
     /// Oldest first.
     pub fn read(&self) -> Result<VecDeque<R>> {
         let read = |path: &Path, progress: Progress| {
@@ -187,6 +197,7 @@ mod tests {
     use keel_state::ShardId;
 
     use super::*;
+    use crate::block_log::fixtures::{Scratch, plan};
 
     fn longest(subscriber: &str) -> BlockEvent {
         let (time_ms, block) = (u64::MAX >> 1, SocketAddrV4::new(Ipv4Addr::BROADCAST, u16::MAX));
@@ -232,5 +243,14 @@ mod tests {
             ]
             .concat()
         });
+    }
+
+    #[test]
+    fn a_file_that_an_earlier_run_left_loses_just_its_old_events() {
+        let (folder, new) = (Scratch::new(), longest("100.64.0.1"));
+        let spool = |keep_days| Spool::new(&Files::at(folder.path().to_owned(), plan()), keep_days);
+        spool(None).replace([BlockEvent { time_ms: 1, ..new }, new].iter()).unwrap();
+        spool(Some(1)).expire().unwrap();
+        assert_eq!(spool(None).read().unwrap(), [new]);
     }
 }
