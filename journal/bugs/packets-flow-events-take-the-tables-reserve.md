@@ -14,7 +14,7 @@ The reserve leaves the backlog's unused room out. Subscribers within their assur
 
 ## Test
 
-`a_greedy_subscriber_does_not_get_the_backlogs_room`.
+`a_greedy_subscriber_does_not_get_the_backlogs_room`. The simulator's judge had the same mistake, and now goes by `flows.max` too.
 
 ## Cost
 

@@ -30,6 +30,8 @@ fn is_a_subscribers(record: &Flow) -> bool {
 
 /// The last part of a large table, which is kept for subscribers that have few flows.
 pub struct TableReserve {
+    /// The table's room for all but the log's events.
+    whole: usize,
     /// What a subscriber may always hold.
     assured: usize,
     /// Where each subscriber's records were last found. A search of the table for each refusal would take too long.
@@ -39,7 +41,11 @@ pub struct TableReserve {
 impl TableReserve {
     /// For a shard with so many `slots`, and meant for so many `subscribers`.
     pub fn new(slots: usize, subscribers: usize) -> Self {
-        Self { assured: (4 * slots).div_ceil(subscribers).min(slots / 64), slots: HashMap::new() }
+        Self {
+            whole: slots,
+            assured: (4 * slots).div_ceil(subscribers).min(slots / 64),
+            slots: HashMap::new(),
+        }
     }
 
     /// Whether the table is down to its reserve, and `subscriber` has all that it may hold there.
@@ -48,12 +54,14 @@ impl TableReserve {
             let record = &crate::traffic::first_line(record);
             *record.inside().ip() == subscriber && is_a_subscribers(record) && !is_inbound(record)
         };
+        let taken = table.used().records as usize - table.derived().backlog();
+        let free = table.vacancies().min(self.whole.saturating_sub(taken));
         let has_enough = |slots: &[Slot]| {
             let still_there = slots.iter().filter(|&&slot| {
                 table.records_from(slot).next().is_some_and(|found| found.0 == slot && is_own(&found))
             });
             let held = still_there.count();
-            held >= self.assured && is_kept_from(held, table.capacity(), table.vacancies())
+            held >= self.assured && is_kept_from(held, self.whole, free)
         };
         let slots = self.slots.entry(subscriber).or_default();
         has_enough(slots) || {

@@ -84,8 +84,8 @@ impl<L: Layout> Middlebox<L> {
     /// or events would later come out of the reserve.
     #[inline(always)]
     pub(super) fn free_beside_backlog(&self, state: &State<'_, L>) -> usize {
-        let (all, Some(log)) = (state.vacancies(), &self.plan.log) else { return state.vacancies() };
-        all.saturating_sub(log.backlog.saturating_sub(state.derived().backlog())).max(all.min(1))
+        let (all, taken) = (state.vacancies(), state.record_count() - state.derived().backlog());
+        all.min(self.plan.limits.records.saturating_sub(taken).max(1))
     }
 
     /// Whether a subscriber that has so many `records` of its own, besides those of former connections, may have one more.

@@ -41,7 +41,9 @@ impl Quotas {
 #[derive(Debug)]
 pub(crate) struct Limits {
     pub inbound_share: f64,
-    /// Of its records.
+    /// Its part of `flows.max`.
+    pub records: usize,
+    /// Of those.
     pub table_reserve: Reserve,
 }
 
@@ -56,6 +58,7 @@ impl Limits {
         }
         Ok(Self {
             inbound_share,
+            records: max.div_ceil(shards.into()),
             table_reserve: Reserve::new(max.div_ceil(shards.into()), max as f64 / subscribers.max as f64),
         })
     }
