@@ -1,4 +1,4 @@
-//! From this release to the next, which `make test-upgrade` builds from `variants/next-format.edit`.
+//! From the last release to this one, and from this one to the next, which `make test-upgrade` builds from `variants/next-format.edit`.
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -22,13 +22,53 @@ const LONGEST_OUTAGE: Duration = Duration::from_millis(300);
 const LOAD: Load = Load { tcp_streams: 36, udp_streams: 36, new_flow_every: Some(Duration::from_millis(20)) };
 const FINISH: [&str; 3] = ["upgrade", "finish", "--yes"];
 
-/// A program of this release, and of the next.
-fn releases(program: &str) -> Result<[PathBuf; 2]> {
-    let this = Path::new(KEEL_LAB).with_file_name(program);
-    let next = this.with_file_name("next-release").join(program);
-    ensure!(next.is_file(), "{} does not exist; run `make test-upgrade`", next.display());
-    Ok([this, next])
+#[derive(Clone, Copy, PartialEq)]
+enum Upgrade {
+    FromLast,
+    ToNext,
 }
+
+impl Upgrade {
+    /// A program of the old release, and of the new.
+    fn programs(self, program: &str) -> Result<[PathBuf; 2]> {
+        let folders = if self == Self::FromLast { ["last-release", "."] } else { [".", "next-release"] };
+        let programs = folders.map(|folder| Path::new(KEEL_LAB).with_file_name(folder).join(program));
+        ensure!(
+            programs.iter().all(|it| it.is_file()),
+            "one of {programs:?} does not exist; run `make test-upgrade`"
+        );
+        Ok(programs)
+    }
+
+    fn formats(self) -> [String; 2] {
+        [0, 1].map(|later| (FORMAT + later - u8::from(self == Self::FromLast)).to_string())
+    }
+}
+
+/// Makes two tests of each function.
+macro_rules! in_both_upgrades {
+    ($($test:ident),*) => {$(
+        mod $test {
+            #[test]
+            #[ignore = "`make test-upgrade` runs it"]
+            fn from_the_last_release() -> anyhow::Result<()> {
+                super::$test(super::Upgrade::FromLast)
+            }
+
+            #[test]
+            #[ignore = "`make test-upgrade` runs it"]
+            fn to_the_next_release() -> anyhow::Result<()> {
+                super::$test(super::Upgrade::ToNext)
+            }
+        }
+    )*};
+}
+
+in_both_upgrades!(
+    a_cluster_is_upgraded_under_load_through_a_kill_and_a_rollback,
+    an_upgrade_is_finished_although_the_command_dies_and_nodes_are_paused_or_killed,
+    an_etcd_from_before_the_finish_does_not_let_the_old_release_back_in
+);
 
 fn run(lab: &TestLab, program: &Path, words: &[&str]) -> Result<String> {
     let cluster = lab.cluster();
@@ -64,13 +104,11 @@ fn expect_stays_out(lab: &TestLab, node: usize, program: &Path, why: &str) -> Re
     })
 }
 
-#[test]
-#[ignore = "`make test-upgrade` runs it"]
-fn a_cluster_is_upgraded_under_load_through_a_kill_and_a_rollback() -> Result<()> {
-    let [old, new] = releases("keel")?;
-    let lab = TestLab::exactly(&spec(4, &["log.directory=blocks"])?)?;
+fn a_cluster_is_upgraded_under_load_through_a_kill_and_a_rollback(upgrade: Upgrade) -> Result<()> {
+    let [old, new] = upgrade.programs("keel")?;
+    let lab = TestLab::exactly(&Spec { keel: old.clone(), ..spec(4, &["log.directory=blocks"])? })?;
     let (cluster, traffic) = (lab.cluster(), Traffic::start(&lab, LOAD)?);
-    let [format, next] = [FORMAT, FORMAT + 1].map(|format| format.to_string());
+    let [format, next] = upgrade.formats();
     let first = UdpFlow::open(&lab, subscriber(201, 1), server(201, 70))?;
     let before = jiff::Timestamp::now().to_string();
     // As in `takeover_time`, any time for which the machine itself stood still is taken off.
@@ -155,18 +193,18 @@ fn a_cluster_is_upgraded_under_load_through_a_kill_and_a_rollback() -> Result<()
 }
 
 /// Every node has the new release, and the cluster is still in the old format.
-fn ready_lab(spec: &Spec, new: &Path) -> Result<TestLab> {
-    let lab = TestLab::of(spec)?;
-    (0..spec.nodes).try_for_each(|node| restart_with(&lab, node, new))?;
+fn ready_lab(old: &Path, new: &Path) -> Result<TestLab> {
+    let lab = TestLab::of(&Spec { keel: old.to_owned(), ..spec(4, &[TWO_COPIES])? })?;
+    (0..4).try_for_each(|node| restart_with(&lab, node, new))?;
     Ok(lab)
 }
 
-#[test]
-#[ignore = "`make test-upgrade` runs it"]
-fn an_upgrade_is_finished_although_the_command_dies_and_nodes_are_paused_or_killed() -> Result<()> {
-    let [old, new] = releases("keel")?;
-    let lab = ready_lab(&spec(4, &[TWO_COPIES])?, &new)?;
-    let (cluster, traffic, next) = (lab.cluster(), Traffic::start(&lab, LOAD)?, (FORMAT + 1).to_string());
+fn an_upgrade_is_finished_although_the_command_dies_and_nodes_are_paused_or_killed(
+    upgrade: Upgrade,
+) -> Result<()> {
+    let [old, new] = upgrade.programs("keel")?;
+    let lab = ready_lab(&old, &new)?;
+    let (cluster, traffic, [_, next]) = (lab.cluster(), Traffic::start(&lab, LOAD)?, upgrade.formats());
     restart_with(&lab, 3, &old)?;
     cluster.pause(3)?;
     cluster.wait_until_protected_without(3)?;
@@ -202,11 +240,9 @@ fn an_upgrade_is_finished_although_the_command_dies_and_nodes_are_paused_or_kill
     expect_promises_kept(&lab, traffic)
 }
 
-#[test]
-#[ignore = "`make test-upgrade` runs it"]
-fn an_etcd_from_before_the_finish_does_not_let_the_old_release_back_in() -> Result<()> {
-    let [old, new] = releases("keel")?;
-    let lab = ready_lab(&spec(4, &[TWO_COPIES])?, &new)?;
+fn an_etcd_from_before_the_finish_does_not_let_the_old_release_back_in(upgrade: Upgrade) -> Result<()> {
+    let [old, new] = upgrade.programs("keel")?;
+    let lab = ready_lab(&old, &new)?;
     let (cluster, traffic) = (lab.cluster(), Traffic::start(&lab, LOAD)?);
     cluster.snapshot_etcd()?;
     finish(&lab, &new)?;
@@ -232,7 +268,7 @@ fn an_etcd_from_before_the_finish_does_not_let_the_old_release_back_in() -> Resu
 #[test]
 #[ignore = "`make test-upgrade` runs it"]
 fn another_function_changes_its_records_and_gains_a_setting() -> Result<()> {
-    let [old, new] = releases("load-balancer")?;
+    let [old, new] = Upgrade::ToNext.programs("load-balancer")?;
     let lab = load_balancer::up(Wire::Vxlan, "function.check_interval_ms=0")?;
     let servers = (1..=3).map(|number| load_balancer::backend(&lab, number)).collect::<Result<Vec<_>>>()?;
     let open = || load_balancer::open(&lab, &servers.iter().collect::<Vec<_>>());
