@@ -33,9 +33,7 @@ impl CheckConfig {
             true => {
                 Some("its keys, CPUs, folders, addresses and interfaces; run this on the node too".to_owned())
             }
-            false => check_machine(&config).map_err(|error| {
-                anyhow!("{error:#}\nIf the file is for another machine, add --other-machine.")
-            })?,
+            false => check_machine(&config)?,
         };
         config.plan.check_new()?;
         config.plan.warnings().iter().for_each(|warning| complain(format!("warning: {warning}")));
@@ -59,7 +57,9 @@ impl CheckConfig {
 
 /// Returns what could not be checked.
 fn check_machine(config: &Config) -> Result<Option<String>> {
-    machine::check_resources(config)?;
+    // Addresses and interfaces are checked only on a machine that has `node.address`, so this is no remedy for those.
+    machine::check_resources(config)
+        .map_err(|error| anyhow!("{error:#}\nIf the file is for another machine, add --other-machine."))?;
     last_run::check_format(config)?;
     let network = machine::check_network(config)?;
     let slow = keel_wire::interface_warnings(&config.wire_settings(), &config.node.cpus);
