@@ -14,3 +14,5 @@ Not chosen: to keep the late connection's record until then, which leaves its wi
 **Tests.** `a_connection_that_late_copies_have_replaced_outlasts_them_…`. Five others demanded that the flow end with the later connection. They now demand that the old window stay shut, or that the flow end at the earlier one's timeout.
 
 **Cost.** Where ports are truly used again, a connection that never ended holds its port and a place in the quota until its own timeout, as it would have without the later one.
+
+**An independent test of the fix** found two faults of its making. A subscriber got 40 live connections at a limit of 10, so a closed flow now goes back to a shut connection only within the quota: `a_closed_flow_goes_back_…`. And an owner of 0.2.0 left the mark on a connection that was in use again, so it now counts only while the flow has former ones.

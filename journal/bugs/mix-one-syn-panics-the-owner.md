@@ -25,3 +25,5 @@ Damaged memory can cause an objection too. So the owner passes through its table
 **Tests.** `protocol::transactions`, and `damage::an_owner_refuses_…`, which replaces the test that demanded the stop. The engines' test rig, the simulator, the storm and every `TestLab` fail on a refusal.
 
 **Cost.** Two comparisons for each transaction and one for each change, and none on the fast path. No change of format.
+
+**An independent test of the fix** made over 75,000 refusals through kills, fills and resizes, and ran the long transaction at an MTU of 1200 with backups of 0.2.0. It found that `keel explain` of a refused packet left the objection standing, and the owner then panicked. A rehearsal now takes it back in the same way: `a_rehearsal_of_one_is_refused_too_…`.

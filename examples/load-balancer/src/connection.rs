@@ -16,7 +16,7 @@ const ESTABLISHED: u32 = 1;
 const CLIENT_DONE: u32 = 2;
 const BACKEND_DONE: u32 = 4;
 const CLOSED: u32 = CLIENT_DONE | BACKEND_DONE;
-/// The rest of the flags are the low bits of the client's first sequence number, once the backend has accepted that.
+/// The rest of the flags are the low bits of the number that the backend's SYN acknowledged, or zero.
 const FLAG_BITS: u32 = 8;
 
 /// All that is replicated. It names its backend by address, so that the list of backends may change under it.
@@ -52,9 +52,10 @@ impl Connection {
     ) {
         if let (Side::Inside, Kind::Syn { .. }, Some(next), true) =
             (side, kind, acknowledgement, self.is_open())
+            && self.flags >> FLAG_BITS << FLAG_BITS != next << FLAG_BITS
         {
             // Any FIN so far was an earlier connection's.
-            self.flags = next.wrapping_sub(1) << FLAG_BITS | (self.flags % (1 << FLAG_BITS)) & !CLOSED;
+            self.flags = next << FLAG_BITS | (self.flags % (1 << FLAG_BITS)) & !CLOSED;
         }
         self.flags |= match (side, kind) {
             (_, Kind::Rst) => CLOSED,
@@ -78,9 +79,11 @@ impl Connection {
         self.flags & ESTABLISHED != 0
     }
 
-    /// Whether a SYN with this `sequence` number is a copy of the one that opened it.
-    pub(crate) fn began_at(&self, sequence: u32) -> bool {
-        self.flags >> FLAG_BITS << FLAG_BITS == sequence << FLAG_BITS
+    /// Whether a SYN may be a copy of the one that opened it. The backend may have acknowledged its data too (RFC 7413).
+    pub(crate) fn may_have_begun_with(&self, syn: Segment) -> bool {
+        let acknowledged = self.flags >> FLAG_BITS;
+        let covered = acknowledged.wrapping_sub(syn.sequence) & u32::MAX >> FLAG_BITS;
+        acknowledged == 0 || (1..=1 + u32::from(syn.payload_len)).contains(&covered)
     }
 
     pub(crate) fn client(&self) -> SocketAddrV4 {

@@ -17,8 +17,8 @@ const FIRST_PORT: u16 = 49_152;
 /// Always the same, so that a backend which missed the last RST takes a probe for a retransmission.
 const SEQUENCE: u32 = 0x4b65_656c;
 
-/// New connections wait so long at most for the first answers. A client sends its SYN again after a second.
-const LONGEST_WAIT: Duration = Duration::from_millis(900);
+/// Between the checks that SYNs cause while no backend is known to be up.
+const HURRIED_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What the checks say of a backend, the best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,7 +31,6 @@ pub(crate) enum Condition {
 
 #[derive(Clone, Copy)]
 struct Checks {
-    began_at: Instant,
     has_passed: bool,
     /// Since the last that it passed.
     failed: u32,
@@ -89,19 +88,15 @@ impl Health {
         self.condition(backend) == Condition::Down
     }
 
-    /// Whether no backend is known to be up, and one has had no time to say so.
+    /// Whether no backend is known to be up, and one may yet say that it is.
     pub fn is_undecided(&self) -> bool {
-        let may_answer = |&it| {
-            self.checks_of(it)
-                .is_none_or(|checks| checks.failed == 0 && checks.began_at.elapsed() < LONGEST_WAIT)
-        };
-        !self.interval.is_zero()
-            && self.checks.keys().all(|&backend| self.condition(backend) != Condition::Up)
-            && self.checks.keys().any(may_answer)
+        let best = || self.checks.keys().map(|&backend| self.condition(backend)).min();
+        !self.interval.is_zero() && best() == Some(Condition::Unproven)
     }
 
-    pub fn has_asked_all(&self) -> bool {
-        self.checks.keys().all(|&backend| self.checks_of(backend).is_some())
+    /// Whether each has a probe to which it has had no time to answer.
+    pub fn has_just_asked(&self) -> bool {
+        self.probed_at.elapsed() < HURRIED_INTERVAL && self.checks.values().all(Option::is_some)
     }
 
     /// A SYN for each backend.
@@ -110,12 +105,7 @@ impl Health {
         self.probed_at = now;
         self.checks.iter_mut().map(move |(&backend, checks)| {
             checks.take_if(|_| is_out_of_date);
-            let checks = checks.get_or_insert(Checks {
-                began_at: now,
-                has_passed: false,
-                failed: 0,
-                is_awaited: false,
-            });
+            let checks = checks.get_or_insert(Checks { has_passed: false, failed: 0, is_awaited: false });
             checks.fail_awaited();
             checks.is_awaited = true;
             segment(SocketAddrV4::new(service, FIRST_PORT + shard.0), backend, SEQUENCE, false)

@@ -63,7 +63,7 @@ impl Balancer {
     /// Whether a client's SYN starts afresh, though there is a record. One that is sent again must reach the same backend.
     fn is_replaced_by_syn(&self, known: &Connection, syn: Segment) -> bool {
         let is_any_up = || self.backends.iter().any(|&backend| !self.health.is_down(backend));
-        let is_copy = known.is_established() && known.began_at(syn.sequence);
+        let is_copy = known.is_established() && known.may_have_begun_with(syn);
         let is_unfit =
             !self.backends.contains(&known.backend()) || self.health.is_down(known.backend()) && is_any_up();
         !known.is_open() || is_unfit && !is_copy
@@ -195,7 +195,7 @@ impl NetworkFunction for Balancer {
             Some(known) if side == Side::Inside && headers.source != known.backend() => Err(Dropped::Stray),
             Some(known) if !(opens && self.is_replaced_by_syn(&known, segment)) => Ok(known),
             _ if opens && self.health.is_undecided() => {
-                if !self.health.has_asked_all() {
+                if !self.health.has_just_asked() {
                     self.tick(state);
                 }
                 Err(Dropped::NoBackend)

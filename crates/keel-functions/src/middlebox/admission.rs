@@ -121,6 +121,15 @@ impl<L: Layout> Middlebox<L> {
         }
     }
 
+    /// Whether a flow has a place among its subscriber's live ones, or could have one.
+    #[cold]
+    pub(super) fn may_be_live(&self, state: &State<'_, L>, flow: &Flow<L>) -> bool {
+        let (occupancy, subscriber) = (state.derived(), flow.subscriber());
+        let live = occupancy.own_flows_and_records(subscriber).0.live
+            + if flow.opener() == Side::Outside { occupancy.inbound().of(subscriber).live } else { 0 };
+        !flow.is_closed() || live < self.plan.class_of(subscriber).quotas.live_flows
+    }
+
     #[inline(always)]
     fn check_quota(
         mut counts: FlowCounts,

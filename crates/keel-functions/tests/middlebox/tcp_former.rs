@@ -694,3 +694,17 @@ fn a_refusal_of_another_answer_passes_only_from_inside_and_leaves_the_open_conne
     assert_eq!((tcp.client(refusal(other[1])), tcp.state()), (PASS, "established"));
     assert_eq!(tcp.server(from_server(FIRST).data(9)), PASS);
 }
+
+#[test]
+fn a_closed_flow_goes_back_to_a_shut_connection_only_within_the_quota() {
+    for (others, goes_on) in [(1, true), (2, false)] {
+        let mut tcp = Connection::established("subscribers.flow_limit = 2\ntimeouts.udp_s = 900");
+        assert_eq!(tcp.client(Tcp::syn(OTHER[0] - 1)), PASS);
+        open_other(&mut tcp);
+        assert_eq!(tcp.client(Tcp::rst(OTHER[0])), PASS);
+        (1..=others)
+            .for_each(|port| _ = tcp.rig.open(std::net::SocketAddrV4::new(*CLIENT.ip(), port)).unwrap());
+        tcp.rig.wait(242.0);
+        assert_eq!((tcp.rig.live_flows(), tcp.client(from_client(FIRST)) == PASS), (2, goes_on));
+    }
+}

@@ -123,8 +123,11 @@ fn a_former_connection_goes_with_a_flow_that_is_killed_and_keeps_none_beyond_its
             tcp.rig.end_flows(|_| true);
         } else {
             assert_eq!([from_client(OTHER), Tcp::rst(OTHER[0])].map(|it| tcp.client(it)), [PASS; 2]);
-            tcp.rig.wait(242.0);
-            tcp.rig.wait(7200.0);
+            for quiet_s in [242.0, 7190.0] {
+                tcp.rig.wait(quiet_s);
+                assert_eq!([FIRST, OTHER].map(|it| tcp.server(from_server(it))), [OUT_OF_WINDOW; 2]);
+            }
+            tcp.rig.wait(10.0);
         }
         assert_eq!((tcp.state(), tcp.rig.records().len()), ("resting", 1));
         assert!(tcp.client(from_client(FIRST)).is_err());

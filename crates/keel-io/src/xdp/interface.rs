@@ -10,14 +10,17 @@ use socket2::{Domain, Socket, Type};
 
 use crate::sys::checked;
 
+const ETHTOOL_GSTRINGS: u32 = 0x1b;
 const ETHTOOL_GFLAGS: u32 = 0x25;
-const ETHTOOL_SFLAGS: u32 = 0x26;
 const ETHTOOL_GGRO: u32 = 0x2b;
 const ETHTOOL_GFEATURES: u32 = 0x3a;
+const ETHTOOL_SFEATURES: u32 = 0x3b;
 const ETHTOOL_GCHANNELS: u32 = 0x3c;
-const ETH_FLAG_RXVLAN: u32 = 1 << 8;
+const ETH_SS_FEATURES: u32 = 4;
+const ETH_GSTRING_LEN: usize = 32;
 const ETH_FLAG_LRO: u32 = 1 << 15;
-const NETIF_F_HW_VLAN_CTAG_RX: u32 = 1 << 8;
+/// They take the tags of 802.1Q and of 802.1ad off.
+const TAG_OFFLOADS: [&[u8]; 2] = [b"rx-vlan-hw-parse\0", b"rx-vlan-stag-hw-parse\0"];
 
 /// `struct ethtool_channels`.
 #[derive(Default)]
@@ -68,21 +71,24 @@ impl Interface {
 
     /// Whether it takes VLAN tags off frames as it receives them, and cannot be told not to.
     pub fn must_strip_tags(name: &str) -> io::Result<bool> {
-        let [_, _, changeable, _, active, _] = ethtool(name, ETHTOOL_GFEATURES, 1)?;
-        Ok(active & !changeable & NETIF_F_HW_VLAN_CTAG_RX != 0)
+        Ok(tag_offloads(name)?.iter().any(|it| it.active & !it.changeable != 0))
     }
 
-    /// Has it leave tags in their frames, as `ethtool -K NAME rxvlan off` does.
+    /// Has it leave tags in their frames, as `ethtool -K NAME rxvlan off rx-vlan-stag-hw-parse off` does.
     pub fn keep_tags(name: &str) -> io::Result<()> {
-        let flags = ask(name, ETHTOOL_GFLAGS)?;
-        if flags & ETH_FLAG_RXVLAN != 0 {
-            ethtool(name, ETHTOOL_SFLAGS, flags & !ETH_FLAG_RXVLAN)?;
+        let are_off = |blocks: &[Features]| blocks.iter().all(|it| it.active == 0);
+        let blocks = tag_offloads(name)?;
+        if are_off(&blocks) {
+            return Ok(());
         }
-        // A driver may tie it to another feature, and then turns it on again with no error.
-        match ask(name, ETHTOOL_GFLAGS)? & ETH_FLAG_RXVLAN {
-            0 => Ok(()),
-            _ => Err(io::ErrorKind::Unsupported.into()),
-        }
+        let changes = blocks.iter().flat_map(|it| [it.active, 0]);
+        ethtool(
+            name,
+            &Vec::from_iter([ETHTOOL_SFEATURES, blocks.len() as u32].into_iter().chain(changes)),
+            0,
+        )?;
+        // A driver may tie one to another feature, and then turns it on again with no error.
+        if are_off(&tag_offloads(name)?) { Ok(()) } else { Err(io::ErrorKind::Unsupported.into()) }
     }
 
     /// The name of the interface on which the kernel has `address`, if there is one.
@@ -91,16 +97,38 @@ impl Interface {
     }
 }
 
-fn ask(name: &str, command: u32) -> io::Result<u32> {
-    Ok(ethtool(name, command, 0)?[1])
+/// Some of an interface's features, 32 at a time.
+struct Features {
+    changeable: u32,
+    active: u32,
 }
 
-/// Passes and returns a `struct ethtool_value`, or a `struct ethtool_gfeatures` with one block.
-fn ethtool(name: &str, command: u32, argument: u32) -> io::Result<[u32; 6]> {
+/// Only a feature's name is the same in every kernel.
+fn tag_offloads(name: &str) -> io::Result<Vec<Features>> {
+    const NAMES_OF_BLOCK: usize = 32 * ETH_GSTRING_LEN;
+    let blocks = ask(name, ETHTOOL_GFEATURES)?;
+    let names = ethtool(name, &[ETHTOOL_GSTRINGS, ETH_SS_FEATURES, 0], blocks as usize * NAMES_OF_BLOCK / 4)?;
+    let names = Vec::from_iter(names[3..].iter().flat_map(|word| word.to_ne_bytes()));
+    let states = ethtool(name, &[ETHTOOL_GFEATURES, blocks], 4 * blocks as usize)?;
+    let of_block = |(names, state): (&[u8], &[u32])| {
+        let is_sought = |name: &[u8]| TAG_OFFLOADS.iter().any(|it| name.starts_with(it));
+        let mask =
+            names.chunks(ETH_GSTRING_LEN).rfold(0, |mask, name| mask << 1 | u32::from(is_sought(name)));
+        Features { changeable: state[0] & mask, active: state[2] & mask }
+    };
+    Ok(names.chunks(NAMES_OF_BLOCK).zip(states[2..].chunks(4)).map(of_block).collect())
+}
+
+fn ask(name: &str, command: u32) -> io::Result<u32> {
+    Ok(ethtool(name, &[command], 1)?[1])
+}
+
+/// Passes a structure that has this `head` and so many more words, and returns it.
+fn ethtool(name: &str, head: &[u32], more: usize) -> io::Result<Vec<u32>> {
     let (socket, mut request) = request_about(name)?;
-    let mut words = [command, argument, 0, 0, 0, 0];
-    request.ifr_ifru.ifru_data = (&raw mut words).cast();
-    // SAFETY: with this module's commands and arguments the call writes only `words`.
+    let mut words = [head, &vec![0; more]].concat();
+    request.ifr_ifru.ifru_data = words.as_mut_ptr().cast();
+    // SAFETY: the call writes only `words`, in which each caller has left room for all of its command's answer.
     checked(unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCETHTOOL as _, &mut request) }).map(|_| words)
 }
 

@@ -32,8 +32,10 @@ fn both_sides_share_a_port_and_other_vlans_are_dropped() -> Result<()> {
         "link add name trunk up {shape} type veth peer name switch {shape}\nlink set dev switch up"
     ))?;
     fs::rename(lab.changed_config(0, &SETTINGS, "tagged.toml")?, cluster.config_file(0))?;
-    let strips_tags =
-        || node.run(command("ethtool").args(["-k", "trunk"])).map(|it| it.contains("rx-vlan-offload: on"));
+    let strips_tags = || {
+        node.run(command("ethtool").args(["-k", "trunk"]))
+            .map(|it| it.contains("rx-vlan-offload: on") || it.contains("rx-vlan-stag-hw-parse: on"))
+    };
     ensure!(strips_tags()?, "a new port leaves tags alone");
 
     let running = Arc::new(());

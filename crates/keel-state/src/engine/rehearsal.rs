@@ -4,13 +4,13 @@
 //! changes go to a log of their own, which is then undone before the worker does anything else.
 
 use super::{Engine, Role};
-use crate::changes::{Changes, undo};
+use crate::changes::Changes;
 use crate::queue::PacketQueue;
 use crate::{Event, NetworkFunction, ShardId, Time, Transaction};
 
 impl<F: NetworkFunction> Engine<F> {
     /// Runs a transaction for `packet`, leaves the records as they were, and sends nothing. `None` if this worker does
-    /// not serve the shard, and an error if the packet would be dropped before the function saw it.
+    /// not serve the shard, and an error if the packet would be dropped before the function saw it, or its transaction refused.
     pub fn rehearse<T>(
         &mut self,
         now: Time,
@@ -29,8 +29,9 @@ impl<F: NetworkFunction> Engine<F> {
                 &self.function,
                 &mut Transaction { store, changes, emitted, shard, now, outages, vacated: None },
             );
-            undo(&changes.bytes, store);
-            Ok(result)
+            let is_refused = store.has_objected();
+            store.take_back(&changes.bytes, 0);
+            if is_refused { Err(Event::DropRefused) } else { Ok(result) }
         })
     }
 }

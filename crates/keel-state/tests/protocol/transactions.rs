@@ -185,6 +185,18 @@ proptest! {
 }
 
 #[test]
+fn a_rehearsal_of_one_is_refused_too_and_leaves_no_trace() {
+    let mut cluster = Cluster::with_leases(20, Taken::default());
+    let (before, now) = (cluster.leases(0), cluster.0.now);
+    let rehearsed = cluster.0.engines[0].rehearse(now, SHARD, &[], |_, state| {
+        [30, 10, 31].map(|port| state.insert(&Lease { id: 100 + port, port, ..before[0].1 }))
+    });
+    assert_eq!((rehearsed, cluster.leases(0)), (Some(Err(Event::DropRefused)), before));
+    cluster.send(&[[30, 30, 0]]);
+    cluster.expect_to_end_well(1);
+}
+
+#[test]
 #[should_panic = "this copy is damaged"]
 fn an_owner_stops_if_no_record_bears_its_objection_out() {
     let damaged = Taken { ports: BTreeSet::from([99]), is_contradicted: false };

@@ -121,11 +121,12 @@ fn a_worker_that_has_not_been_asking_asks_before_it_chooses() {
 
 /// Port 1 of the client has a connection whose first sequence number the backend took to be `first`, and port 2 has only sent a SYN.
 /// The backend is then replaced.
-fn with_backend_taken_out(first: u32) -> Pair<Balancer> {
+fn with_backend_taken_out(first: Option<u32>) -> Pair<Balancer> {
     let mut pair = pair(1);
     check(&mut pair, 1, &[1]);
     assert_eq!([1, 2].map(|port| goes_to(&mut pair, port, true)), [1; 2]);
-    pair.send(Side::Inside, &segment(backend(1), client(1), true, Some(first + 1)));
+    first
+        .inspect(|first| _ = pair.send(Side::Inside, &segment(backend(1), client(1), true, Some(first + 1))));
     assert_eq!(goes_to(&mut pair, 1, false), 1);
     pair.take_over();
     pair.owner_mut().function_mut().update(balancer([2]));
@@ -135,16 +136,27 @@ fn with_backend_taken_out(first: u32) -> Pair<Balancer> {
 
 #[test]
 fn a_backend_that_is_taken_out_keeps_only_its_established_connections() {
-    let mut pair = with_backend_taken_out(1);
-    assert_eq!(
-        [(1, true), (1, false), (2, true)].map(|(port, is_syn)| goes_to(&mut pair, port, is_syn)),
-        [1, 1, 2]
-    );
+    for mut pair in [None, Some(1)].map(with_backend_taken_out) {
+        let packets = [(1, true), (1, false), (2, true)];
+        assert_eq!(packets.map(|(port, is_syn)| goes_to(&mut pair, port, is_syn)), [1, 1, 2]);
+    }
+    let mut fast_open = Vec::new();
+    builder(client(1), SERVICE).syn().write(&mut fast_open, &[0; 100]).unwrap();
+    assert_eq!(parse(&with_backend_taken_out(Some(101)).send(Side::Outside, &fast_open)[0].1).1, backend(1));
+}
+
+#[test]
+fn a_worker_whose_first_probes_were_lost_asks_again_before_it_chooses() {
+    let mut pair = pair(2);
+    check(&mut pair, 1, &[]);
+    std::thread::sleep(Duration::from_secs(1));
+    let sent = pair.send(Side::Outside, &segment(client(1), SERVICE, true, None));
+    assert_eq!(Vec::from_iter(sent.iter().map(|(_, packet)| *parse(packet).0.ip())), [*SERVICE.ip(); 2]);
 }
 
 #[test]
 fn it_gets_no_new_connection_from_the_port_of_one_of_those() {
-    assert_eq!(goes_to(&mut with_backend_taken_out(7000), 1, true), 2);
+    assert_eq!(goes_to(&mut with_backend_taken_out(Some(7000)), 1, true), 2);
 }
 
 #[test]
