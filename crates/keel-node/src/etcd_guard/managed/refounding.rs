@@ -220,6 +220,13 @@ mod tests {
         assert!(!judged(3, &[[0, 1], [1, 2], [2, 0]], |_| {}));
     }
 
+    /// Nodes 0 and 3 share a zone, so no shard has both.
+    #[test]
+    #[should_panic = "it takes an operator"]
+    fn open_bug_a_new_etcd_is_founded_with_four_nodes_in_three_zones() {
+        assert!(judged(4, &[[0, 1], [0, 2], [1, 2], [1, 3], [2, 3]], |_| {}), "it takes an operator");
+    }
+
     #[test]
     fn a_node_that_has_seen_more_than_the_disk_or_has_run_since_rules_a_new_etcd_out() {
         let shards = [[0, 3], [1, 3]];
