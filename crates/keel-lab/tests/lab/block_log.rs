@@ -198,7 +198,8 @@ fn forget_succeeds_only_once_the_nodes_events_are_on_two_other_disks() -> Result
     fs::remove_dir_all(blocks.join(node_name(owner)))?;
     let files = run(command("grep").args(["-rlF", r#""100.64.0.1""#]).arg(&blocks))?;
     ensure!(files.lines().count() == 2, "the event is only in {files}");
-    Ok(())
+    // As after a wait that was given up.
+    lab.keel(&["forget", &node_name(owner), "--yes"]).map(drop)
 }
 
 #[test]

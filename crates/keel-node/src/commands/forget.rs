@@ -141,10 +141,14 @@ impl Forget {
         let stored = config.etcd().await?.read().await.with_context(|| config.etcd_unreachable())?;
         let client = Client::find(config).await?;
         let (summary, answers) = tokio::join!(client.summary(), client.evidence());
-        // Unlike its status, a node gives evidence even while a worker is stuck.
-        let is_running = summary.node(name)?.answered() || answers.iter().any(|it| it.view.me.name == *name);
-        ensure!(!is_running, "{name} is running; stop it first");
         let node = stored.registrations.iter().find(|node| node.name == *name);
+        // One that is forgotten already is in no summary, and the command may be run again to go on waiting.
+        if node.is_none_or(|node| !node.gone) {
+            summary.node(name)?;
+        }
+        // Unlike its status, a node gives evidence even while a worker is stuck.
+        let is_running = summary.answered(name) || answers.iter().any(|it| it.view.me.name == *name);
+        ensure!(!is_running, "{name} is running; stop it first");
         let node = node.with_context(|| format!("etcd has no node {name:?}"))?.clone();
         let risks = risks(node.member, &stored, &answers);
         Ok((client, node, risks, summary))
