@@ -410,3 +410,27 @@ fn a_rejudge_that_was_cut_short_is_finished_although_etcd_is_wiped() -> Result<(
     expect_blocked(&mail.server, mail.external, &mail.client)?;
     web.expect_alive()
 }
+
+#[test]
+fn an_edited_setting_that_takes_a_restart_is_named() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    for (setting, is_named) in [("nat.port_rest_s=600", true), ("nat.block_limit=9", false)] {
+        let file = lab.changed_config(0, &[setting, "subscribers.flow_limit=99"], "wanted.toml")?;
+        wait::until("a dry run", || {
+            let mut keel = lab.cluster().keel()?;
+            let done = lab
+                .cluster()
+                .admin()
+                .enter(|| Ok(keel.args(["apply", "--dry-run"]).arg(&file).output()?))?;
+            let said = String::from_utf8(done.stderr)?;
+            ensure!(done.status.success(), said);
+            assert_eq!(
+                [said.contains("is not applied"), said.contains("+ nat.port_rest_s = 600")],
+                [is_named; 2],
+                "{said}"
+            );
+            Ok(())
+        })?;
+    }
+    Ok(())
+}

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anyhow::Result;
 use serde_json::Value;
 
-use crate::function::Policy;
+use crate::function::{Plan, Policy};
 
 /// The lines that go and those that come, with those about one setting together. There are none only if the settings are equal.
 pub(crate) fn changes(old: &Policy, new: &Policy) -> Vec<String> {
@@ -13,6 +14,12 @@ pub(crate) fn changes(old: &Policy, new: &Policy) -> Vec<String> {
         serde_json::to_value(bare).expect("it is stored as JSON")
     });
     compare("", &old, &new)
+}
+
+/// The same for the settings that stand among the policy's in two files, but are each node's own.
+pub(crate) fn changes_beside_policy(old: &dyn Plan, new: &dyn Plan, policy: &Policy) -> Result<Vec<String>> {
+    let sections = |plan: &dyn Plan| anyhow::Ok(serde_json::to_value(plan.with_policy(policy)?.sections()?)?);
+    Ok(compare("", &sections(old)?, &sections(new)?))
 }
 
 /// A setting that is left out is null.

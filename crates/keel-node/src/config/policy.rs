@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use keel_etcd::{Applied, ClusterSpec, Contents, MOST_POLICY_BYTES, MOST_POLICY_TEXT, stored_policy};
 use serde_json::Value;
 
-pub(crate) use super::changes::changes;
+pub(crate) use super::changes::{changes, changes_beside_policy};
 use crate::function::{Plan, Policy};
 
 const UNREADABLE: &str = "the cluster's policy cannot be read";

@@ -137,7 +137,7 @@ impl Change {
             let mut steps = running.steps_to(&*wanted.plan).context("nothing was changed")?;
             let last = steps.last().expect("there is always one");
             let new_copies = last.copies().filter(|&copies| Some(copies) > running.policy().copies());
-            wanted.plan = running.with_policy(last)?;
+            let of_file = std::mem::replace(&mut wanted.plan, running.with_policy(last)?);
             wanted.check_fixed_settings(spec)?;
             policy::check_format(&*wanted.plan, &stored).context("nothing was changed")?;
             wanted.check_pool(&stored.registrations).context("nothing was changed")?;
@@ -154,6 +154,11 @@ impl Change {
             changes.iter().for_each(|line| say!("{line}"));
             fact("changes", &changes);
             fact("version", base);
+            for line in policy::changes_beside_policy(&*config.plan, &*of_file, last)? {
+                complain(format!(
+                    "warning: this is not applied, and takes an edit and a restart of each node: {line}"
+                ));
+            }
             wanted.plan.warnings().iter().for_each(|warning| complain(format!("warning: {warning}")));
             if !changes.is_empty()
                 && wish != (Wish::File { force: true })
