@@ -40,6 +40,11 @@ impl Upgrade {
         Ok(programs)
     }
 
+    /// Format 15 has the records of 14.
+    fn converts_records(self) -> bool {
+        self == Self::ToNext
+    }
+
     fn formats(self) -> [String; 2] {
         [0, 1].map(|later| (FORMAT + later - u8::from(self == Self::FromLast)).to_string())
     }
@@ -163,7 +168,7 @@ fn a_cluster_is_upgraded_under_load_through_a_kill_and_a_rollback(upgrade: Upgra
         restart_with(&lab, 3, &new)
     })?;
     step("finishing", &|| {
-        let flows = cluster.status()?.flows;
+        let flows = if upgrade.converts_records() { cluster.status()?.flows } else { 0 };
         ensure!(finish(&lab, &new)? as u64 >= flows, "some of {flows} flows were not converted");
         print!("{}", expect_stage(&lab, "finished", &next)?);
         ["status", "flows"]
@@ -229,7 +234,8 @@ fn an_upgrade_is_finished_although_the_command_dies_and_nodes_are_paused_or_kill
     cluster.wait_until_protected_without(3)?;
 
     cluster.kill(2)?;
-    ensure!(finish(&lab, &new)? > 0, "no record was left to convert");
+    let converted = finish(&lab, &new)?;
+    ensure!((converted > 0) == upgrade.converts_records(), "{converted} records were left to convert");
     cluster.resume(3)?;
     cluster.restart(2)?;
     lab.wait_until_settled()?;
