@@ -15,7 +15,7 @@ use keel_packet::ipv6::LEAST_MTU;
 use keel_seal::KeyRing;
 
 pub use crate::plan::Bgp;
-use crate::plan::NodePlan;
+use crate::plan::{NodePlan, lacks_of};
 
 /// The sections as they are written.
 #[derive(serde::Deserialize)]
@@ -80,7 +80,7 @@ impl Sections for NatSections {
             files.for_each(|file| *file = folder.join(&file));
         }
         let mut plan = NodePlan::new(plan, log, bgp);
-        plan.takes_realms = wire.inside.realms;
+        (plan.takes_realms, plan.wire_lacks) = (wire.inside.realms, lacks_of(wire));
         policy::check_length(plan.policy(), "`firewall.rules` and the other lists")
             .map_err(|error| anyhow!("{error}; join their prefixes"))?;
         Ok(Arc::new(plan))
@@ -286,6 +286,27 @@ mod tests {
         ] {
             let error = format!("{:#}", parse(&text.replacen(right, wrong, 1)).err().expect(wrong));
             assert!(error.contains(named), "{error}");
+        }
+    }
+
+    /// `keel apply` compares the two lists for every node, and so does a node that starts.
+    #[test]
+    fn a_node_lacks_what_a_realm_needs_unless_its_wire_can_carry_that_number() {
+        let on_vxlan = EXAMPLE.replace("\n[wire.inside]", "\n[wire.inside]\nrealms = true");
+        let on_vlans = on_vxlan
+            .replace("\nlisten", "\n#")
+            .replace("\ntunnel", "\n#")
+            .replace("\nvni", "\ninterface = 'eth1'\nvlan");
+        let applying = on_vxlan.replace("\nvni = ", "\nvni = 77");
+        for node in [on_vxlan, on_vlans].map(|text| parse(&text).unwrap()) {
+            let own = node.wire.networks().map(|(_, it)| it.vni.or(it.vlan.map(u32::from)).unwrap());
+            for id in [own[0], own[1], 4094, 4095] {
+                let realm = format!("[[subscribers.realms]]\nid = {id}\nprefixes = ['10.0.0.0/8']");
+                let wanted = parse(&format!("{applying}\n{realm}")).unwrap().common.plan;
+                let lacks = node.common.plan.with_policy(wanted.policy()).unwrap().lacks();
+                let is_refused = wanted.needs().iter().any(|it| lacks.contains(it));
+                assert_eq!(is_refused, !node.wire.realm_numbers().contains(id), "{id} with {lacks:?}");
+            }
         }
     }
 

@@ -160,6 +160,9 @@ pub struct RealmNumbers {
 }
 
 impl RealmNumbers {
+    /// A higher one can only be a VNI.
+    pub const HIGHEST_VLAN: u32 = 4094;
+
     /// Whether this is one.
     #[inline]
     pub fn contains(&self, number: u32) -> bool {
@@ -267,7 +270,7 @@ impl Wire {
         RealmNumbers {
             highest: match (self.inside.realms, self.listen) {
                 (false, _) => 0,
-                (true, None) => 4094,
+                (true, None) => RealmNumbers::HIGHEST_VLAN,
                 (true, Some(_)) => (1 << 24) - 1,
             },
             of_sides: self.networks().map(|(_, it)| it.vni.or(it.vlan.map(u32::from))),

@@ -20,6 +20,7 @@ use toml::{Table, Value};
 pub use self::bgp::Bgp;
 pub use self::filter::Filter;
 pub(crate) use self::filter::read;
+pub(crate) use self::requirements::lacks_of;
 
 const POOL: &str = "nat.pool";
 const TAKES_REALMS: &str = "wire.inside.realms";
@@ -35,13 +36,22 @@ pub struct NodePlan {
     pub bgp: Option<Bgp>,
     /// `wire.inside.realms`.
     pub takes_realms: bool,
+    /// What else a realm may need of `[wire]`, and this node lacks.
+    pub wire_lacks: Vec<String>,
     /// The plan's.
     policy: Policy,
 }
 
 impl NodePlan {
     pub fn new(plan: Plan, log: LogSettings, bgp: Option<Bgp>) -> Self {
-        Self { policy: Policy::of(plan.policy()), plan: Arc::new(plan), log, bgp, takes_realms: false }
+        Self {
+            policy: Policy::of(plan.policy()),
+            plan: Arc::new(plan),
+            log,
+            bgp,
+            takes_realms: false,
+            wire_lacks: Vec::new(),
+        }
     }
 }
 
@@ -58,7 +68,7 @@ impl function::Plan for NodePlan {
     fn with_policy(&self, policy: &Policy) -> Result<Arc<dyn function::Plan>> {
         let mut next = Self::new(self.plan.with_policy(&policy.read()?)?, self.log.clone(), self.bgp.clone());
         (next.policy.cluster, next.policy.origin) = (policy.cluster, policy.origin.clone());
-        next.takes_realms = self.takes_realms;
+        (next.takes_realms, next.wire_lacks) = (self.takes_realms, self.wire_lacks.clone());
         Ok(Arc::new(next))
     }
 

@@ -8,9 +8,14 @@ use anyhow::{Context, Result, ensure};
 use ipnet::IpNet;
 use keel_node::config::machine::try_to_write_in;
 use keel_node::function::Requirements;
+use keel_node::wire::{RealmNumbers, Wire};
 
 use super::{NodePlan, TAKES_REALMS};
 use crate::collector_tls::tls_config;
+
+const HAS_VXLAN: &str = "wire.listen";
+const SIDES_NUMBERS: [&str; 4] =
+    ["wire.inside.vni", "wire.inside.vlan", "wire.outside.vni", "wire.outside.vlan"];
 
 impl Requirements for NodePlan {
     fn check_address(&self, address: IpAddr, user: &str) -> Result<()> {
@@ -25,16 +30,27 @@ impl Requirements for NodePlan {
         self.plan.policy().subscriber_prefixes()
     }
 
-    fn needs(&self) -> Vec<&'static str> {
-        let mut needs = log_settings([self.plan.has_log(), self.plan.logs_flows()]);
-        needs.extend((!self.plan.policy().realms().is_empty()).then_some(TAKES_REALMS));
+    fn needs(&self) -> Vec<String> {
+        let realms = self.plan.policy().realms();
+        let mut needs = chosen([
+            ("log.directory", self.plan.has_log()),
+            ("log.collector", self.plan.logs_flows()),
+            (TAKES_REALMS, !realms.is_empty()),
+            (HAS_VXLAN, realms.iter().any(|realm| realm.id > RealmNumbers::HIGHEST_VLAN)),
+        ]);
+        needs.extend(
+            realms.iter().flat_map(|realm| SIDES_NUMBERS.map(|setting| other_than(setting, realm.id))),
+        );
         needs
     }
 
-    fn lacks(&self) -> Vec<&'static str> {
-        let mut lacks = log_settings([self.log.directory.is_none(), self.log.collector.is_none()]);
-        lacks.extend((!self.takes_realms).then_some(TAKES_REALMS));
-        lacks
+    fn lacks(&self) -> Vec<String> {
+        let unset = chosen([
+            ("log.directory", self.log.directory.is_none()),
+            ("log.collector", self.log.collector.is_none()),
+            (TAKES_REALMS, !self.takes_realms),
+        ]);
+        [unset, self.wire_lacks.clone()].concat()
     }
 
     fn services(&self) -> Vec<(&'static str, &str)> {
@@ -77,7 +93,19 @@ impl Requirements for NodePlan {
     }
 }
 
-/// The names of those that are chosen of the two.
-fn log_settings([directory, collector]: [bool; 2]) -> Vec<&'static str> {
-    directory.then_some("log.directory").into_iter().chain(collector.then_some("log.collector")).collect()
+/// What keeps a node with this wire from carrying realms of some numbers.
+pub(crate) fn lacks_of(wire: &Wire) -> Vec<String> {
+    let numbers = wire.networks().map(|(_, it)| [it.vni, it.vlan.map(u32::from)]);
+    let taken = SIDES_NUMBERS.iter().zip(numbers.as_flattened());
+    let mut lacks = chosen([(HAS_VXLAN, wire.listen.is_none())]);
+    lacks.extend(taken.filter_map(|(setting, &number)| Some(other_than(setting, number?))));
+    lacks
+}
+
+fn other_than(setting: &str, number: u32) -> String {
+    format!("{setting} != {number}")
+}
+
+fn chosen<const N: usize>(settings: [(&str, bool); N]) -> Vec<String> {
+    settings.into_iter().filter(|&(_, is_chosen)| is_chosen).map(|(name, _)| name.to_owned()).collect()
 }

@@ -125,13 +125,13 @@ pub trait Requirements {
         Vec::new()
     }
 
-    /// The settings that its policy needs in every node's own file.
-    fn needs(&self) -> Vec<&'static str> {
+    /// The settings that its policy needs in every node's own file, each by its name or as a condition such as `wire.inside.vni != 7`.
+    fn needs(&self) -> Vec<String> {
         Vec::new()
     }
 
     /// Those that some policy may need, and that this file lacks.
-    fn lacks(&self) -> Vec<&'static str> {
+    fn lacks(&self) -> Vec<String> {
         Vec::new()
     }
 
@@ -169,7 +169,8 @@ impl dyn Plan {
 
     /// Fails if a node with this file cannot serve the policy.
     pub(crate) fn check_needs(&self) -> Result<()> {
-        match self.needs().into_iter().find(|setting| self.lacks().contains(setting)) {
+        let lacks = self.lacks();
+        match self.needs().into_iter().find(|setting| lacks.contains(setting)) {
             Some(setting) => anyhow::bail!("the policy needs `{setting}`; set it in this node's file"),
             None => Ok(()),
         }

@@ -27,7 +27,7 @@ pub(super) fn check(
     wanted: &Config,
 ) -> Result<()> {
     for setting in wanted.plan.needs() {
-        let lacking = nodes.iter().filter(|node| node.lacks.iter().any(|it| it == setting));
+        let lacking = nodes.iter().filter(|node| node.lacks.contains(&setting));
         let names: Vec<_> = lacking.map(|node| node.view.me.name.as_str()).collect();
         ensure!(
             names.is_empty(),

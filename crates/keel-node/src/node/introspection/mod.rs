@@ -131,7 +131,7 @@ impl Introspection {
             notes: self.notes.clone(),
             room: 0,
             memory: Default::default(),
-            lacks: self.plan.get().lacks().into_iter().map(str::to_owned).collect(),
+            lacks: self.plan.get().lacks(),
             function: self.extension.status().await?,
             differing: self.differing().await?,
             shards: Vec::new(),
