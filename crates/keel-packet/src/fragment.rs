@@ -68,12 +68,12 @@ impl Marks {
 impl<'a> Fragment<'a> {
     /// Reads a [trimmed](ipv4::trim) packet.
     pub fn parse(packet: &'a [u8]) -> Result<Self, Refusal> {
-        let fragment = match ipv6::Header::peek(packet) {
-            Some(_) => Self::parse_ipv6(packet)?,
-            None => Self::parse_ipv4(packet)?,
+        let (fragment, longest) = match ipv6::Header::peek(packet) {
+            Some(_) => (Self::parse_ipv6(packet)?, ipv6::LONGEST_JOINED),
+            None => (Self::parse_ipv4(packet)?, u16::MAX.into()),
         };
         let is_ragged = !fragment.is_last && !fragment.payload.len().is_multiple_of(UNIT);
-        if fragment.payload.is_empty() || is_ragged || fragment.offset + packet.len() > u16::MAX.into() {
+        if fragment.payload.is_empty() || is_ragged || fragment.offset + packet.len() > longest {
             return Err(Refusal::Length);
         }
         Ok(fragment)
@@ -128,13 +128,13 @@ impl<'a> Fragment<'a> {
 ///
 /// In IPv6 it is an atomic fragment, and so keeps its identification for [`split`].
 pub fn make_whole(joined: &mut [u8], marks: Marks) -> Result<(), Refusal> {
-    let len = u16::try_from(joined.len()).map_err(|_| Refusal::Length)?;
-    if ipv6::Header::peek(joined).is_some() {
+    if ipv6::Header::peek(joined).is_some() && joined.len() <= ipv6::LONGEST_JOINED {
         let (_, end) = Chain::parse_quoted(joined)?.fragment.ok_or(Refusal::Fragment)?;
         let ip = place_ipv6(joined, end, 0, true);
         ip.mark(if marks.has(Marks::CONGESTED) { Marks::CONGESTED } else { 0 });
         return Ok(());
     }
+    let len = u16::try_from(joined.len()).map_err(|_| Refusal::Length)?;
     ipv4::edit(joined, |ip| {
         (ip.total_len, ip.fragment) = (len.into(), 0.into());
         if marks.has(Marks::CONGESTED) {
@@ -149,7 +149,7 @@ fn place_ipv6(piece: &mut [u8], end: usize, offset: usize, is_last: bool) -> &mu
     let (_, fragment) = FragmentHeader::mut_from_suffix(&mut piece[..end]).expect("it has been read");
     fragment.place(offset, is_last);
     let (ip, payload) = ipv6::Header::mut_from_prefix(piece).expect("it has been read");
-    ip.payload_len = (payload.len() as u16).into();
+    ip.payload_len = u16::try_from(payload.len()).unwrap_or(u16::MAX).into();
     ip
 }
 
@@ -160,21 +160,23 @@ pub fn is_allowed(packet: &[u8]) -> bool {
         && ipv4::peek(packet).is_some_and(|ip| ip.fragment.get() & DONT_FRAGMENT == 0)
 }
 
-/// Splits a whole and sound packet into pieces of at most `mtu` bytes, which is 68 or more, and gives them to `send` in
+/// Splits a sound packet or fragment into pieces of at most `mtu` bytes, which is 68 or more, and gives them to `send` in
 /// order. Only the first has the options.
 ///
-/// An IPv6 packet must come from [`make_whole`], and keeps its identification. Its headers must leave room for 8 bytes.
+/// An IPv6 packet must have a fragment header, as after [`make_whole`], and keeps its identification. Its headers must leave room for 8 bytes.
 pub fn split(packet: &[u8], mtu: usize, identification: Option<u16>, mut send: impl FnMut(&[u8])) {
-    if let Ok(Chain { fragment: Some((_, end)), .. }) = Chain::parse(packet) {
-        cut_ipv6(packet, end, mtu, send);
-    } else if let Ok((ip, payload)) = Header::parse(packet) {
+    if let Ok(Chain { fragment: Some((fragment, end)), .. }) = Chain::parse_piece(packet) {
+        cut_ipv6(packet, end, (fragment.offset(), fragment.is_last()), mtu, send);
+    } else if let Ok((ip, payload)) = Header::parse_piece(packet) {
+        let (start, more) = (ip.fragment.get() & OFFSET, ip.fragment.get() & MORE_FRAGMENTS);
         let headers = [&packet[..packet.len() - payload.len()], ip.as_bytes()];
         cut(packet, headers, mtu, |piece, header_len, offset, is_last| {
             let payload_len = piece.len() - header_len;
             ipv4::edit(piece, |piece| {
                 piece.set_len(header_len, payload_len);
                 piece.identification = identification.map_or(piece.identification, Into::into);
-                piece.fragment = ((offset / UNIT) as u16 | if is_last { 0 } else { MORE_FRAGMENTS }).into();
+                piece.fragment =
+                    ((start + (offset / UNIT) as u16) | if is_last { more } else { MORE_FRAGMENTS }).into();
             });
             send(piece);
         });
@@ -193,13 +195,22 @@ pub fn split_ipv6(packet: &[u8], identification: u32, mtu: usize, send: impl FnM
     let Ok((mut ip, payload)) = ipv6::Header::read_from_prefix(packet) else { return };
     let fragment = FragmentHeader::put_after(&mut ip, identification);
     let whole = [ip.as_bytes(), fragment.as_bytes(), payload].concat();
-    cut_ipv6(&whole, whole.len() - payload.len(), mtu, send);
+    cut_ipv6(&whole, whole.len() - payload.len(), (0, true), mtu, send);
 }
 
-/// The packet's fragment header ends at `end`.
-fn cut_ipv6(packet: &[u8], end: usize, mtu: usize, mut send: impl FnMut(&[u8])) {
+/// The packet's fragment header ends at `end`. Its payload has this `start` in the datagram, and may end that.
+///
+/// No piece is longer than the first. Only that has the ports, so only a "too big" about that finds its way back.
+fn cut_ipv6(
+    packet: &[u8],
+    end: usize,
+    (start, ends_datagram): (usize, bool),
+    mtu: usize,
+    mut send: impl FnMut(&[u8]),
+) {
+    let mtu = mtu - (mtu - end) % UNIT;
     cut(packet, [&packet[..end]; 2], mtu, |piece, _, offset, is_last| {
-        place_ipv6(piece, end, offset, is_last);
+        place_ipv6(piece, end, start + offset, is_last && ends_datagram);
         send(piece);
     });
 }

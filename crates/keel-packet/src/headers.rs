@@ -109,7 +109,7 @@ pub struct Headers<E = SocketAddrV4> {
     /// How many more routers it may pass.
     pub ttl: u8,
     /// Its length, from the IP header on.
-    pub len: u16,
+    pub len: u32,
     pub(crate) transport_offset: u16,
 }
 
@@ -148,7 +148,7 @@ impl<E: Endpoint> Headers<E> {
             destination: destination.with_port(destination_port),
             transport,
             ttl,
-            len: packet.len() as u16,
+            len: packet.len() as u32,
             transport_offset: (packet.len() - payload.len()) as u16,
         })
     }
@@ -171,6 +171,12 @@ impl<E: Endpoint> Headers<E> {
     #[inline(always)]
     pub fn ip_len(&self) -> u16 {
         self.transport_offset
+    }
+
+    /// The length of all that follows it.
+    #[inline(always)]
+    pub fn transport_len(&self) -> u16 {
+        (self.len - u32::from(self.transport_offset)) as u16
     }
 
     /// The protocol of the packet's flow.

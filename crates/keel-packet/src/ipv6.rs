@@ -17,6 +17,10 @@ pub const ICMP: u8 = 58;
 /// The numbers of the extension headers that are read past. AH is taken for a protocol, like ESP.
 pub const EXTENSIONS: [u8; 4] = [HOP_BY_HOP, ROUTING, FRAGMENT, DESTINATION_OPTIONS];
 
+/// The longest datagram with the fragment header that it keeps once it is joined, which does not count (RFC 8200, section 4.5).
+pub(crate) const LONGEST_JOINED: usize = LONGEST + size_of::<FragmentHeader>();
+const LONGEST: usize = HEADER_LEN + u16::MAX as usize;
+
 const VERSION: u8 = 6;
 const HOP_BY_HOP: u8 = 0;
 const ROUTING: u8 = 43;
@@ -88,6 +92,12 @@ impl Header {
         HEADER_LEN + usize::from(self.payload_len.get())
     }
 
+    /// Whether its packet may have this length. One that has been joined can be a few bytes longer than the header can say.
+    #[inline(always)]
+    pub fn is_for(&self, len: usize) -> bool {
+        self.total_len() == len.min(LONGEST) && len <= LONGEST_JOINED
+    }
+
     #[inline(always)]
     pub fn traffic_class(&self) -> u8 {
         self.first[0] << 4 | self.first[1] >> 4
@@ -150,9 +160,7 @@ impl<'a> Chain<'a> {
     /// The same for a packet that may be a fragment.
     pub fn parse_piece(packet: &'a [u8]) -> Result<Self, Refusal> {
         match Header::peek(packet) {
-            Some((header, _)) if header.total_len() != packet.len() || packet.len() > u16::MAX.into() => {
-                Err(Refusal::Length)
-            }
+            Some((header, _)) if !header.is_for(packet.len()) => Err(Refusal::Length),
             _ => Self::parse_quoted(packet),
         }
     }

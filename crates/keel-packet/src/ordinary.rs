@@ -197,7 +197,7 @@ impl Ordinary {
             destination: destination.with_port(ports.destination_port.get()),
             transport,
             ttl,
-            len,
+            len: len.into(),
             transport_offset: ip_len as u16,
         }
     }

@@ -20,8 +20,7 @@ pub fn header_len(packet: &[u8]) -> Result<usize, Refusal> {
     let inner = if outer.next == IPV4 { payload } else { after_extensions(packet)? };
     ipv4::addresses(inner)?;
     let len = packet.len() - inner.len();
-    let fills_it =
-        ipv4::peek(inner).is_some_and(|it| len + usize::from(it.total_len.get()) == outer.total_len());
+    let fills_it = ipv4::peek(inner).is_some_and(|it| outer.is_for(len + usize::from(it.total_len.get())));
     if fills_it { Ok(len) } else { Err(Refusal::Length) }
 }
 

@@ -291,6 +291,11 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         verdict
     }
 
+    fn fits(&self, packet: &[u8]) -> bool {
+        assert!(self.middlebox.fits(packet), "all the nodes have one MTU");
+        true
+    }
+
     fn take_splice(&mut self) -> Option<keel_state::Splice> {
         self.middlebox.take_splice()
     }
@@ -305,7 +310,7 @@ impl<L: Layout> NetworkFunction for Spy<L> {
     }
 
     fn expire(&mut self, state: &mut State<'_, L>, slot: Slot) {
-        if self.traffic == Traffic::Mixed {
+        if self.traffic == Traffic::Mixed || state.get(slot).counts_identifications() {
             return self.middlebox.expire(state, slot);
         }
         let record = state.get(slot);

@@ -2,7 +2,7 @@
 //! writes records through a [`Transaction`], and the packets it forwards are held until those are safe.
 
 use crate::{
-    Derived, InPlace, Key, PacketRef, Reason, Record, ShardId, Side, Slot, Splice, Timeout, Transaction,
+    Derived, Exit, InPlace, Key, PacketRef, Reason, Record, ShardId, Side, Slot, Splice, Timeout, Transaction,
 };
 
 /// What becomes of a packet that is not dropped.
@@ -62,7 +62,7 @@ pub trait NetworkFunction {
         self.classify(side, packet)
     }
 
-    /// The same for a packet that came by [`Exit::Loop`](crate::Exit::Loop), which may claim what none from the wire may.
+    /// The same for a packet that came by [`Exit::Loop`], which may claim what none from the wire may.
     fn classify_looped(&self, side: Side, packet: &[u8]) -> Result<ClassifiedBy<Self>, Self::Drop> {
         self.classify(side, packet)
     }
@@ -150,6 +150,23 @@ pub trait NetworkFunction {
     #[inline(always)]
     fn take_splice(&mut self) -> Option<Splice> {
         None
+    }
+
+    /// Whether a packet can leave from this node as it is, although its owner is another, which may have a larger MTU.
+    #[inline(always)]
+    fn fits(&self, _packet: &[u8]) -> bool {
+        true
+    }
+
+    /// For one that was to leave by `side`, and does not [fit](Self::fits): emits its pieces, or an answer that is to come in from there.
+    fn refit(
+        &mut self,
+        side: Side,
+        packet: &[u8],
+        emit: &mut dyn FnMut(Exit, &[u8]),
+    ) -> Result<(), Self::Drop> {
+        emit(Exit::Wire(side), packet);
+        Ok(())
     }
 
     /// For a record that packets keep alive: by how much each puts off its deadline. Such a record does not expire while its shard

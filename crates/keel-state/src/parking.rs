@@ -12,10 +12,11 @@ use arrayvec::ArrayVec;
 use keel_memory::{PacketRef, prefetch_to_write};
 
 use crate::decode::Malformed;
+use crate::engine::way_out::WayOut;
 use crate::mix::{Mix, Sample};
 use crate::owner::Verdict;
 use crate::parked::{Stored, Ticket};
-use crate::{Event, Member, Output, Settings, ShardId, Tally, Time};
+use crate::{Event, Member, NetworkFunction, Output, Settings, ShardId, Tally, Time};
 
 /// A shard's verdicts come in order, unless the network reorders them. So a packet is given up once one that was parked this much
 /// later has been answered. Otherwise a flood that the owner drops would take all the room for a whole hold.
@@ -200,13 +201,14 @@ impl Parking {
         now: Time,
         datagram: &mut &[u8],
         tally: &mut Tally<Event>,
+        mut way_out: WayOut<'_, impl NetworkFunction>,
         output: &mut impl Output,
     ) -> Result<(), Malformed> {
         while Verdict::is_next(datagram) {
             self.prefetch_next(datagram);
             for _ in 0..PREFETCHED {
                 let Some(verdict) = Verdict::read(datagram)? else { break };
-                self.obey(now, verdict, tally, output);
+                self.obey(now, verdict, tally, &mut way_out, output);
             }
         }
         Ok(())
@@ -226,7 +228,14 @@ impl Parking {
 
     /// Sends the packet that a verdict is for, if that is still here and is not stale (rule 10).
     #[inline(always)]
-    fn obey(&mut self, now: Time, verdict: Verdict<'_>, tally: &mut Tally<Event>, output: &mut impl Output) {
+    fn obey(
+        &mut self,
+        now: Time,
+        verdict: Verdict<'_>,
+        tally: &mut Tally<Event>,
+        way_out: &mut WayOut<'_, impl NetworkFunction>,
+        output: &mut impl Output,
+    ) {
         let shard = verdict.shard;
         let Some((at, &Parked { since, headers_len, .. })) = self.find(&verdict) else {
             let parked_by = (verdict.number >> WORKER_SHIFT) as usize;
@@ -239,7 +248,7 @@ impl Parking {
         if now > stale_at {
             tally.count(Event::DropStale);
         } else {
-            output.transmit(verdict.release(&mut packet, headers_len.into(), stale_at));
+            way_out.transmit(verdict.release(&mut packet, headers_len.into(), stale_at), output);
         }
         self.recycle(packet);
         self.give_up(shard, tally, |parked_at| since.since(parked_at) > REORDERING);

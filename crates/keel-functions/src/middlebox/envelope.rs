@@ -171,10 +171,12 @@ impl<L: Layout> Middlebox<L> {
         }
     }
 
-    /// Whether an envelope is all that a packet of `len` bytes needs to go into a realm.
+    /// Whether an envelope is all that a packet of `len` bytes needs to go into a realm. A label adds nothing on the wire, so
+    /// that is as the packet was classified, perhaps by the node that has parked it.
     #[inline(always)]
-    pub(super) fn fits_envelope(&self, realm: Realm, len: u16) -> bool {
-        self.plan.path_to(realm).is_ok_and(|path| usize::from(len) <= path.mtu)
+    pub(super) fn fits_envelope(&self, realm: Realm, len: u32) -> bool {
+        matches!(realm, Realm::Numbered(_))
+            || self.plan.path_to(realm).is_ok_and(|path| len as usize <= path.mtu)
     }
 
     /// Sends a finished packet out by `side`, and there into a `realm` if it is for one. Its pieces are no longer than `mtu`.

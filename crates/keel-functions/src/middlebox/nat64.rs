@@ -4,10 +4,11 @@
 use std::net::{IpAddr, Ipv4Addr};
 
 use keel_packet::nat64::{self, GROWTH, GROWTH_OF_FRAGMENT, Prefix, Session};
-use keel_packet::{Endpoint, Headers, fragment, ipv6};
+use keel_packet::{Endpoint, Headers, Protocol, fragment, ipv6};
 use keel_state::{Exit, Side, Slot, Splice};
 
 use super::Middlebox;
+use crate::identification::{self, Scope};
 use crate::{DropReason, Flow, Layout, Note, Realm, State, flow, mapping};
 
 impl<L: Layout> Middlebox<L> {
@@ -87,55 +88,40 @@ impl<L: Layout> Middlebox<L> {
 
     /// Whether a new header is all that an IPv4 packet of `len` bytes needs to leave as IPv6. It may be parked.
     #[inline(always)]
-    pub(super) fn fits_ipv6(&self, packet: &[u8], len: u16) -> bool {
-        let (len, may_split) = (usize::from(len), fragment::is_allowed(packet));
+    pub(super) fn fits_ipv6(&self, packet: &[u8], len: u32) -> bool {
+        let (len, may_split) = (len as usize, fragment::is_allowed(packet));
         len + GROWTH <= if may_split { self.plan.lowest_ipv6_mtu() } else { self.plan.path.mtu }
             && (packet.len() == len || !nat64::lacks_checksum(packet))
     }
 
     /// Whether a packet of a `session` can take the fast path.
     #[inline(always)]
-    pub(super) fn is_routine_for(&self, session: &Session, side: Side, packet: &[u8], len: u16) -> bool {
-        match side {
-            Side::Inside => {
-                ipv6::addresses(packet).is_some_and(|(_, to)| to == session.prefix.embed(session.remote))
-            }
-            Side::Outside => self.fits_ipv6(packet, len),
-        }
-    }
-
-    /// Rewrites a packet of `flow` that came from `side`, counts its hop, and returns its new IP header.
-    #[inline(always)]
-    pub(super) fn change_family(
+    pub(super) fn is_routine_for(
         &self,
-        flow: &Flow<L>,
         session: &Session,
         side: Side,
         headers: &Headers<L::End>,
-        packet: &mut [u8],
-    ) -> Splice {
+        packet: &[u8],
+    ) -> bool {
         match side {
             Side::Inside => {
-                Splice::new(headers.ip_len(), session.to_ipv4(headers, packet, self.identification(flow)))
+                ipv6::addresses(packet).is_some_and(|(_, to)| to == session.prefix.embed(session.remote))
+                    && nat64::can_become_ipv4(headers, packet)
             }
-            Side::Outside => Splice::new(headers.ip_len(), session.to_ipv6(headers, packet)),
+            Side::Outside => self.fits_ipv6(packet, headers.len),
         }
     }
 
-    /// IPv6 has none, and a router may yet split the packet. Each flow counts from a secret start, as a host's sockets do.
-    #[inline(always)]
-    fn identification(&self, flow: &Flow<L>) -> u16 {
-        let (external, remote) = (flow.as_ipv4().external(), flow.as_ipv4().remote());
-        let ends = u64::from(remote.ip().to_bits()) << 32
-            | u64::from(remote.port()) << 16
-            | u64::from(external.port());
-        let product = u128::from(ends ^ self.secret[0]) * u128::from(self.secret[1] | 1);
-        ((product >> 64 ^ product >> 32) as u16).wrapping_add(flow.packets() as u16)
+    /// The identification for a packet that has come as IPv6, which has none.
+    #[inline(never)]
+    pub(super) fn identify(&mut self, state: &mut State<'_, L>, scope: Scope) -> u16 {
+        self.identifications.next(state, scope, identification::RUN, self.plan.timeouts.udp)
     }
 
     /// What an ICMP error from `sender` about a `flow` becomes in the other family.
     pub(super) fn translate_error(
-        &self,
+        &mut self,
+        state: &mut State<'_, L>,
         flow: &Flow<L>,
         session: &Session,
         sender: IpAddr,
@@ -151,7 +137,12 @@ impl<L: Layout> Middlebox<L> {
             IpAddr::V4(sender) => {
                 as_ipv6(sender).and_then(|sender| session.error_to_ipv6(packet, protocol, sender, mtu))
             }
-            IpAddr::V6(_) => session.error_to_ipv4(packet, protocol, self.identification(flow), mtu),
+            IpAddr::V6(_) => session.error_to_ipv4(
+                packet,
+                protocol,
+                || self.identify(state, scope(session, Protocol::Icmp)),
+                mtu,
+            ),
         }
         .ok_or(DropReason::Untranslatable)
     }
@@ -175,6 +166,34 @@ impl<L: Layout> Middlebox<L> {
         let was_split = side == Side::Outside && largest_piece < original.len();
         let longest =
             if was_split { largest_piece.max(ipv6::LEAST_MTU) - GROWTH_OF_FRAGMENT } else { usize::MAX };
-        self.emit(state, side, &packet, longest.min(self.plan.path.mtu));
+        self.emit_pieces(state, side, &packet, longest.min(self.plan.path.mtu), None);
+    }
+}
+
+/// For a packet that leaves as IPv4 and may then be split: those from which its identification must differ.
+#[inline(always)]
+pub(super) fn scope_of<L: Layout>(flow: &Flow<L>, side: Side, headers: &Headers<L::End>) -> Option<Scope> {
+    let session = flow.nat64()?;
+    (side == Side::Inside && nat64::needs_identification(headers))
+        .then(|| scope(&session, headers.protocol()))
+}
+
+#[inline(always)]
+fn scope(session: &Session, protocol: Protocol) -> Scope {
+    Scope { source: *session.external.ip(), destination: session.remote, protocol: protocol as u8 }
+}
+
+/// Rewrites a packet that came from `side`, counts its hop, and returns its new IP header.
+#[inline(always)]
+pub(super) fn change_family(
+    session: &Session,
+    side: Side,
+    headers: &Headers<impl Endpoint>,
+    identification: u16,
+    packet: &mut [u8],
+) -> Splice {
+    match side {
+        Side::Inside => Splice::new(headers.ip_len(), session.to_ipv4(headers, packet, identification)),
+        Side::Outside => Splice::new(headers.ip_len(), session.to_ipv6(headers, packet)),
     }
 }

@@ -1,18 +1,19 @@
 //! The packets that do not simply leave as they came: fragments, ICMP errors, those that are too long or too old, and
 //! those that go from one subscriber to another.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use keel_packet::fragment::{self, Fragment};
 use keel_packet::icmp_error::{Complaint, IcmpError, Quote};
 use keel_packet::nat64::GROWTH;
-use keel_packet::{Endpoint, Headers, Refusal, ip};
+use keel_packet::{Endpoint, Headers, Refusal, ip, ipv4};
 use keel_state::{Exit, Side};
 
 use super::envelope::qualified;
 use super::{Middlebox, Parsed, check_checksum, is_live};
+use crate::identification::Scope;
 use crate::pacer::Budget;
-use crate::{DropReason, Layout, Note, Realm, State, SubscriberId, flow, former, identification};
+use crate::{DropReason, Layout, Note, Realm, State, SubscriberId, flow, former};
 
 impl<L: Layout> Middlebox<L> {
     /// Emits whatever is to leave. A packet that came from a `realm` has been taken out of its envelope.
@@ -106,7 +107,7 @@ impl<L: Layout> Middlebox<L> {
             return Err(reason);
         }
         // It was parked by a node whose policy has no NAT64.
-        if packet.len() < headers.len.into() {
+        if packet.len() < headers.len as usize {
             return Err(DropReason::MalformedTruncated);
         }
         self.forward(state, side, headers, found, packet)?;
@@ -148,8 +149,7 @@ impl<L: Layout> Middlebox<L> {
         }
         self.check_remote(parsed, remote.address(), || flow.is_some())?;
         let flow = flow.ok_or(DropReason::NoFlow)?;
-        let sender = sender_of_error(packet)?;
-        let sender = Realm::address_in(realm, sender);
+        let sender = self.sender_of_error(parsed, realm, packet, error.is_routers_advice)?;
         // An access router may be numbered among the subscribers. Like an outsider, it has had to quote both ends of a live flow.
         let is_anothers = side == Side::Inside
             && self.subscriber_with(sender) != flow.subscriber()
@@ -161,7 +161,7 @@ impl<L: Layout> Middlebox<L> {
             return Err(reason);
         }
         if let Some(session) = flow.nat64() {
-            let translated = self.translate_error(&flow, &session, sender, packet)?;
+            let translated = self.translate_error(state, &flow, &session, sender, packet)?;
             self.notes.count(Note::IcmpErrorsForwarded);
             return Ok((Some(translated), None));
         }
@@ -175,6 +175,28 @@ impl<L: Layout> Middlebox<L> {
         }
         self.notes.count(Note::IcmpErrorsForwarded);
         Ok((None, flow.realm()))
+    }
+
+    /// The source of an ICMP error, as an address of its `realm`, if it may come from its side. It need not be the flow's far end.
+    fn sender_of_error(
+        &self,
+        parsed: &Parsed,
+        realm: Option<Realm>,
+        packet: &[u8],
+        is_routers_advice: bool,
+    ) -> Result<IpAddr, DropReason> {
+        let (sender, _) = ip::addresses(packet)?;
+        // Routers on the outside may have the same private addresses as subscribers, and path MTU discovery needs them to be heard.
+        let may_be_router = || is_routers_advice && !self.plan.is_own(sender) && !self.plan.is_public(sender);
+        match parsed.side {
+            _ if !ip::is_unicast(sender) => Err(DropReason::NotUnicast),
+            _ if parsed.looped || realm.is_some() => Ok(Realm::address_in(realm, sender)),
+            Side::Inside if self.plan.is_own(sender) => Err(DropReason::NotASubscriber),
+            Side::Outside if !self.plan.is_stranger(sender) && !may_be_router() => {
+                Err(DropReason::SpoofedSource)
+            }
+            _ => Ok(sender),
+        }
     }
 
     /// Whether an address may be a subscriber's, who must not speak for another. An IPv4 firewall alone cannot tell, since its
@@ -200,7 +222,7 @@ impl<L: Layout> Middlebox<L> {
         let quote = Quote::<L::End>::read(packet)?;
         let [source, destination] = quote.addresses();
         self.judge_other(parsed, quote.protocol(), [destination, source])?;
-        sender_of_error(packet)?;
+        self.sender_of_error(parsed, None, packet, quote.is_routers_advice)?;
         if !quote.is_routers_advice {
             return Err(DropReason::BadIcmpError);
         }
@@ -241,6 +263,9 @@ impl<L: Layout> Middlebox<L> {
     ) -> Result<(), DropReason> {
         let (local, remote) =
             if parsed.side == Side::Inside { (source, destination) } else { (destination, source) };
+        if parsed.side == Side::Outside && self.plan.is_in_nat64_prefix(remote) {
+            return Err(DropReason::SpoofedSource);
+        }
         if !self.plan.passes_untracked(protocol, local, remote) {
             return Err(DropReason::UnsupportedProtocol);
         }
@@ -297,29 +322,46 @@ impl<L: Layout> Middlebox<L> {
         if !self.pacer.allows(state.shard(), side, budget, subscriber, state.now()) {
             return self.notes.count(Note::IcmpErrorsWithheld);
         }
-        let source = match &self.plan.ipv6 {
-            Some(ipv6) if destination.is_ipv6() => ipv6.icmp_source.into(),
-            // The Internet can neither reach nor make sense of an address of the inside.
-            _ if side == Side::Outside => destination,
-            _ => own.into(),
-        };
+        let source = self.source_of_error(side, destination, own);
         self.notes.count(Note::IcmpErrorsSent);
         self.emit_into(state, side, realm, &complaint.about(packet, source), self.plan.path.mtu);
     }
 
+    /// The source of an error about a packet that came from `side` for `destination`. Subscribers know Keel by its `own` address.
+    pub(super) fn source_of_error(&self, side: Side, destination: IpAddr, own: Ipv4Addr) -> IpAddr {
+        match &self.plan.ipv6 {
+            Some(ipv6) if destination.is_ipv6() => ipv6.icmp_source.into(),
+            // The Internet can neither reach nor make sense of an address of the inside.
+            _ if side == Side::Outside => destination,
+            _ => own.into(),
+        }
+    }
+
     /// Sends a finished packet out by `side`, or round again if it is for another subscriber (RFC 4787, REQ-9).
     pub(super) fn emit(&mut self, state: &mut State<'_, L>, side: Side, packet: &[u8], mtu: usize) {
-        let Ok((source, destination)) = ip::addresses(packet) else { return };
+        // The second half of a hairpin keeps the number that the first has given it.
+        let identification = (ipv4::addresses(packet).ok().zip(ipv4::protocol(packet)))
+            .map(|((source, destination), protocol)| Scope { source, destination, protocol })
+            .filter(|scope| side == Side::Outside && packet.len() > mtu && self.plan.is_in_pool(scope.source))
+            .map(|scope| self.identifications.next(state, scope, 1, self.plan.timeouts.udp));
+        self.emit_pieces(state, side, packet, mtu, identification);
+    }
+
+    /// The same, where its fragments keep its identification unless they are given another.
+    pub(super) fn emit_pieces(
+        &mut self,
+        state: &mut State<'_, L>,
+        side: Side,
+        packet: &[u8],
+        mtu: usize,
+        identification: Option<u16>,
+    ) {
+        let Ok((_, destination)) = ip::addresses(packet) else { return };
         let is_hairpin = side == Side::Outside && self.plan.is_hairpinned(destination);
         let exit = if is_hairpin { Exit::Loop(side) } else { Exit::Wire(side) };
         if packet.len() <= mtu {
             return state.emit(exit, packet);
         }
-        // The second half of a hairpin keeps the number that the first has given it.
-        let identification = (side == Side::Outside
-            && matches!(source, IpAddr::V4(source) if self.plan.is_in_pool(source)))
-        .then(|| identification::next(state, packet, self.plan.timeouts.udp, self.chooser.random()))
-        .flatten();
         fragment::split(packet, mtu, identification, |piece| state.emit(exit, piece));
         self.notes.count(Note::PacketsFragmented);
     }
@@ -338,10 +380,4 @@ fn obstacle(packet: &[u8], largest_piece: usize, mtu: usize) -> Option<(Complain
 
 fn remote_of(side: Side, packet: &[u8]) -> Result<IpAddr, Refusal> {
     ip::addresses(packet).map(|(source, destination)| if side == Side::Inside { destination } else { source })
-}
-
-/// No router forwards from a link-local address (RFC 4291, section 2.5.6).
-fn sender_of_error(packet: &[u8]) -> Result<IpAddr, DropReason> {
-    let (sender, _) = ip::addresses(packet)?;
-    if sender.is_ipv4() || ip::is_unicast(sender) { Ok(sender) } else { Err(DropReason::NotUnicast) }
 }

@@ -13,6 +13,8 @@ const ADDRESS: &str = "ipv6.ds_lite.address";
 const SOURCES: &str = "ipv6.ds_lite.sources";
 /// What homes know the carrier's end by in IPv4 (RFC 6333, section 6.5).
 const WELL_KNOWN: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 1);
+/// It and the homes' own ends, which mean nothing beyond a tunnel (RFC 6333, section 5.7).
+pub(super) const LINK: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(192, 0, 0, 0), 29);
 
 #[derive(Debug)]
 pub(super) struct DsLitePlan {

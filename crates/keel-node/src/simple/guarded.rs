@@ -158,6 +158,15 @@ impl<F: Function> NetworkFunction for Guarded<F> {
         self.function.take_splice()
     }
 
+    fn refit(
+        &mut self,
+        side: Side,
+        packet: &[u8],
+        emit: &mut dyn FnMut(keel_state::Exit, &[u8]),
+    ) -> Result<(), F::Drop> {
+        self.function.refit(side, packet, emit)
+    }
+
     fn expire(&mut self, state: &mut State<'_, F>, slot: Slot) {
         self.transact(state, |function, state| function.expire(state, slot));
     }
@@ -176,6 +185,7 @@ impl<F: Function> NetworkFunction for Guarded<F> {
         fn classify_looped(&self, side: Side, packet: &[u8]) -> Result<ClassifiedBy<F>, F::Drop>;
         fn classify_headers(&self, side: Side, headers: &[u8]) -> Result<ClassifiedBy<F>, F::Drop>;
         fn headers_len(&self, side: Side, packet: &[u8]) -> Option<usize>;
+        fn fits(&self, packet: &[u8]) -> bool;
         fn flow_hash(&self, packet: &[u8]) -> u32;
         fn prepare(&self, derived: &F::Derived, class: &ClassifiedBy<F>, step: usize);
         fn may_close(&self, parsed: &F::Parsed) -> bool;

@@ -77,7 +77,7 @@ impl Session {
         &self,
         packet: &[u8],
         protocol: Protocol,
-        identification: u16,
+        identification: impl FnOnce() -> u16,
         mtu: usize,
     ) -> Option<Vec<u8>> {
         let outer = Chain::parse(packet).ok()?;
@@ -106,7 +106,7 @@ impl Session {
             Protocol::Icmp,
             message.len() as u16,
         );
-        (ip.ttl, ip.identification) = (ip.ttl.saturating_sub(1), identification.into());
+        (ip.ttl, ip.identification) = (ip.ttl.saturating_sub(1), identification().into());
         ip.seal();
         Some([ip.as_bytes(), &message].concat())
     }

@@ -48,7 +48,7 @@ impl Session {
         let was_split = usize::from(headers.ip_len()) > ipv6::HEADER_LEN && has_fragment_header(packet);
         let (old, transport) = packet.split_at_mut(headers.ip_len().into());
         let Some((old, _)) = ipv6::Header::peek(old) else { panic!("the headers are not this packet's") };
-        let (protocol, len) = (headers.protocol(), headers.len - headers.ip_len());
+        let (protocol, len) = (headers.protocol(), headers.transport_len());
         let mut new = ipv4_header(old, [*self.external.ip(), self.remote], protocol, len);
         (new.ttl, new.identification) = (new.ttl.saturating_sub(1), identification.into());
         if was_split {
@@ -70,7 +70,7 @@ impl Session {
     pub fn to_ipv6(&self, headers: &Headers<impl Endpoint>, packet: &mut [u8]) -> [u8; ipv6::HEADER_LEN] {
         let (old, transport) = packet.split_at_mut(headers.ip_len().into());
         let Some(old) = ipv4::peek(old) else { panic!("the headers are not this packet's") };
-        let (protocol, len) = (headers.protocol(), headers.len - headers.ip_len());
+        let (protocol, len) = (headers.protocol(), headers.transport_len());
         let mut new = ipv6_header(old, [self.prefix.embed(self.remote), *self.inside.ip()], protocol, len);
         new.hop_limit = new.hop_limit.saturating_sub(1);
         translate_transport(
@@ -85,6 +85,26 @@ impl Session {
         }
         transmute!(new)
     }
+}
+
+/// Whether an IPv6 packet has a counterpart. It may be too long, or be UDP without a checksum, which only IPv4 would accept (RFC 8200,
+/// section 8.1).
+#[inline(always)]
+pub fn can_become_ipv4(headers: &Headers<impl Endpoint>, packet: &[u8]) -> bool {
+    len_as_ipv4(headers) <= u16::MAX.into()
+        && !(headers.protocol() == Protocol::Udp
+            && packet.get(headers.ip_len().into()..).is_some_and(is_unchecked))
+}
+
+/// Whether an IPv6 packet may leave without "don't fragment": it is short, or it may have come in pieces.
+#[inline(always)]
+pub fn needs_identification(headers: &Headers<impl Endpoint>) -> bool {
+    len_as_ipv4(headers) <= LONGEST_TO_SPLIT || usize::from(headers.ip_len()) > ipv6::HEADER_LEN
+}
+
+#[inline(always)]
+fn len_as_ipv4(headers: &Headers<impl Endpoint>) -> usize {
+    size_of::<ipv4::Header>() + usize::from(headers.transport_len())
 }
 
 /// Whether a sound IPv4 packet with no options is UDP without a checksum, which IPv6 does not allow.

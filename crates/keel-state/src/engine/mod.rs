@@ -17,6 +17,7 @@ mod resizing;
 mod roles;
 mod shares;
 mod verify;
+pub(crate) mod way_out;
 
 use std::time::Duration;
 

@@ -73,6 +73,11 @@ impl Explain {
                 bytes = enveloped.with_context(|| {
                     format!("the cluster's policy has no {realm}; see `keel policy show`")
                 })?;
+                let excess = bytes.len().saturating_sub(u16::MAX.into());
+                ensure!(
+                    excess == 0,
+                    "so long a packet cannot come whole from {realm}; lower --length by {excess}"
+                );
             }
             let side = realm.map(|_| Side::Inside).or(self.side);
             let mut account =

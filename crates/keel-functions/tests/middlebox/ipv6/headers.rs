@@ -101,3 +101,24 @@ fn an_atomic_fragment_does_not_disturb_a_datagram_with_its_identification() {
     assert_eq!(rig.verdict(Inside, &piece(&whole, 0..408)), PASS);
     assert_eq!(rig.outcome(Inside, &piece(&whole, 240..408)).0.len(), 2);
 }
+
+#[test]
+fn the_longest_datagram_crosses_and_no_longer_one() {
+    let mut rig = rig("");
+    for len in [65_480, 65_519, 65_520, 65_527] {
+        let sent = pieces(&udp_with(CLIENT, SERVER, &vec![1; len]), 1448);
+        let left = sent.iter().flat_map(|it| rig.pair.send(Inside, it)).map(|(_, it)| it);
+        assert!(left.eq(sent.iter().map(|it| forwarded(it))), "{len}");
+    }
+    let too_long = [udp_with(CLIENT, SERVER, &vec![1; 65_527]), vec![1]].concat();
+    assert!(pieces(&too_long, 1448).iter().all(|it| rig.pair.send(Inside, it).is_empty()));
+}
+
+/// A "too big" about any other has no ports to find its flow by.
+#[test]
+fn no_fragment_leaves_longer_than_the_first() {
+    let (mut rig, whole) = (rig(""), udp_with(CLIENT, SERVER, &[1; 2797]));
+    let sent = [0..1400, 1400..2805].map(|part| piece(&whole, part));
+    let left = sent.iter().flat_map(|it| rig.pair.send(Inside, it));
+    assert_eq!(Vec::from_iter(left.map(|(_, it)| it.len() - 48)), [1400, 1400, 5]);
+}

@@ -69,7 +69,11 @@ impl Step {
 }
 
 pub fn states<L: Layout>(rig: &Rig<L>) -> Vec<(bool, &'static str, u64, u32)> {
-    rig.records().iter().map(|it| (it.is_flow(), it.state_name(), it.packets(), it.deadline().0)).collect()
+    rig.records()
+        .iter()
+        .filter(|it| !it.counts_identifications())
+        .map(|it| (it.is_flow(), it.state_name(), it.packets(), it.deadline().0))
+        .collect()
 }
 
 #[test]

@@ -21,7 +21,7 @@ const OPEN: &str = "nat.mapping = 'endpoint-independent'\n nat.filtering = 'endp
 /// What subscribers call [`wire::SERVER`].
 const SERVER: SocketAddrV6 = embedded(wire::SERVER);
 
-const fn embedded(end: SocketAddrV4) -> SocketAddrV6 {
+pub const fn embedded(end: SocketAddrV4) -> SocketAddrV6 {
     SocketAddrV6::new(
         Ipv6Addr::from_bits(0x2001_0db8_0064 << 80 | end.ip().to_bits() as u128),
         end.port(),

@@ -1,6 +1,6 @@
 //! Packets gain 20 bytes on their way in, or 28 as fragments.
 
-use keel_functions::DropReason::TooBig;
+use keel_functions::DropReason::{TooBig, Untranslatable};
 use keel_state::Side::{Inside, Outside};
 
 use super::v6::{self, CLIENT, forwarded};
@@ -85,12 +85,18 @@ fn what_may_be_split_is_cut_to_the_least_mtu_of_ipv6_however_it_came() {
 #[test]
 fn fragments_leave_no_larger_than_they_came() {
     let (mut rig, external) = with_flow("");
-    for (len, step) in [(4000, 1232), (4000, 1448), (1300, 1232), (1000, 504)] {
+    for (len, step) in [(4000, 1232), (4000, 1448), (1300, 1232), (1000, 504), (65_507, 1232)] {
         let payload = Vec::from_iter((0..len).map(|at| (at % 251) as u8));
         let sent = v6::pieces(&v6::udp_with(CLIENT, SERVER, &payload), step);
         let left = pass(&mut rig, Inside, &sent, 20 + step.max(1232)).unwrap();
         assert_eq!((left[6], &left[12..]), (0, &wire::udp_with(external, wire::SERVER, &payload)[12..]));
     }
+}
+
+#[test]
+fn a_datagram_that_is_too_long_for_ipv4_is_dropped() {
+    let sent = v6::pieces(&v6::udp_with(CLIENT, SERVER, &vec![1; 65_508]), 1232);
+    assert_eq!(pass(&mut rig(""), Inside, &sent, 1500), Err(Some(Untranslatable)));
 }
 
 #[test]

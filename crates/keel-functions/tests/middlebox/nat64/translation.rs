@@ -66,6 +66,51 @@ fn a_flows_packets_have_different_identifications() {
     assert_eq!(BTreeSet::from_iter(left).len(), 1000);
 }
 
+/// The shard comes back to each node twice, at once and after a while. The fragments of NAT44 leave from the same address.
+#[test]
+fn no_identification_repeats_among_the_flows_to_one_server_whoever_owns_the_shard() {
+    let (mut rig, mut seen) = (rig(""), BTreeSet::new());
+    for n in 0..60_000_u32 {
+        let from = v6::home((n % 7) as u8, 0, 5000 + (n % 43) as u16);
+        let sent = match n % 100 {
+            0 => v6::pieces(&v6::udp_with(from, SERVER, &[1; 2000]), 1232),
+            1 => crate::fragments::pieces(&wire::udp_with(wire::CLIENT, wire::SERVER, &[1; 100]), 64),
+            _ => vec![v6::udp(from, SERVER)],
+        };
+        let left = Vec::from_iter(sent.iter().flat_map(|it| rig.pair.send(Inside, it)));
+        assert!(seen.insert(left[0].1[4..6].to_vec()), "packet {n} repeats one");
+        if n % 8000 == 7999 {
+            rig.take_over();
+            rig.wait(if n > 30_000 { 0.5 } else { 0.0 });
+            rig.pair.parks ^= true;
+        }
+    }
+}
+
+#[test]
+fn errors_and_pings_have_different_identifications() {
+    let ((mut rig, external), mut seen) = (with_flow(""), BTreeSet::new());
+    let came = rig.send(Outside, &wire::udp(wire::SERVER, external)).unwrap();
+    let sent =
+        [v6::error(CLIENT.ip(), (1, 4, 0), &came), v6::icmp(CLIENT.ip(), SERVER.ip(), (128, 0, 7), b"hello")];
+    for packet in sent.iter().cycle().take(1000) {
+        assert!(seen.insert(rig.send(Inside, packet).unwrap()[4..6].to_vec()));
+    }
+}
+
+#[test]
+fn ipv6_with_no_udp_checksum_is_not_made_valid() {
+    for (mut rig, parks) in [(rig(""), false), (with_flow("").0, false), (with_flow("").0, true)] {
+        let (mut sent, before) = (v6::udp(CLIENT, SERVER), rig.records());
+        sent[46..48].fill(0);
+        rig.pair.parks = parks;
+        assert_eq!(
+            (rig.send(Inside, &sent), rig.records()),
+            (Err(keel_functions::DropReason::Untranslatable), before)
+        );
+    }
+}
+
 /// IPsec in UDP, and so Wi-Fi calling, has none.
 #[test]
 fn a_datagram_with_no_checksum_is_given_one_and_so_is_never_parked() {

@@ -230,3 +230,11 @@ fn the_outside_opens_no_flow_to_a_home_whose_class_has_lost_it() {
     assert!(rig.send(Outside, &udp(SERVER, external)).is_ok());
     assert_eq!(rig.rejudge(), 1);
 }
+
+#[test]
+fn the_longest_ipv4_packet_comes_in_the_fragments_of_a_tunnel() {
+    let inner = crate::wire::udp_with(CLIENT, SERVER, &vec![1; 65_507]);
+    let sent = from(home(7, 1), &crate::wire::edit_ip(&inner, |ip| ip.dont_fragment = false));
+    let left = crate::fragments::pass(&mut rig(""), Inside, &crate::ipv6::packets::pieces(&sent, 1448), 1500);
+    assert!(left.unwrap()[28..] == inner[28..]);
+}

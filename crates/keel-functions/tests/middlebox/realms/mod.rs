@@ -30,7 +30,7 @@ const fn home(subscriber: u16, router: u16) -> Realm {
 }
 
 /// Every realm may have the addresses of `subscribers.prefixes`.
-fn with_realms(changes: &str) -> String {
+pub fn with_realms(changes: &str) -> String {
     let ds_lite = format!("ipv6.ds_lite.address = '{AFTR}'\n ipv6.ds_lite.sources = ['100.64.0.0/10']");
     let numbered =
         [1, 300, Realm::HIGHEST].map(|id| format!("{{ id = {id}, prefixes = ['100.64.0.0/10'] }}"));
@@ -42,7 +42,7 @@ fn rig(changes: &str) -> Rig<Wide> {
 }
 
 /// An IPv4 packet as Keel gets it from a realm.
-fn from(realm: impl Into<Option<Realm>>, packet: &[u8]) -> Vec<u8> {
+pub fn from(realm: impl Into<Option<Realm>>, packet: &[u8]) -> Vec<u8> {
     match realm.into() {
         Some(Realm::Softwire(home)) => in_tunnel([home, AFTR], packet),
         Some(Realm::Numbered(vlan @ ..4095)) => {
@@ -56,7 +56,7 @@ fn from(realm: impl Into<Option<Realm>>, packet: &[u8]) -> Vec<u8> {
 }
 
 /// An IPv4 packet as Keel must send it to a realm.
-fn to(realm: impl Into<Option<Realm>>, packet: &[u8]) -> Vec<u8> {
+pub fn to(realm: impl Into<Option<Realm>>, packet: &[u8]) -> Vec<u8> {
     match realm.into() {
         Some(Realm::Softwire(home)) => in_tunnel([AFTR, home], packet),
         Some(Realm::Numbered(number)) => [&keel_packet::label::for_network(number), packet].concat(),

@@ -1,0 +1,34 @@
+# nat64-repeats-identifications
+
+## How it showed
+
+Found by an independent test against the RFCs. With 300 flows to one server, 264 of 6,000 packets that may be split repeated an identification.
+
+## Cause
+
+Each flow counted by itself, from a start that followed from its ports. But identifications must differ by addresses and protocol, which many flows share.
+
+## Fix
+
+They come from the replicated counters that fragments already had. The fast path can write only its flow's record, so a worker advances a counter by 128 in one transaction, and gives that run out by itself.
+A new owner goes on after the run. A worker looks at the record again after 250 ms, and drops its runs if another has written it.
+
+| Option | Why not |
+|---|---|
+| The record for every packet | Every acknowledgement of NAT64 would leave the fast path |
+| A counter in the worker | A new owner starts elsewhere, and runs into the numbers just used |
+| The same, tied to the shard's clock | Exact only below the clock's rate, and a faster clock wraps sooner |
+| A run for each destination | Unused runs would wrap the counters up to 128 times as fast |
+
+These were weighed and not built.
+
+## Test
+
+`nat64::translation::no_identification_repeats_among_the_flows_…` sends 60,000 datagrams of 301 flows and of NAT44 through seven takeovers. `errors_and_pings_have_different_identifications` has ICMP.
+
+## Cost
+
+COSTHERE
+
+Each external address in use takes one record. Destinations that share one of its twelve counters wrap it together, and each can tell how much is sent to the others (RFC 7739, section 5.3).
+While the table has no room for the record, the worker counts on alone, and a takeover may then repeat numbers. A whole packet of NAT44 still keeps its sender's own.
