@@ -10,10 +10,10 @@ use keel_state::Side::{self, Inside, Outside};
 use keel_state::testing::{Network, first_entry, member};
 use keel_state::{HashKey, Settings, ShardId, Store};
 
+use crate::fragments;
 use crate::ipv6::packets as v6;
 use crate::rig::settings;
 use crate::ways::{WAYS, Way, source_of, udp, with_all_ways};
-use crate::{fragments, wire};
 
 /// Node 0 is the owner, and all packets leave from node 1: because it parks them, or else as the exit.
 struct Cluster {
