@@ -16,7 +16,7 @@ To drop every IPv4 error with a subscriber's source would be wrong. Transit netw
 
 ## Test
 
-`guards` has every check for seven kinds of subscriber, whole, parked, in fragments and in a tunnel. `senders_of_errors` is this one. The table also showed that ESP from a NAT64 prefix was counted under the wrong reason.
+`guards` has every check for seven kinds of subscriber, whole, parked, in fragments and in a tunnel. `senders_of_errors` is this one.
 
 ## Cost
 

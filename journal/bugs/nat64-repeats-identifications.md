@@ -28,7 +28,14 @@ These were weighed and not built.
 
 ## Cost
 
-COSTHERE
+A packet from inside that may be split takes a look-up and a SipHash, and one in 128 leaves the fast path. These are `keel-count`'s instructions in the `quick` profile, which has over twice those of `release`. Time was not measured.
+
+| Scene | Before | After |
+|---|---:|---:|
+| NAT64, TCP packet of a live flow | 4,504 | 4,811 |
+| NAT64, UDP packet of a live flow | 4,060 | 4,371 |
+| NAT64, new TCP flow | 21,039 | 22,413 |
+| NAT44, TCP packet of a live flow | 3,095 | 3,093 |
 
 Each external address in use takes one record. Destinations that share one of its twelve counters wrap it together, and each can tell how much is sent to the others (RFC 7739, section 5.3).
 While the table has no room for the record, the worker counts on alone, and a takeover may then repeat numbers. A whole packet of NAT44 still keeps its sender's own.

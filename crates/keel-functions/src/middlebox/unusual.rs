@@ -263,9 +263,6 @@ impl<L: Layout> Middlebox<L> {
     ) -> Result<(), DropReason> {
         let (local, remote) =
             if parsed.side == Side::Inside { (source, destination) } else { (destination, source) };
-        if parsed.side == Side::Outside && self.plan.is_in_nat64_prefix(remote) {
-            return Err(DropReason::SpoofedSource);
-        }
         if !self.plan.passes_untracked(protocol, local, remote) {
             return Err(DropReason::UnsupportedProtocol);
         }

@@ -142,6 +142,9 @@ fn sources_from_outside() {
         let spoofed = [TRANSLATED, UNTRANSLATED, POOL, AFTR].map(|kind| (kind, SpoofedSource));
         let others = [(MULTICAST, NotUnicast), (NO_HOST, NotUnicast), (ROUTER, Infrastructure)];
         for (kind, reason) in spoofed.into_iter().chain(others) {
+            // A NAT64 prefix has no tunnels.
+            let is_unsupported = (scene.way, scene.form, kind) == (Way::Ipv6, Form::Tunnel, POOL);
+            let reason = if is_unsupported { UnsupportedProtocol } else { reason };
             scene.expect(Outside, like(server, kind), external, Err(reason));
         }
     }
