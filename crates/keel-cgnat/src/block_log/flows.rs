@@ -125,6 +125,7 @@ impl<H: FlowHost> Watcher<FlowEntry> for Export<'_, H> {
 mod tests {
     use std::net::TcpListener;
     use std::sync::mpsc::{self, Sender};
+    use std::time::Duration;
 
     use super::*;
     use crate::block_log::fixtures::{expect_bytes, ipfix_to, plan};
@@ -141,8 +142,8 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_collector_that_dies_without_reading_a_flow_is_sent_it_again() {
+    /// Starts a sink, and reports one event to it. Returns that, the collector, and what the sink confirms.
+    fn report_a_flow() -> (FlowEvent, &'static TcpListener, Receiver<FlowEntry>) {
         // The protocol that the event has displaced, and the marks of a flow's event.
         let mut record = [0; 64];
         (record[14], record[62], record[63]) = (17, 15, 4 << 5);
@@ -154,12 +155,24 @@ mod tests {
         std::thread::spawn(move || sink.serve(|| ipfix_to(&sink.collector)));
 
         report.send((ShardId(0), event)).unwrap();
+        // The thread goes on calling this port, so no other test may get it.
+        (event, Box::leak(Box::new(listener)), confirmed)
+    }
+
+    #[test]
+    fn a_collector_that_dies_without_reading_a_flow_is_sent_it_again() {
+        let (event, listener, confirmed) = report_a_flow();
         let hung = listener.accept().unwrap().0;
         assert_eq!(confirmed.recv().unwrap().1, event);
         drop(hung);
         let sent = Session::new(plan(), 0, Dialect::IpfixStream).flows(0, &[event.flow()]).concat();
         expect_bytes(&listener.accept().unwrap().0, &sent[16..]);
-        // The thread goes on calling this port, so no other test may get it.
-        std::mem::forget(listener);
+    }
+
+    #[test]
+    #[should_panic = "only this node's memory has it"]
+    fn open_bug_a_flow_that_the_collector_has_not_read_stays_on_two_nodes() {
+        let (.., confirmed) = report_a_flow();
+        assert!(confirmed.recv_timeout(Duration::from_secs(120)).is_err(), "only this node's memory has it");
     }
 }

@@ -215,7 +215,7 @@ impl Transport for Udp {
 
 #[cfg(test)]
 mod tests {
-    use std::net::TcpListener;
+    use std::net::{TcpListener, UdpSocket};
 
     use socket2::SockFilter;
 
@@ -232,5 +232,21 @@ mod tests {
         assert!(udp.unacknowledged().is_err() && Udp::connect(&address).is_err());
         SockRef::from(&server).detach_filter().unwrap();
         assert_eq!(Udp::connect(&address).unwrap().unacknowledged().unwrap(), 0);
+    }
+
+    #[test]
+    #[should_panic = "it counts as delivered"]
+    fn open_bug_a_datagram_that_the_collector_never_gets_is_missed() {
+        // The node knocks at the TCP port of the same number, so that must be no other test's.
+        let bind_both = |_| {
+            let server = TcpListener::bind("127.0.0.1:0").unwrap();
+            UdpSocket::bind(server.local_addr().unwrap()).ok().zip(Some(server))
+        };
+        let (collector, _server) = (0..100).find_map(bind_both).unwrap();
+        SockRef::from(&collector).attach_filter(&[SockFilter::new(0x06, 0, 0, 0)]).unwrap();
+        let mut udp = Udp::connect(&collector.local_addr().unwrap().to_string()).unwrap();
+        assert_eq!(udp.write(b"event").unwrap(), 5);
+        std::thread::sleep(REFUSAL_WITHIN);
+        assert!(!matches!(udp.unacknowledged(), Ok(0)), "it counts as delivered");
     }
 }

@@ -335,6 +335,18 @@ fn a_caller_whose_connection_is_over_reaches_another_forward_to_the_same_port() 
 }
 
 #[test]
+#[should_panic = "the closed connection is in the way"]
+fn open_bug_a_caller_whose_last_acknowledgement_was_lost_reaches_another_forward_to_the_same_port() {
+    let mut rig = Rig::new(&listing(&[("tcp", external(80), CLIENT), ("tcp", external(443), CLIENT)]));
+    rig.inbound(&Tcp::syn(0).between(SERVER, external(80))).unwrap();
+    rig.outbound(&Tcp::syn(0).ack(1).between(CLIENT, SERVER)).unwrap();
+    rig.inbound(&Tcp::fin(1).ack(1).between(SERVER, external(80))).unwrap();
+    rig.outbound(&Tcp::fin(1).ack(2).between(CLIENT, SERVER)).unwrap();
+    let syn = Tcp::syn(9_000_000).between(SERVER, external(443));
+    assert_eq!(rig.inbound(&syn), Ok(CLIENT), "the closed connection is in the way");
+}
+
+#[test]
 fn a_rejudge_ends_what_came_in_by_a_forward_that_is_gone() {
     let open = "nat.mapping = 'endpoint-independent'\n nat.filtering = 'endpoint-independent'";
     for port in PORTS {

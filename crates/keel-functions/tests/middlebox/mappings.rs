@@ -197,3 +197,16 @@ fn a_mapping_is_outdated_if_its_port_would_be_another_once_its_flows_had_ended()
         assert_eq!(rig.open(CLIENT).unwrap() != old, is_outdated, "{change}");
     }
 }
+
+/// `keel flows kill` goes round again only for a mapping that is outdated, so a busy port can keep this one.
+#[test]
+#[should_panic = "it passes for a mapping of today"]
+fn open_bug_a_mapping_is_outdated_after_a_change_of_filtering_alone() {
+    let filtering = |kind| format!("nat.mapping = 'endpoint-independent'\nnat.filtering = '{kind}'");
+    let mut rig = Rig::new(&filtering("endpoint-independent"));
+    let external = rig.open(CLIENT).unwrap();
+    let plan = rig.apply(&filtering("address-and-port-dependent"));
+    let flow = rig.records().into_iter().find(|it| it.is_flow()).unwrap();
+    let lets_strangers_in = rig.inbound(&udp(with_port(SERVER, 1), external)).is_ok();
+    assert!(plan.has_outdated_mapping(&flow) || !lets_strangers_in, "it passes for a mapping of today");
+}

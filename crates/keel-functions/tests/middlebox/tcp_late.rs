@@ -293,6 +293,14 @@ fn five_whole_handshakes_displace_a_quiet_connection_and_no_later_one() {
     }
 }
 
+#[test]
+#[should_panic = "it is forgotten"]
+fn open_bug_a_quiet_connection_outlasts_five_late_handshakes() {
+    let mut tcp = Connection::established(SMALL);
+    shake_hands(&mut tcp, 5, true);
+    assert_eq!(tcp.client(from_client(FIRST)), PASS, "it is forgotten");
+}
+
 /// Nothing with these numbers passes from either side, or changes a record.
 pub fn assert_is_forgotten(tcp: &mut Connection, numbers: [u32; 2]) {
     let records = tcp.rig.records();

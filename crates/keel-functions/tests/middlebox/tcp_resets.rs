@@ -81,6 +81,36 @@ fn connections_that_end_so_leave_the_subscribers_quota_at_once() {
     }
 }
 
+/// The subscriber sees to it that no RST reaches the server.
+#[test]
+#[should_panic = "more are live than the quota"]
+fn open_bug_connections_whose_rsts_are_taken_back_stay_within_the_quota() {
+    let (mut rig, mut reset) = (Connection::new("subscribers.flow_limit = 4").rig, Vec::new());
+    for client in (1..=8).map(|port| with_port(CLIENT, port)) {
+        let external = rig.outbound(&Tcp::syn(0).between(client, SERVER)).unwrap();
+        rig.inbound(&Tcp::syn(0).ack(1).between(SERVER, external)).unwrap();
+        rig.outbound(&Tcp::at(1).ack(1).between(client, SERVER)).unwrap();
+        rig.outbound(&Tcp::rst(1).between(client, SERVER)).unwrap();
+        reset.push((client, external));
+    }
+    assert_eq!(rig.open_and_close(with_port(CLIENT, 9)), PASS, "those that were reset do not count");
+    reset.retain(|&(client, external)| {
+        rig.outbound(&Tcp::at(1).ack(1).data(1).between(client, SERVER)).is_ok()
+            && rig.inbound(&Tcp::at(1).ack(2).between(SERVER, external)).is_ok()
+    });
+    rig.wait(242.0);
+    reset.retain(|&(_, external)| rig.inbound(&Tcp::at(1).ack(2).data(1).between(SERVER, external)).is_ok());
+    assert!(reset.len() <= 4, "more are live than the quota: {}", reset.len());
+}
+
+/// The subscriber's challenge is lost, so this looks like a true RST that it has obeyed.
+#[test]
+#[should_panic = "the forgery ended it"]
+fn open_bug_a_quiet_connection_outlasts_a_forged_rst_whose_challenge_is_lost() {
+    let [_, mut story] = Story::both("");
+    assert!(story.sends(&[Tcp::rst(500)]).lives(), "the forgery ended it");
+}
+
 #[test]
 fn an_rst_that_some_host_obeys_without_a_challenge_ends_the_connection() {
     let fin = |offset| Tcp::fin(offset).ack(0);

@@ -25,6 +25,8 @@ struct Search {
     terms: u8,
     /// Whether a guard may found a new etcd.
     refounds: bool,
+    /// Whether a second founding counts as a fork even if the first one's only trace was on the disk that went back.
+    excuses_no_founding: bool,
     flaw: Option<Flaw>,
 }
 
@@ -129,7 +131,11 @@ impl Model for Search {
             Step::Join { place, leader } if state.succession.rules_out_election(etcd, place, leader) => {
                 return None;
             }
-            Step::Succeed(place, step) => state.succession.make(etcd, place, step, self.flaw)?,
+            Step::Succeed(place, step) => {
+                let is_second = step == Move::Found && state.succession.founded.is_some();
+                state.succession.make(etcd, place, step, self.flaw)?;
+                etcd.has_forked |= is_second && self.excuses_no_founding;
+            }
             Step::Elect { candidate, voters } => etcd.elect(candidate, voters)?,
             Step::Propose(leader, change) => etcd.propose(leader, change)?,
             Step::Replicate { leader, to } => etcd.replicate(leader, to)?,
@@ -214,7 +220,7 @@ fn comes_back(mut etcd: Etcd) -> bool {
 
 impl Search {
     fn new(founders: usize, entries: usize, terms: u8) -> Self {
-        Self { founders, entries, terms, refounds: false, flaw: None }
+        Self { founders, entries, terms, refounds: false, excuses_no_founding: false, flaw: None }
     }
 
     fn refounding(self) -> Self {
@@ -278,6 +284,13 @@ fn an_empty_disk_in_an_old_seat_would_elect_a_member_that_was_removed() {
 #[test]
 fn no_old_etcd_goes_on_beside_a_new_one() {
     Search::new(3, 2, 2).refounding().holds(&[LATE_START]);
+}
+
+#[test]
+#[should_panic = "it is founded twice"]
+fn open_bug_no_second_etcd_is_founded_after_a_disk_has_gone_back() {
+    let search = Search { excuses_no_founding: true, ..Search::new(3, 2, 2).refounding() };
+    assert_eq!(search.run()(ONE_HISTORY), None, "it is founded twice");
 }
 
 #[test]

@@ -161,20 +161,37 @@ fn shards_forward_while_a_backup_without_routers_relays_their_log() {
     });
 }
 
-/// A limit: nodes 2 and 3 stall, and only node 2 returns. Some shards never had it, and every node that had their flows crashes.
-/// They must start afresh, and not from an older copy.
+/// Nodes 2 and 3 stall, and only node 2 returns. Some shards never had it, and every node that had their flows crashes.
+fn crash_the_holders_after_a_stranger_returns(world: &mut World) -> Verdict {
+    world.wait_until_whole()?;
+    world.pause_for(3, Situation::Pause, 4 * SECOND);
+    world.enlist_third_node()?;
+    // The judges now excuse a loss, if every holder of the shard has ended.
+    world.setup.chaos = true;
+    [0, 1].into_iter().for_each(|node| world.crash(node));
+    world.etcd.down -= 1;
+    world.crash_and_recover(&[])
+}
+
+#[test]
+#[should_panic = "a shard started afresh"]
+fn open_bug_any_node_that_returns_while_etcd_is_down_saves_every_flow() {
+    check(4, 3, None, |world| {
+        crash_the_holders_after_a_stranger_returns(world)?;
+        assert!(
+            world.etcd.contents.entries.iter().flatten().all(|it| it.losses == 0),
+            "a shard started afresh"
+        );
+        Ok(())
+    });
+}
+
+/// It must start afresh, and not from an older copy.
 #[test]
 fn a_shard_that_never_had_the_node_that_returns_while_etcd_is_down_starts_afresh() {
     static LOSSES: AtomicUsize = AtomicUsize::new(0);
     check(4, 3, None, |world| {
-        world.wait_until_whole()?;
-        world.pause_for(3, Situation::Pause, 4 * SECOND);
-        world.enlist_third_node()?;
-        // The judges now excuse a loss, if every holder of the shard has ended.
-        world.setup.chaos = true;
-        [0, 1].into_iter().for_each(|node| world.crash(node));
-        world.etcd.down -= 1;
-        world.crash_and_recover(&[])?;
+        crash_the_holders_after_a_stranger_returns(world)?;
         LOSSES.fetch_add(
             world.etcd.contents.entries.iter().flatten().filter(|it| it.losses > 0).count(),
             Relaxed,

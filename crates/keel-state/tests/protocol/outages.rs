@@ -182,6 +182,38 @@ fn no_flow_expires_early_if_the_owners_clock_stood_still_while_the_backup_was_pa
     assert_eq!(shard.count(1), Some(3));
 }
 
+/// The same. A port that began to rest in that batch goes by this clock, and gets no grace.
+#[test]
+#[should_panic = "of the rest are skipped"]
+fn open_bug_no_rest_is_cut_short_if_the_owners_clock_stood_still_while_the_backup_was_paused() {
+    let mut shard = Shard::new();
+    shard.network.inject(0, Side::Inside, [1u32, 0].as_bytes());
+    let stood_at = shard.network.now;
+    let began = shard.owner().owned_time(stood_at, SHARD).unwrap();
+    let woke_at = stood_at + Duration::from_millis(400);
+    shard.network.now = woke_at;
+    shard.network.settle_with(|message| message.to == 1);
+    shard.fail_over();
+    let now = shard.network.now;
+    let passed_ms = ((now.as_nanos() - woke_at.as_nanos()) / 1_000_000) as i32;
+    let skipped_ms = shard.owner().owned_time(now, SHARD).unwrap().millis_since(began) - passed_ms;
+    assert!(skipped_ms <= STEP.as_millis() as i32, "{skipped_ms} ms of the rest are skipped");
+}
+
+/// The packet that would have kept it is lost in the break.
+#[test]
+#[should_panic = "it expired in the break"]
+fn open_bug_no_flow_expires_in_a_break_of_under_a_second() {
+    let mut shard = Shard::new();
+    shard.run_with(4900, |_| true);
+    assert_eq!(shard.count(2), Some(2));
+    shard.owner().set_routed(false);
+    shard.run_with(200, |_| true);
+    shard.owner().set_routed(true);
+    shard.run_with(20, |_| true);
+    assert_eq!(shard.count(1), Some(2), "it expired in the break");
+}
+
 /// The backup cannot tell this from an owner whose clock stood still, so its own goes back.
 #[test]
 fn batches_that_were_held_up_on_their_way_hide_no_outage() {

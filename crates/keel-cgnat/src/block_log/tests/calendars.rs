@@ -222,6 +222,30 @@ fn a_calendar_that_drifted_and_was_slewed_back_blames_nobody() {
     }
 }
 
+#[test]
+#[should_panic = ", but Answer"]
+fn open_bug_calendars_that_all_drifted_together_blame_nobody() {
+    let mut shard = Shard::new("all-slewed", 0);
+    for (minute, gain_ms) in (0..).zip([0, 5, 0, -5, 0].into_iter().flat_map(|s| [s * SECOND; 40])) {
+        shard.slew(gain_ms);
+        shard.tick(MINUTE, &[1 + minute / 7]);
+    }
+    shard.gaps();
+}
+
+/// As when the network holds up the last batch of an owner that dies. No calendar is ever wrong.
+#[test]
+#[should_panic = "earlier times have gaps"]
+fn open_bug_a_shards_clock_that_has_lost_time_leaves_earlier_answers() {
+    let mut shard = Shard::new("lost-seconds", 0);
+    shard.run(5, &[]);
+    shard.run(5, &[1]);
+    let before = shard.gaps();
+    shard.lost_ms = 14 * SECOND;
+    shard.run(5, &[1]);
+    assert_eq!(shard.gaps()[..8], before[..8], "earlier times have gaps");
+}
+
 /// Too small to begin an era, but they add up to minutes.
 #[test]
 fn many_small_steps_blame_nobody() {

@@ -108,6 +108,21 @@ fn the_shard_that_had_the_address_before_neither_fills_holes_nor_casts_doubt() {
     assert_eq!(ask(&folder, 17), (vec![(2, 4992, 5055)], None));
 }
 
+/// The first cluster has released the address and runs on. Its checkpoints still list it.
+#[test]
+#[should_panic = "Calendar"]
+fn open_bug_an_address_that_moved_between_running_clusters_is_found_in_their_joint_archive() {
+    let (folder, plan) = (Scratch::new(), plan(1, "pool = ['198.18.0.0/31']"));
+    Files::at(folder.path().join("new"), plan.clone()).append(&log(&plan, 1, 12, 2)).unwrap();
+    let alone = ask(&folder, 17);
+    assert!(alone == (vec![(2, 4992, 5055)], None), "its own archive does not answer");
+    let idle =
+        |time_ms| (ShardId(0), LogEntry::Checkpoint(Checkpoint { time_ms, ..Checkpoint::first(ms(0)) }));
+    let checkpoints = Vec::from_iter((ms(0)..=ms(22)).step_by(10_000).map(idle));
+    Files::at(folder.path().join("old"), plan).append(&checkpoints).unwrap();
+    assert_eq!(ask(&folder, 17), alone);
+}
+
 #[test]
 fn a_log_that_ended_an_hour_earlier_is_found_and_proves_nothing() {
     let (folder, plan) = (Scratch::new(), plan(2, "pool = ['198.18.0.0/31']"));

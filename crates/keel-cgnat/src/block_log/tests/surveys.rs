@@ -78,6 +78,16 @@ fn a_subscriber_that_moved_is_found_in_each_shard_and_no_part_of_the_shards_prov
     }
 }
 
+/// The files of shard 3 are left out, and neither the log nor a configuration says that there was one.
+#[test]
+#[should_panic = "a block is left out"]
+fn open_bug_part_of_an_old_archive_gives_every_block_or_a_gap() {
+    let folder = Scratch::new();
+    let files = store(&folder, 4, 0..20, &[(3, 2..8), (0, 6..12)]);
+    let answer = survey(&files, &[0, 1, 2], 7, true).answer(None);
+    assert!(answer.holders.len() == 2 || answer.gap.is_some(), "a block is left out: {answer:?}");
+}
+
 #[test]
 fn only_the_shards_of_the_cluster_of_that_time_are_needed() {
     let folder = Scratch::new();
