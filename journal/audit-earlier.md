@@ -108,7 +108,7 @@ This too was independent, with a client and a judge of its own. It ran on `64359
 It found these:
 
 - **Overload with a long `node.round_us` let 1 to 4% of packets through**, and 63 TCP connections timed out. Since [0045](0045-refusing-new-flows.md), the same loads get 51 to 76% through.
-- **Twice a pause stopped some flows for its whole 1.5 s**, just after another node's loss had been healed. It is among the [known defects](../docs/known-defects.md).
+- **Twice a pause stopped some flows for its whole 1.5 s**, just after another node's loss had been healed. It is among the [known defects](../README.md#known-issues).
 - **Up to 160 packets in a run were dropped as out of window**, nearly all at splits in the runs that were traced. No connection broke. We have not explained it.
 
 Another 240 connections failed in two labs that lost half of all packets to overload. The check had capped TCP's retransmission timeout at 1 s, so their ends gave up after 6 to 14 s. It was changed to allow more tries, and then the same seed lost none.
@@ -355,7 +355,7 @@ A frozen worker cost up to 290 ms. `partner_of_frozen_main_dies_at_once` once co
 
 ### The partition with etcd on both sides
 The shards that lie wholly on the side that leaves the routes stop for the whole cut. **That breaks no promise on the list.** K1 asks Keel to carry the traffic "or else say why not", W2 is about groups with no shard, and no row gives 2 s.
-The requirement for the fix was that the side that can carry more gets the traffic, with the price recorded. These shards are that price. It is a real loss, and stays among the [known defects](../docs/known-defects.md):
+The requirement for the fix was that the side that can carry more gets the traffic, with the price recorded. These shards are that price. It is a real loss, and stays among the [known defects](../README.md#known-issues):
 their holders are well and reach the routers, so a design that sent packets across by way of the routers could carry them.
 
 So the limit of 2 s for all shards was replaced by the check **sides**. It asks that:
