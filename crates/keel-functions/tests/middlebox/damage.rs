@@ -179,6 +179,16 @@ fn a_record_that_contradicts_the_others_costs_a_backup_only_its_table() {
     }
 }
 
+#[test]
+#[should_panic = "no backup has the sound flows"]
+fn open_bug_a_table_with_one_contradicting_record_gets_a_backup() {
+    let (right, wrong) = MISTAKES[0];
+    let mut rig = misled_owner(right, wrong);
+    rig.pair.begin_epoch();
+    rig.pair.advance(Duration::from_secs(1));
+    assert!(rig.pair.backup().store(SHARD).is_some(), "no backup has the sound flows");
+}
+
 /// Few blocks pass between many subscribers, while the pool changes and copies are made from the records alone.
 #[test]
 fn no_record_of_a_healthy_owner_contradicts_the_others() {
