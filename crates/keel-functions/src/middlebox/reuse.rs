@@ -53,6 +53,8 @@ impl<L: Layout> Middlebox<L> {
                 if flow.is_closed() {
                     let is_called = self.is_reopened_by_called(state, flow, side);
                     self.check_room(state, side, headers, flow.subscriber(), Some(flow), is_called)?;
+                    let prefix = flow.nat64().and_then(|it| self.plan.nat64_prefix_for(it.remote, it.prefix));
+                    *flow = flow.with_nat64_prefix(prefix);
                 }
                 Ok(Sequel::GoesOn)
             }

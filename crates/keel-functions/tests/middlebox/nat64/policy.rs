@@ -9,7 +9,7 @@ use super::{OPEN, SERVER, rig, with_flow, with_nat64};
 use crate::explain::explain;
 use crate::ipv6::{HOMES, with_prefixes};
 use crate::rig::{Rig, settings};
-use crate::wire;
+use crate::wire::{self, Tcp};
 
 #[test]
 fn it_is_turned_on_and_its_prefix_is_replaced_with_no_flow_lost() {
@@ -49,6 +49,20 @@ fn new_flows_from_outside_come_by_the_prefix_that_was_last_used_unless_that_is_g
         let came = rig.send(Outside, &wire::udp(wire::with_port(wire::SERVER, 9), external));
         assert_eq!(came, Ok(forwarded(&v6::udp(renumbered(9), CLIENT))));
     }
+}
+
+#[test]
+fn a_caller_on_the_ports_of_a_closed_connection_comes_by_a_prefix_that_is_listed() {
+    let mut rig = rig(OPEN);
+    let external = rig.outbound(&v6::tcp(&Tcp::syn(0), CLIENT, SERVER)).unwrap();
+    rig.send(Outside, &Tcp::syn(0).ack(1).between(wire::SERVER, external)).unwrap();
+    rig.outbound(&v6::tcp(&Tcp::fin(1).ack(1), CLIENT, SERVER)).unwrap();
+    rig.send(Outside, &Tcp::fin(1).ack(2).between(wire::SERVER, external)).unwrap();
+    rig.outbound(&v6::tcp(&Tcp::at(2).ack(2), CLIENT, SERVER)).unwrap();
+    rig.apply(&with_nat64(&format!("ipv6.nat64.prefixes = ['2001:db8:65::/96']\n{OPEN}")));
+    let syn = Tcp::syn(5_000_000);
+    let came = rig.send(Outside, &syn.between(wire::SERVER, external));
+    assert_eq!(came, Ok(forwarded(&v6::tcp(&syn, at("2001:db8:65::c000:201", 443), CLIENT))));
 }
 
 #[test]
