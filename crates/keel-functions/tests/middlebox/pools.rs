@@ -102,6 +102,22 @@ fn new_flows_leave_an_excluded_address_at_once_and_a_retired_one_when_the_old_ha
 }
 
 #[test]
+fn a_subscriber_with_flows_on_two_addresses_gets_its_new_ports_on_one() {
+    const POOL: &str = "nat.pool = ['203.0.113.0/31']\n";
+    let next_address = |excluded_in_turn: [&str; 2]| {
+        let mut rig = Rig::new(POOL);
+        for (port, address) in (1..).zip(excluded_in_turn) {
+            rig.apply(&format!("{POOL}nat.exclude = ['{address}']"));
+            rig.open(subscriber(1, port)).unwrap();
+        }
+        rig.apply(POOL);
+        *rig.open(subscriber(1, 3)).unwrap().ip()
+    };
+    // A new backup may get the same records in either order.
+    assert_eq!(next_address(["203.0.113.0", "203.0.113.1"]), next_address(["203.0.113.1", "203.0.113.0"]));
+}
+
+#[test]
 fn new_subscribers_are_spread_over_added_addresses_at_once() {
     let mut rig = Rig::sharded(2, "nat.pool = ['198.18.0.0/29']");
     rig.apply("nat.pool = ['198.18.0.0/28']");
