@@ -3,31 +3,18 @@
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use keel_functions::{Explanation, Layout, Outcome};
-use keel_state::{NetworkFunction, Side};
+use keel_functions::Outcome;
+use keel_state::Side;
 use rand::prelude::*;
 
 use crate::rig::Rig;
+pub use crate::rig::explain;
 use crate::wire::{self, CLIENT, SERVER, Tcp};
 
 const RULES: &str = "firewall.rules = [
     { action = 'accept', destination_ports = '443' },
     { action = 'drop', protocol = 'udp', destination_ports = '444' },
 ]";
-
-pub fn explain(rig: &mut Rig<impl Layout>, side: Side, packet: &[u8]) -> Explanation {
-    let now = rig.pair.now();
-    let engine = rig.pair.owner_mut();
-    match engine.function().steer(side, packet) {
-        Err(reason) => reason.into(),
-        Ok(shard) => engine
-            .rehearse(now, shard, packet, |function, state| {
-                function.explain(state, side, false, packet, [7; 32])
-            })
-            .unwrap()
-            .unwrap(),
-    }
-}
 
 fn any_packet(rig: &Rig, random: &mut StdRng) -> (Side, Vec<u8>) {
     let remote =

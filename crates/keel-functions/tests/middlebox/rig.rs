@@ -5,11 +5,13 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_functions::{DropReason, Flow, Layout, Middlebox, Narrow, Occupancy, Plan, Policy, Settings};
+use keel_functions::{
+    DropReason, Explanation, Flow, Layout, Middlebox, Narrow, Occupancy, Plan, Policy, Settings,
+};
 use keel_packet::tcp::Kind;
 use keel_packet::{Headers, Transport};
 use keel_state::testing::Pair;
-use keel_state::{Engine, HashKey, ShardId, Side, Slot, Store};
+use keel_state::{Engine, HashKey, NetworkFunction, ShardId, Side, Slot, Store, Stores};
 use strum::VariantArray;
 
 use crate::wire::{self, CLIENT, SERVER, Tcp};
@@ -57,15 +59,25 @@ impl<L: Layout> Rig<L> {
         plan: Arc<Plan>,
         occupancy: impl Fn() -> Occupancy + Clone + Send + 'static,
     ) -> Self {
-        let (function_plan, mut seed) = (plan.clone(), 0);
+        let records = plan.records_per_shard();
+        Self::with_stores(keel_state::Settings::new(shards.into()), plan, move || {
+            Store::new(records, HashKey([1, 2]), occupancy())
+        })
+    }
+
+    pub fn with_stores(
+        bounds: keel_state::Settings,
+        plan: Arc<Plan>,
+        stores: impl Stores<Flow<L>, Occupancy> + Clone + 'static,
+    ) -> Self {
+        let mut seed = 0;
         let function = move || {
             seed += 1;
-            let mut middlebox = Middlebox::new(function_plan.clone(), [seed; 32]);
+            let mut middlebox = Middlebox::new(plan.clone(), [seed; 32]);
             middlebox.set_calendar(CALENDAR_MS);
             middlebox
         };
-        let store = move || Store::new(plan.records_per_shard(), HashKey([1, 2]), occupancy());
-        Self { pair: Pair::new(shards, function, store), shards }
+        Self { pair: Pair::with_settings(bounds, function, stores), shards: bounds.shards as u16 }
     }
 
     /// All that leaves, each with its side, and the reason if a drop was counted.
@@ -148,11 +160,14 @@ impl<L: Layout> Rig<L> {
     /// Ends what the owner's policy forbids, as `keel apply --rejudge` would, and returns the number that it would show.
     pub fn rejudge(&mut self) -> usize {
         let (plan, mut ended) = (self.pair.owner().function().plan().clone(), 0);
-        let occupancy = self.pair.owner().store(ShardId(0)).unwrap().derived();
-        let listed = Vec::from_iter(self.records().iter().map(|it| occupancy.listed(it)));
-        for flow in listed.iter().filter(|it| it.is_flow() && (it.has_former() || plan.forbids(it))) {
-            self.pair
-                .transact(ShardId(0), |it, state| ended += usize::from(it.end_forbidden(state, &plan, flow)));
+        for shard in (0..self.shards).map(ShardId) {
+            let store = self.pair.owner().store(shard).unwrap();
+            let listed =
+                Vec::from_iter(store.records_from(Slot(0)).map(|(_, it)| store.derived().listed(it)));
+            for flow in listed.iter().filter(|it| it.is_flow() && (it.has_former() || plan.forbids(it))) {
+                self.pair
+                    .transact(shard, |it, state| ended += usize::from(it.end_forbidden(state, &plan, flow)));
+            }
         }
         ended
     }
@@ -183,6 +198,20 @@ impl<L: Layout> Rig<L> {
         engine: &'a Engine<Middlebox<L>>,
     ) -> impl Iterator<Item = &'a Store<Flow<L>, Occupancy>> {
         (0..self.shards).map(|shard| engine.store(ShardId(shard)).unwrap())
+    }
+}
+
+pub fn explain(rig: &mut Rig<impl Layout>, side: Side, packet: &[u8]) -> Explanation {
+    let now = rig.pair.now();
+    let engine = rig.pair.owner_mut();
+    match engine.function().steer(side, packet) {
+        Err(reason) => reason.into(),
+        Ok(shard) => engine
+            .rehearse(now, shard, packet, |function, state| {
+                function.explain(state, side, false, packet, [7; 32])
+            })
+            .unwrap()
+            .unwrap(),
     }
 }
 

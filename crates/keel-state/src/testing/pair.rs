@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use super::{Network, first_entry, next_entry};
 use crate::{
-    Engine, Entry, Epoch, NetworkFunction, Settings, ShardId, Side, Sizing, Store, Time, Transaction,
+    Channel, Engine, Entry, Epoch, NetworkFunction, Settings, ShardId, Side, Sizing, Stores, Time,
+    Transaction,
 };
 
 /// One owner and one backup of every shard, for tests that care about a network function and not the protocol.
@@ -14,6 +15,9 @@ pub struct Pair<F: NetworkFunction> {
     entry: Entry,
     /// Whether packets arrive at a third node, which parks all that it can, and not at the owner.
     pub parks: bool,
+    /// Whether fills and resizes are left under way until time next [passes](Self::advance).
+    pub lingers: bool,
+    largest_write: usize,
 }
 
 impl<F: NetworkFunction> Pair<F> {
@@ -21,11 +25,20 @@ impl<F: NetworkFunction> Pair<F> {
     pub fn new(
         shards: u16,
         function: impl FnMut() -> F,
-        store: impl FnMut() -> Store<F::Record, F::Derived> + Clone + Send + 'static,
+        store: impl Stores<F::Record, F::Derived> + Clone + 'static,
     ) -> Self {
-        let network =
-            Network::new(3, Settings { park_from: Some(0), ..Settings::new(shards.into()) }, function, store);
-        let mut pair = Self { network, shards, entry: first_entry(&[1, 2]), parks: false };
+        Self::with_settings(Settings::new(shards.into()), function, store)
+    }
+
+    /// The same, with other bounds than the usual.
+    pub fn with_settings(
+        settings: Settings,
+        function: impl FnMut() -> F,
+        store: impl Stores<F::Record, F::Derived> + Clone + 'static,
+    ) -> Self {
+        let network = Network::new(3, Settings { park_from: Some(0), ..settings }, function, store);
+        let (shards, entry) = (settings.shards as u16, first_entry(&[1, 2]));
+        let mut pair = Self { network, shards, entry, parks: false, lingers: false, largest_write: 0 };
         pair.publish();
         pair
     }
@@ -41,7 +54,7 @@ impl<F: NetworkFunction> Pair<F> {
         packets: impl IntoIterator<Item = (Side, &'a [u8])>,
     ) -> Vec<(Side, Vec<u8>)> {
         self.network.inject_burst(self.holder(if self.parks { 2 } else { 0 }), packets);
-        self.network.settle();
+        self.settle_write();
         self.network.emitted.drain(..).map(|(_, side, packet)| (side, packet)).collect()
     }
 
@@ -52,7 +65,21 @@ impl<F: NetworkFunction> Pair<F> {
         run: impl FnOnce(&mut F, &mut Transaction<'_, F::Record, F::Derived>),
     ) {
         self.network.round(self.holder(0), |engine, now, _| _ = engine.transact(now, shard, run));
-        self.network.settle();
+        self.settle_write();
+    }
+
+    /// The most bytes that the backup has been sent for one call of [`send`](Self::send) or [`transact`](Self::transact).
+    pub fn largest_write(&self) -> usize {
+        self.largest_write
+    }
+
+    fn settle_write(&mut self) {
+        let (backup, mut bytes) = (self.holder(1), 0);
+        self.network.settle_with(|it| {
+            bytes += if it.to == backup && it.channel == Channel::Log { it.bytes.len() } else { 0 };
+            true
+        });
+        self.largest_write = self.largest_write.max(bytes);
     }
 
     /// Lets transactions be refused from now on.
@@ -95,7 +122,7 @@ impl<F: NetworkFunction> Pair<F> {
         for holders in
             [&[owner, backup, third][..], &[owner, third], &[owner, third, backup], &[owner, backup]]
         {
-            // The holders' places follow from the epoch, and come round again after three.
+            // An owner that has missed an epoch recovers anew.
             let epoch = Epoch(self.entry.epoch.0 + 3);
             self.entry = Entry { epoch, past: Vec::new(), ..next_entry(&self.entry, holders) };
             self.publish();
@@ -118,6 +145,11 @@ impl<F: NetworkFunction> Pair<F> {
         &mut self.network.engines[owner]
     }
 
+    /// The function of every node.
+    pub fn functions_mut(&mut self) -> impl Iterator<Item = &mut F> {
+        self.network.engines.iter_mut().map(Engine::function_mut)
+    }
+
     /// The present backup.
     pub fn backup(&self) -> &Engine<F> {
         &self.network.engines[self.holder(1)]
@@ -131,7 +163,6 @@ impl<F: NetworkFunction> Pair<F> {
 
     /// The holders stay, in a later epoch, so that a backup without a table is filled.
     pub fn begin_epoch(&mut self) {
-        // The holders' places follow from the epoch, and come round again after three.
         for _ in 0..3 {
             self.entry =
                 next_entry(&self.entry, &self.entry.holders().map(|it| it.node.index()).collect::<Vec<_>>());
@@ -145,14 +176,21 @@ impl<F: NetworkFunction> Pair<F> {
         self.begin_epoch();
     }
 
+    /// The holders stay, in one later epoch, whose entries have the sizing that is made for it.
+    pub fn resize(&mut self, sizing: impl FnOnce(Epoch) -> Sizing) {
+        self.entry = Entry { past: Vec::new(), ..next_entry(&self.entry, &[0, 1].map(|it| self.holder(it))) };
+        self.entry.sizing = Some(sizing(self.entry.epoch));
+        self.publish();
+    }
+
     fn holder(&self, place: usize) -> usize {
-        (self.entry.epoch.0 as usize + place) % 3
+        (self.entry.owner.node.index() + place) % 3
     }
 
     fn publish(&mut self) {
         for shard in (0..self.shards).map(ShardId) {
             (0..3).for_each(|n| self.network.adopt(n, shard, &self.entry));
         }
-        self.network.finish_work();
+        if self.lingers { self.network.settle() } else { self.network.finish_work() }
     }
 }

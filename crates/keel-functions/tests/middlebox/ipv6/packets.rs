@@ -2,7 +2,7 @@
 
 use std::net::{Ipv6Addr, SocketAddrV6};
 
-use etherparse::{IpHeaders, PacketBuilder, PacketBuilderStep};
+use etherparse::{IpHeaders, IpNumber, Ipv6Header, PacketBuilder, PacketBuilderStep};
 
 use crate::wire::{TTL, Tcp};
 
@@ -75,6 +75,19 @@ pub fn other(protocol: u8, from: SocketAddrV6, to: SocketAddrV6) -> Vec<u8> {
 
 fn with_payload(packet: &[u8], next: u8, payload: &[u8]) -> Vec<u8> {
     [&packet[..4], &(payload.len() as u16).to_be_bytes(), &[next], &packet[7..40], payload].concat()
+}
+
+pub fn in_tunnel(ends: [Ipv6Addr; 2], packet: &[u8]) -> Vec<u8> {
+    let header = Ipv6Header {
+        traffic_class: packet[1],
+        payload_length: packet.len() as u16,
+        next_header: IpNumber::IPV4,
+        hop_limit: 64,
+        source: ends[0].octets(),
+        destination: ends[1].octets(),
+        ..Default::default()
+    };
+    [&header.to_bytes(), packet].concat()
 }
 
 /// Puts an extension header before all others. Its `body` is all but its first two bytes.

@@ -7,9 +7,9 @@ mod same_as_nat44;
 
 use std::net::Ipv6Addr;
 
-use etherparse::{IpNumber, Ipv6Header};
 use keel_functions::{Realm, Wide};
 
+pub use crate::ipv6::packets::in_tunnel;
 use crate::ipv6::{HOMES, with_prefixes};
 use crate::rig::Rig;
 
@@ -62,19 +62,6 @@ pub fn to(realm: impl Into<Option<Realm>>, packet: &[u8]) -> Vec<u8> {
         Some(Realm::Numbered(number)) => [&keel_packet::label::for_network(number), packet].concat(),
         None => packet.to_vec(),
     }
-}
-
-pub fn in_tunnel(ends: [Ipv6Addr; 2], packet: &[u8]) -> Vec<u8> {
-    let header = Ipv6Header {
-        traffic_class: packet[1],
-        payload_length: packet.len() as u16,
-        next_header: IpNumber::IPV4,
-        hop_limit: 64,
-        source: ends[0].octets(),
-        destination: ends[1].octets(),
-        ..Default::default()
-    };
-    [&header.to_bytes(), packet].concat()
 }
 
 fn after_hops(hops: u8, packet: &[u8]) -> Vec<u8> {

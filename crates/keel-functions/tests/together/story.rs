@@ -1,0 +1,506 @@
+//! What subscribers, strangers, an operator and faults do to one cluster.
+//!
+//! Each story has only a few hosts, protocols and ports, and changes a few settings far more often than the rest. So the same ends
+//! meet again and again, under each policy and in each state.
+
+use std::collections::{BTreeSet, HashSet};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+
+use keel_functions::{Outcome, Protocol, Realm};
+use keel_state::Side::{self, Inside, Outside};
+use rand::prelude::*;
+
+use crate::cluster::Cluster;
+use crate::draft::{self, Draft, FORWARDS, SMALL_TABLE};
+use crate::judge::{Fate, Flow, Judge, Port, State};
+use crate::packet::{Packet, Segment, Step, embedded, has_ports, is_tunnel};
+use crate::rig::settings;
+use crate::terms::{Ends, Terms};
+
+const ACTIONS: usize = 500;
+/// Groups of hosts that can get in each other's way, each host after its realm or the end of its softwire.
+const HOSTS: [&[(&str, &str)]; 5] = [
+    &[("", "100.64.0.1"), ("", "100.64.0.2")],
+    &[("", "100.64.0.1"), ("", "100.65.0.1")],
+    &[("300", "100.64.0.1"), ("301", "100.64.0.1")],
+    &[("", "2001:db8:100::1"), ("", "2001:db8:100:1::1"), ("", "2001:db8:200::1")],
+    &[
+        ("2001:db8:100::1", "192.168.1.2"),
+        ("2001:db8:100:1::1", "192.168.1.2"),
+        ("2001:db8:200::1", "172.16.0.2"),
+    ],
+];
+const IPV4_GROUPS: usize = 3;
+/// For each group, the settings that decide most about its flows.
+const WEIGHTY: [&[&str]; 5] = [
+    &[FORWARDS],
+    &[FORWARDS, "nat.bypass", "0.translate", "0.pool", "0.prefixes", "subscribers.prefixes"],
+    &["subscribers.realms", "2.pool", "2.prefixes"],
+    &["ipv6.nat64", "ipv6.prefixes", "1.translate", "1.pool"],
+    &["ipv6.ds_lite", "ipv6.prefixes", "1.translate", "1.pool"],
+];
+const WEIGHTY_FOR_ALL: [&str; 6] =
+    ["nat.pool", "nat.pools", "nat.exclude", "nat.mapping", "nat.filtering", "firewall.rules"];
+/// Each story has the first, and some of the others. The third may become a realm's.
+const SERVERS: [&str; 4] = ["192.0.2.1", "192.0.2.2", "10.9.0.1", "2001:db8:f00::1"];
+
+pub struct Story {
+    random: StdRng,
+    is_printed: bool,
+    cluster: Cluster,
+    judge: Judge,
+    draft: Draft,
+    earlier_drafts: Vec<Draft>,
+    hosts: Vec<(Option<Realm>, IpAddr)>,
+    servers: Vec<&'static str>,
+    protocols: Vec<Protocol>,
+    favourite_keys: Vec<String>,
+    connections: u32,
+}
+
+impl Story {
+    pub fn new(seed: u64, is_printed: bool) -> Self {
+        let random = &mut StdRng::seed_from_u64(seed);
+        // Only a cluster without it can turn its firewall off.
+        let has_ipv6 = seed % 10 != 8;
+        let (shards, keys, mut draft) =
+            (random.random_range(1..=2), draft::keys(), Draft::new(has_ipv6, random));
+        for key in &keys {
+            let mut next = draft.clone();
+            next.change(key, &[], random);
+            let is_tried =
+                random.random_bool(if key.starts_with(char::is_numeric) && !key.ends_with("prefixes") {
+                    0.15
+                } else {
+                    0.8
+                });
+            if is_tried && Cluster::plan_for(settings(&next.text()), shards).is_some() {
+                draft = next;
+            }
+        }
+        let realm = |it: &str| it.parse().map(Realm::Numbered).or(it.parse().map(Realm::Softwire)).ok();
+        let groups = Vec::from_iter(
+            (0..random.random_range(1..4))
+                .map(|_| random.random_range(0..if has_ipv6 { HOSTS.len() } else { IPV4_GROUPS })),
+        );
+        let hosts = groups.iter().flat_map(|&it| HOSTS[it]);
+        let hosts = hosts.map(|(its, address)| (realm(its), address.parse().unwrap())).collect();
+        let protocols = {
+            use Protocol::*;
+            [Tcp, Tcp, Tcp, Tcp, Udp, Udp, Udp, Icmp, Gre, Gre, Esp, SixInFour]
+                .choose_multiple(random, 3)
+                .copied()
+                .collect()
+        };
+        let mut favourite_keys = Vec::from_iter(keys.choose_multiple(random, 2).cloned());
+        favourite_keys.extend((!has_ipv6).then(|| "firewall.enabled".to_owned()));
+        for group in groups {
+            let weighty = WEIGHTY[group].choose_multiple(random, 2).chain(WEIGHTY_FOR_ALL.choose(random));
+            favourite_keys.extend(weighty.flat_map(|it| [it.to_string(), it.to_string()]));
+        }
+        let servers = SERVERS.into_iter().filter(|&it| it == SERVERS[0] || random.random_bool(0.4)).collect();
+        let story = Self {
+            random: StdRng::from_rng(random),
+            is_printed,
+            cluster: Cluster::new(Cluster::plan_for(settings(&draft.text()), shards).unwrap(), shards),
+            judge: Judge::new(Terms::new(settings(&draft.text()))),
+            draft,
+            earlier_drafts: Vec::new(),
+            hosts,
+            servers,
+            protocols,
+            favourite_keys,
+            connections: 0,
+        };
+        story.say(format_args!("{shards} shards are founded with\n{}", story.draft.text()));
+        story
+    }
+
+    /// Returns what happened in it, and the most bytes that one packet or command wrote.
+    pub fn tell(mut self) -> (BTreeSet<String>, usize) {
+        for _ in 0..ACTIONS {
+            match self.random.random_range(0..100) {
+                // Fills and resizes have taken so long that the next flows would soon be due.
+                _ if self.cluster.now() % 10.0 > 1.5 => self.wait(),
+                0..25 => self.open_any(),
+                25..72 => self.return_to_a_flow(),
+                72..84 => self.change_settings(),
+                84..86 => self.roll_back(),
+                86..89 => self.kill_some(),
+                89..91 => self.release(),
+                91..95 if self.favourite_keys.iter().any(|it| it == "ipv6.prefixes") => self.wait(),
+                95 => self.change_subscriber_length(),
+                _ => self.fail(),
+            }
+            self.compare();
+        }
+        self.fall_silent();
+        (self.judge.occasions, self.cluster.rig.pair.largest_write())
+    }
+
+    fn say(&self, what: std::fmt::Arguments<'_>) {
+        if self.is_printed {
+            println!("{:8.3} {what}", self.cluster.now());
+        }
+    }
+
+    fn note(&mut self, occasion: &str) {
+        self.say(format_args!("{occasion}"));
+        self.judge.occasions.insert(occasion.to_owned());
+    }
+
+    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices.choose(&mut self.random).unwrap().clone()
+    }
+
+    fn read_log(&mut self) {
+        self.judge.set_time(self.cluster.now());
+        let left_over = std::mem::take(&mut self.judge.may_go_on);
+        if !left_over.is_empty() {
+            self.cluster.kill(&left_over);
+        }
+        let events = self.cluster.deliver_log();
+        events
+            .0
+            .iter()
+            .for_each(|it| self.say(format_args!("    {:?} {} {}", it.happening, it.block, it.subscriber)));
+        self.judge.read_log(events, self.cluster.is_switching_log());
+    }
+
+    /// The cluster must have exactly the judge's flows.
+    fn compare(&mut self) {
+        self.read_log();
+        let (has, should) =
+            (self.cluster.flows(), HashSet::from_iter(self.judge.live().map(|it| (it.ends, it.external))));
+        assert!(should.is_subset(&has), "flows are lost: {:?}", should.difference(&has));
+        assert!(has.is_subset(&should), "flows should have ended: {:?}", has.difference(&should));
+    }
+
+    /// Sends one packet, and has it judged. Returns it as it left, after the side that it left by.
+    fn send(&mut self, side: Side, packet: Packet) -> Option<(Side, Packet)> {
+        let aftr = self.judge.terms.aftr().unwrap_or(Ipv6Addr::UNSPECIFIED);
+        let bytes = packet.bytes(aftr);
+        let explained = self.cluster.explain(side, &bytes);
+        explained.room.inspect(|room| self.judge.check_room(room));
+        // Only the owner's drops are seen.
+        self.cluster.rig.pair.parks =
+            self.random.random_bool(0.3) && matches!(explained.outcome, Outcome::Forwarded { .. });
+        let (left, dropped) = self.cluster.rig.outcome(side, &bytes);
+        let (exit, fate) = match (dropped, &left[..]) {
+            (Some(reason), _) => (side, Err(reason)),
+            (None, [(exit, bytes)]) => (*exit, Ok(packet.left_as(bytes, aftr))),
+            _ => panic!("{} packets left for {packet:?}, and no drop was counted", left.len()),
+        };
+        self.say(format_args!(
+            "{side:?} {packet:?}\n             {:?}",
+            fate.map(|it| (exit, it.realm, it.from, it.to))
+        ));
+
+        let is_looped = matches!(explained.outcome, Outcome::Forwarded { hairpin: true, .. });
+        let mut first_half = fate;
+        if is_looped {
+            // The middle of a hairpin is on no wire, but its flow can be asked for.
+            let from = self.cluster.explain(side, &bytes).flow.map_or(packet.from, |it| it.external);
+            first_half =
+                Ok(Packet { from, to: self.judge.terms.far_end(packet.to).1, realm: None, ..packet });
+        }
+        assert!(agrees(&explained.outcome, first_half), "`explain` said {:?}", explained.outcome);
+        match side {
+            Inside => self.judge.outbound(packet, first_half),
+            Outside if self.judge.is_hairpin(packet.from) => assert!(fate.is_err(), "its source is forged"),
+            Outside => self.judge.inbound(packet, fate),
+        }
+        if let Ok(middle) = first_half {
+            assert_eq!(
+                is_looped,
+                side == Inside && self.judge.is_hairpin(middle.to),
+                "whether it is a hairpin"
+            );
+            if is_looped {
+                self.judge.inbound(middle, fate);
+                self.note(if fate.is_ok() { "hairpin" } else { "half a hairpin" });
+            }
+        }
+        assert!(
+            fate.is_err() || exit == if is_looped { Inside } else { side.opposite() },
+            "it left by the wrong side"
+        );
+        self.read_log();
+        fate.ok().map(|left| (exit, left))
+    }
+
+    /// Sends a packet, and for as long as they arrive has each end in turn answer by the next of the `steps`.
+    fn exchange(&mut self, side: Side, packet: Packet, steps: &[Step]) {
+        let mut arrived = self.send(side, packet);
+        for &step in steps {
+            arrived = arrived.and_then(|(side, packet)| self.send_as_host(side, packet.answer(step)));
+        }
+        self.kill(|it| it.is_unclear || matches!(it.state, State::Answered | State::Closing));
+    }
+
+    /// A host that is answered by a NAT64 prefix which is no longer listed has given that up.
+    fn send_as_host(&mut self, side: Side, packet: Packet) -> Option<(Side, Packet)> {
+        let prefix = self.judge.terms.far_end(packet.to).0;
+        prefix
+            .is_none_or(|it| self.judge.terms.nat64_prefixes().contains(&it))
+            .then(|| self.send(side, packet))?
+    }
+
+    /// A packet from `side`, without its segment. `None` if no host would send it.
+    fn packet(&mut self, side: Side, ends: Ends, external: SocketAddr) -> Option<Packet> {
+        let Ends { protocol, realm, inside, remote } = ends;
+        if side == Outside {
+            let packet = Packet { protocol, realm: None, from: remote, to: external, segment: None };
+            return (remote.is_ipv4() == external.is_ipv4()).then_some(packet);
+        }
+        let mut prefixes = self.judge.terms.nat64_prefixes();
+        if prefixes.is_empty() {
+            prefixes.extend(self.judge.live().find(|it| it.ends == ends).and_then(|it| it.prefix));
+        }
+        let to = embedded(prefixes.choose(&mut self.random).copied().filter(|_| ends.is_nat64()), remote);
+        let has_way = !matches!(realm, Some(Realm::Softwire(_))) || self.judge.terms.aftr().is_some();
+        (has_way && inside.is_ipv4() == to.is_ipv4() && inside.ip() != to.ip()).then_some(Packet {
+            protocol,
+            realm,
+            from: inside,
+            to,
+            segment: None,
+        })
+    }
+
+    /// Has `side` try to open a flow, which is mostly answered.
+    fn open(&mut self, side: Side, ends: Ends, external: SocketAddr) {
+        let Some(mut packet) = self.packet(side, ends, external) else { return };
+        if !has_ports(ends.protocol) {
+            packet.to.set_port(0);
+            packet.from.set_port(if is_tunnel(ends.protocol) { 0 } else { packet.from.port().max(1) });
+        }
+        self.connections += 1;
+        let syn = Segment { step: Step::Syn, connection: self.connections, is_clients: true };
+        packet.segment = (ends.protocol == Protocol::Tcp).then_some(syn);
+        let steps: &[Step] = match self.random.random_range(0..8) {
+            0 => &[],
+            1 => &[Step::Refusal],
+            2..5 if packet.segment.is_some() => {
+                &[Step::SynAck, Step::Ack, Step::Fin, Step::FinAck, Step::LastAck]
+            }
+            _ => &[Step::SynAck, Step::Ack],
+        };
+        self.exchange(side, packet, steps);
+    }
+
+    fn any_server(&mut self) -> SocketAddr {
+        SocketAddr::new(
+            self.servers.choose(&mut self.random).unwrap().parse().unwrap(),
+            self.pick(&[7000, 7000, 7000, 53]),
+        )
+    }
+
+    /// The external ends of flows, ended ones too, and of forwards.
+    fn externals(&self, is_chosen: impl Fn(&Flow) -> bool) -> Vec<SocketAddr> {
+        let forwards = self.judge.terms.settings.nat.forwards.iter().map(|it| it.external.into());
+        self.judge.flows.iter().filter(|it| is_chosen(it)).map(|it| it.external).chain(forwards).collect()
+    }
+
+    fn open_any(&mut self) {
+        let (realm, address) = *self.hosts.choose(&mut self.random).unwrap();
+        let protocol = *self.protocols.choose(&mut self.random).unwrap();
+        let protocol = if address.is_ipv6() && is_tunnel(protocol) { Protocol::Udp } else { protocol };
+        let inside = SocketAddr::new(address, self.pick(&[5000, 5000, 5000, 500]));
+        let mut ends = Ends { protocol, realm, inside, remote: self.any_server() };
+        match self.random.random_range(0..10) {
+            0 => self.open(Outside, ends, inside),
+            1..4 if !self.judge.terms.settings.nat.forwards.is_empty() => {
+                let forward = *self.judge.terms.settings.nat.forwards.choose(&mut self.random).unwrap();
+                self.open(Outside, Ends { protocol: forward.protocol, ..ends }, forward.external.into());
+            }
+            4 => {
+                let others = self.externals(|it| it.ends.protocol == protocol);
+                ends.remote = others.choose(&mut self.random).copied().unwrap_or(ends.remote);
+                self.open(Inside, ends, inside);
+            }
+            _ => self.open(Inside, ends, inside),
+        }
+    }
+
+    /// Goes on with a flow that is live, closed or resting, or uses its ports again.
+    fn return_to_a_flow(&mut self) {
+        let Some(flow) = self.judge.flows.choose(&mut self.random).cloned() else { return self.open_any() };
+        let (side, choice) = (self.pick(&[Inside, Outside]), self.random.random_range(0..10));
+        if choice < 2 {
+            let remote = self.any_server();
+            return self.open(side, Ends { remote, ..flow.ends }, flow.external);
+        } else if choice < 4 || flow.state != State::Open {
+            return self.open(side, flow.ends, flow.external);
+        }
+        let Some(packet) = self.packet(side, flow.ends, flow.external) else { return };
+        let (step, answers): (_, &[Step]) = match choice {
+            4 => (Step::Reset, &[]),
+            5 => (Step::Fin, &[Step::FinAck, Step::LastAck]),
+            6 | 7 => (Step::Ack, &[]),
+            _ => (Step::Ack, &[Step::Ack]),
+        };
+        let segment = Segment { step, connection: flow.connection, is_clients: side == flow.opener };
+        self.exchange(
+            side,
+            Packet { segment: (packet.protocol == Protocol::Tcp).then_some(segment), ..packet },
+            answers,
+        );
+    }
+
+    fn kill(&mut self, is_chosen: impl Fn(&Flow) -> bool) {
+        let chosen = Vec::from_iter(self.judge.live().filter(|it| is_chosen(it)).map(|it| it.ends));
+        if !chosen.is_empty() {
+            self.say(format_args!("keel flows kill: {chosen:?}"));
+            self.cluster.kill(&chosen);
+            self.judge.end(&chosen);
+            self.finish_ending();
+        }
+    }
+
+    fn finish_ending(&mut self) {
+        if self.cluster.has_overdue_flows() {
+            self.wait();
+        }
+    }
+
+    fn kill_some(&mut self) {
+        let Some(flow) = self.judge.live().choose(&mut self.random).cloned() else { return };
+        match self.random.random_range(0..3) {
+            0 => self.kill(|it| it.ends == flow.ends),
+            1 => self.kill(|it| it.subscriber == flow.subscriber),
+            _ => self.kill(|it| it.external == flow.external),
+        }
+    }
+
+    /// Returns whether `keel apply` took it. If that asks for `--rejudge`, it is given that.
+    fn apply(&mut self, draft: Draft) -> bool {
+        let changed =
+            Vec::from_iter(draft::keys().into_iter().filter(|it| draft.get(it) != self.draft.get(it)));
+        let settings = settings(&draft.text());
+        let Some((steps, needs_rejudge)) = self.cluster.steps_to(settings.clone()) else { return false };
+        for key in changed {
+            self.say(format_args!("keel apply: {key} = {}", draft.get(&key)));
+            self.judge.occasions.insert(key);
+        }
+        self.earlier_drafts.push(std::mem::replace(&mut self.draft, draft));
+        let was_small = self.judge.terms.settings.flows.max == SMALL_TABLE;
+        self.cluster.apply(steps);
+        if was_small {
+            // A shard uses its new room only once it has been resized.
+            self.cluster.finish_work();
+        }
+        self.judge.set_time(self.cluster.now());
+        self.judge.apply(Terms::new(settings));
+        self.tend_log();
+        if needs_rejudge || self.random.random_bool(0.2) {
+            let (ended, forbidden) = (self.cluster.rig.rejudge(), self.judge.rejudge());
+            self.note(if forbidden > 0 { "--rejudge ends flows" } else { "--rejudge" });
+            self.read_log();
+            self.finish_ending();
+            self.compare();
+            assert_eq!(ended, forbidden, "the number that --rejudge shows");
+        }
+        true
+    }
+
+    fn tend_log(&mut self) {
+        for _ in 0..20 {
+            if self.cluster.is_switching_log() {
+                self.cluster.switch_log();
+            }
+            self.read_log();
+            if !self.cluster.is_switching_log() {
+                return;
+            }
+        }
+        assert_eq!(
+            self.judge.terms.settings.flows.max, SMALL_TABLE,
+            "the log is not switched, though there is room"
+        );
+    }
+
+    fn change_settings(&mut self) {
+        let externals = self.externals(|it| it.port != Port::Untranslated);
+        let keys = if self.random.random_bool(0.7) { self.favourite_keys.clone() } else { draft::keys() };
+        for _ in 0..3 {
+            let mut draft = self.draft.clone();
+            for _ in 0..self.pick(&[1, 1, 2, 5]) {
+                draft.change(&self.pick(&keys), &externals, &mut self.random);
+            }
+            if self.apply(draft) {
+                return;
+            }
+        }
+    }
+
+    fn roll_back(&mut self) {
+        if let Some(draft) = self.earlier_drafts.iter().rev().take(3).choose(&mut self.random) {
+            self.apply(draft.clone());
+        }
+    }
+
+    /// As ipv6.md says: the prefix is removed, and added again.
+    fn change_subscriber_length(&mut self) {
+        let (mut without, mut with) = (self.draft.clone(), self.draft.clone());
+        without.set_homes(None);
+        with.set_homes(Some(self.pick(&[56, 64])));
+        _ = self.apply(without) && self.apply(with);
+    }
+
+    fn release(&mut self) {
+        let draining = self.cluster.release();
+        self.say(format_args!("retired addresses are released, but for {draining:?}"));
+        self.read_log();
+        self.judge.release_all_but(&draining);
+    }
+
+    fn fail(&mut self) {
+        if self.random.random_bool(0.8) {
+            self.note("failover");
+            self.cluster.fail_over();
+        } else {
+            self.note("new backup");
+            self.cluster.refill_backup();
+        }
+    }
+
+    /// Until the next whole ten seconds.
+    fn wait(&mut self) {
+        self.cluster.finish_work();
+        for _ in self.cluster.now() as u64 % 10..10 {
+            self.cluster.tick();
+            self.cluster.take_up_forwards();
+            self.tend_log();
+        }
+    }
+
+    /// With no forwards and no packets, everything must come to an end.
+    fn fall_silent(&mut self) {
+        self.wait();
+        let mut draft = self.draft.clone();
+        draft.remove(FORWARDS);
+        assert!(self.apply(draft), "forwards cannot be removed");
+        // An address's counters of identifications belong to no flow, and last for a timeout of their own.
+        let last = self.cluster.now() + draft::LONGEST_TIMEOUT_S;
+        while !self.judge.is_empty() || self.cluster.now() < last && !self.cluster.rig.records().is_empty() {
+            self.wait();
+            self.compare();
+        }
+        self.release();
+        self.cluster.assert_is_empty();
+        self.judge.assert_every_block_is_released();
+    }
+}
+
+fn agrees(explained: &Outcome, fate: Fate) -> bool {
+    match (explained, fate) {
+        (Outcome::Dropped { counter, .. }, Err(reason)) => {
+            *counter == format!("drop_{}", <&str>::from(reason))
+        }
+        (&Outcome::Forwarded { source, destination, port_is_drawn, .. }, Ok(left)) => {
+            destination == left.to && source.ip() == left.from.ip() && (port_is_drawn || source == left.from)
+        }
+        _ => false,
+    }
+}
