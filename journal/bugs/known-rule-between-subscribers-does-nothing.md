@@ -21,3 +21,5 @@ The old warning also fell on rules for untranslated subscribers, which do work. 
 ## Cost
 
 A file with such a rule must be edited before its next `keel apply`, even if the rule was only a second guard against forged sources.
+
+**An independent test of the fix** found that such a rule passed in a realm's class, if it named no `source`. The class now counts as its source: `so_is_one_of_a_realms_class_…`.

@@ -19,3 +19,5 @@ It lies beside `Plan::admits`, and asks that one of NAT64's prefixes stays. To a
 ## Cost
 
 To replace all prefixes in one step now needs `--rejudge`, and NAT64 cannot be turned on with `--confirm-within`, as DS-Lite cannot.
+
+**An independent test of the fix** found that a rollback, or a trial's end, still cut the hosts of a second prefix. One prefix in common suits only the last step of a renumbering, so a return now has to keep them all: `a_second_nat64_prefix_may_be_taken_away_…`.

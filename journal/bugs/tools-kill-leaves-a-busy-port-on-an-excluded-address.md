@@ -23,3 +23,5 @@ A flow's record does not have its mapping's kind of filtering. So a change of th
 ## Cost
 
 At least one more pass, where a mapping is outdated. That also ends the flows which have opened since, and counts them.
+
+**An independent test of the fix** found that the command went round 20 times, and failed, for a forward's flows on an owner of 0.2.0, which does not mark them. It now also asks the policy. Only that test's own case shows this.

@@ -159,6 +159,14 @@ impl function::Plan for NodePlan {
         Ok(())
     }
 
+    fn check_return_keeps_flows(&self, earlier: &dyn function::Plan) -> Result<()> {
+        ensure!(
+            within(earlier).has_nat64_prefixes_of(&self.plan),
+            "taking one of `ipv6.nat64.prefixes` away cuts off the hosts that use it; add --rejudge to do that"
+        );
+        self.check_keeps_flows(earlier)
+    }
+
     fn founding_settings(&self) -> &[(&str, &str)] {
         &[(POOL, "change the pool with `keel apply`")]
     }

@@ -135,3 +135,16 @@ fn a_release_from_a_named_pool_leaves_nothing_for_the_same_file_to_change() {
     assert_ne!(release.settings, retired.policy().settings);
     assert_eq!(last_step(&*retired.with_policy(&release).unwrap()).settings, release.settings);
 }
+
+#[test]
+fn a_second_nat64_prefix_may_be_taken_away_on_purpose_but_not_by_going_back() {
+    let [one, both] = ["", ", '2001:db8:64::/96'"].map(|more| {
+        let settings = format!(
+            "subscribers.prefixes = []\nnat.pool = ['198.18.0.1']
+             ipv6 = {{ prefixes = [{{ prefix = '2001:db8:100::/40', subscriber_length = 56 }}], icmp_source = '2001:db8::1', nat64.prefixes = ['64:ff9b::/96'{more}] }}"
+        );
+        plan_of(&settings, 1)
+    });
+    assert!(both.check_keeps_flows(&*one).is_ok() && one.check_return_keeps_flows(&*both).is_ok());
+    assert!(both.check_return_keeps_flows(&*one).is_err());
+}

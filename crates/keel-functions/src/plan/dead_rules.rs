@@ -1,5 +1,6 @@
 //! Finds the firewall's rules that can decide nothing. Their author surely meant something else.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use ipnet::IpNet;
@@ -54,11 +55,14 @@ impl Plan {
     /// Refuses the first rule that has subscribers' own addresses at its far end. It would seem to keep them from each other, while
     /// their hairpins pass it. A policy that is stored already may have one.
     pub fn check_far_ends_of_rules(&self) -> Result<(), SettingsError> {
-        let is_blind = |rule: &Rule| {
-            (rule.direction == Some(Direction::In) || self.is_to_hidden_subscribers(rule))
+        let classes = BTreeMap::from_iter(self.classes.iter().map(|it| (&*it.name, it)));
+        let is_blind = |class: Option<&str>, rule: &Rule| {
+            let class = class.and_then(|name| classes.get(name).copied());
+            (rule.direction == Some(Direction::In) || self.is_to_hidden_subscribers(rule, class))
                 && (rule.direction == Some(Direction::Out) || self.is_hidden_in_any_realm(rule.source))
         };
-        let Some((class, at, _)) = self.policy().rules().find(|(.., rule)| is_blind(rule)) else {
+        let Some((class, at, _)) = self.policy().rules().find(|&(class, _, rule)| is_blind(class, rule))
+        else {
             return Ok(());
         };
         Err(error(
@@ -92,7 +96,7 @@ impl Plan {
         }
         let why =
             "its `destination` has only subscribers, who reach each other by their addresses in `nat.pool`";
-        self.is_to_hidden_subscribers(rule).then_some(why)
+        self.is_to_hidden_subscribers(rule, class).then_some(why)
     }
 
     fn why_none_in(&self, rule: &Rule, class: Option<&ClassPlan>) -> Option<&'static str> {
@@ -143,8 +147,9 @@ impl Plan {
     }
 
     /// A subscriber that is in no realm can reach a realm's addresses on the outside.
-    fn is_to_hidden_subscribers(&self, rule: &Rule) -> bool {
-        let is_from_realms = matches!(rule.source, Some(IpNet::V4(source))
+    fn is_to_hidden_subscribers(&self, rule: &Rule, class: Option<&ClassPlan>) -> bool {
+        let is_from_realms = class.and_then(|it| Realm::behind(*it.members.first()?)).is_some()
+            || matches!(rule.source, Some(IpNet::V4(source))
             if self.realms.addresses.covers(&source.into()) && !self.subscribers.ranges().any(|it| it.overlaps(&source.into())));
         self.is_hidden_among(&self.subscribers, rule.destination)
             || is_from_realms && self.is_hidden_in_any_realm(rule.destination)

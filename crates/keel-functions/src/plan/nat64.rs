@@ -80,6 +80,11 @@ fn check_prefix(prefix: Ipv6Net) -> Result<(), SettingsError> {
 }
 
 impl Plan {
+    /// Whether it has every NAT64 prefix that `other` has.
+    pub fn has_nat64_prefixes_of(&self, other: &Self) -> bool {
+        other.nat64.prefixes.iter().all(|it| self.nat64.prefixes.contains(it))
+    }
+
     /// Whether IPv6 subscribers can reach IPv4.
     #[inline(always)]
     pub fn has_nat64(&self) -> bool {

@@ -54,6 +54,7 @@ impl Plan {
         };
         flow.shares_port()
             && !flow.is_marked_as_forwarded()
+            && !self.lists_forward(flow.as_ipv4())
             && !self.nat.as_ref().zip(self.class_of(subscriber).translation).is_some_and(would_give)
     }
 

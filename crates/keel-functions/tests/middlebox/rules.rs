@@ -298,3 +298,10 @@ fn a_rule_that_would_only_seem_to_keep_subscribers_apart_is_refused_in_a_file() 
         assert!(refusal.is_none_or(|it| it.starts_with("`firewall.rules[0]` can match nothing")));
     }
 }
+
+#[test]
+fn so_is_one_of_a_realms_class_that_names_no_source() {
+    let text = "subscribers.realms = [{ id = 300, prefixes = ['10.0.0.0/8'] }]
+        subscribers.classes = [{ name = 'a', realm = 300, prefixes = ['10.0.0.0/8'], rules = [{ action = 'drop', direction = 'out', destination = '10.0.0.0/8' }] }]";
+    assert!(Plan::new(settings(text), 1).unwrap().check_far_ends_of_rules().is_err());
+}

@@ -76,6 +76,11 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
         Ok(())
     }
 
+    /// The same for a return to an `earlier` version, for which nobody has prepared the subscribers.
+    fn check_return_keeps_flows(&self, earlier: &dyn Plan) -> Result<()> {
+        self.check_keeps_flows(earlier)
+    }
+
     /// The fixed settings that the policy carries, because it records its changes against them. Each has the remedy for a
     /// file with another value.
     fn founding_settings(&self) -> &[(&str, &str)] {

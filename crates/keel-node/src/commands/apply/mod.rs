@@ -220,7 +220,11 @@ impl Change {
                 return capacity::wait_until_done(&client, new_copies).await;
             }
             if !self.rejudge {
-                running.check_keeps_flows(&*wanted.plan).context("nothing was changed")?;
+                let keeps_flows = match wish {
+                    Wish::File { .. } => running.check_keeps_flows(&*wanted.plan),
+                    Wish::Rollback { .. } => running.check_return_keeps_flows(&*wanted.plan),
+                };
+                keeps_flows.context("nothing was changed")?;
             }
             self.consent.ask()?;
             client.record_command().await;

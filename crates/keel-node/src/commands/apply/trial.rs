@@ -50,7 +50,7 @@ pub(super) async fn prepare(
 
 fn way_back(config: &Config, from: &dyn Plan, old: &dyn Plan) -> Result<Vec<Policy>> {
     let old = versions::as_config(config, old)?;
-    ensure!(from.check_keeps_flows(&*old.plan).is_ok(), "that would end flows");
+    ensure!(from.check_return_keeps_flows(&*old.plan).is_ok(), "that would end flows");
     from.steps_to(&*old.plan)
 }
 
