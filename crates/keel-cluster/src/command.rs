@@ -1,6 +1,6 @@
 //! What the control thread tells a node's workers.
 
-use keel_state::{Engine, Entry, Epoch, Member, NetworkFunction, NodeId, ShardId, Time};
+use keel_state::{Cut, Engine, Entry, Epoch, Member, NetworkFunction, NodeId, ShardId, Time};
 
 use crate::{Overdue, Registration, Suspect};
 
@@ -25,6 +25,8 @@ pub enum Command {
     Exits(Vec<Member>),
     /// See [`Engine::set_routed`].
     Routed(bool),
+    /// See [`Engine::set_cuts`].
+    Cuts(Vec<Cut>),
     /// See [`Engine::park_for`].
     ParkFor(Vec<NodeId>),
     /// See [`NetworkFunction::use_format`].
@@ -47,6 +49,7 @@ impl Command {
             Self::Unreachable(nodes) => engine.set_unreachable(nodes),
             Self::Exits(exits) => engine.set_exits(exits),
             Self::Routed(is_routed) => engine.set_routed(is_routed),
+            Self::Cuts(cuts) => engine.set_cuts(now, &cuts),
             Self::ParkFor(owners) => engine.park_for(owners),
             Self::UseFormat(format) => engine.function_mut().use_format(format),
             Self::Meet(_) | Self::Ping(_) | Self::Overdue(_) => {}

@@ -51,7 +51,7 @@ pub(crate) fn inviter<L: Layout>(state: &mut State<'_, L>, headers: &Headers<L::
         }
         Filtering::EndpointIndependent => Some(mapping),
     };
-    invitation.map(|record| record.inside())
+    invitation.filter(|it| !state.derived().dormant().are_all_of(it.as_ipv4())).map(|record| record.inside())
 }
 
 /// The mapping of the port that a packet from outside is for, unless it rests.

@@ -309,6 +309,14 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         self.middlebox.longest_idle_timeout().filter(|_| !matches!(self.traffic, Traffic::Bulk(_)))
     }
 
+    fn is_hit_by(&self, record: &Flow<L>, cut: &keel_state::Cut) -> bool {
+        self.middlebox.is_hit_by(record, cut)
+    }
+
+    fn fullness(&self, occupancy: &Self::Derived, record: &Flow<L>, vacancies: usize) -> f32 {
+        self.middlebox.fullness(occupancy, record, vacancies)
+    }
+
     fn expire(&mut self, state: &mut State<'_, L>, slot: Slot) {
         if self.traffic == Traffic::Mixed || state.get(slot).counts_identifications() {
             return self.middlebox.expire(state, slot);

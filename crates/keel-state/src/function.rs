@@ -2,7 +2,8 @@
 //! writes records through a [`Transaction`], and the packets it forwards are held until those are safe.
 
 use crate::{
-    Derived, Exit, InPlace, Key, PacketRef, Reason, Record, ShardId, Side, Slot, Splice, Timeout, Transaction,
+    Cut, Derived, Exit, InPlace, Key, PacketRef, Reason, Record, ShardId, Side, Slot, Splice, Timeout,
+    Transaction,
 };
 
 /// What becomes of a packet that is not dropped.
@@ -177,6 +178,21 @@ pub trait NetworkFunction {
 
     /// The longest [`idle_timeout`](Self::idle_timeout) that any record can have. An outage is remembered until the shard has served for this long.
     fn longest_idle_timeout(&self) -> Option<Timeout> {
+        None
+    }
+
+    /// Whether a `cut` may keep packets from a record that has an [`idle_timeout`](Self::idle_timeout). If so, it is kept as in an outage, while there is room.
+    fn is_hit_by(&self, _record: &Self::Record, _cut: &Cut) -> bool {
+        false
+    }
+
+    /// For such a record: the part that is in use, from 0 to 1, of the scarcest thing that it takes besides its slot. The table has so many `vacancies`.
+    fn fullness(&self, _derived: &Self::Derived, _record: &Self::Record, _vacancies: usize) -> f32 {
+        0.0
+    }
+
+    /// Such a record as it should be while it is [dormant](crate::Vitality::Dormant), or while it is not, if that is any different.
+    fn with_dormancy(&self, _record: &Self::Record, _is_dormant: bool) -> Option<Self::Record> {
         None
     }
 

@@ -14,7 +14,8 @@ use arrayvec::ArrayVec;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::decode::{Malformed, take};
-use crate::{ShardTime, Timeout};
+use crate::partial_outages::{Reprieve, ShardCuts};
+use crate::{NetworkFunction, Record, ShardTime, Timeout, Vitality};
 
 /// How long a record outlives its deadline while there is room, so that a packet which was sent in time and
 /// delayed on the way still finds its flow.
@@ -24,7 +25,7 @@ pub const SHORTEST_OUTAGE: Duration = Duration::from_secs(1);
 /// How often the copies are told. With the time that a takeover may take, it is well within the shortest outage.
 const TOLD_EVERY_MS: u32 = 250;
 /// How soon a record is looked at again, at the least, while the shard does not serve.
-const RECHECK_MS: u32 = 250;
+pub(crate) const RECHECK_MS: u32 = 250;
 /// How many outages are told apart. Beyond that, neighbours count as one that ended with the later.
 const REMEMBERED: usize = 16;
 
@@ -48,6 +49,8 @@ pub(crate) struct Outages {
     ends: ArrayVec<End, REMEMBERED>,
     /// This owner last found that it does not serve. That may be the start of an outage.
     is_interrupted: bool,
+    /// What this owner's node knows of partial outages. Each node finds those by itself, so the copies are not told.
+    pub cuts: Option<ShardCuts>,
 }
 
 impl Outages {
@@ -103,17 +106,31 @@ impl Outages {
     /// Whether any record may outlive its deadline.
     #[inline]
     pub fn may_spare(&self, now: ShardTime) -> bool {
-        !self.ends.is_empty() || self.is_interrupted || self.is_out(now)
+        !self.ends.is_empty() || self.is_interrupted || self.is_out(now) || self.cuts.is_some()
     }
 
-    /// When a record with this `deadline` and `timeout` is due, if no packet and no further outage comes.
-    pub fn due_at(&self, now: ShardTime, deadline: ShardTime, timeout: Option<Timeout>) -> ShardTime {
-        let grace_ms = self.grace_ms(now, deadline, timeout);
+    /// What partial outages give to a record of `function`.
+    pub fn reprieve<F: NetworkFunction>(
+        &self,
+        now: ShardTime,
+        function: &F,
+        record: &F::Record,
+    ) -> Option<Reprieve> {
+        let is_hit_by = |cut: &_| function.is_hit_by(record, cut);
+        self.cuts.as_ref()?.reprieve(now, record.deadline(), function.idle_timeout(record), is_hit_by)
+    }
+
+    /// When such a record stops being live, if no packet and no further outage comes.
+    pub fn due_at<F: NetworkFunction>(&self, now: ShardTime, function: &F, record: &F::Record) -> ShardTime {
+        let deadline = record.deadline();
+        let reprieve = self.reprieve(now, function, record).filter(|it| it.vitality == Vitality::Live);
+        let grace_ms = self.grace_ms(now, deadline, function.idle_timeout(record));
+        let grace_ms = grace_ms.max(reprieve.map_or(0, |it| it.lasts.as_millis() as u32));
         let is_spared = grace_ms > 0 && grace_ms as i32 > deadline.millis_since(now);
         if is_spared { ShardTime(now.0.wrapping_add(grace_ms)) } else { deadline }
     }
 
-    /// For how many more milliseconds, at the least, such a record is to be kept whatever its deadline says.
+    /// For how many more milliseconds, at the least, a record with this `deadline` and `timeout` is to be kept for the shard's own outages.
     pub fn grace_ms(&self, now: ShardTime, deadline: ShardTime, timeout: Option<Timeout>) -> u32 {
         let Some(timeout) = timeout.filter(|_| !deadline.is_long_before(now)) else { return 0 };
         let last_packet = deadline.minus_millis(timeout.millis());
@@ -122,9 +139,9 @@ impl Outages {
                 left @ 1.. if self.is_interrupted => left.max(RECHECK_MS),
                 left => left,
             },
+            None if self.is_out(now) => timeout.millis(),
             // It only waited for its turn to expire, which a run of short interruptions must not put off again and again.
             None if self.served_at.millis_since(deadline) > GRACE_MS as i32 => 0,
-            None if self.is_out(now) => timeout.millis(),
             None if self.is_interrupted => RECHECK_MS,
             None => 0,
         }

@@ -13,7 +13,7 @@ use keel_io::Inbox;
 use keel_packet::bfd::{self, Control, Echo, Intervals, Permit, Session};
 use keel_packet::{Mac, ethernet};
 use keel_seal::KeyRing;
-use keel_state::{Member, Side, Time};
+use keel_state::{Cut, Member, Side, Time};
 use tracing::{info, warn};
 
 use super::beacon_seals::BeaconSeals;
@@ -93,6 +93,8 @@ pub struct Neighbours {
     partly_routed_since: Option<Time>,
     /// Whether that has lasted, and the other nodes can do better.
     lacks_routes: bool,
+    /// Those destinations, if they cannot. It stands while this node cannot tell.
+    lost_routes: Vec<Cut>,
     /// Whether the kernel refused the last change of its filters.
     is_refused: bool,
     seals: BeaconSeals,
@@ -102,6 +104,17 @@ pub struct Neighbours {
 
 fn since_start(now: Time) -> Duration {
     now.since(Time::default())
+}
+
+/// The parts of a `route` that none of the `others` covers.
+fn uncovered(route: IpNet, others: &[IpNet]) -> Vec<IpNet> {
+    match route.subnets(route.prefix_len() + 1) {
+        _ if others.iter().any(|other| other.contains(&route)) => Vec::new(),
+        Ok(halves) if others.iter().any(|other| route.contains(other)) => {
+            halves.flat_map(|half| uncovered(half, others)).collect()
+        }
+        _ => vec![route],
+    }
 }
 
 impl Neighbours {
@@ -134,6 +147,7 @@ impl Neighbours {
             look_at: None,
             partly_routed_since: None,
             lacks_routes: false,
+            lost_routes: Vec::new(),
             is_refused: false,
             seals: BeaconSeals::default(),
             beacons: Vec::new(),
@@ -269,16 +283,32 @@ impl Neighbours {
                 neighbour.send(&mut *self.sockets.queues, mac, ethernet::IPV4, number, &packet);
             }
         }
-        if self.has_router_on_each_side() && !self.neighbours.iter().all(|it| self.has_routes_of(it)) {
+        if self.has_router_on_each_side()
+            && !self.neighbours.iter().all(|it| self.routes_lost_with(it).is_empty())
+        {
             let has_lasted = now.since(*self.partly_routed_since.get_or_insert(now)) >= LOST_AFTER;
             // If the router itself has failed, every node is in the same state, and says so.
             self.lacks_routes = usual.map_or(self.lacks_routes, |usual| has_lasted && usual.all < u8::MAX);
+            if has_lasted && usual.is_some() && !self.lacks_routes {
+                let lost = self.neighbours.iter().map(|it| (it.side, self.routes_lost_with(it)));
+                let lost = lost.filter(|(_, routes)| !routes.is_empty());
+                self.lost_routes =
+                    lost.map(|(side, routes)| Cut::Routes(side, routes.into_iter().collect())).collect();
+            }
             return RouterLoss::MOST;
         }
         (self.partly_routed_since, self.lacks_routes) = (None, false);
+        if self.has_router_on_each_side() {
+            self.lost_routes.clear();
+        }
         self.over_ipv4()
             .map(|neighbour| neighbour.link.report())
             .fold(RouterLoss::default(), RouterLoss::worst)
+    }
+
+    /// What lies only behind routers that most nodes have lost, as of the last [check](Self::check_links).
+    pub fn lost_routes(&self) -> &[Cut] {
+        &self.lost_routes
     }
 
     /// Whether every link is in use, and has lately lost nothing.
@@ -321,14 +351,14 @@ impl Neighbours {
         self.beacons.drain(..)
     }
 
-    /// Whether all that lies behind this router can be reached, by way of it or of others.
-    fn has_routes_of(&self, neighbour: &Neighbour) -> bool {
-        neighbour.hop.up || {
-            let others = self.neighbours.iter().filter(|other| other.side == neighbour.side && other.hop.up);
-            let left =
-                IpNet::aggregate(&others.flat_map(|other| other.router.routes_by(other.ends)).collect());
-            neighbour.router.routes_by(neighbour.ends).all(|route| left.iter().any(|it| it.contains(&route)))
+    /// What lies behind this router, and can be reached neither by way of it nor of others.
+    fn routes_lost_with(&self, neighbour: &Neighbour) -> Vec<IpNet> {
+        if neighbour.hop.up {
+            return Vec::new();
         }
+        let others = self.neighbours.iter().filter(|other| other.side == neighbour.side && other.hop.up);
+        let left = IpNet::aggregate(&others.flat_map(|other| other.router.routes_by(other.ends)).collect());
+        neighbour.router.routes_by(neighbour.ends).flat_map(|route| uncovered(route, &left)).collect()
     }
 
     /// What the operator should know of the links.

@@ -10,7 +10,7 @@ use keel_packet::bfd::{Control, Echo, Permit, Session, State};
 use keel_packet::{Mac, ethernet, ndp, udp, vxlan};
 use keel_seal::KeyRing;
 use keel_state::testing::member;
-use keel_state::{Side, Time};
+use keel_state::{Cut, Side, Time};
 
 use super::{LinkFrame, Load, Neighbours, NextHop};
 use crate::settings::{Router, Settings, Wire};
@@ -262,6 +262,8 @@ fn the_only_router_to_some_subscribers_is_missed_unless_every_node_misses_it() {
             );
         }
         assert_eq!(rig.node.routers(rig.now), expected, "{first_routes}, {usual}");
+        let lost = Cut::Routes(Side::Inside, ["100.96.0.0/11".parse().unwrap()].into_iter().collect());
+        assert_eq!(rig.node.lost_routes(), (usual > 0).then_some(lost).as_slice());
     }
 }
 
@@ -461,6 +463,9 @@ fn a_node_without_its_ipv6_sessions_has_lost_its_routers_unless_every_node_has()
             (rig.node.routers(rig.now), rig.node.down()),
             (expected, vec![(ROUTER_IPV6, 0).into(); 2])
         );
+        let lost = [Side::Inside, Side::Outside]
+            .map(|side| Cut::Routes(side, ["::/0".parse().unwrap()].into_iter().collect()));
+        assert_eq!(rig.node.lost_routes(), if usual > 0 { &lost[..] } else { &[] });
     }
 }
 

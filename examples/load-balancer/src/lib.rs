@@ -15,7 +15,7 @@ use keel_node::function::Gauge;
 use keel_node::simple::{Column, Function, State, json};
 use keel_packet::tcp::{Kind, Segment};
 use keel_packet::{Headers, Rewrite, Transport, ipv4};
-use keel_state::{Classified, Exit, Fate, NetworkFunction, ShardId, Side, Slot, Timeout};
+use keel_state::{Classified, Cut, Exit, Fate, NetworkFunction, ShardId, Side, Slot, Timeout};
 
 pub use self::connection::{Connection, Load};
 use self::connection::{ESTABLISHED_IDLE, key};
@@ -216,6 +216,12 @@ impl NetworkFunction for Balancer {
 
     fn idle_timeout(&self, connection: &Connection) -> Option<Timeout> {
         connection.is_open().then(|| connection.idle_timeout().into())
+    }
+
+    fn is_hit_by(&self, connection: &Connection, cut: &Cut) -> bool {
+        let Cut::Routes(side, lost) = cut else { return true };
+        let end = if *side == Side::Outside { connection.client() } else { connection.backend() };
+        lost.contains((*end.ip()).into())
     }
 
     fn longest_idle_timeout(&self) -> Option<Timeout> {

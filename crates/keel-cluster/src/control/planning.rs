@@ -90,7 +90,9 @@ impl Control {
             true => self.plan_at = now + self.settings.heartbeat / 2,
             false => self.propose(now, rewrites),
         }
-        self.review_reach(now);
+        let lost = self.out_of_reach();
+        self.review_cuts(now, &lost);
+        self.review_reach(now, lost);
     }
 
     fn propose(&mut self, now: Time, rewrites: Vec<Rewrite>) {

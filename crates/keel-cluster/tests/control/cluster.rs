@@ -9,7 +9,7 @@ use keel_cluster::{
     Settings,
 };
 use keel_state::testing::member;
-use keel_state::{Entry, Report, ShardId, Standing, Time};
+use keel_state::{Cut, Entry, Report, ShardId, Standing, Time};
 
 /// Of each node's one worker, in packets a second.
 pub const CAPACITY: u32 = 1000;
@@ -52,6 +52,8 @@ pub struct Cluster {
     pub dead: Vec<usize>,
     /// The entries, exits, detours and leave to park that each node has given its workers, in order.
     pub for_workers: Vec<(usize, Action)>,
+    /// Each list of cuts that a node has given its workers, in order.
+    pub cuts: Vec<(usize, Vec<Cut>)>,
     /// The evictions that etcd has noted.
     pub failovers: BTreeSet<Failover>,
 }
@@ -112,6 +114,7 @@ impl Cluster {
             unread: Vec::new(),
             dead: Vec::new(),
             for_workers: Vec::new(),
+            cuts: Vec::new(),
             failovers: BTreeSet::new(),
         };
         cluster.nodes =
@@ -214,6 +217,7 @@ impl Cluster {
                 }
             }
             Action::Worker(Command::Adopt(shard, entry)) => self.report(node, shard, &entry),
+            Action::Worker(Command::Cuts(cuts)) => self.cuts.push((node, cuts)),
             Action::Place(layout) if !self.placement_is_slow => {
                 self.nodes[node].handle_placement(self.now, Placement::new(layout, self.map.len()))
             }

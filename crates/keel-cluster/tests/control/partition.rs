@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use keel_cluster::{Readiness, Routers, Settings};
-use keel_state::{Entry, ShardId};
+use keel_cluster::{Duty, Readiness, Routers, Settings};
+use keel_state::{Cut, Entry, ShardId};
 
 use crate::cluster::Cluster;
 
@@ -735,4 +735,58 @@ fn open_bug_one_side_takes_every_torn_shard_though_a_round_of_heartbeats_is_long
     cluster.run(1000);
     assert_eq!(in_routes(&cluster).len(), 18);
     assert_eq!(carried_by(&cluster, &in_routes(&cluster)), 72 - had, "the side that left has taken shards");
+}
+
+fn suspecting(cluster: &Cluster) -> Vec<usize> {
+    let last = |node| cluster.cuts.iter().rfind(|(it, _)| *it == node);
+    (0..cluster.nodes.len())
+        .filter(|&node| last(node).is_some_and(|it| it.1.contains(&Cut::Suspected)))
+        .collect()
+}
+
+fn have_known_of_partition(cluster: &Cluster) -> Vec<usize> {
+    let has = |node| cluster.cuts.iter().any(|(it, cuts)| *it == node && cuts.contains(&Cut::Partition));
+    (0..cluster.nodes.len()).filter(|&node| has(node)).collect()
+}
+
+#[test]
+fn sides_that_both_stay_in_the_routes_suspect_that_and_know_it_once_they_meet() {
+    for nodes in [4, 6, 24] {
+        let (mut cluster, all) = (Cluster::new(nodes, 2, 6 * nodes), Vec::from_iter(0..nodes));
+        cluster.without_beacons.clone_from(&all);
+        let (one, other) = all.split_at(nodes / 2);
+        cut(&mut cluster, &[one, other], Store::With(one));
+        cluster.run(2000);
+        assert_eq!([in_routes(&cluster), suspecting(&cluster)], [all.clone(), all.clone()]);
+        assert_eq!(have_known_of_partition(&cluster), []);
+        cluster.broken.clear();
+        cluster.run(1000);
+        assert_eq!([suspecting(&cluster), have_known_of_partition(&cluster)], [vec![], all]);
+    }
+}
+
+#[test]
+fn a_side_whose_beacons_say_that_it_has_left_the_routes_is_not_suspected() {
+    let mut cluster = Cluster::new(4, 2, 24);
+    cut(&mut cluster, &[&[0, 1], &[2, 3]], Store::With(&[0, 1]));
+    cluster.run(2000);
+    assert_eq!([in_routes(&cluster), suspecting(&cluster)], [vec![0, 1], vec![]]);
+    cluster.broken.clear();
+    cluster.run(2000);
+    assert_eq!(have_known_of_partition(&cluster), []);
+}
+
+#[test]
+fn it_takes_two_lost_nodes_that_were_not_drained_to_suspect_a_partition() {
+    let mut cluster = Cluster::new(6, 2, 30);
+    cluster.register(&cluster.registration(5).with_duty(Duty::Leave));
+    cluster.run(3000);
+    for (node, is_suspected) in [(5, false), (4, false), (3, true)] {
+        cluster.dead.push(node);
+        cluster.run(2000);
+        assert_eq!(suspecting(&cluster).contains(&0), is_suspected, "after the death of {node}");
+    }
+    cluster.register(&keel_cluster::Registration { gone: true, ..cluster.registration(3) });
+    cluster.run(2000);
+    assert_eq!([suspecting(&cluster), have_known_of_partition(&cluster)], [[], []]);
 }

@@ -49,8 +49,7 @@ impl<L: Layout> Middlebox<L> {
         }
         let limits = &class.quotas;
         if side == Side::Outside {
-            // Behind a NAT the subscriber did not ask to be a server, so the outside gets less than it does itself.
-            let limit = limits.live_flows.div_ceil(if class.translation.is_some() { 2 } else { 1 });
+            let limit = Self::inbound_quota(class);
             let counts = occupancy.inbound().of(subscriber);
             Self::check_quota(
                 counts,
@@ -86,6 +85,12 @@ impl<L: Layout> Middlebox<L> {
     pub(super) fn free_beside_backlog(&self, state: &State<'_, L>) -> usize {
         let (all, taken) = (state.vacancies(), state.record_count() - state.derived().backlog());
         all.min(self.plan.limits.records.saturating_sub(taken).max(1))
+    }
+
+    /// Behind a NAT the subscriber did not ask to be a server, so the outside gets less than it does itself.
+    #[inline(always)]
+    pub(super) fn inbound_quota(class: &ClassPlan) -> u32 {
+        class.quotas.live_flows.div_ceil(if class.translation.is_some() { 2 } else { 1 })
     }
 
     /// Whether a subscriber that has so many `records` of its own, besides those of former connections, may have one more.
@@ -175,7 +180,7 @@ impl<L: Layout> Middlebox<L> {
     }
 
     /// The share is of the room that subscribers leave, so a shard that they have nearly filled still has most of the rest.
-    fn inbound_share_of(&self, used_by_inbound: usize, free: usize) -> usize {
+    pub(super) fn inbound_share_of(&self, used_by_inbound: usize, free: usize) -> usize {
         (self.plan.limits.inbound_share * (used_by_inbound + free) as f64).ceil() as usize
     }
 

@@ -3,13 +3,13 @@
 use std::net::SocketAddr;
 
 use keel_packet::{Endpoint, Headers, ip};
-use keel_state::{Exit, Fate, NetworkFunction, Side, Timeout};
+use keel_state::{Exit, Fate, NetworkFunction, ShardTime, Side};
 use serde::{Deserialize, Serialize};
 use strum::EnumMessage;
 
+use super::Middlebox;
 use super::envelope::qualified;
 use super::ports::Grant;
-use super::{Middlebox, is_live};
 use crate::{DropReason, Filtering, Flow, Layout, Mapping, Note, Realm, State, flow, mapping};
 
 /// One packet's prospects in its shard.
@@ -217,7 +217,7 @@ impl<L: Layout> Middlebox<L> {
             state.find(flow::index_for(side), flow::key_for::<L>(side, &headers)).map(|slot| state.get(slot))
         };
         let known = record(state);
-        let live = known.filter(|flow| is_live(state, flow));
+        let live = known.filter(|flow| self.is_live(state, flow, side));
         let nat = self.plan.translation(side, &headers);
         let filtering =
             nat.filter(|_| side == Side::Outside && live.is_none() && !headers.protocol().is_tunnel());
@@ -272,7 +272,7 @@ impl<L: Layout> Middlebox<L> {
         let rule = self.plan.first_match(self.plan.opening(side, headers.protocol(), ends, invited_by));
         Explanation {
             realm: inside.and_then(Realm::of),
-            flow: live.map(|flow| matched(state, &flow, self.idle_timeout(&flow))),
+            flow: live.map(|flow| matched(state, &flow, state.due_at(self, &flow))),
             filtering,
             forward: forward.map(|it| ForwardVerdict {
                 external: it.external.into(),
@@ -343,14 +343,14 @@ impl<L: Layout> Middlebox<L> {
     }
 }
 
-fn matched<L: Layout>(state: &State<'_, L>, flow: &Flow<L>, timeout: Option<Timeout>) -> MatchedFlow {
+fn matched<L: Layout>(state: &State<'_, L>, flow: &Flow<L>, due_at: ShardTime) -> MatchedFlow {
     MatchedFlow {
         inside: Realm::unqualified(flow.inside()).into(),
         external: flow.listed_ends()[1].into(),
         remote: flow.remote().into(),
         state: flow.state_name().to_owned(),
         packets: flow.packets(),
-        expires_in_ms: state.due_at(flow, timeout).millis_since(state.now()).max(0) as u32,
+        expires_in_ms: due_at.millis_since(state.now()).max(0) as u32,
     }
 }
 

@@ -44,7 +44,7 @@ impl<L: Layout> Middlebox<L> {
         inside: L::End,
         ended: Option<&Flow<L>>,
     ) -> Result<Grant, DropReason> {
-        if ended.is_some_and(|ended| may_have_connection(state, ended)) {
+        if ended.is_some_and(|ended| self.may_have_connection(state, ended, side)) {
             return Ok(Grant::Inherited);
         }
         let grant = self.grant_afresh(state, side, headers, inside)?;
@@ -199,11 +199,11 @@ impl<L: Layout> Middlebox<L> {
         self.notes.add(Note::BlocksAssigned, is_new_block.into());
         Ok(())
     }
-}
 
-/// Whether a flow has a TCP connection that may still live, be it its own or a former one.
-pub(super) fn may_have_connection<L: Layout>(state: &State<'_, L>, flow: &Flow<L>) -> bool {
-    flow.is(Protocol::Tcp)
-        && (is_live(state, flow) && flow.tcp.is_answered() && !flow.is_finished()
-            || former::is_any_left(state, flow))
+    /// Whether a flow has a TCP connection that may still live for a packet from `side`, be it its own or a former one.
+    pub(super) fn may_have_connection(&self, state: &State<'_, L>, flow: &Flow<L>, side: Side) -> bool {
+        flow.is(Protocol::Tcp)
+            && (self.is_live(state, flow, side) && flow.tcp.is_answered() && !flow.is_finished()
+                || former::is_any_left(state, flow))
+    }
 }

@@ -4,7 +4,7 @@ use keel_packet::tcp::Segment;
 use keel_packet::{Headers, Transport};
 use keel_state::Side;
 
-use super::{Middlebox, is_live};
+use super::Middlebox;
 use crate::tcp::Verdict;
 use crate::{DropReason, Flow, Layout, State, former};
 
@@ -88,7 +88,7 @@ impl<L: Layout> Middlebox<L> {
     ) {
         let is_replaced = match sequel {
             // The last data or the RST may have been lost, and the SYN be a late copy.
-            Sequel::Opens => old.is_closed() && is_live(state, old),
+            Sequel::Opens => old.is_closed() && self.is_live(state, old, side),
             Sequel::Answers => true,
             // Either answer may be a late one, and the third segment too.
             Sequel::GoesOn => old.tcp.is_second_answer(side, segment) && old.tcp != new.tcp,

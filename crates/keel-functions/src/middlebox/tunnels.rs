@@ -10,7 +10,7 @@ use keel_packet::icmp_error::IcmpError;
 use keel_packet::{Endpoint, Headers, Protocol};
 use keel_state::{Record, Side};
 
-use super::{Middlebox, is_live};
+use super::Middlebox;
 use crate::flow::{self, Port};
 use crate::plan::Translation;
 use crate::{DropReason, Flow, Layout, State, mapping};
@@ -66,7 +66,7 @@ impl<L: Layout> Middlebox<L> {
     ) -> bool {
         self.may_pass_untracked(side, headers) && {
             let found = state.find(flow::index_for(side), flow::key_for::<L>(side, headers));
-            !found.map(|slot| state.get(slot)).is_some_and(|flow| is_live(state, &flow))
+            !found.map(|slot| state.get(slot)).is_some_and(|flow| self.is_live(state, &flow, side))
         }
     }
 

@@ -10,7 +10,7 @@ use keel_packet::{Endpoint, Headers, Refusal, ip, ipv4};
 use keel_state::{Exit, Side};
 
 use super::envelope::qualified;
-use super::{Middlebox, Parsed, check_checksum, is_live};
+use super::{Middlebox, Parsed, check_checksum};
 use crate::identification::Scope;
 use crate::pacer::Budget;
 use crate::{DropReason, Layout, Note, Realm, State, SubscriberId, flow, former};
@@ -86,7 +86,8 @@ impl<L: Layout> Middlebox<L> {
     ) -> Result<(), DropReason> {
         let side = parsed.side;
         let found = state.find(flow::index_for(side), flow::key_for::<L>(side, headers));
-        let is_of_flow = || found.map(|slot| state.get(slot)).is_some_and(|it| is_live(state, &it));
+        let is_of_flow =
+            || found.map(|slot| state.get(slot)).is_some_and(|it| self.is_live(state, &it, side));
         self.check_remote(parsed, flow::local_and_remote(side, headers).1.address(), is_of_flow)?;
         let realm = self.realm_ahead(state, side, headers, found);
         let mtu = match (self.changes_family(state, side, headers, found), side) {
@@ -98,7 +99,7 @@ impl<L: Layout> Middlebox<L> {
             // Only a packet that would have passed is answered, so that a scan learns nothing.
             let flow = found.map(|slot| state.get(slot));
             let resumed = flow.and_then(|flow| former::resumed(state, &flow, side, headers));
-            let live = resumed.map(|(_, flow)| flow).or(flow).filter(|flow| is_live(state, flow));
+            let live = resumed.map(|(_, flow)| flow).or(flow).filter(|flow| self.is_live(state, flow, side));
             let inside = match live {
                 Some(mut flow) => self.follow(state, &mut flow, side, headers).map(|_| flow.inside())?,
                 None => self.inside_end(state, side, headers)?,
@@ -143,7 +144,8 @@ impl<L: Layout> Middlebox<L> {
         }
         let (key, remote) = flow::key_and_remote_for_error::<L>(side, &error);
         let flow = state.find(flow::index_for(side), key).map(|slot| state.get(slot));
-        let flow = flow.filter(|flow| is_live(state, flow));
+        // The packet that a true error is about has put off the deadline, whatever outage there has been.
+        let flow = flow.filter(|flow| !flow.is_resting() && !state.is_past_deadline(flow));
         if flow.is_none() && self.is_about_untracked(side, &error) {
             return self.forward_error_about_other(parsed, packet, largest_piece).map(|()| (None, None));
         }

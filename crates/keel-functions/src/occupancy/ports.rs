@@ -43,6 +43,10 @@ impl Holding {
         self.blocks.into()
     }
 
+    pub fn ports_in_use(&self) -> usize {
+        self.in_use as usize
+    }
+
     /// Whether it has any block, and has them on this address.
     pub fn is_on(&self, address: usize) -> bool {
         self.blocks > 0 && self.address() == address

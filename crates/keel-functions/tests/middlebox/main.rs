@@ -26,6 +26,7 @@ mod outages;
 mod overdue;
 mod overload;
 mod parking;
+mod partial_outages;
 mod policy;
 mod pools;
 mod realms;

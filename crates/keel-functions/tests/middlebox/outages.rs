@@ -3,7 +3,7 @@
 use crate::rig::{Connection, PASS, Rig};
 use crate::wire::{CLIENT, SERVER, Tcp, ping, udp};
 
-fn go_without_routers(rig: &mut Rig, seconds: f64) {
+pub fn go_without_routers(rig: &mut Rig, seconds: f64) {
     for (is_routed, seconds) in [(false, seconds), (true, 0.0)] {
         rig.pair.owner_mut().set_routed(is_routed);
         rig.wait(0.01);

@@ -15,6 +15,15 @@ const FLOWS: u16 = 4000;
 
 #[test]
 fn it_lets_nothing_in_and_its_own_ends_open_it_afresh() {
+    lets_nothing_in(Duration::ZERO);
+}
+
+#[test]
+fn an_outage_from_before_its_last_packet_makes_no_difference() {
+    lets_nothing_in(Duration::from_secs(2));
+}
+
+fn lets_nothing_in(earlier_outage: Duration) {
     let plan = Arc::new(Plan::new(settings(&format!("subscribers.flow_limit = {FLOWS}")), 1).unwrap());
     let shared = plan.clone();
     let store =
@@ -26,6 +35,14 @@ fn it_lets_nothing_in_and_its_own_ends_open_it_afresh() {
         let mut records = network.engines[0].store(ShardId(0)).unwrap().records_from(Slot(0));
         *records.find(|(_, flow)| flow.inside().port() == FLOWS / 2).unwrap().1
     };
+    network.inject(0, Side::Inside, &udp(subscriber(1, 0), SERVER));
+    for (is_routed, lasts) in [(false, earlier_outage), (true, Duration::from_secs(1))] {
+        network.engines[0].set_routed(is_routed);
+        for step in [Duration::from_millis(10), lasts] {
+            network.finish_work();
+            network.advance(step);
+        }
+    }
     for port in 0..FLOWS {
         network.inject(0, Side::Inside, &udp(subscriber(1, port), SERVER));
         network.settle();

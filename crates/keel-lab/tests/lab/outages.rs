@@ -60,3 +60,14 @@ fn flows_keep_their_mappings_while_no_node_has_a_router() -> Result<()> {
         route("delete")
     })
 }
+
+#[test]
+fn flows_keep_their_mappings_while_both_sides_of_a_partition_stay_in_the_routes() -> Result<()> {
+    let lab = lab(4)?;
+    lab.drop_beacons()?;
+    outlast(&lab, |flows| {
+        lab.cluster().split(&[0, 2], &[1, 3])?;
+        keep_trying(flows)?;
+        lab.cluster().heal_all()
+    })
+}

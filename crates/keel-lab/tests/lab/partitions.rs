@@ -85,12 +85,7 @@ fn a_side_without_etcd_stays_out_while_the_other_is_restarted() -> Result<()> {
 #[test]
 fn the_lighter_side_hears_of_the_heavier_through_etcd() -> Result<()> {
     let lab = TestLab::up(5, &[])?;
-    for side in Side::ALL {
-        let own: Vec<_> = (0..5).map(|node| format!("{0} . {0}", side.node(node))).collect();
-        let rule = format!("udp dport 3785 ip saddr . ip daddr != {{ {} }} drop", own.join(", "));
-        let chain = format!("chain forward {{ type filter hook forward priority -1; {rule}; }}");
-        lab.router(side).run(command("nft").arg(format!("table ip test {{\n{chain}\n}}\n")))?;
-    }
+    lab.drop_beacons()?;
     let shard = lab.wait_until_settled()?.map.swap_remove(0);
     let is_holder = |node: &usize| [&shard.owner, &shard.backups[0]].contains(&&format!("n{node}"));
     let (lighter, heavier): (Vec<_>, Vec<_>) = (0..5).partition(is_holder);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_cluster::{Action, Command, Placement, Readiness, Routers};
-use keel_state::{Member, ShardId};
+use keel_state::{Cut, Member, ShardId};
 
 use crate::parts::etcd::{News, Request};
 use crate::parts::node::Input;
@@ -133,6 +133,14 @@ impl World {
     fn command(&mut self, member: Member, command: Command) {
         if let Command::Detour(detours) = &command {
             self.coverage.add(Situation::DetourUsed, detours.len() as u64);
+        }
+        if let Command::Cuts(cuts) = &command {
+            let (now, process) = (self.now, self.running(member));
+            for (cut, until) in
+                [(Cut::Partition, &mut process.parted_until), (Cut::Suspected, &mut process.suspected_until)]
+            {
+                *until = if cuts.contains(&cut) { Nanos::MAX } else { now.min(*until) };
+            }
         }
         for worker in 0..self.running(member).workers.len() {
             self.post(member, Some(worker), Input::Command(command.clone()));

@@ -84,6 +84,8 @@ impl World {
             busy_until: now,
             notebook,
             asked_etcd_at: 0,
+            parted_until: 0,
+            suspected_until: 0,
         });
         self.register(me);
         self.wake_at(member, None, Time::default());

@@ -73,6 +73,9 @@ pub struct Process {
     pub busy_until: Time,
     pub notebook: Notebook,
     pub asked_etcd_at: Nanos,
+    /// Until when its workers have been told of a partition whose far side is in the routes, and of the suspicion of one.
+    pub parted_until: Nanos,
+    pub suspected_until: Nanos,
 }
 
 impl Node {

@@ -13,7 +13,7 @@ use super::maintenance::IDLE_TURN;
 use super::{Engine, Role, Shard};
 use crate::log::Log;
 use crate::owner::IDLE_BATCH;
-use crate::{Event, NetworkFunction, Seq, ShardId, Time};
+use crate::{Cut, Event, NetworkFunction, Seq, ShardId, Time};
 
 /// A wait for a commit that is longer than this is a stall, even if `hold` lets packets wait longer.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
@@ -80,6 +80,16 @@ impl<F: NetworkFunction> Engine<F> {
         self.is_routed = is_routed;
     }
 
+    /// Says which faults keep some packets from this node's shards, from `now` on (rule 9).
+    pub fn set_cuts(&mut self, now: Time, cuts: &[Cut]) {
+        self.partial_outages.set(now, cuts);
+        for shard in &mut self.shards {
+            if let Role::Owner(owner) = &mut shard.role {
+                owner.note_cuts(now, &mut self.partial_outages, self.function.longest_idle_timeout());
+            }
+        }
+    }
+
     /// The state of every shard that this worker owns or backs up.
     pub fn liveness(&self, now: Time) -> impl Iterator<Item = Liveness> {
         let limit = self.longest_wait();
@@ -119,7 +129,9 @@ impl<F: NetworkFunction> Engine<F> {
         let limit = self.longest_wait();
         if let Shard { role: Role::Owner(owner), commits, .. } = &mut self.shards[shard.index()] {
             let serves = self.is_routed && commits.is_in_time(&owner.log, now, limit);
-            let has_ended = owner.note_service(now, serves, self.function.longest_idle_timeout());
+            let longest = self.function.longest_idle_timeout();
+            owner.note_cuts(now, &mut self.partial_outages, longest);
+            let has_ended = owner.note_service(now, serves, longest);
             self.events.add(Event::ShardOutages, has_ended.into());
         }
     }

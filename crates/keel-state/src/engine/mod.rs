@@ -44,6 +44,7 @@ use crate::log::Log;
 use crate::output::Context;
 use crate::owner::Owner;
 use crate::parking::Parking;
+use crate::partial_outages::PartialOutages;
 use crate::queue::PacketQueue;
 use crate::recovery::Recovery;
 use crate::replica::Replica;
@@ -152,6 +153,7 @@ pub struct Engine<F: NetworkFunction> {
     parks_for: Vec<NodeId>,
     /// See [`set_routed`](Self::set_routed).
     is_routed: bool,
+    partial_outages: PartialOutages,
     round_trip: RoundTrip,
     refusal: Refusal,
     maintenance: Maintenance,
@@ -199,6 +201,7 @@ impl<F: NetworkFunction> Engine<F> {
             parking: Parking::new(me, &settings),
             parks_for: Vec::new(),
             is_routed: true,
+            partial_outages: PartialOutages::default(),
             round_trip: RoundTrip::default(),
             refusal: Refusal::default(),
             maintenance: Maintenance::default(),
@@ -333,8 +336,7 @@ impl<F: NetworkFunction> Engine<F> {
     /// When a record of a shard that this worker owns is due, if no packet and no further outage comes.
     pub fn due_at(&self, now: Time, shard: ShardId, record: &F::Record) -> Option<ShardTime> {
         let Role::Owner(owner) = &self.shards.get(shard.index())?.role else { return None };
-        let (now, timeout) = (owner.log.clock.time(now), self.function.idle_timeout(record));
-        Some(owner.log.outages.due_at(now, record.deadline(), timeout))
+        Some(owner.log.outages.due_at(owner.log.clock.time(now), &self.function, record))
     }
 
     /// How many packets wait for an acknowledgement, a verdict or a change of owner. It counts them one by one.

@@ -209,7 +209,8 @@ impl<F: NetworkFunction> Engine<F> {
             && let Role::Recovering(recovery) = std::mem::replace(&mut shard.role, Role::Bystander)
         {
             let term = Term { shard: id, epoch: shard.epoch };
-            let owner = Owner::new(recovery.replica, term, &recovery.entry, &self.settings, now);
+            let mut owner = Owner::new(recovery.replica, term, &recovery.entry, &self.settings, now);
+            owner.note_cuts(now, &mut self.partial_outages, self.function.longest_idle_timeout());
             shard.role = Role::Owner(Box::new(owner));
         }
     }

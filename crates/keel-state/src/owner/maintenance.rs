@@ -2,10 +2,11 @@
 
 use super::Owner;
 use crate::ahead::in_groups;
-use crate::outages::GRACE_MS;
+use crate::outages::{GRACE_MS, RECHECK_MS};
+use crate::partial_outages::PartialOutages;
 use crate::round_trip::WINDOW;
 use crate::transaction::is_overdue;
-use crate::{Derived, NetworkFunction, Record, ShardTime, Slot, Time, Timeout, fill};
+use crate::{Derived, NetworkFunction, Record, ShardTime, Slot, Time, Timeout, Vitality, fill};
 
 /// How long it takes to look at every alarm, while there is room. With the grace, it is how late a record may expire (rule 9).
 const SWEEP_LAP_MS: usize = 250;
@@ -13,6 +14,9 @@ const SWEEP_LAP_MS: usize = 250;
 const EMITTED_BY_EXPIRY: usize = 192;
 /// What each packet that may have opened a flow earns for expiry. That is more than the flow will set off, with its port's rest.
 const ALARMS_FOR_OPENING: usize = 4;
+/// Records that a cut keeps are looked at again and again, in case their room is needed: a shard's at this pace, and each at least this often.
+const RECHECKS_IN_MS: usize = 4;
+const LONGEST_RECHECK_MS: u32 = 5000;
 
 /// Records that the background copy passes in one transaction. Two such runs about fill a batch.
 const LONGEST_RUN: usize = 14;
@@ -90,6 +94,9 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
                     self.put_off.push(slot);
                 } else if self.store.get(slot).filter(has_expired).is_some() {
                     // That was asked again because an expiry before it may have changed it.
+                    if self.log.outages.cuts.is_some() && self.keep_for_cut(slot, horizon, function) {
+                        continue;
+                    }
                     self.transact(|state| function.expire(state, slot));
                     expired += 1;
                 }
@@ -119,6 +126,45 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             }
             wait_ms == 0
         });
+    }
+
+    /// Sets the alarm of a record that is due again, if a cut may have kept a packet from it and there is room. Returns whether it has.
+    #[inline(never)]
+    fn keep_for_cut<F: NetworkFunction<Record = R, Derived = D>>(
+        &mut self,
+        slot: Slot,
+        horizon: ShardTime,
+        function: &F,
+    ) -> bool {
+        let (now, vacancies, records) =
+            (self.writer.time, self.store.vacancies(), self.store.used().records as usize);
+        let Some(record) = self.store.get(slot) else { return false };
+        let Some(reprieve) = self.log.outages.reprieve(now, function, record) else { return false };
+        let of_table = records as f32 / (records + vacancies) as f32;
+        if of_table.max(function.fullness(self.store.derived(), record, vacancies)) >= reprieve.fullest {
+            return false;
+        }
+        let mut wait_ms = GRACE_MS;
+        if is_overdue(record, now) {
+            // Most cuts are soon over, so the first looks come sooner.
+            let pace_ms = (now.millis_since(record.deadline()) as u32).min((records / RECHECKS_IN_MS) as u32);
+            wait_ms =
+                pace_ms.clamp(RECHECK_MS, LONGEST_RECHECK_MS).min(reprieve.lasts.as_millis() as u32 + 1);
+            if let Some(changed) = function.with_dormancy(record, reprieve.vitality == Vitality::Dormant) {
+                self.transact(|state| {
+                    state.get(slot);
+                    state.update(slot, &changed);
+                });
+            }
+        }
+        self.store.rearm(slot, ShardTime(horizon.0.wrapping_add(wait_ms)));
+        true
+    }
+
+    /// Takes in what its worker knows of partial outages.
+    #[inline]
+    pub fn note_cuts(&mut self, now: Time, known: &mut PartialOutages, longest: Option<Timeout>) {
+        self.log.outages.cuts = known.for_shard(now, self.log.clock.time(now), longest);
     }
 
     /// Notes whether packets can arrive and leave at `now`, and returns whether that ends an outage. No record's timeout is over `longest`.

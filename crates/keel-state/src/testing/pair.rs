@@ -129,6 +129,11 @@ impl<F: NetworkFunction> Pair<F> {
         }
     }
 
+    /// Tells every engine which cuts are in force.
+    pub fn set_cuts(&mut self, cuts: &[crate::Cut]) {
+        self.network.engines.iter_mut().for_each(|engine| engine.set_cuts(self.network.now, cuts));
+    }
+
     /// The time on every engine.
     pub fn now(&self) -> Time {
         self.network.now

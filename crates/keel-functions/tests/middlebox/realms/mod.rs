@@ -3,6 +3,7 @@
 mod apart;
 mod ds_lite;
 mod numbered;
+mod outages;
 mod same_as_nat44;
 
 use std::net::Ipv6Addr;

@@ -199,6 +199,19 @@ impl TestLab {
         self.expect_only_warnings(|warning| warning.contains("what `keel policy show` prints"))
     }
 
+    /// Has the routers forward no beacon, but still return each node's own echoes.
+    pub fn drop_beacons(&self) -> Result<()> {
+        for side in Side::ALL {
+            let own: Vec<_> =
+                (0..self.cluster().nodes()).map(|node| format!("{0} . {0}", side.node(node))).collect();
+            let rule = format!("udp dport 3785 ip saddr . ip daddr != {{ {} }} drop", own.join(", "));
+            let chain = format!("chain forward {{ type filter hook forward priority -1; {rule}; }}");
+            self.router(side)
+                .run(keel_lab::system::command("nft").arg(format!("table ip test {{\n{chain}\n}}\n")))?;
+        }
+        Ok(())
+    }
+
     fn expect_only_warnings(&self, is_expected: impl Fn(&String) -> bool) -> Result<()> {
         wait::until("the warnings to end", || {
             let warnings = self.cluster().status()?.warnings;

@@ -67,6 +67,7 @@ impl Links {
             control.set_router_traffic(self.gauge.traffic());
             let usual = control.usual_router_loss(now);
             control.set_router_loss(neighbours.check_links(now, self.echo_len, usual, is_overloaded, load));
+            control.set_lost_routes(neighbours.lost_routes());
         }
         neighbours.take_beacons().for_each(|(from, beacon)| control.handle_beacon(now, from, beacon));
         control.set_routers(if self.missing_route.is_some() {

@@ -111,7 +111,8 @@ impl ControlThread {
         let mut control = Control::new(me, settings, now);
         control.handle_formats(ends.formats.get());
         control.handle_capacity(now, config.plan.policy().version, config.copies(), config.plan.table_size());
-        if config.plan.is_steered() {
+        // Realms are always spread by ECMP.
+        if config.plan.is_steered() && !config.wire.inside.realms {
             control.set_steered();
         }
         Self {

@@ -257,7 +257,7 @@ impl Judge {
         }
         let old = basis.map(|basis| &self.versions[basis]).filter(|old| !old.ended);
         let (must_live, may_live) = old.map_or((false, false), |old| {
-            (scene.now < self.lives_until(old, scene.timeline), scene.now < self.gone_by(old, scene))
+            (scene.now < self.lives_until(old, scene.timeline), scene.now < self.gone_by(old, from, scene))
         });
         let opened = after.is_some_and(|after| verdict.is_ok() && after.packets() == self.head_start[0] + 1);
         let (as_new, as_old) =
@@ -395,10 +395,16 @@ impl Judge {
         (version.at + least - least / 1000).saturating_sub(timeline.jumped() - version.jumped)
     }
 
-    /// The latest. A flow whose shard may have had an outage has a whole timeout from its end.
-    fn gone_by(&self, version: &Version, scene: &Scene<'_>) -> Nanos {
+    /// The latest. A flow whose shard may have had an outage has a whole timeout from its end. A mere suspicion counts only for its subscriber.
+    fn gone_by(&self, version: &Version, from: Side, scene: &Scene<'_>) -> Nanos {
+        let process = scene.process_on(scene.member).expect("it has just run");
+        let cut_until =
+            process.parted_until.max(if from == Side::Inside { process.suspected_until } else { 0 });
         let idle_since = version.at.max(self.service.unbroken_since(version.shard, scene));
-        idle_since + version.flow.timeout(&self.timeouts).1 + SECOND + scene.timeline.delayed()
+        idle_since.max(cut_until.min(scene.now))
+            + version.flow.timeout(&self.timeouts).1
+            + SECOND
+            + scene.timeline.delayed()
     }
 }
 

@@ -1,0 +1,83 @@
+//! Tells the workers of faults that keep only some packets from their shards (rule 9).
+//!
+//! One is a router that the cluster has lost. The other is a partition in which the far side stays in the routes. Unless its beacons say that
+//! it has left them, that looks just like a crash, and is only *suspected*. The first heartbeat to come from there says which it was.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keel_state::{Cut, Member, NodeId, SHORTEST_OUTAGE, Time};
+
+use super::{Action, Control};
+use crate::Command;
+use crate::heartbeat::View;
+
+/// A time in which a lost peer may have been in the routes.
+struct Absence {
+    from: Time,
+    until: Time,
+    /// It has said that it was.
+    was_routed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Cuts {
+    of_routes: Vec<Cut>,
+    absences: BTreeMap<Member, Absence>,
+    /// When each peer last made a beacon that claimed no shard.
+    pub withdrawn_at: BTreeMap<NodeId, Time>,
+    told: Vec<Cut>,
+}
+
+impl Control {
+    /// Takes in the [routes](Cut::Routes) that this node lacks, and most others too.
+    pub fn set_lost_routes(&mut self, cuts: &[Cut]) {
+        if self.cuts.of_routes != cuts {
+            (self.cuts.of_routes, self.plan_at) = (cuts.to_vec(), Time::default());
+        }
+    }
+
+    /// A peer hears this node only once one of its own heartbeats has been echoed. So the first to arrive shows it as it was while lost.
+    pub(super) fn hear_of_absence(&mut self, from: Member, view: &View) {
+        if let Some(absence) = self.cuts.absences.get_mut(&from).filter(|_| !self.reach.is_steered) {
+            let is_routed_apart = view.ready && !view.unrouted && !view.hears.contains(self.me.node);
+            absence.was_routed |= is_routed_apart && absence.until.since(absence.from) >= SHORTEST_OUTAGE;
+        }
+    }
+
+    pub(super) fn review_cuts(&mut self, now: Time, lost: &BTreeSet<NodeId>) {
+        let doubted = self.may_draw_packets(now, lost);
+        for &peer in &doubted {
+            let begun = Absence { from: now, until: now, was_routed: false };
+            self.cuts.absences.entry(peer).or_insert(begun).until = now;
+        }
+        let Cuts { of_routes, absences, told, .. } = &mut self.cuts;
+        let mut cuts = of_routes.clone();
+        cuts.extend(absences.values().any(|it| it.was_routed).then_some(Cut::Partition));
+        cuts.extend((!doubted.is_empty()).then_some(Cut::Suspected));
+        // A relay may lead to a peer before its own first heartbeat is here.
+        absences.retain(|_, it| it.until == now || !it.was_routed && now.since(it.until) < SHORTEST_OUTAGE);
+        if *told != cuts {
+            told.clone_from(&cuts);
+            self.actions.push_back(Action::Worker(Command::Cuts(cuts)));
+        }
+    }
+
+    /// The lost peers that may be in the routes. That takes a shard, and so two nodes that have not been drained.
+    fn may_draw_packets(&self, now: Time, lost: &BTreeSet<NodeId>) -> Vec<Member> {
+        // The shards of a node that has left the routes have an outage of their own.
+        if !self.is_routed {
+            return Vec::new();
+        }
+        let is_drained =
+            |it: Member| self.members.is_draining(it.node) && self.map.partners_of(it).is_empty();
+        let lost = lost.iter().filter_map(|&node| {
+            self.detector.peer(node).map(|it| it.member).or_else(|| Some(self.addressee(node)?.member))
+        });
+        let mut lost: Vec<_> = lost.filter(|&it| !is_drained(it)).collect();
+        let has_left =
+            |node| self.cuts.withdrawn_at.get(&node).is_some_and(|&at| now.since(at) < self.beacon_life());
+        let could_be_a_side = lost.len() >= 2;
+        lost.retain(|it| could_be_a_side && !has_left(it.node));
+        lost
+    }
+}

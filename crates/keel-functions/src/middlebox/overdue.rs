@@ -1,0 +1,89 @@
+//! Flows that a fault keeps beyond their deadlines (rule 9): which those are, what they let through, and when their room is needed.
+
+use std::net::IpAddr;
+
+use keel_packet::Endpoint;
+use keel_state::{Cut, ShardTime, Side, Slot, Vitality};
+
+use super::Middlebox;
+use crate::{Flow, Layout, Occupancy, Realm, State, mapping};
+
+/// How long after its deadline a flow may still pass a packet (rule 9).
+const LATEST_MS: i32 = 1000;
+
+impl<L: Layout> Middlebox<L> {
+    /// Whether a packet from `side` may go on with a flow. Only its subscriber takes up one that is dormant.
+    #[inline(always)]
+    pub(super) fn is_live(&self, state: &State<'_, L>, flow: &Flow<L>, side: Side) -> bool {
+        let least = if side == Side::Inside { Vitality::Dormant } else { Vitality::Live };
+        !flow.is_resting() && (!state.is_past_deadline(flow) || self.vitality(state, *flow) >= least)
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn vitality(&self, state: &State<'_, L>, flow: Flow<L>) -> Vitality {
+        state.vitality(self, &flow)
+    }
+
+    /// Whether a cut may keep either end's packets from a flow.
+    pub(super) fn crosses(&self, flow: &Flow<L>, cut: &Cut) -> bool {
+        let Cut::Routes(side, lost) = cut else { return true };
+        let remote = flow.remote().address();
+        let inside = match flow.realm() {
+            Some(Realm::Softwire(tunnel)) => IpAddr::V6(tunnel),
+            _ => Realm::unqualified(flow.inside()).address(),
+        };
+        match (side, self.plan.is_stranger(remote)) {
+            (Side::Inside, true) => lost.contains(inside),
+            (Side::Outside, true) => lost.contains(remote),
+            // Only another shard knows where the other end of a hairpin is.
+            (side, false) => *side == Side::Inside,
+        }
+    }
+
+    /// The part in use of whichever is shortest: the flow's quotas of flows and of ports, its address's blocks, the entries for subscribers,
+    /// and the outside's share of a table with so many `vacancies`.
+    pub(super) fn fullness_for(&self, occupancy: &Occupancy, flow: &Flow<L>, vacancies: usize) -> f32 {
+        let (subscriber, blocks) = (flow.subscriber(), occupancy.ports().free_blocks());
+        let (class, is_inbound) = (self.plan.class_of(subscriber), flow.opener() == Side::Outside);
+        let own = occupancy.own_flows_and_records(subscriber).0.live as usize;
+        let nat = self.plan.nat.as_ref().filter(|_| flow.is_translated());
+        let ports = || {
+            let most = class.translation?.block_limit.saturating_mul(nat?.port_block);
+            Some((occupancy.holding_of(&self.plan, subscriber)?.ports_in_use(), most))
+        };
+        let free_blocks = || blocks.count(occupancy.place_of(*flow.as_ipv4().external().ip()));
+        let (entries, inbound) = (self.plan.subscribers_per_shard(), occupancy.inbound_records());
+        let visits = || occupancy.inbound().of(subscriber).live as usize;
+        let uses = [
+            Some((own, class.quotas.live_flows as usize)),
+            Some((entries.saturating_sub(occupancy.vacant_subscribers()), entries)),
+            ports(),
+            nat.map(|_| (blocks.per_address() - free_blocks(), blocks.per_address())),
+            is_inbound.then(|| (own + visits(), Self::inbound_quota(class) as usize)),
+            is_inbound.then(|| (inbound, self.inbound_share_of(inbound, vacancies))),
+        ];
+        uses.into_iter().flatten().map(|(used, all)| used as f32 / all as f32).fold(0.0, f32::max)
+    }
+
+    /// Ends a record while a cut is remembered. A flow that is dormant ends because its room is needed. It has let nothing in since its
+    /// deadline, so its port's rest counts from then.
+    #[cold]
+    #[inline(never)]
+    pub(super) fn reclaim(&mut self, state: &mut State<'_, L>, slot: Slot) {
+        let flow = state.get(slot);
+        let is_dormant = self.vitality(state, flow) == Vitality::Dormant;
+        self.time_out(state, slot);
+        if is_dormant
+            && !flow.has_former()
+            && let Some((slot, mut resting)) = mapping::find(state, Side::Inside, &flow)
+            && resting.is_resting()
+        {
+            let now = state.now();
+            let left_ms =
+                resting.deadline.millis_since(now) - (now.millis_since(flow.deadline) - LATEST_MS).max(0);
+            resting.deadline = ShardTime(now.0.wrapping_add_signed(left_ms.max(0)));
+            state.update(slot, &resting);
+        }
+    }
+}

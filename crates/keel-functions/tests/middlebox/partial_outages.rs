@@ -1,0 +1,149 @@
+//! Which flows are kept by a fault that stops only some packets, what they let through, and when they give up their room (rule 9).
+
+use std::net::SocketAddrV4;
+
+use keel_state::{Cut, Format, NetworkFunction, Side};
+
+use crate::rig::{Connection, PASS, Rig};
+use crate::wire::{CLIENT, SERVER, Tcp, udp};
+
+pub fn routes(side: Side, prefix: &str) -> Cut {
+    Cut::Routes(
+        side,
+        ["1.0.0.0/8", prefix, "223.0.0.0/8"].map(|it| it.parse().unwrap()).into_iter().collect(),
+    )
+}
+
+fn port(port: u16) -> SocketAddrV4 {
+    SocketAddrV4::new(*CLIENT.ip(), port)
+}
+
+#[test]
+fn a_lost_router_keeps_only_the_flows_that_lie_behind_it() {
+    for (side, end, is_kept) in [
+        (Side::Inside, CLIENT, true),
+        (Side::Outside, SERVER, true),
+        (Side::Inside, SERVER, false),
+        (Side::Outside, CLIENT, false),
+    ] {
+        let mut rig = Rig::new("");
+        let [external, _] = [1, 2].map(|it| rig.outbound(&udp(port(it), SERVER)).unwrap());
+        rig.pair.set_cuts(&[routes(side, &format!("{}/32", end.ip()))]);
+        rig.wait(1000.0);
+        rig.pair.set_cuts(&[]);
+        rig.wait(298.0);
+        rig.take_over();
+        assert_eq!(rig.inbound(&udp(SERVER, external)).is_ok(), is_kept, "{side:?} {end}");
+        rig.wait(3.0);
+        assert_eq!(rig.live_flows(), usize::from(is_kept));
+    }
+}
+
+#[test]
+fn a_router_that_keeps_failing_or_stays_off_keeps_no_flow_for_ever() {
+    for (off_s, on_s, times) in [(100.0, 100.5, 3), (0.5, 100.0, 3), (13.0 * 86_400.0, 0.0, 1)] {
+        let mut rig = Rig::new("");
+        rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+        for _ in 0..times {
+            assert_eq!(rig.live_flows(), 1);
+            rig.pair.set_cuts(&[routes(Side::Inside, "0.0.0.0/0")]);
+            rig.wait(off_s);
+            rig.pair.set_cuts(&[]);
+            rig.wait(on_s);
+        }
+        assert_eq!(rig.live_flows(), 0, "{off_s}");
+    }
+}
+
+#[test]
+fn a_flow_that_a_cut_has_kept_outlasts_an_outage_that_follows() {
+    let mut rig = Rig::new("");
+    let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+    rig.pair.set_cuts(&[Cut::Suspected]);
+    rig.wait(1000.0);
+    rig.pair.set_cuts(&[]);
+    crate::outages::go_without_routers(&mut rig, 1000.0);
+    assert_eq!(rig.inbound(&udp(SERVER, external)), Ok(CLIENT));
+}
+
+fn dormant_connection() -> Connection {
+    let mut tcp = Connection::established("");
+    tcp.rig.pair.set_cuts(&[Cut::Suspected]);
+    tcp.rig.wait(10_000.0);
+    assert!(tcp.server(Tcp::at(5_000_001).ack(1_000_001)).is_err());
+    tcp
+}
+
+#[test]
+fn only_its_subscriber_takes_up_a_flow_that_is_kept_on_suspicion() {
+    let mut tcp = dormant_connection();
+    assert_eq!(tcp.client(Tcp::at(1_000_001).ack(5_000_001)), PASS);
+    assert_eq!(tcp.server(Tcp::at(5_000_001).ack(1_000_001)), PASS);
+}
+
+#[test]
+fn a_new_connection_opens_on_the_ports_of_a_dormant_one() {
+    let mut tcp = dormant_connection();
+    assert_eq!(tcp.client(Tcp::syn(900_000_000)), PASS);
+    tcp.rig.wait(0.5);
+    assert_eq!(tcp.server(Tcp::syn(700_000_000).ack(900_000_001)), PASS);
+    assert_eq!(tcp.client(Tcp::at(900_000_001).ack(700_000_001)), PASS);
+}
+
+#[test]
+fn the_far_end_takes_it_up_too_once_the_partition_is_known() {
+    let mut tcp = dormant_connection();
+    tcp.rig.pair.set_cuts(&[Cut::Partition]);
+    tcp.rig.pair.set_cuts(&[]);
+    tcp.rig.wait(7000.0);
+    assert_eq!(tcp.server(Tcp::at(5_000_001).ack(1_000_001)), PASS);
+}
+
+#[test]
+fn a_mapping_lets_nobody_in_for_the_sake_of_dormant_flows() {
+    for filtering in ["endpoint-independent", "address-dependent"] {
+        let mut rig =
+            Rig::new(&format!("nat.mapping = 'endpoint-independent'\nnat.filtering = '{filtering}'"));
+        rig.pair.owner_mut().function_mut().use_format(Format::of_runtime(15));
+        let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+        let callers = [SERVER, SocketAddrV4::new(*SERVER.ip(), 9999)];
+        rig.pair.set_cuts(&[Cut::Suspected]);
+        rig.wait(301.0);
+        rig.take_over();
+        assert_eq!(callers.map(|it| rig.inbound(&udp(it, external)).is_ok()), [false; 2], "{filtering}");
+        rig.wait(1000.0);
+        assert_eq!(rig.outbound(&udp(CLIENT, SERVER)), Ok(external));
+        assert_eq!(callers.map(|it| rig.inbound(&udp(it, external))), [Ok(CLIENT); 2], "{filtering}");
+    }
+}
+
+/// The subscriber uses a third of what it may have, and its flows come and go.
+#[test]
+fn dormant_flows_fill_no_quota_however_long_the_suspicion_lasts() {
+    for limit in ["subscribers.flow_limit = 64", "nat.port_block = 64\nnat.block_limit = 1"] {
+        let mut rig = Rig::new(limit);
+        for number in 1..500 {
+            if number == 50 {
+                rig.pair.set_cuts(&[Cut::Suspected]);
+            }
+            assert!(rig.outbound(&udp(port(number), SERVER)).is_ok(), "flow {number} with {limit}");
+            rig.wait(20.0);
+        }
+        assert!(rig.live_flows() > 25, "none is kept");
+    }
+}
+
+#[test]
+fn a_subscriber_that_needs_its_quota_gets_it_back_from_its_dormant_flows() {
+    for limit in ["subscribers.flow_limit = 64", "nat.port_block = 64\nnat.block_limit = 1"] {
+        let mut rig = Rig::new(limit);
+        (1..40).for_each(|number| _ = rig.outbound(&udp(port(number), SERVER)).unwrap());
+        rig.pair.set_cuts(&[Cut::Suspected]);
+        rig.wait(1000.0);
+        assert_eq!(rig.live_flows(), 39);
+        for number in 100..164 {
+            assert!(rig.outbound(&udp(port(number), SERVER)).is_ok(), "flow {number} with {limit}");
+            rig.wait(0.3);
+        }
+    }
+}
