@@ -123,10 +123,12 @@ pub(crate) enum Willingness {
     /// It can still keep copies, which one that is about to stop cannot. So it is preferred for a second zone.
     Unrouted,
     Draining,
+    /// It is about to stop, so even a node that was drained is better.
+    Leaving,
 }
 
 impl Willingness {
-    pub const BEST_FIRST: [Self; 3] = [Self::Ready, Self::Unrouted, Self::Draining];
+    pub const BEST_FIRST: [Self; 4] = [Self::Ready, Self::Unrouted, Self::Draining, Self::Leaving];
 }
 
 /// The newest registration of each node.
@@ -164,7 +166,11 @@ impl Members {
 
     /// Whether a node is to give up its shards.
     pub fn is_draining(&self, node: NodeId) -> bool {
-        self.get(node).is_some_and(|node| node.duty != Duty::Serve)
+        self.duty(node) != Duty::Serve
+    }
+
+    pub(crate) fn duty(&self, node: NodeId) -> Duty {
+        self.get(node).map_or(Duty::Serve, |node| node.duty)
     }
 
     /// Whether two nodes may fail together. A node with no zone is one by itself.
@@ -174,12 +180,11 @@ impl Members {
     }
 
     pub(crate) fn willingness(&self, node: NodeId) -> Willingness {
-        if self.is_draining(node) {
-            Willingness::Draining
-        } else if self.is_unrouted(node) {
-            Willingness::Unrouted
-        } else {
-            Willingness::Ready
+        match self.duty(node) {
+            Duty::Leave => Willingness::Leaving,
+            Duty::Drain => Willingness::Draining,
+            Duty::Serve if self.is_unrouted(node) => Willingness::Unrouted,
+            Duty::Serve => Willingness::Ready,
         }
     }
 

@@ -16,7 +16,7 @@ use keel_state::{Cause, Entry, Epoch, Member, NodeId, Report, ShardId, Standing,
 
 pub use self::awaited::Awaited;
 use crate::invariants::check_rewrite;
-use crate::members::Willingness;
+use crate::members::{Duty, Willingness};
 use crate::placement::spread;
 use crate::{Health, Map, Members, Opinions, Placement, Settings};
 
@@ -145,10 +145,10 @@ impl Reconciler<'_> {
         // The zones are the members' own word, since the placement may not know a node yet.
         let share_zone = |one, other| self.members.share_zone(one, other);
         // A second zone matters more than a backup's routers, but is no reason to keep a node from draining.
-        for are_draining in [false, true] {
+        for duty in [Duty::Serve, Duty::Drain, Duty::Leave] {
             let candidates = self
                 .by_willingness(shard)
-                .filter(|&member| self.members.is_draining(member.node) == are_draining && fit(member));
+                .filter(|&member| self.members.duty(member.node) == duty && fit(member));
             spread(&mut chosen, self.settings.copies, candidates, |member| member.node, share_zone);
         }
         chosen

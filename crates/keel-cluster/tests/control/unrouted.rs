@@ -20,6 +20,24 @@ fn they_take_the_copies_of_a_node_that_drains() {
     }
 }
 
+#[test]
+fn so_does_a_drained_node_for_one_that_is_about_to_stop() {
+    for zones in [None, Some(2), Some(3)] {
+        for [drained, leaving] in [[2, 0], [2, 1], [1, 0]] {
+            let mut cluster = Cluster::in_zones(3, 2, 12, zones);
+            for (node, duty) in [(drained, Duty::Drain), (leaving, Duty::Leave)] {
+                cluster.register(&cluster.registration(node).with_duty(duty));
+                cluster.run(3000);
+                assert!(
+                    cluster.map.iter().flatten().all(|entry| !entry.lists(member(node))),
+                    "{zones:?}, {node}"
+                );
+            }
+            assert!(cluster.failovers.is_empty());
+        }
+    }
+}
+
 /// A copy takes seconds in a real cluster, and the shard's packets would be lost for as long.
 #[test]
 fn they_hand_every_shard_to_its_backup_before_any_copy_is_made() {
