@@ -79,9 +79,9 @@ impl Founding {
         }
     }
 
-    /// A shard's copies go to different zones, so the nodes of a small zone hold more than their share.
+    /// A shard's copies go to different zones, so the nodes of a small zone hold more than their share. So does one with more weight or workers.
     fn too_uneven(&mut self, nodes: &[Registration]) -> Option<String> {
-        if nodes.iter().all(|node| node.zone.is_none()) {
+        if self.shards <= MOST_COPIES_ON_NODE {
             return None;
         }
         let layout = shard_limit::layout(nodes);
@@ -90,11 +90,12 @@ impl Founding {
         }
         let (id, held) =
             self.placement.held(self.copies, |_| true).into_iter().max_by_key(|&(_, held)| held)?;
-        let name = &nodes.iter().find(|node| node.member.node == id)?.name;
+        let Registration { name, zone, .. } = nodes.iter().find(|node| node.member.node == id)?;
+        let in_zone = if zone.is_some() { format!(" with the `node.zone` of {name}") } else { String::new() };
         (held > MOST_COPIES_ON_NODE).then(|| {
             format!(
                 "`cluster.shards` is {}, of which {name} would hold {held}, and a takeover of over {MOST_COPIES_ON_NODE} may take over 300 ms; \
-                 have fewer shards, or more nodes with the `node.zone` of {name}",
+                 have fewer shards, a lower `node.weight` there, or more nodes{in_zone}",
                 self.shards
             )
         })
@@ -190,9 +191,19 @@ mod tests {
     }
 
     #[test]
+    fn nor_with_too_many_on_a_node_that_has_more_weight_or_workers() {
+        for (weight, workers) in [(Some(4), 1), (None, 4)] {
+            let mut census = new_cluster(3);
+            (census.registrations[0].weight, census.registrations[0].workers) = (weight, workers);
+            let step = in_the_end(&mut Founding::new(300, 2, 1), census);
+            assert!(matches!(&step, Step::Refuse(reason) if reason.contains("n0 would hold")), "{step:?}");
+        }
+    }
+
+    #[test]
     fn a_cluster_with_even_zones_starts_at_the_limit() {
         for (copies, workers) in [(2, 1), (2, 16), (3, 1), (3, 16)] {
-            for (zones, times) in [("a", 2..9), ("ab", 2..7), ("abc", 1..5)] {
+            for (zones, times) in [(".", 2..9), ("a", 2..9), ("ab", 2..7), ("abc", 1..5)] {
                 for zones in times.map(|times| zones.repeat(times)) {
                     let mut census = new_in_zones(&zones);
                     census.registrations.iter_mut().for_each(|node| node.workers = workers);
