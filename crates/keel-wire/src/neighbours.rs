@@ -59,6 +59,13 @@ pub struct Bfd {
     pub answers_arp: bool,
 }
 
+impl Bfd {
+    /// Whether it gives the node a router on `side`. A node that has only IPv6 there holds no shard.
+    pub fn serves(&self, side: Side) -> bool {
+        self.up && self.side == side && self.router.is_ipv4()
+    }
+}
+
 struct Neighbour {
     side: Side,
     network: Network,

@@ -446,6 +446,14 @@ fn a_router_is_found_by_neighbour_discovery_and_then_may_ask_from_its_link_local
 }
 
 #[test]
+fn a_session_in_ipv6_alone_gives_a_side_no_router() {
+    let all_up = with_ipv6().node.sessions().into_iter().map(|it| crate::Bfd { up: true, ..it });
+    let serving: Vec<_> =
+        all_up.filter(|it| it.serves(Side::Inside)).map(|it| (it.side, it.router.is_ipv4())).collect();
+    assert_eq!(serving, [(Side::Inside, true)]);
+}
+
+#[test]
 fn a_node_without_its_ipv6_sessions_has_lost_its_routers_unless_every_node_has() {
     for (usual, expected) in [(0, Routers::Lost), (u8::MAX, Routers::Up)] {
         let mut rig = with_ipv6();

@@ -162,7 +162,7 @@ impl Pages {
             .introspection
             .inspect_control_thread(|control_thread| (control_thread.view(), control_thread.sessions()))
             .await?;
-        let is_cut_off = |side| !sessions.iter().any(|session| session.side == side && session.up);
+        let is_cut_off = |side| !sessions.iter().any(|session| session.serves(side));
         let reasons = [
             (view.me.duty != Duty::Serve, "it is drained, or on its way to that"),
             (!view.serving, "it hears no other node, has no map yet, or has a stuck worker"),

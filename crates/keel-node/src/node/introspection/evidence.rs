@@ -30,15 +30,17 @@ impl Introspection {
         };
         let answers = (0..self.workers.len()).map(ask).collect::<JoinSet<_>>().join_all().await;
         let (liveness, shards): (Vec<_>, Vec<_>) = answers.into_iter().flatten().flatten().unzip();
-        let on_each_side = |test: fn(&Bfd) -> bool| {
-            [Side::Inside, Side::Outside].map(|side| sessions.iter().any(|it| it.side == side && test(it)))
+        let on_each_side = |test: fn(&Bfd, Side) -> bool| {
+            [Side::Inside, Side::Outside].map(|side| sessions.iter().any(|it| test(it, side)))
         };
         Some(Evidence {
             view,
             copies: liveness.concat(),
             shards: shards.concat(),
-            bfd_up: on_each_side(|router| router.up),
-            router_answers: on_each_side(|router| router.up || router.answers_arp),
+            bfd_up: on_each_side(Bfd::serves),
+            router_answers: on_each_side(|router, side| {
+                router.side == side && (router.up || router.answers_arp)
+            }),
         })
     }
 }
