@@ -97,3 +97,18 @@ fn a_cluster_without_routers_is_in_an_outage_only_if_it_has_been_in_service() {
     assert!(awaits("not_routed", 0, 0) && awaits("no_router", 0, 0));
     assert!(!awaits("not_routed", 1, 0) && !awaits("not_routed", 0, 1) && !awaits("owner_lost", 0, 0));
 }
+
+#[test]
+fn a_node_that_does_not_answer_is_named_unless_it_was_drained_or_stopped() {
+    let answers = [0, 1, 2].map(|n| answer(NodeView::among(n, 4)));
+    for duty in [Duty::Serve, Duty::Drain, Duty::Leave] {
+        let mut members = answers[0].view.members.clone();
+        members[3].duty = duty;
+        let warnings = Summary::new(1, &members, &answers).warnings;
+        assert_eq!(
+            warnings.iter().any(|it| it.contains("no answer from n3;")),
+            duty == Duty::Serve,
+            "{warnings:?}"
+        );
+    }
+}

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use keel_cluster::{Domain, Strain};
+use keel_cluster::{Domain, Duty, Strain};
 use keel_state::{Entry, Event, Member, ShardId, Standing};
 
 use super::Answers;
@@ -40,6 +40,16 @@ impl Answers<'_> {
             up < 3,
             format!(
                 "{up} nodes answer; it takes 3 to go on forwarding after a failure, and 2 to forward at all"
+            ),
+        );
+        let has_answered = |name: &str| self.answers.iter().any(|answer| answer.view.me.name == name);
+        let on_duty = self.members.iter().filter(|node| node.duty == Duty::Serve && !node.gone);
+        let silent =
+            detail.sorted_list(on_duty.map(|node| node.name.as_str()).filter(|name| !has_answered(name)));
+        warn(
+            !silent.is_empty(),
+            format!(
+                "there is no answer from {silent}; start each, or mend its links, or `keel forget` it if it will not be back"
             ),
         );
         let cut_off = nodes(&|answer| !answer.view.reaches_etcd);
