@@ -242,7 +242,11 @@ impl LinkCheck {
         let rounds = || self.rounds.iter().rev().take(LATEST);
         let missing = rounds().filter(|round| !round.large_is_back).count() as u8;
         let all = self.loss();
-        RouterLoss { all, latest: if rounds().any(Round::is_back) { missing } else { all.min(LATEST as u8) } }
+        RouterLoss {
+            routers: 0,
+            all,
+            latest: if rounds().any(Round::is_back) { missing } else { all.min(LATEST as u8) },
+        }
     }
 
     pub fn is_avoided(&self) -> bool {
@@ -345,7 +349,7 @@ mod tests {
         fn run(&mut self, rounds: usize, usual: u8, passes: impl FnMut(bool) -> bool) -> bool {
             self.run_against(
                 rounds,
-                RouterLoss { all: usual, latest: usual / (WINDOW / LATEST) as u8 },
+                RouterLoss { routers: 0, all: usual, latest: usual / (WINDOW / LATEST) as u8 },
                 passes,
             )
         }
@@ -466,7 +470,7 @@ mod tests {
     fn a_run_of_lost_large_packets_must_be_long_while_all_lose_some_and_longer_after_bursts_or_overload() {
         for (is_overloaded, burst, rounds) in [(false, 0, 19), (true, 0, 100), (false, 5, 100)] {
             let (mut link, usual) =
-                (Link { is_overloaded, ..Link::default() }, RouterLoss { all: 26, latest: 0 });
+                (Link { is_overloaded, ..Link::default() }, RouterLoss { routers: 0, all: 26, latest: 0 });
             link.run_against(300, usual, |_| true);
             link.run_against(burst, usual, |is_large| !is_large);
             link.run_against(100, usual, |_| true);

@@ -13,7 +13,7 @@ use keel_io::Inbox;
 use keel_packet::bfd::{self, Control, Echo, Intervals, Permit, Session};
 use keel_packet::{Mac, ethernet};
 use keel_seal::KeyRing;
-use keel_state::{Cut, Member, Side, Time};
+use keel_state::{Cut, Member, Prefixes, Side, Time};
 use tracing::{info, warn};
 
 use super::beacon_seals::BeaconSeals;
@@ -96,8 +96,9 @@ pub struct Neighbours {
     found_at: Time,
     /// Set while the wait for a router runs, so that its end is not overslept, and a sleep is not taken for a stall.
     look_at: Option<Time>,
-    /// Since when some destinations have lain only behind routers whose BFD is down, though each side has one that is up.
-    partly_routed_since: Option<Time>,
+    /// How many routers are down that alone lead to some destinations, though each side has one that is up.
+    lost_routers: u8,
+    lost_routers_since: Time,
     /// Whether that has lasted, and the other nodes can do better.
     lacks_routes: bool,
     /// Those destinations, if they cannot. It stands while this node cannot tell.
@@ -152,7 +153,8 @@ impl Neighbours {
             routed_until: crate::now() + NOT_FOUND_AFTER,
             found_at: Time::default(),
             look_at: None,
-            partly_routed_since: None,
+            lost_routers: 0,
+            lost_routers_since: Time::default(),
             lacks_routes: false,
             lost_routes: Vec::new(),
             is_refused: false,
@@ -290,27 +292,32 @@ impl Neighbours {
                 neighbour.send(&mut *self.sockets.queues, mac, ethernet::IPV4, number, &packet);
             }
         }
-        if self.has_router_on_each_side()
-            && !self.neighbours.iter().all(|it| self.routes_lost_with(it).is_empty())
-        {
-            let has_lasted = now.since(*self.partly_routed_since.get_or_insert(now)) >= LOST_AFTER;
+        let routers = self.check_routes(now, usual);
+        let reports = self.over_ipv4().map(|neighbour| neighbour.link.report());
+        reports.fold(RouterLoss { routers, ..RouterLoss::default() }, RouterLoss::worst)
+    }
+
+    /// Finds whether any routes that this node lacks are its own loss or the cluster's, and returns [how many routers](RouterLoss::routers) had them.
+    fn check_routes(&mut self, now: Time, usual: Option<RouterLoss>) -> u8 {
+        let lost = self.neighbours.iter().map(|it| (it.side, self.routes_lost_with(it)));
+        let lost: Vec<_> = lost.filter(|(_, routes)| !routes.is_empty()).collect();
+        let count = if self.has_router_on_each_side() { lost.len().try_into().unwrap_or(u8::MAX) } else { 0 };
+        if std::mem::replace(&mut self.lost_routers, count) != count {
+            self.lost_routers_since = now;
+        }
+        let has_lasted = now.since(self.lost_routers_since) >= LOST_AFTER;
+        if count == 0 {
+            self.lacks_routes = false;
+            self.lost_routes.retain(|_| !lost.is_empty());
+        } else if let Some(usual) = usual.filter(|_| has_lasted) {
             // If the router itself has failed, every node is in the same state, and says so.
-            self.lacks_routes = usual.map_or(self.lacks_routes, |usual| has_lasted && usual.all < u8::MAX);
-            if has_lasted && usual.is_some() && !self.lacks_routes {
-                let lost = self.neighbours.iter().map(|it| (it.side, self.routes_lost_with(it)));
-                let lost = lost.filter(|(_, routes)| !routes.is_empty());
-                self.lost_routes =
-                    lost.map(|(side, routes)| Cut::Routes(side, routes.into_iter().collect())).collect();
+            self.lacks_routes = usual.all < u8::MAX && usual.routers < count;
+            if !self.lacks_routes {
+                let cut = |(side, routes)| Cut::Routes(side, Prefixes::from_iter(routes));
+                self.lost_routes = lost.into_iter().map(cut).collect();
             }
-            return RouterLoss::MOST;
         }
-        (self.partly_routed_since, self.lacks_routes) = (None, false);
-        if self.has_router_on_each_side() {
-            self.lost_routes.clear();
-        }
-        self.over_ipv4()
-            .map(|neighbour| neighbour.link.report())
-            .fold(RouterLoss::default(), RouterLoss::worst)
+        count
     }
 
     /// What lies only behind routers that most nodes have lost, as of the last [check](Self::check_links).

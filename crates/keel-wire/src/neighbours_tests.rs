@@ -256,7 +256,7 @@ fn the_only_router_to_some_subscribers_is_missed_unless_every_node_misses_it() {
             rig.node.check_links(
                 rig.now,
                 1450,
-                Some(RouterLoss { all: usual, latest: 0 }),
+                Some(RouterLoss { routers: 0, all: usual, latest: 0 }),
                 false,
                 Load::Normal,
             );
@@ -264,6 +264,26 @@ fn the_only_router_to_some_subscribers_is_missed_unless_every_node_misses_it() {
         assert_eq!(rig.node.routers(rig.now), expected, "{first_routes}, {usual}");
         let lost = Cut::Routes(Side::Inside, ["100.96.0.0/11".parse().unwrap()].into_iter().collect());
         assert_eq!(rig.node.lost_routes(), (usual > 0).then_some(lost).as_slice());
+    }
+}
+
+#[test]
+fn a_router_that_every_node_misses_hides_neither_loss_nor_another_that_only_this_node_misses() {
+    for (missing, expected) in [(1, Routers::Up), (2, Routers::Lost)] {
+        let mut rig = Rig::with(|wire| {
+            wire.inside.routers[0].routes = vec!["100.64.0.0/10".parse().unwrap()];
+            for n in 1..=missing {
+                let (address, routes) =
+                    ([203, 0, 113, 1 + n].into(), vec![format!("10.{n}.0.0/16").parse().unwrap()]);
+                wire.inside.routers.push(Router { address, routes, ..wire.inside.routers[0].clone() });
+            }
+        });
+        let (usual, mut report) = (RouterLoss { routers: 1, ..RouterLoss::default() }, RouterLoss::MOST);
+        for _ in 0..200 {
+            rig.run(10);
+            report = rig.node.check_links(rig.now, 1450, Some(usual), false, Load::Normal);
+        }
+        assert_eq!((report, rig.node.routers(rig.now)), (RouterLoss { routers: missing, ..usual }, expected));
     }
 }
 
@@ -462,7 +482,7 @@ fn a_node_without_its_ipv6_sessions_has_lost_its_routers_unless_every_node_has()
             rig.node.check_links(
                 rig.now,
                 1450,
-                Some(RouterLoss { all: usual, latest: 0 }),
+                Some(RouterLoss { routers: 0, all: usual, latest: 0 }),
                 false,
                 Load::Normal,
             );

@@ -63,7 +63,11 @@ impl Control {
             losses.sort_unstable_by_key(count);
             losses.get(losses.len() / 2).map(count)
         };
-        Some(RouterLoss { all: median(|loss| loss.all)?, latest: median(|loss| loss.latest)? })
+        Some(RouterLoss {
+            all: median(|loss| loss.all)?,
+            latest: median(|loss| loss.latest)?,
+            routers: median(|loss| loss.routers)?,
+        })
     }
 
     /// Takes in what this node's links to the routers carry.

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::net::Ipv4Addr;
 
-use keel_state::{Member, ShardId};
+use keel_state::{Member, ShardId, Since};
 use serde::{Deserialize, Serialize};
 
 /// Where a node takes beacons from one of its routers.
@@ -34,21 +34,33 @@ pub(crate) struct Weight {
 /// Kilobytes and packets a second that are received, and then those that are sent.
 pub type Traffic = [u32; 4];
 
-/// How many full-size echoes a link to a router has lost.
+/// How many full-size echoes a link to a router has lost, and what its node has lost altogether.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RouterLoss {
     /// Of the last 256.
     pub all: u8,
     /// Of the last 32, which shows whether a fault that has only just begun is shared.
     pub latest: u8,
+    /// How many of the node's routers are down, in one family or the other, with routes that no other covers.
+    #[serde(default, skip_serializing_if = "Since::<15>::omits", deserialize_with = "Since::<15>::read")]
+    pub routers: u8,
 }
 
 impl RouterLoss {
     /// That of a link which must not count as doing better than any other.
-    pub const MOST: Self = Self { all: u8::MAX, latest: u8::MAX };
+    pub const MOST: Self = Self { all: u8::MAX, latest: u8::MAX, routers: u8::MAX };
 
     /// The greater of each count.
     pub fn worst(self, other: Self) -> Self {
-        Self { all: self.all.max(other.all), latest: self.latest.max(other.latest) }
+        Self {
+            all: self.all.max(other.all),
+            latest: self.latest.max(other.latest),
+            routers: self.routers.max(other.routers),
+        }
+    }
+
+    /// As it is sent in `format`. Before 15, a node that has lost a router can only say that it does no better than any other.
+    pub(crate) fn sent_in(self, format: keel_state::Format) -> Self {
+        if self.routers > 0 && format.runtime < 15 { Self::MOST } else { self }
     }
 }

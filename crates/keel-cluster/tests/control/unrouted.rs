@@ -182,7 +182,7 @@ fn nothing_moves_when_all_lose_their_routers_at_about_the_same_time() {
 fn a_link_is_compared_with_those_of_the_better_half() {
     let mut cluster = Cluster::new(4, 2, 12);
     let mut usual = |losses: [u8; 4], third: Routers| {
-        let losses = losses.map(|all| RouterLoss { all, latest: 0 });
+        let losses = losses.map(|all| RouterLoss { routers: 0, all, latest: 0 });
         cluster.nodes.iter_mut().zip(losses).for_each(|(node, loss)| node.set_router_loss(loss));
         cluster.nodes[2].set_routers(third);
         cluster.run(20);
@@ -197,10 +197,13 @@ fn a_link_is_compared_with_those_of_the_better_half() {
 fn the_latest_loss_has_a_better_half_of_its_own() {
     let mut cluster = Cluster::new(4, 2, 12);
     for (node, (all, latest)) in cluster.nodes.iter_mut().zip([(0, 0), (20, 20), (30, 1), (40, 15)]) {
-        node.set_router_loss(RouterLoss { all, latest });
+        node.set_router_loss(RouterLoss { routers: 0, all, latest });
     }
     cluster.run(20);
-    assert_eq!(cluster.nodes[0].usual_router_loss(cluster.now), Some(RouterLoss { all: 30, latest: 15 }));
+    assert_eq!(
+        cluster.nodes[0].usual_router_loss(cluster.now),
+        Some(RouterLoss { routers: 0, all: 30, latest: 15 })
+    );
 }
 
 #[test]
