@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 
-use crate::{SHORTEST_OUTAGE, ShardTime, Side, Time, Timeout};
+use crate::{SHORTEST_OUTAGE, ShardId, ShardTime, Side, Time, Timeout};
 
 /// A record is kept until something that it takes is this full. New flows are refused only beyond that.
 const FULLEST: f32 = 7.0 / 8.0;
@@ -23,6 +23,8 @@ const REMEMBERED: usize = 4096;
 pub enum Cut {
     /// No router on this side leads to these addresses.
     Routes(Side, Prefixes),
+    /// These shards, in order, have a holder that is out of reach. No packet comes from them by [`Exit::Loop`](crate::Exit::Loop).
+    Shards(Arc<[ShardId]>),
     /// Nodes that have no way to this one are in the routes, and drop whichever of its packets they are sent.
     Partition,
     /// Lost peers may be doing so, or may be dead. The records that this keeps are [dormant](Vitality::Dormant).

@@ -219,7 +219,7 @@ impl NetworkFunction for Balancer {
     }
 
     fn is_hit_by(&self, connection: &Connection, cut: &Cut) -> bool {
-        let Cut::Routes(side, lost) = cut else { return true };
+        let Cut::Routes(side, lost) = cut else { return !matches!(cut, Cut::Shards(_)) };
         let end = if *side == Side::Outside { connection.client() } else { connection.backend() };
         lost.contains((*end.ip()).into())
     }

@@ -1,11 +1,12 @@
 //! Tells the workers of faults that keep only some packets from their shards (rule 9).
 //!
-//! One is a router that the cluster has lost. The other is a partition in which the far side stays in the routes. Unless its beacons say that
+//! One is a router that the cluster has lost, and another a shard that has stopped, and so passes on no hairpin.
+//! The third is a partition in which the far side stays in the routes. Unless its beacons say that
 //! it has left them, that looks just like a crash, and is only *suspected*. The first heartbeat to come from there says which it was.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keel_state::{Cut, Member, NodeId, SHORTEST_OUTAGE, Time};
+use keel_state::{Cut, Member, NodeId, SHORTEST_OUTAGE, ShardId, Time};
 
 use super::{Action, Control};
 use crate::Command;
@@ -50,8 +51,10 @@ impl Control {
             let begun = Absence { from: now, until: now, was_routed: false };
             self.cuts.absences.entry(peer).or_insert(begun).until = now;
         }
+        let stopped = self.shards_held_by(lost);
         let Cuts { of_routes, absences, told, .. } = &mut self.cuts;
         let mut cuts = of_routes.clone();
+        cuts.extend((!stopped.is_empty()).then(|| Cut::Shards(stopped.into())));
         cuts.extend(absences.values().any(|it| it.was_routed).then_some(Cut::Partition));
         cuts.extend((!doubted.is_empty()).then_some(Cut::Suspected));
         // A relay may lead to a peer before its own first heartbeat is here.
@@ -60,6 +63,14 @@ impl Control {
             told.clone_from(&cuts);
             self.actions.push_back(Action::Worker(Command::Cuts(cuts)));
         }
+    }
+
+    /// The shards that have a holder among these `nodes`, in order.
+    fn shards_held_by(&self, nodes: &BTreeSet<NodeId>) -> Vec<ShardId> {
+        let entries = self.map.iter().take_while(|_| !nodes.is_empty());
+        entries
+            .filter_map(|(shard, entry)| entry?.holders().any(|it| nodes.contains(&it.node)).then_some(shard))
+            .collect()
     }
 
     /// The lost peers that may be in the routes. That takes a shard, and so two nodes that have not been drained.

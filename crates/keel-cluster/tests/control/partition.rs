@@ -771,6 +771,9 @@ fn a_side_whose_beacons_say_that_it_has_left_the_routes_is_not_suspected() {
     cut(&mut cluster, &[&[0, 1], &[2, 3]], Store::With(&[0, 1]));
     cluster.run(2000);
     assert_eq!([in_routes(&cluster), suspecting(&cluster)], [vec![0, 1], vec![]]);
+    let is_beyond = |shard: &ShardId| cluster.map[shard.index()].as_ref().unwrap().owner.node.index() >= 2;
+    let stopped = Cut::Shards((0..24).map(ShardId).filter(is_beyond).collect());
+    assert_eq!(cluster.cuts.iter().rfind(|it| it.0 == 0).unwrap().1, [stopped]);
     cluster.broken.clear();
     cluster.run(2000);
     assert_eq!(have_known_of_partition(&cluster), []);

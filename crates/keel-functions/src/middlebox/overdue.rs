@@ -27,17 +27,24 @@ impl<L: Layout> Middlebox<L> {
 
     /// Whether a cut may keep either end's packets from a flow.
     pub(super) fn crosses(&self, flow: &Flow<L>, cut: &Cut) -> bool {
-        let Cut::Routes(side, lost) = cut else { return true };
         let remote = flow.remote().address();
+        let is_hairpin = !self.plan.is_stranger(remote);
         let inside = match flow.realm() {
             Some(Realm::Softwire(tunnel)) => IpAddr::V6(tunnel),
             _ => Realm::unqualified(flow.inside()).address(),
         };
-        match (side, self.plan.is_stranger(remote)) {
-            (Side::Inside, true) => lost.contains(inside),
-            (Side::Outside, true) => lost.contains(remote),
-            // Only another shard knows where the other end of a hairpin is.
-            (side, false) => *side == Side::Inside,
+        let other_shard = || match remote {
+            IpAddr::V4(remote) => self.plan.steer(Side::Outside, remote).ok(),
+            IpAddr::V6(remote) => self.plan.shard_of_ipv6(remote),
+        };
+        match cut {
+            // Only the other shard knows where the other end of a hairpin is.
+            Cut::Routes(Side::Inside, lost) => is_hairpin || lost.contains(inside),
+            Cut::Routes(Side::Outside, lost) => !is_hairpin && lost.contains(remote),
+            Cut::Shards(stopped) => {
+                is_hairpin && other_shard().is_some_and(|it| stopped.binary_search(&it).is_ok())
+            }
+            Cut::Partition | Cut::Suspected => true,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddrV4;
 
-use keel_state::{Cut, Format, NetworkFunction, Side};
+use keel_state::{Cut, Format, NetworkFunction, ShardId, Side};
 
 use crate::rig::{Connection, PASS, Rig};
 use crate::wire::{CLIENT, SERVER, Tcp, udp};
@@ -27,7 +27,7 @@ fn a_lost_router_keeps_only_the_flows_that_lie_behind_it() {
         (Side::Outside, CLIENT, false),
     ] {
         let mut rig = Rig::new("");
-        let [external, _] = [1, 2].map(|it| rig.outbound(&udp(port(it), SERVER)).unwrap());
+        let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
         rig.pair.set_cuts(&[routes(side, &format!("{}/32", end.ip()))]);
         rig.wait(1000.0);
         rig.pair.set_cuts(&[]);
@@ -35,7 +35,7 @@ fn a_lost_router_keeps_only_the_flows_that_lie_behind_it() {
         rig.take_over();
         assert_eq!(rig.inbound(&udp(SERVER, external)).is_ok(), is_kept, "{side:?} {end}");
         rig.wait(3.0);
-        assert_eq!(rig.live_flows(), usize::from(is_kept));
+        assert_eq!(rig.live_flows(), 0);
     }
 }
 
@@ -145,5 +145,17 @@ fn a_subscriber_that_needs_its_quota_gets_it_back_from_its_dormant_flows() {
             assert!(rig.outbound(&udp(port(number), SERVER)).is_ok(), "flow {number} with {limit}");
             rig.wait(0.3);
         }
+    }
+}
+
+#[test]
+fn a_shard_that_has_stopped_keeps_the_hairpins_to_it_and_no_other_flow() {
+    for (stopped, kept) in [(0, 1), (1, 0)] {
+        let mut rig = Rig::new("");
+        let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+        rig.outcome(Side::Inside, &udp(port(1), external));
+        rig.pair.set_cuts(&[Cut::Shards([ShardId(stopped)].into())]);
+        rig.wait(1000.0);
+        assert_eq!(rig.live_flows(), kept);
     }
 }
