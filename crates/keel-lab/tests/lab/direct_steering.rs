@@ -194,12 +194,17 @@ fn both_sides_of_a_partition_stay_only_if_the_inside_is_steered_too() -> Result<
     expect_service(&traffic)?;
     drop((traffic, lab));
 
+    let expect_one_side_to_leave = |lab: TestLab| {
+        lab.cluster().split(&[0, 1], &[2, 3])?;
+        [2, 3]
+            .into_iter()
+            .try_for_each(|node| lab.expect_logged(node, "carry more shards, so it leaves the routes"))
+    };
     let lab = TestLab::of(&Spec { direct: true, ..spec(4, &["bgp.steered_inside=false"])? })?;
     signal(lab.agent(), Signal::SIGTERM)?;
-    lab.cluster().split(&[0, 1], &[2, 3])?;
-    [2, 3]
-        .into_iter()
-        .try_for_each(|node| lab.expect_logged(node, "carry more shards, so it leaves the routes"))
+    expect_one_side_to_leave(lab)?;
+    // IPv6 is never steered.
+    expect_one_side_to_leave(TestLab::of(&Spec { direct: true, ipv6: true, ..spec(4, &[])? })?)
 }
 
 fn strike_each_node(fault: Step, repair: Step) -> Result<()> {
