@@ -37,6 +37,7 @@ The first kind were all in the table when the cut began, so there is a bound to 
 - **"Live until the sweep takes it" would not do.** 0055 let a record count as live while any outage was remembered, since a packet had no timeout at hand. Dormant records are never taken, so the NAT now works out each overdue flow's due.
   That also closed a hole: for two hours after any outage, an idle flow let its far end in for as long as expiry was behind, as it is during a new copy. It may be what the audit once saw on DPDK, 4.2 s late. That was not shown.
 - **A record that a cut had kept looked as if it had only waited for its turn**, so a full outage that followed gave it nothing. An outage now keeps every record that is still there.
+- **A subscriber's ICMP error passed on a dormant flow**, and did not put off its deadline. Its port's rest was then too short: `keel-sim --seeds 61..62 --realms`. No error now passes for a flow that is past its deadline.
 
 ## The cost
 - While two or more nodes are dead and not forgotten, ended flows stay listed, and keep their ports and blocks, up to those shares or for 12 days. A retired address empties as late.

@@ -8,7 +8,7 @@ use std::net::SocketAddrV4;
 use keel_packet::{Headers, Protocol};
 use keel_state::{Side, Slot};
 
-use super::{Middlebox, is_live};
+use super::Middlebox;
 use crate::flow::Port;
 use crate::plan::Translation;
 use crate::{
