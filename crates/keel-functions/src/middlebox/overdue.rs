@@ -49,7 +49,7 @@ impl<L: Layout> Middlebox<L> {
     }
 
     /// The part in use of whichever is shortest: the flow's quotas of flows and of ports, its address's blocks, the entries for subscribers,
-    /// and the outside's share of a table with so many `vacancies`.
+    /// and the flows' and the outside's shares of a table with so many `vacancies`.
     pub(super) fn fullness_for(&self, occupancy: &Occupancy, flow: &Flow<L>, vacancies: usize) -> f32 {
         let (subscriber, blocks) = (flow.subscriber(), occupancy.ports().free_blocks());
         let (class, is_inbound) = (self.plan.class_of(subscriber), flow.opener() == Side::Outside);
@@ -62,7 +62,9 @@ impl<L: Layout> Middlebox<L> {
         let free_blocks = || blocks.count(occupancy.place_of(*flow.as_ipv4().external().ip()));
         let (entries, inbound) = (self.plan.subscribers_per_shard(), occupancy.inbound_records());
         let visits = || occupancy.inbound().of(subscriber).live as usize;
+        let records = self.plan.records_per_shard().saturating_sub(vacancies + occupancy.backlog());
         let uses = [
+            Some((records, self.plan.limits.records)),
             Some((own, class.quotas.live_flows as usize)),
             Some((entries.saturating_sub(occupancy.vacant_subscribers()), entries)),
             ports(),
