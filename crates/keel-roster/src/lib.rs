@@ -10,4 +10,6 @@ mod succession;
 pub use choice::{Server, State, Step, next_step};
 pub use roster::{Change, Position, Roster, Rosters, Seat};
 pub use start::{Answer, Disk, Objection, Return, objections, way_back};
-pub use succession::{Estate, Estates, choose_heir, heir_of, logs_left_to, may_claim, may_found};
+pub use succession::{
+    Estate, Estates, choose_heir, heir_of, is_outdated, logs_left_to, may_claim, may_found,
+};

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
-use crate::{Disk, Seat};
+use crate::{Disk, Rosters, Seat};
 
 /// A log of the old etcd, on a server whose guard waits.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,7 +31,14 @@ pub fn may_claim(me: Ipv4Addr, estates: &Estates) -> bool {
         .filter(|&(&server, it)| is_free(server, it))
         .max_by_key(|&(&server, it)| (logs_left_to(server, estates), it.disk.position, Reverse(server)));
     first.is_some_and(|(&server, _)| server == me)
-        && has_majority(me, estates, |server, it| is_free(server, it) || it.heir == Some(me))
+        && has_majority(me, estates, |server, it| is_free(server, it) || goes_to(me, it, estates))
+}
+
+/// Whether a server that the `own` disk does not list has a later log, so that its majority may be none any more. One that it
+/// lists is for [`may_claim`] to weigh: the founding was safe while that server was off, and it must end when that one is back.
+pub fn is_outdated(own: &Disk, others: &Estates) -> bool {
+    let listed = own.rosters.as_ref().map(Rosters::servers).unwrap_or_default();
+    others.iter().any(|(server, it)| !listed.contains(server) && it.disk.position > own.position)
 }
 
 /// How many other servers have left their logs to `heir`.
@@ -39,10 +46,12 @@ pub fn logs_left_to(heir: Ipv4Addr, estates: &Estates) -> usize {
     estates.iter().filter(|&(&server, it)| server != heir && it.heir == Some(heir)).count()
 }
 
-/// The server among the `others` to which a guard is now to leave its `own` log.
+/// The server among the `others` to which a guard is now to leave its `own` log. A later log follows only a founding that
+/// is under way, which may need it, and whose founder had the latest log of a majority.
 pub fn choose_heir(own: &Estate, others: &Estates) -> Option<Ipv4Addr> {
-    let claims =
-        |&(&server, it): &(_, &Estate)| it.heir == Some(server) && it.disk.position >= own.disk.position;
+    let claims = |&(&server, it): &(_, &Estate)| {
+        it.heir == Some(server) && (it.disk.position >= own.disk.position || logs_left_to(server, others) > 0)
+    };
     others.iter().find(claims).map(|(&server, _)| server).filter(|_| own.heir.is_none())
 }
 
@@ -53,7 +62,13 @@ pub fn heir_of(estates: &Estates) -> Option<Ipv4Addr> {
 
 /// Whether the server `me`, which has made its claim, may found the new etcd.
 pub fn may_found(me: Ipv4Addr, estates: &Estates) -> bool {
-    has_majority(me, estates, |_, it| it.heir == Some(me))
+    has_majority(me, estates, |_, it| goes_to(me, it, estates))
+}
+
+/// An heir that has left its own log to another passes on those that were left to it.
+fn goes_to(heir: Ipv4Addr, estate: &Estate, estates: &Estates) -> bool {
+    let heirs = std::iter::successors(estate.heir, |it| estates.get(it)?.heir);
+    heirs.take(estates.len()).any(|it| it == heir)
 }
 
 fn has_majority(me: Ipv4Addr, estates: &Estates, counts: impl Fn(Ipv4Addr, &Estate) -> bool) -> bool {
@@ -71,12 +86,12 @@ fn has_majority(me: Ipv4Addr, estates: &Estates, counts: impl Fn(Ipv4Addr, &Esta
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Position, Roster, Rosters};
+    use crate::{Position, Roster};
 
-    /// The first of three members, each with the length of its log and its heir.
+    /// The first of three or more members, each with the length of its log and its heir.
     fn estates(logs: &[(u64, Option<u32>)]) -> Estates {
         let seat = |number: u32| Seat { id: number.into(), server: number.into(), votes: true };
-        let roster = Roster { seats: (0..3).map(seat).collect(), removals: 0 };
+        let roster = Roster { seats: (0..logs.len().max(3) as u32).map(seat).collect(), removals: 0 };
         let estate = |(number, &(index, heir)): (u32, &(u64, Option<u32>))| {
             let rosters = Some(Rosters { applied: roster.clone(), logged: roster.clone() });
             let disk =
@@ -96,5 +111,20 @@ mod tests {
         assert_eq!(claimants(&[(5, None), (6, None)]), [1]);
         assert_eq!(claimants(&[(5, None), (5, Some(0)), (6, None)]), [0]);
         assert_eq!(claimants(&[(5, None), (5, Some(2))]), [0; 0]);
+    }
+
+    #[test]
+    fn a_later_log_stops_a_founder_only_if_that_does_not_list_it() {
+        let own = &estates(&[(5, None)])[&0.into()].disk;
+        assert!(!is_outdated(own, &estates(&[(5, None), (5, Some(0)), (6, None)])));
+        assert!(is_outdated(own, &estates(&[(5, None), (5, Some(0)), (5, None), (6, None)])));
+    }
+
+    #[test]
+    fn a_later_log_follows_only_a_founding_that_is_under_way() {
+        for left_to in [None, Some(0)] {
+            let all = estates(&[(5, Some(0)), (5, left_to), (6, None), (6, None), (6, None)]);
+            assert_eq!(choose_heir(&all[&2.into()], &all), left_to.map(Ipv4Addr::from));
+        }
     }
 }

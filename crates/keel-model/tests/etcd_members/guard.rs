@@ -33,6 +33,8 @@ pub enum Flaw {
     FoundsUnasked,
     /// It starts although another server has left its log to an heir.
     IgnoresOthersHeirs,
+    /// It gives up a founding that was cut short, if a member has come back with a later log.
+    YieldsToALaterLog,
 }
 
 pub fn address(place: Place) -> Ipv4Addr {

@@ -173,10 +173,12 @@ impl Model for Search {
             }),
             Property::<Self>::always(COMES_BACK, |search, state| {
                 state.old_disk != OldDisk::NotCopied
-                    || search.flaw.is_some()
-                    || search.refounds
+                    || search.flaw.is_some_and(|flaw| flaw != Flaw::YieldsToALaterLog)
                     || state.etcd.is_changing()
-                    || comes_back(state.etcd.clone())
+                    || match Succession::has_begun(&state.etcd) {
+                        true => state.succession.clone().ends(state.etcd.clone(), search.flaw),
+                        false => comes_back(state.etcd.clone()),
+                    }
             }),
             Property::<Self>::sometimes(REMOVED_RETURN, |_, State { etcd, .. }| {
                 let current = List::after(etcd.founders, &etcd.committed);
@@ -291,6 +293,18 @@ fn no_old_etcd_goes_on_beside_a_new_one() {
 fn open_bug_no_second_etcd_is_founded_after_a_disk_has_gone_back() {
     let search = Search { excuses_no_founding: true, ..Search::new(3, 2, 2).refounding() };
     assert_eq!(search.run()(ONE_HISTORY), None, "it is founded twice");
+}
+
+#[test]
+fn a_founding_that_was_cut_short_must_end_beside_a_later_log() {
+    let search = Search { flaw: Some(Flaw::YieldsToALaterLog), ..Search::new(3, 2, 2).refounding() };
+    assert!(search.run()(COMES_BACK).is_some());
+}
+
+/// With four voters, logs can be left to several heirs, of which none has a majority.
+#[test]
+fn rival_foundings_end_in_one() {
+    Search::new(4, 1, 1).refounding().holds(&[]);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The founding of a new etcd, in steps between which anything else may happen.
 
-use keel_roster::{Estate, Estates, choose_heir, heir_of, may_claim, may_found};
+use keel_roster::{Estate, Estates, choose_heir, heir_of, is_outdated, logs_left_to, may_claim, may_found};
 
 use crate::guard::{Flaw, address, disk};
 use crate::raft::{Etcd, Place, SERVERS};
@@ -64,6 +64,33 @@ impl Succession {
         Some(())
     }
 
+    /// Whether a founding that has begun comes to its end once every server is on. The members of the old etcd have no leader, so
+    /// their attendants end them, and each claim runs out.
+    pub fn ends(mut self, mut etcd: Etcd, flaw: Option<Flaw>) -> bool {
+        for place in 0..SERVERS {
+            etcd.servers[place].runs = false;
+            self.make(&mut etcd, place, Move::Withdraw, flaw);
+        }
+        let all = estates(&etcd, !0);
+        let founds = |me| {
+            let (mut next, mut etcd, own) = (self.clone(), etcd.clone(), disk(&etcd, me));
+            let yields = flaw == Some(Flaw::YieldsToALaterLog)
+                && all.values().any(|it| it.disk.position > own.position);
+            if yields || logs_left_to(address(me), &all) == 0 || is_outdated(&own, &all) {
+                return None;
+            }
+            next.make(&mut etcd, me, Move::Claim(!0), flaw)?;
+            (0..SERVERS).for_each(|other| _ = next.make(&mut etcd, other, Move::LeaveLogTo(me), flaw));
+            next.make(&mut etcd, me, Move::Found, flaw)
+        };
+        self.founded.is_some() || (0..SERVERS).find_map(founds).is_some()
+    }
+
+    /// Whether a log has been left to another server. From then on the guards start no member of an etcd that has no leader.
+    pub fn has_begun(etcd: &Etcd) -> bool {
+        (0..SERVERS).any(|place| etcd.servers[place].heir.is_some_and(|heir| heir != place))
+    }
+
     pub fn note_old_disk(&mut self, etcd: &Etcd, place: Place) {
         self.informed = etcd.servers.iter().any(|it| it.heir.is_some()).then_some(place);
     }
@@ -77,9 +104,10 @@ impl Succession {
         heir_of(&estates(etcd, heard)).is_some() || (0..SERVERS).any(is_silent)
     }
 
-    /// A guard joins only on an election that it has just asked for. So one that has seen a claim needs a majority that runs since.
+    /// A guard joins only on an election that it has just asked for. So one that has made or seen a claim needs a majority that runs since.
     pub fn rules_out_election(&self, etcd: &Etcd, me: Place, leader: Place) -> bool {
-        (etcd.servers[me].heir.is_some() || self.informed == Some(me))
+        let has_claimed = etcd.servers.iter().any(|it| it.heir == Some(me));
+        (has_claimed || etcd.servers[me].heir.is_some() || self.informed == Some(me))
             && !etcd.list(leader).is_majority(|place| etcd.servers[place].runs)
     }
 

@@ -96,6 +96,7 @@ impl Attendant {
             disk,
             activity: Activity::Runs { has_leader, leads },
             heir: None,
+            heeds_heirs: true,
         })
     }
 

@@ -50,7 +50,13 @@ impl ChangingPeers {
         listener.set_nonblocking(true)?;
         let refounding = Refounding::new(&host);
         let activity = Activity::Waits { can_join: false, wants_new_seat: false, node: None };
-        let own = watch::Sender::new(Report { etcd_id: 0, disk: Disk::default(), activity, heir: None });
+        let own = watch::Sender::new(Report {
+            etcd_id: 0,
+            disk: Disk::default(),
+            activity,
+            heir: None,
+            heeds_heirs: true,
+        });
         Ok(Self {
             host,
             listener,
@@ -77,6 +83,7 @@ impl ChangingPeers {
             disk: described.unwrap_or_default(),
             activity: Activity::Waits { can_join: takes_writes, wants_new_seat: false, node: None },
             heir: heir.unwrap_or_default(),
+            heeds_heirs: true,
         });
         self.disown_log_unless_usable(me);
 

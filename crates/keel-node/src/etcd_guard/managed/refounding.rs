@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use keel_cluster::Registration;
 use keel_etcd::Contents;
-use keel_roster::{Estates, choose_heir, logs_left_to, may_claim, may_found};
+use keel_roster::{Estates, Rosters, choose_heir, is_outdated, logs_left_to, may_claim, may_found};
+use keel_state::Format;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tracing::warn;
@@ -30,6 +31,8 @@ const GRACE: Duration = Duration::from_secs(10);
 const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(2);
 /// The other guards hear of a claim at their next roll call.
 const CLAIM_PATIENCE: Duration = Duration::from_secs(5);
+/// The guards of a release that speaks this format heed heirs.
+const FORMAT_WITH_HEIRS: Format = Format::of_runtime(15);
 
 pub(super) struct Refounding {
     due_at: Instant,
@@ -80,6 +83,11 @@ impl Refounding {
             None => self.contents.insert(scratch::read(host, member).await?),
         };
         ensure!(stored.is_confirmed(), "this etcd was never confirmed");
+        let listed = own.rosters().map(Rosters::servers).unwrap_or_default();
+        let reports = report::ask(host, listed.iter().copied()).await.given;
+        if let Some(&old) = listed.iter().find(|it| !heeds_heirs(**it, reports.get(it), stored)) {
+            bail!("{} has yet to be upgraded", host.name_of(old));
+        }
         judge(stored, &Vec::from_iter(estates.keys().copied()), &ended_runs(host, own, stored).await?)?;
         let inherit = async {
             // That took its time. If a member has come back, the old etcd can go on, and the ports need not rest in full.
@@ -128,6 +136,16 @@ async fn estates_at_rest(host: &EtcdHost, own: &Report) -> Option<Estates> {
     reports.given.values().all(is_at_rest).then(|| reports.estates(own.etcd_id))
 }
 
+/// Beside a member's guard that does not, a founding that was begun might never end, and the logs that were left to it would be
+/// missing from the old etcd. A server that is off is judged by its node.
+fn heeds_heirs(server: Ipv4Addr, report: Option<&Report>, stored: &Contents) -> bool {
+    let mut nodes = stored.registrations.iter().filter(|node| !node.gone && *node.address.ip() == server);
+    match report {
+        Some(report) => report.heeds_heirs,
+        None => nodes.all(|node| node.formats.newest.includes(FORMAT_WITH_HEIRS)),
+    }
+}
+
 /// What each node that has restarted noted last, by its server. It fails unless all the others are off.
 async fn ended_runs(
     host: &EtcdHost,
@@ -136,8 +154,10 @@ async fn ended_runs(
 ) -> Result<BTreeMap<Ipv4Addr, EndedRun>> {
     let nodes = || stored.registrations.iter().filter(|node| !node.gone);
     let reports = report::ask(host, nodes().map(|node| *node.address.ip())).await;
-    let is_later = |it: &Report| it.etcd_id == own.etcd_id && it.disk.position > own.disk.position;
-    ensure!(!reports.given.values().any(is_later), "a server that it does not list has a later log");
+    ensure!(
+        !is_outdated(&own.disk, &reports.estates(own.etcd_id)),
+        "a server that it does not list has a later log"
+    );
     let mut ended = BTreeMap::new();
     for Registration { name, address, .. } in nodes() {
         match reports.given.get(address.ip()).map(|report| report.activity) {
@@ -188,8 +208,8 @@ fn judge(stored: &Contents, disks: &[Ipv4Addr], ended: &BTreeMap<Ipv4Addr, Ended
 mod tests {
     use std::net::SocketAddrV4;
 
-    use keel_state::ShardId;
     use keel_state::testing::{first_entry, member};
+    use keel_state::{Formats, ShardId};
 
     use super::*;
 
@@ -218,6 +238,31 @@ mod tests {
         assert!(judged(4, &[[0, 3], [1, 3], [0, 2]], |_| {}));
         assert!(!judged(4, &[[0, 3], [2, 3], [0, 1]], |_| {}));
         assert!(!judged(3, &[[0, 1], [1, 2], [2, 0]], |_| {}));
+    }
+
+    #[test]
+    fn a_guard_of_the_last_release_is_known_by_its_report_or_else_by_its_node() {
+        let stored = |formats| {
+            let mut stored = Contents::default();
+            let node = Registration::new(member(0), "n", SocketAddrV4::new(server(0), 1), 1);
+            stored.registrations = vec![Registration { formats, ..node }];
+            stored
+        };
+        let [old, new] = [Formats::only(Format::FIRST), Formats::RUNTIME].map(stored);
+        assert!(!heeds_heirs(server(0), None, &old));
+        assert!(heeds_heirs(server(0), None, &new));
+
+        let sample = include_str!("../../../../../formats/14/guard.txt").trim_start_matches("Report:");
+        let report: Report = serde_json::Deserializer::from_str(sample).into_iter().next().unwrap().unwrap();
+        assert!(!heeds_heirs(server(0), Some(&report), &new));
+        assert!(heeds_heirs(server(0), Some(&Report { heeds_heirs: true, ..report }), &old));
+    }
+
+    /// Node 4 was off when a log was left to the founder, and returns with the note of an earlier run.
+    #[test]
+    #[should_panic = "neither etcd starts"]
+    fn open_bug_a_founding_that_was_cut_short_ends_whatever_a_late_node_has_noted() {
+        assert!(judged(5, &[[0, 3], [1, 3]], |it| it.run.incarnation -= 1), "neither etcd starts");
     }
 
     /// Nodes 0 and 3 share a zone, so no shard has both.

@@ -24,10 +24,13 @@ pub(super) struct Report {
     /// The cluster id on its disk, or 0.
     pub etcd_id: u64,
     pub disk: Disk,
-    pub activity: Activity,
     /// See [`Estate::heir`].
     #[serde(default, skip_serializing_if = "Since::<15>::omits", deserialize_with = "Since::<15>::read")]
     pub heir: Option<Ipv4Addr>,
+    /// A guard of 0.2.0 does not: it leaves its log to nobody, and starts its member whatever the others have done with theirs.
+    #[serde(default, skip_serializing_if = "Since::<15>::omits", deserialize_with = "Since::<15>::read")]
+    pub heeds_heirs: bool,
+    pub activity: Activity,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
