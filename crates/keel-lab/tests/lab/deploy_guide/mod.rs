@@ -46,7 +46,9 @@ fn upgrading_the_package_asks_nothing_and_keeps_the_nodes_file() -> Result<()> {
          dpkg-deb -Znone --build old
          dpkg --no-triggers --install old.deb
          echo '# Mine' >/etc/keel/keel.toml
-         dpkg --no-triggers --refuse-downgrade --skip-same-version --install keel_*.deb
+         dpkg --no-triggers --refuse-downgrade --skip-same-version --unpack keel_*.deb
+         grep Mine /etc/keel/keel.toml
+         dpkg --no-triggers --configure keel
          test \"$(ls /etc/keel; cat /etc/keel/keel.toml)\" = $'keel.toml\\n# Mine'
          dpkg --compare-versions $(dpkg-query --show --showformat '${Version}' keel) gt 0.1.0
          dpkg --contents keel_*.deb | grep usr/share/doc/keel/CHANGELOG.md
