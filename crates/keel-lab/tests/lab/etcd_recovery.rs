@@ -1,8 +1,9 @@
 //! The recoveries of `docs/etcd-recovery.md`, with the commands that the page shows, and one after another.
 
 use std::fs;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use keel_lab::system::{Daemon, command, run, wait};
 use keel_lab::{Cluster, Spec};
 use nix::sys::signal::Signal;
@@ -54,12 +55,19 @@ fn a_snapshot_from_before_the_key_was_replaced_lets_the_nodes_in() -> Result<()>
     let cluster = lab.cluster();
     cluster.snapshot_etcd()?;
     Daemon::signal_all(&[0, 1, 2].map(|node| cluster.node_daemon(node)), Signal::SIGKILL)?;
-    fs::write(cluster.site().path("key"), "5a".repeat(32))?;
+    let restore_map_with = |key: &str| {
+        fs::write(cluster.site().path("key"), key.repeat(32))?;
+        lab.keel(&["restore-map", "--off=n0", "--off=n1", "--off=n2"])
+    };
+    let (wrong, right) = ("a5", "5a");
     restore_as_the_page_says(cluster)?;
-    wait::until("the map to be restored", || lab.keel(&["restore-map", "--off=n0", "--off=n1", "--off=n2"]))?;
+    wait::until("the map to be restored", || restore_map_with(wrong))?;
+    restore_map_with(right)?;
     (0..3).try_for_each(|node| cluster.start_stopped(node))?;
     lab.wait_until_settled()?;
-    open_flows(&lab).map(drop)
+    open_flows(&lab)?;
+    assert!(restore_map_with(wrong).is_err(), "it took the key from nodes that run");
+    Ok(())
 }
 
 #[test]
@@ -78,4 +86,18 @@ fn a_restore_keeps_the_way_back_from_a_trial_and_the_snapshots_policy() -> Resul
     lab.keel(&["policy", "rollback", "--yes"])?;
     assert!(lab.keel(&["policy", "show"])?.contains("udp_s = 402"));
     Ok(())
+}
+
+#[test]
+fn a_trial_is_undone_although_etcd_has_lost_the_version_before_it() -> Result<()> {
+    let lab = TestLab::up(3, &["timeouts.udp_s=402"])?;
+    let file = lab.changed_config(0, &["timeouts.udp_s=403"], "new.toml")?.display().to_string();
+    lab.keel(&["apply", "--yes", &file, "--confirm-within=10s"])?;
+    let words = ["--endpoints=192.0.2.10:2379", "del", "--prefix", "/keel/keel@history/"];
+    wait::until("the history to be deleted", || lab.cluster().admin().run(command("etcdctl").args(words)))?;
+    std::thread::sleep(Duration::from_secs(10));
+    wait::until("the trial to be undone", || {
+        ensure!(lab.keel(&["policy", "show"])?.contains("udp_s = 402"));
+        Ok(())
+    })
 }

@@ -6,6 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use keel_cluster::{Proposal, REWRITES_AT_ONCE, Registration};
 use keel_etcd::{ClusterSpec, Contents, Etcd};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::admin::{Recall, Repairs, addresses_to_ask};
 use crate::config::Config;
@@ -33,6 +36,11 @@ impl RestoreMap {
             let recall = ask_everyone(config, &read().await?).await;
             let mut mended = loop {
                 let stored = read().await?;
+                ensure!(
+                    recall.witnesses().next().is_some() || self.can_do_without_nodes(config, &stored).await,
+                    "no node answers; give --config the file of one that is running. If none is, no flow is left to \
+                     save: start them, after `keel create` if etcd was wiped"
+                );
                 self.check_all_answered(&recall, &stored)?;
                 let repairs = recall.repairs(&stored)?;
                 for (version, text) in recall.earlier_policies(&stored) {
@@ -65,13 +73,16 @@ impl RestoreMap {
         })
     }
 
+    /// After a restore, or after a run that [gave the cluster](take_own_keys) a key with which no node can start. Nodes that are
+    /// silent only because this file's key is the wrong one still take connections.
+    async fn can_do_without_nodes(&self, config: &Config, stored: &Contents) -> bool {
+        let Some(spec) = &stored.spec else { return false };
+        let has_other_key = !config.key.fingerprints().contains(&spec.key_fingerprint);
+        !stored.is_confirmed() || has_other_key && !self.off.is_empty() && !any_node_listens(stored).await
+    }
+
     /// Any node may be the only one to have seen an entry, whether or not older ones name it.
     fn check_all_answered(&self, recall: &Recall, stored: &Contents) -> Result<()> {
-        ensure!(
-            recall.witnesses().next().is_some() || stored.spec.is_some() && !stored.is_confirmed(),
-            "no node answers; give --config the file of one that is running. If none is, no flow is left to \
-             save: start them, after `keel create` if etcd was wiped"
-        );
         let nodes = recall.newest_registrations(stored)?;
         let answered = |name: &String| recall.witnesses().any(|witness| witness.name == *name);
         let silent: Vec<_> = nodes
@@ -103,6 +114,12 @@ pub(super) async fn ask_everyone(config: &Config, stored: &Contents) -> Recall {
         recall.ask(config, &addresses, PATIENCE).await;
         addresses = recall.registrations().filter(|node| !node.gone).map(|node| node.address).collect();
     }
+}
+
+async fn any_node_listens(stored: &Contents) -> bool {
+    let nodes = stored.registrations.iter().filter(|node| !node.gone);
+    let calls: JoinSet<_> = nodes.map(|node| timeout(PATIENCE, TcpStream::connect(node.address))).collect();
+    calls.join_all().await.iter().any(|call| matches!(call, Ok(Ok(_))))
 }
 
 /// The key may have been rotated since the snapshot, and no node is left to say so. The nodes then have the keys that the

@@ -29,7 +29,16 @@ pub(super) async fn watch(config: Config, etcd: Etcd, introspection: Introspecti
         let Some(view) = introspection.view().await.filter(|view| overdue >= TURN * view.turn()) else {
             continue;
         };
-        match trial::undo(&Client::of(&view, config.credentials()), &etcd, &config, version).await {
+        let undo = async {
+            // etcd may have been wiped, and until an upgrade is finished `keel restore-map` is not told of this version.
+            if let Some((earlier, text)) = introspection.plan.before_trial()
+                && etcd.archived_policy(earlier).await?.is_none()
+            {
+                etcd.restore_archived(earlier, text.as_bytes()).await?;
+            }
+            trial::undo(&Client::of(&view, config.credentials()), &etcd, &config, version).await
+        };
+        match undo.await {
             Ok(stored) => {
                 stored.inspect(|by| {
                     warn!(version, by, "a change of the policy was not confirmed, and has been undone")
