@@ -33,3 +33,5 @@ In the lab: `etcd_members::the_old_etcd_never_runs_once_a_log_was_left_to_a_new_
 ## Cost
 A founding takes one more roll call. If the founder dies for good in that moment, the others wait for an operator even when the late server returns. A guard of 0.2.0 leaves its log to nobody,
 so a new guard founds nothing beside it. Format 15 adds `heir` to the guards' report. Each node asks each member for its status every 2 s.
+
+This fix was changed after [again-etcd-late-server-with-a-later-log-blocks-both-etcds](again-etcd-late-server-with-a-later-log-blocks-both-etcds.md) and [again-etcd-blackout-amid-an-upgrade-blocks-both-etcds](again-etcd-blackout-amid-an-upgrade-blocks-both-etcds.md).

@@ -15,3 +15,5 @@ dpkg drops such a file from its list if it is missing during an unpacking. So `p
 
 ## Cost
 On such a server the file is missing once, between unpacking and configuring. A purge of 0.2.0 itself still deletes it.
+
+This fix was changed after [again-etcd-going-back-from-an-unpacked-package-hides-the-nodes-file](again-etcd-going-back-from-an-unpacked-package-hides-the-nodes-file.md).

@@ -14,3 +14,5 @@ If no node answers, which takes `--off` for each, `restore-map` puts its own fil
 
 ## Cost
 The operator's key is taken on trust, as `--off` is. After a run with the wrong one, etcd has to be restored again.
+
+This fix was changed after [again-etcd-restore-map-with-a-stale-key-locks-nodes-out](again-etcd-restore-map-with-a-stale-key-locks-nodes-out.md).
