@@ -47,10 +47,14 @@ pub fn logs_left_to(heir: Ipv4Addr, estates: &Estates) -> usize {
 }
 
 /// The server among the `others` to which a guard is now to leave its `own` log. A later log follows only a founding that
-/// is under way, which may need it, and whose founder had the latest log of a majority.
+/// is under way, which may need it, and whose founder had the latest log of a majority. A learner's follows none.
 pub fn choose_heir(own: &Estate, others: &Estates) -> Option<Ipv4Addr> {
+    let is_needed =
+        |it: &Rosters| it.applied.voters().chain(it.logged.voters()).any(|seat| seat.id == own.disk.member);
     let claims = |&(&server, it): &(_, &Estate)| {
-        it.heir == Some(server) && (it.disk.position >= own.disk.position || logs_left_to(server, others) > 0)
+        it.heir == Some(server)
+            && it.disk.rosters.as_ref().is_some_and(is_needed)
+            && (it.disk.position >= own.disk.position || logs_left_to(server, others) > 0)
     };
     others.iter().find(claims).map(|(&server, _)| server).filter(|_| own.heir.is_none())
 }
@@ -118,6 +122,12 @@ mod tests {
         let own = &estates(&[(5, None)])[&0.into()].disk;
         assert!(!is_outdated(own, &estates(&[(5, None), (5, Some(0)), (6, None)])));
         assert!(is_outdated(own, &estates(&[(5, None), (5, Some(0)), (5, None), (6, None)])));
+    }
+
+    #[test]
+    fn a_log_without_a_vote_is_left_to_nobody() {
+        let stranger = Estate { disk: Disk { member: 3, ..Disk::default() }, heir: None };
+        assert_eq!(choose_heir(&stranger, &estates(&[(5, Some(0))])), None);
     }
 
     #[test]

@@ -46,7 +46,9 @@ impl Succession {
             }
             Move::Withdraw if claims => etcd.servers[me].heir = None,
             Move::LeaveLogTo(heir) if flaw != Some(Flaw::FoundsUnasked) => {
-                choose_heir(&own, &estates(etcd, 1 << heir))?;
+                let mut heard = estates(etcd, !0);
+                heard.retain(|_, it| it.heir == Some(address(heir)));
+                choose_heir(&own, &heard)?;
                 etcd.servers[me].heir = Some(heir);
             }
             Move::Found
