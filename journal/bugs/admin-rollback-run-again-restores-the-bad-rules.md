@@ -25,3 +25,7 @@ Two more were mended with it. A rollback with no version stepped over versions t
 ## Cost
 
 Two more writes to etcd for each of these commands. A rollback that 0.2.0 began leaves no note.
+
+## A hole in the fix
+
+An independent test of the fix applied the good settings between the two runs. That released the trial's addresses, so the newest version was no longer the rollback's, and the second run put the unconfirmed change back for good. The search for the last other settings now heeds the note at every version that has the newest one's settings. It also refuses to pass any trial that did not end in its confirmation, where it used to refuse only one that the nodes had undone. So a second rollback of a trial now needs a version. `policy_history::no_further_rollback_puts_back_a_trial_that_one_has_undone` shows both.

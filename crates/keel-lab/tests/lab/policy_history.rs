@@ -104,18 +104,42 @@ fn a_command_that_was_overtaken_leaves_the_way_back() -> Result<()> {
     Ok(())
 }
 
+/// The command stores its version, and then waits in vain for the node that it cannot ask.
+fn cut_off(lab: &TestLab, words: &[&str]) -> Result<()> {
+    let node = lab.cluster().node_namespace(3);
+    Table::new(&node, "chain input { type filter hook input priority 0; tcp dport 7400 drop; }")?;
+    let error = lab.keel(words).expect_err("n3 does not answer");
+    assert!(error.to_string().contains("run this again"), "{error}");
+    Table::remove(&node)?;
+    Ok(())
+}
+
+#[test]
+fn no_further_rollback_puts_back_a_trial_that_one_has_undone() -> Result<()> {
+    let lab = TestLab::up(4, &[])?;
+    let rollback = ["policy", "rollback", "--yes"];
+    let pool = settings(&lab, &[])?["nat"]["pool"].take();
+    let larger = format!("nat.pool=[{}, '198.18.1.0/26']", pool[0]);
+    apply(&lab, &[DROP_ALL, &larger], &["--confirm-within", "1h"])?;
+    cut_off(&lab, &rollback)?;
+    wait::until("addresses to be released", || {
+        let said = apply(&lab, &[], &[])?;
+        ensure!(said.contains("that it releases"), said);
+        Ok(())
+    })?;
+    let good = settings(&lab, &[])?;
+    let said = lab.keel(&rollback)?;
+    assert!(said.contains("This finishes it"), "{said}");
+    let error = lab.keel(&rollback).expect_err("that would put the change back");
+    assert!(error.to_string().contains("was not confirmed"), "{error}");
+    assert_eq!(settings(&lab, &[])?, good);
+    Ok(())
+}
+
 #[test]
 fn a_rollback_or_a_confirmation_that_is_run_again_finishes_the_same_change() -> Result<()> {
     let lab = TestLab::up(4, &[])?;
-    // The command stores its version, and then waits in vain for the node that it cannot ask.
-    let fail_and_repeat = |words: &[&str]| {
-        let node = lab.cluster().node_namespace(3);
-        Table::new(&node, "chain input { type filter hook input priority 0; tcp dport 7400 drop; }")?;
-        let error = lab.keel(words).expect_err("n3 does not answer");
-        assert!(error.to_string().contains("run this again"), "{error}");
-        Table::remove(&node)?;
-        lab.keel(words)
-    };
+    let fail_and_repeat = |words: &[&str]| cut_off(&lab, words).and_then(|()| lab.keel(words));
     let first = settings(&lab, &[])?;
     apply(&lab, &[DROP_ALL], &["--confirm-within", "1h"])?;
     let second = settings(&lab, &[])?;

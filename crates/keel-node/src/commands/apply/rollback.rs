@@ -40,7 +40,7 @@ async fn target(config: &Config, named: Option<u64>, change: &Change) -> Result<
     // Without --confirm-within, this is not the command that put a rollback on trial, but is to undo that.
     let is_same = |&to: &u64| change.confirm_within.is_some() || back_to.is_none_or(|back_to| to <= back_to);
     let begun = unfinished(&etcd, config, newest.policy(), action).await?.filter(is_same);
-    let begun = || begun.inspect(|to| say!("A rollback to version {to} was cut off. This finishes it."));
+    let begun = || begun.map(finishing);
     let old = match named.or_else(begun).or(back_to) {
         Some(version) => versions::numbered(&etcd, config, &*newest, version).await?,
         None => last_that_differs(&etcd, config, &*newest).await?,
@@ -50,6 +50,12 @@ async fn target(config: &Config, named: Option<u64>, change: &Change) -> Result<
     Ok((old.policy().version, wanted))
 }
 
+fn finishing(to: u64) -> u64 {
+    say!("A rollback to version {to} was cut off. This finishes it.");
+    to
+}
+
+/// Or the target of a rollback that was cut off, if no version since has changed a setting.
 async fn last_that_differs(etcd: &Etcd, config: &Config, newest: &dyn Plan) -> Result<Arc<dyn Plan>> {
     let mut next = newest.policy().clone();
     for version in versions::earlier(etcd, config, newest).await? {
@@ -60,14 +66,20 @@ async fn last_that_differs(etcd: &Etcd, config: &Config, newest: &dyn Plan) -> R
             next.version
         );
         let old = versions::numbered(etcd, config, newest, version).await?;
+        let differs = newest.policy().is_step() || policy::differs(&*old, newest);
+        if !differs && let Some(to) = unfinished(etcd, config, old.policy(), action).await? {
+            return versions::numbered(etcd, config, newest, finishing(to)).await;
+        }
         // Whoever comes a moment too late to undo a trial must not put it back for good.
         ensure!(
-            old.policy().trial().is_none_or(|it| !next.was_made_by(&trial::undoing(it.back_to))),
-            "nothing was changed: the last change was not confirmed, and the nodes have undone it already; to return to \
-             any other settings, name a version from `keel policy history`"
+            old.policy().trial().is_none()
+                || next.trial().is_some()
+                || next.was_made_by(&trial::confirmation(version)),
+            "nothing was changed: the last change was not confirmed, and a rollback or the nodes have undone it already; \
+             to return to any other settings, name a version from `keel policy history`"
         );
         // A first step has the settings from before it, so what lies before those is another change's to undo.
-        if !old.policy().is_step() && (newest.policy().is_step() || policy::differs(&*old, newest)) {
+        if !old.policy().is_step() && differs {
             return Ok(old);
         }
         next = old.policy().clone();

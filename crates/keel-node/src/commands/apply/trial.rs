@@ -90,11 +90,11 @@ fn check_waits(running: &Policy) -> Result<()> {
 }
 
 /// What the history says of each outcome.
-fn confirmation(version: u64) -> String {
+pub(super) fn confirmation(version: u64) -> String {
     format!("confirm version {version}")
 }
 
-pub(super) fn undoing(back_to: u64) -> String {
+fn undoing(back_to: u64) -> String {
     format!("not confirmed, so back to version {back_to}")
 }
 
