@@ -21,3 +21,7 @@ The end of `readers::a_read_only_key_can_look_and_not_touch_and_commands_are_rec
 ## Cost
 
 While a file is broken, a key whose name happens to be in it is refused too, with the reason.
+
+## A hole in the fix
+
+An independent test of the fix revoked `"CORP\\alice"` and `"jos\u00e9"` in a file with a mistake. Both keys went on working, since a name was sought only in the raw text. It is now also sought in the text as TOML's own decoder reads it, taken as one long string. To parse the list would not do, since the mistake may be a lost quote. The test is `a_file_with_a_mistake_revokes_a_name_however_it_is_quoted`.

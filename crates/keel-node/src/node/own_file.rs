@@ -11,6 +11,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Result;
+use toml_parser::decoder::Encoding;
+use toml_parser::{Raw, Span};
 use tracing::warn;
 
 use super::current_plan::CurrentPlan;
@@ -34,16 +36,26 @@ struct Reading {
 
 /// Why the file cannot be used as it is now.
 enum Fault {
-    /// This text has a mistake. That may be in the list of revoked keys itself, so any name in it counts as revoked.
-    Mistake(String),
+    /// This text, as written and with its escapes undone, has a mistake. That may be in the list of revoked keys itself, so
+    /// any name in it counts as revoked.
+    Mistake([String; 2]),
     /// It may revoke anyone.
     Unreadable,
 }
 
 impl Fault {
+    /// The mistake may be a lost quote, so all of the text is decoded as one string.
+    fn mistake(text: &str) -> Self {
+        let (quoted, mut decoded) = (format!(r#""""{text}""""#), String::new());
+        let raw =
+            Raw::new_unchecked(&quoted, Some(Encoding::MlBasicString), Span::new_unchecked(0, quoted.len()));
+        let _kind = raw.decode_scalar(&mut decoded, &mut ());
+        Self::Mistake([text.to_owned(), decoded])
+    }
+
     fn of(path: &Path) -> Option<Self> {
         match fs::read(path) {
-            Ok(bytes) => Some(Self::Mistake(String::from_utf8_lossy(&bytes).into_owned())),
+            Ok(bytes) => Some(Self::mistake(&String::from_utf8_lossy(&bytes))),
             Err(error) => (error.kind() != ErrorKind::NotFound).then_some(Self::Unreadable),
         }
     }
@@ -92,7 +104,7 @@ impl OwnFile {
         let Reading { revoked_readers, fault, .. } = &*self.reading();
         let why = match fault {
             _ if revoked_readers.contains(reader) => "has been revoked",
-            Some(Fault::Mistake(text)) if text.contains(reader) => {
+            Some(Fault::Mistake(texts)) if texts.iter().any(|text| text.contains(reader)) => {
                 "counts as revoked, since the node's file has that name, and has a mistake"
             }
             Some(Fault::Unreadable) => "counts as revoked until the node can read its file",
@@ -116,5 +128,25 @@ impl OwnFile {
             standing.last_match = file.source.identity().map(|identity| (identity.to_owned(), version));
         }
         version
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_with_a_mistake_revokes_a_name_however_it_is_quoted() {
+        let list = r#"revoked_readers = ["CORP\\alice", "jos\u00e9", 'CORP\tom', "a\"b"]"#;
+        for mistake in ["typo = 1", "\"", "\"\"\"", "\\", "\\é", "\\u0é", "\\ud800", "\0é\r", "\\ é", "["]
+        {
+            for text in [format!("{mistake}\n{list}"), format!("{list}\n{mistake}")] {
+                let file = OwnFile(Arc::default());
+                file.reading().fault = Some(Fault::mistake(&text));
+                let names = [r"CORP\alice", "josé", r"CORP\tom", "a\"b", "carol"];
+                let admitted = names.into_iter().filter(|&name| file.admit(&name.to_owned()).is_ok());
+                assert_eq!(Vec::from_iter(admitted), ["carol"], "{text}");
+            }
+        }
     }
 }
