@@ -19,3 +19,7 @@ Each reader of a time returns its precision. A minute is searched whole, and an 
 ## Cost
 
 A remark that is no name of a zone, such as `(local time)`, is now refused. The package depends on tzdata.
+
+## A regression from the fix
+
+An independent test of the fix found that mail's `+0800 (SGT)`, `+0100 (GMT+01:00)` and `-0800 (Pacific Standard Time)` were refused, which 0.2.0 read. Every remark that tzdata did not know counted as a contradiction. Now only these do: another offset, a zone or an abbreviation that is known for other offsets alone, and AM or PM. Anything else is a comment, as in RFC 5322, and the offset holds. `one_moment_is_read_however_it_is_written` and `what_could_be_another_moment_is_refused` have both kinds.

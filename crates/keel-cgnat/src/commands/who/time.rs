@@ -76,7 +76,7 @@ fn parse(text: &str) -> Result<(Timestamp, Precision), &'static str> {
     // Mail names the zone once more, as in `+0100 (CET)`.
     let remarked = text.strip_suffix(')').and_then(|it| it.rsplit_once(" ("));
     let time = match remarked.and_then(|(time, remark)| Some((in_words(time)?, remark))) {
-        Some(((time, precision, offset), remark)) if is_name_of(offset, remark, time) => {
+        Some(((time, precision, offset), remark)) if !contradicts(remark, offset, time) => {
             Some((time, precision))
         }
         Some(_) => return Err("its offset does not go with what is in brackets; keep only the right offset"),
@@ -90,18 +90,38 @@ fn parse(text: &str) -> Result<(Timestamp, Precision), &'static str> {
     )
 }
 
-/// Whether `name` stands for that `offset` at that `time`, anywhere in the world.
-fn is_name_of(offset: Offset, name: &str, time: Timestamp) -> bool {
-    let is_called_so = |zone: TimeZone| {
-        let info = zone.to_offset_info(time);
-        info.offset() == offset && info.abbreviation().eq_ignore_ascii_case(name)
-    };
-    match zone(name) {
-        Ok(zone) => zone.to_offset(time) == offset,
-        Err(_) => {
-            jiff::tz::db().available().filter_map(|it| TimeZone::get(it.as_str()).ok()).any(is_called_so)
-        }
+/// Whether `remark` shows that `offset` may be wrong. One that names no known zone is only a comment (RFC 5322, section 3.2.2).
+fn contradicts(remark: &str, offset: Offset, time: Timestamp) -> bool {
+    let remark = remark.trim().to_ascii_uppercase();
+    let name =
+        remark.strip_prefix("GMT").or(remark.strip_prefix("UTC")).filter(|it| it.starts_with(['+', '-']));
+    let name = name.unwrap_or(&remark);
+    if let Some((sign @ ("+" | "-"), digits)) = name.split_at_checked(1) {
+        let named = zone(name).or_else(|_| zone(&format!("{sign}0{digits}")));
+        return named.map(|zone| zone.to_offset(time)) != Ok(offset);
     }
+    if let Ok(zone) = zone(name) {
+        return zone.to_offset(time) != offset;
+    }
+    let offsets = offsets_called(name, time);
+    matches!(name, "AM" | "PM") || !offsets.is_empty() && !offsets.contains(&offset)
+}
+
+/// What an abbreviation stands for anywhere in the world, at that `time` or in the other half of the year.
+fn offsets_called(name: &str, time: Timestamp) -> Vec<Offset> {
+    let seasons = [time, time.checked_sub(SignedDuration::from_hours(183 * 24)).unwrap_or(time)];
+    let offsets = |zone: TimeZone| {
+        seasons.map(|time| {
+            let info = zone.to_offset_info(time);
+            info.abbreviation().eq_ignore_ascii_case(name).then(|| info.offset())
+        })
+    };
+    jiff::tz::db()
+        .available()
+        .filter_map(|it| TimeZone::get(it.as_str()).ok())
+        .flat_map(offsets)
+        .flatten()
+        .collect()
 }
 
 fn iso_8601(text: &str) -> Option<(Timestamp, Precision)> {
@@ -179,6 +199,10 @@ mod tests {
             "[08/Jan/2027:10:43:50 +0100]",
             "Fri, 08 Jan 2027 09:43:50 GMT",
             "Fri, 8 Jan 2027 10:43:50 +0100 (CET)",
+            "Fri, 8 Jan 2027 10:43:50 +0100 (GMT+01:00)",
+            "Fri, 8 Jan 2027 10:43:50 +0100 (UTC+1)",
+            "Fri, 8 Jan 2027 17:43:50 +0800 (SGT)",
+            "Fri, 8 Jan 2027 01:43:50 -0800 (Pacific Standard Time)",
             "8 Jan 2027 09:43:50 +0000",
             "Fri Jan  8 09:43:50 UTC 2027",
             "1799401430",
@@ -268,6 +292,9 @@ mod tests {
             "2027-01-08 09:43:50 UTC (+01:00)",
             "2027-01-08 09:43:50 UTC (CET)",
             "2027-01-08 09:43:50 UTC (PM)",
+            "2027-01-08 09:43:50 UTC (EDT)",
+            "2027-01-08 09:43:50 UTC (GMT+01:00)",
+            "2027-01-08 09:43:50 UTC (UTC+1)",
             "2027-01-08T09:43:50+01:00[Asia/Tokyo]",
             "20270108094350",
         ] {
