@@ -31,3 +31,13 @@ A gap in any shard is now a gap for every subscriber, though its proved blocks a
 A question by subscriber reads every shard's files twice, where it read them once. A checkpoint is 12 bytes longer. Format 15 has a request for the count. It was first a `Since` field of the excerpt, which made every such answer unreadable, since a function's messages know no format. The reported case passed even so, with a gap for all.
 
 Logs of 0.2.0 have no count. The highest shard that was found was first taken for the last, on the guess that no node has just the first few. The first lab that tried this had such a node, and 13 of 40 answers were a wrong `nobody`. So the count now comes from the operator's configuration, and with none `nobody` is not said. A `held` from part of such an archive, with no configuration, can still lack a block that the subscriber had in another shard at the same time.
+
+## A hole in the fix, and a regression
+
+An independent test of the fix found both, in logs of 0.2.0.
+
+A running cluster took the highest shard of an ended log for the last, unless two members were silent. Once the two nodes with the last shard's files were forgotten, it said `nobody` for that shard's subscribers. Now it never says so from fewer shards than it has itself. Always to demand that many was considered, but every answer about an earlier, smaller cluster would be `gap`. As it is, `held` stays, and `nobody` becomes `gap`.
+
+The whole archive of 6 shards gave `gap` for everyone, with the configuration of a later cluster of 24. The configuration is now no evidence of further shards if the checkpoints that were found list all of its pool. The answer is then as with no configuration.
+
+`block_log::tests::surveys` tests both, and has expected failures for what is left. With more shards and more addresses, a whole old archive still looks like part of the later cluster's. And part of a larger cluster's log passes for all of a smaller one's. Never to say `nobody` from an old log would end that, but would take that answer from every whole one.

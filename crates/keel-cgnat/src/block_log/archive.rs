@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use keel_functions::Plan;
 use keel_state::ShardId;
 
 use super::directory::{Directory, hour_of_folder};
@@ -64,13 +65,13 @@ impl Archive {
         Ok(excerpt)
     }
 
-    /// What all shards' files say of a subscriber at `now_ms`, and which of them are damaged. See [`Survey::answer`] for `at_least`.
+    /// What all shards' files say of a subscriber at `now_ms`, and which of them are damaged. `plan` is the operator's.
     pub fn survey(
         &self,
         subscriber: IpAddr,
         times: &RangeInclusive<u64>,
         now_ms: u64,
-        at_least: Option<u16>,
+        plan: Option<&Plan>,
     ) -> Result<(Answer, Vec<String>)> {
         let (mut survey, mut damage, mut shards) =
             (Survey::new(times.clone()), Vec::new(), BTreeSet::<ShardId>::new());
@@ -82,7 +83,7 @@ impl Archive {
             damage.append(&mut excerpt.damage);
             survey.add(shard, excerpt, now_ms);
         }
-        Ok((survey.answer(at_least), damage))
+        Ok((survey.answer_of_archive(plan), damage))
     }
 }
 

@@ -57,7 +57,7 @@ impl Directory {
         }
         excerpt.merge(self.scan(&self.steps_path(search.shard()), move |line, excerpt| {
             let step = match reader.read(line) {
-                Line::Checkpoint(step, _) => {
+                Line::Checkpoint(step, ..) => {
                     excerpt.stepped_with_block.insert(step.last.log_ms);
                     step
                 }
@@ -142,7 +142,8 @@ fn add(line: Line, excerpt: &mut Excerpt) -> bool {
             serial.into_iter().for_each(|serial| excerpt.note(serial));
         }
         Line::OtherEvent(serial) => serial.into_iter().for_each(|serial| excerpt.note(serial)),
-        Line::Checkpoint(checkpoint, shards) => {
+        Line::Checkpoint(checkpoint, shards, addresses) => {
+            excerpt.addresses.insert(checkpoint.last.log_ms, addresses);
             excerpt.reached_ms = excerpt.reached_ms.max(checkpoint.time_ms);
             excerpt.checkpoints.push(checkpoint);
             excerpt.shards.extend(shards.map(|shards| (checkpoint.last.log_ms, shards)));

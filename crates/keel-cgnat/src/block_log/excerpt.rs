@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use keel_functions::{BlockEvent, Checkpoint, Serial};
+use keel_functions::{AddressRange, BlockEvent, Checkpoint, Serial};
 use serde::{Deserialize, Serialize};
 
 /// How a shard's calendar stands at the moment of asking.
@@ -40,6 +40,9 @@ pub struct Excerpt {
     /// For each log that says so, how many shards its cluster had. A node is asked for this apart.
     #[serde(skip)]
     pub shards: BTreeMap<u64, u16>,
+    /// Addresses that the shard had in each log. Only an archive gives them.
+    #[serde(skip)]
+    pub(super) addresses: BTreeMap<u64, Vec<AddressRange>>,
 }
 
 impl Excerpt {
@@ -88,6 +91,7 @@ impl Excerpt {
         self.present.extend(other.present);
         self.damage.extend(other.damage);
         self.shards.extend(other.shards);
+        self.addresses.extend(other.addresses);
         other
             .numbers
             .into_iter()

@@ -135,8 +135,8 @@ pub(super) enum Line {
     /// With its block's last port.
     Event(BlockEvent, u16, Option<Serial>),
     OtherEvent(Option<Serial>),
-    /// With the number of shards, if it has that.
-    Checkpoint(Checkpoint, Option<u16>),
+    /// With the number of shards, if it has that, and the shard's addresses.
+    Checkpoint(Checkpoint, Option<u16>, Vec<AddressRange>),
     /// Of a time when the shard had no such block.
     OtherCheckpoint(Checkpoint),
     Damaged,
@@ -191,7 +191,7 @@ impl Reader {
         Some(Line::Event(event, last_port, serial))
     }
 
-    fn checkpoint(&self, line: CheckpointLine) -> Line {
+    fn checkpoint(&self, mut line: CheckpointLine) -> Line {
         let is_about_it = match self.search {
             Search::Block(Block { address, ports, .. }) => {
                 line.ports_around(SocketAddrV4::new(address, ports[0])) == Some(ports)
@@ -200,8 +200,9 @@ impl Reader {
             Search::Subscriber(..) => true,
         };
         let shards = Some(line.shards).filter(|&it| it > 0);
+        let addresses = std::mem::take(&mut line.addresses);
         match is_about_it {
-            true => Line::Checkpoint(line.into(), shards),
+            true => Line::Checkpoint(line.into(), shards, addresses),
             false => Line::OtherCheckpoint(line.into()),
         }
     }

@@ -3,9 +3,10 @@
 //! No checkpoint says whose shard it is, and a subscriber changes shard when its prefix is pinned or gets another length. Its old blocks
 //! then rest in one shard while it has new ones in another. So each shard's log is judged by itself, and all must be whole.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use keel_functions::{AddressRange, Plan};
 use keel_state::ShardId;
 
 use super::calendar::{logs, overlap};
@@ -29,6 +30,7 @@ struct Log {
     dates: RangeInclusive<u64>,
     /// How many its cluster had. Logs of 0.2.0 and earlier do not say.
     shards: Option<u16>,
+    addresses: Vec<AddressRange>,
     has_subscriber: bool,
 }
 
@@ -46,6 +48,7 @@ impl Survey {
             found.push(Log {
                 dates: dates.clone().fold(log_ms, u64::min)..=dates.fold(log_ms, u64::max),
                 shards: excerpt.shards.get(&log_ms).copied(),
+                addresses: excerpt.addresses.get(&log_ms).cloned().unwrap_or_default(),
                 has_subscriber: excerpt.events.iter().filter_map(|it| it.1).any(|it| it.log_ms == log_ms),
             });
         }
@@ -58,9 +61,29 @@ impl Survey {
         (0..self.count()).map(ShardId).filter(|shard| !self.shards.contains_key(shard)).collect()
     }
 
+    /// The answer from the nodes of a cluster with so many `shards`, of which some were `silent`.
+    pub fn answer_of_nodes(&self, shards: u16, silent: usize) -> Answer {
+        // Each shard's files are on two disks, so it takes two nodes to hide one. Otherwise fewer shards are those of a smaller
+        // cluster, or what is left since nodes were forgotten.
+        self.answer((silent > 1 || self.count() >= shards).then_some(shards))
+    }
+
+    /// The answer from copies of files. The operator's `plan` tells of further shards only if it has addresses that these lack.
+    pub(super) fn answer_of_archive(&self, plan: Option<&Plan>) -> Answer {
+        let tells_of_more = |plan: &Plan| {
+            let ranges = self.cluster().flat_map(|(_, log)| &log.addresses);
+            let logged = BTreeSet::from_iter(ranges.flat_map(|it| it.first()..=it.last()));
+            let pool = (0..plan.shards()).flat_map(|shard| plan.addresses_of(ShardId(shard)));
+            pool.flat_map(|it| it.first()..=it.last()).any(|address| !logged.contains(&address))
+        };
+        self.answer(
+            plan.filter(|plan| self.count() >= plan.shards() || tells_of_more(plan)).map(Plan::shards),
+        )
+    }
+
     /// All that those shards can say together. Where no log says how many shards there were, that is taken to be `at_least` so many.
     /// If that is unknown too, the files may be those of only the first shards, and cannot show that the subscriber had no port.
-    pub fn answer(&self, at_least: Option<u16>) -> Answer {
+    pub(super) fn answer(&self, at_least: Option<u16>) -> Answer {
         let count = self.count();
         // Any further shards were another cluster's. If no log ran at that time, each can say why.
         let mut shards =

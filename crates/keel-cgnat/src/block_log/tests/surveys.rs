@@ -8,6 +8,12 @@ use crate::block_log::fixtures::Scratch;
 use crate::block_log::{Search, Survey};
 
 const SUBSCRIBER: [u8; 4] = [100, 64, 0, 1];
+const POOL: &str = "198.18.0.0/30";
+
+fn plan_of(pool: &str, shards: u16) -> Plan {
+    let settings = format!("subscribers.prefixes = ['100.64.0.0/10']\nnat.pool = ['{pool}']");
+    Plan::new(toml::from_str(&settings).unwrap(), shards).unwrap()
+}
 
 fn ms(minute: u64) -> u64 {
     1_800_000_000_000 + minute * MINUTE_MS
@@ -15,8 +21,7 @@ fn ms(minute: u64) -> u64 {
 
 /// Stores the logs of a cluster that ran during `minutes`. The subscriber had a block in each of some shards, for some of them.
 fn store(folder: &Scratch, shards: u16, minutes: Range<u64>, holdings: &[(u16, Range<u64>)]) -> Files {
-    let settings = toml::from_str("subscribers.prefixes = ['100.64.0.0/10']\nnat.pool = ['198.18.0.0/30']");
-    let (plan, mut entries) = (Arc::new(Plan::new(settings.unwrap(), shards).unwrap()), Vec::new());
+    let (plan, mut entries) = (Arc::new(plan_of(POOL, shards)), Vec::new());
     for shard in (0..shards).map(ShardId) {
         let mut last = Serial { log_ms: ms(minutes.start), number: 0 };
         let block = format!("{}:1024", plan.addresses_of(shard)[0].first()).parse().unwrap();
@@ -72,7 +77,12 @@ fn a_subscriber_that_moved_is_found_in_each_shard_and_no_part_of_the_shards_prov
             let shards = Vec::from_iter((0..4).filter(|shard| part >> shard & 1 == 1));
             assert!(ask(&files, &shards, minute, false).1.is_some(), "{shards:?} in minute {minute}");
             let old = survey(&files, &shards, minute, true);
-            assert!(old.answer(Some(4)).gap.is_some(), "{shards:?} in minute {minute}");
+            assert!(
+                old.answer_of_archive(Some(&plan_of(POOL, 4))).gap.is_some(),
+                "{shards:?} in minute {minute}"
+            );
+            assert!(old.answer_of_nodes(4, 2).gap.is_some(), "{shards:?} in minute {minute}");
+            assert_ne!(old.answer_of_nodes(4, 0), Answer::default(), "{shards:?} in minute {minute}");
             assert_ne!(old.answer(None), Answer::default(), "{shards:?} in minute {minute}");
         }
     }
@@ -110,4 +120,34 @@ fn a_later_log_in_a_subscribers_old_shard_does_not_prove_that_it_had_no_port() {
     let files = store(&folder, 2, 12..22, &[(1, 14..20)]);
     assert_eq!(ask(&files, &[0], 17, false), (vec![], Some(Gap::NoLogOf(ShardId(1)))));
     assert_eq!(ask(&files, &[0], 17, true), (vec![], Some(Gap::NoLog)));
+}
+
+/// All of an old log of two shards, at a time when the subscriber had a block.
+fn whole_old_log() -> Survey {
+    let folder = Scratch::new();
+    survey(&store(&folder, 2, 0..10, &[(1, 2..8)]), &[0, 1], 5, true)
+}
+
+#[test]
+fn a_whole_old_log_has_no_gap_for_the_further_shards_of_a_later_cluster() {
+    let old = whole_old_log();
+    for answer in [old.answer_of_archive(Some(&plan_of(POOL, 4))), old.answer_of_nodes(4, 0)] {
+        assert_eq!((answer.holders.len(), answer.gap), (1, None));
+    }
+}
+
+#[test]
+#[should_panic = "a needless gap"]
+fn open_bug_a_whole_old_archive_has_no_gap_for_a_later_cluster_with_more_addresses() {
+    let answer = whole_old_log().answer_of_archive(Some(&plan_of("198.18.0.0/29", 4)));
+    assert_eq!(answer.gap, None, "a needless gap");
+}
+
+/// The cluster that asks has only as many shards as are left of the earlier one's.
+#[test]
+#[should_panic = "nobody"]
+fn open_bug_part_of_an_old_archive_of_a_larger_cluster_does_not_say_that_there_was_no_port() {
+    let folder = Scratch::new();
+    let old = survey(&store(&folder, 4, 0..10, &[(3, 2..8)]), &[0, 1], 5, true);
+    assert_ne!(old.answer_of_archive(Some(&plan_of(POOL, 2))), Answer::default(), "nobody");
 }

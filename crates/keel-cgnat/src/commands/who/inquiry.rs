@@ -116,9 +116,7 @@ impl Inquiry<'_> {
                 wanted.extend(behind);
             }
         }
-        // Each shard's files are on two disks, so it takes two nodes to hide a whole shard of an earlier cluster.
-        let at_least = if finding.nodes_not_searched.len() > 1 { self.summary.shards as u16 } else { 0 };
-        finding.answer = survey.answer(Some(at_least));
+        finding.answer = survey.answer_of_nodes(self.summary.shards as u16, finding.nodes_not_searched.len());
         finding
     }
 
