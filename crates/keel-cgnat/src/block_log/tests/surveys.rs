@@ -148,6 +148,6 @@ fn open_bug_a_whole_old_archive_has_no_gap_for_a_later_cluster_with_more_address
 #[should_panic = "nobody"]
 fn open_bug_part_of_an_old_archive_of_a_larger_cluster_does_not_say_that_there_was_no_port() {
     let folder = Scratch::new();
-    let old = survey(&store(&folder, 4, 0..10, &[(3, 2..8)]), &[0, 1], 5, true);
+    let old = survey(&store(&folder, 4, 0..20, &[(3, 2..8), (0, 6..12)]), &[0, 1], 5, true);
     assert_ne!(old.answer_of_archive(Some(&plan_of(POOL, 2))), Answer::default(), "nobody");
 }
