@@ -148,3 +148,23 @@ On a port that has ever had a forward, the judge accepts `InboundShare` for a ne
 | The cluster settles before the guide's ping, and a reboot starts QEMU afresh with the time of `n0` | Both follow the clocks | Nearly. The guide's kill may now come after iperf3 has ended, and no card goes through a warm reset |
 
 *Remedy:* put both scenarios back, to be run by name, and give the one for AF_XDP e1000e cards, since it cuts no link.
+
+## The fixes since 0.2.0
+
+Each group was read by the independent test of its fixes. Tests that only became stricter are left out.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `damage::an_owner_stops_…`, now `an_owner_refuses_…` | Yes | Nearly: it compares only counts. `protocol::transactions` compares whole tables |
+| `xdp_vlans` | The node now turns the offload off | **No.** Nothing tests the refusal of a card on which it is fixed |
+| The balancer's `health::…taken_out…` | No | Not at first, which hid a fault. Its old form is back beside the new |
+| The balancer's rig | No | **No.** Its failovers now run with checks turned off. It sent none before either |
+| Four of `tcp_former`, on expiry and rejudging | Yes | Yes |
+| `tcp_former`'s bypass, and `tcp_late::a_former_connection_goes_…` | They pinned the early end | **Looser**, since nothing was checked between 242 and 7,442 s. The second has checks there now |
+| `security`'s wrong key, `check_config`'s founder | The second, yes | Yes |
+| `subjects`, for a subscriber that the log lacks | No, it was 0.2.0's rule | Exact, for a rule that says `nobody` more often |
+| The simulator's judge of the table's reserve, changed after seed 7 failed | Yes. It counted the backlog's room as free | **No.** It excuses refusals up to a backlog earlier |
+| Two of `replay` | Yes. A FIN proves nothing | Yes |
+| `disk_tests`, with no working disk in the other zone | No. **A documented guarantee gave way to availability**: two disks of one zone now do, until the other zone has one | Yes, for the new rule |
+| The lab's full backlog | It pinned the lockout by a dead collector | Yes, but it does not cover a dead collector in format 14 |
+| The simulator's judge of forwards | It never forgot one | Stricter |

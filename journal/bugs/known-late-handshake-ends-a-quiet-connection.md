@@ -4,7 +4,7 @@
 
 **Cause.** A later handshake [shuts](../0059-shutting-a-replaced-connection.md) the connections that it replaces, and a flow did not go on with one that was shut. The record had no way to say that its own connection was shut, so going on would have opened the old window.
 
-**Fix.** It goes on with it, as *dormant*: nothing of it passes from outside until the subscriber uses it. The mark is a bit of the count of bytes that 0.2.0 already masks, so no format changes. An owner of that release takes such a connection for an open one.
+**Fix.** It goes on with it, marked as still shut: nothing of it passes from outside until the subscriber uses it. The mark is a bit of the count of bytes that 0.2.0 already masks, so no format changes. An owner of that release takes such a connection for an open one.
 While a SYN from inside is pending, the server's challenge passes, or a subscriber that had restarted could not use those ports for two hours.
 
 Not chosen: to keep the late connection's record until then, which leaves its window open; to leave the flow overdue, which has expiry look at it in every sweep.

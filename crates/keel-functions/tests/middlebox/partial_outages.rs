@@ -159,3 +159,13 @@ fn a_shard_that_has_stopped_keeps_the_hairpins_to_it_and_no_other_flow() {
         assert_eq!(rig.live_flows(), kept);
     }
 }
+
+#[test]
+#[should_panic = "flows have expired in the cut"]
+fn open_bug_a_cut_keeps_the_flows_of_a_subscriber_that_is_near_its_quota() {
+    let mut rig = Rig::new("subscribers.flow_limit = 64");
+    (1..=60).for_each(|number| _ = rig.outbound(&udp(port(number), SERVER)).unwrap());
+    rig.pair.set_cuts(&[routes(Side::Inside, "0.0.0.0/0")]);
+    rig.wait(400.0);
+    assert_eq!(rig.live_flows(), 60, "flows have expired in the cut");
+}

@@ -490,7 +490,7 @@ fn the_outside_prolongs_the_latest_connection_only_while_the_subscriber_has_used
 /// Packet for packet, the ports have truly been used again.
 #[test]
 fn a_connection_that_late_copies_have_replaced_outlasts_them_though_its_subscriber_stays_silent() {
-    let dormant = || {
+    let shut = || {
         let mut tcp = reused_and_reset();
         for quiet_s in [200.0, 42.0, 7000.0] {
             tcp.rig.wait(quiet_s);
@@ -499,15 +499,15 @@ fn a_connection_that_late_copies_have_replaced_outlasts_them_though_its_subscrib
         tcp.rig.take_over();
         tcp
     };
-    let mut tcp = dormant();
+    let mut tcp = shut();
     assert_eq!((tcp.client(from_client(FIRST)), tcp.server(from_server(FIRST).data(1))), (PASS, PASS));
 
     // A subscriber that has restarted must hear the server's challenge.
-    let mut tcp = dormant();
+    let mut tcp = shut();
     assert_eq!((tcp.client(Tcp::syn(900_000_000)), tcp.server(from_server(FIRST))), (PASS, PASS));
     assert_eq!(tcp.server(from_server(FIRST).data(1)), OUT_OF_WINDOW);
 
-    let mut tcp = dormant();
+    let mut tcp = shut();
     tcp.rig.wait(200.0);
     assert_is_forgotten(&mut tcp, FIRST);
     assert_eq!(tcp.rig.live_flows(), 0);
