@@ -25,3 +25,5 @@ The node that a packet leaves from checks it, and acts as the next router would.
 ## Cost
 
 One comparison for each parked packet. These errors are not paced: each stands for one longer packet of a live flow. A node of 0.2.0 still drops what is too long for it.
+
+**An independent test of the fix** found that an exit now split NAT44's packets with their subscribers' own identifications, so that about 30 of 120 repeated one. It drops and counts those, as 0.2.0 dropped them: `an_exit_splits_no_packet_…`.

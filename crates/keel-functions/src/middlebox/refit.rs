@@ -1,6 +1,8 @@
 //! Each node has its own MTU, and a packet may leave from another node than its owner: one that parked it, or an exit. If it is too
 //! long for that node, then that node acts as the next router on its way would.
 
+use std::net::IpAddr;
+
 use keel_packet::fragment::{self, Fragment};
 use keel_packet::icmp_error::Complaint;
 use keel_packet::{ip, label};
@@ -28,7 +30,13 @@ impl<L: Layout> Middlebox<L> {
         let ((label, packet), mtu) = (split_label(packet), self.plan.path.mtu);
         let (source, destination) = ip::addresses(packet)?;
         let mut send = |piece: &[u8]| emit(Exit::Wire(side), &[label, piece].concat());
-        if fragment::is_allowed(packet) || source.is_ipv6() && Fragment::parse(packet).is_ok() {
+        // Subscribers who share an address may have chosen the same identification, and only the owner can give a packet another.
+        let is_unnumbered = side == Side::Outside
+            && matches!(source, IpAddr::V4(source) if self.plan.is_in_pool(source))
+            && Fragment::parse(packet).is_ok_and(|it| it.offset == 0 && it.is_last);
+        if fragment::is_allowed(packet) && !is_unnumbered
+            || source.is_ipv6() && Fragment::parse(packet).is_ok()
+        {
             fragment::split(packet, mtu, None, &mut send);
         } else if self.plan.is_aftr(source) && source.is_ipv6() {
             fragment::split_ipv6(packet, self.chooser.random().random(), mtu, &mut send);

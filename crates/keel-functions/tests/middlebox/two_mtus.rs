@@ -127,6 +127,17 @@ fn an_exit_cuts_fragments_smaller() {
 }
 
 #[test]
+fn an_exit_splits_no_packet_that_has_its_subscribers_own_identification() {
+    let mut cluster = Cluster::new(Way::Numbered, [1500, 1400], false);
+    let [sent] = &fragments::pieces(&cluster.datagram(Inside, 1450), 1480)[..] else {
+        panic!("it is not whole")
+    };
+    assert!(keel_packet::fragment::is_allowed(sent));
+    assert!(cluster.send(Inside, sent).iter().all(|(side, _)| *side == Inside));
+    assert_eq!(cluster.network.engines[1].drops().get(DropReason::TooBig), 1);
+}
+
+#[test]
 fn a_realms_parked_packet_need_not_fit_its_owner() {
     let mut cluster = Cluster::new(Way::Numbered, [1400, 1500], true);
     let left = cluster.send(Outside, &cluster.datagram(Outside, 1500));
