@@ -168,3 +168,7 @@ Each group was read by the independent test of its fixes. Tests that only became
 | `disk_tests`, with no working disk in the other zone | No. **A documented guarantee gave way to availability**: two disks of one zone now do, until the other zone has one | Yes, for the new rule |
 | The lab's full backlog | It pinned the lockout by a dead collector | Yes, but it does not cover a dead collector in format 14 |
 | The simulator's judge of forwards | It never forgot one | Stricter |
+| The lab's `who`, for a file of questions | No | Not at first: it lost its question about the founding policy, which is back |
+| `same_as_ipv4::states`, and the simulator's spy | NAT64 now has a record of counters | Yes for flows. That record is not judged |
+| `keel-count`'s scenes | The same | **Slightly weaker.** They count flows, and no other records |
+| The model of etcd's members, in which a guard that has claimed cannot join on an earlier election | Not read independently | It narrows the search |

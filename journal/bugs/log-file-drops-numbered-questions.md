@@ -19,3 +19,5 @@ A line is a comment only if it has no number after its `#`, nothing like an addr
 ## Cost
 
 A question that was put out of use with `#`, or a comment that names an address, is now refused.
+
+**An independent test of the fix** found that it refused a file for the comment `# added later, 8 Jan`. Words with a space after each comma, and no address, are a comment again. A prefix above the header is still refused, since it may be a question.

@@ -66,6 +66,13 @@ fn subscribers_that_were_moved_to_other_shards_are_found_in_their_old_ones() -> 
 #[test]
 fn a_file_of_questions_of_each_kind_is_answered_after_a_kill_and_with_no_key() -> Result<()> {
     let lab = TestLab::up(3, &["log.directory=blocks", "log.backlog=10000"])?;
+    wait::until("the log of the idle subscriber's shard to begin", || {
+        let mut keel = lab.cluster().keel()?;
+        keel.args(["who", "--tolerance=0", "--subscriber=100.64.0.2"]);
+        let output = lab.cluster().admin().enter(|| Ok(keel.output()?))?;
+        ensure!(output.status.code() == Some(3), "{output:?}");
+        Ok(())
+    })?;
     wait_for_every_log(&lab)?;
     let (cluster, flow) = (lab.cluster(), UdpFlow::open(&lab, subscriber(1, 1), server(1, 70))?);
     let (address, port, time) =

@@ -235,10 +235,11 @@ fn is_blank(cells: &[&str]) -> bool {
     let mut filled = cells.iter().map(|cell| bare(cell)).filter(|cell| !cell.is_empty());
     let Some(first) = filled.next() else { return true };
     let has_digit = |text: &str| text.contains(|letter: char| letter.is_ascii_digit());
+    let is_prose = first.contains(char::is_alphabetic) && cells[1..].iter().all(|cell| cell.starts_with(' '));
     first.starts_with('#')
         && !has_digit(first_word(first).0)
-        && !first.split(is_padding).any(is_like_address)
-        && !filled.any(has_digit)
+        && !cells.iter().flat_map(|cell| cell.split(is_padding)).any(is_like_address)
+        && (is_prose || !filled.any(has_digit))
 }
 
 /// Of either family, though it may be mistyped.
@@ -275,6 +276,7 @@ mod tests {
             clean,
             &clean.replace("5000", "5000.0").replace("port", "Port number"),
             &clean.replace("address,port", "IP (Public),Port (source)"),
+            &format!("{clean}# added later, 8 Jan\n"),
             &clean.replace('\n', "\r").replace(',', " | "),
             "\u{feff}Request 7;;\r\n\r\nDate;Time (UTC);Dest IP;Source IP;Src. Port\r\n\
              08.01.2027;09:43:50;192.0.2.1;198.18.0.7;5000\r\n;;;;\r\n08.01.2027;09:43:50;192.0.2.1;198.18.0.8\u{a0}",
