@@ -21,3 +21,9 @@ The command still forgets the node when it cannot wait, and then fails. To refus
 ## Cost
 
 A warning for one pass after each start, which is 1.5 s at least. `keel forget` takes as long as the copy, and exits 1 while another node is down.
+
+## What a second test found
+
+An independent test of this fix got "on two other disks" wrongly in two ways. Both took the lack of a warning for proof. Nodes of 0.2.0 never warn, so the command now fails while one is registered: `forget_vouches_for_nothing_while_nodes_of_the_last_release_run`. And two nodes that went together each passed when the command was run again, since the rest compare only what they have. It now succeeds only if it saw for itself that every other forgotten node had been copied before this one went: `forget_vouches_for_neither_of_two_nodes_that_went_together_however_often_it_is_run`.
+
+The cost is that a second run never succeeds in a cluster with another forgotten node, however long ago that went. A mark in the registration would end that, and would outlast a restart of all nodes, which `Doubt` does not. It needs a new field, and was not tried.

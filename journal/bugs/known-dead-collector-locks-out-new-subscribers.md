@@ -28,3 +28,7 @@ The lab's `a_dead_collector_locks_nobody_out_and_gets_what_it_missed_though_the_
 ## Cost
 
 A new errand, in format 15. 40 bytes on two disks for each event, with no bound. The collector gets those events twice.
+
+## What a second test found
+
+An independent test of this fix retired two nodes while the collector was down. Each `keel forget` succeeded, and the collector never got what those two owed it: neither the scrub nor the command knew of the arrears. A node that has arrears now warns, and the command then forgets the node but fails. It does not wait, since an outage may last hours. The test is `forget_vouches_for_nothing_while_events_wait_on_disk_for_the_collector`. The arrears are still not copied again.

@@ -21,3 +21,7 @@ The node sends a TCP SYN to the same address every second. Silence from a server
 ## Cost
 
 A SYN a second for each connection. One that is lost costs up to 300,000 repeats. A firewall that later begins to drop them holds the events back, with a warning, until it is mended or the node restarts.
+
+## What a second test found
+
+An independent test of this fix put a sound collector behind a firewall that rejects TCP with an ICMP error. The connections for blocks and for flows each sent a SYN a second, Linux answers only one, and so the server kept being called down until logged flows were refused. The two now share each answer: `blocks_and_flows_together_send_one_syn_a_second`. To overlook one silent SYN would have hidden short cuts.

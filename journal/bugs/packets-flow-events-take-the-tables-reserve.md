@@ -19,3 +19,7 @@ The reserve leaves the backlog's unused room out. Subscribers within their assur
 ## Cost
 
 A few instructions for each new flow. With a log, heavy subscribers are limited from `flows.max` on, as they are without one.
+
+## What a second test found
+
+An independent test of this fix saw that the simulator's judge of the reserve read the NAT's own count of events, so a wrong count would have excused itself. It now counts the records.

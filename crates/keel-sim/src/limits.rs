@@ -2,6 +2,7 @@
 //!
 //! All is counted from the owner's records at the moment of the refusal, and nothing from the counts that the NAT keeps.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeSet, HashMap};
 use std::net::{Ipv4Addr, SocketAddrV4};
 
@@ -54,14 +55,18 @@ impl TableReserve {
             let record = &crate::traffic::first_line(record);
             *record.inside().ip() == subscriber && is_a_subscribers(record) && !is_inbound(record)
         };
-        let taken = table.used().records as usize - table.derived().backlog();
-        let free = table.vacancies().min(self.whole.saturating_sub(taken));
+        // This takes a search, and is needed only where the vacancies alone do not explain the refusal.
+        let free_beside_events = LazyCell::new(|| {
+            let records = table.records_from(Slot(0)).map(|(_, record)| crate::traffic::first_line(record));
+            self.whole.saturating_sub(records.filter(|record| !record.is_event()).count())
+        });
         let has_enough = |slots: &[Slot]| {
             let still_there = slots.iter().filter(|&&slot| {
                 table.records_from(slot).next().is_some_and(|found| found.0 == slot && is_own(&found))
             });
             let held = still_there.count();
-            held >= self.assured && is_kept_from(held, self.whole, free)
+            let is_kept = |free| is_kept_from(held, self.whole, free);
+            held >= self.assured && (is_kept(table.vacancies()) || is_kept(*free_beside_events))
         };
         let slots = self.slots.entry(subscriber).or_default();
         has_enough(slots) || {

@@ -1,9 +1,9 @@
 //! The ways to a collector: TCP, with or without TLS, and UDP. Each says how much of what it was given may not have arrived.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -157,19 +157,32 @@ pub(super) struct Udp {
     knocked: (Instant, bool),
 }
 
+/// What this process has heard of one server.
+#[derive(Default)]
+struct Knocks {
+    last: Option<(Instant, bool)>,
+    has_ever_answered: bool,
+}
+
 /// Whether the server answers a TCP SYN, which takes no privilege to send. A refusal will do. Fails if it no longer does.
+///
+/// Blocks and flows share each answer, since a firewall's refusal may be the node's one ICMP error a second.
 fn knock(server: SocketAddr) -> io::Result<(Instant, bool)> {
-    static HAVE_ANSWERED: Mutex<BTreeSet<SocketAddr>> = Mutex::new(BTreeSet::new());
-    let error = TcpStream::connect_timeout(&server, KNOCK_PATIENCE).err();
-    let answers = error.is_none_or(|error| error.kind() == ErrorKind::ConnectionRefused);
-    let mut have_answered = HAVE_ANSWERED.lock().expect("nothing panics under this lock");
-    if !answers && have_answered.contains(&server) {
+    static SERVERS: Mutex<BTreeMap<SocketAddr, Arc<Mutex<Knocks>>>> = Mutex::new(BTreeMap::new());
+    let knocks = SERVERS.lock().expect("nothing panics under this lock").entry(server).or_default().clone();
+    let mut knocks = knocks.lock().expect("nothing panics under this lock");
+    let (at, answers) = knocks.last.filter(|(at, _)| at.elapsed() < KNOCK_EVERY).unwrap_or_else(|| {
+        let error = TcpStream::connect_timeout(&server, KNOCK_PATIENCE).err();
+        (Instant::now(), error.is_none_or(|error| error.kind() == ErrorKind::ConnectionRefused))
+    });
+    knocks.last = Some((at, answers));
+    knocks.has_ever_answered |= answers;
+    if !answers && knocks.has_ever_answered {
         return Err(io::Error::other(
             "its server no longer answers TCP on that port, so it is down or cut off",
         ));
     }
-    have_answered.extend(answers.then_some(server));
-    Ok((Instant::now(), answers))
+    Ok((at, answers))
 }
 
 impl Udp {
@@ -232,6 +245,19 @@ mod tests {
         assert!(udp.unacknowledged().is_err() && Udp::connect(&address).is_err());
         SockRef::from(&server).detach_filter().unwrap();
         assert_eq!(Udp::connect(&address).unwrap().unacknowledged().unwrap(), 0);
+    }
+
+    #[test]
+    fn blocks_and_flows_together_send_one_syn_a_second() {
+        let (server, began) = (TcpListener::bind("127.0.0.1:0").unwrap(), Instant::now());
+        let mut both = [(); 2].map(|()| Udp::connect(&server.local_addr().unwrap().to_string()).unwrap());
+        for _ in 0..4 {
+            std::thread::sleep(KNOCK_EVERY);
+            both.iter_mut().for_each(|udp| assert_eq!(udp.unacknowledged().unwrap(), 0));
+        }
+        server.set_nonblocking(true).unwrap();
+        let syns = server.incoming().map_while(Result::ok).count() as u64;
+        assert!((4..=began.elapsed().as_secs()).contains(&syns), "{syns} in {:?}", began.elapsed());
     }
 
     #[test]

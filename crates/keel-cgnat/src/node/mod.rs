@@ -119,7 +119,9 @@ impl<L: Layout> Extension for Services<L> {
                 status::of(&shards, self.host.plan().max_subscribers(), self.log_troubles.list());
             status.troubles.extend(forwards::warnings::<L>(&self.host.node).await);
             if let Some(disk) = &self.log_disk {
-                status.log_backlog += disk.arrears.count();
+                let owed = disk.arrears.count();
+                status.log_backlog += owed;
+                status.troubles.extend((owed > 0).then(|| FunctionStatus::FILES_OWED.to_owned()));
                 status.troubles.extend(disk.doubt.trouble(&self.host.contacts().await?));
             }
             let blind_rule = crate::plan::within(&*self.host.node.plan()).check_far_ends_of_rules().err();

@@ -203,6 +203,37 @@ fn forget_succeeds_only_once_the_nodes_events_are_on_two_other_disks() -> Result
 }
 
 #[test]
+fn forget_vouches_for_neither_of_two_nodes_that_went_together_however_often_it_is_run() -> Result<()> {
+    let lab = TestLab::up(5, &["log.directory=blocks"])?;
+    [3, 4].into_iter().try_for_each(|node| lab.cluster().stop(node))?;
+    expect_forget_to_fail(&lab, "n3", "start n4")?;
+    expect_forget_to_fail(&lab, "n4", "as an archive")?;
+    expect_forget_to_fail(&lab, "n3", "only on n3 and n4")?;
+    expect_forget_to_fail(&lab, "n4", "only on n4 and n3")
+}
+
+#[test]
+fn forget_vouches_for_nothing_while_events_wait_on_disk_for_the_collector() -> Result<()> {
+    let lab = logging_lab("198.18.0.0/32", &["log.backlog=4"])?;
+    UdpFlow::open(&lab, subscriber(1, 5000), server(1, 70))?;
+    wait::until("events to be put on disk", || {
+        let warnings = lab.cluster().status()?.warnings;
+        ensure!(warnings.iter().any(|it| it.contains("events wait on disk")), "{warnings:?}");
+        Ok(())
+    })?;
+    lab.cluster().stop(2)?;
+    expect_forget_to_fail(&lab, "n2", "run this again once it has them")
+}
+
+fn expect_forget_to_fail(lab: &TestLab, node: &str, words: &str) -> Result<()> {
+    wait::until("`keel forget` to give its reason", || {
+        let said = format!("{:#}", lab.keel(&["forget", node, "--yes"]).unwrap_err());
+        ensure!(said.contains(words), "{said}");
+        Ok(())
+    })
+}
+
+#[test]
 fn nobody_is_an_answer_only_while_the_log_is_whole() -> Result<()> {
     let lab = TestLab::of(&Spec { pool: "198.18.0.0/32".parse()?, ..spec(3, &["log.directory=blocks"])? })?;
     let owner = owner_of_first_shard(&lab)?;

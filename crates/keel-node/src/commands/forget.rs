@@ -1,6 +1,6 @@
 //! `keel forget`: the operator's word that a node will not be back (rule 11).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -19,6 +19,8 @@ use crate::process::block_on;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A node that does not answer at so many looks in a row is not waited for.
 const SILENT_LOOKS: usize = 3;
+/// A node whose program lacks this format does not warn of files that are still to be copied.
+const WARNS_SINCE: u8 = 15;
 
 /// The arguments of `keel forget`.
 #[derive(clap::Args)]
@@ -46,18 +48,30 @@ enum Fate {
 /// The shards that may need the node, by their fate. Each has its live flows, if a complete table is in reach.
 type Risks = BTreeMap<Fate, Vec<(ShardId, Option<usize>)>>;
 
+/// How things stand before the node is forgotten.
+struct Assessment {
+    client: Client,
+    node: Registration,
+    risks: Risks,
+    summary: Summary,
+    /// The runs that are forgotten, as every node that answers has heard.
+    gone: Vec<Member>,
+}
+
 impl Forget {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
         let name = &self.node;
-        let (node, risks, summary, plan) = block_on(async {
-            let (client, node, risks, summary) = self.assess(config).await?;
+        let (node, risks, summary, gone, plan) = block_on(async {
+            let Assessment { client, node, risks, summary, gone } = self.assess(config).await?;
             // With no node running, the file is the best guide to the pool.
-            Ok((node, risks, summary, client.plan(config).await.unwrap_or_else(|_| config.plan.clone())))
+            let plan = client.plan(config).await.unwrap_or_else(|_| config.plan.clone());
+            Ok((node, risks, summary, gone, plan))
         })?;
         say!("{}", describe(name, &risks, &*plan, config.cluster.shards.into()).trim_end());
-        let follows_another = !node.gone && warns_of(&summary, FunctionStatus::FILES_OF_FORGOTTEN);
-        let others = if follows_another {
+        let follows_another =
+            |summary: &Summary| !node.gone && warns_of(summary, FunctionStatus::FILES_OF_FORGOTTEN);
+        let others = if follows_another(&summary) {
             "a node that was forgotten before".to_owned()
         } else {
             self.silent(&summary)
@@ -67,54 +81,77 @@ impl Forget {
                 "It MAY GIVE UP events of the log, whose only other copy is on {others}. Keep the log's folders of those too."
             );
         }
+        if warns_of(&summary, FunctionStatus::FILES_OWED) {
+            say!(
+                "Events that wait for the collector may be left on one disk. If you can, let it have them first."
+            );
+        }
         if self.consent.dry_run {
             return Ok(());
         }
         self.consent.ask()?;
         block_on(async {
             // The operator may have taken minutes to answer.
-            let (client, _, now_at_risk, _) = self.assess(config).await?;
+            let Assessment { client, risks: now_at_risk, summary, .. } = self.assess(config).await?;
             ensure!(
                 is_no_worse(&now_at_risk, &risks),
                 "the cluster has changed, and forgetting {name} would now cost more; nothing was changed, so run \
                  this again"
             );
-            let gone = Registration { gone: true, ..node.clone() };
+            let ended = Registration { gone: true, ..node.clone() };
             let etcd = config.etcd().await?;
-            let done = etcd.register(Some(&node), &gone).await.with_context(|| config.etcd_unreachable())?;
+            let done = etcd.register(Some(&node), &ended).await.with_context(|| config.etcd_unreachable())?;
             ensure!(done, "{name} has just started again, and was not forgotten");
             client.record_command().await;
             say!("{name} is forgotten. If it is started again, it joins with no state.");
             if plan.keeps_files() && self.wait > 0 {
                 ensure!(
-                    !follows_another,
+                    !follows_another(&summary),
                     "{name} may have the last copy of some of the log; start it again until `keel status` has no \
                      warning, or keep its folder as an archive"
                 );
-                self.wait_for_files(&client, node.member).await?;
+                // Only the run that forgets the node can see that others were copied before it went.
+                let copied = if node.gone { &[][..] } else { &gone };
+                self.wait_for_files(&client, node.member, copied).await?;
                 say!("What {name} had of the log is on two other disks.");
             }
             Ok(())
         })
     }
 
-    async fn wait_for_files(&self, client: &Client, forgotten: Member) -> Result<()> {
+    /// The files of the `copied` are known to have been copied while the `forgotten` node still took part.
+    async fn wait_for_files(&self, client: &Client, forgotten: Member, copied: &[Member]) -> Result<()> {
         let (name, began, mut silent_looks) = (&self.node, Instant::now(), 0);
         let unsafe_yet =
             format!("some of what {name} had of the log may be on only one other disk, so keep its folder");
         loop {
             // First, since a node that has not heard of it has nothing to warn of.
             let answers = client.evidence().await;
-            let has_heard =
-                |it: &&Evidence| it.view.members.iter().all(|node| node.member != forgotten || node.gone);
+            let members = || answers.iter().flat_map(|it| &it.view.members).filter(|node| node.name != *name);
+            let old = names(members().filter(|node| !node.gone && node.formats.newest.runtime < WARNS_SINCE));
+            ensure!(
+                old.is_empty(),
+                "{unsafe_yet}; the release on {old} cannot tell, so upgrade, and run this again"
+            );
             let summary = client.summary().await;
             let (silent, others) =
                 (self.silent(&summary), summary.nodes.iter().filter(|it| it.name != *name));
+            ensure!(
+                !warns_of(&summary, FunctionStatus::FILES_OWED),
+                "{unsafe_yet}; events wait on disk for the collector, so run this again once it has them"
+            );
             let troubles = [FunctionStatus::FILES_OF_FORGOTTEN, FunctionStatus::FILES_UNCHECKED];
             if silent.is_empty()
-                && answers.iter().filter(has_heard).count() >= others.count()
+                && answers.iter().filter(|it| has_heard(it, forgotten)).count() >= others.count().max(2)
                 && !troubles.iter().any(|trouble| warns_of(&summary, trouble))
             {
+                // The nodes compare only what they have, so they cannot miss what none of them has.
+                let also_gone = names(members().filter(|node| node.gone && !copied.contains(&node.member)));
+                ensure!(
+                    also_gone.is_empty(),
+                    "the other nodes have copied all that they have of the log, but it is not known whether some of it \
+                     was only on {name} and {also_gone}; keep their folders as an archive"
+                );
                 return Ok(());
             }
             silent_looks = if silent.is_empty() { 0 } else { silent_looks + 1 };
@@ -134,8 +171,7 @@ impl Forget {
         Vec::from_iter(silent.map(|node| &*node.name)).join(", ")
     }
 
-    /// Returns the node's registration, what forgetting it would put at risk, and how the cluster is.
-    async fn assess(&self, config: &Config) -> Result<(Client, Registration, Risks, Summary)> {
+    async fn assess(&self, config: &Config) -> Result<Assessment> {
         let name = &self.node;
         // Read first, so that the write fails if the node starts after it was found silent.
         let stored = config.etcd().await?.read().await.with_context(|| config.etcd_unreachable())?;
@@ -151,8 +187,18 @@ impl Forget {
         ensure!(!is_running, "{name} is running; stop it first");
         let node = node.with_context(|| format!("etcd has no node {name:?}"))?.clone();
         let risks = risks(node.member, &stored, &answers);
-        Ok((client, node, risks, summary))
+        let gone = stored.registrations.iter().filter(|it| it.gone).map(|it| it.member);
+        let gone = gone.filter(|&run| answers.iter().all(|it| has_heard(it, run))).collect();
+        Ok(Assessment { client, node, risks, summary, gone })
     }
+}
+
+fn has_heard(answer: &Evidence, forgotten: Member) -> bool {
+    answer.view.members.iter().all(|node| node.member != forgotten || node.gone)
+}
+
+fn names<'a>(nodes: impl Iterator<Item = &'a Registration>) -> String {
+    Vec::from_iter(BTreeSet::from_iter(nodes.map(|node| &*node.name))).join(", ")
 }
 
 fn warns_of(summary: &Summary, trouble: &str) -> bool {

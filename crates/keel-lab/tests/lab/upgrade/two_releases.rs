@@ -75,6 +75,15 @@ in_both_upgrades!(
     an_etcd_from_before_the_finish_does_not_let_the_old_release_back_in
 );
 
+#[test]
+#[ignore = "`make test-upgrade` runs it"]
+fn forget_vouches_for_nothing_while_nodes_of_the_last_release_run() -> Result<()> {
+    let [old, new] = Upgrade::FromLast.programs("keel")?;
+    let lab = TestLab::exactly(&Spec { keel: old, ..spec(4, &["log.directory=blocks"])? })?;
+    lab.cluster().stop(3)?;
+    expect_refusal(run(&lab, &new, &["forget", "n3", "--yes"]), "the release on n0, n1, n2 cannot tell")
+}
+
 fn run(lab: &TestLab, program: &Path, words: &[&str]) -> Result<String> {
     let cluster = lab.cluster();
     cluster.admin().run(command(program).args(words).env("KEEL_CONFIG", cluster.config_file(0)))
