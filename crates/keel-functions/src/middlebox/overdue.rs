@@ -44,8 +44,17 @@ impl<L: Layout> Middlebox<L> {
             Cut::Shards(stopped) => {
                 is_hairpin && other_shard().is_some_and(|it| stopped.binary_search(&it).is_ok())
             }
-            Cut::Partition | Cut::Suspected => true,
+            Cut::Partition => true,
+            // It has most likely ended, so it must neither keep a neighbour's tunnel out, nor hold a port open for want of its mark.
+            Cut::Suspected => {
+                !(flow.is_tunnel() && flow.is_translated() || flow.shares_port() && !self.marks_dormancy())
+            }
         }
+    }
+
+    /// Whether every node knows the [mark](Flow::has_lapsed) of a dormant flow.
+    pub(super) fn marks_dormancy(&self) -> bool {
+        self.format.runtime >= 15
     }
 
     /// The part in use of whichever is shortest: the flow's quotas of flows and of ports, its address's blocks, the entries for subscribers,

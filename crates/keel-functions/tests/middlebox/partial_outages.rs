@@ -169,3 +169,12 @@ fn open_bug_a_cut_keeps_the_flows_of_a_subscriber_that_is_near_its_quota() {
     rig.wait(400.0);
     assert_eq!(rig.live_flows(), 60, "flows have expired in the cut");
 }
+
+#[test]
+fn an_open_port_is_not_kept_on_suspicion_before_the_upgrade_is_finished() {
+    let mut rig = Rig::new("nat.mapping = 'endpoint-independent'\nnat.filtering = 'endpoint-independent'");
+    let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+    rig.pair.set_cuts(&[Cut::Suspected]);
+    rig.wait(301.0);
+    assert!(rig.inbound(&udp(SocketAddrV4::new(*SERVER.ip(), 9999), external)).is_err());
+}

@@ -216,3 +216,12 @@ fn a_tunnel_to_its_own_external_address_is_refused() {
     assert_eq!(rig.outcome(Inside, &packet(GRE, HOME, EXTERNAL)).1, Some(TunnelTaken));
     assert_eq!(rig.records(), []);
 }
+
+#[test]
+fn one_that_has_ended_keeps_no_neighbour_out_while_a_partition_is_only_suspected() {
+    let mut rig = Rig::new("");
+    rig.pair.set_cuts(&[keel_state::Cut::Suspected]);
+    assert_eq!([HOME, NEIGHBOUR].map(|it| gre(&mut rig, Inside, it)), [Ok(EXTERNAL), Err(TunnelTaken)]);
+    (0..2).for_each(|_| rig.wait(1000.0));
+    assert_eq!(gre(&mut rig, Inside, NEIGHBOUR), Ok(EXTERNAL));
+}
