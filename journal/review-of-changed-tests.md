@@ -172,3 +172,4 @@ Each group was read by the independent test of its fixes. Tests that only became
 | `same_as_ipv4::states`, and the simulator's spy | NAT64 now has a record of counters | Yes for flows. That record is not judged |
 | `keel-count`'s scenes | The same | **Slightly weaker.** They count flows, and no other records |
 | The model of etcd's members, in which a guard that has claimed cannot join on an earlier election | Not read independently | It narrows the search |
+| The simulator's `gone_by` | Yes, for flows that a cut keeps | **No.** It takes its excuse from the nodes' own cuts, so a false cut excuses any lateness. Nor is a dormant flow's mark simulated |

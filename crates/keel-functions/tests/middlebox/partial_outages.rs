@@ -105,6 +105,7 @@ fn a_mapping_lets_nobody_in_for_the_sake_of_dormant_flows() {
         let mut rig =
             Rig::new(&format!("nat.mapping = 'endpoint-independent'\nnat.filtering = '{filtering}'"));
         rig.pair.owner_mut().function_mut().use_format(Format::of_runtime(15));
+        rig.pair.backup_mut().function_mut().use_format(Format::of_runtime(15));
         let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
         let callers = [SERVER, SocketAddrV4::new(*SERVER.ip(), 9999)];
         rig.pair.set_cuts(&[Cut::Suspected]);
