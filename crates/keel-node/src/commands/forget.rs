@@ -110,17 +110,25 @@ impl Forget {
                     "{name} may have the last copy of some of the log; start it again until `keel status` has no \
                      warning, or keep its folder as an archive"
                 );
-                // Only the run that forgets the node can see that others were copied before it went.
+                self.wait_for_files(&client, node.member).await?;
+                // The nodes compare only what they have, so they cannot miss what none of them has. And only the run
+                // that forgets the node can see that others were copied before it went.
                 let copied = if node.gone { &[][..] } else { &gone };
-                self.wait_for_files(&client, node.member, copied).await?;
+                let nodes = etcd.read().await.with_context(|| config.etcd_unreachable())?.registrations;
+                let others = nodes.iter().filter(|it| it.name != *name);
+                let also_gone = names(others.filter(|it| it.gone && !copied.contains(&it.member)));
+                ensure!(
+                    also_gone.is_empty(),
+                    "the other nodes have copied all that they have of the log, but it is not known whether some of it \
+                     was only on {name} and {also_gone}; keep their folders as an archive"
+                );
                 say!("What {name} had of the log is on two other disks.");
             }
             Ok(())
         })
     }
 
-    /// The files of the `copied` are known to have been copied while the `forgotten` node still took part.
-    async fn wait_for_files(&self, client: &Client, forgotten: Member, copied: &[Member]) -> Result<()> {
+    async fn wait_for_files(&self, client: &Client, forgotten: Member) -> Result<()> {
         let (name, began, mut silent_looks) = (&self.node, Instant::now(), 0);
         let unsafe_yet =
             format!("some of what {name} had of the log may be on only one other disk, so keep its folder");
@@ -145,13 +153,6 @@ impl Forget {
                 && answers.iter().filter(|it| has_heard(it, forgotten)).count() >= others.count().max(2)
                 && !troubles.iter().any(|trouble| warns_of(&summary, trouble))
             {
-                // The nodes compare only what they have, so they cannot miss what none of them has.
-                let also_gone = names(members().filter(|node| node.gone && !copied.contains(&node.member)));
-                ensure!(
-                    also_gone.is_empty(),
-                    "the other nodes have copied all that they have of the log, but it is not known whether some of it \
-                     was only on {name} and {also_gone}; keep their folders as an archive"
-                );
                 return Ok(());
             }
             silent_looks = if silent.is_empty() { 0 } else { silent_looks + 1 };
