@@ -80,7 +80,7 @@ fn a_change_that_nobody_confirms_is_undone_though_the_first_node_dies() -> Resul
     assert_eq!(UdpFlow::open(&lab, subscriber(3, 1), server(3, 70))?.external.ip().octets()[2], 0);
     assert!(lab.keel(&["policy", "confirm"]).is_err(), "it is too late for that");
     let error = lab.keel(&["policy", "rollback", "--yes"]).expect_err("that would put the change back");
-    assert!(error.to_string().contains("undone it already"), "{error}");
+    assert!(error.to_string().contains("was not confirmed, and has been undone"), "{error}");
     assert!(lab.keel(&["audit-log"])?.contains("not confirmed, so back to version 1"));
     flow.expect_alive()
 }
@@ -131,6 +131,19 @@ fn no_further_rollback_puts_back_a_trial_that_one_has_undone() -> Result<()> {
     let said = lab.keel(&rollback)?;
     assert!(said.contains("This finishes it"), "{said}");
     let error = lab.keel(&rollback).expect_err("that would put the change back");
+    assert!(error.to_string().contains("was not confirmed"), "{error}");
+    assert_eq!(settings(&lab, &[])?, good);
+    Ok(())
+}
+
+#[test]
+fn no_rollback_puts_back_a_trial_that_a_confirmed_one_replaced() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    apply(&lab, &[DROP_ALL], &["--confirm-within", "1h"])?;
+    apply(&lab, &[], &["--confirm-within", "1h"])?;
+    lab.keel(&["policy", "confirm"])?;
+    let good = settings(&lab, &[])?;
+    let error = lab.keel(&["policy", "rollback", "--yes"]).expect_err("that would put the first change back");
     assert!(error.to_string().contains("was not confirmed"), "{error}");
     assert_eq!(settings(&lab, &[])?, good);
     Ok(())

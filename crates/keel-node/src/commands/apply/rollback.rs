@@ -70,16 +70,17 @@ async fn last_that_differs(etcd: &Etcd, config: &Config, newest: &dyn Plan) -> R
         if !differs && let Some(to) = unfinished(etcd, config, old.policy(), action).await? {
             return versions::numbered(etcd, config, newest, finishing(to)).await;
         }
+        // A first step has the settings from before it, so what lies before those is another change's to undo.
+        let is_target = !old.policy().is_step() && differs;
         // Whoever comes a moment too late to undo a trial must not put it back for good.
         ensure!(
             old.policy().trial().is_none()
-                || next.trial().is_some()
+                || (next.trial().is_some() && !is_target)
                 || next.was_made_by(&trial::confirmation(version)),
-            "nothing was changed: the last change was not confirmed, and a rollback or the nodes have undone it already; \
+            "nothing was changed: this would return to a change that was not confirmed, and has been undone or replaced; \
              to return to any other settings, name a version from `keel policy history`"
         );
-        // A first step has the settings from before it, so what lies before those is another change's to undo.
-        if !old.policy().is_step() && differs {
+        if is_target {
             return Ok(old);
         }
         next = old.policy().clone();
