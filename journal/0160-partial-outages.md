@@ -43,7 +43,7 @@ The first kind were all in the table when the cut began, so there is a bound to 
 - While two or more nodes are dead and not forgotten, ended flows stay listed, and keep their ports and blocks, up to those shares or for 12 days. A retired address empties as late.
 - A subscriber who goes from under seven eighths of its quota to all of it between two looks is refused until the next.
 - Under `direct` steering with IPv6 or realms, the shards that lie wholly on the lighter side of a partition now stop, for IPv4 too.
-- The mark takes the highest of the 49 bits that counted a flow's packets. Seven of the simulator's tests failed, since they began some counts just short of 2^48. They now begin short of 2^47, which is the highest bit again. No real flow gets there: its count of bytes ends at 2^49.
+- The mark takes the highest of the 49 bits that counted a flow's packets. Seven of the simulator's tests failed, since they began some counts just short of 2^48. They now begin short of 2^47, which is the highest bit again. The count now wraps at 2^48, which takes a flow of a million packets a second nine years.
 - The fast path is unchanged. The general path clears one bit, and a change of the derived state tests it.
 
 ## What is left

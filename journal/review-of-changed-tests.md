@@ -171,5 +171,9 @@ Each group was read by the independent test of its fixes. Tests that only became
 | The lab's `who`, for a file of questions | No | Not at first: it lost its question about the founding policy, which is back |
 | `same_as_ipv4::states`, and the simulator's spy | NAT64 now has a record of counters | Yes for flows. That record is not judged |
 | `keel-count`'s scenes | The same | **Slightly weaker.** They count flows, and no other records |
-| The model of etcd's members, in which a guard that has claimed cannot join on an earlier election | Not read independently | It narrows the search |
+| The model of etcd's members, in which a guard that has claimed cannot join on an earlier election | Yes. The real guard cannot either | It narrows the search, to what the guard can do |
 | The simulator's `gone_by` | Yes, for flows that a cut keeps | **No.** It takes its excuse from the nodes' own cuts, so a false cut excuses any lateness. Nor is a dormant flow's mark simulated |
+| The simulator's aged counts of packets, which start short of 2^47 | The count lost a bit | Yes |
+| `partial_outages`, whose backup now uses format 15 too | Yes | Yes |
+
+Of the four earlier changes that nobody had read (K62), the seeds, the short delta and the 700,000 are as strict as before. **The audit's timeout of an hour for NAT64 is weaker**, and is not restored yet.

@@ -44,7 +44,7 @@ impl Boundaries {
             batch: power(&[16, 24, 31, 32, 32, 48, 53, 62]),
             incarnation: power(&[8, 16, 31, 32, 53, 63]),
             revision: power(&[8, 16, 31]) as u32,
-            // Each ends with its count's highest bit. Packets have 20 bytes or more, so the bytes run out long before.
+            // Each ends with its count's highest bit.
             counters: [power(&[16, 31, 32, 32, 47]), power(&[16, 31, 32, 32, 48])],
             event_number: power(&[16, 31, 32, 32, 53]),
         }

@@ -1,0 +1,25 @@
+# What the fixes since 0.2.0 cost
+
+They were measured together, not one by one.
+
+## Instructions
+
+`make count` went from 1,868 to 1,879 instructions a packet (+0.6%). Before the last fixes, a new UDP flow took 3.9% more, a new TCP flow 1.8% more, and the fast path the same.
+NAT64's fast path takes about 7% more.
+
+## A failover under load
+
+`keel-lab bench` ran `harborline-failover.toml` with `--nodes 4 --wire memif --pace 0.6`, on 32 otherwise idle cores of an AMD EPYC. The two builds took turns.
+The newer lacked the last few fixes, to `keel forget`, to rollbacks and to the flows that a suspected partition keeps.
+
+| Run | Missed limits | Packets/s/core | Loss, % | p99, ms | Longest outage, ms |
+|---|---|---|---|---|---|
+| 0.2.0 | None | 670,897 | 0 | 0.679 | 30 |
+| Newer | None | 683,364 | 0.00061 | 0.659 | 31 |
+| 0.2.0 | None | 684,684 | 0 | 0.519 | 28 |
+| Newer | None | 686,478 | 0 | 0.667 | 24 |
+| 0.2.0 | Loss, refused flows | 677,020 | 0.00495 | 0.751 | 65 |
+| Newer | None | 681,523 | 0 | 0.499 | 27 |
+
+No run had a breach. The medians differ by less than 0.2.0's own runs do. Memory rose by 1%, from 4,462–4,465 MB to 4,504–4,518 MB.
+Three runs each cannot show that either misses its limits less often.
