@@ -187,8 +187,12 @@ fn table(text: &str, delimiter: char, clock: &Clock) -> Option<Rows> {
     };
     let row = |&(line, ref cells): &(usize, StringRecord)| {
         if line < first {
-            let has_address = cells.iter().any(|cell| is_like_address(first_word(cell).0));
-            return has_address.then(|| (line, Err("it stands above the header; move it below".to_owned())));
+            let mut words = cells.iter().map(|cell| first_word(cell).0);
+            let may_ask =
+                |word| external(word, None).is_ok() || is_like_address(word) && cells.iter().any(has_time);
+            return words
+                .any(may_ask)
+                .then(|| (line, Err("it stands above the header; move it below".to_owned())));
         }
         let is_question = |text: &str| header.row(line, &text.split(delimiter).collect(), clock).is_ok();
         if cells.iter().flat_map(|cell| cell.lines().skip(1)).any(is_question) {
@@ -236,10 +240,20 @@ fn is_blank(cells: &[&str]) -> bool {
     let Some(first) = filled.next() else { return true };
     let has_digit = |text: &str| text.contains(|letter: char| letter.is_ascii_digit());
     let is_prose = first.contains(char::is_alphabetic) && cells[1..].iter().all(|cell| cell.starts_with(' '));
+    let has_address = cells.iter().flat_map(|cell| cell.split(is_padding)).any(is_like_address);
     first.starts_with('#')
         && !has_digit(first_word(first).0)
-        && !cells.iter().flat_map(|cell| cell.split(is_padding)).any(is_like_address)
+        && !(has_address && cells.iter().copied().any(has_time))
         && (is_prose || !filled.any(has_digit))
+}
+
+/// Whether it has anything like a time of day, or a run of digits that may be a moment. Without one, a line asks nothing.
+fn has_time(text: &str) -> bool {
+    text.split(is_padding).filter(|word| !is_like_address(word)).map(str::as_bytes).any(|word| {
+        word.windows(3).any(|it| matches!(it, [b'0'..=b'9', b':', b'0'..=b'9']))
+            || word.windows(8).any(|it| it.iter().all(u8::is_ascii_digit))
+            || word.windows(5).any(|it| it[..4].iter().all(u8::is_ascii_digit) && b"Zz+".contains(&it[4]))
+    })
 }
 
 /// Of either family, though it may be mistyped.
@@ -277,6 +291,9 @@ mod tests {
             &clean.replace("5000", "5000.0").replace("port", "Port number"),
             &clean.replace("address,port", "IP (Public),Port (source)"),
             &format!("{clean}# added later, 8 Jan\n"),
+            &format!("# Pool,198.18.0.0/24\n198.18.0.0/24\n# Of 100.64.0.0/10, 2001:db8:10:20::/64\n{clean}"),
+            &format!("{clean}# All are in 198.18.0.0/24, as is 198.18.0.9\n"),
+            "# 198.18.0.0/24\n198.18.0.7 5000 1799401430\n198.18.0.8 1799401430\n",
             &clean.replace('\n', "\r").replace(',', " | "),
             "\u{feff}Request 7;;\r\n\r\nDate;Time (UTC);Dest IP;Source IP;Src. Port\r\n\
              08.01.2027;09:43:50;192.0.2.1;198.18.0.7;5000\r\n;;;;\r\n08.01.2027;09:43:50;192.0.2.1;198.18.0.8\u{a0}",

@@ -25,6 +25,24 @@ const FORMATS: [&str; 9] = [
 const DATES: [&str; 7] = ["%Y/%m/%d", "%d.%m.%Y", "%d-%b-%Y", "%d/%m/%Y", "%m/%d/%Y", "%d-%m-%Y", "%m-%d-%Y"];
 /// Of seconds since 1970, from 2001 to 2286. With more or fewer, it is more likely a date without its dashes.
 const EPOCH_DIGITS: usize = 10;
+/// What abbreviations mean, in minutes east, where tzdata has them only for other zones: in Arabia, Bangladesh, Bougainville,
+/// Australia, Myanmar, Malaysia, Pakistan, Singapore and western Indonesia.
+const OTHER_MEANINGS: [(&str, i32); 14] = [
+    ("AST", 180),
+    ("ADT", 240),
+    ("BST", 360),
+    ("BST", 660),
+    ("CST", 570),
+    ("CST", 630),
+    ("EST", 600),
+    ("EST", 660),
+    ("EDT", 660),
+    ("MST", 390),
+    ("MST", 480),
+    ("PST", 300),
+    ("SST", 480),
+    ("WIT", 420),
+];
 
 /// The smallest unit that a time names.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -92,19 +110,26 @@ fn parse(text: &str) -> Result<(Timestamp, Precision), &'static str> {
 
 /// Whether `remark` shows that `offset` may be wrong. One that names no known zone is only a comment (RFC 5322, section 3.2.2).
 fn contradicts(remark: &str, offset: Offset, time: Timestamp) -> bool {
-    let remark = remark.trim().to_ascii_uppercase();
-    let name =
-        remark.strip_prefix("GMT").or(remark.strip_prefix("UTC")).filter(|it| it.starts_with(['+', '-']));
-    let name = name.unwrap_or(&remark);
-    if let Some((sign @ ("+" | "-"), digits)) = name.split_at_checked(1) {
-        let named = zone(name).or_else(|_| zone(&format!("{sign}0{digits}")));
-        return named.map(|zone| zone.to_offset(time)) != Ok(offset);
-    }
+    let name = &*remark.trim().to_ascii_uppercase().replace(['\u{2212}', '\u{2013}'], "-");
     if let Ok(zone) = zone(name) {
         return zone.to_offset(time) != offset;
     }
+    if let Some((sign, digits)) = offset_in(name) {
+        let named = zone(&format!("{sign}{digits}")).or_else(|_| zone(&format!("{sign}0{digits}")));
+        return named.map(|zone| zone.to_offset(time)) != Ok(offset);
+    }
     let offsets = offsets_called(name, time);
-    matches!(name, "AM" | "PM") || !offsets.is_empty() && !offsets.contains(&offset)
+    let is_meant = offsets.contains(&offset) || OTHER_MEANINGS.contains(&(name, offset.seconds() / 60));
+    matches!(name, "AM" | "PM") || !offsets.is_empty() && !is_meant
+}
+
+/// The sign and the digits, as in `UTC +1` or `GMT+01:00 Berlin`.
+fn offset_in(remark: &str) -> Option<(&str, &str)> {
+    remark.match_indices(['+', '-']).find_map(|(at, sign)| {
+        let is_other = |letter: char| !letter.is_ascii_digit() && !":.".contains(letter);
+        let digits = remark[at + 1..].trim_start().split(is_other).next()?;
+        (!digits.is_empty()).then_some((sign, digits))
+    })
 }
 
 /// What an abbreviation stands for anywhere in the world, at that `time` or in the other half of the year.
@@ -203,6 +228,12 @@ mod tests {
             "Fri, 8 Jan 2027 10:43:50 +0100 (UTC+1)",
             "Fri, 8 Jan 2027 17:43:50 +0800 (SGT)",
             "Fri, 8 Jan 2027 01:43:50 -0800 (Pacific Standard Time)",
+            "Fri, 8 Jan 2027 12:43:50 +0300 (AST)",
+            "Fri, 8 Jan 2027 15:43:50 +0600 (BST)",
+            "Fri, 8 Jan 2027 20:43:50 +1100 (EST)",
+            "Fri, 8 Jan 2027 10:43:50 +0100 (UTC + 1)",
+            "Fri, 8 Jan 2027 10:43:50 +0100 (GMT+01:00 Amsterdam, Berlin)",
+            "Fri, 8 Jan 2027 04:43:50 -0500 (Port-au-Prince)",
             "8 Jan 2027 09:43:50 +0000",
             "Fri Jan  8 09:43:50 UTC 2027",
             "1799401430",
@@ -295,6 +326,10 @@ mod tests {
             "2027-01-08 09:43:50 UTC (EDT)",
             "2027-01-08 09:43:50 UTC (GMT+01:00)",
             "2027-01-08 09:43:50 UTC (UTC+1)",
+            "2027-01-08 09:43:50 +0000 (UTC +1)",
+            "2027-01-08 09:43:50 +0000 (GMT \u{2212} 5)",
+            "2027-01-08 09:43:50 +0000 (Berlin, UTC+01:00)",
+            "2027-01-08 09:43:50 +0200 (AST)",
             "2027-01-08T09:43:50+01:00[Asia/Tokyo]",
             "20270108094350",
         ] {
