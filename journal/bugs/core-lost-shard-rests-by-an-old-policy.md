@@ -6,6 +6,11 @@
 
 **Cause.** The rest is no part of the policy. It takes a restart of each node, as the manual says, so the shards rested for the time in force. But `keel policy show` prints it among the policy's settings, and `keel apply` spoke of "other settings" only if nothing else had changed.
 
-**Fix.** The command names each setting of those sections that it does not apply. To make the rest part of the policy would be a new feature.
+**A first fix** only had the command name each setting of those sections that it does not apply. The ports still rested for the wrong time.
 
-**Test.** `apply::an_edited_setting_that_takes_a_restart_is_named`. **Cost.** The command builds two more plans.
+**Fix.** From format 15 the rest is in the policy, and the control thread is told it with each version. Release 0.2.0 refuses a policy with a field that it does not know. So a file's policy lacks the rest, and it is added in just two places, which both know the format: the founding of a cluster, and `keel apply`.
+Every other way to a stored policy, such as the undoing of a trial, has it only if the version before had. A version without it means the node's file, so a rollback to one restores that value.
+
+**Tests.** `the_rest_of_ports_is_in_the_policy_from_format_15_on` in `keel-cgnat`; in the lab, `lost_shards::after_the_rest_was_raised_by_apply`.
+
+**Cost.** An edit and a restart no longer change the rest. The first `keel apply` after an upgrade makes a new version even if the file is unchanged. Before `keel upgrade finish` the command still only says that the rest is not applied.

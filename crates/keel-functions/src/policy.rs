@@ -80,6 +80,9 @@ pub(crate) struct Log {
 pub(crate) struct Nat {
     pub block_limit: Option<usize>,
     pub resting_limit: Option<usize>,
+    /// Format 14 lacks it, and then that of the node's file holds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub port_rest_s: Option<f64>,
     pub bypass: Vec<Bypass>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub forwards: Vec<Forward>,
@@ -146,6 +149,7 @@ impl Policy {
             nat: Nat {
                 block_limit: nat.block_limit,
                 resting_limit: nat.resting_limit,
+                port_rest_s: None,
                 bypass: nat.bypass.clone(),
                 forwards: nat.forwards.clone(),
                 mapping: Some(nat.mapping),

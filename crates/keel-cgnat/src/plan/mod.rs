@@ -14,7 +14,7 @@ use anyhow::{Result, ensure};
 use keel_functions::{LogSettings, Occupancy, Plan};
 use keel_node::config::policy;
 use keel_node::function::{self, Policy};
-use keel_state::{DerivedSize, ShardId};
+use keel_state::{DerivedSize, Format, ShardId};
 use toml::{Table, Value};
 
 pub use self::bgp::Bgp;
@@ -109,11 +109,17 @@ impl function::Plan for NodePlan {
         Ok(sections)
     }
 
-    fn policy_of_file(&self) -> Policy {
-        Policy {
-            cluster: self.policy.cluster,
-            ..Policy::of(&keel_functions::Policy::of(&self.plan.settings()))
+    fn policy_in(&self, format: Format) -> Policy {
+        match format.runtime >= 15 {
+            true => {
+                Policy { settings: Policy::of(&self.plan.policy_with_rest()).settings, ..self.policy.clone() }
+            }
+            false => self.policy.clone(),
         }
+    }
+
+    fn policy_of_file(&self) -> Policy {
+        Policy { cluster: self.policy.cluster, ..Policy::of(&self.plan.policy_of_file()) }
     }
 
     /// No step may be too long to be replaced. No added address is ever forgotten, so that could be for good.

@@ -31,6 +31,11 @@ impl Control {
         (self.settings.copies, self.policy.table_size, self.plan_at) = (copies, Some(table_size), now);
     }
 
+    /// Takes in for how long, by that policy, a shard that has lost its state stays closed (rule 11).
+    pub fn set_rest(&mut self, rest: std::time::Duration) {
+        self.settings.rest = rest;
+    }
+
     /// The latest version of the policy that this node has, or has heard of.
     pub fn newest_policy(&self) -> u64 {
         self.policy.held.max(self.policy.required)

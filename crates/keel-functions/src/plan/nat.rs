@@ -101,7 +101,11 @@ impl NatPlan {
             first_port: settings.first_port,
             port_block,
             block_reserve: Reserve::new(blocks, blocks as f64 * len as f64 / max_subscribers as f64),
-            port_rest: check::seconds("nat.port_rest_s", settings.port_rest_s, 0.0)?,
+            port_rest: check::seconds(
+                "nat.port_rest_s",
+                policy.nat.port_rest_s.unwrap_or(settings.port_rest_s),
+                0.0,
+            )?,
             resting_limit: settings.resting_limit.unwrap_or(usize::MAX) / usize::from(shards),
             bypass: settings.bypass,
             reserved: Reserved::default(),

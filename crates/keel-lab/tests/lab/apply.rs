@@ -414,7 +414,7 @@ fn a_rejudge_that_was_cut_short_is_finished_although_etcd_is_wiped() -> Result<(
 #[test]
 fn an_edited_setting_that_takes_a_restart_is_named() -> Result<()> {
     let lab = TestLab::up(3, &[])?;
-    for (setting, is_named) in [("nat.port_rest_s=600", true), ("nat.block_limit=9", false)] {
+    for (setting, is_named) in [("log.keep_days=600", true), ("nat.port_rest_s=600", false)] {
         let file = lab.changed_config(0, &[setting, "subscribers.flow_limit=99"], "wanted.toml")?;
         wait::until("a dry run", || {
             let mut keel = lab.cluster().keel()?;
@@ -425,7 +425,7 @@ fn an_edited_setting_that_takes_a_restart_is_named() -> Result<()> {
             let said = String::from_utf8(done.stderr)?;
             ensure!(done.status.success(), said);
             assert_eq!(
-                [said.contains("is not applied"), said.contains("+ nat.port_rest_s = 600")],
+                [said.contains("is not applied"), said.contains("+ log.keep_days = 600")],
                 [is_named; 2],
                 "{said}"
             );

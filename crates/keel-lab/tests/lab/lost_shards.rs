@@ -32,6 +32,13 @@ fn when_both_holders_are_forgotten() -> Result<()> {
 }
 
 #[test]
+fn after_the_rest_was_raised_by_apply() -> Result<()> {
+    let lab = TestLab::up(NODES, &[TWO_COPIES, "nat.port_rest_s=0"])?;
+    apply(&lab, &[&format!("nat.port_rest_s={}", REST.as_secs())], "--yes")?;
+    lose_in(lab, &PAIR, |lab, node| lab.cluster().restart(node))
+}
+
+#[test]
 fn when_the_whole_cluster_restarts() -> Result<()> {
     lose(&[0, 1, 2, 3], |lab, node| lab.cluster().restart(node))
 }
@@ -53,6 +60,10 @@ fn a_retired_address_is_not_released_while_its_lost_shard_rests() -> Result<()> 
 
 fn lose(victims: &[usize], end: fn(&TestLab, usize) -> Result<()>) -> Result<()> {
     let lab = TestLab::up(NODES, &[TWO_COPIES, &format!("nat.port_rest_s={}", REST.as_secs())])?;
+    lose_in(lab, victims, end)
+}
+
+fn lose_in(lab: TestLab, victims: &[usize], end: fn(&TestLab, usize) -> Result<()>) -> Result<()> {
     let cluster = lab.cluster();
     let open = |host| UdpFlow::open(&lab, subscriber(host, 1000), server(host, 1000));
     let flows = (1..=FLOWS).map(open).collect::<Result<Vec<_>>>()?;

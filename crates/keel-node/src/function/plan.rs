@@ -35,6 +35,11 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
         Vec::new()
     }
 
+    /// Its policy as a cluster of this format is to store it: with the settings that were each node's own in earlier ones.
+    fn policy_in(&self, _format: Format) -> Policy {
+        self.policy().clone()
+    }
+
     /// The capacity of each shard's table. If a new policy changes it, every table is resized.
     fn records_per_shard(&self) -> usize;
 

@@ -134,7 +134,9 @@ impl Change {
             }
             let (running, must_replace, owed, base) = start?;
             ensure!(matches!(wish, Wish::File { .. }) || wanted.source.based_on == Some(base), OVERTAKEN);
-            let mut steps = running.steps_to(&*wanted.plan).context("nothing was changed")?;
+            let in_format = running.policy_in(policy::format_in_use(&*running, &stored));
+            let mut steps =
+                running.with_policy(&in_format)?.steps_to(&*wanted.plan).context("nothing was changed")?;
             let last = steps.last().expect("there is always one");
             let new_copies = last.copies().filter(|&copies| Some(copies) > running.policy().copies());
             let of_file = std::mem::replace(&mut wanted.plan, running.with_policy(last)?);

@@ -37,7 +37,7 @@ pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<()> 
         }
         let Some(text) = &stored.policy else {
             policy::check_format(&*config.plan, &stored)?;
-            found_cluster(config, etcd).await?;
+            found_cluster(config, etcd, &stored).await?;
             continue;
         };
         stored
@@ -89,10 +89,11 @@ pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<()> 
 }
 
 /// Stores this file's fixed settings and policy as the cluster's, unless another node is quicker.
-async fn found_cluster(config: &Config, etcd: &Etcd) -> Result<()> {
+async fn found_cluster(config: &Config, etcd: &Etcd, stored: &Contents) -> Result<()> {
     check_etcd_is_current(config, etcd).await?;
     config.check_pool(&[])?;
-    let (spec, policy) = (config.spec(), policy::text(&policy::founding(&*config.plan)));
+    let founding = policy::founding(&*config.plan, policy::format_in_use(&*config.plan, stored));
+    let (spec, policy) = (config.spec(), policy::text(&founding));
     config.check_fixed_settings(&persist(config, etcd, async || etcd.establish(&spec).await).await?)?;
     persist(config, etcd, async || etcd.set_policy(None, &policy).await).await.map(drop)
 }
