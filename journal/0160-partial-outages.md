@@ -48,7 +48,7 @@ The first kind were all in the table when the cut began, so there is a bound to 
 
 ## What is left
 - A live flow in a cut is still lost if its room is needed.
-- A node knows only the cuts that it has seen. One that starts after a cut has ended gives no more time to flows that have not spoken since.
+- A node knew only the cuts that it had seen. That has since been [mended](bugs/a-new-owner-knows-nothing-of-a-cut.md).
 - A flow whose only packet in a timeout falls in a break of under a second expires, as after any loss. Dormancy after every failover would keep it, and would double the table each time.
 - A shard in a full outage gives every flow more time, even if one family still passes.
 

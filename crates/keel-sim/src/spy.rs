@@ -313,8 +313,8 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         self.middlebox.is_hit_by(record, cut)
     }
 
-    fn fullness(&self, occupancy: &Self::Derived, record: &Flow<L>, vacancies: usize) -> f32 {
-        self.middlebox.fullness(occupancy, record, vacancies)
+    fn fullness(&self, occupancy: &Self::Derived, record: &Flow<L>, records: usize, vacancies: usize) -> f32 {
+        self.middlebox.fullness(occupancy, record, records, vacancies)
     }
 
     fn expire(&mut self, state: &mut State<'_, L>, slot: Slot) {

@@ -186,12 +186,19 @@ pub trait NetworkFunction {
         false
     }
 
-    /// For such a record: the part that is in use, from 0 to 1, of the scarcest thing that it takes besides its slot. The table has so many `vacancies`.
-    fn fullness(&self, _derived: &Self::Derived, _record: &Self::Record, _vacancies: usize) -> f32 {
+    /// For such a record: the part that is in use, from 0 to 1, of the scarcest thing that it takes besides its slot. The table has so many `records` and `vacancies`.
+    fn fullness(
+        &self,
+        _derived: &Self::Derived,
+        _record: &Self::Record,
+        _records: usize,
+        _vacancies: usize,
+    ) -> f32 {
         0.0
     }
 
     /// Such a record as it should be while it is [dormant](crate::Vitality::Dormant), or while it is not, if that is any different.
+    /// One that bears such a mark stays dormant through later outages, unless the partition becomes known.
     fn with_dormancy(&self, _record: &Self::Record, _is_dormant: bool) -> Option<Self::Record> {
         None
     }

@@ -5,6 +5,9 @@
 //! until the shard has served for the record's whole timeout, counted from the end of the first outage after its last packet. Later
 //! outages stop that count but do not restart it, so repeated faults cannot keep a record for ever.
 //!
+//! A shorter gap is a *break*. A record that is due in one, or just after it, is given back that time. Breaks that come close
+//! together add up, and are an outage once they reach its length.
+//!
 //! Deadlines are not rewritten, and the shard's clock runs on. The owner tells every copy what it has noted, a few times a second.
 //! That may be lost: to a new owner the time since the last that it was told is a gap, so it can only keep records longer.
 
@@ -14,14 +17,17 @@ use arrayvec::ArrayVec;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::decode::{Malformed, take};
+use crate::ended_cuts::EndedCuts;
 use crate::partial_outages::{Reprieve, ShardCuts};
-use crate::{NetworkFunction, Record, ShardTime, Timeout, Vitality};
+use crate::{Cut, NetworkFunction, Record, ShardTime, Timeout, Vitality};
 
 /// How long a record outlives its deadline while there is room, so that a packet which was sent in time and
 /// delayed on the way still finds its flow.
 pub(crate) const GRACE_MS: u32 = 100;
-/// A shorter gap only loses packets, as any network may. To keep idle records after each failover would double their number.
+/// A shorter gap does not start timeouts again. To keep idle records so after each failover would double their number.
 pub const SHORTEST_OUTAGE: Duration = Duration::from_secs(1);
+/// A break is forgotten once the shard has served for this many times as long.
+const SERVICE_FOR_BREAK: u32 = 4;
 /// How often the copies are told. With the time that a takeover may take, it is well within the shortest outage.
 const TOLD_EVERY_MS: u32 = 250;
 /// How soon a record is looked at again, at the least, while the shard does not serve.
@@ -45,12 +51,14 @@ pub(crate) struct Outages {
     served_at: ShardTime,
     /// A clock that stands still in outages. It wraps.
     served_ms: u32,
+    /// For how long it must serve until the latest breaks are forgotten.
+    unsettled_ms: u32,
     /// The oldest first.
     ends: ArrayVec<End, REMEMBERED>,
     /// This owner last found that it does not serve. That may be the start of an outage.
     is_interrupted: bool,
-    /// What this owner's node knows of partial outages. Each node finds those by itself, so the copies are not told.
-    pub cuts: Option<ShardCuts>,
+    /// What is known of partial outages.
+    pub cuts: ShardCuts,
 }
 
 impl Outages {
@@ -73,13 +81,15 @@ impl Outages {
     pub fn note_service(&mut self, now: ShardTime, longest: Timeout) -> bool {
         let ends_outage = self.is_out(now);
         if ends_outage {
+            self.unsettled_ms = 0;
             if self.ends.is_full() {
                 self.merge_closest();
             }
             self.ends.push(End { at: now, served_ms: self.served_ms });
         } else {
-            let passed_ms = now.millis_since(self.served_at).max(0);
-            self.served_ms = self.served_ms.wrapping_add(passed_ms as u32);
+            let broken_ms = self.break_ms(now);
+            self.unsettled_ms += SERVICE_FOR_BREAK * broken_ms;
+            self.count_service(now.millis_since(self.served_at).max(0) as u32 - broken_ms);
         }
         (self.served_at, self.is_interrupted) = (now, false);
         let matters_for = longest.millis() + SHORTEST_OUTAGE.as_millis() as u32;
@@ -92,6 +102,7 @@ impl Outages {
     /// Notes that the shard has no record with a timeout at `now`, so that no outage matters.
     pub fn note_emptiness(&mut self, now: ShardTime) {
         (self.served_at, self.is_interrupted) = (now, false);
+        self.unsettled_ms = 0;
         self.ends.clear();
     }
 
@@ -99,14 +110,18 @@ impl Outages {
     pub fn assume_service(&mut self, passed: Duration) {
         if !self.is_interrupted {
             self.served_at.0 = self.served_at.0.wrapping_add(passed.as_millis() as u32);
-            self.served_ms = self.served_ms.wrapping_add(passed.as_millis() as u32);
+            self.count_service(passed.as_millis() as u32);
         }
     }
 
     /// Whether any record may outlive its deadline.
     #[inline]
     pub fn may_spare(&self, now: ShardTime) -> bool {
-        !self.ends.is_empty() || self.is_interrupted || self.is_out(now) || self.cuts.is_some()
+        !self.ends.is_empty()
+            || self.is_interrupted
+            || self.is_out(now)
+            || self.owed_ms(now) > 0
+            || self.cuts.matter()
     }
 
     /// What partial outages give to a record of `function`.
@@ -117,14 +132,36 @@ impl Outages {
         record: &F::Record,
     ) -> Option<Reprieve> {
         let is_hit_by = |cut: &_| function.is_hit_by(record, cut);
-        self.cuts.as_ref()?.reprieve(now, record.deadline(), function.idle_timeout(record), is_hit_by)
+        let (deadline, timeout) = (record.deadline(), function.idle_timeout(record));
+        let reprieve = self.cuts.reprieve(now, deadline, timeout, is_hit_by)?;
+        if !is_marked_dormant(function, record) {
+            return Some(reprieve);
+        }
+        let woken =
+            self.cuts.reprieve(now, deadline, timeout, |cut| *cut == Cut::Partition && is_hit_by(cut));
+        Some(woken.unwrap_or(Reprieve { vitality: Vitality::Dormant, ..reprieve }))
+    }
+
+    /// What such a record is still good for.
+    pub fn vitality<F: NetworkFunction>(&self, now: ShardTime, function: &F, record: &F::Record) -> Vitality {
+        if now.millis_since(self.due_at(now, function, record)) <= GRACE_MS as i32 {
+            return Vitality::Live;
+        }
+        match self.reprieve(now, function, record) {
+            Some(reprieve) => reprieve.vitality,
+            None if self.grace_ms(now, record.deadline(), function.idle_timeout(record)) > 0 => {
+                Vitality::Dormant
+            }
+            None => Vitality::Overdue,
+        }
     }
 
     /// When such a record stops being live, if no packet and no further outage comes.
     pub fn due_at<F: NetworkFunction>(&self, now: ShardTime, function: &F, record: &F::Record) -> ShardTime {
         let deadline = record.deadline();
         let reprieve = self.reprieve(now, function, record).filter(|it| it.vitality == Vitality::Live);
-        let grace_ms = self.grace_ms(now, deadline, function.idle_timeout(record));
+        let timeout = function.idle_timeout(record).filter(|_| !is_marked_dormant(function, record));
+        let grace_ms = self.grace_ms(now, deadline, timeout);
         let grace_ms = grace_ms.max(reprieve.map_or(0, |it| it.lasts.as_millis() as u32));
         let is_spared = grace_ms > 0 && grace_ms as i32 > deadline.millis_since(now);
         if is_spared { ShardTime(now.0.wrapping_add(grace_ms)) } else { deadline }
@@ -141,23 +178,37 @@ impl Outages {
             },
             None if self.is_out(now) => timeout.millis(),
             // It only waited for its turn to expire, which a run of short interruptions must not put off again and again.
-            None if self.served_at.millis_since(deadline) > GRACE_MS as i32 => 0,
+            None if self.served_at.millis_since(deadline)
+                > GRACE_MS.max(self.owed_ms(self.served_at)) as i32 =>
+            {
+                0
+            }
             None if self.is_interrupted => RECHECK_MS,
-            None => 0,
+            None => self.owed_ms(now).saturating_sub(now.millis_since(deadline).max(0) as u32),
         }
     }
 
+    /// A node of format 14 passes over what follows the ends.
     pub fn encode(&self) -> Vec<u8> {
-        let count = [self.ends.len() as u8];
-        [self.served_at.as_bytes(), self.served_ms.as_bytes(), &count, self.ends.as_bytes()].concat()
+        let (count, cuts) = ([self.ends.len() as u8], self.cuts.ended());
+        let mut bytes =
+            [self.served_at.as_bytes(), self.served_ms.as_bytes(), &count, self.ends.as_bytes()].concat();
+        if self.unsettled_ms > 0 || !cuts.is_empty() {
+            bytes.extend(self.unsettled_ms.as_bytes().iter().chain(cuts.as_bytes()));
+        }
+        bytes
     }
 
-    /// Takes what [`encode`](Self::encode) gave off the front of `bytes`.
-    pub fn read(bytes: &mut &[u8]) -> Result<Self, Malformed> {
+    /// The inverse of [`encode`](Self::encode).
+    pub fn read(mut bytes: &[u8]) -> Result<Self, Malformed> {
+        let bytes = &mut bytes;
         let (served_at, served_ms) = (take(bytes)?, take(bytes)?);
         let mut outages = Self { served_at, served_ms, ..Self::default() };
         for _ in 0..take::<u8>(bytes)? {
             outages.ends.try_push(take(bytes)?).map_err(|_| Malformed)?;
+        }
+        if !bytes.is_empty() {
+            (outages.unsettled_ms, outages.cuts) = (take(bytes)?, EndedCuts::read(bytes)?.into());
         }
         Ok(outages)
     }
@@ -165,7 +216,26 @@ impl Outages {
     /// A new owner's clock is a little behind the last one's, so only a small step back is no gap.
     #[inline]
     fn is_out(&self, now: ShardTime) -> bool {
-        now.millis_since(self.served_at).unsigned_abs() >= SHORTEST_OUTAGE.as_millis() as u32
+        now.millis_since(self.served_at).unsigned_abs().max(self.owed_ms(now))
+            >= SHORTEST_OUTAGE.as_millis() as u32
+    }
+
+    /// The time since the shard was last seen to serve, if that is a break. Turns of expiry are much closer than the grace.
+    #[inline]
+    fn break_ms(&self, now: ShardTime) -> u32 {
+        let gap_ms = now.millis_since(self.served_at).max(0) as u32;
+        if self.is_interrupted || gap_ms > GRACE_MS { gap_ms } else { 0 }
+    }
+
+    /// What the latest breaks add up to.
+    #[inline]
+    fn owed_ms(&self, now: ShardTime) -> u32 {
+        self.unsettled_ms / SERVICE_FOR_BREAK + self.break_ms(now)
+    }
+
+    fn count_service(&mut self, millis: u32) {
+        self.served_ms = self.served_ms.wrapping_add(millis);
+        self.unsettled_ms = self.unsettled_ms.saturating_sub(millis);
     }
 
     fn served_since(&self, end: &End) -> u32 {
@@ -182,6 +252,11 @@ impl Outages {
         let closest = (1..self.ends.len() - 1).min_by_key(cost).expect("there are more than two");
         self.ends.remove(closest);
     }
+}
+
+/// Its time was up before any later fault began, so that can have kept no packet from it that would have passed.
+fn is_marked_dormant<F: NetworkFunction>(function: &F, record: &F::Record) -> bool {
+    function.with_dormancy(record, false).is_some()
 }
 
 #[cfg(test)]

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 
+use crate::ended_cuts::EndedCuts;
 use crate::{SHORTEST_OUTAGE, ShardId, ShardTime, Side, Time, Timeout};
 
 /// A record is kept until something that it takes is this full. New flows are refused only beyond that.
@@ -31,11 +32,23 @@ pub enum Cut {
     Suspected,
 }
 
+impl Cut {
+    /// Of the records that it keeps.
+    fn vitality(&self) -> Vitality {
+        if *self == Self::Suspected { Vitality::Dormant } else { Vitality::Live }
+    }
+}
+
 /// A set of addresses.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Prefixes(Arc<[IpNet]>);
 
 impl Prefixes {
+    /// In order, IPv4 first. None overlaps another.
+    pub(crate) fn as_slice(&self) -> &[IpNet] {
+        &self.0
+    }
+
     /// Whether it has this one.
     pub fn contains(&self, address: IpAddr) -> bool {
         let from_below = self.0.partition_point(|prefix| prefix.network() <= address);
@@ -110,7 +123,7 @@ impl History {
         };
         let is_reached = self.since.is_some_and(|since| idle + SHORTEST_OUTAGE < now.since(since));
         Some(Reprieve {
-            vitality: if self.cut == Cut::Suspected { Vitality::Dormant } else { Vitality::Live },
+            vitality: self.cut.vitality(),
             lasts,
             fullest: if is_reached { FULLEST_FOR_REACHED } else { FULLEST },
         })
@@ -137,26 +150,85 @@ impl PartialOutages {
         }
     }
 
-    /// For a shard whose `time` it is `now`, unless none matters. No record's timeout is over `longest`.
+    /// Those that still matter at `now`, if any does. No record's timeout is over `longest`.
     #[inline]
-    pub fn for_shard(&mut self, now: Time, time: ShardTime, longest: Option<Timeout>) -> Option<ShardCuts> {
+    fn that_matter(&mut self, now: Time, longest: Option<Timeout>) -> Option<Arc<Vec<History>>> {
         let matters = |it: &History| longest.is_some_and(|longest| it.matters(now, duration(longest)));
         if !self.0.iter().all(matters) {
             Arc::make_mut(&mut self.0).retain(matters);
         }
-        (!self.0.is_empty()).then(|| ShardCuts { all: self.0.clone(), now, time })
+        (!self.0.is_empty()).then(|| self.0.clone())
     }
 }
 
-/// The same, with one moment on both the node's clock and a shard's.
-#[derive(Clone)]
+/// The cuts that one copy of a shard knows of.
+#[derive(Clone, Default)]
 pub(crate) struct ShardCuts {
-    all: Arc<Vec<History>>,
+    /// Those of an owner's worker.
+    seen: Option<Arc<Vec<History>>>,
+    /// One moment, on the node's clock and on the shard's.
     now: Time,
     time: ShardTime,
+    /// What the owner has told a copy.
+    told: EndedCuts,
+    /// The part of that which a new owner had not seen, and when each ended.
+    inherited: Vec<(Cut, ShardTime)>,
+}
+
+impl From<EndedCuts> for ShardCuts {
+    fn from(told: EndedCuts) -> Self {
+        Self { told, ..Self::default() }
+    }
 }
 
 impl ShardCuts {
+    /// Has an owner whose `time` it is `now` take in what its worker knows. No record's timeout is over `longest`.
+    #[inline]
+    pub fn update(
+        &mut self,
+        now: Time,
+        time: ShardTime,
+        known: &mut PartialOutages,
+        longest: Option<Timeout>,
+    ) {
+        (self.seen, self.now, self.time) = (known.that_matter(now, longest), now, time);
+        if !self.told.is_empty() || !self.inherited.is_empty() {
+            self.inherit(longest.map_or(0, Timeout::millis));
+        }
+    }
+
+    #[cold]
+    fn inherit(&mut self, longest_ms: u32) {
+        if !self.told.is_empty() {
+            let (told, known) = (std::mem::take(&mut self.told), self.ended());
+            self.inherited.extend(told.beyond(&known));
+        }
+        self.inherited.retain(|&(_, at)| self.time.millis_since(at).unsigned_abs() < longest_ms);
+    }
+
+    /// Whether any may be keeping an owner's records.
+    #[inline]
+    pub fn matter(&self) -> bool {
+        self.seen.is_some() || !self.inherited.is_empty()
+    }
+
+    /// What the next owner must be told. It sees for itself those that are still in force.
+    pub fn ended(&self) -> EndedCuts {
+        let mut ended = self.told.clone();
+        self.inherited.iter().for_each(|(cut, at)| ended.add(cut, *at));
+        for history in self.histories() {
+            if let Some(&(at, _)) = history.ends.last() {
+                let ago = self.now.since(at).min(ShardTime::MAX_SPAN);
+                ended.add(&history.cut, self.time.minus_millis(ago.as_millis() as u32));
+            }
+        }
+        ended
+    }
+
+    fn histories(&self) -> impl Iterator<Item = &History> {
+        self.seen.iter().flat_map(|all| all.iter())
+    }
+
     /// The most that any cut gives at `time` to a record with this `deadline` and `timeout`.
     pub fn reprieve(
         &self,
@@ -168,11 +240,18 @@ impl ShardCuts {
         let timeout = timeout.filter(|_| !deadline.is_long_before(time))?;
         let since = |earlier| Duration::from_millis(time.millis_since(earlier).max(0) as u64);
         let (now, idle) = (self.now + since(self.time), since(deadline.minus_millis(timeout.millis())));
-        let hits = self.all.iter().filter(|it| is_hit_by(&it.cut));
-        hits.filter_map(|it| it.reprieve(now, idle, duration(timeout))).reduce(|one, other| Reprieve {
-            fullest: one.fullest.max(other.fullest),
-            ..std::cmp::max_by_key(one, other, |it| (it.vitality, it.lasts))
-        })
+        let hits = self.histories().filter(|it| is_hit_by(&it.cut));
+        let inherited = self.inherited.iter().filter(|(cut, at)| since(*at) < idle && is_hit_by(cut));
+        let inherited = inherited.filter_map(|(cut, at)| {
+            let lasts = duration(timeout).checked_sub(since(*at))?;
+            Some(Reprieve { vitality: cut.vitality(), lasts, fullest: FULLEST })
+        });
+        hits.filter_map(|it| it.reprieve(now, idle, duration(timeout))).chain(inherited).reduce(
+            |one, other| Reprieve {
+                fullest: one.fullest.max(other.fullest),
+                ..std::cmp::max_by_key(one, other, |it| (it.vitality, it.lasts))
+            },
+        )
     }
 }
 

@@ -3,6 +3,8 @@
 //! One is a router that the cluster has lost, and another a shard that has stopped, and so passes on no hairpin.
 //! The third is a partition in which the far side stays in the routes. Unless its beacons say that
 //! it has left them, that looks just like a crash, and is only *suspected*. The first heartbeat to come from there says which it was.
+//! So does a peer that turns out to be alive behind a relay. Steering makes no difference: some addresses are never steered, and the
+//! routes to the others may go stale in a partition.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,8 +18,14 @@ use crate::heartbeat::View;
 struct Absence {
     from: Time,
     until: Time,
-    /// It has said that it was.
+    /// It has said that it was, or has come back by a relay and cannot say.
     was_routed: bool,
+}
+
+impl Absence {
+    fn is_long(&self) -> bool {
+        self.until.since(self.from) >= SHORTEST_OUTAGE
+    }
 }
 
 #[derive(Default)]
@@ -39,26 +47,38 @@ impl Control {
 
     /// A peer hears this node only once one of its own heartbeats has been echoed. So the first to arrive shows it as it was while lost.
     pub(super) fn hear_of_absence(&mut self, from: Member, view: &View) {
-        if let Some(absence) = self.cuts.absences.get_mut(&from).filter(|_| !self.reach.is_steered) {
+        if let Some(absence) = self.cuts.absences.get_mut(&from) {
             let is_routed_apart = view.ready && !view.unrouted && !view.hears.contains(self.me.node);
-            absence.was_routed |= is_routed_apart && absence.until.since(absence.from) >= SHORTEST_OUTAGE;
+            absence.was_routed |= is_routed_apart && absence.is_long();
         }
     }
 
     pub(super) fn review_cuts(&mut self, now: Time, lost: &BTreeSet<NodeId>) {
-        let doubted = self.may_draw_packets(now, lost);
+        // The shards of a node that has left the routes have an outage of their own, and those that it gets later had none.
+        let missed = if self.is_routed { lost } else { &BTreeSet::new() };
+        let doubted = self.may_draw_packets(now, missed);
         for &peer in &doubted {
             let begun = Absence { from: now, until: now, was_routed: false };
             self.cuts.absences.entry(peer).or_insert(begun).until = now;
         }
-        let stopped = self.shards_held_by(lost);
+        let stopped = self.shards_held_by(missed);
+        let relayed = self.detector.peers().filter(|it| {
+            self.cuts.absences.contains_key(&it.member)
+                && !self.is_present(it)
+                && !lost.contains(&it.member.node)
+        });
+        let relayed: Vec<_> = relayed.map(|it| it.member).collect();
         let Cuts { of_routes, absences, told, .. } = &mut self.cuts;
+        // A relay may lead to a peer before its own first heartbeat is here. If none comes, the peer was cut off, and was not dead.
+        let is_awaited = |it: &Absence| now.since(it.until) < SHORTEST_OUTAGE;
+        for (peer, absence) in absences.iter_mut() {
+            absence.was_routed |= relayed.contains(peer) && absence.is_long() && !is_awaited(absence);
+        }
         let mut cuts = of_routes.clone();
         cuts.extend((!stopped.is_empty()).then(|| Cut::Shards(stopped.into())));
         cuts.extend(absences.values().any(|it| it.was_routed).then_some(Cut::Partition));
         cuts.extend((!doubted.is_empty()).then_some(Cut::Suspected));
-        // A relay may lead to a peer before its own first heartbeat is here.
-        absences.retain(|_, it| it.until == now || !it.was_routed && now.since(it.until) < SHORTEST_OUTAGE);
+        absences.retain(|_, it| it.until == now || !it.was_routed && is_awaited(it));
         if *told != cuts {
             told.clone_from(&cuts);
             self.actions.push_back(Action::Worker(Command::Cuts(cuts)));
@@ -75,10 +95,6 @@ impl Control {
 
     /// The lost peers that may be in the routes. That takes a shard, and so two nodes that have not been drained.
     fn may_draw_packets(&self, now: Time, lost: &BTreeSet<NodeId>) -> Vec<Member> {
-        // The shards of a node that has left the routes have an outage of their own.
-        if !self.is_routed {
-            return Vec::new();
-        }
         let is_drained =
             |it: Member| self.members.is_draining(it.node) && self.map.partners_of(it).is_empty();
         let lost = lost.iter().filter_map(|&node| {

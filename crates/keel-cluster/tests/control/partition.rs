@@ -766,6 +766,26 @@ fn sides_that_both_stay_in_the_routes_suspect_that_and_know_it_once_they_meet() 
 }
 
 #[test]
+fn they_know_it_too_under_steering_and_if_only_one_link_is_mended() {
+    for (nodes, is_steered) in [(4, true), (4, false), (24, false)] {
+        let (mut cluster, all) = (Cluster::new(nodes, 2, 6 * nodes), Vec::from_iter(0..nodes));
+        match is_steered {
+            true => cluster.nodes.iter_mut().for_each(|node| node.set_steered()),
+            false => cluster.without_beacons.clone_from(&all),
+        }
+        let (one, other) = all.split_at(nodes / 2);
+        cut(&mut cluster, &[one, other], Store::With(one));
+        cluster.run(2000);
+        cluster.broken.retain(|&link| !is_steered && link != [one[0], other[0]]);
+        cluster.run(2000);
+        assert_eq!([suspecting(&cluster), have_known_of_partition(&cluster)], [vec![], all], "{is_steered}");
+        assert!((0..nodes).all(|node| {
+            !cluster.cuts.iter().rfind(|it| it.0 == node).unwrap().1.contains(&Cut::Partition)
+        }));
+    }
+}
+
+#[test]
 fn a_side_whose_beacons_say_that_it_has_left_the_routes_is_not_suspected() {
     let mut cluster = Cluster::new(4, 2, 24);
     cut(&mut cluster, &[&[0, 1], &[2, 3]], Store::With(&[0, 1]));
@@ -774,6 +794,7 @@ fn a_side_whose_beacons_say_that_it_has_left_the_routes_is_not_suspected() {
     let is_beyond = |shard: &ShardId| cluster.map[shard.index()].as_ref().unwrap().owner.node.index() >= 2;
     let stopped = Cut::Shards((0..24).map(ShardId).filter(is_beyond).collect());
     assert_eq!(cluster.cuts.iter().rfind(|it| it.0 == 0).unwrap().1, [stopped]);
+    assert_eq!(cluster.cuts.iter().rfind(|it| it.0 == 2).unwrap().1, []);
     cluster.broken.clear();
     cluster.run(2000);
     assert_eq!(have_known_of_partition(&cluster), []);

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use keel_packet::Endpoint;
-use keel_state::{Cut, ShardTime, Side, Slot, Vitality};
+use keel_state::{Cut, Derived, ShardTime, Side, Slot, Vitality};
 
 use super::Middlebox;
 use crate::{Flow, Layout, Occupancy, Realm, State, mapping};
@@ -45,11 +45,16 @@ impl<L: Layout> Middlebox<L> {
                 is_hairpin && other_shard().is_some_and(|it| stopped.binary_search(&it).is_ok())
             }
             Cut::Partition => true,
-            // It has most likely ended, so it must neither keep a neighbour's tunnel out, nor hold a port open for want of its mark.
-            Cut::Suspected => {
-                !(flow.is_tunnel() && flow.is_translated() || flow.shares_port() && !self.marks_dormancy())
-            }
+            // It has most likely ended, so it must not hold a port open for want of its mark.
+            Cut::Suspected => !flow.shares_port() || self.marks_dormancy(),
         }
+    }
+
+    /// Whether a flow is dormant, and would have had its rest by now if it had expired.
+    pub(super) fn has_slept_through_rest(&self, state: &State<'_, L>, flow: Flow<L>) -> bool {
+        let rested_ms = state.now().millis_since(flow.deadline).saturating_sub(LATEST_MS);
+        i64::from(rested_ms) >= self.plan.port_rest().as_millis() as i64
+            && self.vitality(state, flow) == Vitality::Dormant
     }
 
     /// Whether every node knows the [mark](Flow::has_lapsed) of a dormant flow.
@@ -57,31 +62,53 @@ impl<L: Layout> Middlebox<L> {
         self.format.runtime >= 15
     }
 
-    /// The part in use of whichever is shortest: the flow's quotas of flows and of ports, its address's blocks, the entries for subscribers,
-    /// and the flows' and the outside's shares of a table with so many `vacancies`.
-    pub(super) fn fullness_for(&self, occupancy: &Occupancy, flow: &Flow<L>, vacancies: usize) -> f32 {
+    /// The part in use of whichever is shortest: the flow's quotas of flows, closed connections and ports, its address's blocks, the entries for
+    /// subscribers, a table with so many `records` and `vacancies`, and the outside's share of each. In a resize the smaller size counts.
+    pub(super) fn fullness_for(
+        &self,
+        occupancy: &Occupancy,
+        flow: &Flow<L>,
+        records: usize,
+        vacancies: usize,
+    ) -> f32 {
         let (subscriber, blocks) = (flow.subscriber(), occupancy.ports().free_blocks());
         let (class, is_inbound) = (self.plan.class_of(subscriber), flow.opener() == Side::Outside);
-        let own = occupancy.own_flows_and_records(subscriber).0.live as usize;
+        let (own, visits) =
+            (occupancy.own_flows_and_records(subscriber).0, occupancy.inbound().of(subscriber));
         let nat = self.plan.nat.as_ref().filter(|_| flow.is_translated());
-        let ports = || {
-            let most = class.translation?.block_limit.saturating_mul(nat?.port_block);
-            Some((occupancy.holding_of(&self.plan, subscriber)?.ports_in_use(), most))
-        };
+        let most_ports =
+            class.translation.zip(nat).map(|(it, nat)| it.block_limit.saturating_mul(nat.port_block));
+        let ports = || Some(occupancy.holding_of(&self.plan, subscriber)?.ports_in_use());
         let free_blocks = || blocks.count(occupancy.place_of(*flow.as_ipv4().external().ip()));
-        let (entries, inbound) = (self.plan.subscribers_per_shard(), occupancy.inbound_records());
-        let visits = || occupancy.inbound().of(subscriber).live as usize;
-        let records = self.plan.records_per_shard().saturating_sub(vacancies + occupancy.backlog());
+        let entries = Derived::<Flow<L>>::used(occupancy)[0] as usize;
+        let vacant_entries = occupancy.vacant_subscribers();
+        let closed = if is_inbound { visits.closed } else { own.closed };
         let uses = [
-            Some((records, self.plan.limits.records)),
-            Some((own, class.quotas.live_flows as usize)),
-            Some((entries.saturating_sub(occupancy.vacant_subscribers()), entries)),
-            ports(),
+            Some((records.saturating_sub(occupancy.backlog()), self.plan.limits.records)),
+            Some((own.live as usize, class.quotas.live_flows as usize)),
+            flow.is_closed().then_some((closed as usize, class.quotas.closed_flows as usize)),
+            Some((entries, self.plan.subscribers_per_shard().min(entries + vacant_entries))),
+            most_ports.and_then(|most| Some((ports()?, most))),
             nat.map(|_| (blocks.per_address() - free_blocks(), blocks.per_address())),
-            is_inbound.then(|| (own + visits(), Self::inbound_quota(class) as usize)),
-            is_inbound.then(|| (inbound, self.inbound_share_of(inbound, vacancies))),
         ];
-        uses.into_iter().flatten().map(|(used, all)| used as f32 / all as f32).fold(0.0, f32::max)
+        let uses_by_outside = is_inbound.then(|| {
+            let (records, entries) = (occupancy.inbound_records(), occupancy.inbound().subscribers());
+            [
+                Some(((own.live + visits.live) as usize, Self::inbound_quota(class) as usize)),
+                most_ports
+                    .filter(|_| !occupancy.is_forwarded(flow.as_ipv4()))
+                    .map(|most| (visits.total() as usize, most / 2)),
+                Some((records, self.inbound_share_of(records, vacancies))),
+                Some((entries, self.inbound_share_of(entries, vacant_entries))),
+                nat.map(|nat| {
+                    let share =
+                        (self.plan.limits.inbound_share * blocks.per_address() as f64).ceil() as usize;
+                    (occupancy.inbound().blocks_beside(nat.block_of(flow.as_ipv4().external())), share)
+                }),
+            ]
+        });
+        let uses = uses.into_iter().chain(uses_by_outside.into_iter().flatten());
+        uses.flatten().map(|(used, all)| used as f32 / all as f32).fold(0.0, f32::max)
     }
 
     /// Ends a record while a cut is remembered. A flow that is dormant ends because its room is needed. It has let nothing in since its

@@ -40,6 +40,26 @@ fn a_lost_router_keeps_only_the_flows_that_lie_behind_it() {
 }
 
 #[test]
+fn so_it_does_with_an_owner_that_started_afterwards() {
+    for (side, end, is_kept) in
+        [(Side::Inside, CLIENT, true), (Side::Outside, SERVER, true), (Side::Inside, SERVER, false)]
+    {
+        let mut rig = Rig::new("");
+        let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+        for cuts in [&[routes(side, &format!("{}/32", end.ip()))][..], &[]] {
+            let now = rig.pair.now();
+            rig.pair.owner_mut().set_cuts(now, cuts);
+            rig.wait(100.0);
+        }
+        rig.take_over();
+        rig.wait(198.0);
+        assert_eq!(rig.inbound(&udp(SERVER, external)).is_ok(), is_kept, "{side:?} {end}");
+        rig.wait(3.0);
+        assert_eq!(rig.live_flows(), 0);
+    }
+}
+
+#[test]
 fn a_router_that_keeps_failing_or_stays_off_keeps_no_flow_for_ever() {
     for (off_s, on_s, times) in [(100.0, 100.5, 3), (0.5, 100.0, 3), (13.0 * 86_400.0, 0.0, 1)] {
         let mut rig = Rig::new("");
@@ -178,4 +198,88 @@ fn an_open_port_is_not_kept_on_suspicion_before_the_upgrade_is_finished() {
     rig.pair.set_cuts(&[Cut::Suspected]);
     rig.wait(301.0);
     assert!(rig.inbound(&udp(SocketAddrV4::new(*SERVER.ip(), 9999), external)).is_err());
+}
+
+#[test]
+fn a_later_fault_wakes_no_dormant_flow_unless_it_is_a_partition() {
+    for cut in [None, Some(routes(Side::Outside, "0.0.0.0/0")), Some(Cut::Partition)] {
+        let mut rig = Rig::new("");
+        rig.pair.functions_mut().for_each(|it| it.use_format(Format::of_runtime(15)));
+        let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+        rig.pair.set_cuts(&[Cut::Suspected]);
+        rig.wait(1000.0);
+        rig.pair.owner_mut().set_routed(cut.is_some());
+        rig.pair.set_cuts(&Vec::from_iter(cut.clone().into_iter().chain([Cut::Suspected])));
+        (0..2).for_each(|_| rig.wait(2.0));
+        rig.pair.owner_mut().set_routed(true);
+        rig.pair.set_cuts(&[Cut::Suspected]);
+        rig.wait(10.0);
+        assert_eq!(rig.inbound(&udp(SERVER, external)).is_ok(), cut == Some(Cut::Partition), "{cut:?}");
+        assert_eq!(rig.outbound(&udp(CLIENT, SERVER)), Ok(external));
+        assert!(rig.inbound(&udp(SERVER, external)).is_ok());
+    }
+}
+
+#[test]
+fn connections_that_were_reset_fill_no_quota_of_closed_ones() {
+    let mut rig = Rig::new("subscribers.flow_limit = 8");
+    rig.pair.set_cuts(&[Cut::Suspected]);
+    for client in (1..100).map(port) {
+        let external = rig.outbound(&Tcp::syn(100).between(client, SERVER)).expect("there is room");
+        rig.inbound(&Tcp::syn(500).ack(101).between(SERVER, external)).unwrap();
+        rig.outbound(&Tcp::at(101).ack(501).data(1).between(client, SERVER)).unwrap();
+        rig.inbound(&Tcp::rst(501).ack(102).between(SERVER, external)).unwrap();
+        rig.wait(250.0);
+    }
+    assert!(rig.records().len() > 8, "the cut keeps none");
+}
+
+#[test]
+fn a_table_that_is_about_to_grow_is_not_taken_for_full() {
+    for larger in ["flows.max = 100000\nsubscribers.max = 100", "flows.max = 1000\nsubscribers.max = 1000"] {
+        let mut rig = Rig::new("flows.max = 1000\nsubscribers.max = 100");
+        rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+        rig.pair.set_cuts(&[routes(Side::Inside, "0.0.0.0/0")]);
+        let plan = Rig::new(larger).pair.owner().function().plan().clone();
+        rig.pair.transact(ShardId(0), |function, _| function.set_plan(plan.clone()));
+        rig.wait(1000.0);
+        assert_eq!(rig.live_flows(), 1, "{larger}");
+    }
+}
+
+#[test]
+#[should_panic = "it has expired in the cut"]
+fn open_bug_a_shared_port_is_kept_on_suspicion_before_the_upgrade_is_finished() {
+    let mut rig = Rig::new("nat.mapping = 'endpoint-independent'\nnat.filtering = 'endpoint-independent'");
+    rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+    rig.pair.set_cuts(&[Cut::Suspected]);
+    rig.wait(400.0);
+    assert_eq!(rig.live_flows(), 1, "it has expired in the cut");
+}
+
+#[test]
+#[should_panic = "its far end is let in"]
+fn open_bug_an_outage_wakes_no_dormant_flow_before_the_upgrade_is_finished() {
+    let mut rig = Rig::new("");
+    let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+    rig.pair.set_cuts(&[Cut::Suspected]);
+    rig.wait(1000.0);
+    rig.pair.set_cuts(&[Cut::Suspected, routes(Side::Outside, "0.0.0.0/0")]);
+    rig.wait(2.0);
+    rig.pair.set_cuts(&[Cut::Suspected]);
+    assert!(rig.inbound(&udp(SERVER, external)).is_err(), "its far end is let in");
+}
+
+#[test]
+fn callers_that_have_ended_keep_no_others_out() {
+    let mut rig = Rig::new(
+        "nat = { mapping = 'endpoint-independent', filtering = 'endpoint-independent', block_limit = 1 }",
+    );
+    rig.pair.functions_mut().for_each(|it| it.use_format(Format::of_runtime(15)));
+    rig.pair.set_cuts(&[Cut::Suspected]);
+    for caller in (1..100).map(|port| SocketAddrV4::new(*SERVER.ip(), 9000 + port)) {
+        let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+        assert!(rig.inbound(&udp(caller, external)).is_ok(), "{caller} is refused");
+        rig.wait(200.0);
+    }
 }

@@ -225,3 +225,22 @@ fn one_that_has_ended_keeps_no_neighbour_out_while_a_partition_is_only_suspected
     (0..2).for_each(|_| rig.wait(1000.0));
     assert_eq!(gre(&mut rig, Inside, NEIGHBOUR), Ok(EXTERNAL));
 }
+
+#[test]
+fn one_outlasts_a_partition_unless_a_neighbour_needs_its_far_end_after_its_rest() {
+    use keel_state::Cut;
+    // The timeout is 300 s, and the rest 120 s.
+    for (neighbour_calls_at, holder) in [(410.0, HOME), (430.0, NEIGHBOUR)] {
+        let mut rig = Rig::new("");
+        assert_eq!(gre(&mut rig, Inside, HOME), Ok(EXTERNAL));
+        rig.pair.set_cuts(&[Cut::Suspected]);
+        rig.wait(neighbour_calls_at);
+        assert_eq!(gre(&mut rig, Inside, NEIGHBOUR).is_ok(), holder == NEIGHBOUR);
+        rig.wait(1000.0);
+        rig.pair.set_cuts(&[Cut::Partition]);
+        rig.pair.set_cuts(&[]);
+        rig.wait(10.0);
+        assert_eq!(gre(&mut rig, Outside, EXTERNAL), Ok(holder));
+        assert_eq!(rig.records().len(), 1);
+    }
+}

@@ -94,7 +94,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
                     self.put_off.push(slot);
                 } else if self.store.get(slot).filter(has_expired).is_some() {
                     // That was asked again because an expiry before it may have changed it.
-                    if self.log.outages.cuts.is_some() && self.keep_for_cut(slot, horizon, function) {
+                    if self.log.outages.cuts.matter() && self.keep_for_cut(slot, horizon, function) {
                         continue;
                     }
                     self.transact(|state| function.expire(state, slot));
@@ -141,7 +141,9 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         let Some(record) = self.store.get(slot) else { return false };
         let Some(reprieve) = self.log.outages.reprieve(now, function, record) else { return false };
         let of_table = records as f32 / (records + vacancies) as f32;
-        if of_table.max(function.fullness(self.store.derived(), record, vacancies)) >= reprieve.fullest {
+        if of_table.max(function.fullness(self.store.derived(), record, records, vacancies))
+            >= reprieve.fullest
+        {
             return false;
         }
         let mut wait_ms = GRACE_MS;
@@ -164,7 +166,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
     /// Takes in what its worker knows of partial outages.
     #[inline]
     pub fn note_cuts(&mut self, now: Time, known: &mut PartialOutages, longest: Option<Timeout>) {
-        self.log.outages.cuts = known.for_shard(now, self.log.clock.time(now), longest);
+        self.log.outages.cuts.update(now, self.log.clock.time(now), known, longest);
     }
 
     /// Notes whether packets can arrive and leave at `now`, and returns whether that ends an outage. No record's timeout is over `longest`.

@@ -10,7 +10,7 @@ use strum::{IntoStaticStr, VariantArray};
 pub use self::pair::Pair;
 use crate::{
     Cause, Channel, Engine, Entry, Epoch, Event, Member, NetworkFunction, NodeId, Output, PacketRef, Reason,
-    Record, Released, SHORTEST_OUTAGE, Settings, ShardId, Side, Store, Stores, Time, Transaction,
+    Record, Released, Settings, ShardId, Side, Store, Stores, Time, Transaction,
 };
 
 /// Far more than any test has in one exchange.
@@ -213,7 +213,7 @@ impl<F: NetworkFunction> Network<F> {
         if self.down.contains(&n) {
             return;
         }
-        if leap >= SHORTEST_OUTAGE / 2 {
+        if leap.as_millis() > crate::outages::GRACE_MS.into() {
             self.engines[n].assume_running(leap);
         }
         let mut port = Port {

@@ -37,6 +37,10 @@ impl NetworkFunction for Patient {
     fn longest_idle_timeout(&self) -> Option<Timeout> {
         Some(IDLE.into())
     }
+
+    fn is_hit_by(&self, _: &Count, cut: &Cut) -> bool {
+        !matches!(cut, Cut::Shards(stopped) if !stopped.contains(&ShardId(3)))
+    }
 }
 
 /// One shard on three nodes. Flows 1 and 2 have each had a packet, and most of their timeout has passed.
@@ -202,8 +206,7 @@ fn open_bug_no_rest_is_cut_short_if_the_owners_clock_stood_still_while_the_backu
 
 /// The packet that would have kept it is lost in the break.
 #[test]
-#[should_panic = "it expired in the break"]
-fn open_bug_no_flow_expires_in_a_break_of_under_a_second() {
+fn no_flow_expires_in_a_break_of_under_a_second() {
     let mut shard = Shard::new();
     shard.run_with(4900, |_| true);
     assert_eq!(shard.count(2), Some(2));
@@ -212,6 +215,75 @@ fn open_bug_no_flow_expires_in_a_break_of_under_a_second() {
     shard.owner().set_routed(true);
     shard.run_with(20, |_| true);
     assert_eq!(shard.count(1), Some(2), "it expired in the break");
+}
+
+#[test]
+fn nor_in_a_failover_after_which_an_idle_one_is_under_a_second_late() {
+    let mut shard = Shard::new();
+    shard.run_with(4950, |_| true);
+    shard.fail_over();
+    shard.run_with(20, |_| true);
+    assert_eq!(shard.count(1), Some(2));
+    shard.run_with(730, |_| true);
+    assert_eq!(shard.flows(), [1]);
+}
+
+/// The keepalive is due five seconds before the timeout, and its sender does not try again.
+#[test]
+#[should_panic = "it expired for want of that packet"]
+fn open_bug_a_flow_whose_only_keepalive_is_lost_in_a_failover_goes_on() {
+    let mut shard = Shard::new();
+    shard.fail_over();
+    shard.run(IDLE_S - 5);
+    assert_eq!(shard.count(1), Some(2), "it expired for want of that packet");
+}
+
+#[test]
+fn failovers_that_follow_each_other_closely_are_an_outage() {
+    let mut shard = Shard::new();
+    for _ in 0..4 * IDLE_S {
+        shard.fail_over();
+        shard.run_with(200, |_| true);
+    }
+    shard.run(IDLE_S / 10);
+    assert_eq!(shard.count(1), Some(2));
+    shard.run(IDLE_S - 1);
+    assert_eq!(shard.flows(), [1]);
+}
+
+#[test]
+fn an_owner_from_the_other_side_of_a_partition_keeps_hairpins_to_its_own_shards() {
+    let mut shard = Shard::new();
+    for (is_cut, seconds) in [(true, 2 * IDLE_S), (false, 1)] {
+        for node in 0..2 {
+            let others = Cut::Shards((0..64).filter(|it| it % 2 != node).map(ShardId).collect());
+            let now = shard.network.now;
+            shard.network.engines[usize::from(node)].set_cuts(now, is_cut.then_some(others).as_slice());
+        }
+        shard.run(seconds);
+    }
+    shard.fail_over();
+    shard.expect_grace(IDLE_S - 2);
+}
+
+#[test]
+fn an_owner_that_never_saw_a_cut_keeps_the_flows_that_it_hit() {
+    let many = (0..100).map(|n| format!("10.{}.0.0/16", 2 * n).parse().unwrap()).collect();
+    for cut in
+        [Cut::Partition, Cut::Suspected, Cut::Shards([ShardId(3)].into()), Cut::Routes(Side::Inside, many)]
+    {
+        let mut shard = Shard::new();
+        for (cuts, seconds) in [(&[cut][..], 2 * IDLE_S), (&[], 1)] {
+            let now = shard.network.now;
+            shard.owner().set_cuts(now, cuts);
+            shard.run(seconds);
+        }
+        for _ in 0..2 {
+            shard.run(5);
+            shard.fail_over();
+        }
+        shard.expect_grace(IDLE_S - 12);
+    }
 }
 
 /// The backup cannot tell this from an owner whose clock stood still, so its own goes back.

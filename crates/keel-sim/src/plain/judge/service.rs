@@ -11,6 +11,9 @@ use crate::{MILLISECOND, Nanos};
 
 /// Half of the shortest outage, since the engine looks less often than the judge.
 const SHORTEST_BREAK: Nanos = 500 * MILLISECOND;
+/// Shorter gaps add up, from this length on, which is more than an idle worker sleeps. They are forgotten at half the engine's pace.
+const SHORTEST_GAP: Nanos = 75 * MILLISECOND;
+const SERVICE_FOR_GAP: Nanos = 8;
 
 /// A time in which one owner has served one shard.
 struct Stretch {
@@ -18,11 +21,20 @@ struct Stretch {
     /// When it was last seen to, and how far clocks had jumped by then.
     seen_at: Nanos,
     jumped: Nanos,
+    /// What the gaps before that came to.
+    gaps: Nanos,
 }
 
 impl Stretch {
     fn is_broken(&self, scene: &Scene<'_>) -> bool {
-        scene.now - self.seen_at + scene.timeline.jumped() - self.jumped >= SHORTEST_BREAK
+        self.gaps_by_now(scene) >= SHORTEST_BREAK
+    }
+
+    fn gaps_by_now(&self, scene: &Scene<'_>) -> Nanos {
+        match scene.now - self.seen_at + scene.timeline.jumped() - self.jumped {
+            gap @ SHORTEST_GAP.. => self.gaps + gap,
+            served => self.gaps.saturating_sub(served / SERVICE_FOR_GAP),
+        }
     }
 }
 
@@ -42,7 +54,9 @@ impl Service {
         for copy in copies.iter().filter(|it| it.owns && it.committing && !it.retained_log_full) {
             let key = (copy.shard, scene.member);
             let (began_at, jumped) = (self.unbroken_since(copy.shard, scene), scene.timeline.jumped());
-            self.0.insert(key, Stretch { began_at, seen_at: scene.now, jumped });
+            let gaps =
+                self.0.get(&key).filter(|it| !it.is_broken(scene)).map_or(0, |it| it.gaps_by_now(scene));
+            self.0.insert(key, Stretch { began_at, seen_at: scene.now, jumped, gaps });
         }
     }
 

@@ -1,0 +1,21 @@
+# A pause just after a partition is taken over late (open)
+
+An independent check of takeover times found it: 669 ms, once in 131 faults.
+
+**Seen.** Four nodes were split two and two for 1 to 3 s, and one was paused 0.25 to 1.65 s after the mend. Of 14 such pauses, 11 cost 43 to 84 ms, and the others 226, 479 and 575.
+
+**Cause.** No timer of Keel's. In both slow runs the paused node had failed, for all its peers, after 40 ms. But it ran a member of etcd, and the member that had been cut off was not yet back, so there was no majority.
+TCP had backed off on that member's streams, and retransmits about 0.2, 0.6, 1.4 and 3.1 s after the first loss. It heard its first message 3.12 s after the cut in both runs, which was 1.0 and 1.4 s after the mend. The takeover was written 55 ms later.
+So for etcd the two faults overlap.
+
+**Wrong guesses.** That the failure timeout had grown, that the nodes had spent their proposals in the partition, or that the lighter side gave way. The logs show none of these.
+
+After a lossy link, `stall_after_loss` gave a median of 220 ms and at most 333 in nine episodes of 0.2.0, on three CPUs. Those were not traced.
+
+| Option | Why not yet |
+|---|---|
+| Have the guard [relay](../../crates/keel-etcd/src/relay.rs) Raft's messages on new connections as soon as its node hears a lost peer again | It should work. But the guard is another process, which knows nothing of heartbeats, and it does not run with an etcd of the operator's own. Not tried |
+| Close the member's sockets from outside | It needs `CAP_NET_ADMIN` |
+| Bound TCP's backoff | `tcp_rto_max_ms` is at least a second, and is for the whole host |
+
+**Test.** `open-bugs/cases/etcd-member-is-late-after-a-partition.py`.

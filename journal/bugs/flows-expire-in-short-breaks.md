@@ -1,0 +1,16 @@
+# Flows expire in breaks of under a second
+
+The audit saw five flows expire in a failover, with at most 84 ms left. An independent test saw 50 live flows expire while six nodes on four CPUs failed over again and again.
+
+**Cause.** A gap of under a second counted as service, however many there were.
+
+**Fix.** The shard's notes keep a sum of its breaks, which falls by a quarter of the time that it then serves. A record outlives its deadline by that sum, so an idle flow is still under a second late. A sum of a second is an outage.
+The sum follows the older notes in their message, where 0.2.0 does not look.
+
+**Tests.** In `keel-state`, `outages::no_flow_expires_in_a_break_of_under_a_second`, `nor_in_a_failover_…` and `failovers_that_follow_each_other_closely_are_an_outage`.
+The simulator's judge adds up gaps too, by its own count. The tests' network now takes a leap of over 100 ms for service, where it took one of 500.
+
+**Cost.** A new owner's notes are up to 250 ms old, and that counts as a break too, also in a planned move. A worker whose turns are over 100 ms apart has outages, and so expires less.
+
+**Still open.** A flow whose only packet in a whole timeout is lost in a break. To its owner it looks like any flow that ended before the break, so all of those would have to be kept for a timeout more after each failover.
+If the packet went to a dead node that held no copy of the shard, every shard would have to do so. `open_bug_a_flow_whose_only_keepalive_is_lost_in_a_failover_goes_on` shows it.
