@@ -1,6 +1,7 @@
 //! The kernel's own addresses, and its interfaces' counters.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Seek};
 use std::net::Ipv4Addr;
 
 /// Every IPv4 address of the calling thread's network namespace, with the name of its interface.
@@ -11,10 +12,23 @@ pub fn host_addresses() -> io::Result<Vec<(String, Ipv4Addr)>> {
         .collect())
 }
 
-/// The bytes and packets that the named interfaces have received, and then those that they have sent. With no name, that is of all but the loopback.
-/// The kernel takes no lock for this that can be held for long, as it may for netlink or sysfs.
-pub fn interface_totals(names: &[String]) -> io::Result<[u64; 4]> {
-    Ok(totals_in(&std::fs::read_to_string("/proc/thread-self/net/dev")?, names))
+/// The counters of a network namespace's interfaces, for a thread that must not wait.
+///
+/// The kernel takes no lock for them that can be held for long, as it may for netlink or sysfs. The file stays open, because to open
+/// any takes tens of milliseconds while another thread makes the process's table of descriptors grow.
+pub struct InterfaceCounters(File);
+
+impl InterfaceCounters {
+    /// Those of the calling thread's namespace.
+    pub fn open() -> io::Result<Self> {
+        File::open("/proc/thread-self/net/dev").map(Self)
+    }
+
+    /// The bytes and packets that the named interfaces have received, and then those that they have sent. With no name, that is of all but the loopback.
+    pub fn totals(&mut self, names: &[String]) -> io::Result<[u64; 4]> {
+        self.0.rewind()?;
+        Ok(totals_in(&io::read_to_string(&self.0)?, names))
+    }
 }
 
 fn totals_in(table: &str, names: &[String]) -> [u64; 4] {
@@ -34,6 +48,15 @@ fn totals_in(table: &str, names: &[String]) -> [u64; 4] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn counters_that_stay_open_go_on_counting() {
+        let (mut counters, loopback) = (InterfaceCounters::open().unwrap(), ["lo".to_owned()]);
+        let before = counters.totals(&loopback).unwrap();
+        let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.send_to(&[0; 1000], socket.local_addr().unwrap()).unwrap();
+        assert!(counters.totals(&loopback).unwrap()[2] > before[2] + 1000);
+    }
 
     #[test]
     fn totals_are_of_the_named_interfaces_or_of_all_but_the_loopback() {

@@ -7,6 +7,7 @@ use std::array::from_fn;
 use std::time::Duration;
 
 use keel_cluster::Traffic;
+use keel_io::InterfaceCounters;
 use keel_state::Time;
 use tracing::warn;
 
@@ -42,6 +43,7 @@ pub enum Load {
 /// Compares the traffic on this node's links to the routers with the other nodes'.
 pub struct LoadGauge {
     interfaces: Vec<String>,
+    counters: Option<InterfaceCounters>,
     last: Option<(Time, [u64; 4])>,
     rates: [f64; 4],
     /// What it has carried for each unit that the other nodes did, while its links were sound.
@@ -56,17 +58,18 @@ impl LoadGauge {
         let of_tunnel =
             addresses.filter(|(name, ip)| name != "lo" && wire.listen.is_some_and(|it| it.ip() == ip));
         let of_sides = wire.networks().into_iter().filter_map(|(_, network)| network.interface.clone());
-        if let Err(error) = keel_io::interface_totals(&[]) {
-            warn!(
-                "cannot read the interfaces' counters ({error}), so a flood may be taken for a faulty link"
-            );
+        let counters = InterfaceCounters::open().inspect_err(|error| {
+            warn!("cannot read the interfaces' counters ({error}), so a flood may be taken for a faulty link")
+        });
+        Self {
+            counters: counters.ok(),
+            ..Self::of(of_tunnel.map(|(name, _)| name).chain(of_sides).collect())
         }
-        Self::of(of_tunnel.map(|(name, _)| name).chain(of_sides).collect())
     }
 
     /// With no `interfaces`, it goes by all of them.
     pub(super) fn of(interfaces: Vec<String>) -> Self {
-        Self { interfaces, last: None, rates: [0.0; 4], normal_share: [1.0; 4] }
+        Self { interfaces, counters: None, last: None, rates: [0.0; 4], normal_share: [1.0; 4] }
     }
 
     /// Call it at each beat, with what is `usual` among the other nodes, and whether this one's links are all up and lose nothing.
@@ -78,7 +81,7 @@ impl LoadGauge {
         usual: Option<Traffic>,
         is_sound: bool,
     ) -> Load {
-        let totals = own_totals.or_else(|| keel_io::interface_totals(&self.interfaces).ok());
+        let totals = own_totals.or_else(|| self.counters.as_mut()?.totals(&self.interfaces).ok());
         totals.map_or(Load::Normal, |totals| self.handle_totals(now, totals, usual, is_sound))
     }
 
