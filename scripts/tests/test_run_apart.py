@@ -13,6 +13,8 @@ PROGRAM = """#!/bin/sh
 cd "$(dirname "$0")"
 echo "$2" >>starts
 case $2 in *ending*) echo "A lab ends." ;; esac
+case $2 in *wrong*) trap 'echo "Error: a flow was lost"; exit 1' TERM ;; esac
+case $2 in *waiting*) trap 'echo "Error: interrupted"; exit 1' TERM ;; esac
 case $2 in *slow*) sleep 2 ;; esac
 case $2 in *fails*) [ "$(grep -c "$2" starts)" -gt 1 ] ;; esac
 """
@@ -44,3 +46,9 @@ class RunApart(unittest.TestCase):
 
     def test_one_that_is_taking_its_lab_down_keeps_its_verdict(self):
         self.assertEqual(self.play(["slow_ending_fails"], steal=1), (["slow_ending_fails"], {}))
+
+    def test_so_does_one_that_had_failed_when_it_was_interrupted_and_had_yet_to_say_so(self):
+        self.assertEqual(self.play(["slow_wrong"], steal=1), (["slow_wrong"], {}))
+
+    def test_one_whose_error_is_the_interruption_is_void(self):
+        self.assertEqual(self.play(["slow_waiting"], steal=1), ([], {"slow_waiting": 5}))

@@ -371,7 +371,7 @@ pub fn who(lab: &TestLab, external: SocketAddrV4, at: Timestamp) -> Result<(Opti
     keel.args(["who", &external.to_string(), "--at", &at.to_string(), "--tolerance", "0", "--json"]);
     let output = lab.cluster().admin().enter(|| Ok(keel.output()?))?;
     ensure!(output.stderr.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));
-    Ok((output.status.code(), serde_json::from_slice(&output.stdout)?))
+    Ok((output.status.code(), crate::support::json_of(&output)?))
 }
 
 pub fn logging_lab(pool: &str, settings: &[&str]) -> Result<TestLab> {

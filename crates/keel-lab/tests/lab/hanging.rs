@@ -32,7 +32,11 @@ fn a_lab_test_that_hangs_fails_and_its_lab_is_taken_down() -> Result<()> {
         copy.args(["--exact", &test]).env(HANG, "1").stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
     let (name, output) = (format!("test{}x", child.id()), child.wait_with_output()?);
     let said = String::from_utf8_lossy(&output.stderr);
-    assert!(!output.status.success() && said.contains(&format!("{test} has HUNG")), "{said}");
+    assert!(
+        !output.status.success() && said.contains(&format!("{test} has HUNG")),
+        "{}: {said}",
+        output.status
+    );
     expect_nothing_left(&name)
 }
 

@@ -21,8 +21,7 @@ fn the_peer_carries_a_small_workload_and_is_judged() -> Result<()> {
     let (watch, start) = (StallWatch::start()?, SystemTime::now());
     let output = command(KEEL_LAB).args(["bench", HARBORLINE]).args(arguments).output()?;
     let stall = watch.finish().longest_touching(start..SystemTime::now());
-    let report: Value = serde_json::from_slice(&output.stdout)
-        .with_context(|| format!("no report: {}", String::from_utf8_lossy(&output.stderr)))?;
+    let report: Value = crate::support::json_of(&output)?;
 
     assert_eq!(report["subject"], "peer");
     assert!(report["flows_swept"].as_u64() > Some(100), "{report:#}");

@@ -1,6 +1,6 @@
 //! The one test of how long something takes: after a kill, no flow stops for over 300 ms.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use keel_lab::traffic::{Load, Traffic};
@@ -15,21 +15,21 @@ const LOAD: Load = Load { tcp_streams: 0, udp_streams: 36, new_flow_every: None 
 
 /// The victim leads etcd too, so the takeover has to wait for an election.
 ///
-/// Any time in which one of the machine's CPUs was taken from all its programs is taken off. So this is exact on a quiet machine, and shows
+/// The part of the outage in which one of the machine's CPUs was taken from all its programs is taken off. So this is exact on a quiet machine, and shows
 /// little on one whose host is busy. The simulator holds takeovers to the same limit by its own clock.
 #[test]
 fn no_flow_stops_for_over_300_ms_after_a_kill() -> Result<()> {
     let lab = TestLab::exactly(&spec(3, &[])?)?;
     let traffic = Traffic::start(&lab, LOAD)?;
     let victim = lab.cluster().wait_for_etcd_leader()?;
-    let (watch, start) = (StallWatch::start()?, SystemTime::now());
+    let watch = StallWatch::start()?;
     traffic.wait_until_flowing()?;
     traffic.take_stalls();
 
     lab.cluster().kill(victim)?;
     traffic.wait_until_flowing()?;
     let outage = traffic.take_stalls().udp;
-    let stalled = watch.finish().within(start..SystemTime::now());
+    let stalled = watch.finish().most_within(outage);
     let account = format!("flows stopped for {outage:?}, and the machine stalled for {stalled:?}");
     println!("{account}");
     ensure!(outage <= PROMISED + stalled, "the takeover was too slow: {account}");

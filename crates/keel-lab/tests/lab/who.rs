@@ -14,7 +14,7 @@ use crate::support::{TestLab, server, subscriber};
 fn who(lab: &TestLab, words: &[&str]) -> Result<Value> {
     let mut keel = lab.cluster().keel()?;
     keel.args(["who", "--json", "--tolerance=0"]).args(words);
-    Ok(serde_json::from_slice(&lab.cluster().admin().enter(|| Ok(keel.output()?))?.stdout)?)
+    crate::support::json_of(&lab.cluster().admin().enter(|| Ok(keel.output()?))?)
 }
 
 /// An idle shard's log begins a moment after it has opened, and cannot vouch for any earlier time. Once the policy has changed, a question

@@ -31,6 +31,7 @@ impl Shell {
         writeln!(keyboard, "{{\n{commands}\n}} </dev/null\nprintf '\\0'")?;
         let mut screen = Vec::new();
         BufReader::new(self.0.stdout.as_mut().context("no output")?).read_until(0, &mut screen)?;
+        keel_lab::system::wait::check_interrupt()?;
         ensure!(screen.pop() == Some(0), "these failed or never ended:\n{commands}");
         Ok(String::from_utf8(screen)?)
     }

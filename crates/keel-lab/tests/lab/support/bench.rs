@@ -31,7 +31,7 @@ pub fn finish(bench: Child) -> Result<(Option<i32>, Value)> {
     let output = bench.wait_with_output()?;
     println!("{}{}", String::from_utf8_lossy(&output.stderr), String::from_utf8_lossy(&output.stdout));
     expect_nothing_left(&name)?;
-    Ok((output.status.code(), serde_json::from_slice(&output.stdout)?))
+    Ok((output.status.code(), super::json_of(&output)?))
 }
 
 /// Runs to the end, and returns the report, which has no breach and no unjudged flow.

@@ -17,6 +17,8 @@ const NAP: Duration = Duration::from_millis(1);
 const SLACK: Duration = Duration::from_millis(2);
 /// Less cannot make a heartbeat, a BFD packet or a VRRP advertisement late enough to be missed.
 pub const HARMFUL_STALL: Duration = Duration::from_millis(10);
+/// Once a stall is over, a node sends at once, and its echo follows within the next beat. Two of the longest beats cover that.
+const RECOVERY: Duration = Duration::from_millis(20);
 
 /// By the calendar, as the nodes' logs are.
 pub type Span = Range<SystemTime>;
@@ -87,7 +89,7 @@ impl Stalls {
     }
 
     /// How much of `span` they cover.
-    pub fn within(&self, span: Span) -> Duration {
+    fn within(&self, span: Span) -> Duration {
         let overlap = |it: &Span| it.end.min(span.end).duration_since(it.start.max(span.start)).ok();
         self.spans.iter().filter_map(overlap).sum()
     }
@@ -96,6 +98,11 @@ impl Stalls {
     pub fn longest_touching(&self, span: Span) -> Duration {
         let touching = self.spans.iter().filter(|it| it.start < span.end && span.start < it.end);
         touching.filter_map(|it| it.end.duration_since(it.start).ok()).max().unwrap_or_default()
+    }
+
+    /// The length of a stall that can have caused a silence which lasted until `end`.
+    pub fn cause_of_silence(&self, end: SystemTime) -> Option<Duration> {
+        Some(self.longest_touching(end - RECOVERY..end)).filter(|&stall| stall >= HARMFUL_STALL)
     }
 
     /// The most that they cover of any span so long.
@@ -108,12 +115,21 @@ impl Stalls {
     }
 }
 
+fn span(millis: Range<u64>) -> Span {
+    let at = |millis| SystemTime::UNIX_EPOCH + Duration::from_millis(millis);
+    at(millis.start)..at(millis.end)
+}
+
+#[test]
+fn a_stall_excuses_only_what_it_can_have_caused() {
+    let stalls = Stalls::new([100..130, 300..305, 1000..1800].map(span).into());
+    let cause = |end| stalls.cause_of_silence(span(0..end).end).map(|stall| stall.as_millis());
+    assert_eq!([99, 125, 145, 155, 250, 306].map(cause), [None, Some(30), Some(30), None, None, None]);
+    assert_eq!(stalls.most_within(Duration::from_millis(400)), Duration::from_millis(400));
+}
+
 #[test]
 fn stalls_of_several_cpus_at_once_count_once() {
-    let span = |millis: Range<u64>| {
-        let at = |millis| SystemTime::UNIX_EPOCH + Duration::from_millis(millis);
-        at(millis.start)..at(millis.end)
-    };
     let stalls = Stalls::new([50..70, 0..10, 15..40, 20..30, 35..45, 90..99].map(span).into());
     assert_eq!(stalls.within(span(12..60)), Duration::from_millis(40));
     assert_eq!(stalls.most_within(Duration::from_millis(40)), Duration::from_millis(35));

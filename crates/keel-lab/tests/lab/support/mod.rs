@@ -33,6 +33,13 @@ pub use self::steady::{Calm, SteadyLab, steadily};
 pub use self::turn::Turn;
 pub use self::variation::FIXED_TIMERS;
 
+/// What a command has printed. If that is no JSON, the error says how it ended.
+pub fn json_of(output: &process::Output) -> Result<serde_json::Value> {
+    serde_json::from_slice(&output.stdout).with_context(|| {
+        format!("no JSON after {}: {}", output.status, String::from_utf8_lossy(&output.stderr))
+    })
+}
+
 /// The other programs lie beside it. `make test` names the release build's, whichever profile the tests have.
 pub const KEEL_LAB: &str = match option_env!("KEEL_LAB") {
     Some(path) => path,

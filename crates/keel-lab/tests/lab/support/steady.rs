@@ -12,7 +12,7 @@ use jiff::Timestamp;
 use keel_lab::cluster::node_name;
 
 use super::TestLab;
-use super::machine::{HARMFUL_STALL, StallWatch};
+use super::machine::StallWatch;
 
 /// The ceiling of the failure timeout, and of BFD's detection time.
 const LONGEST_SILENCE: Duration = Duration::from_millis(150);
@@ -95,8 +95,9 @@ impl SteadyLab {
     }
 
     fn expect_stall_before(&self, (at, line): (SystemTime, &str)) -> Result<()> {
-        let stall = self.watch.so_far().longest_touching(at - LONGEST_SILENCE..at);
-        ensure!(stall >= HARMFUL_STALL, "the machine had stalled for only {stall:?} before this: {line}");
+        let stall = self.watch.so_far().cause_of_silence(at);
+        let stall =
+            stall.with_context(|| format!("no stall of the machine came just before this: {line}"))?;
         println!("The machine had stalled for {stall:?} before this: {line}");
         Ok(())
     }
