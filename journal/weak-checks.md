@@ -49,3 +49,10 @@ The seeds that the simulator named hold with no bug planted.
 - **`timers-gap-is-lateness`** needs two nodes to stop being partners for a few beats, and the simulator's two histories of 48 nodes no longer show it. It now names `a_peer_that_was_no_partner_for_some_beats_is_told_of_the_gap`, in `keel-cluster`,
   which stages that, and was seen to fail with the bug. The old test stays.
 - **`rule-15-clear`** is rare in the simulator, so a change that shifts the histories may make the script miss it. With the node's invariants left in, `readmission` in `keel-cluster` fails at once.
+
+## Excuses that could hide a failure
+**Void runs.** `scripts/run-apart` called every run void that it had interrupted. One that had just failed, and had yet to say so, was run again. Now a run is void only if its error is the interruption itself, or it has none. `test_run_apart.py` plants the other case.
+To learn what that costs, each of 339 lab tests was interrupted after 1.5 to 6 s. 61 had ended, 261 were void, and 17 failed with an error that hid the signal, mostly as JSON that was not there. Those errors now say how their command ended.
+
+**Stalls.** A stall of 10 ms excused any suspicion or lost BFD session in the next 150 ms. But a node that runs again sends at once, so the stall must now reach to within two beats of it, 20 ms. `takeover_time` took off all stalls since the test began, and now no more than fit into the outage. `a_stall_excuses_only_what_it_can_have_caused` plants both.
+A stall on any of the test's four CPUs still counts, since it is not known where the silent thread was.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use keel_cluster::Registration;
-use keel_state::{Engine, Standing};
+use keel_state::{Engine, NetworkFunction, ShardId, Time};
 use tokio::time::{Instant, sleep};
 
 use super::function::Function;
@@ -37,14 +37,18 @@ async fn tick<F: Function>(node: Handle) {
         }
         for worker in 0..node.workers() {
             node.try_tell_worker::<Guarded<F>>(worker, move |engine, now| {
-                let owned: Vec<_> =
-                    engine.standings().filter(|it| matches!(it.standing, Standing::Owner { .. })).collect();
-                if let Some(at) = turn.checked_rem(owned.len()) {
-                    engine.transact(now, owned[at].shard, |guarded, state| guarded.transact(state, F::tick));
+                if let Some(shard) = shard_for_turn(engine, now, turn) {
+                    engine.transact(now, shard, |guarded, state| guarded.transact(state, F::tick));
                 }
             });
         }
     }
+}
+
+/// A stalled shard has no turn: what its tick sent would never leave, and the function would blame the far end.
+fn shard_for_turn(engine: &Engine<impl NetworkFunction>, now: Time, turn: usize) -> Option<ShardId> {
+    let served: Vec<_> = engine.liveness(now).filter(|it| it.owns && it.committing).collect();
+    Some(served[turn.checked_rem(served.len())?].shard)
 }
 
 impl<F: Function> Extension for Workers<F> {
@@ -66,5 +70,34 @@ impl<F: Function> Extension for Workers<F> {
             let (gauges, troubles) = (highest.into_values().collect(), troubles.into_iter().collect());
             Some(FunctionStatus { gauges, troubles, ..FunctionStatus::default() })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_state::Settings;
+    use keel_state::testing::{Network, first_entry};
+
+    use super::*;
+    use crate::testing::{Counting, table};
+
+    #[test]
+    fn a_shard_whose_backup_is_gone_has_no_turn_until_it_commits_again() {
+        let mut network = Network::new(3, Settings::new(2), || Counting, table);
+        for (shard, backup) in [(0, 1), (1, 2)] {
+            (0..3).for_each(|node| network.adopt(node, ShardId(shard), &first_entry(&[0, backup])));
+        }
+        let mut turns_without = |down: &[usize]| {
+            network.down = down.to_vec();
+            for _ in 0..500 {
+                network.advance(Duration::from_millis(10));
+                network.settle();
+            }
+            [0, 1].map(|turn| shard_for_turn(&network.engines[0], network.now, turn).map(|shard| shard.0))
+        };
+        assert_eq!(turns_without(&[]), [Some(0), Some(1)]);
+        assert_eq!(turns_without(&[1]), [Some(1), Some(1)]);
+        assert_eq!(turns_without(&[1, 2]), [None, None]);
+        assert_eq!(turns_without(&[]), [Some(0), Some(1)]);
     }
 }
