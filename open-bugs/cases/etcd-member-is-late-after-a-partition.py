@@ -3,7 +3,10 @@
 TCP has backed off on the first member's connections, so for up to a few seconds more it is not heard, and etcd has no majority.
 In the control the pause comes when that is over.
 """
-from lab import *
+import time
+from functools import partial
+
+from lab import Flows, Lab, outage, verdict
 
 
 def case(control):
@@ -11,7 +14,7 @@ def case(control):
         flows = Flows(lab, 100)
         lab.switch("iifname cluster11 drop", "oifname cluster11 drop")
         time.sleep(2.4)
-        mend = lambda: lab.run("switch", "nft flush table bridge defect")
+        mend = partial(lab.run, "switch", "nft flush table bridge defect")
         if control:
             time.sleep(1.1), mend(), time.sleep(8)
         # Four nodes have three members, on the first three.

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use keel_lab::system::command;
 use serde_json::Value;
 
