@@ -22,3 +22,19 @@ In the second, only n2 has the policy. So any rule that founds an etcd in the fi
 
 ## What changed
 Only the manual, which now gives the true condition. Such a site still needs the operator's signal.
+
+## A second attempt
+A guard can go only by the servers that are back, and by the agent's "off". Those are the same in both stories, byte for byte, whatever Keel writes: n0 and n3 write nothing once they have lost power, and n1 is a copy from that moment.
+So no note, clock or further message can tell them apart, and one of these three must go:
+
+1. `keel apply` succeeds while a zone is down.
+2. One old disk loses no confirmed policy, in a cluster that had lost no shard.
+3. This site serves again with no operator.
+
+| Option | Why not |
+|---|---|
+| Give n3 a vote too | Three of four disks would do, but etcd would stop whenever that zone fails. It gives up the first, and every failover with it |
+| Found the etcd, and open no flow until an operator confirms the policy | Nobody is served either |
+| Keep the policy's version outside the servers | Keel has no such store. An agent may only ask for the power |
+
+Giving up the first costs something at every loss of a zone, and the second gives a wrong verdict unnoticed. The third costs time, after two faults, and the guard says why. So it stays, with its expected failure.

@@ -3,12 +3,16 @@
 //! One guard claims to be the heir. Each other that hears of it notes on its disk that its log goes to that heir, and never
 //! starts from it again. The heir founds the new etcd only once most voters have. Any majority of the old etcd
 //! would need one of those, so it does not matter how late a server returns, or how old the answers are that it goes by.
+//!
+//! Two majorities may share only a disk that has gone back, and has forgotten that it helped to found an etcd, or to change the
+//! old one's members. So the heir also needs a log more than would do, or else must see that no such etcd has two servers left.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
-use crate::{Disk, Rosters, Seat};
+use crate::choice::FEWEST_VOTERS;
+use crate::{Disk, Roster, Rosters, Seat};
 
 /// A log of the old etcd, on a server whose guard waits.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,14 +26,53 @@ pub struct Estate {
 /// Those that have answered, by their servers.
 pub type Estates = BTreeMap<Ipv4Addr, Estate>;
 
+/// What a founder hears from every server that it knows of. None of them runs a member.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Survey {
+    /// Those that have a log of its own etcd.
+    pub estates: Estates,
+    /// Those whose disks are of a member of another.
+    pub strangers: BTreeMap<Ipv4Addr, Stranger>,
+    /// Those that are off.
+    pub absent: Vec<Ipv4Addr>,
+}
+
+/// A disk of another etcd.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stranger {
+    /// That one's cluster id.
+    pub etcd_id: u64,
+    /// See [`Estate::heir`].
+    pub heir: Option<Ipv4Addr>,
+}
+
+impl Survey {
+    /// Servers on which another etcd than that of `me` could start, if there are any. It takes two, or one that claims. An etcd
+    /// whose logs go to `me` cannot start.
+    fn rivals(&self, me: Ipv4Addr) -> Option<Vec<Ipv4Addr>> {
+        let with_disks_of = |id: Option<u64>| {
+            let disks = || self.strangers.iter().filter(|(_, it)| Some(it.etcd_id) == id);
+            let servers: Vec<_> = disks().map(|(server, _)| server).chain(&self.absent).copied().collect();
+            (servers.len() >= FEWEST_VOTERS && disks().all(|(_, it)| it.heir != Some(me))).then_some(servers)
+        };
+        let claimant = self.estates.iter().find(|&(&server, it)| server != me && it.heir == Some(server));
+        let mut ids = self.strangers.values().map(|it| Some(it.etcd_id)).chain([None]);
+        ids.find_map(with_disks_of).or(claimant.map(|(&server, _)| vec![server]))
+    }
+
+    /// The servers that would keep `me` from founding, though every free log were left to it.
+    pub fn obstacle(&self, me: Ipv4Addr) -> Option<Vec<Ipv4Addr>> {
+        self.rivals(me).filter(|_| !outlasts_an_old_disk(me, &self.estates, |_, it| it.heir.is_none()))
+    }
+}
+
 /// Whether the server `me` is the one to claim: most voters are free to follow it, and it has the latest log. One to which logs
 /// have been left already comes before that, since they can go to no other.
 pub fn may_claim(me: Ipv4Addr, estates: &Estates) -> bool {
     let is_free = |server, it: &Estate| it.heir.is_none_or(|heir| heir == server);
-    let first = estates
-        .iter()
-        .filter(|&(&server, it)| is_free(server, it))
-        .max_by_key(|&(&server, it)| (logs_left_to(server, estates), it.disk.position, Reverse(server)));
+    let first = estates.iter().filter(|&(&server, it)| is_free(server, it)).max_by_key(|&(&server, it)| {
+        (logs_left_to(server, estates), it.disk.position, votes(&it.disk), Reverse(server))
+    });
     first.is_some_and(|(&server, _)| server == me)
         && has_majority(me, estates, |server, it| is_free(server, it) || goes_to(me, it, estates))
 }
@@ -64,9 +107,13 @@ pub fn heir_of(estates: &Estates) -> Option<Ipv4Addr> {
     estates.values().find_map(|it| it.heir)
 }
 
-/// Whether the server `me`, which has made its claim, may found the new etcd.
-pub fn may_found(me: Ipv4Addr, estates: &Estates) -> bool {
-    has_majority(me, estates, |_, it| goes_to(me, it, estates))
+/// Whether the server `me`, which has made its claim, may found the new etcd. A log that was left to it `before` that claim
+/// may have served for a founding which its own disk has forgotten.
+pub fn may_found(me: Ipv4Addr, before: &Estates, now: &Survey) -> bool {
+    let was_free = |server| before.get(&server).is_some_and(|it| it.heir.is_none());
+    has_majority(me, &now.estates, |_, it| goes_to(me, it, &now.estates))
+        && (now.rivals(me).is_none()
+            || outlasts_an_old_disk(me, &now.estates, |server, it| was_free(server) && it.heir == Some(me)))
 }
 
 /// An heir that has left its own log to another passes on those that were left to it.
@@ -75,22 +122,40 @@ fn goes_to(heir: Ipv4Addr, estate: &Estate, estates: &Estates) -> bool {
     heirs.take(estates.len()).any(|it| it == heir)
 }
 
+fn votes(disk: &Disk) -> bool {
+    disk.rosters.as_ref().is_some_and(|it| it.logged.voters().any(|seat| seat.id == disk.member))
+}
+
 fn has_majority(me: Ipv4Addr, estates: &Estates, counts: impl Fn(Ipv4Addr, &Estate) -> bool) -> bool {
-    let Some(Disk { member, rosters: Some(rosters), .. }) = estates.get(&me).map(|own| &own.disk) else {
+    leads_by(1, me, estates, counts)
+}
+
+/// Whether the voters that count share two servers with every majority.
+fn outlasts_an_old_disk(me: Ipv4Addr, estates: &Estates, counts: impl Fn(Ipv4Addr, &Estate) -> bool) -> bool {
+    leads_by(2, me, estates, counts)
+}
+
+/// Whether `me` votes, and on both its lists the voters that count outnumber the rest by `margin`.
+fn leads_by(
+    margin: usize,
+    me: Ipv4Addr,
+    estates: &Estates,
+    counts: impl Fn(Ipv4Addr, &Estate) -> bool,
+) -> bool {
+    let Some(own @ Disk { rosters: Some(rosters), .. }) = estates.get(&me).map(|own| &own.disk) else {
         return false;
     };
-    let is_counted = |seat: &Seat| {
+    let is_counted = |seat: &&Seat| {
         estates.get(&seat.server).is_some_and(|it| it.disk.member == seat.id && counts(seat.server, it))
     };
-    rosters.logged.voters().any(|seat| seat.id == *member)
-        && rosters.applied.has_majority(is_counted)
-        && rosters.logged.has_majority(is_counted)
+    let leads = |it: &Roster| 2 * it.voters().filter(is_counted).count() >= it.voters().count() + margin;
+    votes(own) && leads(&rosters.applied) && leads(&rosters.logged)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Position, Roster};
+    use crate::Position;
 
     /// The first of three or more members, each with the length of its log and its heir.
     fn estates(logs: &[(u64, Option<u32>)]) -> Estates {
@@ -122,6 +187,50 @@ mod tests {
         let own = &estates(&[(5, None)])[&0.into()].disk;
         assert!(!is_outdated(own, &estates(&[(5, None), (5, Some(0)), (6, None)])));
         assert!(is_outdated(own, &estates(&[(5, None), (5, Some(0)), (5, None), (6, None)])));
+    }
+
+    /// Server 0 claims, and so many of the `voters` answer and leave their logs to it. The others are off, as are some spares.
+    fn founds(voters: usize, present: u32, spares_off: u32, change: impl Fn(&mut Survey)) -> bool {
+        let mut before = Survey { estates: estates(&vec![(5, None); voters]), ..Survey::default() };
+        before.estates.retain(|server, _| server.to_bits() < present);
+        before.absent = (present..voters as u32 + spares_off).map(Ipv4Addr::from).collect();
+        change(&mut before);
+        let mut now = before.clone();
+        now.estates.values_mut().for_each(|it| it.heir = Some(0.into()));
+        let founds = may_found(0.into(), &before.estates, &now);
+        assert_eq!(before.obstacle(0.into()).is_none(), founds, "logs are left in vain");
+        founds
+    }
+
+    #[test]
+    fn with_two_servers_off_a_bare_majority_founds_nothing() {
+        assert!(founds(3, 2, 0, |_| {}) && founds(5, 4, 9, |_| {}) && founds(4, 3, 9, |_| {}));
+        assert!(!founds(3, 2, 1, |_| {}) && !founds(5, 3, 0, |_| {}));
+    }
+
+    #[test]
+    fn a_founding_that_was_cut_short_ends_only_with_one_server_off_at_most() {
+        let cut_short = |it: &mut Survey| it.estates.get_mut(&1.into()).unwrap().heir = Some(0.into());
+        assert!(founds(5, 4, 0, cut_short) && !founds(5, 4, 1, cut_short));
+    }
+
+    #[test]
+    fn a_disk_of_another_etcd_counts_as_a_server_that_is_off_unless_it_was_left_to_the_founder() {
+        let spare =
+            |heir| move |it: &mut Survey| _ = it.strangers.insert(3.into(), Stranger { etcd_id: 7, heir });
+        assert!(!founds(3, 2, 0, spare(None)) && founds(3, 3, 0, spare(None)));
+        assert!(founds(3, 2, 0, spare(Some(0.into()))));
+    }
+
+    #[test]
+    fn a_learner_with_the_same_log_does_not_take_the_only_voters_turn() {
+        let mut all = estates(&[(5, None), (5, None)]);
+        for rosters in all.values_mut().filter_map(|it| it.disk.rosters.as_mut()) {
+            rosters.logged.seats.truncate(2);
+            rosters.logged.seats[0].votes = false;
+            rosters.applied = rosters.logged.clone();
+        }
+        assert!(may_claim(1.into(), &all));
     }
 
     #[test]

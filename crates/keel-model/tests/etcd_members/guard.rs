@@ -35,6 +35,14 @@ pub enum Flaw {
     IgnoresOthersHeirs,
     /// It gives up a founding that was cut short, if a member has come back with a later log.
     YieldsToALaterLog,
+    /// It founds with a bare majority, however many servers are off.
+    IgnoresTheAbsent,
+    /// It does so although a server has the disk of another etcd.
+    IgnoresStrangers,
+    /// It does so although another server claims.
+    IgnoresRivalClaims,
+    /// Its disk is from before the other servers had nodes, so it does not miss them.
+    KnowsOnlyTheFounders,
 }
 
 pub fn address(place: Place) -> Ipv4Addr {

@@ -16,6 +16,7 @@ const COMES_BACK: &str = "between changes, with every server on and its own disk
 const REMOVED_RETURN: &str = "two removed members are down, each with the other on its list";
 const TWO_CARRY_ON: &str = "one of two voters may resume beside the other";
 const LATE_START: &str = "a member of the old etcd runs after a new one was founded";
+const FOUNDED_AGAIN: &str = "a new etcd that can never start again is replaced in its turn";
 
 #[derive(Clone, Copy)]
 struct Search {
@@ -25,8 +26,8 @@ struct Search {
     terms: u8,
     /// Whether a guard may found a new etcd.
     refounds: bool,
-    /// Whether a second founding counts as a fork even if the first one's only trace was on the disk that went back.
-    excuses_no_founding: bool,
+    /// Whether other servers may join that.
+    grows: bool,
     flaw: Option<Flaw>,
 }
 
@@ -86,14 +87,15 @@ impl Model for Search {
         }]
     }
 
-    fn actions(&self, State { etcd, .. }: &State, steps: &mut Vec<Step>) {
+    fn actions(&self, State { etcd, succession, .. }: &State, steps: &mut Vec<Step>) {
         for (place, server) in etcd.servers.iter().enumerate() {
             let others = || (0..SERVERS).filter(move |&other| other != place);
             if !server.runs {
                 steps.extend(may_resume(etcd, place, self.flaw).then_some(Step::Resume(place)));
                 steps.push(Step::GoBack(place));
                 if self.refounds {
-                    steps.extend(Succession::moves().map(|it| Step::Succeed(place, it)));
+                    let moves = succession.moves(etcd, place, self.grows).into_iter();
+                    steps.extend(moves.map(|it| Step::Succeed(place, it)));
                 }
                 continue;
             }
@@ -131,11 +133,7 @@ impl Model for Search {
             Step::Join { place, leader } if state.succession.rules_out_election(etcd, place, leader) => {
                 return None;
             }
-            Step::Succeed(place, step) => {
-                let is_second = step == Move::Found && state.succession.founded.is_some();
-                state.succession.make(etcd, place, step, self.flaw)?;
-                etcd.has_forked |= is_second && self.excuses_no_founding;
-            }
+            Step::Succeed(place, step) => state.succession.make(etcd, place, step, self.flaw)?,
             Step::Elect { candidate, voters } => etcd.elect(candidate, voters)?,
             Step::Propose(leader, change) => etcd.propose(leader, change)?,
             Step::Replicate { leader, to } => etcd.replicate(leader, to)?,
@@ -171,6 +169,7 @@ impl Model for Search {
             Property::<Self>::sometimes(LATE_START, |_, State { etcd, succession, .. }| {
                 succession.founded.is_some() && etcd.servers.iter().any(|it| it.runs)
             }),
+            Property::<Self>::sometimes(FOUNDED_AGAIN, |_, state| state.succession.foundings > 1),
             Property::<Self>::always(COMES_BACK, |search, state| {
                 state.old_disk != OldDisk::NotCopied
                     || search.flaw.is_some_and(|flaw| flaw != Flaw::YieldsToALaterLog)
@@ -222,11 +221,15 @@ fn comes_back(mut etcd: Etcd) -> bool {
 
 impl Search {
     fn new(founders: usize, entries: usize, terms: u8) -> Self {
-        Self { founders, entries, terms, refounds: false, excuses_no_founding: false, flaw: None }
+        Self { founders, entries, terms, refounds: false, grows: false, flaw: None }
     }
 
     fn refounding(self) -> Self {
         Self { refounds: true, ..self }
+    }
+
+    fn growing(self) -> Self {
+        Self { grows: true, ..self.refounding() }
     }
 
     fn forks_with(self, flaw: Flaw) {
@@ -285,14 +288,47 @@ fn an_empty_disk_in_an_old_seat_would_elect_a_member_that_was_removed() {
 
 #[test]
 fn no_old_etcd_goes_on_beside_a_new_one() {
-    Search::new(3, 2, 2).refounding().holds(&[LATE_START]);
+    Search::new(3, 2, 2).refounding().holds(&[LATE_START, FOUNDED_AGAIN]);
 }
 
 #[test]
-#[should_panic = "it is founded twice"]
-fn open_bug_no_second_etcd_is_founded_after_a_disk_has_gone_back() {
-    let search = Search { excuses_no_founding: true, ..Search::new(3, 2, 2).refounding() };
-    assert_eq!(search.run()(ONE_HISTORY), None, "it is founded twice");
+fn no_second_etcd_is_founded_beside_one_that_can_start() {
+    Search::new(3, 1, 1).growing().holds(&[FOUNDED_AGAIN]);
+}
+
+#[test]
+fn a_bare_majority_would_found_a_second_etcd_after_a_disk_has_gone_back() {
+    for flaw in [Flaw::IgnoresTheAbsent, Flaw::IgnoresStrangers, Flaw::IgnoresRivalClaims] {
+        Search::new(3, 1, 1).growing().forks_with(flaw);
+    }
+}
+
+/// The old etcd moves to the servers 0 and 3. Both are off when 1 comes back with an old disk, beside 2, which was removed.
+fn is_founded_behind_the_old_etcd(flaw: Option<Flaw>) -> bool {
+    use Step::*;
+    let to = |to| Replicate { leader: 0, to };
+    let remove = [CopyDisk(1), Stop(2), Propose(0, Change::Remove(2)), to(1)];
+    let add = [Propose(0, Change::AddLearner(3)), to(1), Join { place: 3, leader: 0 }, to(3)];
+    let move_on =
+        [Propose(0, Change::Promote(3)), to(1), to(3), Stop(1), Propose(0, Change::Remove(1)), to(3)];
+    let claim =
+        [Stop(0), Stop(3), GoBack(1), Succeed(1, Move::Claim(0b0110)), Succeed(2, Move::LeaveLogTo(1))];
+    let search = Search { flaw, ..Search::new(3, 5, 2).refounding() };
+    let take = |state, step| search.next_state(&state, step);
+    let mut steps = [&remove[..], &add, &move_on, &claim].concat().into_iter();
+    take(steps.try_fold(search.init_states().remove(0), take).unwrap(), Succeed(1, Move::Clear(0b0110)))
+        .is_some()
+}
+
+#[test]
+fn no_etcd_is_founded_while_the_old_one_may_have_moved_to_servers_that_are_off() {
+    assert_eq!([None, Some(Flaw::IgnoresTheAbsent)].map(is_founded_behind_the_old_etcd), [false, true]);
+}
+
+#[test]
+#[should_panic = "the old etcd can return"]
+fn open_bug_no_etcd_is_founded_by_servers_that_never_heard_of_a_member() {
+    assert!(!is_founded_behind_the_old_etcd(Some(Flaw::KnowsOnlyTheFounders)), "the old etcd can return");
 }
 
 #[test]
@@ -304,7 +340,7 @@ fn a_founding_that_was_cut_short_must_end_beside_a_later_log() {
 /// With four voters, logs can be left to several heirs, of which none has a majority.
 #[test]
 fn rival_foundings_end_in_one() {
-    Search::new(4, 1, 1).refounding().holds(&[]);
+    Search::new(4, 1, 1).growing().holds(&[]);
 }
 
 #[test]

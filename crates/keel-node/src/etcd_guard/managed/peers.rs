@@ -257,6 +257,11 @@ impl ChangingPeers {
         let ask =
             |server| listed.iter().position(|it| *it == server).map_or(&Answer::Silent, |at| &answers[at]);
         if own.etcd_id != etcd_id {
+            // This server's etcd may have been founded on the grounds that the guide, who was off, could not start alone.
+            ensure!(
+                own.etcd_id == 0 || member.peers.len() > 2,
+                "its disk is of another etcd than the only other member's, and either may be the current one; {SEE}"
+            );
             own.disk = Disk::default();
         }
         let found = objections(self.host.node.address, &own.disk, self.guide, ask);

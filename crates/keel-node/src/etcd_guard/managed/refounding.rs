@@ -5,21 +5,21 @@
 //! are lost, and every shard rests in full. What is left is the policy, which must not have been replaced. See [`judge`].
 //! And the old etcd must never run again, which `keel-roster` sees to.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use keel_cluster::Registration;
 use keel_etcd::Contents;
-use keel_roster::{Estates, Rosters, choose_heir, is_outdated, logs_left_to, may_claim, may_found};
+use keel_roster::{Rosters, Survey, choose_heir, is_outdated, logs_left_to, may_claim, may_found};
 use keel_state::Format;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tracing::warn;
 
 use super::super::member::Member;
-use super::report::{self, Activity, Report};
+use super::report::{self, Activity, Report, Reports};
 use super::{own_disk, scratch};
 use crate::config::EtcdHost;
 use crate::fence_agent::{self, Power};
@@ -74,36 +74,59 @@ impl Refounding {
         is_stuck: bool,
     ) -> Result<bool> {
         let (me, own) = (host.node.address, &told.borrow().clone());
-        let Some(estates) = estates_at_rest(host, own).await else { return Ok(false) };
+        let listed = own.rosters().map(Rosters::servers).unwrap_or_default();
+        let mut servers = BTreeSet::from_iter(listed.iter().copied());
+        let Some(Survey { estates, .. }) = survey(host, own, &servers).await.0 else { return Ok(false) };
         if !may_claim(me, &estates) || !is_stuck && logs_left_to(me, &estates) == 0 {
             return Ok(false);
         }
-        let stored = match &self.contents {
+        let stored = &*match &mut self.contents {
             Some(contents) => contents,
-            None => self.contents.insert(scratch::read(host, member).await?),
+            none => none.insert(scratch::read(host, member).await?),
         };
         ensure!(stored.is_confirmed(), "this etcd was never confirmed");
-        let listed = own.rosters().map(Rosters::servers).unwrap_or_default();
-        let reports = report::ask(host, listed.iter().copied()).await.given;
-        if let Some(&old) = listed.iter().find(|it| !heeds_heirs(**it, reports.get(it), stored)) {
-            bail!("{} has yet to be upgraded", host.name_of(old));
+        servers.extend(nodes(stored).map(|node| *node.address.ip()));
+        let examine = async || {
+            let (survey, reports) = survey(host, own, &servers).await;
+            if let Some(&old) = listed.iter().find(|it| !heeds_heirs(**it, reports.given.get(it), stored)) {
+                bail!("{} has yet to be upgraded", host.name_of(old));
+            }
+            let ended = ended_runs(host, stored, &reports).await?;
+            let survey = survey.context("a member runs")?;
+            ensure!(
+                !is_outdated(&own.disk, &survey.estates),
+                "a server that it does not list has a later log"
+            );
+            judge(stored, &Vec::from_iter(estates.keys().copied()), &ended)?;
+            Ok(survey)
+        };
+        let before = examine().await?;
+        if let Some(rivals) = before.obstacle(me) {
+            let names = Vec::from_iter(rivals.into_iter().map(|server| host.name_of(server))).join(", ");
+            bail!("{names} may have another etcd, or a later one than any disk here knows of");
         }
-        judge(stored, &Vec::from_iter(estates.keys().copied()), &ended_runs(host, own, stored).await?)?;
         let inherit = async {
             // That took its time. If a member has come back, the old etcd can go on, and the ports need not rest in full.
-            if estates_at_rest(host, own).await != Some(estates.clone()) {
+            let is_unchanged = |now: Survey| listed.iter().all(|it| now.estates.get(it) == estates.get(it));
+            if !survey(host, own, &servers).await.0.is_some_and(is_unchanged) {
                 return Ok(false);
             }
             told.send_modify(|own| own.heir = Some(me));
             let began = Instant::now();
-            while !may_found(me, &report::ask(host, estates.keys().copied()).await.estates(own.etcd_id)) {
+            let suffices = |now: &Survey| may_found(me, &before.estates, now);
+            while !survey(host, own, &servers).await.0.as_ref().is_some_and(suffices) {
                 ensure!(
                     began.elapsed() < CLAIM_PATIENCE,
                     "too few other guards have left their logs to this one"
                 );
                 sleep(CLAIM_PATIENCE / 100).await;
             }
-            Ok(true)
+            // Until the logs were left, another founder could have had them. So it is now that the silent must be found off.
+            let now = examine().await?;
+            Ok(suffices(&now)
+                && survey(host, own, &servers).await.0.is_some_and(|last| {
+                    suffices(&last) && last.absent.iter().all(|it| now.absent.contains(it))
+                }))
         };
         let has_founded = scratch::found(host, member, inherit).await?;
         if has_founded {
@@ -129,17 +152,25 @@ pub(super) async fn heed_claims(
     Ok(())
 }
 
-/// Those of the servers on its lists, unless one of them runs a member, or has the log of another etcd.
-async fn estates_at_rest(host: &EtcdHost, own: &Report) -> Option<Estates> {
-    let reports = report::ask(host, own.rosters()?.servers()).await;
-    let is_at_rest = |it: &Report| !it.runs() && (it.rosters().is_none() || it.etcd_id == own.etcd_id);
-    reports.given.values().all(is_at_rest).then(|| reports.estates(own.etcd_id))
+fn nodes(stored: &Contents) -> impl Iterator<Item = &Registration> {
+    stored.registrations.iter().filter(|node| !node.gone)
+}
+
+/// There is no survey while one of the `servers` runs a member.
+async fn survey(host: &EtcdHost, own: &Report, servers: &BTreeSet<Ipv4Addr>) -> (Option<Survey>, Reports) {
+    let reports = report::ask(host, servers.iter().copied()).await;
+    let survey = Survey {
+        estates: reports.estates(own.etcd_id),
+        strangers: reports.strangers(own.etcd_id),
+        absent: servers.iter().copied().filter(|server| !reports.given.contains_key(server)).collect(),
+    };
+    ((!reports.given.values().any(Report::runs)).then_some(survey), reports)
 }
 
 /// Beside a member's guard that does not, a founding that was begun might never end, and the logs that were left to it would be
 /// missing from the old etcd. A server that is off is judged by its node.
 fn heeds_heirs(server: Ipv4Addr, report: Option<&Report>, stored: &Contents) -> bool {
-    let mut nodes = stored.registrations.iter().filter(|node| !node.gone && *node.address.ip() == server);
+    let mut nodes = nodes(stored).filter(|node| *node.address.ip() == server);
     match report {
         Some(report) => report.heeds_heirs,
         None => nodes.all(|node| node.formats.newest.includes(FORMAT_WITH_HEIRS)),
@@ -149,17 +180,11 @@ fn heeds_heirs(server: Ipv4Addr, report: Option<&Report>, stored: &Contents) -> 
 /// What each node that has restarted noted last, by its server. It fails unless all the others are off.
 async fn ended_runs(
     host: &EtcdHost,
-    own: &Report,
     stored: &Contents,
+    reports: &Reports,
 ) -> Result<BTreeMap<Ipv4Addr, EndedRun>> {
-    let nodes = || stored.registrations.iter().filter(|node| !node.gone);
-    let reports = report::ask(host, nodes().map(|node| *node.address.ip())).await;
-    ensure!(
-        !is_outdated(&own.disk, &reports.estates(own.etcd_id)),
-        "a server that it does not list has a later log"
-    );
     let mut ended = BTreeMap::new();
-    for Registration { name, address, .. } in nodes() {
+    for Registration { name, address, .. } in nodes(stored) {
         match reports.given.get(address.ip()).map(|report| report.activity) {
             Some(Activity::Waits { node: Some(run), .. }) => _ = ended.insert(*address.ip(), run),
             Some(Activity::Waits { .. }) => bail!("{name} is not known to have restarted"),
@@ -185,8 +210,10 @@ async fn ended_runs(
 /// `keel apply` succeeds only once every shard has a new entry (rule 17), and only the nodes that an entry lists rewrite it. So it
 /// is enough that one shard lists only nodes which are here, on other servers, and have seen nothing that `stored` lacks.
 fn judge(stored: &Contents, disks: &[Ipv4Addr], ended: &BTreeMap<Ipv4Addr, EndedRun>) -> Result<()> {
-    for node in stored.registrations.iter().filter(|node| !node.gone) {
-        let Some(noted) = ended.get(node.address.ip()) else { continue };
+    for node in nodes(stored) {
+        // The note of an earlier run is the one that is old. It says nothing against this disk, and is no witness for it.
+        let is_current = |noted: &&EndedRun| noted.run.incarnation >= node.member.incarnation;
+        let Some(noted) = ended.get(node.address.ip()).filter(is_current) else { continue };
         ensure!(
             noted.run == node.member && noted.revision <= stored.revision,
             "what {} last noted does not fit this disk, so one of the two is old, and the policy may have been replaced",
@@ -260,9 +287,9 @@ mod tests {
 
     /// Node 4 was off when a log was left to the founder, and returns with the note of an earlier run.
     #[test]
-    #[should_panic = "neither etcd starts"]
-    fn open_bug_a_founding_that_was_cut_short_ends_whatever_a_late_node_has_noted() {
+    fn the_note_of_an_earlier_run_stops_no_founding_and_is_no_witness() {
         assert!(judged(5, &[[0, 3], [1, 3]], |it| it.run.incarnation -= 1), "neither etcd starts");
+        assert!(!judged(5, &[[0, 4], [1, 4]], |it| it.run.incarnation -= 1));
     }
 
     /// Nodes 0 and 3 share a zone, so no shard has both.

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
-use keel_roster::{Disk, Estate, Estates, Rosters};
+use keel_roster::{Disk, Estate, Estates, Rosters, Stranger};
 use keel_state::Since;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -85,6 +85,13 @@ impl Reports {
     pub fn estates(&self, etcd_id: u64) -> Estates {
         let same = self.given.iter().filter(|(_, it)| it.etcd_id == etcd_id);
         same.filter_map(|(&server, it)| Some((server, it.estate()?))).collect()
+    }
+
+    /// The servers that have a member's disk of any other etcd, or were emptied to join one.
+    pub fn strangers(&self, own_id: u64) -> BTreeMap<Ipv4Addr, Stranger> {
+        let is_member = |it: &Report| it.rosters().is_none_or(|rosters| rosters.logged.has(it.disk.member));
+        let others = self.given.iter().filter(|(_, it)| ![0, own_id].contains(&it.etcd_id) && is_member(it));
+        others.map(|(&server, &Report { etcd_id, heir, .. })| (server, Stranger { etcd_id, heir })).collect()
     }
 }
 
