@@ -63,3 +63,28 @@ fn a_time_that_is_in_doubt_is_a_wrong_argument() {
     let Output { status, stderr, .. } = keel("who 198.18.0.7:5000 --at 2027-01-08T09:43:50");
     assert!(status.code() == Some(2) && String::from_utf8_lossy(&stderr).contains("--zone"));
 }
+
+/// Many are given in running text, or with a name to fill in, so no lab can type them.
+#[test]
+fn every_command_and_option_in_the_pages_on_recovery_exists() {
+    let mut seen = 0;
+    for page in ["runbook", "upgrading", "etcd-recovery"] {
+        let text = std::fs::read_to_string(format!("../../docs/{page}.md")).unwrap().replace("```", "`");
+        for line in text.split('`').skip(1).step_by(2).flat_map(str::lines) {
+            let typed = line.split(" #").next().unwrap().trim_start_matches("runuser -u keel -- ");
+            let Some((_, words)) =
+                typed.split_once(' ').filter(|(it, _)| it.rsplit('/').next() == Some("keel"))
+            else {
+                continue;
+            };
+            let names = words.split(' ').take_while(|it| it.starts_with(char::is_lowercase));
+            let help = keel(&Vec::from_iter(names.chain(["--help"])).join(" "));
+            let is_known =
+                |option| String::from_utf8_lossy(&help.stdout).split_whitespace().any(|it| it == option);
+            let mut options = words.split(' ').filter(|it| it.starts_with("--"));
+            assert!(help.status.success() && options.all(is_known), "docs/{page}.md: {line}");
+            seen += 1;
+        }
+    }
+    assert!(seen > 100, "only {seen} commands were found");
+}

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use keel_lab::system::{Site, command, run};
 
 use self::host::Host;
-use self::page::{BUILD_DEB, BUILD_DPDK_DEB, HOSTS, NODES};
+use self::page::{BUILD_DEB, BUILD_DPDK_DEB, HOSTS, NODES, RECOVERY, UPGRADING, block_with};
 use crate::support::intruder::{Edge, expect_routers_closed};
 use crate::support::{Turn, spec, unique_name};
 
@@ -136,6 +136,9 @@ fn follow(wire: &str, capabilities: u64) -> Result<()> {
              grep -x 'CapPrm:.{capabilities:016x}' /proc/$(cat /run/keel.pid)/status"
         ))?;
     }
+    if wire == "VXLAN" {
+        look_after(hosts.get_mut("n0").context("no n0")?)?;
+    }
     // The service's user can write the log of port blocks, the package has what a shell and `man` look for,
     // and removing it spares the key.
     hosts.get_mut("n0").context("no n0")?.run(
@@ -146,6 +149,25 @@ fn follow(wire: &str, capabilities: u64) -> Result<()> {
          dpkg --no-triggers --purge keel
          test -s /etc/keel/key",
     )
+}
+
+/// The commands of the pages on upgrades and on etcd, on a server of the guide's cluster, and so with TLS and the real services.
+fn look_after(host: &mut Host) -> Result<()> {
+    let is_well = "keel status >status && grep -q ' 0 unprotected, 0 moving' status && [ $(grep -c ' serving ' status) = 3 ] \
+                   && grep -qx 'Members of etcd: n0, n1, n2.' status && ! grep -q 'warning.*etcd' status";
+    let wait_until_well = format!("until {is_well}; do sleep 0.2; done");
+    host.run(&wait_until_well)?;
+    host.run(block_with(RECOVERY, "export ETCDCTL_")?)?;
+    host.run(block_with(UPGRADING, "restart keel-etcd")?)?;
+    host.run("until etcdctl endpoint health --cluster; do sleep 0.2; done")?;
+    host.run(&wait_until_well)?;
+    let revision = r#"$(etcdctl endpoint status -w fields | sed -n 's/"Revision" : //p')"#;
+    for command in ["etcdctl compact REVISION", "etcdctl defrag --cluster", "etcdctl alarm disarm"] {
+        ensure!(RECOVERY.contains(&format!("`{command}`")), "the page does not show {command:?}");
+        host.run(&command.replace("REVISION", revision))?;
+    }
+    host.run(&block_with(RECOVERY, "keel restore-map")?.replace("FILE", "/etc/keel/keel.toml"))?;
+    host.run(&wait_until_well)
 }
 
 /// Makes the hosts as the guide expects to find them.

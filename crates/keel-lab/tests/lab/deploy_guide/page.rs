@@ -3,6 +3,8 @@
 use anyhow::{Context, Result, ensure};
 
 const GUIDE: &str = include_str!("../../../../../docs/deploy.md");
+pub const RECOVERY: &str = include_str!("../../../../../docs/etcd-recovery.md");
+pub const UPGRADING: &str = include_str!("../../../../../docs/upgrading.md");
 /// All that a block can be "for".
 const CHOICES: [&str; 4] = ["VXLAN", "AF_XDP", "BIRD", "FRR"];
 
@@ -48,6 +50,13 @@ pub fn blocks() -> Result<Vec<Block>> {
         Ok(Block { commands, hosts, meant_for })
     };
     commands_in(GUIDE).map(read).collect()
+}
+
+/// The first block of the `page` that has these words.
+pub fn block_with<'a>(page: &'a str, words: &str) -> Result<&'a str> {
+    commands_in(page)
+        .find(|it| it.contains(words))
+        .with_context(|| format!("the page does not show {words:?}"))
 }
 
 /// The shell's blocks of any page.
