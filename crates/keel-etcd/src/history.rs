@@ -45,6 +45,11 @@ impl Etcd {
         Ok(pairs.iter().filter_map(|pair| pair.key_str().ok()?.strip_prefix(&prefix)?.parse().ok()).collect())
     }
 
+    /// The key of one of them, for an operator to find it by.
+    pub fn archive_key(&self, version: u64) -> String {
+        self.layout.archived(version)
+    }
+
     /// The text of one of them.
     pub async fn archived_policy(&self, version: u64) -> Result<Option<Vec<u8>>, Error> {
         let pairs = self.get(self.layout.archived(version), GetOptions::new()).await?;

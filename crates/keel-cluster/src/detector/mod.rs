@@ -42,6 +42,8 @@ pub struct Verdict {
     pub health: Health,
     /// When its newest heartbeat came.
     pub heard_at: Time,
+    /// Whether heartbeats still pass both ways, and it is out of contact only for its bad paths.
+    pub is_shut_out: bool,
 }
 
 pub(crate) struct Peer {

@@ -41,6 +41,22 @@ fn a_node_that_is_cut_off_again_and_again_is_counted_each_time() {
     }
 }
 
+/// As on a lossy link: it hears of the first rewrite, and the others hear from it again before they give it up too.
+#[test]
+fn a_node_that_its_partners_give_up_one_by_one_is_counted_once_and_knows_that_it_is_isolated() {
+    let mut cluster = Cluster::new(4, 2, 12);
+    cluster.broken = vec![[0, VICTIM]];
+    while cluster.failovers.is_empty() {
+        cluster.run(1);
+    }
+    cluster.run(20);
+    assert!(holds_shards(&cluster) && !cluster.nodes[VICTIM].is_isolated());
+    cut_off(&mut cluster);
+    cluster.run(1000);
+    assert!(!holds_shards(&cluster) && cluster.nodes[VICTIM].is_isolated());
+    assert_eq!(cluster.failovers.len(), 1);
+}
+
 #[test]
 fn so_is_one_that_has_failed_before_and_whose_run_ends_before_it_is_missed() {
     let mut restarted = registration(VICTIM);

@@ -86,6 +86,8 @@ pub enum NodeState {
     Serving,
     /// Catching up.
     Joining,
+    /// It is out of the routes for want of contact with the others.
+    Isolated,
     /// Giving its shards away.
     Draining,
     /// Left with none.

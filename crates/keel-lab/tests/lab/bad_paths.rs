@@ -64,6 +64,8 @@ fn leave_out_a_node(lab: &SteadyLab) -> Result<()> {
     for loss in [Loss { above: Some(1000), ..workers }, Loss { percent: 30.0, ..workers }] {
         lab.cluster().lose(loss)?;
         expect_left_out(lab, 3, &flows).with_context(|| format!("with {loss:?}"))?;
+        lab.expect_answer(&["status"], " isolated ")?;
+        lab.expect_answer(&["events"], "n3 was isolated for its links")?;
         lab.cluster().heal(3)?;
         lab.expect_no_warning()?;
         lab.wait_until_settled()?;

@@ -8,18 +8,16 @@ use keel_lab::system::{Daemon, command, run, wait};
 use keel_lab::{Cluster, Spec};
 use nix::sys::signal::Signal;
 
-use crate::deploy_guide::page::commands_in;
+use crate::deploy_guide::page::{RECOVERY, block_with};
 use crate::etcd_forks::open_flows;
 use crate::support::sockets::UdpFlow;
 use crate::support::{TestLab, spec};
 
-const PAGE: &str = include_str!("../../../../docs/etcd-recovery.md");
 const SHORT_REST: &str = "nat.port_rest_s=1";
 
 /// With the lab's paths and user in place of the package's.
 fn restore_as_the_page_says(cluster: &Cluster) -> Result<()> {
-    let block =
-        commands_in(PAGE).find(|it| it.contains("snapshot restore")).context("the page has no restore")?;
+    let block = block_with(RECOVERY, "snapshot restore")?;
     let tool = if run(command("etcdutl").arg("version")).is_ok() { "etcdutl" } else { "etcdctl" };
     let snapshot = cluster.site().path("etcd.snapshot").display().to_string();
     let block = block.replace("etcdutl", tool).replace("SNAPSHOT", &snapshot).replace("keel:", "root:");
@@ -100,4 +98,25 @@ fn a_trial_is_undone_although_etcd_has_lost_the_version_before_it() -> Result<()
         ensure!(lab.keel(&["policy", "show"])?.contains("udp_s = 402"));
         Ok(())
     })
+}
+
+#[test]
+fn a_damaged_version_in_the_history_is_named_by_its_key() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let file = lab.changed_config(0, &["timeouts.udp_s=407"], "new.toml")?;
+    wait::until("the policy to be applied", || lab.keel(&["apply", "--yes", &file.display().to_string()]))?;
+    let key = "/keel/keel@history/00000000000000000001";
+    let etcdctl = |words: &[&str]| {
+        let run =
+            || lab.cluster().admin().run(command("etcdctl").arg("--endpoints=192.0.2.10:2379").args(words));
+        wait::until("etcd to take that", run)
+    };
+    etcdctl(&["put", key, "junk"])?;
+    wait::until("the key to be named", || {
+        let said = format!("{:#}", lab.keel(&["policy", "history"]).err().context("it shows a history")?);
+        ensure!(said.contains(&format!("delete {key}")), said);
+        Ok(())
+    })?;
+    etcdctl(&["del", key])?;
+    lab.expect_answer(&["policy", "history"], "Version 2")
 }

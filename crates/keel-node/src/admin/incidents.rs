@@ -63,6 +63,13 @@ pub struct Sighting {
     pub steps: Steps,
     /// The shards whose entries this node rewrote.
     pub shards: Shards,
+    /// Whether the peer still answered heartbeats, and was given up for its bad paths.
+    #[serde(
+        default,
+        skip_serializing_if = "keel_state::Since::<15>::omits",
+        deserialize_with = "keel_state::Since::<15>::read"
+    )]
+    pub was_shut_out: bool,
 }
 
 /// How far an incident went.
@@ -78,6 +85,9 @@ pub enum Outcome {
     /// It was confirmed, or shards were taken from the node.
     #[strum(to_string = "failed")]
     Failed,
+    /// The same, but it was still heard, and only its paths were bad.
+    #[strum(to_string = "was isolated for its links")]
+    Isolated,
 }
 
 /// One node's part in an incident.
@@ -167,12 +177,14 @@ impl Incident {
         let outcome = match (steps.map_rewritten_ms, steps.confirmed_ms) {
             (None, _) if all().any(|seen| seen.planned) => Outcome::Stopped,
             (None, None) => Outcome::Suspected,
+            _ if all().any(|seen| seen.was_shut_out) => Outcome::Isolated,
             _ => Outcome::Failed,
         };
         let (node, last_heard) = (accounts[0].2.name.clone(), accounts[0].1);
         // A node with a bad link gives up on all its peers, though they run and nobody else misses them.
         let is_missing = steps.back_ms.is_none() && (accounts.len() > 1 || !answering.contains(&node));
-        let is_failover = shards != Shards::default() || outcome == Outcome::Failed && is_missing;
+        let is_failover = shards != Shards::default()
+            || matches!(outcome, Outcome::Failed | Outcome::Isolated) && is_missing;
         let witness = |(node, _, seen): Account| Witness { node, steps: seen.steps, shards: seen.shards };
         Self {
             node,
@@ -199,6 +211,7 @@ mod tests {
             name: "n2".to_owned(),
             ago: Duration::from_millis(ago_ms),
             planned: false,
+            was_shut_out: false,
             steps: Steps { map_rewritten_ms: Some(50.0), two_copies_ms, ..Steps::default() },
             shards: Shards { taken_over: 3, ..Shards::default() },
         };
@@ -217,7 +230,8 @@ mod tests {
         let is_failover = |back_ms, witnesses: &[&str], others: &[&str]| {
             let steps = Steps { confirmed_ms: Some(42.0), back_ms, ..Steps::default() };
             let (name, ago, shards) = ("n2".to_owned(), Duration::ZERO, Shards::default());
-            let seen = Sighting { peer: member(2), name, ago, planned: false, steps, shards };
+            let seen =
+                Sighting { peer: member(2), name, ago, planned: false, was_shut_out: false, steps, shards };
             let history = |node: &&str, seen| (node.to_string(), Timestamp::UNIX_EPOCH, seen);
             let witnesses = witnesses.iter().map(|node| history(node, vec![seen.clone()]));
             let all = witnesses.chain(others.iter().map(|node| history(node, Vec::new())));

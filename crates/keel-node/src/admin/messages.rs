@@ -338,6 +338,13 @@ pub struct NodeView {
     pub bfd_detection: Option<Duration>,
     /// How long it would take to notice the loss of one of those.
     pub own_bfd_detection: Option<Duration>,
+    /// Whether it is out of the routes for want of contact with the others.
+    #[serde(
+        default,
+        skip_serializing_if = "keel_state::Since::<15>::omits",
+        deserialize_with = "keel_state::Since::<15>::read"
+    )]
+    pub is_isolated: bool,
 }
 
 impl NodeView {
@@ -364,6 +371,7 @@ impl NodeView {
             formats: Formats::default(),
             other_format: None,
             serving: true,
+            is_isolated: false,
             members: (0..nodes).map(node).collect(),
             health: (0..nodes).filter(|&n| n != me).map(|n| (member(n).node, Health::Settled)).collect(),
             map: Vec::new(),

@@ -34,7 +34,12 @@ pub(super) async fn numbered(
     let text = text.with_context(|| {
         format!("etcd has no version {version}; `keel policy history` lists those that it keeps")
     })?;
-    policy::plan(newest, &text)
+    policy::plan(newest, &text).with_context(|| {
+        format!(
+            "version {version} cannot be used; if it is damaged, delete {} from etcd",
+            etcd.archive_key(version)
+        )
+    })
 }
 
 /// The versions that etcd keeps from before `newest`, newest first.

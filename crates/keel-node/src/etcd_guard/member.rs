@@ -9,6 +9,7 @@ use keel_etcd::{Peer, Tls};
 
 /// With the first two etcd would not use the disk that the guard has read, and with the last it would leave the others.
 const REFUSED: [&str; 3] = ["config-file", "wal-dir", "force-new-cluster"];
+const ELECTION_TIMEOUT: &str = "election-timeout";
 
 /// The two flags with which the guard ends etcd's command line.
 pub(super) type Ending = [(&'static str, String); 2];
@@ -108,8 +109,10 @@ impl Member {
     /// Becomes etcd.
     pub fn exec(&self, settings: Ending) -> Result<()> {
         let mut etcd = self.command();
+        // Nodes can read etcd's command line, but not its environment.
+        let timeout = std::env::var(variable(ELECTION_TIMEOUT)).ok().filter(|it| !it.is_empty());
         // Of two flags etcd takes the later, but it refuses a flag beside its variable.
-        for (flag, value) in settings {
+        for (flag, value) in timeout.map(|it| (ELECTION_TIMEOUT, it)).into_iter().chain(settings) {
             etcd.arg(format!("--{flag}={value}")).env_remove(variable(flag));
         }
         Err(etcd.exec()).with_context(|| format!("cannot run {}", self.command[0]))
@@ -124,6 +127,11 @@ pub(crate) fn is_guarded(command: &[String]) -> bool {
         Some("new") => last.starts_with("--initial-cluster-token=keel-"),
         _ => false,
     }
+}
+
+/// The election timeout on etcd's command line.
+pub(crate) fn election_timeout_ms(command: &[String]) -> Option<u64> {
+    argument(command, ELECTION_TIMEOUT)?.parse().ok()
 }
 
 fn variable(flag: &str) -> String {

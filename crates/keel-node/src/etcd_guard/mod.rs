@@ -32,7 +32,7 @@ use keel_etcd::Membership;
 use self::guard::{Guard, start_logging};
 pub(crate) use self::managed::is_attended;
 use self::member::Member;
-pub(crate) use self::member::is_guarded;
+pub(crate) use self::member::{election_timeout_ms, is_guarded};
 pub use self::run_etcd::RunEtcd;
 use crate::config::EtcdTls;
 use crate::process::block_on;

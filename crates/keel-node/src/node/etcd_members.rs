@@ -1,5 +1,5 @@
-//! What would keep etcd from taking the next failover, for `keel status`: a member that is out or has no guard or attendant, a
-//! second etcd, or a lack of space.
+//! What would keep etcd from taking the next failover, for `keel status`: a member that is out or has no guard or attendant, slow
+//! timers, a second etcd, or a lack of space.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
@@ -12,7 +12,7 @@ use tracing::{error, info};
 
 use crate::admin::{Absence, EtcdRole};
 use crate::config::{Config, EtcdPort};
-use crate::etcd_guard::{is_attended, is_guarded};
+use crate::etcd_guard::{election_timeout_ms, is_attended, is_guarded};
 
 const ALARMS_EVERY: Duration = Duration::from_secs(2);
 /// A trial write goes through etcd's log, so it is made before only one in so many looks at the alarms.
@@ -26,6 +26,8 @@ const OWN_MEMBER_PATIENCE: Duration = Duration::from_millis(400);
 const CENSUS_EVERY: Duration = Duration::from_secs(2);
 /// An attendant that has been silent at so many of those in a row is not merely starting.
 const UNATTENDED_LOOKS: u32 = 3;
+/// An election takes up to two timeouts, and as long again if the vote is split. That must fit in 300 ms.
+const LONGEST_ELECTION_TIMEOUT_MS: u64 = 74;
 
 #[derive(Clone, Default)]
 pub(super) struct EtcdMembers(Arc<Mutex<Findings>>);
@@ -39,8 +41,8 @@ struct Findings {
     alarms: BTreeSet<String>,
     /// Why etcd, which answers, does not tell its alarms.
     alarms_refused: Option<String>,
-    /// Whether each member was started through its guard. It is asked again whenever it has been lost.
-    guarded: BTreeMap<String, bool>,
+    /// The warnings about how each member was started. It is asked again whenever it has been lost.
+    starts: BTreeMap<String, Vec<String>>,
     /// The warnings of the last census.
     census: BTreeSet<String>,
 }
@@ -51,7 +53,7 @@ impl EtcdMembers {
     }
 
     pub fn note_lost(&self, url: &str, error: &Error) {
-        self.lock().guarded.remove(url);
+        self.lock().starts.remove(url);
         if matches!(error, Error::NoMember) {
             return self.note_reached(url);
         }
@@ -86,16 +88,10 @@ impl EtcdMembers {
     /// Of all but the alarms, and the members that are out.
     pub fn warnings(&self) -> BTreeSet<String> {
         let findings = self.lock();
-        let unguarded = findings.guarded.iter().filter(|(_, is_guarded)| !**is_guarded).map(|(url, _)| {
-            format!(
-                "the member of etcd at {url} was started without `keel guard-etcd`, so with an old disk it could take etcd \
-                 back in time, and flows with it; start it as docs/deploy.md does"
-            )
-        });
         let blind = findings.alarms_refused.iter().map(|why| {
             format!("etcd does not tell its alarms ({why}), so it could fill up unnoticed; if it has roles, give the nodes `root`")
         });
-        unguarded.chain(blind).chain(findings.census.clone()).collect()
+        findings.starts.values().flatten().cloned().chain(blind).chain(findings.census.clone()).collect()
     }
 
     /// Looks for a second etcd, and whether this server's member has its attendant. That member may be of an etcd that no URL in
@@ -133,18 +129,18 @@ impl EtcdMembers {
         loop {
             for url in &etcd.endpoints() {
                 let is_due = |findings: &Findings| {
-                    !findings.lost.contains_key(url) && !findings.guarded.contains_key(url)
+                    !findings.lost.contains_key(url) && !findings.starts.contains_key(url)
                 };
                 if is_due(&self.lock()) {
-                    let is_guarded = match etcd.command_line(url).await {
-                        Ok(command) => is_guarded(&command),
+                    let warnings = match etcd.command_line(url).await {
+                        Ok(command) => judge_start(url, &command),
                         Err(Error::Silent) => continue,
                         // A proxy may pass nothing but gRPC.
-                        Err(_) => true,
+                        Err(_) => Vec::new(),
                     };
                     let mut findings = self.lock();
                     if is_due(&findings) {
-                        findings.guarded.insert(url.clone(), is_guarded);
+                        findings.starts.insert(url.clone(), warnings);
                     }
                 }
             }
@@ -221,4 +217,21 @@ impl EtcdMembers {
     fn lock(&self) -> MutexGuard<'_, Findings> {
         self.0.lock().expect("nothing panics under this lock")
     }
+}
+
+fn judge_start(url: &str, command: &[String]) -> Vec<String> {
+    let unguarded = (!is_guarded(command)).then(|| {
+        format!(
+            "the member of etcd at {url} was started without `keel guard-etcd`, so with an old disk it could take etcd \
+             back in time, and flows with it; start it as docs/deploy.md does"
+        )
+    });
+    let slow = election_timeout_ms(command).filter(|&ms| ms > LONGEST_ELECTION_TIMEOUT_MS).map(|ms| {
+        format!(
+            "the member of etcd at {url} has an election timeout of {ms} ms, so the failure of its leader's server could stop \
+             flows for over 300 ms; lower that to {LONGEST_ELECTION_TIMEOUT_MS} or less (it is five times `etcd.heartbeat_ms`), \
+             and restart the member"
+        )
+    });
+    unguarded.into_iter().chain(slow).collect()
 }

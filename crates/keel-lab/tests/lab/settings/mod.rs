@@ -2,6 +2,7 @@
 //! `crates/keel/tests/settings/tested_by.txt` says which test covers which.
 
 mod fixed;
+mod mixed;
 mod node;
 mod timers;
 mod wire;

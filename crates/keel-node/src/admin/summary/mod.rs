@@ -108,7 +108,7 @@ pub struct Summary {
 pub struct NodeSummary {
     /// Its name.
     pub name: String,
-    /// `serving`, `joining`, `draining`, `drained` or `unreachable`.
+    /// `serving`, `joining`, `isolated`, `draining`, `drained` or `unreachable`.
     pub state: &'static str,
     /// Its zone, if it was given one.
     pub zone: Option<String>,
@@ -272,6 +272,7 @@ impl Answers<'_> {
         let is_listed = self.map.iter().flatten().any(|entry| entry.lists(answer.view.me.member));
         summary.state = match answer.view.me.duty {
             Duty::Serve if answer.view.serving => "serving",
+            Duty::Serve if answer.view.is_isolated => "isolated",
             Duty::Serve => "joining",
             _ if is_listed => "draining",
             _ => "drained",

@@ -156,7 +156,7 @@ fn consequence(outcome: Outcome, steps: &Steps, shards: &Shards) -> String {
     match (steps.map_rewritten_ms, steps.two_copies_ms) {
         (Some(_), Some(_)) => moved,
         (Some(_), None) => format!("{moved} Not all were seen to get their second copy; see `keel status`."),
-        (None, _) if outcome == Outcome::Failed && steps.back_ms.is_none() => {
+        (None, _) if matches!(outcome, Outcome::Failed | Outcome::Isolated) && steps.back_ms.is_none() => {
             "No shard has changed hands. If it held any, they are stalled; see `keel status`.".to_owned()
         }
         (None, _) => "No shard changed hands.".to_owned(),

@@ -15,6 +15,7 @@ struct Case {
     peer: Member,
     heard_at: Time,
     planned: bool,
+    was_shut_out: bool,
     steps: Steps,
     shards: Shards,
     /// The shards rewritten for it that have yet to get a second copy, each with the epoch of the rewrite.
@@ -47,7 +48,7 @@ impl History {
     }
 
     pub fn judge(&mut self, now: Time, verdict: Verdict, members: &Members) {
-        let Verdict { member, was, health, heard_at } = verdict;
+        let Verdict { member, was, health, heard_at, is_shut_out } = verdict;
         if was.in_contact() && !health.in_contact() {
             let planned = members.get(member.node).is_some_and(|node| node.duty == Duty::Leave);
             let case = self.open(member, heard_at, planned);
@@ -57,6 +58,7 @@ impl History {
         if health.in_contact() {
             case.steps.back_ms = case.steps.back_ms.or(case.after(now));
         } else if health == Health::Failed && case.peer == member {
+            case.was_shut_out |= is_shut_out && case.steps.confirmed_ms.is_none();
             case.steps.confirmed_ms = case.steps.confirmed_ms.or(case.after(now));
         }
     }
@@ -105,6 +107,7 @@ impl History {
             name: members.name(case.peer.node),
             ago: now.since(case.heard_at),
             planned: case.planned,
+            was_shut_out: case.was_shut_out,
             steps: case.steps,
             shards: case.shards,
         };
@@ -171,7 +174,7 @@ impl History {
             self.cases.remove(older.position(|case| case.shards == Shards::default()).unwrap_or(0));
         }
         let (steps, shards, exposed) = Default::default();
-        self.cases.push_back(Case { peer, heard_at, planned, steps, shards, exposed });
+        self.cases.push_back(Case { peer, heard_at, planned, was_shut_out: false, steps, shards, exposed });
         self.cases.back_mut().expect("one was just added")
     }
 }
@@ -191,7 +194,7 @@ mod tests {
     }
 
     fn judge(history: &mut History, ms: u64, was: Health, health: Health) {
-        let verdict = Verdict { member: member(1), was, health, heard_at: at(1000) };
+        let verdict = Verdict { member: member(1), was, health, heard_at: at(1000), is_shut_out: false };
         history.judge(at(ms), verdict, &Members::default());
     }
 

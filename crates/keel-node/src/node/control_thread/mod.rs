@@ -198,6 +198,7 @@ impl ControlThread {
             formats: control.formats(),
             other_format: self.other_format.warning(crate::now()),
             serving: control.readiness() != Readiness::Withdrawn,
+            is_isolated: control.is_isolated(),
             members: control.members().iter().cloned().collect(),
             health: control.members().iter().filter_map(health).collect(),
             map: control.map().iter().map(|(_, entry)| entry.cloned()).collect(),
