@@ -33,7 +33,7 @@ So there can still be a second founding, but only once the first new etcd can ne
 The model now has the new etcd's members, and the founder's last check as a step of its own. A fork is any founding while an earlier new etcd runs or is on two disks; the old exemption for an old disk is gone.
 `no_second_etcd_is_founded_beside_one_that_can_start` holds, and reaches a harmless second founding, which the former expected failure forbade too. It and `rival_foundings_end_in_one` have logs of one entry. `no_old_etcd_goes_on_beside_a_new_one` keeps its two entries and terms, but nobody joins the new etcd there: that has 1,624,065 states. With both it was run once, and held over 2,465,036. The long search with changing members was stopped unfinished.
 `a_bare_majority_would_found_a_second_etcd_after_a_disk_has_gone_back` finds the fork, in 13 or 14 steps, with each of three parts of the rule left out.
-The model has four servers, so five voters, and that logs must have been free, have only `keel-roster`'s unit tests and the lab's `a_new_etcd_is_founded_with_one_of_five_servers_off_and_not_with_two`. The refusal to complete a pair has no test.
+The model has four servers, so five voters, and that logs must have been free, have only `keel-roster`'s unit tests. With three members the lab has `a_new_etcd_is_founded_with_one_of_five_servers_off_and_not_with_two`. The refusal to complete a pair has no test.
 
 ## Cost
 An operator is needed after a blackout if two of five members stay off; with three members, if a spare stays off too or has another etcd's disk; and after a founding that was cut short, if any two servers stay off. A founding asks the agent twice. No format changed.

@@ -275,22 +275,18 @@ fn the_old_etcd_never_runs_once_a_log_was_left_to_a_new_one() -> Result<()> {
 
 #[test]
 fn a_new_etcd_is_founded_with_one_of_five_servers_off_and_not_with_two() -> Result<()> {
-    let lab = TestLab::of(&Spec { fencing: true, ..spec(5, &[SHORT_REST, SOON])? })?;
+    let lab = TestLab::exactly(&Spec { fencing: true, ..spec(5, &[SHORT_REST, SOON])? })?;
     let cluster = lab.cluster();
-    expect_members(&lab, &[0, 1, 2, 3, 4])?;
-    lab.wait_until_settled()?;
     cluster.black_out()?;
     let who_says = |words| {
         let says = |&node: &usize| cluster.etcd_daemon(node).is_some_and(|it| it.log().contains(words));
         wait::until(words, || (0..5).find(says).context("no guard has said so"))
     };
-    (0..3).try_for_each(|node| cluster.restart(node))?;
+    [0, 1, 4].into_iter().try_for_each(|node| cluster.restart(node))?;
     who_says("may have another etcd")?;
     cluster.restart(3)?;
     who_says("has founded")?;
-    cluster.restart(4)?;
-    expect_members(&lab, &[0, 1, 2, 3, 4])?;
-    lab.wait_until_settled().map(drop)
+    cluster.wait_until_protected_without(2).map(drop)
 }
 
 /// Only the member that stays off has the new policy: one of the others was down, and one comes back with an old disk.

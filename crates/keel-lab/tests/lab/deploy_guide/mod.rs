@@ -136,14 +136,15 @@ fn follow(wire: &str, capabilities: u64) -> Result<()> {
              grep -x 'CapPrm:.{capabilities:016x}' /proc/$(cat /run/keel.pid)/status"
         ))?;
     }
+    // The service's user can write the log of port blocks.
+    let n0 = hosts.get_mut("n0").context("no n0")?;
+    n0.run("until keel who $(keel flows --protocol icmp | awk 'END { print $3 }'); do sleep 1; done")?;
     if wire == "VXLAN" {
-        look_after(hosts.get_mut("n0").context("no n0")?)?;
+        look_after(n0)?;
     }
-    // The service's user can write the log of port blocks, the package has what a shell and `man` look for,
-    // and removing it spares the key.
-    hosts.get_mut("n0").context("no n0")?.run(
-        "until keel who $(keel flows --protocol icmp | awk 'END { print $3 }'); do sleep 1; done
-         test -s /usr/share/man/man1/keel-status.1.gz
+    // The package has what a shell and `man` look for, and removing it spares the key.
+    n0.run(
+        "test -s /usr/share/man/man1/keel-status.1.gz
          . /usr/share/bash-completion/completions/keel
          complete -p keel
          dpkg --no-triggers --purge keel
