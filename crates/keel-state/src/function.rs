@@ -197,9 +197,13 @@ pub trait NetworkFunction {
         0.0
     }
 
-    /// Such a record as it should be while it is [dormant](crate::Vitality::Dormant), or while it is not, if that is any different.
+    /// Such a record as it should be if it has been [dormant](crate::Vitality::Dormant) `since` some time, or if it is not, if that is any different.
     /// One that bears such a mark stays dormant through later outages, unless the partition becomes known.
-    fn with_dormancy(&self, _record: &Self::Record, _is_dormant: bool) -> Option<Self::Record> {
+    fn with_dormancy(
+        &self,
+        _record: &Self::Record,
+        _since: Option<crate::ShardTime>,
+    ) -> Option<Self::Record> {
         None
     }
 

@@ -256,7 +256,7 @@ impl Outages {
 
 /// Its time was up before any later fault began, so that can have kept no packet from it that would have passed.
 fn is_marked_dormant<F: NetworkFunction>(function: &F, record: &F::Record) -> bool {
-    function.with_dormancy(record, false).is_some()
+    function.with_dormancy(record, None).is_some()
 }
 
 #[cfg(test)]

@@ -54,12 +54,31 @@ impl<L: Layout> Middlebox<L> {
     pub(super) fn has_slept_through_rest(&self, state: &State<'_, L>, flow: Flow<L>) -> bool {
         let rested_ms = state.now().millis_since(flow.deadline).saturating_sub(LATEST_MS);
         i64::from(rested_ms) >= self.plan.port_rest().as_millis() as i64
-            && self.vitality(state, flow) == Vitality::Dormant
+            && self.has_slept_since_deadline(state, flow)
     }
 
     /// Whether every node knows the [mark](Flow::has_lapsed) of a dormant flow.
     pub(super) fn marks_dormancy(&self) -> bool {
         self.format.runtime >= 15
+    }
+
+    /// A flow with that mark, if it has been `dormant_since` some time, or else without it. `None` if it is so already.
+    ///
+    /// An outage may have kept it live long after its deadline. That is then put off, since its port's rest counts from there.
+    pub(super) fn marked(&self, flow: &Flow<L>, dormant_since: Option<ShardTime>) -> Option<Flow<L>> {
+        // An owner of an earlier format would not take the mark off again.
+        if !self.marks_dormancy() || !flow.is_flow() || flow.has_lapsed() == dormant_since.is_some() {
+            return None;
+        }
+        let mut marked = flow.lapsed(dormant_since.is_some());
+        let more_ms = dormant_since.map_or(0, |it| it.millis_since(flow.deadline) - LATEST_MS);
+        marked.deadline = ShardTime(flow.deadline.0.wrapping_add_signed(more_ms.max(0)));
+        Some(marked)
+    }
+
+    /// Whether a flow is dormant, and has let nothing in since its deadline.
+    fn has_slept_since_deadline(&self, state: &State<'_, L>, flow: Flow<L>) -> bool {
+        (flow.has_lapsed() || !self.marks_dormancy()) && self.vitality(state, flow) == Vitality::Dormant
     }
 
     /// The part in use of whichever is shortest: the flow's quotas of flows, closed connections and ports, its address's blocks, the entries for
@@ -117,7 +136,7 @@ impl<L: Layout> Middlebox<L> {
     #[inline(never)]
     pub(super) fn reclaim(&mut self, state: &mut State<'_, L>, slot: Slot) {
         let flow = state.get(slot);
-        let is_dormant = self.vitality(state, flow) == Vitality::Dormant;
+        let is_dormant = self.has_slept_since_deadline(state, flow);
         self.time_out(state, slot);
         if is_dormant
             && !flow.has_former()

@@ -144,8 +144,8 @@ impl<L: Layout> Middlebox<L> {
         }
         let (key, remote) = flow::key_and_remote_for_error::<L>(side, &error);
         let flow = state.find(flow::index_for(side), key).map(|slot| state.get(slot));
-        // The packet that a true error is about has put off the deadline, whatever outage there has been.
-        let flow = flow.filter(|flow| !flow.is_resting() && !state.is_past_deadline(flow));
+        // An error takes up no dormant flow, from either side.
+        let flow = flow.filter(|flow| self.is_live(state, flow, Side::Outside));
         if flow.is_none() && self.is_about_untracked(side, &error) {
             return self.forward_error_about_other(parsed, packet, largest_piece).map(|()| (None, None));
         }

@@ -283,3 +283,58 @@ fn callers_that_have_ended_keep_no_others_out() {
         rig.wait(200.0);
     }
 }
+
+/// Takes the routers away for so long.
+fn outage(rig: &mut Rig, seconds: f64) {
+    rig.pair.owner_mut().set_routed(false);
+    [0.05, seconds].into_iter().for_each(|it| rig.wait(it));
+    rig.pair.owner_mut().set_routed(true);
+    rig.wait(0.05);
+}
+
+#[test]
+fn a_dormant_flows_port_rests_from_the_end_of_the_time_that_an_outage_gave_it() {
+    let mut rig = Rig::new("nat.block_limit = 1");
+    rig.pair.functions_mut().for_each(|it| it.use_format(Format::of_runtime(15)));
+    let open = |rig: &mut Rig, first| {
+        Vec::from_iter((first..first + 60).filter_map(|it| rig.outbound(&udp(port(it), SERVER)).ok()))
+    };
+    let old = open(&mut rig, 100);
+    rig.pair.set_cuts(&[Cut::Suspected]);
+    outage(&mut rig, 200.0);
+    rig.wait(299.0);
+    for first in [200, 300, 400] {
+        (0..4).for_each(|_| rig.wait(1.0));
+        assert!(open(&mut rig, first).iter().all(|it| !old.contains(it)), "a port has not rested");
+    }
+}
+
+#[test]
+fn an_error_passes_about_an_answer_that_an_outage_let_in() {
+    let (mut rig, server) = (Rig::new(""), SocketAddrV4::new(*SERVER.ip(), 443));
+    let external = rig.outbound(&udp(CLIENT, server)).unwrap();
+    outage(&mut rig, 400.0);
+    assert!(rig.inbound(&udp(server, external)).is_ok());
+    assert_eq!(
+        rig.outcome(
+            Side::Inside,
+            &crate::icmp_errors::error(*CLIENT.ip(), [3, 3], 0, &udp(server, CLIENT), 64)
+        )
+        .1,
+        None
+    );
+}
+
+#[test]
+#[should_panic = "its far end is let in"]
+fn open_bug_a_longer_timeout_revives_no_flow_after_an_outage() {
+    let mut rig = Rig::new("timeouts.udp_s = 5");
+    rig.outbound(&udp(port(1), SERVER)).unwrap();
+    outage(&mut rig, 2.0);
+    rig.wait(2.0);
+    let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+    let plan = Rig::new("timeouts.udp_s = 60").pair.owner().function().plan().clone();
+    rig.pair.transact(ShardId(0), |function, _| function.set_plan(plan.clone()));
+    rig.wait(15.0);
+    assert!(rig.inbound(&udp(SERVER, external)).is_err(), "its far end is let in");
+}

@@ -197,7 +197,7 @@ impl<F: Function> NetworkFunction for Guarded<F> {
         fn longest_idle_timeout(&self) -> Option<Timeout>;
         fn is_hit_by(&self, record: &F::Record, cut: &keel_state::Cut) -> bool;
         fn fullness(&self, derived: &F::Derived, record: &F::Record, records: usize, vacancies: usize) -> f32;
-        fn with_dormancy(&self, record: &F::Record, is_dormant: bool) -> Option<F::Record>;
+        fn with_dormancy(&self, record: &F::Record, since: Option<keel_state::ShardTime>) -> Option<F::Record>;
         fn outlives_expiry(&self, record: &F::Record) -> bool;
     }
 }

@@ -152,7 +152,8 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
             let pace_ms = (now.millis_since(record.deadline()) as u32).min((records / RECHECKS_IN_MS) as u32);
             wait_ms =
                 pace_ms.clamp(RECHECK_MS, LONGEST_RECHECK_MS).min(reprieve.lasts.as_millis() as u32 + 1);
-            if let Some(changed) = function.with_dormancy(record, reprieve.vitality == Vitality::Dormant) {
+            let dormant_since = (reprieve.vitality == Vitality::Dormant).then_some(now);
+            if let Some(changed) = function.with_dormancy(record, dormant_since) {
                 self.transact(|state| {
                     state.get(slot);
                     state.update(slot, &changed);
