@@ -14,3 +14,15 @@ The simulator's judge adds up gaps too, by its own count. The tests' network now
 
 **Still open.** A flow whose only packet in a whole timeout is lost in a break. To its owner it looks like any flow that ended before the break, so all of those would have to be kept for a timeout more after each failover.
 If the packet went to a dead node that held no copy of the shard, every shard would have to do so. `open_bug_a_flow_whose_only_keepalive_is_lost_in_a_failover_goes_on` shows it.
+
+**Starved nodes still lose some flows.** Six memif nodes and three busy loops shared three CPUs for 35 s, and one port's MTU was too small for 4 s. Servers sent on 300 flows twice a second, with a timeout of 3 s.
+
+| | Flows that expired, in each run | Failovers |
+|---|---|---|
+| 0.2.0 | 40 | 36 |
+| With cuts, before this fix | 19, 108 | 28, 58 |
+| After it | 8, 13, 6 | 27, 40, 35 |
+
+Four nodes of 0.2.0 that were paused at random for 0.1 to 0.6 s lost none in 47 failovers. So failovers alone are not the cause of the rest. It was not traced.
+The likeliest is that a flow's packets always go to one node, which stays in the routes and drops them as stale, while their shard serves. The lab's own routers were starved too.
+A peer whose workers lag could count as a cut, but then every overload would keep ended flows. That was not tried. `open-bugs/cases/flows-expire-on-starved-nodes.py` shows it.
