@@ -2,7 +2,12 @@
 
 No flow whose server keeps sending should expire. In the control the timeout outlasts the test.
 """
-from lab import *
+import os
+import select
+import subprocess
+import time
+
+from lab import Flows, Lab, verdict
 
 
 def case(control):
