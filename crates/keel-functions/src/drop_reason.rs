@@ -42,7 +42,7 @@ pub enum DropReason {
     NotASubscriber,
     /// It came from outside, for an address that is not in the pool.
     NotInPool,
-    /// Its remote end is not one host.
+    /// One of its ends is not a host that a router may forward to.
     NotUnicast,
     /// It came from outside, yet claims a subscriber's or the pool's address, or one of a NAT64 prefix.
     SpoofedSource,

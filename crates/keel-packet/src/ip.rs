@@ -90,9 +90,10 @@ pub fn decrement_ttl(packet: &mut [u8]) {
 }
 
 /// Whether an address is that of one host that a router may forward to.
-pub fn is_unicast(address: IpAddr) -> bool {
+#[inline(always)]
+pub fn is_routable(address: IpAddr) -> bool {
     match address {
-        IpAddr::V4(address) => ipv4::is_unicast(address),
+        IpAddr::V4(address) => ipv4::is_routable(address),
         IpAddr::V6(address) => ipv6::is_routable(address),
     }
 }

@@ -140,6 +140,12 @@ pub fn is_unicast(address: Ipv4Addr) -> bool {
     !(address.is_multicast() || address.is_broadcast() || address.is_unspecified())
 }
 
+/// Whether a router may also forward to it and from it (RFC 1812, section 5.3.7; RFC 3927, section 7).
+#[inline(always)]
+pub fn is_routable(address: Ipv4Addr) -> bool {
+    is_unicast(address) && !(address.octets()[0] == 0 || address.is_loopback() || address.is_link_local())
+}
+
 /// The sum of the pseudo-header that TCP and UDP checksums cover (RFC 9293, section 3.1).
 #[inline]
 pub(crate) fn pseudo_header(source: Ipv4Addr, destination: Ipv4Addr, protocol: Protocol, len: usize) -> Sum {

@@ -188,10 +188,12 @@ impl<L: Layout> Middlebox<L> {
         is_routers_advice: bool,
     ) -> Result<IpAddr, DropReason> {
         let (sender, _) = ip::addresses(packet)?;
-        // Routers on the outside may have the same private addresses as subscribers, and path MTU discovery needs them to be heard.
-        let may_be_router = || is_routers_advice && !self.plan.is_own(sender) && !self.plan.is_public(sender);
+        // Routers may have link-local addresses, or the same private ones as subscribers, and path MTU discovery needs them to be heard.
+        let is_on_link = matches!(sender, IpAddr::V4(it) if it.is_link_local());
+        let may_be_router =
+            || is_routers_advice && (is_on_link || !self.plan.is_own(sender) && !self.plan.is_public(sender));
         match parsed.side {
-            _ if !ip::is_unicast(sender) => Err(DropReason::NotUnicast),
+            _ if !(ip::is_routable(sender) || is_on_link && is_routers_advice) => Err(DropReason::NotUnicast),
             _ if parsed.looped || realm.is_some() => Ok(Realm::address_in(realm, sender)),
             Side::Inside if self.plan.is_own(sender) => Err(DropReason::NotASubscriber),
             Side::Outside if !self.plan.is_stranger(sender) && !may_be_router() => {
@@ -268,6 +270,9 @@ impl<L: Layout> Middlebox<L> {
         if !self.plan.passes_untracked(protocol, local, remote) {
             return Err(DropReason::UnsupportedProtocol);
         }
+        if !ip::is_routable(local) {
+            return Err(DropReason::NotUnicast);
+        }
         self.check_policy()?;
         self.infrastructure.check(source, destination)?;
         self.check_remote(parsed, remote, || false)?;
@@ -285,7 +290,7 @@ impl<L: Layout> Middlebox<L> {
         let is_reachable = || self.plan.is_public(remote) || may_have_flow();
         match parsed.side {
             _ if self.plan.is_stranger(remote) => Ok(()),
-            _ if !ip::is_unicast(remote) => Err(DropReason::NotUnicast),
+            _ if !ip::is_routable(remote) => Err(DropReason::NotUnicast),
             // Whether the inside may open a flow to there depends on its realm, and is judged with the rules.
             Side::Inside if self.plan.is_only_in_realms(remote) => Ok(()),
             Side::Outside if self.plan.is_only_in_realms(remote) => {

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use keel_packet::{Endpoint, Protocol};
+use keel_packet::{Endpoint, Protocol, ip};
 use keel_state::Side;
 
 use super::Plan;
@@ -76,6 +76,10 @@ impl Plan {
         };
         if !could_send || !self.is_subscriber(inside.address()) {
             return Err(if side == Side::Inside { DropReason::NotASubscriber } else { DropReason::NoFlow });
+        }
+        // A prefix as wide as 0.0.0.0/0 has such addresses.
+        if !ip::is_routable(Realm::unqualified(inside).address()) {
+            return Err(DropReason::NotUnicast);
         }
         let needs_translation = inside.ipv4().is_none() && remote.ipv4().is_some();
         if needs_translation

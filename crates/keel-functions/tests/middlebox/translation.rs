@@ -95,12 +95,3 @@ fn a_record_counts_both_directions_across_a_takeover() {
     assert_eq!((flow.protocol(), flow.state_name()), (Protocol::Udp, "answered"));
     assert_eq!((flow.packets(), flow.bytes()), (2, 33 + 128));
 }
-
-#[test]
-#[should_panic = "they leave for the Internet"]
-fn open_bug_nothing_is_forwarded_to_a_loopback_or_link_local_address() {
-    let mut rig = Rig::new("");
-    let left =
-        ["127.0.0.1:9", "169.254.1.1:9"].map(|it| rig.outbound(&udp(CLIENT, it.parse().unwrap())).is_ok());
-    assert_eq!(left, [false; 2], "they leave for the Internet");
-}

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, ToSocketAddrs};
 
-use keel_packet::ip;
+use keel_packet::{ipv4, ipv6};
 use tracing::warn;
 
 use super::Config;
@@ -34,7 +34,10 @@ impl Config {
                 keel_io::host_addresses().into_iter().flatten().map(|(_, address)| IpAddr::V4(address)),
             );
         }
-        addresses.retain(|&address| ip::is_unicast(address));
+        addresses.retain(|&address| match address {
+            IpAddr::V4(address) => ipv4::is_unicast(address),
+            IpAddr::V6(address) => ipv6::is_routable(address),
+        });
         addresses
     }
 

@@ -177,7 +177,7 @@ fn the_prefix_leads_nowhere_that_nat44_does_not() {
 fn the_well_known_prefix_stands_only_for_global_addresses() {
     let mut rig = rig(&format!("ipv6.nat64.prefixes = ['64:ff9b::/96', '64:ff9b:1::/96']\n{OPEN}"));
     let external = rig.outbound(&v6::udp(CLIENT, at("64:ff9b::172.32.0.1", 9))).unwrap();
-    for private in ["10.0.0.1", "172.31.0.1", "192.168.0.1", "169.254.0.1", "192.0.2.1"] {
+    for private in ["10.0.0.1", "172.31.0.1", "192.168.0.1", "192.0.2.1"] {
         let remote = SocketAddrV4::new(private.parse().unwrap(), 9);
         assert_eq!(
             rig.send(Inside, &v6::udp(CLIENT, at(&format!("64:ff9b::{private}"), 9))),
@@ -187,6 +187,7 @@ fn the_well_known_prefix_stands_only_for_global_addresses() {
         let left = rig.send(Inside, &v6::udp(home(1, 0, 1), at(&format!("64:ff9b:1::{private}"), 9)));
         assert_eq!(ends(&left.unwrap()).1, remote);
     }
+    assert_eq!(rig.send(Inside, &v6::udp(CLIENT, at("64:ff9b::169.254.0.1", 9))), Err(Untranslatable));
 }
 
 /// Passive FTP fails if a host's second connection comes from another address.
