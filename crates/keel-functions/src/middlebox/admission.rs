@@ -130,9 +130,13 @@ impl<L: Layout> Middlebox<L> {
     #[cold]
     pub(super) fn may_be_live(&self, state: &State<'_, L>, flow: &Flow<L>) -> bool {
         let (occupancy, subscriber) = (state.derived(), flow.subscriber());
-        let live = occupancy.own_flows_and_records(subscriber).0.live
-            + if flow.opener() == Side::Outside { occupancy.inbound().of(subscriber).live } else { 0 };
-        !flow.is_closed() || live < self.plan.class_of(subscriber).quotas.live_flows
+        let (class, own) =
+            (self.plan.class_of(subscriber), occupancy.own_flows_and_records(subscriber).0.live);
+        match flow.opener() {
+            _ if !flow.counts_as_closed() => true,
+            Side::Inside => own < class.quotas.live_flows,
+            Side::Outside => own + occupancy.inbound().of(subscriber).live < Self::inbound_quota(class),
+        }
     }
 
     #[inline(always)]

@@ -24,7 +24,7 @@ impl FlowCounts {
     /// Counts a flow in, with a `step` of 1, or out, with -1.
     #[inline(always)]
     pub fn count<L: Layout>(&mut self, flow: &Flow<L>, step: i32) {
-        let count = if flow.is_closed() { &mut self.closed } else { &mut self.live };
+        let count = if flow.counts_as_closed() { &mut self.closed } else { &mut self.live };
         *count = count.strict_add_signed(step);
     }
 }

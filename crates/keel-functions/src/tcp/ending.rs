@@ -5,7 +5,7 @@
 //! believed only at a number where its receiver is known to obey it. An RST that its receiver must either obey or challenge
 //! is believed *provisionally*, until any other segment passes (RFC 7857, section 2.2).
 //!
-//! None of this decides whether a segment passes: only the timeout, and the limit that the connection counts against.
+//! This decides only the timeout, and the limit that the connection counts against. One that goes on after all needs room there.
 //! `journal/0058-which-rsts-are-believed.md` has the reasons.
 
 use keel_packet::tcp::{Kind, Segment};

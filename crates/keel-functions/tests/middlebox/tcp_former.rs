@@ -1,6 +1,6 @@
 //! The numbers of a connection that was replaced let nothing in once another has opened, and its record does not leak.
 
-use keel_functions::Flow;
+use keel_functions::{DropReason, Flow};
 use keel_state::{Record, ShardId, Side};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -707,4 +707,23 @@ fn a_closed_flow_goes_back_to_a_shut_connection_only_within_the_quota() {
         tcp.rig.wait(242.0);
         assert_eq!((tcp.rig.live_flows(), tcp.client(from_client(FIRST)) == PASS), (2, goes_on));
     }
+}
+
+/// Late copies of a SYN and its answer replace it, and the subscriber resets that handshake.
+#[test]
+fn one_that_is_not_shut_waits_for_a_place_in_the_quota() {
+    let mut tcp = Connection::established("subscribers.flow_limit = 1\ntimeouts.udp_s = 900");
+    let late =
+        [tcp.client(Tcp::syn(OTHER[0] - 1)), tcp.server(answer(OTHER)), tcp.client(Tcp::rst(OTHER[0]))];
+    assert_eq!(late, [PASS; 3]);
+    tcp.rig.open(CLIENT).unwrap();
+    for _ in 0..3 {
+        let verdicts = [tcp.client(from_client(FIRST)), tcp.server(from_server(FIRST))];
+        assert_eq!(verdicts, [Err(DropReason::Quota); 2]);
+        tcp.rig.wait(242.0);
+        assert_eq!(tcp.server(from_server(OTHER)), OUT_OF_WINDOW, "the closed one has had its time");
+    }
+    tcp.rig.wait(200.0);
+    assert_eq!([tcp.server(from_server(FIRST).data(1)), tcp.client(from_client(FIRST))], [PASS; 2]);
+    assert_eq!(tcp.rig.open(CLIENT), Err(DropReason::Quota));
 }

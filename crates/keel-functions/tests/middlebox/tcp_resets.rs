@@ -3,7 +3,7 @@
 use keel_functions::DropReason;
 
 use crate::rig::{Connection, OUT_OF_WINDOW, PASS};
-use crate::wire::{CLIENT, SERVER, Tcp, with_port};
+use crate::wire::{CLIENT, SERVER, Tcp, udp, with_port};
 
 /// An established connection, seen from the end that sends the RST. Numbers count from each end's first byte.
 struct Story {
@@ -83,8 +83,7 @@ fn connections_that_end_so_leave_the_subscribers_quota_at_once() {
 
 /// The subscriber sees to it that no RST reaches the server.
 #[test]
-#[should_panic = "more are live than the quota"]
-fn open_bug_connections_whose_rsts_are_taken_back_stay_within_the_quota() {
+fn connections_whose_rsts_are_taken_back_stay_within_the_quota() {
     let (mut rig, mut reset) = (Connection::new("subscribers.flow_limit = 4").rig, Vec::new());
     for client in (1..=8).map(|port| with_port(CLIENT, port)) {
         let external = rig.outbound(&Tcp::syn(0).between(client, SERVER)).unwrap();
@@ -100,7 +99,50 @@ fn open_bug_connections_whose_rsts_are_taken_back_stay_within_the_quota() {
     });
     rig.wait(242.0);
     reset.retain(|&(_, external)| rig.inbound(&Tcp::at(1).ack(2).data(1).between(SERVER, external)).is_ok());
-    assert!(reset.len() <= 4, "more are live than the quota: {}", reset.len());
+    assert_eq!(reset.len(), 4);
+}
+
+/// With room for one flow, which a query takes for ten seconds.
+const ONE_PLACE: &str = "subscribers.flow_limit = 1";
+
+fn query(story: &mut Story) -> Result<(), DropReason> {
+    story.tcp.rig.outbound(&udp(CLIENT, with_port(SERVER, 53))).map(drop)
+}
+
+#[test]
+fn a_connection_that_goes_on_after_its_end_waits_for_a_place() {
+    for by_fins in [false, true] {
+        for mut story in Story::both(ONE_PLACE) {
+            let (from_server, reviving) = if by_fins {
+                story.sends(&[Tcp::fin(0).ack(0)]).hears(Tcp::fin(0).ack(1));
+                (story.is_server, Tcp::at(50).ack(1).data(1))
+            } else {
+                story.sends(&[Tcp::rst(0), data(0, 1)]);
+                (!story.is_server, acknowledgement(1))
+            };
+            assert_eq!(query(&mut story), PASS);
+            let before = story.tcp.rig.records();
+            assert_eq!(story.verdict(from_server, reviving.clone()), Err(DropReason::Quota));
+            assert_eq!(story.tcp.rig.records(), before);
+            story.tcp.rig.wait(12.0);
+            assert_eq!(
+                (story.verdict(from_server, reviving), query(&mut story)),
+                (PASS, Err(DropReason::Quota))
+            );
+        }
+    }
+}
+
+#[test]
+fn an_rst_from_outside_that_may_be_forged_does_not_cost_a_connection_its_place() {
+    for is_forged in [false, true] {
+        let [_, mut story] = Story::both(ONE_PLACE);
+        assert_eq!(query(story.sends(&[Tcp::rst(500)])), Err(DropReason::Quota));
+        match is_forged {
+            true => assert!(story.hears(acknowledgement(0)).lives()),
+            false => assert_eq!(query(story.sends(&[Tcp::rst(0)])), PASS),
+        }
+    }
 }
 
 /// The subscriber's challenge is lost, so this looks like a true RST that it has obeyed.
