@@ -87,14 +87,12 @@ impl Sizing {
         self.size.combine(self.target(), u32::max)
     }
 
-    /// The same, with `to` as its target.
-    pub fn towards(self, to: TableSize) -> Self {
-        match to == self.target() {
-            true => self,
-            false => {
-                Self { resize: Some(Resize { to, usable: self.usable().combine(to, u32::min) }), ..self }
-            }
-        }
+    /// The same, on its way to the `wanted` size. A table can wait long for its flows to fit in a smaller one. So if it is to have more
+    /// room in any dimension it only grows, and shrinks when this is called again after that.
+    pub fn towards(self, wanted: TableSize) -> Self {
+        let to = if self.usable().covers(wanted) { wanted } else { self.size.combine(wanted, u32::max) };
+        let resize = Resize { to, usable: self.usable().combine(wanted, u32::min) };
+        Self { resize: (self.resize.is_some() || wanted != self.size).then_some(resize), ..self }
     }
 
     /// For the entry of `epoch`, which is written because every holder's table has the target's size.
@@ -108,5 +106,24 @@ impl Sizing {
             && [self.size, self.target()]
                 .into_iter()
                 .all(|size| can_be_made(size) && size.covers(self.usable()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn more_room_never_waits_for_a_table_to_shrink_and_a_lower_limit_holds_throughout() {
+        let size = |[records, others]: [u32; 2]| TableSize { records, derived: [others, 0, 0] };
+        let first = Sizing::new(size([100, 100]));
+        for (waiting, wanted) in [([100, 10], [200, 10]), ([10, 10], [50, 10]), ([200, 100], [200, 10])] {
+            let growing = first.towards(size(waiting)).towards(size(wanted));
+            assert!(growing.target().covers(first.size) && size(wanted).covers(growing.usable()));
+            assert_eq!(growing.towards(size(wanted)), growing);
+            let shrinking = growing.finished_in(Epoch(2)).towards(size(wanted));
+            assert_eq!([shrinking.usable(), shrinking.target()], [size(wanted); 2]);
+            assert_eq!(shrinking.finished_in(Epoch(3)).towards(size(wanted)).resize, None);
+        }
     }
 }

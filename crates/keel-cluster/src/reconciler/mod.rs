@@ -180,8 +180,9 @@ impl Reconciler<'_> {
     fn record_policy(&self, shard: ShardId, entry: &Entry, complete: u8) -> Option<Entry> {
         let is_handing_over = self.stopped[shard.index()].0 == entry.epoch;
         // A node that lacked the policy may have started the shard afresh.
-        let sizes = entry.sizing.map(|sizing| sizing.target()).zip(self.table_size);
-        let is_missized = entry.policy == self.policy && sizes.is_some_and(|(its, ours)| its != ours);
+        let sizes = entry.sizing.zip(self.table_size);
+        let is_missized =
+            entry.policy == self.policy && sizes.is_some_and(|(its, ours)| its.towards(ours) != its);
         ((entry.policy < self.policy || is_missized) && all_complete(entry, complete) && !is_handing_over)
             .then(|| self.next_entry(shard, entry, self.me, entry.backups.clone(), Cause::Policy))
     }
@@ -191,9 +192,15 @@ impl Reconciler<'_> {
         let is_handing_over = self.stopped[shard.index()].0 == entry.epoch;
         let is_resized =
             matches!(self.standing(shard, entry), Some(Standing::Owner { is_resized: true, .. }));
-        (is_resized && !is_handing_over).then(|| Entry {
-            sizing: entry.sizing.map(|sizing| sizing.finished_in(entry.epoch.next())),
-            ..self.next_entry(shard, entry, self.me, entry.backups.clone(), Cause::Policy)
+        (is_resized && !is_handing_over).then(|| {
+            let sizing = entry.sizing.map(|sizing| sizing.finished_in(entry.epoch.next()));
+            self.next_entry(
+                shard,
+                &Entry { sizing, ..entry.clone() },
+                self.me,
+                entry.backups.clone(),
+                Cause::Policy,
+            )
         })
     }
 

@@ -107,9 +107,12 @@ impl Cluster {
             }
             self.rig.pair.functions_mut().for_each(|it| it.set_plan(plan.clone()));
             *self.tables.0.lock().unwrap() = plan;
-            if size != self.sizing.target() {
+            while size != self.sizing.target() {
                 self.sizing = self.sizing.towards(size);
                 self.rig.pair.resize(|_| self.sizing);
+                if size != self.sizing.target() {
+                    self.finish_work();
+                }
             }
         }
     }

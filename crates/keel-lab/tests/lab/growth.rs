@@ -106,6 +106,26 @@ fn full_tables_grow_in_place_and_shrink_again_unless_flows_or_memory_forbid_it()
 
 /// A table shrinks by moving records to its start, while those commands go through it from the start to the end.
 #[test]
+fn a_table_that_cannot_shrink_yet_still_grows() -> Result<()> {
+    let lab = TestLab::of(&Spec {
+        pool: "198.18.0.0/28".parse()?,
+        ..spec(3, &["cluster.shards=1", "subscribers.max=50", "flows.max=1000"])?
+    })?;
+    let trial = lab.changed_config(0, &["subscribers.max=500"], "trial.toml")?;
+    lab.keel(&["apply", &trial.display().to_string(), "--yes", "--confirm-within", "10m"])?;
+    fill(&lab, server(250, 1), 1, 100)?;
+    lab.keel(&["apply", &trial.display().to_string(), "--yes", "--confirm-within", "5s"])?;
+    wait::until("the trial to be undone", || {
+        ensure!(lab.keel(&["policy", "show"])?.contains("max = 50\n"), "it is not");
+        Ok(())
+    })?;
+    let grown = lab.changed_config(0, &["flows.max=9000", "nat.pool=['198.18.0.0/24']"], "grown.toml")?;
+    let said = lab.keel(&["apply", &grown.display().to_string(), "--yes", "--force"])?;
+    assert!(said.contains("1 shards keep their larger tables"), "{said}");
+    fill(&lab, server(250, 2), 30, 2000)
+}
+
+#[test]
 fn neither_a_listing_nor_a_rejudge_misses_the_flows_that_a_shrinking_table_moves() -> Result<()> {
     const EACH: u64 = 30_000;
     let lab = TestLab::up(3, &["cluster.shards=1", "flows.max=130000", "nat.port_rest_s=0"])?;

@@ -274,6 +274,7 @@ mod tests {
             shards_unprotected: 0,
             shards_moving: 0,
             shards_resizing: 0,
+            shards_overfull: 0,
             records_to_convert: 0,
             copies: 2,
             failovers: 1,

@@ -75,6 +75,9 @@ pub struct Summary {
     pub shards_moving: usize,
     /// Shards whose tables are being made larger or smaller.
     pub shards_resizing: usize,
+    /// Those of them that have their new limits, and keep a larger table until enough flows have ended.
+    #[serde(skip)]
+    pub shards_overfull: usize,
     /// Records that the function has yet to bring into line with the policy, as when the NAT's log has been turned on.
     pub records_to_convert: usize,
     /// `cluster.copies`, as it is in force.
@@ -169,6 +172,17 @@ struct Answers<'a> {
     map: Vec<Option<&'a Entry>>,
 }
 
+impl Answers<'_> {
+    /// A fill does not name its shard, but every table is to have the same size.
+    fn overfull(&self) -> usize {
+        let resizes = self.map.iter().flatten().filter_map(|entry| entry.resize());
+        let shrinking = Vec::from_iter(resizes.filter(|it| it.usable == it.to));
+        let fills = self.answers.iter().flat_map(|answer| &answer.fills);
+        let overfull = fills.filter(|fill| shrinking.first().is_some_and(|it| !it.to.covers(fill.used)));
+        overfull.count().min(shrinking.len())
+    }
+}
+
 impl Summary {
     pub(super) fn new(shards: usize, members: &[Registration], answers: &[NodeStatus]) -> Self {
         let newest = |shard: usize| {
@@ -191,6 +205,7 @@ impl Summary {
             shards_unprotected: map.iter().filter(|shard| !shard.protected).count(),
             shards_moving: answers.iter().map(|answer| answer.view.misplaced).sum(),
             shards_resizing: all.map.iter().flatten().filter(|entry| entry.resize().is_some()).count(),
+            shards_overfull: all.overfull(),
             records_to_convert: answers.iter().map(|answer| answer.function.records_to_convert).sum(),
             copies: all.copies(),
             failovers: answers.iter().map(|answer| answer.view.failovers).max().unwrap_or(0),

@@ -106,13 +106,17 @@ fn check_nodes_suffice(
 pub(super) async fn wait_until_done(client: &Client, new_copies: Option<usize>) -> Result<()> {
     let (mut least, mut advanced_at, mut shown_at) = (usize::MAX, Instant::now(), None::<Instant>);
     loop {
-        let left = work_left(&client.summary().await, new_copies);
+        let summary = client.summary().await;
+        let left = work_left(&summary, new_copies);
         let (total, words) = (
             left.iter().map(|(count, _)| count).sum(),
             left.iter().map(|(count, what)| format!("{count} {what}")),
         );
         let words = words.collect::<Vec<_>>().join(", and ");
         if total == 0 {
+            if let overfull @ 1.. = summary.shards_overfull {
+                say!("{overfull} shards keep their larger tables until enough flows have ended.");
+            }
             return Ok(());
         }
         if total < least {
@@ -137,7 +141,7 @@ fn work_left(summary: &Summary, new_copies: Option<usize>) -> Vec<(usize, &'stat
     let is_silent = |shard: &&ShardSummary| shard.owner.as_ref().is_none_or(|owner| !summary.answered(owner));
     let left = [
         (summary.map.iter().filter(is_silent).count(), "shards have no owner that answers"),
-        (summary.shards_resizing, "shards are still being resized"),
+        (summary.shards_resizing - summary.shards_overfull, "shards are still being resized"),
         (lacking, "shards are still being copied"),
         (summary.records_to_convert, "records are still to be converted"),
     ];
