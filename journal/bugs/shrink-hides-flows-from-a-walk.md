@@ -19,3 +19,9 @@ A listing so fails if a table grows under it, too, though nothing has then moved
 
 ## Test
 `growth::neither_a_listing_nor_a_rejudge_misses_the_flows_that_a_shrinking_table_moves` gave the numbers above.
+
+## Later: the listing no longer fails
+A listing's pages now carry a hash of each flow's keys, as a kill's did. So it goes round again too, and skips what it has shown. The same test now demands success and exactly 90,000 rows.
+That costs the worker a hash for each record, the page nine bytes, and the command a set of one shard's hashes. A listing still fails on an owner of 0.2.0, which sends none.
+
+Two fixes that were made by reading now have tests: `infrastructure::tests::a_search_begins_again_…` and `expiry::an_expiry_that_was_put_off_…`.

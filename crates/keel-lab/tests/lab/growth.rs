@@ -146,14 +146,14 @@ fn neither_a_listing_nor_a_rejudge_misses_the_flows_that_a_shrinking_table_moves
     let listed = listing.wait_with_output()?;
     shrunk?;
     let rows = String::from_utf8(listed.stdout)?.matches("100.70.0.").count() as u64;
-    let is_honest = rows == 3 * EACH || String::from_utf8(listed.stderr)?.contains("flows may be missing");
+    assert_eq!((rows, listed.status.success()), (3 * EACH, true), "{}", String::from_utf8(listed.stderr)?);
 
     [4, 2].into_iter().try_for_each(|port| end(port).map(drop))?;
     let forbidding = ["flows.max=31000", "firewall.rules=[{action='drop', destination_ports='3'}]"];
     let file = lab.changed_config(0, &forbidding, "wanted.toml")?;
     lab.keel(&["apply", &file.display().to_string(), "--yes", "--rejudge"])?;
     let left = wait::until("a whole listing", || lab.cluster().flows(&["--forbidden"]))?.len();
-    assert!(is_honest && left == 0, "{rows} flows were listed, and {left} forbidden ones are left");
+    assert_eq!(left, 0, "forbidden flows are left");
     Ok(())
 }
 

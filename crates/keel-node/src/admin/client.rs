@@ -48,24 +48,27 @@ pub struct FoundRecord<'a> {
 /// How far a walk through one shard has come.
 struct Cursor {
     next: Option<Slot>,
-    /// The flows of that page that have been shown already, since a page can come twice.
+    /// The flows that have been shown already, since they can come twice.
     shown: HashSet<u64>,
     /// As of the first page.
     arrangement: Option<Arrangement>,
-    /// Whether that has changed since, so that flows may have been missed.
+    /// Whether that has changed since, so that flows may have been missed, and the walk must go round again.
     is_rearranged: bool,
-    /// A walk that ends flows then goes round again. One that lists them would show some twice, and fails.
+    /// Whether every flow has come with its id. If not, a second round would show some twice.
     may_repeat: bool,
+    /// If it ends flows, one with the same id in a later page is another.
+    kills: bool,
 }
 
 impl Cursor {
-    fn new(may_repeat: bool) -> Self {
+    fn new(kills: bool) -> Self {
         Self {
             next: Some(Slot(0)),
             shown: HashSet::new(),
             arrangement: None,
             is_rearranged: false,
-            may_repeat,
+            may_repeat: true,
+            kills,
         }
     }
 }
@@ -236,7 +239,7 @@ impl Client {
     }
 
     /// Shows `visit` the flows of `shards` that match `selection`, until it breaks off. Returns the shards that could
-    /// not be listed in full, because their owner is out of reach or their table was being resized.
+    /// not be listed in full, because their owner is out of reach.
     pub async fn flows(
         &self,
         shards: impl Fn(ShardId) -> bool,
@@ -418,11 +421,14 @@ impl Client {
             if page.repeat {
                 return None;
             }
-            cursor.shown.clear();
+            if cursor.kills {
+                cursor.shown.clear();
+            }
+            cursor.may_repeat &= page.ids.len() == page.expires_in_ms.len();
             cursor.next = page.next;
             cursor.is_rearranged |= *cursor.arrangement.get_or_insert(page.arrangement) != page.arrangement;
             if cursor.next.is_none() && cursor.is_rearranged && cursor.may_repeat {
-                *cursor = Cursor::new(true);
+                *cursor = Cursor { shown: std::mem::take(&mut cursor.shown), ..Cursor::new(cursor.kills) };
             }
         }
         (!cursor.is_rearranged).then_some(ControlFlow::Continue(()))

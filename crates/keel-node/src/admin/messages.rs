@@ -407,7 +407,7 @@ pub struct FlowPage {
     pub records: Vec<u8>,
     /// For each, the milliseconds until its deadline.
     pub expires_in_ms: Vec<u32>,
-    /// If they were ended, a hash of each one's keys, since a page can then come twice.
+    /// A hash of each one's keys, since it can come twice. A node of format 14 gives that only for flows that it has ended.
     pub ids: Vec<u64>,
     /// Where the next page starts, if there is one.
     pub next: Option<Slot>,

@@ -139,6 +139,7 @@ impl<S: Service> AnyEngine for EngineOf<'_, S> {
         let (mut records, shard_now) = (store.records_from(from), self.0.owned_time(now, shard)?);
         let mut page = FlowPage { arrangement: self.0.arrangement(shard)?, ..FlowPage::default() };
         for (_, record) in records.by_ref().take(most) {
+            page.ids.push(hash_of_keys(record));
             page.push(
                 S::listed(record, store.derived()).as_bytes(),
                 self.0.due_at(now, shard, record)?.millis_since(shard_now).max(0) as u32,

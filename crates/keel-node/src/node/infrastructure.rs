@@ -17,6 +17,7 @@ use tracing::warn;
 use super::handle::inspect;
 use super::introspection::Introspection;
 use super::worker::Command;
+use crate::admin::FlowPage;
 
 /// How often to look for shards that this node owns and has not searched.
 const RETRY: Duration = Duration::from_secs(1);
@@ -106,24 +107,44 @@ async fn search(
     let plan = introspection.plan();
     let is_forbidden =
         |record: &[u8]| plan.ends_of(record).into_iter().flatten().any(|end| infrastructure.contains(&end));
-    let (mut next, mut ended, mut arrangement) = (Some(Slot(0)), 0, None);
-    while let Some(from) = next {
-        let page =
-            introspection.flows(shard, from, is_forbidden, true, None).await?.filter(|page| !page.repeat)?;
-        (next, ended) = (page.next, ended + page.ids.len());
-        if *arrangement.get_or_insert(page.arrangement) != page.arrangement {
-            (next, arrangement) = (Some(Slot(0)), None);
-        }
-    }
+    let ended = end_in_all_pages(|from| introspection.flows(shard, from, is_forbidden, true, None)).await?;
     if ended > 0 {
         warn!("ended {ended} flows of shard {shard}, whose addresses now belong to a node, a router or etcd");
     }
     Some(())
 }
 
+/// Returns how many flows were ended.
+async fn end_in_all_pages<F: Future<Output = Option<Option<FlowPage>>>>(
+    mut end_from: impl FnMut(Slot) -> F,
+) -> Option<usize> {
+    let (mut next, mut ended, mut arrangement) = (Some(Slot(0)), 0, None);
+    while let Some(from) = next {
+        let page = end_from(from).await?.filter(|page| !page.repeat)?;
+        (next, ended) = (page.next, ended + page.ids.len());
+        if *arrangement.get_or_insert(page.arrangement) != page.arrangement {
+            (next, arrangement) = (Some(Slot(0)), None);
+        }
+    }
+    Some(ended)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_search_begins_again_if_a_flow_has_moved_behind_it() {
+        let shrunk = serde_json::from_str(r#"{"usable_slots": 1}"#).unwrap();
+        let (mut slots, mut arrangement) = ([None, Some(7)], keel_state::Arrangement::default());
+        let end_from = |Slot(from)| {
+            let (ids, next) = (Vec::from_iter(slots[from as usize].take()), (from == 0).then_some(Slot(1)));
+            let page = FlowPage { ids, next, arrangement, ..FlowPage::default() };
+            (slots, arrangement) = ([slots[0].or(slots[1]), None], shrunk);
+            std::future::ready(Some(Some(page)))
+        };
+        assert_eq!(end_in_all_pages(end_from).await, Some(1));
+    }
 
     #[test]
     fn a_shard_is_searched_whenever_it_may_have_had_another_owner() {

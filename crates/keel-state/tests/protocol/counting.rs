@@ -83,7 +83,7 @@ impl NetworkFunction for Counting {
 }
 
 #[derive(Clone)]
-struct Tables;
+pub struct Tables;
 
 impl Stores<Count, ()> for Tables {
     fn take(&mut self, size: Option<TableSize>) -> Store<Count, ()> {

@@ -131,6 +131,52 @@ fn records_that_are_due_together_wait_for_room_in_the_gate_for_their_reports() {
     assert_eq!((network.reports.len(), network.engines[1].store(SHARD).unwrap().flows()), (100, 0));
 }
 
+/// The gate stays full, since the backup has stalled.
+#[test]
+fn an_expiry_that_was_put_off_does_not_outlive_its_slot_in_a_table_that_shrinks() {
+    let settings = Settings { held_bytes: 600, copy_rate: 1000, ..Settings::new(1) };
+    let mut network = Network::new(2, settings, || Reporting, crate::counting::Tables);
+    let sizing = Sizing::new(TableSize::of(100));
+    let first = Entry { sizing: Some(sizing), ..first_entry(&[0, 1]) };
+    (0..2).for_each(|node| network.adopt(node, SHARD, &first));
+    let count = |network: &mut Network<Reporting>, flows: std::ops::Range<u32>| {
+        for flow in flows {
+            network.inject(0, Side::Inside, [flow, 0].as_bytes());
+            network.settle();
+        }
+    };
+    count(&mut network, 0..100);
+    network.advance(IDLE / 2);
+    count(&mut network, 0..20);
+    let shrinking = Entry {
+        epoch: first.epoch.next(),
+        sizing: Some(sizing.towards(TableSize::of(20))),
+        cause: Cause::Policy,
+        ..first
+    };
+    (0..2).for_each(|node| network.adopt(node, SHARD, &shrinking));
+    network.settle();
+    network.advance(IDLE / 2 + Duration::from_secs(1));
+    let left = Vec::from_iter(network.engines[0].store(SHARD).unwrap().records_from(Slot(20)).map(|it| it.0));
+    assert!((1..80).contains(&left.len()), "{} were put off", left.len());
+    for slot in left {
+        network.settle();
+        network.engines[0].transact(network.now, SHARD, |_, state| state.remove(slot)).unwrap();
+    }
+    network.settle();
+    network.down.push(1);
+    count(&mut network, 0..20);
+    for step in 0..100 {
+        network.advance(Duration::from_millis(1));
+        network.settle();
+        if step == 50 {
+            assert_eq!(network.engines[0].store(SHARD).unwrap().capacity(), 20);
+            network.down.clear();
+        }
+    }
+    assert_eq!([0, 1].map(|node| network.engines[node].store(SHARD).unwrap().flows()), [20; 2]);
+}
+
 /// Gives each flow a record for a tenth of a second, and then one more turn, as a port's rest does.
 struct Brief;
 

@@ -32,11 +32,16 @@ impl Introspection {
             return Some(None);
         }
         let mut page = FlowPage { next, arrangement, ..FlowPage::default() };
-        let chosen: Vec<_> = all.iter().filter(|(record, _)| is_chosen(record)).collect();
         if !kill {
-            chosen.into_iter().for_each(|(record, expires_in_ms)| page.push(record, expires_in_ms));
+            for ((record, expires_in_ms), &id) in
+                all.iter().zip(&all.ids).filter(|((record, _), _)| is_chosen(record))
+            {
+                page.push(record, expires_in_ms);
+                page.ids.push(id);
+            }
             return Some(Some(page));
         }
+        let chosen: Vec<_> = all.iter().filter(|(record, _)| is_chosen(record)).collect();
         for doomed in chosen.chunks(Handle::CHANGES) {
             let (records, judge): (Vec<_>, _) =
                 (doomed.iter().map(|(record, _)| record.to_vec()).collect(), judge.clone());
