@@ -256,6 +256,32 @@ fn nodes_that_start_on_a_wiped_or_restored_etcd_wait_for_the_operator() -> Resul
     UdpFlow::open(&lab, subscriber(1, 1), server(1, 70)).map(drop)
 }
 
+#[test]
+fn no_cluster_is_founded_with_a_rule_that_only_seems_to_keep_subscribers_apart() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let cluster = lab.cluster();
+    let rule = "firewall.rules=[{action='drop', source='100.64.1.1', destination='100.64.1.2'}]";
+    let sound = lab.changed_config(1, &[], "sound.toml")?.display().to_string();
+    let blind = lab.changed_config(1, &[rule], "blind.toml")?.display().to_string();
+    let start = || {
+        let keel = cluster.keel()?.get_program().to_string_lossy().into_owned();
+        cluster.node_daemon(1).start(&cluster.node_namespace(1), &[&keel, "node", "--config", &blind])
+    };
+    cluster.stop(1)?;
+    start()?;
+    cluster.wait_until_settled()?;
+
+    Daemon::signal_all(&Vec::from_iter((0..3).map(|node| cluster.node_daemon(node))), Signal::SIGKILL)?;
+    cluster.wipe_etcd()?;
+    let refusal = lab.keel(&["create", "--yes", "--config", &blind]).expect_err("it was created");
+    assert!(refusal.to_string().contains("firewall.rules[0]"), "{refusal}");
+    lab.keel(&["create", "--yes", "--config", &sound])?;
+    _ = start();
+    lab.expect_logged(1, "this file cannot found a cluster")?;
+    assert_eq!(cluster.get_from_etcd("policy")?, "");
+    Ok(())
+}
+
 /// A write mends the entry, and only a deletion makes nodes read etcd anew unprompted.
 #[test]
 fn a_node_that_found_etcd_behind_looks_again() -> Result<()> {

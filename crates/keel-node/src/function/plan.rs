@@ -102,7 +102,7 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
         "settings of the function"
     }
 
-    /// What `check-config` and `apply` refuse in a file, though a stored policy may have it.
+    /// What is refused in a file that is to found a cluster or change it, though a stored policy may have it.
     fn check_new(&self) -> Result<()> {
         Ok(())
     }

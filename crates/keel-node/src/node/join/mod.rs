@@ -37,6 +37,9 @@ pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<()> 
         }
         let Some(text) = &stored.policy else {
             policy::check_format(&*config.plan, &stored)?;
+            if stored.registrations.is_empty() {
+                config.plan.check_new().context("this file cannot found a cluster")?;
+            }
             found_cluster(config, etcd, &stored).await?;
             continue;
         };
