@@ -14,7 +14,7 @@ The command goes round again while a pass has ended a flow whose mapping the pol
 
 To close the mapping to new flows meanwhile was rejected: a command that died would leave that port locked out. To repeat for any shared port would end a busy subscriber's reconnections 20 times over.
 
-A flow's record does not have its mapping's kind of filtering. So a change of that alone is seen only by a flow from outside that today's filtering would let nobody open.
+A flow's record does not have its mapping's kind of filtering. So a change of that alone is seen only by a flow from outside that today's filtering would let nobody open. That was [mended later](tools-kill-leaves-a-busy-port-its-old-filtering.md).
 
 ## Test
 

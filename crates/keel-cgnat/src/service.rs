@@ -6,6 +6,7 @@ use std::net::IpAddr;
 
 use keel_functions::{Flow, Layout, Middlebox, Narrow, Occupancy};
 use keel_node::function::{Service, StateOf};
+use keel_state::Store;
 
 use crate::plan::NodePlan;
 use crate::process::calendar_ms;
@@ -48,8 +49,8 @@ impl<L: Layout> Service for Nat<L> {
         function.notes().iter().collect()
     }
 
-    fn listed(flow: &Flow<L>, occupancy: &Occupancy) -> Flow<L> {
-        occupancy.listed(flow)
+    fn listed(function: &Middlebox<L>, store: &Store<Flow<L>, Occupancy>, flow: &Flow<L>) -> Flow<L> {
+        function.listed(store, flow)
     }
 
     fn end(

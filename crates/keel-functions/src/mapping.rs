@@ -10,11 +10,11 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use keel_packet::{Headers, Protocol};
-use keel_state::{Record, Side, Slot};
+use keel_state::{Record, Side, Slot, Store};
 use zerocopy::transmute;
 
 use crate::flow::{Class, index_for};
-use crate::{Filtering, Flow, Layout, State};
+use crate::{Filtering, Flow, Layout, Occupancy, State};
 
 /// The most that [`join`] inserts.
 pub(crate) const RECORDS: usize = 2;
@@ -34,6 +34,15 @@ pub(crate) fn of<L: Layout>(
     inside: L::End,
 ) -> Option<(Slot, Flow<L>)> {
     find(state, Side::Inside, &Flow::aside_for(inside, Class::Mapping, protocol as u8, [ANYONE; 2]))
+}
+
+/// The mapping of a flow's inside endpoint, found with no transaction.
+pub(crate) fn shared_by<'a, L: Layout>(
+    store: &'a Store<Flow<L>, Occupancy>,
+    flow: &Flow<L>,
+) -> Option<&'a Flow<L>> {
+    let (index, sought) = (index_for(Side::Inside), records_of(Filtering::EndpointIndependent, flow).next()?);
+    store.record_with(index, sought.key(index))
 }
 
 /// The inside endpoint whose mapping lets a packet from outside open a flow.

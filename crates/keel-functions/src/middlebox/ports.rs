@@ -6,13 +6,14 @@
 use std::net::SocketAddrV4;
 
 use keel_packet::{Headers, Protocol};
-use keel_state::{Side, Slot};
+use keel_state::{Side, Slot, Store};
 
 use super::Middlebox;
 use crate::flow::Port;
 use crate::plan::Translation;
 use crate::{
-    DropReason, Filtering, Flow, Forward, Layout, Note, State, SubscriberName, block_log, former, mapping,
+    DropReason, Filtering, Flow, Forward, Layout, Note, Occupancy, State, SubscriberName, block_log, former,
+    mapping,
 };
 
 /// Where a new flow's external end is to come from.
@@ -60,6 +61,18 @@ impl<L: Layout> Middlebox<L> {
             Grant::Inherited | Grant::NewMapping(..) => false,
         };
         Ok(if has_it { Grant::Inherited } else { grant })
+    }
+
+    /// A record as commands see it, with [what the policy asks](crate::Plan::has_outdated_mapping) of the port that it shares.
+    pub fn listed(&self, store: &Store<Flow<L>, Occupancy>, record: &Flow<L>) -> Flow<L> {
+        let listed = store.derived().listed(record);
+        if !record.shares_port() {
+            return listed;
+        }
+        let filtering = self.plan.class_of(record.subscriber()).translation.map(|it| it.filtering);
+        listed.marked_with_old_filtering(
+            mapping::shared_by(store, record).is_some_and(|it| Some(it.filtering()) != filtering),
+        )
     }
 
     /// Whether a new connection would have the external end of `flow`.

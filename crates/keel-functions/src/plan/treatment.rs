@@ -8,7 +8,7 @@ use keel_state::{ShardId, Side};
 use super::timeouts::IdleTimeouts;
 use super::{ClassPlan, NatPlan, Plan, Translation};
 use crate::firewall::Opening;
-use crate::{DropReason, Filtering, Flow, Layout, SubscriberId};
+use crate::{DropReason, Flow, Layout, SubscriberId};
 
 impl Plan {
     #[inline(always)]
@@ -40,14 +40,13 @@ impl Plan {
         self.sharding.shards() as u16
     }
 
-    /// Whether a [listed](crate::Occupancy::listed) flow shares a mapping that its subscriber would not be given now. New flows
+    /// Whether a [listed](crate::Middlebox::listed) flow shares a mapping that its subscriber would not be given now. New flows
     /// join that all the same, for as long as it has any.
     pub fn has_outdated_mapping(&self, flow: &Flow<impl Layout>) -> bool {
         let (subscriber, external) = (flow.subscriber(), flow.as_ipv4().external());
         let would_give = |(nat, translation): (&NatPlan, Translation)| {
             translation.shares_ports()
-                && (flow.opener() == Side::Inside
-                    || translation.filtering != Filtering::AddressAndPortDependent)
+                && !flow.is_marked_with_old_filtering()
                 && nat.pools.of(*external.ip()) == translation.pool
                 && nat.reserved.address_of(subscriber).is_none_or(|it| it == *external.ip())
                 && !nat.is_for_forwards(external)

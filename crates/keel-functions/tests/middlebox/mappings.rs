@@ -198,15 +198,23 @@ fn a_mapping_is_outdated_if_its_port_would_be_another_once_its_flows_had_ended()
     }
 }
 
-/// `keel flows kill` goes round again only for a mapping that is outdated, so a busy port can keep this one.
+/// `keel flows kill` goes round again only for a mapping that is outdated, so a busy port could keep any other.
 #[test]
-#[should_panic = "it passes for a mapping of today"]
-fn open_bug_a_mapping_is_outdated_after_a_change_of_filtering_alone() {
-    let filtering = |kind| format!("nat.mapping = 'endpoint-independent'\nnat.filtering = '{kind}'");
-    let mut rig = Rig::new(&filtering("endpoint-independent"));
-    let external = rig.open(CLIENT).unwrap();
-    let plan = rig.apply(&filtering("address-and-port-dependent"));
-    let flow = rig.records().into_iter().find(|it| it.is_flow()).unwrap();
-    let lets_strangers_in = rig.inbound(&udp(with_port(SERVER, 1), external)).is_ok();
-    assert!(plan.has_outdated_mapping(&flow) || !lets_strangers_in, "it passes for a mapping of today");
+fn a_mapping_is_outdated_after_a_change_of_filtering_alone() {
+    const KINDS: [&str; 3] = ["endpoint-independent", "address-dependent", "address-and-port-dependent"];
+    let is_outdated = |rig: &Rig| {
+        let (middlebox, store) =
+            (rig.pair.owner().function(), rig.pair.owner().store(keel_state::ShardId(0)));
+        let flow = rig.records().into_iter().find(|it| it.is_flow()).unwrap();
+        middlebox.plan().has_outdated_mapping(&middlebox.listed(store.unwrap(), &flow))
+    };
+    for (old, new) in KINDS.into_iter().flat_map(|old| KINDS.map(|new| (old, new))) {
+        let mut rig = Rig::new(&settings(old));
+        rig.open(CLIENT).unwrap();
+        rig.apply(&settings(new));
+        assert_eq!(is_outdated(&rig), old != new, "from {old} to {new}");
+        rig.end_flows(|_| true);
+        rig.open(CLIENT).unwrap();
+        assert!(!is_outdated(&rig), "from {old} to {new}");
+    }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
-use keel_state::{DerivedSize, NetworkFunction, Transaction};
+use keel_state::{DerivedSize, NetworkFunction, Store, Transaction};
 
 use super::plan::Plan;
 
@@ -43,8 +43,9 @@ pub trait Service: 'static {
 
     /// A record as commands see it. They get nothing else of its shard, so it may say more than the one that is stored.
     fn listed(
+        _function: &Self::Function,
+        _store: &Store<RecordOf<Self>, <Self::Function as NetworkFunction>::Derived>,
         record: &RecordOf<Self>,
-        _derived: &<Self::Function as NetworkFunction>::Derived,
     ) -> RecordOf<Self> {
         *record
     }

@@ -141,7 +141,7 @@ impl<S: Service> AnyEngine for EngineOf<'_, S> {
         for (_, record) in records.by_ref().take(most) {
             page.ids.push(hash_of_keys(record));
             page.push(
-                S::listed(record, store.derived()).as_bytes(),
+                S::listed(self.0.function(), store, record).as_bytes(),
                 self.0.due_at(now, shard, record)?.millis_since(shard_now).max(0) as u32,
             );
         }
