@@ -97,8 +97,9 @@ impl<L: Layout> Flow<L> {
         record
     }
 
+    /// Whether it is the record by which a static forward has its port.
     #[inline]
-    pub(crate) fn is_forward(&self) -> bool {
+    pub fn is_forward(&self) -> bool {
         self.class() == Class::Mapping && self.bytes & IS_FORWARD != 0
     }
 

@@ -58,7 +58,7 @@ struct Choice {
 impl Choice {
     fn filter(self, resting: bool) -> Selection {
         let Self { subscriber, external, remote, protocol, forbidden } = self;
-        Filter { subscriber, external, remote, protocol, resting, forbidden }.selection()
+        Filter { subscriber, external, remote, protocol, resting, forbidden, forwards: false }.selection()
     }
 
     /// Says which shards may have such flows.

@@ -93,8 +93,12 @@ impl Page {
             }
             ControlFlow::Continue(())
         };
-        let filter =
-            Filter { subscriber: Some(plan.prefix_around(address)), resting: true, ..Filter::default() };
+        let filter = Filter {
+            subscriber: Some(plan.prefix_around(address)),
+            resting: true,
+            forwards: true,
+            ..Filter::default()
+        };
         ensure!(client.flows(|it| it == shard, &filter.selection(), note_block).await.is_empty(), no_owner());
         Ok(Self { shard, node, room: account.0, drops: account.1, blocks })
     }

@@ -23,19 +23,24 @@ pub struct Filter {
     pub resting: bool,
     /// The rules would no longer let it open.
     pub forbidden: bool,
+    /// The records by which forwards have their ports are listed too. It is sent as one more byte, which a node of format 14 ignores.
+    #[serde(skip)]
+    pub forwards: bool,
 }
 
 impl Filter {
     /// As it goes to a node.
     pub fn selection(&self) -> Selection {
-        let filter = postcard::to_allocvec(self).expect("a filter can be encoded");
+        let mut filter = postcard::to_allocvec(self).expect("a filter can be encoded");
+        filter.extend(self.forwards.then_some(1));
         Selection { filter, forbidden: self.forbidden, ..Selection::default() }
     }
 
     /// The way back, unless it makes no sense.
     pub fn of(Selection { filter, forbidden, .. }: &Selection) -> Option<Self> {
-        let filter = if filter.is_empty() { Self::default() } else { postcard::from_bytes(filter).ok()? };
-        Some(Self { forbidden: *forbidden, ..filter })
+        let (filter, rest) =
+            if filter.is_empty() { Default::default() } else { postcard::take_from_bytes(filter).ok()? };
+        Some(Self { forbidden: *forbidden, forwards: rest == [1], ..filter })
     }
 
     /// Whether the flow is to be listed.
@@ -51,7 +56,7 @@ impl Filter {
             prefix.contains(&inside) && Realm::behind(prefix).is_some() == Realm::behind(inside).is_some()
         };
         // A port that was shared, or that was set aside, rests in a record that is no flow's.
-        (if flow.is_resting() { self.resting } else { flow.is_flow() })
+        (if flow.is_resting() { self.resting } else { flow.is_flow() || self.forwards && flow.is_forward() })
             && self.subscriber.is_none_or(has_inside)
             && self.external.is_none_or(is(flow.listed_ends()[1]))
             && self.remote.is_none_or(|remote| flow.is_flow() && is(flow.remote())(remote))

@@ -30,6 +30,7 @@ fn forwards_are_applied_logged_and_served_through_a_kill() -> Result<()> {
     wait::until("the forwards to be in force", || apply(&lab, &[&forwards], "--yes"))?;
     lab.expect_answer(&["who", &web.to_string()], &format!("100.64.0.1 had {web}-80 from"))?;
     lab.expect_answer(&["who", &game.to_string()], "100.64.0.1 had ")?;
+    lab.expect_answer(&["subscriber", "100.64.0.1"], &format!("{}, ports 80-80, ", web.ip()))?;
     let fetch = || {
         expect_output(
             &lab.host(Side::Outside),
