@@ -21,3 +21,8 @@ To put the length into the identity was rejected. A backup of this release would
 ## Cost
 
 One comparison for each port of an IPv6 subscriber, and one more block for each while the old one rests.
+
+## Still open
+
+A block that 0.2.0 mixed now has an expected failure, `open_bug_a_block_that_an_earlier_release_shared_…`. Two fixes were weighed, and neither was built. To end its flows would make an upgrade lose them.
+To log it anew would be right only once the old length's last port has rested, and the log would stay wrong for the time before.

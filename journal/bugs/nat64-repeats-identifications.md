@@ -39,3 +39,13 @@ A packet from inside that may be split takes a look-up and a SipHash, and one in
 
 Each external address in use takes one record. Destinations that share one of its twelve counters wrap it together, and each can tell how much is sent to the others (RFC 7739, section 5.3).
 While the table has no room for the record, the worker counts on alone, and a takeover may then repeat numbers. A whole packet of NAT44 still keeps its sender's own.
+
+## Still open: the takeover of a full table
+
+It takes a table with no vacant record from an address's first such packet until the takeover. These were weighed, and none was built.
+
+| Option | Why not |
+|---|---|
+| Drop such packets until the record fits | A full table would cut live flows, to avoid a rare mix-up |
+| Make the record with an address's first flow | That flow then needs two records, and the second must be kept for as long as any port is. It is the likeliest fix |
+| More slots, kept for these records | An entry's size would differ between the two releases of an upgrade, and each change of owner would resize the table |

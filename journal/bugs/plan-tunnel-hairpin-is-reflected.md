@@ -19,3 +19,5 @@ Such a tunnel is refused. It could never work, since the other end would need th
 ## Cost
 
 None.
+
+**Later.** One that 0.2.0 had opened went on after the upgrade, for as long as it was used. Its packets are now dropped too, so it times out: `such_a_tunnel_that_an_earlier_release_opened_…`.

@@ -36,8 +36,7 @@ impl<L: Layout> Middlebox<L> {
             subscriber,
             Protocol::Icmp,
         )?;
-        // Its packets would come round as its own answers.
-        if external.ip() == tunnel.as_ipv4().remote().ip() {
+        if is_reflected(&tunnel.with_port(Port::Own(external))) {
             return Err(DropReason::TunnelTaken);
         }
         let earlier = mapping::find(state, Side::Outside, &tunnel.with_port(Port::Own(external)));
@@ -80,6 +79,11 @@ impl<L: Layout> Middlebox<L> {
         let [local, remote] = [side, side.opposite()].map(|side| ends[side as usize].address());
         protocol.is_tunnel() && self.plan.passes_untracked(protocol as u8, local, remote)
     }
+}
+
+/// Whether a tunnel's packets would come round as its own answers. None opens, but a table of format 14 may have one.
+pub(super) fn is_reflected<L: Layout>(tunnel: &Flow<L>) -> bool {
+    tunnel.is_translated() && tunnel.external().address() == tunnel.remote().address()
 }
 
 /// A record in which a `resting` tunnel goes on keeping others from its external address and far end, and which its subscriber's
