@@ -21,6 +21,7 @@ pub fn run(input: &[u8]) {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let filter = Filter {
+        forwards: true,
         forbidden: true,
         subscriber: Some(std::net::IpAddr::V4(*CLIENT.ip()).into()),
         external: Some(([198, 18, 0, 1].into(), None)),
