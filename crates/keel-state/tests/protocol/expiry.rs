@@ -131,7 +131,6 @@ fn records_that_are_due_together_wait_for_room_in_the_gate_for_their_reports() {
     assert_eq!((network.reports.len(), network.engines[1].store(SHARD).unwrap().flows()), (100, 0));
 }
 
-/// The gate stays full, since the backup has stalled.
 #[test]
 fn an_expiry_that_was_put_off_does_not_outlive_its_slot_in_a_table_that_shrinks() {
     let settings = Settings { held_bytes: 600, copy_rate: 1000, ..Settings::new(1) };
@@ -164,15 +163,15 @@ fn an_expiry_that_was_put_off_does_not_outlive_its_slot_in_a_table_that_shrinks(
         network.engines[0].transact(network.now, SHARD, |_, state| state.remove(slot)).unwrap();
     }
     network.settle();
-    network.down.push(1);
-    count(&mut network, 0..20);
-    for step in 0..100 {
-        network.advance(Duration::from_millis(1));
-        network.settle();
-        if step == 50 {
-            assert_eq!(network.engines[0].store(SHARD).unwrap().capacity(), 20);
-            network.down.clear();
+    for is_gate_full in [true, false] {
+        for _ in 0..50 {
+            for flow in (0..20u32).filter(|_| is_gate_full) {
+                network.inject(0, Side::Inside, [flow, 0].as_bytes());
+            }
+            network.advance(Duration::from_millis(1));
+            network.settle();
         }
+        assert_eq!(network.engines[0].store(SHARD).unwrap().capacity(), 20);
     }
     assert_eq!([0, 1].map(|node| network.engines[node].store(SHARD).unwrap().flows()), [20; 2]);
 }
