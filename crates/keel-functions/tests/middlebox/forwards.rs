@@ -375,6 +375,18 @@ fn open_bug_a_caller_whose_rst_was_inexact_reaches_another_forward_to_the_same_p
 }
 
 #[test]
+#[should_panic = "the record has gone meanwhile"]
+fn open_bug_a_syn_that_passes_just_before_a_closed_connection_times_out_can_be_answered() {
+    let mut rig = closed_but_for(0);
+    rig.inbound(&Tcp::at(2).ack(2).between(SERVER, external(80))).unwrap();
+    rig.wait(239.5);
+    rig.inbound(&Tcp::syn(9_000_000).between(SERVER, external(80))).unwrap();
+    rig.wait(2.0);
+    let answer = Tcp::syn(7_000_000).ack(9_000_001).between(CLIENT, SERVER);
+    assert_eq!(rig.outbound(&answer), Ok(external(80)), "the record has gone meanwhile");
+}
+
+#[test]
 fn a_rejudge_ends_what_came_in_by_a_forward_that_is_gone() {
     let open = "nat.mapping = 'endpoint-independent'\n nat.filtering = 'endpoint-independent'";
     for port in PORTS {
