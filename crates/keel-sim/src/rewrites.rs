@@ -29,7 +29,7 @@ impl World {
         self.aim_at_two_holders(rewrite);
         let Some(old) = old.as_ref().filter(|_| !is_first) else { return Ok(()) };
         if let Some((sizing, resize)) = old.sizing.zip(old.resize()).filter(|_| !new.cause.starts_empty()) {
-            let has_ended = new.resize().is_none();
+            let has_ended = new.sizing.is_some_and(|it| it.since != sizing.since);
             for (situation, is_reached) in [
                 (Situation::ShardGrew, has_ended && resize.to.records > sizing.size.records),
                 (Situation::ShardShrank, has_ended && resize.to.records < sizing.size.records),
