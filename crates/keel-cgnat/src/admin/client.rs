@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::messages::{Location, Measure, Request, Response, ShardCounts, Weight};
-use crate::block_log::{Excerpt, Located, Present, Search, Subject, medians, read_calendar};
+use crate::block_log::{Census, Excerpt, Located, Present, Search, Subject, medians, read_calendar};
 use crate::config::Config;
 use crate::plan;
 
@@ -178,8 +178,8 @@ impl Client {
         if !shards.is_empty() {
             let requests =
                 || shards.iter().map(|&shard| ShardCounts { shard, times: times.clone() }).collect();
-            let take = |at: usize, counts: Result<BTreeMap<u64, u16>, String>| {
-                Some(counts.map(|it| ended[at].shards.extend(it)))
+            let take = |at: usize, counts: Result<BTreeMap<u64, Census>, String>| {
+                Some(counts.map(|it| ended[at].add_censuses(it)))
             };
             self.search_files::<ShardCounts>(summary, times, requests, take).await;
         }

@@ -9,7 +9,7 @@ use keel_node::function::{Access, FunctionRequest};
 use keel_state::{ShardId, Side};
 use serde::{Deserialize, Serialize};
 
-use crate::block_log::{Excerpt, Located, Search, Subject};
+use crate::block_log::{Census, Excerpt, Located, Search, Subject};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -94,7 +94,7 @@ pub(crate) struct ShardCounts {
 impl FunctionRequest for ShardCounts {
     const TOPIC: u8 = 3;
     /// By when each log began.
-    type Response = Result<BTreeMap<u64, u16>, String>;
+    type Response = Result<BTreeMap<u64, Census>, String>;
 }
 
 /// Where one node would look for a subject.

@@ -83,7 +83,7 @@ impl Archive {
             damage.append(&mut excerpt.damage);
             survey.add(shard, excerpt, now_ms);
         }
-        Ok((survey.answer_of_archive(plan), damage))
+        Ok((survey.answer(plan), damage))
     }
 }
 

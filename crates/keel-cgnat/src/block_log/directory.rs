@@ -10,8 +10,9 @@ use jiff::Timestamp;
 use keel_functions::{BlockEvent, RENEWAL};
 use keel_state::ShardId;
 
+use super::census::{Census, SAMPLES};
 use super::hung::{Hung, Progress};
-use super::line::{Line, Reader};
+use super::line::{Line, Reader, subscriber_and_address};
 use super::time::{HOUR_MS, LOOK_BACK_MS};
 use super::{Excerpt, Search, timestamp};
 
@@ -44,7 +45,20 @@ impl Directory {
         let (first_ms, last_ms) = (times.start().saturating_sub(LOOK_BACK_MS), times.end() + LOOK_AHEAD_MS);
         for hour in first_ms / HOUR_MS..=last_ms / HOUR_MS {
             let reader = reader.clone();
-            let add = move |line: &[u8], excerpt: &mut Excerpt| add(reader.read(line), excerpt);
+            let add = move |line: &[u8], excerpt: &mut Excerpt| {
+                let read = reader.read(line);
+                if let (
+                    Search::Subscriber(..),
+                    Line::Event(.., Some(serial)) | Line::OtherEvent(Some(serial)),
+                ) = (search, &read)
+                {
+                    let samples = &mut excerpt.censuses.entry(serial.log_ms).or_default().samples;
+                    if samples.len() < SAMPLES {
+                        samples.extend(subscriber_and_address(line));
+                    }
+                }
+                add(read, excerpt)
+            };
             excerpt.merge(self.scan(&self.path(hour, search.shard()), add));
             // The files of an earlier version have no checkpoints to stop at.
             let is_unnumbered_and_later =
@@ -143,10 +157,11 @@ fn add(line: Line, excerpt: &mut Excerpt) -> bool {
         }
         Line::OtherEvent(serial) => serial.into_iter().for_each(|serial| excerpt.note(serial)),
         Line::Checkpoint(checkpoint, shards, addresses) => {
-            excerpt.addresses.insert(checkpoint.last.log_ms, addresses);
+            let addresses = addresses.iter().map(|it| [it.first(), it.last()]).collect();
+            excerpt
+                .add_censuses([(checkpoint.last.log_ms, Census { shards, addresses, ..Census::default() })]);
             excerpt.reached_ms = excerpt.reached_ms.max(checkpoint.time_ms);
             excerpt.checkpoints.push(checkpoint);
-            excerpt.shards.extend(shards.map(|shards| (checkpoint.last.log_ms, shards)));
         }
         Line::OtherCheckpoint(checkpoint) => excerpt.reached_ms = excerpt.reached_ms.max(checkpoint.time_ms),
         Line::Damaged => return false,

@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use keel_functions::{AddressRange, BlockEvent, Checkpoint, Serial};
+use keel_functions::{BlockEvent, Checkpoint, Serial};
 use serde::{Deserialize, Serialize};
+
+use super::Census;
 
 /// How a shard's calendar stands at the moment of asking.
 #[derive(Clone, Debug)]
@@ -37,12 +39,9 @@ pub struct Excerpt {
     numbers: BTreeMap<u64, Vec<RangeInclusive<u64>>>,
     /// Files that could not be read, or have damaged lines.
     pub damage: Vec<String>,
-    /// For each log that says so, how many shards its cluster had. A node is asked for this apart.
+    /// What each log shows of its cluster. A node is asked for this apart.
     #[serde(skip)]
-    pub shards: BTreeMap<u64, u16>,
-    /// Addresses that the shard had in each log. Only an archive gives them.
-    #[serde(skip)]
-    pub(super) addresses: BTreeMap<u64, Vec<AddressRange>>,
+    pub censuses: BTreeMap<u64, Census>,
 }
 
 impl Excerpt {
@@ -65,8 +64,14 @@ impl Excerpt {
 
     /// Adds what the shard's owner says, in a cluster of so many `shards`.
     pub fn add_present(&mut self, present: Vec<Present>, shards: u16) {
-        self.shards.extend(present.iter().map(|it| (it.checkpoint.last.log_ms, shards)));
+        let census = Census { shards: Some(shards), ..Census::default() };
+        self.add_censuses(present.iter().map(|it| (it.checkpoint.last.log_ms, census.clone())));
         self.present.extend(present);
+    }
+
+    /// Each comes after its log.
+    pub fn add_censuses(&mut self, censuses: impl IntoIterator<Item = (u64, Census)>) {
+        censuses.into_iter().for_each(|(log_ms, it)| self.censuses.entry(log_ms).or_default().merge(it));
     }
 
     /// From `time_ms` to the nearest checkpoint.
@@ -90,8 +95,7 @@ impl Excerpt {
         self.steps.extend(other.steps);
         self.present.extend(other.present);
         self.damage.extend(other.damage);
-        self.shards.extend(other.shards);
-        self.addresses.extend(other.addresses);
+        self.add_censuses(other.censuses);
         other
             .numbers
             .into_iter()

@@ -21,6 +21,12 @@ pub enum Gap {
     )]
     #[strum(serialize = "no_log")]
     NoLogOf(ShardId),
+    /// So many shards were found, and nothing shows that there were no more.
+    #[error(
+        "the subscriber may have been in a shard after the {0} that were found, since logs of 0.2.0 do not say how many there were: use --archive with every node's folder, and a configuration with the `cluster.shards` and the pool of that time"
+    )]
+    #[strum(serialize = "no_log")]
+    Uncounted(u16),
     /// The last checkpoint is of this earlier time.
     #[error("the log that was found ends at {0}")]
     Ends(Timestamp),

@@ -315,6 +315,11 @@ pub(super) fn checkpoint(shard: ShardId, line: &[u8]) -> Option<Checkpoint> {
     serde_json::from_slice::<CheckpointLine>(line).ok().map(Checkpoint::from)
 }
 
+/// Those of a sound line that is an event.
+pub(super) fn subscriber_and_address(line: &[u8]) -> Option<(SubscriberName, Ipv4Addr)> {
+    serde_json::from_slice(line).ok().map(|it: EventLine| (it.subscriber, it.address))
+}
+
 /// From text that ends with `"log":1,"number":2`.
 fn serial(text: &[u8]) -> Option<Serial> {
     let mut values = text

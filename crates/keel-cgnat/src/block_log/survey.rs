@@ -3,13 +3,14 @@
 //! No checkpoint says whose shard it is, and a subscriber changes shard when its prefix is pinned or gets another length. Its old blocks
 //! then rest in one shard while it has new ones in another. So each shard's log is judged by itself, and all must be whole.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use keel_functions::{AddressRange, Plan};
+use keel_functions::Plan;
 use keel_state::ShardId;
 
 use super::calendar::{logs, overlap};
+use super::census::{Census, are_all};
 use super::gap::Gap;
 use super::{Answer, Excerpt};
 
@@ -28,9 +29,7 @@ struct Searched {
 struct Log {
     /// Those that it is known to have run through.
     dates: RangeInclusive<u64>,
-    /// How many its cluster had. Logs of 0.2.0 and earlier do not say.
-    shards: Option<u16>,
-    addresses: Vec<AddressRange>,
+    census: Census,
     has_subscriber: bool,
 }
 
@@ -47,8 +46,7 @@ impl Survey {
             let dates = checkpoints.iter().flat_map(|it| [it.era.from_ms, it.time_ms]);
             found.push(Log {
                 dates: dates.clone().fold(log_ms, u64::min)..=dates.fold(log_ms, u64::max),
-                shards: excerpt.shards.get(&log_ms).copied(),
-                addresses: excerpt.addresses.get(&log_ms).cloned().unwrap_or_default(),
+                census: excerpt.censuses.get(&log_ms).cloned().unwrap_or_default(),
                 has_subscriber: excerpt.events.iter().filter_map(|it| it.1).any(|it| it.log_ms == log_ms),
             });
         }
@@ -61,29 +59,8 @@ impl Survey {
         (0..self.count()).map(ShardId).filter(|shard| !self.shards.contains_key(shard)).collect()
     }
 
-    /// The answer from the nodes of a cluster with so many `shards`, of which some were `silent`.
-    pub fn answer_of_nodes(&self, shards: u16, silent: usize) -> Answer {
-        // Each shard's files are on two disks, so it takes two nodes to hide one. Otherwise fewer shards are those of a smaller
-        // cluster, or what is left since nodes were forgotten.
-        self.answer((silent > 1 || self.count() >= shards).then_some(shards))
-    }
-
-    /// The answer from copies of files. The operator's `plan` tells of further shards only if it has addresses that these lack.
-    pub(super) fn answer_of_archive(&self, plan: Option<&Plan>) -> Answer {
-        let tells_of_more = |plan: &Plan| {
-            let ranges = self.cluster().flat_map(|(_, log)| &log.addresses);
-            let logged = BTreeSet::from_iter(ranges.flat_map(|it| it.first()..=it.last()));
-            let pool = (0..plan.shards()).flat_map(|shard| plan.addresses_of(ShardId(shard)));
-            pool.flat_map(|it| it.first()..=it.last()).any(|address| !logged.contains(&address))
-        };
-        self.answer(
-            plan.filter(|plan| self.count() >= plan.shards() || tells_of_more(plan)).map(Plan::shards),
-        )
-    }
-
-    /// All that those shards can say together. Where no log says how many shards there were, that is taken to be `at_least` so many.
-    /// If that is unknown too, the files may be those of only the first shards, and cannot show that the subscriber had no port.
-    pub(super) fn answer(&self, at_least: Option<u16>) -> Answer {
+    /// All that those shards can say together. `plan` is the operator's, for copies of files.
+    pub fn answer(&self, plan: Option<&Plan>) -> Answer {
         let count = self.count();
         // Any further shards were another cluster's. If no log ran at that time, each can say why.
         let mut shards =
@@ -95,17 +72,23 @@ impl Survey {
             let gap = answer.gap.map(|gap| if gap == Gap::NoLog { Gap::NoLogOf(shard) } else { gap });
             all.merge(Answer { gap, ..answer.clone() });
         }
-        let is_stated = self.cluster().any(|(_, log)| log.shards.is_some());
-        let is_its_cluster = is_stated || self.cluster().any(|(_, log)| log.has_subscriber);
-        let has_last = is_stated || at_least.map_or(!all.holders.is_empty(), |least| count >= least);
-        let lacking = self.unsearched().first().copied().or((!has_last).then_some(ShardId(count)));
-        let gap = if is_its_cluster { lacking.map(Gap::NoLogOf) } else { Some(Gap::NoLog) };
+        let censuses = Vec::from_iter(self.cluster().map(|(_, log)| &log.census));
+        let gap = if !self.cluster().any(|(_, log)| log.has_subscriber || log.census.shards.is_some()) {
+            Some(Gap::NoLog)
+        } else if let Some(&shard) = self.unsearched().first() {
+            Some(Gap::NoLogOf(shard))
+        } else {
+            (!are_all(&censuses, count, plan)).then_some(Gap::Uncounted(count))
+        };
         Answer { gap: all.gap.or(gap), ..all }
     }
 
     /// How many shards there were at that time, at the least.
     fn count(&self) -> u16 {
-        self.cluster().map(|(shard, log)| log.shards.unwrap_or(shard.0.saturating_add(1))).max().unwrap_or(0)
+        self.cluster()
+            .map(|(shard, log)| log.census.shards.unwrap_or(shard.0.saturating_add(1)))
+            .max()
+            .unwrap_or(0)
     }
 
     /// The logs that ran at that time, or at any time beside one that did.

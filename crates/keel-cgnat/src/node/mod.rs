@@ -91,8 +91,12 @@ impl<L: Layout> Extension for Services<L> {
         Box::pin(async move {
             if let Some(ShardCounts { shard, times }) = request.open() {
                 let search = Search::Subscriber(shard, Ipv4Addr::UNSPECIFIED.into());
+                let plan = self.host.plan();
                 let work = move |log: &Files| {
-                    check_times(&times, 0).and_then(|()| Ok(log.search(search, &times)?.shards))
+                    check_times(&times, 0)?;
+                    let mut censuses = log.search(search, &times)?.censuses;
+                    censuses.values_mut().for_each(|it| it.compare(shard, &plan));
+                    Ok(censuses)
                 };
                 return Some(Envelope::reply::<ShardCounts>(&self.with_log(work).await?));
             }

@@ -32,14 +32,14 @@ pub(crate) struct Sharding {
 impl Sharding {
     /// There must be at least one shard, and an address for each.
     pub fn new(shards: u16, addresses: u64) -> Self {
-        let stride = ((addresses * GOLDEN) >> 32..).find(|&stride| gcd(stride, addresses) == 1);
-        let stride = stride.expect("a number is coprime to its successor");
+        let stride = stride(addresses);
         let share = (u128::from(shards) << 64).div_ceil(addresses.into());
         let firsts =
             (0..=u64::from(shards)).map(|shard| (shard * addresses).div_ceil(shards.into())).collect();
         let mut sharding =
             Self { shards: shards.into(), addresses, stride, share, table: Box::default(), firsts };
-        sharding.table = (0..=u16::MAX).map(|low| sharding.of_address(sharding.address_for(low))).collect();
+        sharding.table =
+            (0..=u16::MAX).map(|low| sharding.of_address(address_for(low, stride, addresses))).collect();
         sharding
     }
 
@@ -94,15 +94,37 @@ impl Sharding {
     pub fn home(&self, subscriber: Ipv4Addr) -> usize {
         let Range { start, end } = self.addresses_of(self.of_subscriber(subscriber));
         let (high, low) = (subscriber.to_bits() >> 16, subscriber.to_bits() as u16);
-        ((self.address_for(low) - start + scatter(high.into())) % (end - start)) as usize
+        ((address_for(low, self.stride, self.addresses) - start + scatter(high.into())) % (end - start))
+            as usize
     }
+}
 
-    /// Each row of as many subscribers as there are addresses covers every address once. The rows are turned
-    /// against each other, so that subscribers a fixed distance apart do not all meet on a few addresses.
-    fn address_for(&self, low: u16) -> u64 {
-        let low = u64::from(low);
-        (low * self.stride + scatter(low / self.addresses)) % self.addresses
-    }
+/// The number of the address that each subscriber starts on, in a cluster that was founded with so many shards and addresses, and has
+/// neither added to them nor pinned anybody. `None` if there can be no such cluster.
+pub fn founding_homes(shards: u16, addresses: u64) -> Option<impl Fn(Ipv4Addr) -> u64> {
+    let sharding = (1..=addresses).contains(&shards.into()).then(|| Sharding::new(shards, addresses))?;
+    Some(move |it| sharding.addresses_of(sharding.of_subscriber(it)).start + sharding.home(it) as u64)
+}
+
+/// Whether founding pools of these two sizes would treat all these subscribers alike.
+pub fn place_alike(pools: [u64; 2], subscribers: &[Ipv4Addr]) -> bool {
+    let [one, other] = pools.map(|addresses| {
+        let stride = stride(addresses);
+        subscribers.iter().map(move |it| address_for(it.to_bits() as u16, stride, addresses))
+    });
+    one.eq(other)
+}
+
+fn stride(addresses: u64) -> u64 {
+    let stride = ((addresses * GOLDEN) >> 32..).find(|&stride| gcd(stride, addresses) == 1);
+    stride.expect("a number is coprime to its successor")
+}
+
+/// Each row of as many subscribers as there are addresses covers every address once. The rows are turned
+/// against each other, so that subscribers a fixed distance apart do not all meet on a few addresses.
+fn address_for(low: u16, stride: u64, addresses: u64) -> u64 {
+    let low = u64::from(low);
+    (low * stride + scatter(low / addresses)) % addresses
 }
 
 /// Which of so many shards a pinned subscriber is in. Neighbours are spread as evenly as can be.

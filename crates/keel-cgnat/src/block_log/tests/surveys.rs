@@ -48,17 +48,21 @@ fn store(folder: &Scratch, shards: u16, minutes: Range<u64>, holdings: &[(u16, R
 
 /// The last byte of each address that the subscriber had, and the gap. A log that `is_old` does not say how many shards there were.
 fn ask(files: &Files, shards: &[u16], minute: u64, is_old: bool) -> (Vec<u8>, Option<Gap>) {
-    let Answer { holders, gap, .. } = survey(files, shards, minute, is_old).answer(Some(0));
+    let Answer { holders, gap, .. } = survey(files, shards, minute, is_old, None).answer(Some(&files.plan));
     (holders.iter().map(|it| it.address.octets()[3]).collect(), gap)
 }
 
-fn survey(files: &Files, shards: &[u16], minute: u64, is_old: bool) -> Survey {
+/// Through the nodes of a `running` cluster, or else from an archive.
+fn survey(files: &Files, shards: &[u16], minute: u64, is_old: bool, running: Option<&Plan>) -> Survey {
     let times = ms(minute)..=ms(minute);
     let mut survey = Survey::new(times.clone());
     for shard in shards.iter().copied().map(ShardId) {
         let mut excerpt =
             files.search(Search::Subscriber(shard, Ipv4Addr::from(SUBSCRIBER).into()), &times).unwrap();
-        excerpt.shards.retain(|_, _| !is_old);
+        for census in excerpt.censuses.values_mut() {
+            census.shards.take_if(|_| is_old);
+            running.inspect(|plan| census.compare(shard, plan));
+        }
         survey.add(shard, excerpt, u64::MAX);
     }
     survey
@@ -76,26 +80,24 @@ fn a_subscriber_that_moved_is_found_in_each_shard_and_no_part_of_the_shards_prov
         for part in 0..0b1111 {
             let shards = Vec::from_iter((0..4).filter(|shard| part >> shard & 1 == 1));
             assert!(ask(&files, &shards, minute, false).1.is_some(), "{shards:?} in minute {minute}");
-            let old = survey(&files, &shards, minute, true);
-            assert!(
-                old.answer_of_archive(Some(&plan_of(POOL, 4))).gap.is_some(),
-                "{shards:?} in minute {minute}"
-            );
-            assert!(old.answer_of_nodes(4, 2).gap.is_some(), "{shards:?} in minute {minute}");
-            assert_ne!(old.answer_of_nodes(4, 0), Answer::default(), "{shards:?} in minute {minute}");
-            assert_ne!(old.answer(None), Answer::default(), "{shards:?} in minute {minute}");
         }
     }
 }
 
-/// The files of shard 3 are left out, and neither the log nor a configuration says that there was one.
 #[test]
-#[should_panic = "a block is left out"]
-fn open_bug_part_of_an_old_archive_gives_every_block_or_a_gap() {
+fn part_of_an_old_log_has_a_gap_whatever_shards_the_cluster_that_asks_has() {
     let folder = Scratch::new();
     let files = store(&folder, 4, 0..20, &[(3, 2..8), (0, 6..12)]);
-    let answer = survey(&files, &[0, 1, 2], 7, true).answer(None);
-    assert!(answer.holders.len() == 2 || answer.gap.is_some(), "a block is left out: {answer:?}");
+    let plans = [1, 2, 3, 4].map(|shards| plan_of(POOL, shards));
+    for plan in plans.iter().map(Some).chain([None]) {
+        for (part, minute) in (0..0b1111).flat_map(|part| [1, 5, 7, 10, 15].map(|minute| (part, minute))) {
+            let shards = Vec::from_iter((0..4).filter(|shard| part >> shard & 1 == 1));
+            for (running, operators) in [(plan, None), (None, plan)] {
+                let answer = survey(&files, &shards, minute, true, running).answer(operators);
+                assert!(answer.gap.is_some(), "{shards:?} in minute {minute}: {answer:?}");
+            }
+        }
+    }
 }
 
 #[test]
@@ -105,7 +107,8 @@ fn only_the_shards_of_the_cluster_of_that_time_are_needed() {
     store(&folder, 4, 12..22, &[(3, 14..20)]);
     let files = store(&folder, 2, 24..34, &[(1, 26..32)]);
     for is_old in [false, true] {
-        for (minute, address) in [(5, 0), (17, 3), (29, 2)] {
+        for (minute, shards, address) in [(5, 1, 0), (17, 4, 3), (29, 2, 2)] {
+            let files = Files::at(folder.path().join("n0"), Arc::new(plan_of(POOL, shards)));
             assert_eq!(ask(&files, &[0, 1, 2, 3], minute, is_old), (vec![address], None));
         }
         assert_eq!(ask(&files, &[0, 1, 2, 3], 11, is_old), (vec![], Some(Gap::Begins(timestamp(ms(12))))));
@@ -122,32 +125,56 @@ fn a_later_log_in_a_subscribers_old_shard_does_not_prove_that_it_had_no_port() {
     assert_eq!(ask(&files, &[0], 17, true), (vec![], Some(Gap::NoLog)));
 }
 
-/// All of an old log of two shards, at a time when the subscriber had a block.
-fn whole_old_log() -> Survey {
+#[test]
+fn a_whole_old_log_is_known_by_the_cluster_that_wrote_it() {
     let folder = Scratch::new();
-    survey(&store(&folder, 2, 0..10, &[(1, 2..8)]), &[0, 1], 5, true)
+    let files = store(&folder, 2, 0..10, &[(1, 2..8)]);
+    let answer = survey(&files, &[0, 1], 5, true, Some(&files.plan)).answer(None);
+    assert_eq!((answer.holders.len(), answer.gap), (1, None));
 }
 
 #[test]
-fn a_whole_old_log_has_no_gap_for_the_further_shards_of_a_later_cluster() {
-    let old = whole_old_log();
-    for answer in [old.answer_of_archive(Some(&plan_of(POOL, 4))), old.answer_of_nodes(4, 0)] {
-        assert_eq!((answer.holders.len(), answer.gap), (1, None));
+fn a_whole_old_log_of_a_few_subscribers_has_no_gap_whichever_cluster_asks() {
+    let (folder, plan) = (Scratch::new(), Arc::new(plan_of("198.18.0.0/24", 2)));
+    let (home, mut entries) = (keel_functions::founding_homes(2, 256).unwrap(), Vec::new());
+    for shard in [0, 1].map(ShardId) {
+        let mut last = Serial { log_ms: ms(0), number: 0 };
+        for address in
+            (1..=8).map(|host| [100, 64, 0, host]).filter(|&it| plan.shard_of_subscriber(it.into()) == shard)
+        {
+            let subscriber = keel_functions::SubscriberName::from(address);
+            let block = format!("198.18.0.{}:1024", home(address.into())).parse().unwrap();
+            let event =
+                BlockEvent { time_ms: ms(2), happening: Assigned, since_ms: ms(2), subscriber, block };
+            last.number += 1;
+            entries.push((shard, LogEntry::Event(event, last)));
+        }
+        entries.push((
+            shard,
+            LogEntry::Checkpoint(Checkpoint { time_ms: ms(9), last, ..Checkpoint::first(ms(0)) }),
+        ));
+    }
+    let (files, later) = (Files::at(folder.path().join("n0"), plan), plan_of("198.18.0.0/23", 4));
+    files.append(&entries).unwrap();
+    for (running, operators) in [(None, None), (Some(&later), None), (None, Some(&later))] {
+        let ask = |minute| survey(&files, &[0, 1], minute, true, running).answer(operators);
+        assert_eq!((ask(1), ask(5).holders.len(), ask(5).gap), (Answer::default(), 1, None));
     }
 }
 
 #[test]
 #[should_panic = "a needless gap"]
-fn open_bug_a_whole_old_archive_has_no_gap_for_a_later_cluster_with_more_addresses() {
-    let answer = whole_old_log().answer_of_archive(Some(&plan_of("198.18.0.0/29", 4)));
-    assert_eq!(answer.gap, None, "a needless gap");
+fn open_bug_a_whole_old_archive_of_one_subscriber_needs_no_configuration() {
+    let folder = Scratch::new();
+    let old = survey(&store(&folder, 2, 0..10, &[(1, 2..8)]), &[0, 1], 5, true, None);
+    assert_eq!(old.answer(None).gap, None, "a needless gap");
 }
 
-/// The cluster that asks has only as many shards as are left of the earlier one's.
+/// The cluster that asks was founded with just the shards that are left of the earlier one's, each with the same addresses.
 #[test]
 #[should_panic = "nobody"]
-fn open_bug_part_of_an_old_archive_of_a_larger_cluster_does_not_say_that_there_was_no_port() {
+fn open_bug_part_of_an_old_archive_is_told_from_the_log_of_a_cluster_that_is_just_that_part() {
     let folder = Scratch::new();
-    let old = survey(&store(&folder, 4, 0..20, &[(3, 2..8), (0, 6..12)]), &[0, 1], 5, true);
-    assert_ne!(old.answer_of_archive(Some(&plan_of(POOL, 2))), Answer::default(), "nobody");
+    let old = survey(&store(&folder, 4, 0..20, &[(3, 2..8), (0, 6..12)]), &[0, 1], 5, true, None);
+    assert_ne!(old.answer(Some(&plan_of("198.18.0.0/31", 2))), Answer::default(), "nobody");
 }

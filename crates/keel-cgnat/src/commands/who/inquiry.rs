@@ -116,7 +116,7 @@ impl Inquiry<'_> {
                 wanted.extend(behind);
             }
         }
-        finding.answer = survey.answer_of_nodes(self.summary.shards as u16, finding.nodes_not_searched.len());
+        finding.answer = survey.answer(None);
         finding
     }
 
