@@ -14,6 +14,7 @@ mod compression;
 mod drains;
 mod error;
 mod follow;
+mod forgotten;
 mod health;
 mod history;
 mod http;

@@ -6,24 +6,35 @@ use std::ops::{Deref, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use keel_cluster::Registration;
 use keel_functions::{AddressRange, Flow, Plan, Wide};
 use keel_node::admin::{self, Connection, Credentials, Fault, FoundRecord, Summary};
 use keel_node::function::FunctionRequest;
 use keel_state::ShardId;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::{Location, Measure, Request, Response, ShardCounts, Weight};
-use crate::block_log::{Census, Excerpt, Located, Present, Search, Subject, medians, read_calendar};
+use crate::block_log::{
+    Census, Count, Excerpt, Located, Present, Search, Subject, Tally, medians, read_calendar,
+};
 use crate::config::Config;
+use crate::node::NO_LOG;
 use crate::plan;
 
 /// For a node that others can still hear.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// For a node to read a few files, and for each further hour that is asked about.
 const SEARCH_PATIENCE: Duration = Duration::from_secs(30);
+/// For it to read all its files of one hour.
+const COUNT_PATIENCE: Duration = Duration::from_secs(600);
+/// An event that has been numbered, even just after a failover.
+const ON_DISK_WITHIN: Duration = Duration::from_secs(12);
+
+fn search_patience(times: &RangeInclusive<u64>) -> Duration {
+    SEARCH_PATIENCE * (1 + ((times.end() - times.start()) / 3_600_000) as u32)
+}
 
 /// A flow, as its owner has it.
 #[derive(Clone, Copy)]
@@ -44,7 +55,7 @@ impl<'a> FoundFlow<'a> {
 }
 
 /// The runtime's [client](admin::Client), with the NAT's own questions and types.
-pub struct Client(admin::Client);
+pub struct Client(pub(crate) admin::Client);
 
 impl Deref for Client {
     type Target = admin::Client;
@@ -142,7 +153,7 @@ impl Client {
                     Response::LoggedBlocks(found) => Some(found.map(|found| located.merge(found))),
                     _ => None,
                 };
-                silent = self.search_files(summary, &window, request, take).await;
+                silent = self.search_files(summary, search_patience(&window), request, take).await;
             }
         }
         (located, silent)
@@ -158,10 +169,11 @@ impl Client {
         let mut excerpts = Vec::from_iter(searches.iter().map(|_| Excerpt::default()));
         let requests =
             || searches.iter().map(|&search| Request::BlockEvents { search, times: times.clone() }).collect();
-        let silent = self.search_files(summary, times, requests, |at, answer| match answer {
-            Response::BlockEvents(found) => Some(found.map(|found| excerpts[at].merge(found))),
-            _ => None,
-        });
+        let silent =
+            self.search_files(summary, search_patience(times), requests, |at, answer| match answer {
+                Response::BlockEvents(found) => Some(found.map(|found| excerpts[at].merge(found))),
+                _ => None,
+            });
         let silent = silent.await;
         (excerpts, silent)
     }
@@ -181,19 +193,50 @@ impl Client {
             let take = |at: usize, counts: Result<BTreeMap<u64, Census>, String>| {
                 Some(counts.map(|it| ended[at].add_censuses(it)))
             };
-            self.search_files::<ShardCounts>(summary, times, requests, take).await;
+            self.search_files::<ShardCounts>(summary, search_patience(times), requests, take).await;
         }
+    }
+
+    /// Fails unless the nodes that are not forgotten have every event of the log between them. This reads all their files.
+    pub(crate) async fn check_log(&self) -> Result<()> {
+        let (summary, mut tally) = (self.summary().await, Tally::default());
+        let count = async |tally: &mut Tally, hour, is_repeat| {
+            let take = |_, counted: Result<_, _>| Some(counted.map(|it| tally.add(it, is_repeat)));
+            let mut silent = self.search_files(&summary, COUNT_PATIENCE, || vec![Count(hour)], take).await;
+            silent.retain(|why| !why.contains(NO_LOG));
+            ensure!(silent.is_empty(), "the files of {} could not be read", silent.join(", "));
+            Ok(())
+        };
+        // No file need have a checkpoint yet that counts the latest events.
+        let shards = Vec::from_iter((0..summary.shards as u16).map(ShardId));
+        let present = self.calendars(&summary, &shards).await;
+        count(&mut tally, None, false).await?;
+        for (&shard, present) in shards.iter().zip(present) {
+            present.iter().for_each(|it| tally.expect(shard, it.checkpoint));
+        }
+        for hour in tally.hours() {
+            count(&mut tally, Some(hour), false).await?;
+        }
+        let give_up_at = Instant::now() + ON_DISK_WITHIN;
+        while tally.missing() > 0 {
+            ensure!(Instant::now() < give_up_at, "{} events are on none of the other disks", tally.missing());
+            sleep(PATIENCE).await;
+            count(&mut tally, None, true).await?;
+            for hour in tally.hours().into_iter().rev().take(2) {
+                count(&mut tally, Some(hour), true).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Gives `take` each node's answer to each request, after its index. Returns the nodes that could not be searched, each with the reason.
     async fn search_files<Q: FunctionRequest<Response: Send> + Send + Sync + 'static>(
         &self,
         summary: &Summary,
-        times: &RangeInclusive<u64>,
+        patience: Duration,
         requests: impl Fn() -> Vec<Q>,
         mut take: impl FnMut(usize, Q::Response) -> Option<Result<(), String>>,
     ) -> Vec<String> {
-        let patience = SEARCH_PATIENCE * (1 + ((times.end() - times.start()) / 3_600_000) as u32);
         let search = |node: &Registration| {
             let (name, answered) = (node.name.clone(), summary.answered(&node.name));
             let (address, key, requests) = (node.address, self.credentials().clone(), requests());

@@ -44,22 +44,7 @@ impl Directory {
         let (reader, mut excerpt) = (Reader::new(search), Excerpt::default());
         let (first_ms, last_ms) = (times.start().saturating_sub(LOOK_BACK_MS), times.end() + LOOK_AHEAD_MS);
         for hour in first_ms / HOUR_MS..=last_ms / HOUR_MS {
-            let reader = reader.clone();
-            let add = move |line: &[u8], excerpt: &mut Excerpt| {
-                let read = reader.read(line);
-                if let (
-                    Search::Subscriber(..),
-                    Line::Event(.., Some(serial)) | Line::OtherEvent(Some(serial)),
-                ) = (search, &read)
-                {
-                    let samples = &mut excerpt.censuses.entry(serial.log_ms).or_default().samples;
-                    if samples.len() < SAMPLES {
-                        samples.extend(subscriber_and_address(line));
-                    }
-                }
-                add(read, excerpt)
-            };
-            excerpt.merge(self.scan(&self.path(hour, search.shard()), add));
+            excerpt.merge(self.search_hour(search, hour));
             // The files of an earlier version have no checkpoints to stop at.
             let is_unnumbered_and_later =
                 |(event, serial): &(BlockEvent, Option<_>)| serial.is_none() && event.time_ms > *times.end();
@@ -82,6 +67,24 @@ impl Directory {
             true
         }));
         Ok(excerpt)
+    }
+
+    /// The same in one file.
+    pub(super) fn search_hour(&self, search: Search, hour: u64) -> Excerpt {
+        let reader = Reader::new(search);
+        let add = move |line: &[u8], excerpt: &mut Excerpt| {
+            let read = reader.read(line);
+            if let (Search::Subscriber(..), Line::Event(.., Some(serial)) | Line::OtherEvent(Some(serial))) =
+                (search, &read)
+            {
+                let samples = &mut excerpt.censuses.entry(serial.log_ms).or_default().samples;
+                if samples.len() < SAMPLES {
+                    samples.extend(subscriber_and_address(line));
+                }
+            }
+            add(read, excerpt)
+        };
+        self.scan(&self.path(hour, search.shard()), add)
     }
 
     /// What `add` makes of a file's lines. It returns whether the line is sound.

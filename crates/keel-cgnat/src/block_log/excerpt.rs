@@ -102,6 +102,22 @@ impl Excerpt {
             .for_each(|(log_ms, runs)| self.numbers.entry(log_ms).or_default().extend(runs));
     }
 
+    /// Adds only which events were read, in as little memory as can be.
+    pub(super) fn add_numbers(&mut self, other: Self) {
+        for (log_ms, more) in other.numbers {
+            let runs = self.numbers.entry(log_ms).or_default();
+            runs.extend(more);
+            runs.sort_unstable_by_key(|run| *run.start());
+            runs.dedup_by(|next, run| {
+                let touches = *next.start() <= run.end() + 1;
+                if touches {
+                    *run = *run.start()..=*run.end().max(next.end());
+                }
+                touches
+            });
+        }
+    }
+
     pub(super) fn note(&mut self, Serial { log_ms, number }: Serial) {
         let runs = self.numbers.entry(log_ms).or_default();
         match runs.last_mut() {

@@ -15,7 +15,7 @@ use super::{Entry, Files, Troubles};
 #[derive(Clone)]
 pub(crate) struct LocalDisk {
     pub(super) files: Files,
-    pub(super) keep_days: Option<u32>,
+    pub keep_days: Option<u32>,
     pub arrears: Arrears,
     pub doubt: Doubt,
     troubles: Troubles,

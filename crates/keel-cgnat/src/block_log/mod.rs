@@ -47,6 +47,7 @@ mod stand_in;
 mod steps;
 mod survey;
 mod syslog;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod time;
@@ -84,6 +85,7 @@ use self::sink::{GATHER, QUEUE, gather, runtime};
 use self::spool::Spool;
 use self::stand_in::StandIn;
 pub use self::survey::Survey;
+pub(crate) use self::tally::{Count, Tally};
 pub(crate) use self::time::{CHECKPOINT_EVERY, LONGEST_QUESTION, LONGEST_TOLERANCE_S, check_times};
 use self::time::{LAPSE_MS, timestamp};
 pub(crate) use self::troubles::Troubles;

@@ -30,7 +30,9 @@ use tokio::time::timeout;
 
 use self::log_host::LogHost;
 use crate::admin::{Location, Request, Response, Search, ShardCounts};
-use crate::block_log::{self, Courier, Files, Host, LocalDisk, Located, Reports, Troubles, check_times};
+use crate::block_log::{
+    self, Count, Courier, Files, Host, LocalDisk, Located, Reports, Troubles, check_times,
+};
 use crate::config::Config;
 use crate::process::calendar_ms;
 use crate::steering::Announcer;
@@ -99,6 +101,12 @@ impl<L: Layout> Extension for Services<L> {
                     Ok(censuses)
                 };
                 return Some(Envelope::reply::<ShardCounts>(&self.with_log(work).await?));
+            }
+            if let Some(count) = request.open::<Count>() {
+                let keep_days = self.log_disk.as_ref().and_then(|disk| disk.keep_days);
+                return Some(Envelope::reply::<Count>(
+                    &self.with_log(move |log| count.answer(log, keep_days)).await?,
+                ));
             }
             Some(match request.open() {
                 Some(request) => Envelope::reply::<Request>(&self.answer_command(request).await?),

@@ -8,6 +8,7 @@ mod requirements;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::pin::Pin;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -199,6 +200,10 @@ impl function::Plan for NodePlan {
 
     fn keeps_files(&self) -> bool {
         self.plan.has_log() || self.log.directory.is_some()
+    }
+
+    fn check_files(&self, client: keel_node::admin::Client) -> Pin<Box<dyn Future<Output = Result<()>>>> {
+        Box::pin(async { crate::admin::Client(client).check_log().await })
     }
 
     fn addresses_of(&self, shard: ShardId) -> Vec<String> {

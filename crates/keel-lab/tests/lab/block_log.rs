@@ -213,6 +213,34 @@ fn forget_vouches_for_neither_of_two_nodes_that_went_together_however_often_it_i
 }
 
 #[test]
+fn forget_knows_that_two_nodes_went_together_though_all_others_have_restarted() -> Result<()> {
+    let lab = TestLab::up(5, &["log.directory=blocks"])?;
+    for node in [3, 4] {
+        lab.cluster().stop(node)?;
+        lab.cluster().wait_until_protected_without(node)?;
+    }
+    expect_forget_to_fail(&lab, "n3", "start n4")?;
+    for node in 0..3 {
+        lab.cluster().stop(node)?;
+        lab.cluster().start_stopped(node)?;
+        lab.cluster().wait_until_protected()?;
+    }
+    expect_forget_to_fail(&lab, "n4", "only on n4 and n3")
+}
+
+#[test]
+fn forget_misses_events_whose_other_copy_has_been_lost() -> Result<()> {
+    let lab = TestLab::of(&Spec { pool: "198.18.0.0/32".parse()?, ..spec(3, &["log.directory=blocks"])? })?;
+    UdpFlow::open(&lab, subscriber(1, 5000), server(1, 70))?;
+    wait_for_empty_backlog(&lab)?;
+    let (owner, blocks) = (owner_of_first_shard(&lab)?, lab.cluster().site().path("blocks"));
+    lab.cluster().stop(owner)?;
+    let files = run(command("grep").args(["-rlF", r#""100.64.0.1""#]).arg(&blocks))?;
+    files.lines().try_for_each(fs::remove_file)?;
+    expect_forget_to_fail(&lab, &node_name(owner), "1 events are on none of the other disks")
+}
+
+#[test]
 fn forget_vouches_for_nothing_while_events_wait_on_disk_for_the_collector() -> Result<()> {
     let lab = logging_lab("198.18.0.0/32", &["log.backlog=4"])?;
     UdpFlow::open(&lab, subscriber(1, 5000), server(1, 70))?;

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keel_cluster::Registration;
-use keel_etcd::Contents;
+use keel_etcd::{Contents, Etcd};
 use keel_state::{Entry, Member, ShardId};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::consent::Consent;
 use crate::admin::{Client, Copies, Evidence, Outlook, Summary, has_ended};
@@ -54,19 +54,17 @@ struct Assessment {
     node: Registration,
     risks: Risks,
     summary: Summary,
-    /// The runs that are forgotten, as every node that answers has heard.
-    gone: Vec<Member>,
 }
 
 impl Forget {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
         let name = &self.node;
-        let (node, risks, summary, gone, plan) = block_on(async {
-            let Assessment { client, node, risks, summary, gone } = self.assess(config).await?;
+        let (node, risks, summary, plan) = block_on(async {
+            let Assessment { client, node, risks, summary } = self.assess(config).await?;
             // With no node running, the file is the best guide to the pool.
             let plan = client.plan(config).await.unwrap_or_else(|_| config.plan.clone());
-            Ok((node, risks, summary, gone, plan))
+            Ok((node, risks, summary, plan))
         })?;
         say!("{}", describe(name, &risks, &*plan, config.cluster.shards.into()).trim_end());
         let follows_another =
@@ -110,25 +108,52 @@ impl Forget {
                     "{name} may have the last copy of some of the log; start it again until `keel status` has no \
                      warning, or keep its folder as an archive"
                 );
-                self.wait_for_files(&client, node.member).await?;
-                // The nodes compare only what they have, so they cannot miss what none of them has. And only the run
-                // that forgets the node can see that others were copied before it went.
-                let copied = if node.gone { &[][..] } else { &gone };
-                let nodes = etcd.read().await.with_context(|| config.etcd_unreachable())?.registrations;
-                let others = nodes.iter().filter(|it| it.name != *name);
-                let also_gone = names(others.filter(|it| it.gone && !copied.contains(&it.member)));
+                let together = self.see_copied(&etcd, &client, node.member).await?;
+                let also_gone = Vec::from_iter(together.into_iter().filter(|it| it != name)).join(", ");
                 ensure!(
                     also_gone.is_empty(),
                     "the other nodes have copied all that they have of the log, but it is not known whether some of it \
                      was only on {name} and {also_gone}; keep their folders as an archive"
                 );
+                // The nodes compare only what they have, so they cannot miss what none of them has.
+                let check =
+                    timeout(Duration::from_secs(self.wait), plan.check_files(Client::find(config).await?));
+                let outcome =
+                    check.await.context("they are still being read; run this again with a longer --wait");
+                outcome.flatten().with_context(|| {
+                    format!(
+                        "the other disks may lack some of the log, so keep the folder of {name} as an archive"
+                    )
+                })?;
                 say!("What {name} had of the log is on two other disks.");
             }
             Ok(())
         })
     }
 
-    async fn wait_for_files(&self, client: &Client, forgotten: Member) -> Result<()> {
+    /// Waits until the files of every forgotten node have been copied. Returns the names of those that went together with this
+    /// `run`, in that no command had seen the one copied when the next was forgotten.
+    async fn see_copied(&self, etcd: &Etcd, client: &Client, run: Member) -> Result<Vec<String>> {
+        let mut awaited = None;
+        let runs = loop {
+            let mut uncopied = BTreeMap::new();
+            for node in etcd.read().await?.registrations {
+                if node.gone && etcd.copied_with(node.member).await?.is_none() {
+                    uncopied.insert(node.member, node.name);
+                }
+            }
+            // Another may have been forgotten during the wait.
+            if awaited.as_ref() == Some(&uncopied) {
+                break uncopied;
+            }
+            self.wait_for_files(client, &Vec::from_iter(uncopied.keys().copied())).await?;
+            awaited = Some(uncopied);
+        };
+        etcd.note_copied(&runs).await?;
+        etcd.copied_with(run).await?.with_context(|| format!("{} has started again", self.node))
+    }
+
+    async fn wait_for_files(&self, client: &Client, forgotten: &[Member]) -> Result<()> {
         let (name, began, mut silent_looks) = (&self.node, Instant::now(), 0);
         let unsafe_yet =
             format!("some of what {name} had of the log may be on only one other disk, so keep its folder");
@@ -150,7 +175,8 @@ impl Forget {
             );
             let troubles = [FunctionStatus::FILES_OF_FORGOTTEN, FunctionStatus::FILES_UNCHECKED];
             if silent.is_empty()
-                && answers.iter().filter(|it| has_heard(it, forgotten)).count() >= others.count().max(2)
+                && answers.iter().filter(|it| forgotten.iter().all(|&run| has_heard(it, run))).count()
+                    >= others.count().max(2)
                 && !troubles.iter().any(|trouble| warns_of(&summary, trouble))
             {
                 return Ok(());
@@ -188,9 +214,7 @@ impl Forget {
         ensure!(!is_running, "{name} is running; stop it first");
         let node = node.with_context(|| format!("etcd has no node {name:?}"))?.clone();
         let risks = risks(node.member, &stored, &answers);
-        let gone = stored.registrations.iter().filter(|it| it.gone).map(|it| it.member);
-        let gone = gone.filter(|&run| answers.iter().all(|it| has_heard(it, run))).collect();
-        Ok(Assessment { client, node, risks, summary, gone })
+        Ok(Assessment { client, node, risks, summary })
     }
 }
 

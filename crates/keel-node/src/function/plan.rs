@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use keel_state::{DerivedSize, Format, Formats, ShardId, TableSize};
 
 use super::policy::Policy;
 use super::records::Records;
+use crate::admin::Client;
 
 /// A function's part of one node's file, with one version of the policy. Every other plan that it is shown is of its own type.
 pub trait Plan: Requirements + Records + Any + Send + Sync {
@@ -115,6 +117,11 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
     /// Whether nodes keep files for each other, of which a node that is forgotten takes a copy away.
     fn keeps_files(&self) -> bool {
         false
+    }
+
+    /// Fails if something of those files is on none of the nodes that are left. `forget` asks once they have been copied.
+    fn check_files(&self, _client: Client) -> Pin<Box<dyn Future<Output = Result<()>>>> {
+        Box::pin(async { Ok(()) })
     }
 
     /// The addresses by which an operator would know a shard, for `forget`.
