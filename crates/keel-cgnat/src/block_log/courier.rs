@@ -38,6 +38,8 @@ pub(super) enum Errand {
     Keep,
     /// Keep them on its disk until it has delivered them, since nobody can now. From format 15 on.
     Defer,
+    /// Say whether it still has such entries. Likewise.
+    Recall,
 }
 
 type Outcome = Result<(), String>;
@@ -163,7 +165,7 @@ mod tests {
             [
                 message
                     .split_inclusive('\n')
-                    .filter(|it| format.runtime >= 15 || !it.contains("Defer"))
+                    .filter(|it| format.runtime >= 15 || !it.contains("Defer") && !it.contains("Recall"))
                     .collect(),
                 keel_samples::message::<crate::block_log::requests::Request>("Request"),
                 keel_samples::message::<crate::block_log::requests::Response>("Response"),

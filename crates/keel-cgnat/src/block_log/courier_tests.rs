@@ -56,13 +56,17 @@ struct Node {
 }
 
 /// Nothing listens on its port.
-fn members() -> [Registration; 2] {
-    [0, 1].map(|id| registration(id, '.', SocketAddrV4::new([127, 0, 0, 1 + id].into(), 1)))
+fn members() -> [Registration; 3] {
+    [0, 1, 2].map(|id| registration(id, '.', SocketAddrV4::new([127, 0, 0, 1 + id].into(), 1)))
 }
 
 fn two_nodes(root: &Scratch) -> [Node; 2] {
-    let mailboxes: Arc<[OnceLock<tokio::sync::mpsc::Sender<_>>; 2]> = Arc::default();
-    [0, 1].map(|me| {
+    nodes(root)
+}
+
+fn nodes<const N: usize>(root: &Scratch) -> [Node; N] {
+    let mailboxes: Arc<[OnceLock<tokio::sync::mpsc::Sender<_>>; 3]> = Arc::default();
+    std::array::from_fn(|me| {
         let (theirs, from, seen) = (mailboxes.clone(), members()[me].member, Mutex::new(HashSet::new()));
         let (courier, mail, inbox) = Courier::new(move |to, messages| {
             let is_repeat = |it: &Vec<u8>| me == 1 || !seen.lock().unwrap().insert(it.clone());
@@ -73,7 +77,7 @@ fn two_nodes(root: &Scratch) -> [Node; 2] {
         mailboxes[me].set(mail).unwrap();
         let ((confirm, confirmed), (report, queue)) = (mpsc::channel(), mpsc::sync_channel(QUEUE));
         let view = View {
-            contacts: Arc::new(Mutex::new(contacts(&members(), me, &[]))),
+            contacts: Arc::new(Mutex::new(contacts(&members()[..N], me, &[]))),
             confirm,
             needs_room: false,
         };
@@ -261,6 +265,58 @@ fn events_that_nobody_can_deliver_leave_their_shard_and_outlast_the_loss_of_eith
         disk.arrears.list().unwrap();
         assert_eq!(disk.arrears.read_next().unwrap().unwrap().1.pop(), event(1).1.event());
     }
+}
+
+/// Has the first node put two events among the arrears, and returns how many events each then has.
+fn defer(nodes: &[Node; 3]) -> [usize; 3] {
+    let view = View { needs_room: true, ..nodes[0].view.clone() };
+    // A stall of this machine can fail a try.
+    let is_deferred =
+        |_| runtime().block_on(nodes[0].stand_in.lend(&view, vec![event(1), event(2)], 9)).len() == 2;
+    assert!((0..20).any(is_deferred), "the events stay in their shard's backlog");
+    owed(nodes)
+}
+
+fn owed(nodes: &[Node; 3]) -> [usize; 3] {
+    nodes.each_ref().map(|Node { disk: LocalDisk { arrears, .. }, .. }| {
+        let events = arrears.by_twin().into_values().flatten().flat_map(|name| arrears.read(&name).unwrap());
+        BTreeSet::from_iter(events).len()
+    })
+}
+
+#[test]
+fn a_node_with_a_broken_disk_has_two_peers_keep_what_the_collector_is_owed() {
+    let root = Scratch::new();
+    std::fs::create_dir_all(root.path()).unwrap();
+    std::fs::write(root.path().join("0"), "no folder").unwrap();
+    assert_eq!(defer(&nodes(&root)), [0, 2, 2]);
+}
+
+#[test]
+fn what_the_collector_is_owed_is_copied_again_just_when_its_other_copy_is_lost() {
+    let root = Scratch::new();
+    let (nodes, mut members, mut twins) = (nodes(&root), members(), twins::Twins::default());
+    assert_eq!(defer(&nodes), [2, 2, 0]);
+    let mut look =
+        |members: &[Registration], away: &[usize]| {
+            *nodes[0].view.contacts.lock().unwrap() = contacts(members, 0, away);
+            assert!((0..20).any(|_| {
+                runtime().block_on(nodes[0].stand_in.copy_arrears(&nodes[0].view, &mut twins)).is_ok()
+            }));
+            owed(&nodes)
+        };
+    assert_eq!(look(&members, &[1]), [2, 2, 0], "while it is away");
+    let with_repeats = nodes[1].disk.arrears.count();
+    members[1].member.incarnation += 1;
+    assert_eq!(
+        (look(&members, &[]), nodes[1].disk.arrears.count()),
+        ([2, 2, 0], with_repeats),
+        "after a restart"
+    );
+    std::fs::remove_dir_all(root.path().join("1")).unwrap();
+    members[1].member.incarnation += 1;
+    assert_eq!(look(&members, &[]), [2, 2, 0], "after a restart with an empty disk");
+    assert_eq!(look(&[members[0].clone(), members[2].clone()], &[]), [2, 2, 2], "once it is forgotten");
 }
 
 #[test]

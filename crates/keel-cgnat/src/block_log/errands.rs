@@ -10,6 +10,7 @@ use tokio::task::spawn_blocking;
 
 use super::courier::{Call, Courier, Errand, Inbox, QUEUE};
 use super::stand_in::StandIn;
+use super::twins::recall;
 use super::{Entry, Host, LocalDisk};
 
 /// Entries, by the run that has sent them.
@@ -23,8 +24,13 @@ pub(super) async fn serve(
     stand_in: &StandIn,
 ) {
     // A disk or a worker may hang, and the answers to this node's own errands must not wait for those.
-    let [(to_store, stores), (to_keep, keeps), (to_defer, deferrals), (to_confirm, confirmations)] =
-        [(); 4].map(|()| mpsc::channel(QUEUE));
+    let [
+        (to_store, stores),
+        (to_keep, keeps),
+        (to_defer, deferrals),
+        (to_confirm, confirmations),
+        (to_recall, mut recalls),
+    ] = [(); 5].map(|()| mpsc::channel(QUEUE));
     let sort = async {
         while let Some(call) = courier.receive(&mut inbox).await {
             match call.errand {
@@ -32,6 +38,7 @@ pub(super) async fn serve(
                 Errand::Store => _ = to_store.try_send(call),
                 Errand::Keep => _ = to_keep.try_send(call),
                 Errand::Defer => _ = to_defer.try_send(call),
+                Errand::Recall => _ = to_recall.try_send(call),
                 Errand::Confirm => _ = to_confirm.try_send(call),
                 Errand::Deliver => courier.answer(&call, &stand_in.deliver_for(call.from, &call.entries)),
             }
@@ -43,11 +50,23 @@ pub(super) async fn serve(
         stand_in.forget_orphans(&entries);
         Ok(spawn_blocking(move || host.confirm(entries, Sinks::COLLECTOR)).await?)
     };
+    let answer_recalls = async {
+        // A call is repeated for as long as the files are being read.
+        let mut answers = BTreeMap::new();
+        while let Some(call) = recalls.recv().await {
+            if answers.get(&call.from).is_none_or(|(id, _)| *id != call.id) {
+                answers
+                    .insert(call.from, (call.id, recall(&disk.arrears, call.from.node, &call.entries).await));
+            }
+            courier.answer(&call, &answers[&call.from].1);
+        }
+    };
     tokio::select! {
         () = sort => {}
         () = together(courier, stores, async |batch| disk.append(host.plan(), all(batch)).await) => {}
         () = together(courier, keeps, async |batch| stand_in.keep_for(batch).await) => {}
-        () = together(courier, deferrals, async |batch| stand_in.owe(all(batch)).await) => {}
+        () = together(courier, deferrals, async |batch| stand_in.owe(batch).await) => {}
+        () = answer_recalls => {}
         () = together(courier, confirmations, confirm) => {}
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::Result;
-use keel_state::{Member, NodeId};
+use keel_state::Member;
 
 use super::replay::KEPT;
 use super::spool::{self, Spool};
@@ -75,8 +75,8 @@ impl Kept {
         Ok(spool)
     }
 
-    fn spool(&self, Member { node, incarnation }: Member) -> Spool<Entry> {
-        Spool::named(&format!("kept-for-{}-{incarnation}", node.0), &self.files, self.keep_days)
+    fn spool(&self, run: Member) -> Spool<Entry> {
+        Spool::named(&format!("kept-for-{}", spool::name_of(run)), &self.files, self.keep_days)
     }
 }
 
@@ -90,13 +90,14 @@ fn newest(spool: &Spool<Entry>) -> Result<Vec<Entry>> {
 }
 
 fn run_of_file(name: &str) -> Option<Member> {
-    let (node, incarnation) = name.strip_prefix("kept-for-")?.split_once('-')?;
-    Some(Member { node: NodeId(node.parse().ok()?), incarnation: incarnation.parse().ok()? })
+    spool::run_named(name.strip_prefix("kept-for-")?)
 }
 
 #[cfg(test)]
 mod tests {
     use std::fs;
+
+    use keel_state::NodeId;
 
     use super::*;
     use crate::block_log::fixtures::{Scratch, event, plan};

@@ -53,6 +53,7 @@ mod tests;
 mod time;
 mod transport;
 mod troubles;
+mod twins;
 
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::Duration;
@@ -152,7 +153,9 @@ impl Queues {
         spawn("log-errands", move || {
             let (courier, host, disk, stand_in) = parts;
             let serve = errands::serve(&courier, inbox, &host, &disk, &stand_in);
-            runtime().block_on(async { tokio::join!(serve, stand_in.watch(&host)) });
+            runtime().block_on(async {
+                tokio::join!(serve, stand_in.watch(&host), stand_in.guard_arrears(&host))
+            });
         })?;
         if let Some(collector) = config.log.collector.clone() {
             let sink =

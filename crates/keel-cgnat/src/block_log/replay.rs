@@ -276,10 +276,11 @@ mod tests {
             replay.save();
             (replay, arrears)
         };
-        run().1.add(&[event(0), event(1)]).unwrap();
+        let twin = keel_state::Member { node: keel_state::NodeId(1), incarnation: 1 };
+        run().1.add(twin, &[event(0), event(1)]).unwrap();
         let (mut replay, arrears) = run();
         assert_eq!((replay.take(1), arrears.count()), (vec![all[1]], 2));
-        arrears.add(&[event(2)]).unwrap();
+        arrears.add(twin, &[event(2)]).unwrap();
         replay.handle_end();
         let pay = |replay: &mut Replay| BTreeSet::from_iter((0..9).flat_map(|_| replay.take(9)));
         assert_eq!((pay(&mut replay), arrears.count()), (all.into(), 0));

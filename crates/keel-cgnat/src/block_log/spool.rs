@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use keel_functions::BlockEvent;
+use keel_state::{Member, NodeId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twox_hash::XxHash3_64;
@@ -163,6 +164,16 @@ impl<R: Record> Spool<R> {
     fn keeps_from(&self) -> u64 {
         self.keep_days.map_or(0, oldest_hour)
     }
+}
+
+/// A run, as a file's name ends with it.
+pub(super) fn name_of(Member { node, incarnation }: Member) -> String {
+    format!("{}-{incarnation}", node.0)
+}
+
+pub(super) fn run_named(name: &str) -> Option<Member> {
+    let (node, incarnation) = name.split_once('-')?;
+    Some(Member { node: NodeId(node.parse().ok()?), incarnation: incarnation.parse().ok()? })
 }
 
 /// The names of a node's files that begin with `prefix`, each with its bytes.

@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use keel_cluster::Registration;
 use keel_functions::Sinks;
 use keel_state::Member;
 use tokio::task::spawn_blocking;
@@ -22,6 +23,7 @@ use super::courier::{Courier, Errand};
 use super::kept::Kept;
 use super::replay::KEPT;
 use super::troubles::BACKLOG_GROWS;
+use super::twins::{Twins, entries_of, on_disk};
 use super::{Entry, GATHER, Host, LocalDisk, Troubles, requests};
 
 /// For a peer that has only to take a note.
@@ -156,20 +158,62 @@ impl StandIn {
 
     /// Has their shards let them go, once they are among the arrears of two nodes.
     async fn defer(&self, host: &impl Host, entries: &[Entry]) -> Result<()> {
-        // Or the peer's disk would get them each time that they are reported, while this one is broken.
-        self.owe(entries[..1].to_vec()).await?;
-        self.ask_any(host, Errand::Defer, entries).await?;
-        self.owe(entries[1..].to_vec()).await?;
+        self.owe_twice(host, entries).await?;
         self.forget_orphans(entries);
         host.confirm(entries.to_vec(), Sinks::COLLECTOR);
         Ok(())
     }
 
-    /// Succeeds once they are among this node's arrears.
-    pub async fn owe(&self, entries: Vec<Entry>) -> Result<()> {
+    /// With this node's disk broken, they go to two peers.
+    async fn owe_twice(&self, host: &impl Host, entries: &[Entry]) -> Result<()> {
+        // One goes first, or the only disk that works would get them all each time that they are reported.
+        for entries in [&entries[..1], &entries[1..]].into_iter().filter(|it| !it.is_empty()) {
+            let twin = self.ask_beside(None, host, Errand::Defer, entries).await?;
+            if self.owe([(twin.member, entries.to_vec())].into()).await.is_err() {
+                self.ask_beside(Some(&twin), host, Errand::Defer, entries).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Succeeds once they are among this node's arrears. They come by their twins.
+    pub async fn owe(&self, twins: BTreeMap<Member, Vec<Entry>>) -> Result<()> {
         ensure!(self.queue.is_some(), "it has no collector");
-        let arrears = self.arrears.clone();
-        spawn_blocking(move || arrears.add(&entries)).await?
+        on_disk(&self.arrears, move |it| twins.iter().try_for_each(|(&twin, entries)| it.add(twin, entries)))
+            .await
+    }
+
+    pub async fn guard_arrears(&self, host: &impl Host) {
+        let mut twins = Twins::default();
+        loop {
+            sleep(LOOK_EVERY).await;
+            let outcome = self.copy_arrears(host, &mut twins).await;
+            self.troubles.note(
+                "a second disk with what the collector is owed",
+                "this node has the only copy",
+                &outcome,
+            );
+        }
+    }
+
+    /// Gives a new twin to those that have lost theirs.
+    pub async fn copy_arrears(&self, host: &impl Host, twins: &mut Twins) -> Result<()> {
+        let Some(contacts) = host.contacts().await else { return Ok(()) };
+        let mut outcome = twins.look(&self.arrears, &self.courier, &contacts).await;
+        for name in twins.exposed.clone() {
+            let copy = async |[read, delete]: [String; 2]| {
+                let events = on_disk(&self.arrears, move |it| it.read(&read)).await?;
+                for entries in entries_of(events).chunks(DEFERRED_AT_ONCE) {
+                    self.owe_twice(host, entries).await?;
+                }
+                on_disk(&self.arrears, move |it| it.delete(&delete)).await
+            };
+            outcome = copy([name.clone(), name.clone()])
+                .await
+                .map(|()| _ = twins.exposed.remove(&name))
+                .and(outcome);
+        }
+        outcome
     }
 
     /// It refuses while it has trouble itself, so that an outage of the collector sends no events round.
@@ -241,12 +285,23 @@ impl StandIn {
         outcome.is_ok()
     }
 
-    /// Tries a few peers, beginning with the one that last did this errand.
-    async fn ask_any(&self, host: &impl Host, errand: Errand, entries: &[Entry]) -> Result<()> {
+    async fn ask_any(&self, host: &impl Host, errand: Errand, entries: &[Entry]) -> Result<Registration> {
+        self.ask_beside(None, host, errand, entries).await
+    }
+
+    /// Tries a few peers, beginning with the one that last did this errand, and returns the one that does. The other copy is on
+    /// the disk of `first`, or else on this node's.
+    async fn ask_beside(
+        &self,
+        first: Option<&Registration>,
+        host: &impl Host,
+        errand: Errand,
+        entries: &[Entry],
+    ) -> Result<Registration> {
         let contacts = host.contacts().await.context("the node is too busy to say who is in contact")?;
         let (mut peers, mut patience) = (contacts.ranked(), PATIENCE);
         if errand != Errand::Deliver {
-            peers.retain(|peer| contacts.are_on_two_servers(&contacts.me, peer));
+            peers.retain(|peer| contacts.are_on_two_servers(first.unwrap_or(&contacts.me), peer));
             patience = requests::PATIENCE;
             let mut state = self.state();
             if state.within_zone_since.take_if(|since| since.elapsed() >= WITHIN_ZONE_FOR).is_some() {
@@ -265,7 +320,7 @@ impl StandIn {
                     if errand != Errand::Deliver && !contacts.are_apart(&contacts.me, peers[place]) {
                         self.state().within_zone_since.get_or_insert(began);
                     }
-                    return Ok(());
+                    return Ok(peers[place].clone());
                 }
                 Err(error) => failure = error.context(peers[place].name.clone()),
             }

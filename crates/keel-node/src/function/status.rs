@@ -103,7 +103,7 @@ impl FunctionStatus {
     /// Another such.
     pub const FILES_OF_FORGOTTEN: &str = "what a forgotten node had of the log is not yet known to be on two other disks; \
         that takes every node, so take none away";
-    /// Another, of files that nobody copies. `forget` fails while a node has it.
+    /// Another, of files whose copying nobody waits for. `forget` fails while a node has it.
     pub const FILES_OWED: &str = "events wait on disk for the collector; take no disk away until it has them";
 
     /// A warning for each limit that the cluster of these `nodes` is near.
