@@ -297,14 +297,13 @@ fn what_the_collector_is_owed_is_copied_again_just_when_its_other_copy_is_lost()
     let root = Scratch::new();
     let (nodes, mut members, mut twins) = (nodes(&root), members(), twins::Twins::default());
     assert_eq!(defer(&nodes), [2, 2, 0]);
-    let mut look =
-        |members: &[Registration], away: &[usize]| {
-            *nodes[0].view.contacts.lock().unwrap() = contacts(members, 0, away);
-            assert!((0..20).any(|_| {
-                runtime().block_on(nodes[0].stand_in.copy_arrears(&nodes[0].view, &mut twins)).is_ok()
-            }));
-            owed(&nodes)
-        };
+    let mut look = |members: &[Registration], away: &[usize]| {
+        *nodes[0].view.contacts.lock().unwrap() = contacts(members, 0, away);
+        assert!((0..20).any(|_| {
+            runtime().block_on(nodes[0].stand_in.copy_arrears(&nodes[0].view, &mut twins)).is_ok()
+        }));
+        owed(&nodes)
+    };
     assert_eq!(look(&members, &[1]), [2, 2, 0], "while it is away");
     let with_repeats = nodes[1].disk.arrears.count();
     members[1].member.incarnation += 1;

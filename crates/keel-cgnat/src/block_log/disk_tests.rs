@@ -269,6 +269,33 @@ async fn events_stay_within_one_zone_only_while_no_disk_of_another_works() {
 }
 
 #[tokio::test]
+async fn a_zone_whose_disk_is_repaired_gets_its_copy_with_no_further_event_and_is_warned_of_until_then() {
+    let mut cluster = Cluster::new("repaired", "aab").await;
+    let mut scrubber = cluster.scrubber(0);
+    cluster.break_disk(2);
+    assert!(cluster.store(0, 1..=3).await);
+    cluster.look(0, &mut scrubber).await;
+    fs::remove_file(cluster.folder(2)).and_then(|()| fs::create_dir(cluster.folder(2))).unwrap();
+    for waited_s in 0.. {
+        if cluster.counts() == [3; 3] {
+            break;
+        }
+        assert!(waited_s < 120 && cluster.warnings(0).contains("does not reach a second zone"));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.look(0, &mut scrubber).await;
+    }
+    assert_eq!(cluster.warnings(0), "");
+}
+
+#[tokio::test]
+async fn a_pass_does_not_end_the_warning_of_events_that_stayed_in_one_zone_after_it_began() {
+    let mut cluster = Cluster::new("meanwhile", "aab").await;
+    assert!(cluster.store(0, 1..=1).await);
+    tokio::join!(cluster.scrub(&[0]), async { cluster.nodes[0].debt.warn() });
+    assert!(cluster.warnings(0).contains("does not reach a second zone"));
+}
+
+#[tokio::test]
 async fn the_only_disk_that_works_gets_each_event_once() {
     let mut cluster = Cluster::new("once", "...").await;
     (0..2).for_each(|node| cluster.break_disk(node));

@@ -43,12 +43,14 @@ const SAVE_EVERY: Duration = Duration::from_secs(60);
 #[derive(Clone)]
 pub(super) struct Debt {
     is_owed: Arc<AtomicBool>,
+    /// Since the last pass began, which has not seen those events.
+    has_grown: Arc<AtomicBool>,
     troubles: Troubles,
 }
 
 impl Debt {
     pub fn new(troubles: Troubles) -> Self {
-        Self { is_owed: Arc::default(), troubles }
+        Self { is_owed: Arc::default(), has_grown: Arc::default(), troubles }
     }
 
     pub fn incur(&self) {
@@ -57,6 +59,7 @@ impl Debt {
     }
 
     pub fn warn(&self) {
+        self.has_grown.store(true, Ordering::Relaxed);
         self.note(&Err(anyhow!("none had a disk in reach that worked")));
     }
 
@@ -71,7 +74,7 @@ impl Debt {
 
     /// After that pass, or the first after it that has not failed.
     fn settle(&self) {
-        if !self.is_owed() {
+        if !self.is_owed() && !self.has_grown.load(Ordering::Relaxed) {
             self.note(&Ok(()));
         }
     }
@@ -159,6 +162,7 @@ impl Scrubber {
         let began = Instant::now();
         // In case it is broken off.
         self.due_at = began;
+        self.debt.has_grown.store(false, Ordering::Relaxed);
         let outcome = self.pass(contacts, grace).await;
         let rest = (began.elapsed().saturating_sub(grace) * REST_FACTOR).clamp(REST[0], REST[1]);
         let retry = (rest / RETRY_DIVISOR).max(REST[0]);
