@@ -104,6 +104,25 @@ impl<'a> Header<'a> {
             .then(|| fault.map_or(Ok(header), Err))
     }
 
+    /// Whether a note looks like a part of the question for which there is no column, as does a time under `Stop time`.
+    fn may_change_question(&self, subject: Subject, title: &str, cell: &str) -> bool {
+        let lacks = |column| !self.places.contains_key(&column);
+        let has_digit = cell.contains(|letter: char| letter.is_ascii_digit());
+        let words = title.as_bytes().chunk_by(|one, next| {
+            next.is_ascii_lowercase() || one.is_ascii_uppercase() && next.is_ascii_uppercase()
+        });
+        words.map(|word| letters(&String::from_utf8_lossy(word))).any(|word| match &*word {
+            "port" | "ports" | "sport" | "spt" | "tcpport" | "udpport" => {
+                has_digit && lacks(Column::Port) && matches!(subject, Subject::Address(_))
+            }
+            "end" | "ended" | "endtimestamp" | "stop" | "stoptime" | "finish" | "until" | "till" | "to"
+            | "last" | "duration" => has_digit && lacks(Column::Until),
+            "zone" | "timezone" | "tz" | "offset" => lacks(Column::Zone),
+            "pm" | "ampm" | "meridiem" => ["am", "pm"].contains(&&*letters(cell)),
+            _ => false,
+        })
+    }
+
     fn row(&self, line: usize, cells: &StringRecord, clock: &Clock) -> Result<Row, String> {
         if cells.iter().skip(self.titles.len()).any(|cell| !cell.trim().is_empty()) {
             return Err(
@@ -134,6 +153,13 @@ impl<'a> Header<'a> {
         let is_note =
             |(title, cell): &(&str, &str)| Column::titled(title).is_none() && !cell.trim().is_empty();
         let notes = self.titles.iter().zip(cells).filter(is_note);
+        if let Some((title, _)) =
+            notes.clone().find(|(title, cell)| self.may_change_question(subject, title, cell))
+        {
+            return Err(format!(
+                "the column {title:?} may be part of the question; call it `port`, `end` or `zone`, add it to the time, or take it out"
+            ));
+        }
         Ok(Row {
             line,
             question,
@@ -329,6 +355,10 @@ mod tests {
             ("#1042 198.18.0.7 1799401430\n198.18.0.8 1799401430", "line 1: cannot use"),
             ("2001:db8::5,1799401430\nsubscriber,time\n100.64.0.7,1799401430", "line 1: it stands above"),
             ("ip,time,note\n198.18.0.7,1799401430,\"\n198.18.0.8,1799401430,\"", "line 2: a quote"),
+            ("ip,time,End timestamp\n198.18.0.7,1799401430,1799401439", "\"End timestamp\" may be part"),
+            ("ip,start,LastSeen\n198.18.0.7,1799401430,1799401439", "\"LastSeen\" may be part"),
+            ("ip,TCP port,time\n198.18.0.7,5000,1799401430", "\"TCP port\" may be part"),
+            ("ip,time (UTC),AM/PM\n198.18.0.7,2027-01-08 09:43:50,PM", "\"AM/PM\" may be part"),
             ("ip,time\n", "no question"),
             ("host,when\n", "a header such as"),
         ] {
@@ -355,6 +385,8 @@ mod tests {
 
     #[test]
     fn other_cells_stay_as_they_are() {
+        let text = b"IP,Port,Time,Destination port,Report,Sent to\n198.18.0.7,5000,1799401430,443,17,Legal";
+        assert_eq!(read(text, &Clock::default()).unwrap()[0].notes.len(), 3);
         let rows = read(b"Case,IP,Time\n#007,198.18.0.7,1799401430", &Clock::default()).unwrap();
         assert_eq!(rows[0].notes, [("Case".to_owned(), "#007".to_owned())]);
     }

@@ -65,6 +65,11 @@ pub(super) fn moments(
             |_| "the clocks were changed then, so that time came twice or never; add its offset, such as +0100",
         )
     })?;
+    if may_be_stretch(text, first, zone) {
+        return Err(
+            "it may be a stretch of time; give its end with --until or in a column `end`, or write an offset as -0500",
+        );
+    }
     match precision {
         Precision::Hour => Err("it has no minutes; add them, or ask about the whole hour with --until"),
         Precision::Minute => {
@@ -72,6 +77,26 @@ pub(super) fn moments(
         }
         Precision::Second => Ok(first..=first),
     }
+}
+
+/// Whether what was read as the offset of `moment` may be the end of a stretch, as in `10:00-11:00`.
+fn may_be_stretch(text: &str, moment: Timestamp, given: Option<&TimeZone>) -> bool {
+    let is_of_time = |letter: char| letter.is_ascii_digit() || ":.".contains(letter);
+    let Some((before, after)) = text.rsplit_once('-') else { return false };
+    let (date, end) = (
+        before.trim_end().trim_end_matches(is_of_time),
+        after.split(|it| !is_of_time(it)).next().unwrap_or(""),
+    );
+    let start = &before.trim_end()[date.len()..];
+    if start.len() < 4 || end.is_empty() || date.is_empty() {
+        return false;
+    }
+    let offset = zone(&format!("-{end}")).ok().map(|it| it.to_offset(moment));
+    let Some(offset) = offset.filter(|it| it.seconds() >= -12 * 3600 && it.seconds() % 1800 == 0) else {
+        return true;
+    };
+    let is_written_as_offset = date.ends_with(['T', 't']) || before.ends_with(char::is_whitespace);
+    start.len() == end.len() && given.map_or(!is_written_as_offset, |zone| zone.to_offset(moment) != offset)
 }
 
 /// Reads `UTC`, `+01:00` or `Europe/Berlin`. The database has `EST` and `CET` too, but people write those for other zones as well.
@@ -302,6 +327,36 @@ mod tests {
         }
         for text in ["2027-01-31T17Z", "20270131T17+01:00", "2027-01-31 17-15", "2027-01-31 17"] {
             assert!(read(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn the_end_of_a_stretch_is_not_taken_for_an_offset() {
+        let read = |time, zone: Option<&TimeZone>| moments(&format!("2027-01-09{time}"), zone);
+        for zone in [None, Some(&TimeZone::UTC)] {
+            for time in [
+                " 17:00-18:00",
+                " 10:00-11:00",
+                " 1000-1100",
+                " 05:49:20-05:59:20",
+                "T04:00:00-05:00:00",
+                "T17:00-18",
+            ] {
+                assert!(read(time, zone).is_err(), "{time}");
+            }
+            for time in [
+                " 10:00:00-11:00",
+                "T10:00:00.5-03:30",
+                " 10:00-0500",
+                " 10:00 -0500 (EST)",
+                "T10:00Z",
+                " 10:00 UTC",
+            ] {
+                assert!(read(time, zone).is_ok(), "{time}");
+            }
+        }
+        for time in ["T10:00-11:00", " 10:00 -11:00"] {
+            assert!(read(time, None).is_ok() && read(time, Some(&TimeZone::UTC)).is_err(), "{time}");
         }
     }
 
