@@ -19,3 +19,12 @@ It uses the queue that blocks have, `Unstored`, and goes on connecting for those
 ## Cost
 
 Up to 60 MB on a node that logs flows, and up to 300,000 repeats after each end of a connection.
+
+## Left open
+
+Two things were looked at again. Neither fix was built.
+
+**A dead collector refuses logged flows.** A flow that has emitted must have its event somewhere, and an outage has no bound. So the event is dropped, or the flow refused, or the event goes to a disk. The first loses data, and the last breaks the released manual's word that destinations are on no node's disk. Within that word no fix exists. To use more than half of the backlog would only put the refusal off, and take the room of blocks.
+If the word were given up, the arrears would need a faster carrier: the courier syncs 256 events at a time, through the heartbeats' thread, and flows have about a hundred times the events of blocks.
+
+**Unread events go with their node.** To keep them in their shard until they are surely read is not possible: no acknowledgement shows a read, so each node's last 300,000 would stay for good, and fill the flows' half of the backlog. A copy in a peer's memory would mend it, and needs that same carrier.
