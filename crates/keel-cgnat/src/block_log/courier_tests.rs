@@ -318,6 +318,22 @@ fn what_the_collector_is_owed_is_copied_again_just_when_its_other_copy_is_lost()
     assert_eq!(look(&[members[0].clone(), members[2].clone()], &[]), [2, 2, 2], "once it is forgotten");
 }
 
+#[tokio::test]
+async fn a_node_that_no_longer_has_a_collector_still_counts_what_that_is_owed() {
+    let root = Scratch::new();
+    let start = || LocalDisk::new(Files::at(root.path().join("old"), plan()), None, Troubles::default());
+    start().arrears.add(members()[1].member, &[event(1)]).unwrap();
+    let ([node, _], disk) = (two_nodes(&root), start());
+    let stand_in = StandIn::new(node.courier, None, &disk, Troubles::default());
+    let counted = async {
+        while disk.arrears.count() == 0 {
+            tokio::time::sleep(GATHER).await;
+        }
+    };
+    tokio::select!(() = stand_in.guard_arrears(&node.view) => {}, _ = tokio::time::timeout(LONG, counted) => {});
+    assert_eq!(disk.arrears.count(), 1);
+}
+
 #[test]
 fn what_no_peer_keeps_is_not_confirmed() {
     let root = Scratch::new();

@@ -186,6 +186,10 @@ impl StandIn {
     pub async fn guard_arrears(&self, host: &impl Host) {
         let mut twins = Twins::default();
         loop {
+            // Otherwise the collector's thread finds them. A disk that fails has a warning of its own.
+            if self.queue.is_none() {
+                let _ = on_disk(&self.arrears, Arrears::list).await;
+            }
             sleep(LOOK_EVERY).await;
             let outcome = self.copy_arrears(host, &mut twins).await;
             self.troubles.note(
