@@ -66,9 +66,13 @@ fn two_nodes(root: &Scratch) -> [Node; 2] {
 
 fn nodes<const N: usize>(root: &Scratch) -> [Node; N] {
     let mailboxes: Arc<[OnceLock<tokio::sync::mpsc::Sender<_>>; 3]> = Arc::default();
+    // Each answers as the run that it was last taken for.
+    let runs = Arc::new(Mutex::new(members().map(|node| node.member)));
     std::array::from_fn(|me| {
-        let (theirs, from, seen) = (mailboxes.clone(), members()[me].member, Mutex::new(HashSet::new()));
+        let (theirs, runs, seen) = (mailboxes.clone(), runs.clone(), Mutex::new(HashSet::new()));
         let (courier, mail, inbox) = Courier::new(move |to, messages| {
+            runs.lock().unwrap()[to.node.index()] = to;
+            let from = runs.lock().unwrap()[me];
             let is_repeat = |it: &Vec<u8>| me == 1 || !seen.lock().unwrap().insert(it.clone());
             for message in messages.into_iter().filter(is_repeat) {
                 let _ = theirs[to.node.index()].wait().try_send((from, message));
