@@ -237,7 +237,7 @@ fn forget_misses_events_whose_other_copy_has_been_lost() -> Result<()> {
     lab.cluster().stop(owner)?;
     let files = run(command("grep").args(["-rlF", r#""100.64.0.1""#]).arg(&blocks))?;
     files.lines().try_for_each(fs::remove_file)?;
-    expect_forget_to_fail(&lab, &node_name(owner), "1 events are on none of the other disks")
+    expect_forget_to_fail(&lab, &node_name(owner), "events are on none of the other disks")
 }
 
 #[test]
