@@ -105,7 +105,7 @@ impl<L: Layout> Middlebox<L> {
         let uses = [
             Some((records.saturating_sub(occupancy.backlog()), self.plan.limits.records)),
             Some((own.live as usize, class.quotas.live_flows as usize)),
-            flow.is_closed().then_some((closed as usize, class.quotas.closed_flows as usize)),
+            flow.counts_as_closed().then_some((closed as usize, class.quotas.closed_flows as usize)),
             Some((entries, self.plan.subscribers_per_shard().min(entries + vacant_entries))),
             most_ports.and_then(|most| Some((ports()?, most))),
             nat.map(|_| (blocks.per_address() - free_blocks(), blocks.per_address())),

@@ -222,8 +222,8 @@ pub const OUT_OF_WINDOW: Result<(), DropReason> = Err(DropReason::OutOfWindow);
 pub struct Connection {
     pub rig: Rig,
     external: SocketAddrV4,
-    /// The side and the number of each SYN that has passed.
-    syns: BTreeSet<(usize, u32)>,
+    /// The side and the two numbers of each SYN that has passed.
+    syns: BTreeSet<(usize, u32, Option<u32>)>,
 }
 
 impl Connection {
@@ -263,7 +263,7 @@ impl Connection {
         if let Ok(Transport::Tcp(segment)) = Headers::parse(packet).map(|it| it.transport)
             && matches!(segment.kind, Kind::Syn { .. })
         {
-            self.syns.insert((side as usize, segment.sequence));
+            self.syns.insert((side as usize, segment.sequence, segment.acknowledgement));
         }
     }
 
