@@ -20,8 +20,6 @@ from ipv6 import LAST_ROUNDS, TICK_S, TICKS_A_ROUND, plug
 
 PORT, STRANGE_PORT, PREFIX, MAPPED = 7200, 7201, "2001:db8:64::", "::ffff:"
 STRANGE_SERVER = "198.19.200.251"
-# A flow whose packets were all lost for a timeout would rightly end. With this setting, any that ends was lost.
-NO_EXPIRY = f'timeouts.udp_by_port=[{{destination_ports="{PORT}", idle_s=3600}}]'
 HEADER = struct.Struct("<II?")  # the flow, the packet's number in it, and whether a stranger sent it
 LENGTHS = [0, 7, 1200, 1400, 3000]  # The last is sent in fragments.
 
