@@ -20,6 +20,9 @@ const BACKEND_PORT: u16 = 8080;
 const NODES: usize = 3;
 /// Each shard's owner and backup once node 0 has died.
 const AFTER_FAILOVER: [[usize; 2]; NODES] = [[1, 2], [1, 2], [2, 1]];
+const CHECK_EVERY_MS: i64 = 40;
+/// For a check's SYN, its answer and its RST.
+const CHECK_TAKES_MS: usize = 15;
 const BACKLOG: usize = 16;
 const REQUEST_BYTES: usize = 64 << 10;
 /// Far longer than any retransmission takes.
@@ -79,7 +82,8 @@ impl Rig {
             let settings = load_balancer::Settings {
                 service: SERVICE,
                 backends: addresses.into(),
-                check_interval_ms: 0,
+                // By the real clock, so that no finding goes out of date. The rig says when to check.
+                check_interval_ms: 600_000,
                 check_failures: 3,
             };
             Balancer::new(&settings, shards.try_into().unwrap()).unwrap()
@@ -102,6 +106,7 @@ impl Rig {
         };
         rig.publish(|_, first| first);
         rig.network.finish_work();
+        rig.run(CHECK_TAKES_MS);
         rig
     }
 
@@ -168,13 +173,24 @@ impl Rig {
         }
     }
 
+    /// Each node that owns a shard checks them by way of one.
+    fn check_backends(&mut self) {
+        let Network { engines, down, now, .. } = &mut self.network;
+        for (_, engine) in engines.iter_mut().enumerate().filter(|(node, _)| !down.contains(node)) {
+            (0..self.shards).find_map(|shard| engine.transact(*now, ShardId(shard), Balancer::tick));
+        }
+    }
+
     fn step(&mut self) {
+        if self.millis % CHECK_EVERY_MS == 0 {
+            self.check_backends();
+        }
         self.millis += 1;
         self.network.advance(Duration::from_millis(1));
         std::mem::take(&mut self.network.in_flight).iter().for_each(|message| self.network.deliver(message));
         for (_, side, packet) in std::mem::take(&mut self.network.emitted) {
-            if side == Side::Inside {
-                let Headers { source, destination, .. } = Headers::parse(&packet).unwrap();
+            let Headers { source, destination, .. } = Headers::parse(&packet).unwrap();
+            if side == Side::Inside && source.ip() != SERVICE.ip() {
                 let first = *self.chosen.entry(source).or_insert(destination);
                 assert_eq!(destination, first, "packets from {source} went to two backends");
             }
