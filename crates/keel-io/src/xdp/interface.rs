@@ -18,6 +18,7 @@ const ETHTOOL_SFEATURES: u32 = 0x3b;
 const ETHTOOL_GCHANNELS: u32 = 0x3c;
 const ETH_SS_FEATURES: u32 = 4;
 const ETH_GSTRING_LEN: usize = 32;
+const NAMES_OF_BLOCK: usize = 32 * ETH_GSTRING_LEN;
 const ETH_FLAG_LRO: u32 = 1 << 15;
 /// They take the tags of 802.1Q and of 802.1ad off.
 const TAG_OFFLOADS: [&[u8]; 2] = [b"rx-vlan-hw-parse\0", b"rx-vlan-stag-hw-parse\0"];
@@ -71,7 +72,7 @@ impl Interface {
 
     /// Whether it takes VLAN tags off frames as it receives them, and cannot be told not to.
     pub fn must_strip_tags(name: &str) -> io::Result<bool> {
-        Ok(tag_offloads(name)?.iter().any(|it| it.active & !it.changeable != 0))
+        Ok(tag_offloads(name)?.iter().any(Features::has_fixed_on))
     }
 
     /// Has it leave tags in their frames, as `ethtool -K NAME rxvlan off rx-vlan-stag-hw-parse off` does.
@@ -103,20 +104,29 @@ struct Features {
     active: u32,
 }
 
-/// Only a feature's name is the same in every kernel.
+impl Features {
+    fn has_fixed_on(&self) -> bool {
+        self.active & !self.changeable != 0
+    }
+}
+
 fn tag_offloads(name: &str) -> io::Result<Vec<Features>> {
-    const NAMES_OF_BLOCK: usize = 32 * ETH_GSTRING_LEN;
     let blocks = ask(name, ETHTOOL_GFEATURES)?;
     let names = ethtool(name, &[ETHTOOL_GSTRINGS, ETH_SS_FEATURES, 0], blocks as usize * NAMES_OF_BLOCK / 4)?;
     let names = Vec::from_iter(names[3..].iter().flat_map(|word| word.to_ne_bytes()));
     let states = ethtool(name, &[ETHTOOL_GFEATURES, blocks], 4 * blocks as usize)?;
+    Ok(tag_offloads_among(&names, &states[2..]))
+}
+
+/// Only a feature's name is the same in every kernel. The `states` are each block's `struct ethtool_get_features_block`.
+fn tag_offloads_among(names: &[u8], states: &[u32]) -> Vec<Features> {
     let of_block = |(names, state): (&[u8], &[u32])| {
         let is_sought = |name: &[u8]| TAG_OFFLOADS.iter().any(|it| name.starts_with(it));
         let mask =
             names.chunks(ETH_GSTRING_LEN).rfold(0, |mask, name| mask << 1 | u32::from(is_sought(name)));
         Features { changeable: state[0] & mask, active: state[2] & mask }
     };
-    Ok(names.chunks(NAMES_OF_BLOCK).zip(states[2..].chunks(4)).map(of_block).collect())
+    names.chunks(NAMES_OF_BLOCK).zip(states.chunks(4)).map(of_block).collect()
 }
 
 fn ask(name: &str, command: u32) -> io::Result<u32> {
@@ -137,4 +147,26 @@ fn request_about(name: &str) -> io::Result<(Socket, libc::ifreq)> {
     let mut request: libc::ifreq = unsafe { zeroed() };
     request.ifr_name.iter_mut().zip(name.bytes()).for_each(|(to, byte)| *to = byte as libc::c_char);
     Ok((Socket::new(Domain::IPV4, Type::DGRAM, None)?, request))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For a card whose 41st feature is this one. All its others are fixed on.
+    fn must_strip_tags(name: &str, is_changeable: bool, is_on: bool) -> bool {
+        let mut names = [0; 2 * NAMES_OF_BLOCK];
+        names[40 * ETH_GSTRING_LEN..][..name.len()].copy_from_slice(name.as_bytes());
+        let states = [[0, 0, !0, 0], [u32::from(is_changeable) << 8, 0, !(u32::from(!is_on) << 8), 0]];
+        tag_offloads_among(&names, states.as_flattened()).iter().any(Features::has_fixed_on)
+    }
+
+    #[test]
+    fn a_card_must_strip_tags_only_if_such_an_offload_is_fixed_on() {
+        for name in ["rx-vlan-hw-parse", "rx-vlan-stag-hw-parse"] {
+            assert!(must_strip_tags(name, false, true));
+            assert!(!must_strip_tags(name, true, true) && !must_strip_tags(name, false, false));
+        }
+        assert!(!must_strip_tags("rx-vlan-filter", false, true));
+    }
 }

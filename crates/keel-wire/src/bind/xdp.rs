@@ -229,7 +229,20 @@ fn trunks(wire: &Wire, workers: usize) -> Result<Vec<Trunk<'_>>> {
 
 fn find(name: &str, wire_mtu: usize, workers: usize) -> Result<Interface> {
     let interface = Interface::find(name).with_context(|| format!("{name} has gone"))?;
-    let (mtu, queues) = (interface.mtu, interface.receive_queues.min(interface.send_queues));
+    let queues = interface.receive_queues.min(interface.send_queues);
+    let card = Card { mtu: interface.mtu, queues, must_strip_tags: Interface::must_strip_tags(name)? };
+    check_card(name, card, wire_mtu, workers).map(|()| interface)
+}
+
+/// What decides whether a device can be used.
+struct Card {
+    mtu: usize,
+    queues: usize,
+    must_strip_tags: bool,
+}
+
+fn check_card(name: &str, card: Card, wire_mtu: usize, workers: usize) -> Result<()> {
+    let Card { mtu, queues, must_strip_tags } = card;
     ensure!(
         mtu <= MAX_MTU,
         "{name} has an MTU of {mtu}, and the most on AF_XDP is {MAX_MTU}; run `ip link set {name} mtu {wire_mtu}`"
@@ -241,10 +254,10 @@ fn find(name: &str, wire_mtu: usize, workers: usize) -> Result<Interface> {
          queues with `ethtool -L {name}`"
     );
     ensure!(
-        !Interface::must_strip_tags(name)?,
+        !must_strip_tags,
         "{name} has `rxvlan` fixed on, so AF_XDP would take the frames of every VLAN for untagged ones; use another card or wire"
     );
-    Ok(interface)
+    Ok(())
 }
 
 fn attach(name: &str, program: &mut Program) -> io::Result<Mode> {
@@ -280,4 +293,17 @@ fn explain(name: &str, error: io::Error) -> anyhow::Error {
          which /usr/share/keel/af-xdp.conf gives the service"
     };
     anyhow!("cannot use AF_XDP on {name} ({error}); {remedy}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_card_that_must_strip_tags_is_refused() {
+        let check =
+            |must_strip_tags| check_card("eth1", Card { mtu: 1500, queues: 2, must_strip_tags }, 1500, 2);
+        check(false).unwrap();
+        assert!(check(true).unwrap_err().to_string().starts_with("eth1 has `rxvlan` fixed on"));
+    }
 }
