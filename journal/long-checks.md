@@ -24,6 +24,19 @@ After `e6f6ffe`, the node changed only in the leave to enlist a copy, the count 
 Earlier runs are not in the table. A soak at `c6c4500`, and four runs of `make stalls` there and at `e6f6ffe`, were starved of CPU by other work and void. None had a breach, and two had probes dropped. Others were stopped unfinished for that reason.
 At `c6c4500`, `make model` and `make fuzz` found nothing.
 
+## Since 0.2.0
+
+These had an hour, at idle priority and a load of 50 to 170. **All fall far short of what was wanted.**
+
+| Check | Commit | Result |
+|---|---|---|
+| Fresh seeds, spread over all 12 modes, with some on 3 copies and on 12 or 40 nodes | `f689b7e3` | 6,098 held, from 7100000600. So did 2,999 from 7200000000, with [the stricter judges](review-of-changed-tests.md#what-was-put-back) |
+| `together` | `f689b7e3` | Seeds 100000..101600 held |
+| `make break-rules`, unoptimised | `f689b7e3` | All 39 that name a test of `keel-functions`, `keel-cluster` or `keel-roster` were caught, and the first 6 of `keel-state`. The next, `overload-refuses-live-flows`, no longer compiled, which stops the script. It is mended |
+| | `5814a260` | It and the other 33 of `keel-state` were caught. **The other 178 of the 257 were neither run nor compiled** |
+| `make fuzz`, 45 to 100 s a target | `f689b7e3` | `heartbeats` found [a panic](bugs/fuzz-entry-with-a-size-that-no-copy-has.md), which is open. The other 12 found nothing |
+| `make model` | | **Not run** |
+
 ## Earlier soaks
 
 `workloads/soak.toml` at `cbc75fb`, on 6 nodes at scale 0.01, in an 8-core virtual machine: four runs of 30 minutes with

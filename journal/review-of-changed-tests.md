@@ -189,8 +189,8 @@ The table above describes the tests as they were read. A check that wrote none o
 | Dormant flows | The spy passed on neither `with_dormancy` nor `use_format`, so **no run had used the NAT's format 15**. Three in four now do. Mixed traffic had no judge of lateness at all, and now has one for UDP | `rule-09-dormant-flow-invites` |
 | The table's reserve | Its excuse was already the manual's rule, to the record. What it lacked was the other side: a flow that opens against that rule is now a breach too. In a large table, a sample is tried | `limits-reserve-begins-early` and `limits-reserve-counts-the-backlog`, both at seed 7 |
 | A card whose offload is fixed | Two unit tests: that the kernel's answer is read so, and that such a card is refused. No virtual card has it, so nothing tries the call between them | The wrong bit is read; the refusal is skipped |
-| The balancer's rig | Checks are on, and each owner probes the real stacks every 40 ms | BALANCER |
-| `keel-count`'s scenes | The table must have exactly the flows' records, and with NAT64 one for each external address that the servers saw | COUNT |
+| The balancer's rig | Checks are on, and each owner probes the real stacks every 40 ms | None was run |
+| `keel-count`'s scenes | The table must have exactly the flows' records, and with NAT64 one for each external address that the servers saw | The 10,084 further records of a `[log]`, given by `--settings`. The check before it passed them |
 | The audit's NAT64 timeout | 20 s again, as it first was. The judge excuses nothing, so a starved lab can again show a false breach | None. That takes a lab, and none was run |
 
 Still lax:
