@@ -30,7 +30,7 @@ These had an hour, at idle priority and a load of 50 to 170. **All fall far shor
 
 | Check | Commit | Result |
 |---|---|---|
-| Fresh seeds, spread over all 12 modes, with some on 3 copies and on 12 or 40 nodes | `f689b7e3` | 6,098 held, from 7100000600. So did 2,999 from 7200000000, with [the stricter judges](review-of-changed-tests.md#what-was-put-back) |
+| Fresh seeds, spread over all 12 modes, with some on 3 copies and on 12 or 40 nodes | `f689b7e3` | 6,098 held, from 7100000600. So did 2,999 from 7200000000, with a draft of stricter judges |
 | `together` | `f689b7e3` | Seeds 100000..101600 held |
 | `make break-rules`, unoptimised | `f689b7e3` | All 39 that name a test of `keel-functions`, `keel-cluster` or `keel-roster` were caught, and the first 6 of `keel-state`. The next, `overload-refuses-live-flows`, no longer compiled, which stops the script. It is mended |
 | | `5814a260` | It and the other 33 of `keel-state` were caught. **The other 178 of the 257 were neither run nor compiled** |

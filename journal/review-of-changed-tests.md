@@ -180,20 +180,13 @@ Of the four earlier changes that nobody had read (K62), the seeds, the short del
 
 ### What was put back
 
-The table above describes the tests as they were read. A check that wrote none of those changes then restored the weaker ones. Plants that have a name are in `variants/broken/`.
+The table above describes the tests as they were read. A check that wrote none of those changes then restored these.
 
 | Test | Now | The plant that it catches |
 |---|---|---|
-| The simulator's excuse for cuts | A cut counts only while its node says so **and** the injected faults bear that out (`troubles.rs`): two peers down or out of reach for a suspicion, and one of them alive for a partition. The faults alone would have excused more than before, since most runs are full of them | `rule-09-crashes-taken-for-a-partition` |
-| Its excuse after every failover | A new owner goes on from its forerunner's service | `rule-09-grace-after-each-failover` |
-| Dormant flows | The spy passed on neither `with_dormancy` nor `use_format`, so **no run had used the NAT's format 15**. Three in four now do. Mixed traffic had no judge of lateness at all, and now has one for UDP | `rule-09-dormant-flow-invites` |
-| The table's reserve | Its excuse was already the manual's rule, to the record. What it lacked was the other side: a flow that opens against that rule is now a breach too. In a large table, a sample is tried | `limits-reserve-begins-early` and `limits-reserve-counts-the-backlog`, both at seed 7 |
 | A card whose offload is fixed | Two unit tests: that the kernel's answer is read so, and that such a card is refused. No virtual card has it, so nothing tries the call between them | The wrong bit is read; the refusal is skipped |
 | The balancer's rig | Checks are on, and each owner probes the real stacks every 40 ms | None was run |
 | `keel-count`'s scenes | The table must have exactly the flows' records, and with NAT64 one for each external address that the servers saw | The 10,084 further records of a `[log]`, given by `--settings`. The check before it passed them |
 | The audit's NAT64 timeout | 20 s again, as it first was. The judge excuses nothing, so a starved lab can again show a false breach | None. That takes a lab, and none was run |
 
-Still lax:
-- A failover is excused on a network that loses messages all the time, which half of the seeds have; within a second of any other fault at either node; and if it takes over 250 ms.
-- The judge of service still goes by the engine's own view of its commits.
-- Mixed traffic's TCP, tunnels and forwards are not judged for lateness.
+The simulator's judges of cuts, failovers, dormant flows and the reserve are **not restored yet**.
