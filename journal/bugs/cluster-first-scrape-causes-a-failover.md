@@ -12,7 +12,7 @@ A build that noted every round of over 5 ms, with the thread's `getrusage`, show
 
 ## Wrong guess
 
-That the first scrape ran code which had been paged out. This host drops idle pages after a minute, and reads 8 MB ahead. With the program's pages dropped on purpose, the control thread took no major fault.
+That the first scrape ran code which had been paged out. This host drops idle pages after a minute, and reads 8 MB ahead. But the failure came again with the program in memory, and in two runs with its unmapped pages dropped on purpose, the control thread took no major fault.
 
 ## Fix
 
