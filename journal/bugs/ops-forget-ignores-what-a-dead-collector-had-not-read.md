@@ -8,6 +8,14 @@ An independent test of the operator's procedures killed a hung collector, and re
 
 Those events wait in `sent-to-collector` and in a peer's `kept-for-*`. Only the arrears were warned of.
 
-## Left open
+## Fix
 
-A fix was written but not run, and is not in: a node gives the warning of the arrears whenever it does not reach the collector. To move such events into the arrears was considered, but a peer takes them over only after 6 to 12 seconds, by when the next node can have been stopped.
+A node gives the same warning whenever it does not reach the collector. To move such events into the arrears was considered, but a peer takes them over only after 6 to 12 seconds, by when the next node can have been stopped.
+
+## Test
+
+The lab's `forget_vouches_for_nothing_while_the_collector_is_down`.
+
+## Cost
+
+`keel forget` forgets the node but fails while the collector is down, even if nothing was ever sent to it.

@@ -16,6 +16,7 @@ use super::spool::Spool;
 use super::stand_in::StandIn;
 use super::syslog::Syslog;
 use super::transport::{Tcp, Transport, Udp};
+use super::troubles::COLLECTOR;
 use super::{Entry, Host, LocalDisk, QUEUE, Troubles, gather, runtime};
 use crate::config::Config;
 use crate::process::calendar_ms;
@@ -77,7 +78,7 @@ pub(super) fn deliver(
     let tell = |outcome: Result<Vec<Entry>>| {
         let outcome = outcome.with_context(|| collector.to_owned());
         troubles.note(
-            "the collector",
+            COLLECTOR,
             "unless another node does, events wait for it in memory and then on two disks",
             &outcome,
         );

@@ -7,6 +7,8 @@ use anyhow::Result;
 use tracing::{info, warn};
 
 pub(super) const BACKLOG_GROWS: &str = "new blocks are refused once `log.backlog` is full";
+pub(super) const COLLECTOR: &str = "the collector";
+const BLOCKS: &str = "the port-block log";
 
 /// What is wrong with each sink, if anything.
 #[derive(Clone, Default)]
@@ -17,9 +19,14 @@ impl Troubles {
         self.0.lock().expect("nothing panics under this lock").values().cloned().collect()
     }
 
+    /// While it does, what that may not have read waits on the disks to be sent again, for this node and for those that have gone.
+    pub fn lacks_collector(&self) -> bool {
+        self.0.lock().expect("nothing panics under this lock").contains_key(&[BLOCKS, COLLECTOR])
+    }
+
     /// Takes note of how a sink fared, and logs a change.
     pub(super) fn note<T>(&self, sink: &'static str, consequence: &str, outcome: &Result<T>) {
-        self.note_of("the port-block log", sink, consequence, outcome);
+        self.note_of(BLOCKS, sink, consequence, outcome);
     }
 
     /// The same for any `log`.

@@ -133,7 +133,8 @@ impl<L: Layout> Extension for Services<L> {
             if let Some(disk) = &self.log_disk {
                 let owed = disk.arrears.count();
                 status.log_backlog += owed;
-                status.troubles.extend((owed > 0).then(|| FunctionStatus::FILES_OWED.to_owned()));
+                let is_owing = owed > 0 || self.log_troubles.lacks_collector();
+                status.troubles.extend(is_owing.then(|| FunctionStatus::FILES_OWED.to_owned()));
                 status.troubles.extend(disk.doubt.trouble(&self.host.contacts().await?));
             }
             let blind_rule = crate::plan::within(&*self.host.node.plan()).check_far_ends_of_rules().err();

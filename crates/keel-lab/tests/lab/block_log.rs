@@ -253,6 +253,14 @@ fn forget_vouches_for_nothing_while_events_wait_on_disk_for_the_collector() -> R
     expect_forget_to_fail(&lab, "n2", "run this again once it has them")
 }
 
+#[test]
+fn forget_vouches_for_nothing_while_the_collector_is_down() -> Result<()> {
+    let lab = logging_lab("198.18.0.0/32", &[])?;
+    lab.expect_warning("does not reach the collector")?;
+    lab.cluster().stop(2)?;
+    expect_forget_to_fail(&lab, "n2", "run this again once it has them")
+}
+
 fn expect_forget_to_fail(lab: &TestLab, node: &str, words: &str) -> Result<()> {
     wait::until("`keel forget` to give its reason", || {
         let said = format!("{:#}", lab.keel(&["forget", node, "--yes"]).unwrap_err());
