@@ -14,3 +14,8 @@ Every other way to a stored policy, such as the undoing of a trial, has it only 
 **Tests.** `the_rest_of_ports_is_in_the_policy_from_format_15_on` in `keel-cgnat`; in the lab, `lost_shards::after_the_rest_was_raised_by_apply`.
 
 **Cost.** An edit and a restart no longer change the rest. The first `keel apply` after an upgrade makes a new version even if the file is unchanged. Before `keel upgrade finish` the command still only says that the rest is not applied.
+
+**Open.** An independent test of this fix edited the rest in the node's own file after an upgrade, applied it, and rolled back. The earlier version has no rest, so the command gave it the edited one, took it for the same settings, and restored the version before that.
+Nothing stored says what the nodes had started with. No fix was tried; the command could ask a node. `open_bug_a_version_of_format_14_keeps_the_rest_that_was_in_force` shows it.
+
+The same test lowered the rest and then lost a shard, whose resting ports were given out after the new rest. What they had begun with is lost with the shard, and 0.2.0 does the same after a restart. The manual now says so.

@@ -47,3 +47,13 @@ fn mutate_seeds_of(name: &str) {
         assert!(std::panic::catch_unwind(|| (target.run)(&input)).is_ok(), "{}", hex::encode_upper(&input));
     }
 }
+
+#[test]
+#[should_panic = "(rule 19)"]
+fn open_bug_no_entry_in_a_heartbeat_stops_a_node() {
+    let input = "030E000E008094EBDC0B0180AFD0E502000101E807E807FA01EE050106000106000000000201060B00010000000000000000\
+        0100000000000100000000000300090001010601000000000001EE050106000106000000000201060B000100000000000000\
+        0001000000000001000000000003000900010106010000000000000001010101020101010100000000000000020101010100\
+        0100000000000B000000000A2D2DFFFFAFD08A4B2F1A0A0680";
+    (TARGETS.iter().find(|target| target.name == "heartbeats").unwrap().run)(&hex::decode(input).unwrap());
+}

@@ -18,7 +18,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::decode::{Malformed, take};
 use crate::ended_cuts::EndedCuts;
-use crate::partial_outages::{Reprieve, ShardCuts};
+use crate::partial_outages::{FULLEST, Reprieve, ShardCuts};
 use crate::{Cut, NetworkFunction, Record, ShardTime, Timeout, Vitality};
 
 /// How long a record outlives its deadline while there is room, so that a packet which was sent in time and
@@ -139,7 +139,11 @@ impl Outages {
         }
         let woken =
             self.cuts.reprieve(now, deadline, timeout, |cut| *cut == Cut::Partition && is_hit_by(cut));
-        Some(woken.unwrap_or(Reprieve { vitality: Vitality::Dormant, ..reprieve }))
+        // With the mark, its deadline took in the time that an outage gave it. That is no sign of a packet.
+        let last_packet = deadline.minus_millis(timeout?.millis());
+        let is_put_off = self.ends.last().is_some_and(|end| end.at.millis_since(last_packet) > 0);
+        let fullest = if is_put_off { FULLEST } else { reprieve.fullest };
+        Some(Reprieve { fullest, ..woken.unwrap_or(Reprieve { vitality: Vitality::Dormant, ..reprieve }) })
     }
 
     /// What such a record is still good for.

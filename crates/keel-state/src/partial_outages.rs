@@ -13,7 +13,7 @@ use crate::ended_cuts::EndedCuts;
 use crate::{SHORTEST_OUTAGE, ShardId, ShardTime, Side, Time, Timeout};
 
 /// A record is kept until something that it takes is this full. New flows are refused only beyond that.
-const FULLEST: f32 = 7.0 / 8.0;
+pub(crate) const FULLEST: f32 = 7.0 / 8.0;
 /// The same for one that has had a packet during the cut. It has most likely just ended, and there is no end of such records.
 const FULLEST_FOR_REACHED: f32 = 1.0 / 2.0;
 /// How many times a cut can come and go before the first is forgotten. Its records then count from the next.

@@ -76,9 +76,16 @@ impl<L: Layout> Middlebox<L> {
         Some(marked)
     }
 
-    /// Whether a flow is dormant, and has let nothing in since its deadline.
+    /// Whether a flow has been dormant, and has let nothing in since its deadline.
     fn has_slept_since_deadline(&self, state: &State<'_, L>, flow: Flow<L>) -> bool {
-        (flow.has_lapsed() || !self.marks_dormancy()) && self.vitality(state, flow) == Vitality::Dormant
+        match self.vitality(state, flow) {
+            Vitality::Live => false,
+            Vitality::Dormant => flow.has_lapsed() || !self.marks_dormancy(),
+            // One that was ended on purpose has lost its own deadline.
+            Vitality::Overdue => {
+                flow.has_lapsed() && flow.deadline.millis_since(state.overdue_deadline()) > 0
+            }
+        }
     }
 
     /// The part in use of whichever is shortest: the flow's quotas of flows, closed connections and ports, its address's blocks, the entries for

@@ -310,6 +310,17 @@ fn a_dormant_flows_port_rests_from_the_end_of_the_time_that_an_outage_gave_it() 
 }
 
 #[test]
+fn the_time_that_an_outage_gave_is_not_taken_for_a_packet_during_the_cut() {
+    let mut rig = Rig::new("nat.block_limit = 1");
+    rig.pair.functions_mut().for_each(|it| it.use_format(Format::of_runtime(15)));
+    (100..148).for_each(|it| _ = rig.outbound(&udp(port(it), SERVER)).unwrap());
+    rig.pair.set_cuts(&[Cut::Suspected]);
+    outage(&mut rig, 5.0);
+    (0..1300).for_each(|_| rig.wait(0.5));
+    assert_eq!(rig.live_flows(), 48);
+}
+
+#[test]
 fn an_error_passes_about_an_answer_that_an_outage_let_in() {
     let (mut rig, server) = (Rig::new(""), SocketAddrV4::new(*SERVER.ip(), 443));
     let external = rig.outbound(&udp(CLIENT, server)).unwrap();

@@ -258,3 +258,16 @@ fn one_outlasts_a_partition_unless_a_neighbour_needs_its_far_end_after_its_rest(
         assert_eq!(rig.records().len(), 1);
     }
 }
+
+#[test]
+fn one_that_has_slept_through_its_rest_does_not_rest_again_when_the_nodes_return() {
+    use keel_state::{Cut, Format, NetworkFunction};
+    let mut rig = Rig::new("");
+    rig.pair.functions_mut().for_each(|it| it.use_format(Format::of_runtime(15)));
+    assert_eq!(gre(&mut rig, Inside, HOME), Ok(EXTERNAL));
+    rig.pair.set_cuts(&[Cut::Suspected]);
+    (0..100).for_each(|_| rig.wait(10.0));
+    rig.pair.set_cuts(&[]);
+    (0..33).for_each(|_| rig.wait(10.0));
+    assert_eq!(gre(&mut rig, Inside, NEIGHBOUR), Ok(EXTERNAL));
+}
