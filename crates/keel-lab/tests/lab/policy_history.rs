@@ -219,3 +219,20 @@ fn a_rollback_does_not_step_over_versions_that_etcd_has_lost() -> Result<()> {
     assert!(error.to_string().contains("has lost the version before 4"), "{error}");
     Ok(())
 }
+
+#[test]
+fn a_rollback_that_is_run_again_after_a_restore_does_not_undo_itself() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let first = settings(&lab, &[])?;
+    apply(&lab, &[DROP_ALL], &[])?;
+    lab.cluster().snapshot_etcd()?;
+    // The restore leaves the same, however far this has come.
+    lab.keel(&["policy", "rollback", "--yes"])?;
+    lab.cluster().restore_etcd()?;
+    wait::until("etcd to be mended", || lab.keel(&["restore-map"]))?;
+    let error = lab.keel(&["policy", "rollback", "--yes"]).expect_err("that would put the change back");
+    assert!(error.to_string().contains("`keel policy rollback 1`"), "{error}");
+    lab.keel(&["policy", "rollback", "1", "--yes"])?;
+    assert_eq!(settings(&lab, &[])?, first);
+    Ok(())
+}

@@ -9,9 +9,13 @@ use super::store::unfinished;
 use super::{Change, Wish, trial};
 use crate::commands::versions;
 use crate::config::{Config, policy};
-use crate::function::Plan;
+use crate::function::{Plan, Policy};
 use crate::output::say;
 use crate::process::block_on;
+
+const ACTION: &str = "rollback to version ";
+/// In place of the version that was [begun](Etcd::begun). No policy has it.
+const UNKNOWN: u64 = u64::MAX;
 
 /// Runs the command.
 pub(crate) fn run(config: &Config, named: Option<u64>, change: &Change) -> Result<()> {
@@ -29,7 +33,7 @@ pub(crate) fn run(config: &Config, named: Option<u64>, change: &Change) -> Resul
 
 /// What the history says of it.
 pub(super) fn action(to: u64) -> String {
-    format!("rollback to version {to}")
+    format!("{ACTION}{to}")
 }
 
 /// The version to return to, and its settings as a file that is based on the policy in force.
@@ -81,9 +85,33 @@ async fn last_that_differs(etcd: &Etcd, config: &Config, newest: &dyn Plan) -> R
              to return to any other settings, name a version from `keel policy history`"
         );
         if is_target {
+            check_end_is_known(etcd, config, &next).await?;
             return Ok(old);
         }
         next = old.policy().clone();
     }
     bail!("etcd keeps no earlier version with other settings; see `keel policy history`")
+}
+
+/// Fails if the change that is to be `undone` is a rollback that may have been cut off.
+async fn check_end_is_known(etcd: &Etcd, config: &Config, undone: &Policy) -> Result<()> {
+    let Some(to) = returned_to(undone) else { return Ok(()) };
+    ensure!(
+        etcd.begun().await.with_context(|| config.etcd_unreachable())? != Some(UNKNOWN),
+        "nothing was changed: the last change was a rollback, and etcd has since lost whether that finished; to finish it, run \
+         `keel policy rollback {to}`, or to undo it, name a version from `keel policy history`"
+    );
+    Ok(())
+}
+
+/// Call this before a policy that etcd has lost is written back. If a rollback made it, nobody knows any more whether that finished.
+pub(crate) async fn note_loss(etcd: &Etcd, text: &str) -> Result<(), keel_etcd::Error> {
+    if policy::parse(text.as_bytes()).is_ok_and(|it| returned_to(&it).is_some()) {
+        etcd.note_begun(UNKNOWN).await?;
+    }
+    Ok(())
+}
+
+fn returned_to(policy: &Policy) -> Option<&str> {
+    policy.origin.as_ref()?.action.strip_prefix(ACTION)
 }
