@@ -14,4 +14,4 @@ Independent tests found three more faults where an outage keeps a flow beyond it
 |---|---|---|---|
 | With two nodes dead, ports were given out again with no rest | A dormant flow's rest counted from its deadline, though an outage had kept it live for longer | The deadline is put off as the flow is marked | `a_dormant_flows_port_rests_…` |
 | A query's answers passed, and ICMP errors about them did not | No error passed after the deadline, which an answer does not put off | An error passes while the flow is live, and not while it is dormant | `an_error_passes_about_an_answer_…` |
-| A timeout that was raised kept idle flows that had opened after the outage | A flow's last packet is taken to be its deadline less today's timeout | **Open.** The shard's notes would need the timeouts in force at each outage's end, for every class. Not tried | `open_bug_a_longer_timeout_…` |
+| A timeout that was raised kept idle flows that had opened after the outage | A flow's last packet is taken to be its deadline less today's timeout | See [its own page](record-longer-timeout-revives-flows-after-an-outage.md) | `a_longer_timeout_…` |

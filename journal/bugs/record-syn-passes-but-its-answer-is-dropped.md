@@ -1,9 +1,9 @@
 # record-syn-passes-but-its-answer-is-dropped
 
-**Open.** Found by an independent check of recorded traffic. A forward's caller used its port again 0.5 s before the closed connection's timeout. Its SYN passed, and the answer, 1.2 s later, was `drop_no_flow`.
+Found by an independent check of recorded traffic. A forward's caller used its port again 0.5 s before the closed connection's timeout. Its SYN passed, and the answer, 1.2 s later, was `drop_no_flow`.
 
-**Cause.** The SYN is only noted in the closed record, and `Middlebox::review` lets no such SYN from outside prolong that, since a blind forger could send it.
-
-**What may mend it.** On a closed record that SYN has passed the checks of a new flow, so it could have a new flow's timeout. That would keep the old connection's window open too. It was not tried.
-
-**Expected failure.** `forwards::open_bug_a_syn_that_passes_just_before_…`.
+- **Cause.** The SYN is only noted in the closed record, and `Middlebox::review` let no such SYN from outside prolong that, since a blind forger could send it.
+- **Fix.** If the closed connection is a caller's, and the SYN has passed the rules, the quotas and the outside's share, it has a new flow's timeout. A forger could have held the same record with a new flow.
+- **Test.** `forwards::a_syn_that_passes_just_before_…`.
+- **Cost.** The closed connection's window stays open for that time too.
+- **Still open.** A connection that the subscriber opened counts against no share of the outside, so a sweep of SYNs must not keep it. Nor may they keep one that never closed. Either needs a record of its own for the pending SYN: `open_bug_a_syn_that_passes_just_before_an_open_connection_…`.

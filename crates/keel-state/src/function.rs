@@ -176,6 +176,17 @@ pub trait NetworkFunction {
         None
     }
 
+    /// How many times the function has taken up settings that may give other [timeouts](Self::idle_timeout).
+    fn timeout_changes(&self) -> u64 {
+        0
+    }
+
+    /// A record's [`idle_timeout`](Self::idle_timeout) as it was after so many `changes`, if that is still known. Without it, a
+    /// longer timeout makes a record seem idle for longer than it is, so that an outage from before its last packet may keep it.
+    fn earlier_idle_timeout(&self, _record: &Self::Record, _changes: u64) -> Option<Timeout> {
+        None
+    }
+
     /// The longest [`idle_timeout`](Self::idle_timeout) that any record can have. An outage is remembered until the shard has served for this long.
     fn longest_idle_timeout(&self) -> Option<Timeout> {
         None

@@ -19,6 +19,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use crate::decode::{Malformed, take};
 use crate::ended_cuts::EndedCuts;
 use crate::partial_outages::{FULLEST, Reprieve, ShardCuts};
+use crate::timeout_changes::TimeoutChanges;
 use crate::{Cut, NetworkFunction, Record, ShardTime, Timeout, Vitality};
 
 /// How long a record outlives its deadline while there is room, so that a packet which was sent in time and
@@ -59,6 +60,7 @@ pub(crate) struct Outages {
     is_interrupted: bool,
     /// What is known of partial outages.
     pub cuts: ShardCuts,
+    pub timeouts: TimeoutChanges,
 }
 
 impl Outages {
@@ -132,7 +134,7 @@ impl Outages {
         record: &F::Record,
     ) -> Option<Reprieve> {
         let is_hit_by = |cut: &_| function.is_hit_by(record, cut);
-        let (deadline, timeout) = (record.deadline(), function.idle_timeout(record));
+        let (deadline, timeout) = (record.deadline(), self.timeouts.timeout_of(function, record));
         let reprieve = self.cuts.reprieve(now, deadline, timeout, is_hit_by)?;
         if !is_marked_dormant(function, record) {
             return Some(reprieve);
@@ -153,7 +155,7 @@ impl Outages {
         }
         match self.reprieve(now, function, record) {
             Some(reprieve) => reprieve.vitality,
-            None if self.grace_ms(now, record.deadline(), function.idle_timeout(record)) > 0 => {
+            None if self.grace_ms(now, record.deadline(), self.timeouts.timeout_of(function, record)) > 0 => {
                 Vitality::Dormant
             }
             None => Vitality::Overdue,
@@ -164,7 +166,8 @@ impl Outages {
     pub fn due_at<F: NetworkFunction>(&self, now: ShardTime, function: &F, record: &F::Record) -> ShardTime {
         let deadline = record.deadline();
         let reprieve = self.reprieve(now, function, record).filter(|it| it.vitality == Vitality::Live);
-        let timeout = function.idle_timeout(record).filter(|_| !is_marked_dormant(function, record));
+        let timeout =
+            self.timeouts.timeout_of(function, record).filter(|_| !is_marked_dormant(function, record));
         let grace_ms = self.grace_ms(now, deadline, timeout);
         let grace_ms = grace_ms.max(reprieve.map_or(0, |it| it.lasts.as_millis() as u32));
         let is_spared = grace_ms > 0 && grace_ms as i32 > deadline.millis_since(now);

@@ -18,6 +18,8 @@ const ANSWER_WITHIN_MS: i32 = 10_000;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Sequel {
     GoesOn,
+    /// It goes on too, but is a caller's SYN that could as well have opened a flow, and so has a whole timeout for its answer.
+    Calls,
     /// It is a SYN that replaces the connection.
     Opens,
     /// It is a SYN-ACK that does.
@@ -55,6 +57,13 @@ impl<L: Layout> Middlebox<L> {
                     self.check_room(state, side, headers, flow.subscriber(), Some(flow), is_called)?;
                     let prefix = flow.nat64().and_then(|it| self.plan.nat64_prefix_for(it.remote, it.prefix));
                     *flow = flow.with_nat64_prefix(prefix);
+                    // A record of the subscriber's own is not within the share that callers may keep alive.
+                    if side == Side::Outside
+                        && flow.opener() == side
+                        && self.inbound_may_reach(state, headers, flow.inside())
+                    {
+                        return Ok(Sequel::Calls);
+                    }
                 }
                 Ok(Sequel::GoesOn)
             }
@@ -91,7 +100,7 @@ impl<L: Layout> Middlebox<L> {
             Sequel::Opens => old.is_closed() && self.is_live(state, old, side),
             Sequel::Answers => true,
             // Either answer may be a late one, and the third segment too.
-            Sequel::GoesOn => old.tcp.is_second_answer(side, segment) && old.tcp != new.tcp,
+            Sequel::GoesOn | Sequel::Calls => old.tcp.is_second_answer(side, segment) && old.tcp != new.tcp,
         };
         new.set_has_former(old.has_former());
         if is_replaced

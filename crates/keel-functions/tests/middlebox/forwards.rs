@@ -375,11 +375,24 @@ fn open_bug_a_caller_whose_rst_was_inexact_reaches_another_forward_to_the_same_p
 }
 
 #[test]
-#[should_panic = "the record has gone meanwhile"]
-fn open_bug_a_syn_that_passes_just_before_a_closed_connection_times_out_can_be_answered() {
+fn a_syn_that_passes_just_before_a_closed_connection_times_out_can_be_answered() {
     let mut rig = closed_but_for(0);
     rig.inbound(&Tcp::at(2).ack(2).between(SERVER, external(80))).unwrap();
     rig.wait(239.5);
+    rig.inbound(&Tcp::syn(9_000_000).between(SERVER, external(80))).unwrap();
+    rig.wait(2.0);
+    let answer = Tcp::syn(7_000_000).ack(9_000_001).between(CLIENT, SERVER);
+    assert_eq!(rig.outbound(&answer), Ok(external(80)), "the record has gone meanwhile");
+}
+
+#[test]
+#[should_panic = "the record has gone meanwhile"]
+fn open_bug_a_syn_that_passes_just_before_an_open_connection_times_out_can_be_answered() {
+    let mut rig = Rig::new(&listing(&[("tcp", external(80), CLIENT)]));
+    rig.inbound(&Tcp::syn(0).between(SERVER, external(80))).unwrap();
+    rig.outbound(&Tcp::syn(0).ack(1).between(CLIENT, SERVER)).unwrap();
+    rig.inbound(&Tcp::at(1).ack(1).between(SERVER, external(80))).unwrap();
+    rig.wait(7439.5);
     rig.inbound(&Tcp::syn(9_000_000).between(SERVER, external(80))).unwrap();
     rig.wait(2.0);
     let answer = Tcp::syn(7_000_000).ack(9_000_001).between(CLIENT, SERVER);

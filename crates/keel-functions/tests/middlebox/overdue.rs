@@ -23,14 +23,19 @@ fn an_outage_from_before_its_last_packet_makes_no_difference() {
     lets_nothing_in(Duration::from_secs(2));
 }
 
-fn lets_nothing_in(earlier_outage: Duration) {
-    let plan = Arc::new(Plan::new(settings(&format!("subscribers.flow_limit = {FLOWS}")), 1).unwrap());
+fn network_with(changes: &str) -> Network<Middlebox> {
+    let plan = Arc::new(Plan::new(settings(changes), 1).unwrap());
     let shared = plan.clone();
     let store =
         move || Store::new(shared.records_per_shard(), HashKey([1, 2]), Occupancy::new(shared.clone()));
     let mut network = Network::new(2, Settings::new(1), || Middlebox::new(plan.clone(), [1; 32]), store);
     (0..2).for_each(|n| network.adopt(n, ShardId(0), &first_entry(&[0, 1])));
     network.finish_work();
+    network
+}
+
+fn lets_nothing_in(earlier_outage: Duration) {
+    let mut network = network_with(&format!("subscribers.flow_limit = {FLOWS}"));
     let flow = |network: &Network<Middlebox>| {
         let mut records = network.engines[0].store(ShardId(0)).unwrap().records_from(Slot(0));
         *records.find(|(_, flow)| flow.inside().port() == FLOWS / 2).unwrap().1
@@ -60,4 +65,21 @@ fn lets_nothing_in(earlier_outage: Duration) {
     assert_eq!(emitted, [(old.external(), SERVER)]);
     assert_eq!(flow(&network).packets(), 1);
     assert_eq!(network.engines[0].store(ShardId(0)).unwrap().flows(), 1);
+}
+
+#[test]
+#[should_panic = "a stranger got in"]
+fn open_bug_a_port_whose_flows_wait_to_expire_lets_no_stranger_in() {
+    let open = "nat.mapping = 'endpoint-independent'\n nat.filtering = 'endpoint-independent'";
+    let mut network = network_with(open);
+    for port in 0..FLOWS / 8 {
+        network.inject(0, Side::Inside, &udp(subscriber(1, port), SERVER));
+        network.settle();
+    }
+    let (external, _) = ends(&network.emitted[usize::from(FLOWS / 10)].2);
+    network.emitted.clear();
+    network.now = network.now + Duration::from_secs(302);
+    network.inject(0, Side::Outside, &udp("198.19.5.5:9".parse().unwrap(), external));
+    network.finish_work();
+    assert!(network.emitted.is_empty(), "a stranger got in");
 }

@@ -336,16 +336,64 @@ fn an_error_passes_about_an_answer_that_an_outage_let_in() {
     );
 }
 
-#[test]
-#[should_panic = "its far end is let in"]
-fn open_bug_a_longer_timeout_revives_no_flow_after_an_outage() {
+/// A flow opens after a `fault`, and falls idle. Then its timeout is raised from 5 s to 60.
+fn idle_at_a_longer_timeout(fault: fn(&mut Rig)) -> (Rig, SocketAddrV4) {
     let mut rig = Rig::new("timeouts.udp_s = 5");
     rig.outbound(&udp(port(1), SERVER)).unwrap();
-    outage(&mut rig, 2.0);
+    fault(&mut rig);
     rig.wait(2.0);
     let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
-    let plan = Rig::new("timeouts.udp_s = 60").pair.owner().function().plan().clone();
-    rig.pair.transact(ShardId(0), |function, _| function.set_plan(plan.clone()));
+    change_timeout(&mut rig, [30, 60]);
+    (rig, external)
+}
+
+fn change_timeout(rig: &mut Rig, steps: [u32; 2]) {
+    for seconds in steps {
+        let plan = Rig::new(&format!("timeouts.udp_s = {seconds}")).pair.owner().function().plan().clone();
+        rig.pair.functions_mut().for_each(|it| it.set_plan(plan.clone()));
+        rig.wait(1.0);
+    }
+}
+
+#[test]
+fn a_shorter_timeout_that_was_taken_back_takes_no_time_from_a_flow_after_an_outage() {
+    let mut rig = Rig::new("timeouts.udp_s = 60");
+    let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+    rig.wait(1.0);
+    change_timeout(&mut rig, [5, 60]);
+    outage(&mut rig, 100.0);
+    rig.wait(59.0);
+    assert_eq!(rig.inbound(&udp(SERVER, external)), Ok(CLIENT));
+}
+
+#[test]
+fn a_longer_timeout_revives_no_flow_after_an_outage_or_a_cut() {
+    let cut = |rig: &mut Rig| {
+        rig.pair.set_cuts(&[Cut::Partition]);
+        rig.wait(2.0);
+        rig.pair.set_cuts(&[]);
+    };
+    for fault in [|rig: &mut Rig| outage(rig, 2.0), cut] {
+        let (mut rig, external) = idle_at_a_longer_timeout(fault);
+        rig.wait(4.0);
+        assert!(rig.inbound(&udp(SERVER, external)).is_err(), "its far end is let in");
+    }
+}
+
+#[test]
+fn a_flow_that_has_had_a_packet_since_gets_the_longer_timeout_after_an_outage() {
+    let (mut rig, external) = idle_at_a_longer_timeout(|_| {});
+    rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+    outage(&mut rig, 100.0);
+    rig.wait(59.0);
+    assert_eq!(rig.inbound(&udp(SERVER, external)), Ok(CLIENT));
+}
+
+#[test]
+#[should_panic = "its far end is let in"]
+fn open_bug_a_longer_timeout_revives_no_flow_at_the_next_owner() {
+    let (mut rig, external) = idle_at_a_longer_timeout(|rig| outage(rig, 2.0));
+    rig.pair.take_over();
     rig.wait(15.0);
     assert!(rig.inbound(&udp(SERVER, external)).is_err(), "its far end is let in");
 }

@@ -194,6 +194,8 @@ impl<F: Function> NetworkFunction for Guarded<F> {
         fn origin_of_new_flow(&self, parsed: &F::Parsed) -> Option<Side>;
         fn ordinary_kind(&self, parsed: &F::Parsed) -> Option<usize>;
         fn idle_timeout(&self, record: &F::Record) -> Option<Timeout>;
+        fn timeout_changes(&self) -> u64;
+        fn earlier_idle_timeout(&self, record: &F::Record, changes: u64) -> Option<Timeout>;
         fn longest_idle_timeout(&self) -> Option<Timeout>;
         fn is_hit_by(&self, record: &F::Record, cut: &keel_state::Cut) -> bool;
         fn fullness(&self, derived: &F::Derived, record: &F::Record, records: usize, vacancies: usize) -> f32;

@@ -131,6 +131,7 @@ impl<F: NetworkFunction> Engine<F> {
             let serves = self.is_routed && commits.is_in_time(&owner.log, now, limit);
             let longest = self.function.longest_idle_timeout();
             owner.note_cuts(now, &mut self.partial_outages, longest);
+            owner.note_timeouts(now, self.function.timeout_changes());
             let has_ended = owner.note_service(now, serves, longest);
             self.events.add(Event::ShardOutages, has_ended.into());
         }

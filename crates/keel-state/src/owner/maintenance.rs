@@ -118,7 +118,8 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         let now = self.writer.time;
         due.retain(|&slot| {
             let Some(record) = self.store.get(slot) else { return true };
-            let grace_ms = self.log.outages.grace_ms(now, record.deadline(), function.idle_timeout(record));
+            let timeout = self.log.outages.timeouts.timeout_of(function, record);
+            let grace_ms = self.log.outages.grace_ms(now, record.deadline(), timeout);
             // Until it is overdue, the fast path may give it a deadline within the grace, and would leave its alarm alone.
             let wait_ms = if is_overdue(record, now) { grace_ms } else { grace_ms.min(GRACE_MS) };
             if wait_ms > 0 {
@@ -168,6 +169,11 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
     #[inline]
     pub fn note_cuts(&mut self, now: Time, known: &mut PartialOutages, longest: Option<Timeout>) {
         self.log.outages.cuts.update(now, self.log.clock.time(now), known, longest);
+    }
+
+    /// Notes the function's count of [changes](NetworkFunction::timeout_changes).
+    pub fn note_timeouts(&mut self, now: Time, changes: u64) {
+        self.log.outages.timeouts.note(self.log.clock.time(now), changes);
     }
 
     /// Notes whether packets can arrive and leave at `now`, and returns whether that ends an outage. No record's timeout is over `longest`.

@@ -326,6 +326,28 @@ fn a_backup_that_takes_over_in_an_outage_knows_of_it() {
 }
 
 #[test]
+fn an_owner_that_was_replaced_unawares_expires_on_time_once_it_has_the_shard_again() {
+    let mut shard = Shard::new();
+    shard.entry = Entry { awaits_kept: true, ..next_entry(&shard.entry, &[1, 2]) };
+    (1..3).for_each(|node| shard.network.adopt(node, SHARD, &shard.entry));
+    let is_heard = |message: &Datagram| message.from != 0 && message.to != 0;
+    shard.run_with(1000, is_heard);
+    shard.network.inject(1, Side::Inside, [1u32, 0].as_bytes());
+    shard.run_with(8000, is_heard);
+    shard.network.adopt(0, SHARD, &shard.entry);
+    shard.run(1);
+    for holders in [[1, 0], [0, 1]] {
+        shard.entry = next_entry(&shard.entry, &holders);
+        (0..3).for_each(|node| shard.network.adopt(node, SHARD, &shard.entry));
+        shard.run(1);
+    }
+    shard.run(IDLE_S - 12);
+    assert_eq!(shard.flows(), [1]);
+    shard.run(2);
+    assert_eq!(shard.flows(), []);
+}
+
+#[test]
 fn a_usual_failover_is_no_outage() {
     let mut shard = Shard::new();
     shard.fail_over();

@@ -1,0 +1,18 @@
+# record-resumed-owner-leaves-ended-ports-open
+
+Found by an independent check of recorded traffic. A node was paused, replaced, resumed, and got its shards back. On those, strangers opened flows 3.5 s after a timeout of 8 s.
+
+- **Cause.** On waking it still took itself for the owner, saw an outage, and set each overdue record's alarm a whole timeout ahead. The log that it had missed then gave those records deadlines before their alarms. An owner's own change sets the alarm again, but a backup's does not. `is_live` shut the flow, but a mapping lasts until its flows expire.
+- **Fix.** An owner that resigns while it may have spared records has its table bring every alarm back to its deadline, 256 in a turn. To do all at once would stall the worker, and to check at each change would cost every backup on every packet.
+- **Test.** `outages::an_owner_that_was_replaced_unawares_…`.
+- **Cost.** One background walk over the table, only after an outage, a break or a cut. It was not timed.
+
+## Still open
+
+Any other lag in expiry keeps a mapping open too: `overdue::open_bug_a_port_whose_flows_wait_to_expire_…`. A mapping only counts its flows, and can find neither them nor their deadlines. Three ways were weighed, and none was built.
+
+| Way | Against it |
+|---|---|
+| Refuse callers while expiry is behind | It shuts every live port as well, which is the worse fault |
+| Keep the latest deadline in the mapping | Every packet would write two records |
+| Go on sweeping while the log has no room, and count overdue flows by port on the owner alone | The likeliest. It does not help where the sweep itself is behind |
