@@ -3,7 +3,7 @@
 Found by an independent test of the operator's tools. A rollback was interrupted, etcd was restored from a snapshot from before it, and the same command was run again. It put the bad rules back.
 
 - **Cause.** Only etcd notes that a rollback has begun. The restore lost that note, and no note meant that it had finished.
-- **Fix.** When `keel restore-map` writes back a policy that a rollback made, it notes that the end is unknown. Then a rollback that would undo a rollback changes nothing, and asks for a version.
+- **Fix.** Every version is stored with a note of its number, which one that the nodes wrote back lacks. Without it, a rollback that would undo a rollback changes nothing, and asks for a version.
 - **Test.** `policy_history::a_rollback_that_is_run_again_after_a_restore_…`.
 - **Cost.** After such a restore, a rollback that had finished is also undone only by naming a version.
-- **First try.** It went by the missing note of the last apply. But a finished `--rejudge`, or a version that changes no setting, writes that again.
+- **Still open**, by reading. A finished `--rejudge`, or a version that changes no setting, writes that note again. `keel restore-map` should itself note that the rollback's end is unknown.

@@ -146,7 +146,6 @@ async fn write(etcd: &Etcd, repairs: Repairs) -> Result<(), keel_etcd::Error> {
         etcd.establish(spec).await?;
     }
     if let Some((old, new)) = &repairs.policy {
-        super::apply::rollback::note_loss(etcd, new).await?;
         etcd.set_policy(old.as_deref(), new).await?;
     }
     for (old, new) in &repairs.registrations {

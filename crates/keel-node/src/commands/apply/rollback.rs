@@ -14,8 +14,6 @@ use crate::output::say;
 use crate::process::block_on;
 
 const ACTION: &str = "rollback to version ";
-/// In place of the version that was [begun](Etcd::begun). No policy has it.
-const UNKNOWN: u64 = u64::MAX;
 
 /// Runs the command.
 pub(crate) fn run(config: &Config, named: Option<u64>, change: &Change) -> Result<()> {
@@ -85,7 +83,7 @@ async fn last_that_differs(etcd: &Etcd, config: &Config, newest: &dyn Plan) -> R
              to return to any other settings, name a version from `keel policy history`"
         );
         if is_target {
-            check_end_is_known(etcd, config, &next).await?;
+            check_end_is_known(etcd, config, newest.policy(), &next).await?;
             return Ok(old);
         }
         next = old.policy().clone();
@@ -93,25 +91,17 @@ async fn last_that_differs(etcd: &Etcd, config: &Config, newest: &dyn Plan) -> R
     bail!("etcd keeps no earlier version with other settings; see `keel policy history`")
 }
 
-/// Fails if the change that is to be `undone` is a rollback that may have been cut off.
-async fn check_end_is_known(etcd: &Etcd, config: &Config, undone: &Policy) -> Result<()> {
-    let Some(to) = returned_to(undone) else { return Ok(()) };
+/// Fails if the change that is to be `undone` is a rollback that may have been cut off. Only etcd notes that, and it has lost its notes
+/// if it lacks the one that was stored with the `newest` version.
+async fn check_end_is_known(etcd: &Etcd, config: &Config, newest: &Policy, undone: &Policy) -> Result<()> {
+    let Some(to) = undone.origin.as_ref().and_then(|it| it.action.strip_prefix(ACTION)) else {
+        return Ok(());
+    };
+    let note = etcd.read().await.with_context(|| config.etcd_unreachable())?.applied;
     ensure!(
-        etcd.begun().await.with_context(|| config.etcd_unreachable())? != Some(UNKNOWN),
+        note.is_some_and(|it| it.version == newest.version),
         "nothing was changed: the last change was a rollback, and etcd has since lost whether that finished; to finish it, run \
          `keel policy rollback {to}`, or to undo it, name a version from `keel policy history`"
     );
     Ok(())
-}
-
-/// Call this before a policy that etcd has lost is written back. If a rollback made it, nobody knows any more whether that finished.
-pub(crate) async fn note_loss(etcd: &Etcd, text: &str) -> Result<(), keel_etcd::Error> {
-    if policy::parse(text.as_bytes()).is_ok_and(|it| returned_to(&it).is_some()) {
-        etcd.note_begun(UNKNOWN).await?;
-    }
-    Ok(())
-}
-
-fn returned_to(policy: &Policy) -> Option<&str> {
-    policy.origin.as_ref()?.action.strip_prefix(ACTION)
 }
