@@ -37,7 +37,7 @@ pub(super) fn check(
     }
     let (old, new) = (running.table_size(), wanted.plan.table_size());
     if !new.covers(old) {
-        check_flows_fit(nodes, wanted)?;
+        check_flows_fit(nodes, old, wanted)?;
     }
     let adds_copies = running.policy().copies() < Some(wanted.copies());
     if adds_copies || !old.covers(new) {
@@ -46,16 +46,15 @@ pub(super) fn check(
     Ok(())
 }
 
-fn check_flows_fit(nodes: &[NodeStatus], wanted: &Config) -> Result<()> {
-    let dimensions = |size: TableSize| std::iter::once(size.records).chain(size.derived);
+fn check_flows_fit(nodes: &[NodeStatus], old: TableSize, wanted: &Config) -> Result<()> {
     let names = std::iter::once("records").chain(wanted.plan.derived_units());
-    let fills: Vec<_> = nodes.iter().flat_map(|node| &node.fills).collect();
-    for (at, (name, room)) in names.zip(dimensions(wanted.plan.table_size())).enumerate() {
-        let most = fills.iter().filter_map(|fill| dimensions(fill.used).nth(at)).max().unwrap_or(0);
-        ensure!(
-            most <= room,
-            "a shard has {most} {name}, and would have room for {room}; allow more, or wait until fewer are left"
-        );
+    let fills: Vec<_> = nodes.iter().flat_map(|node| &node.fills).map(|fill| fill.used).collect();
+    for (at, name) in names.enumerate() {
+        if let Some((most, room)) = excess(at, &fills, old, wanted.plan.table_size()) {
+            bail!(
+                "a shard has {most} {name}, and would have room for {room}; allow more, or wait until fewer are left"
+            );
+        }
     }
     // With no node at all, this may be what replaces a policy that none can start with.
     ensure!(
@@ -63,6 +62,14 @@ fn check_flows_fit(nodes: &[NodeStatus], wanted: &Config) -> Result<()> {
         "some shards have no owner that answers, so it is not known whether their flows fit in smaller tables; see `keel status`"
     );
     Ok(())
+}
+
+/// The most that a shard has in a `dimension` and its `new` room there, if that is too little. One that does not shrink
+/// holds up no change, though it may be overfull since a trial was undone.
+fn excess(dimension: usize, fills: &[TableSize], old: TableSize, new: TableSize) -> Option<(u32, u32)> {
+    let of = |size: &TableSize| std::iter::once(size.records).chain(size.derived).nth(dimension);
+    let (most, room) = (fills.iter().filter_map(of).max()?, of(&new)?);
+    (room < most.min(of(&old)?)).then_some((most, room))
 }
 
 fn check_nodes_suffice(
@@ -146,4 +153,18 @@ fn work_left(summary: &Summary, new_copies: Option<usize>) -> Vec<(usize, &'stat
         (summary.records_to_convert, "records are still to be converted"),
     ];
     left.into_iter().filter(|&(count, _)| count > 0).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_dimension_that_shrinks_must_have_room() {
+        let size = |records, subscribers| TableSize { records, derived: [subscribers, 0, 0] };
+        let excesses = |new| [0, 1].map(|at| excess(at, &[size(9, 9), size(300, 250)], size(1000, 125), new));
+        assert_eq!(excesses(size(300, 125)), [None, None]);
+        assert_eq!(excesses(size(299, 200)), [Some((300, 299)), None]);
+        assert_eq!(excesses(size(300, 124)), [None, Some((250, 124))]);
+    }
 }
