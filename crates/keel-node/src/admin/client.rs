@@ -15,8 +15,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::connection::{Connection, Fault};
 use super::gather::{ROUND, ask_all, ask_one};
 use super::{
-    ClusterStatus, Credentials, Evidence, FileStanding, Incident, Lag, NodeStatus, NodeView, Request,
-    Response, Rollout, Stalls, Summary, discovery,
+    ClusterStatus, Credentials, Evidence, FileStanding, FlowPage, Incident, Lag, NodeStatus, NodeView,
+    Request, Response, Rollout, Stalls, Summary, discovery,
 };
 use crate::config::{Config, policy};
 use crate::function::{Envelope, FunctionRequest, Plan, Selection};
@@ -56,6 +56,7 @@ struct Cursor {
     is_rearranged: bool,
     /// Whether every flow has come with its id. If not, a second round would show some twice.
     may_repeat: bool,
+    is_first_round: bool,
     /// If it ends flows, one with the same id in a later page is another.
     kills: bool,
 }
@@ -68,7 +69,28 @@ impl Cursor {
             arrangement: None,
             is_rearranged: false,
             may_repeat: true,
+            is_first_round: true,
             kills,
+        }
+    }
+
+    /// The flows of a page that are to be shown now. `None` if they cannot be told from the others.
+    fn unshown<'a>(&mut self, page: &'a FlowPage) -> Option<impl Iterator<Item = (&'a [u8], u32)>> {
+        self.may_repeat &= page.ids.len() == page.expires_in_ms.len();
+        let mut ids = page.ids.iter();
+        (self.may_repeat || self.is_first_round)
+            .then(|| page.iter().filter(move |_| ids.next().is_none_or(|&id| self.shown.insert(id))))
+    }
+
+    fn pass(&mut self, page: &FlowPage) {
+        if self.kills {
+            self.shown.clear();
+        }
+        self.next = page.next;
+        self.is_rearranged |= *self.arrangement.get_or_insert(page.arrangement) != page.arrangement;
+        if self.next.is_none() && self.is_rearranged && self.may_repeat {
+            let shown = std::mem::take(&mut self.shown);
+            *self = Self { shown, is_first_round: false, ..Self::new(self.kills) };
         }
     }
 }
@@ -409,10 +431,7 @@ impl Client {
             else {
                 return None;
             };
-            for (at, (record, expires_in_ms)) in page.iter().enumerate() {
-                if page.ids.get(at).is_some_and(|&id| !cursor.shown.insert(id)) {
-                    continue;
-                }
+            for (record, expires_in_ms) in cursor.unshown(&page)? {
                 let expires_in = Duration::from_millis(expires_in_ms.into());
                 if visit(FoundRecord { record, expires_in, shard, node: &owner.name }).is_break() {
                     return Some(ControlFlow::Break(()));
@@ -421,15 +440,7 @@ impl Client {
             if page.repeat {
                 return None;
             }
-            if cursor.kills {
-                cursor.shown.clear();
-            }
-            cursor.may_repeat &= page.ids.len() == page.expires_in_ms.len();
-            cursor.next = page.next;
-            cursor.is_rearranged |= *cursor.arrangement.get_or_insert(page.arrangement) != page.arrangement;
-            if cursor.next.is_none() && cursor.is_rearranged && cursor.may_repeat {
-                *cursor = Cursor { shown: std::mem::take(&mut cursor.shown), ..Cursor::new(cursor.kills) };
-            }
+            cursor.pass(&page);
         }
         (!cursor.is_rearranged).then_some(ControlFlow::Continue(()))
     }
@@ -441,4 +452,30 @@ pub(super) async fn ask(
     request: Request,
 ) -> Result<Response, Fault> {
     Connection::connect(address, &key).await?.ask(&request).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_round_shows_no_flow_twice_and_fails_if_a_new_owner_gives_no_ids() {
+        let resized = serde_json::from_str(r#"{"usable_slots": 1}"#).unwrap();
+        let with_flow = |ids, arrangement| {
+            let mut page = FlowPage { ids, next: Some(Slot(1)), arrangement, ..FlowPage::default() };
+            page.push(b"flow", 0);
+            page
+        };
+        for (ids, expected) in [(vec![7], Some(0)), (vec![8], Some(1)), (vec![], None)] {
+            let mut cursor = Cursor::new(false);
+            let mut show = |page: FlowPage| {
+                let count = cursor.unshown(&page)?.count();
+                cursor.pass(&page);
+                Some(count)
+            };
+            assert_eq!(show(with_flow(vec![7], Arrangement::default())), Some(1));
+            assert_eq!(show(FlowPage { arrangement: resized, ..FlowPage::default() }), Some(0));
+            assert_eq!(show(with_flow(ids, resized)), expected);
+        }
+    }
 }
