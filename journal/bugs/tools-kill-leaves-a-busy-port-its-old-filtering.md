@@ -18,4 +18,4 @@ The owner looks the mapping up as it lists a flow, and marks the copy if its fil
 
 ## Cost
 
-A listing takes a look-up on the worker for each flow that shares its port. That was not timed. An owner of 0.2.0 marks nothing, so there the race is as it was.
+A listing takes a look-up on the worker for each flow that shares its port. That was not timed. An owner of 0.2.0 marks nothing, so there the race [was worse than before](kill-leaves-strangers-in-on-an-old-owner.md).
