@@ -24,5 +24,6 @@ None.
 
 A connection now gives way once both FINs have passed and all data is acknowledged: `a_caller_whose_last_acknowledgement_was_lost_…`. A forged SYN could then cost it the repeat of a lost FIN.
 Lengths are kept modulo 2,048, so the same goes for lost data of exactly such a length. With other data outstanding the caller waits for the subscriber's retransmission, and no longer.
+That lost data, and [was undone](second-forward-loses-the-last-4096-bytes.md), so this is open again.
 
 A doubted RST stays open. The two connections would have one inside key, so only one can be kept, and to prefer the new one would let a forged RST and a forged SYN end a live connection at once.

@@ -45,7 +45,7 @@ impl<L: Layout> Middlebox<L> {
         inside: L::End,
         ended: Option<&Flow<L>>,
     ) -> Result<Grant, DropReason> {
-        if ended.is_some_and(|ended| self.must_keep_port(state, ended, side, headers)) {
+        if ended.is_some_and(|ended| self.may_have_connection(state, ended, side)) {
             return Ok(Grant::Inherited);
         }
         let grant = self.grant_afresh(state, side, headers, inside)?;
@@ -214,23 +214,9 @@ impl<L: Layout> Middlebox<L> {
     }
 
     /// Whether a flow has a TCP connection that may still live for a packet from `side`, be it its own or a former one.
-    ///
-    /// A caller of another external end cannot inherit, and would be refused. For that, a connection must have more to lose than a FIN.
-    pub(super) fn must_keep_port(
-        &self,
-        state: &State<'_, L>,
-        flow: &Flow<L>,
-        side: Side,
-        headers: &Headers<L::End>,
-    ) -> bool {
-        let is_over = || {
-            flow.is_finished()
-                || side == Side::Outside
-                    && headers.destination != flow.external()
-                    && flow.has_closed_with_all_data()
-        };
+    pub(super) fn may_have_connection(&self, state: &State<'_, L>, flow: &Flow<L>, side: Side) -> bool {
         flow.is(Protocol::Tcp)
-            && (self.is_live(state, flow, side) && flow.tcp.is_answered() && !is_over()
+            && (self.is_live(state, flow, side) && flow.tcp.is_answered() && !flow.is_finished()
                 || former::is_any_left(state, flow))
     }
 }

@@ -39,11 +39,6 @@ impl Flight {
         self.0 & ARRIVED != 0
     }
 
-    /// Whether all has been acknowledged but the last number, or a multiple of 2,048 more.
-    pub fn lacks_at_most_one(self) -> bool {
-        self.has_arrived() || self.length() == 1
-    }
-
     /// Whether a true segment with new data in it may begin so far `behind` the sender's end.
     pub fn may_straddle_from(self, behind: u32) -> bool {
         behind <= LENGTH && self.may_resend_from(behind)
