@@ -18,4 +18,4 @@ Its first failure was its own: it let a founder join on an election from before 
 
 ## Cost
 With four voters or more, the old etcd can go on after a log was left, on an operator's signal or if a majority starts on answers from before the claim. If it stops again before that member has rejoined, only the nodes' notes keep the founder from finishing with its older log.
-Still open: the founder stops for good if the late node's note is missing or ahead of its disk, since that is also how an old disk shows. A note of an earlier run [no longer stops it](etcd-founded-twice-after-an-old-disk.md). The model has no notes.
+Still open: the founder stops for good if the late node's note is missing or does not fit (`open_bug_a_founding_that_was_cut_short_ends_whatever_a_late_node_has_noted`), since that is also how an old disk shows. Passing over the note of an earlier run [was tried and undone](again-etcd-visibly-old-disk-founds-with-a-replaced-policy.md). The model has no notes.

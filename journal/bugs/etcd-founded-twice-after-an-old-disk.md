@@ -25,7 +25,7 @@ The founder checks all this again once the logs are left to it, and asks the fen
 So there can still be a second founding, but only once the first new etcd can never start again.
 
 ## A founding that a second blackout cuts short
-- A late node's note of an earlier run stopped the founder for good. Only a note that is ahead of the disk speaks against it. An earlier one is now merely no witness.
+- A late node's note of an earlier run stopped the founder for good. We guessed that only a note that is ahead of the disk speaks against it. That was wrong, and [is undone](again-etcd-visibly-old-disk-founds-with-a-replaced-policy.md).
 - A founder that was still the only voter may not resume, and founds once more. A learner that still had the old etcd's disk stopped that, as a lab showed whose power was cut when the learner was added. By reading, so did one with an equal log and a lower address. Neither does now.
 - A missing note still takes an operator, since that node may be running with flows. So does a founder that lost its disk: nobody can tell whether it had founded.
 

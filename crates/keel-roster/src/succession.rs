@@ -6,6 +6,7 @@
 //!
 //! Two majorities may share only a disk that has gone back, and has forgotten that it helped to found an etcd, or to change the
 //! old one's members. So the heir also needs a log more than would do, or else must see that no such etcd has two servers left.
+//! No log knows of an etcd that an operator has made, so that extra log says nothing against one whose disk is seen.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -48,21 +49,23 @@ pub struct Stranger {
 
 impl Survey {
     /// Servers on which another etcd than that of `me` could start, if there are any. It takes two, or one that claims. An etcd
-    /// whose logs go to `me` cannot start.
-    fn rivals(&self, me: Ipv4Addr) -> Option<Vec<Ipv4Addr>> {
+    /// whose logs go to `me` cannot start. With an extra log, only one whose disk is seen counts.
+    fn rivals(&self, me: Ipv4Addr, has_extra_log: bool) -> Option<Vec<Ipv4Addr>> {
         let with_disks_of = |id: Option<u64>| {
             let disks = || self.strangers.iter().filter(|(_, it)| Some(it.etcd_id) == id);
             let servers: Vec<_> = disks().map(|(server, _)| server).chain(&self.absent).copied().collect();
             (servers.len() >= FEWEST_VOTERS && disks().all(|(_, it)| it.heir != Some(me))).then_some(servers)
         };
         let claimant = self.estates.iter().find(|&(&server, it)| server != me && it.heir == Some(server));
-        let mut ids = self.strangers.values().map(|it| Some(it.etcd_id)).chain([None]);
-        ids.find_map(with_disks_of).or(claimant.map(|(&server, _)| vec![server]))
+        let seen = self.strangers.values().find_map(|it| with_disks_of(Some(it.etcd_id)));
+        let unseen = with_disks_of(None).or(claimant.map(|(&server, _)| vec![server]));
+        seen.or(unseen.filter(|_| !has_extra_log))
     }
 
-    /// The servers that would keep `me` from founding, though every free log were left to it.
-    pub fn obstacle(&self, me: Ipv4Addr) -> Option<Vec<Ipv4Addr>> {
-        self.rivals(me).filter(|_| !outlasts_an_old_disk(me, &self.estates, |_, it| it.heir.is_none()))
+    /// The servers that would keep `me` from founding, though every free log were left to it. See [`may_found`] for `before`.
+    pub fn obstacle(&self, me: Ipv4Addr, before: &Estates) -> Option<Vec<Ipv4Addr>> {
+        let counts = |server, it: &Estate| was_free(server, before) && it.heir.is_none_or(|heir| heir == me);
+        self.rivals(me, outlasts_an_old_disk(me, &self.estates, counts))
     }
 }
 
@@ -107,13 +110,21 @@ pub fn heir_of(estates: &Estates) -> Option<Ipv4Addr> {
     estates.values().find_map(|it| it.heir)
 }
 
-/// Whether the server `me`, which has made its claim, may found the new etcd. A log that was left to it `before` that claim
-/// may have served for a founding which its own disk has forgotten.
+/// Whether the server `me`, which has made its claim, may found the new etcd. A log that this run of its guard has not seen
+/// free `before` may have served for a founding which its own disk has forgotten.
 pub fn may_found(me: Ipv4Addr, before: &Estates, now: &Survey) -> bool {
-    let was_free = |server| before.get(&server).is_some_and(|it| it.heir.is_none());
+    let counts = |server, it: &Estate| was_free(server, before) && it.heir == Some(me);
     has_majority(me, &now.estates, |_, it| goes_to(me, it, &now.estates))
-        && (now.rivals(me).is_none()
-            || outlasts_an_old_disk(me, &now.estates, |server, it| was_free(server) && it.heir == Some(me)))
+        && now.rivals(me, outlasts_an_old_disk(me, &now.estates, counts)).is_none()
+}
+
+/// Adds the logs that are free `now` to those that a guard has seen free `before`.
+pub fn note_free_logs(before: &mut Estates, now: &Estates) {
+    before.extend(now.clone().into_iter().filter(|(_, it)| it.heir.is_none()));
+}
+
+fn was_free(server: Ipv4Addr, before: &Estates) -> bool {
+    before.get(&server).is_some_and(|it| it.heir.is_none())
 }
 
 /// An heir that has left its own log to another passes on those that were left to it.
@@ -198,7 +209,7 @@ mod tests {
         let mut now = before.clone();
         now.estates.values_mut().for_each(|it| it.heir = Some(0.into()));
         let founds = may_found(0.into(), &before.estates, &now);
-        assert_eq!(before.obstacle(0.into()).is_none(), founds, "logs are left in vain");
+        assert_eq!(before.obstacle(0.into(), &before.estates).is_none(), founds, "logs are left in vain");
         founds
     }
 
@@ -220,6 +231,42 @@ mod tests {
             |heir| move |it: &mut Survey| _ = it.strangers.insert(3.into(), Stranger { etcd_id: 7, heir });
         assert!(!founds(3, 2, 0, spare(None)) && founds(3, 3, 0, spare(None)));
         assert!(founds(3, 2, 0, spare(Some(0.into()))));
+    }
+
+    #[test]
+    fn an_extra_log_does_not_outweigh_a_disk_of_another_etcd() {
+        let wiped = |servers: &'static [u32]| {
+            move |it: &mut Survey| {
+                it.absent.retain(|server| !servers.contains(&server.to_bits()));
+                it.strangers
+                    .extend(servers.iter().map(|&at| (at.into(), Stranger { etcd_id: 7, heir: None })));
+            }
+        };
+        for servers in [&[5][..], &[4], &[5, 6], &[4, 5, 6]] {
+            assert!(!founds(5, 4, 2, wiped(servers)), "{servers:?}");
+        }
+    }
+
+    /// An operator has made an etcd on the three servers that are off, and has not wiped the four that return.
+    #[test]
+    #[should_panic = "two etcds"]
+    fn open_bug_disks_that_missed_a_wipe_found_no_etcd_while_the_new_one_is_off() {
+        assert!(!founds(5, 4, 2, |_| {}), "two etcds");
+    }
+
+    #[test]
+    fn logs_that_were_left_in_an_attempt_that_failed_count_in_the_next() {
+        let survey = |heir| {
+            let mut estates = estates(&[(5, heir); 5]);
+            estates.pop_last();
+            Survey { estates, absent: vec![4.into(), 5.into()], ..Survey::default() }
+        };
+        let (me, mut before) = (0.into(), Estates::new());
+        for attempt in [None, Some(0)].map(survey) {
+            note_free_logs(&mut before, &attempt.estates);
+            assert_eq!(attempt.obstacle(me, &before), None);
+        }
+        assert!(may_found(me, &before, &survey(Some(0))));
     }
 
     #[test]
