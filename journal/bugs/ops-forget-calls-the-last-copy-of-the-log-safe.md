@@ -22,7 +22,7 @@ A log that has ended, and was only on the two nodes, leaves no number to miss. S
 
 ## Cost
 
-Every node reads its whole log once for each `keel forget`. That was not timed. A hole from long ago fails the command until `keep_days` deletes it. So does, once, a node that was forgotten with no wait. A new request, in format 15, and a key in etcd that 0.2.0 passes over.
+Every node reads its whole log once for each `keel forget`. That was not timed. A hole from long ago fails the command until `keep_days` deletes it. So did a node that was forgotten with no wait, [until that was mended](ops-forget-fails-for-good-after-an-earlier-node.md). A new request, in format 15, and a key in etcd that 0.2.0 passes over.
 
 ## Left open
 

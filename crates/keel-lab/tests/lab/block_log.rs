@@ -209,7 +209,21 @@ fn forget_vouches_for_neither_of_two_nodes_that_went_together_however_often_it_i
     expect_forget_to_fail(&lab, "n3", "start n4")?;
     expect_forget_to_fail(&lab, "n4", "as an archive")?;
     expect_forget_to_fail(&lab, "n3", "only on n3 and n4")?;
-    expect_forget_to_fail(&lab, "n4", "only on n4 and n3")
+    expect_forget_to_fail(&lab, "n4", "only on n4 and n3")?;
+    lab.cluster().start_stopped(3)?;
+    wait::until("`keel forget` to succeed with the other node back", || lab.keel(&["forget", "n4", "--yes"]))
+        .map(drop)
+}
+
+#[test]
+fn forget_succeeds_after_a_node_that_was_copied_with_no_command_waiting() -> Result<()> {
+    let lab = TestLab::up(5, &["log.directory=blocks"])?;
+    lab.cluster().stop(3)?;
+    wait::until("n3 to be forgotten", || lab.keel(&["forget", "n3", "--yes", "--wait", "0"]))?;
+    lab.cluster().wait_until_protected_without(3)?;
+    lab.expect_no_warning()?;
+    lab.cluster().stop(4)?;
+    wait::until("`keel forget` to succeed", || lab.keel(&["forget", "n4", "--yes"])).map(drop)
 }
 
 #[test]

@@ -54,17 +54,18 @@ struct Assessment {
     node: Registration,
     risks: Risks,
     summary: Summary,
+    answers: Vec<Evidence>,
 }
 
 impl Forget {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
         let name = &self.node;
-        let (node, risks, summary, plan) = block_on(async {
-            let Assessment { client, node, risks, summary } = self.assess(config).await?;
+        let (node, risks, summary, answers, plan) = block_on(async {
+            let Assessment { client, node, risks, summary, answers } = self.assess(config).await?;
             // With no node running, the file is the best guide to the pool.
             let plan = client.plan(config).await.unwrap_or_else(|_| config.plan.clone());
-            Ok((node, risks, summary, plan))
+            Ok((node, risks, summary, answers, plan))
         })?;
         say!("{}", describe(name, &risks, &*plan, config.cluster.shards.into()).trim_end());
         let follows_another =
@@ -102,14 +103,21 @@ impl Forget {
             ensure!(done, "{name} has just started again, and was not forgotten");
             client.record_command().await;
             say!("{name} is forgotten. If it is started again, it joins with no state.");
+            if plan.keeps_files() && !node.gone {
+                // Only now can it be seen that these were copied before this node went, if no command waited for them.
+                let mut earlier = uncopied(&etcd).await?;
+                earlier.retain(|&run| run != node.member);
+                if !earlier.is_empty() && self.are_copied(&earlier, &answers, &summary) {
+                    etcd.note_copied(&earlier).await?;
+                }
+            }
             if plan.keeps_files() && self.wait > 0 {
                 ensure!(
                     !follows_another(&summary),
                     "{name} may have the last copy of some of the log; start it again until `keel status` has no \
                      warning, or keep its folder as an archive"
                 );
-                let together = self.see_copied(&etcd, &client, node.member).await?;
-                let also_gone = Vec::from_iter(together.into_iter().filter(|it| it != name)).join(", ");
+                let also_gone = self.see_copied(&etcd, &client, node.member).await?;
                 ensure!(
                     also_gone.is_empty(),
                     "the other nodes have copied all that they have of the log, but it is not known whether some of it \
@@ -132,25 +140,41 @@ impl Forget {
     }
 
     /// Waits until the files of every forgotten node have been copied. Returns the names of those that went together with this
-    /// `run`, in that no command had seen the one copied when the next was forgotten.
-    async fn see_copied(&self, etcd: &Etcd, client: &Client, run: Member) -> Result<Vec<String>> {
+    /// `run`, in that no command had seen the one copied when the next was forgotten, and that have not been back since.
+    async fn see_copied(&self, etcd: &Etcd, client: &Client, run: Member) -> Result<String> {
         let mut awaited = None;
         let runs = loop {
-            let mut uncopied = BTreeMap::new();
-            for node in etcd.read().await?.registrations {
-                if node.gone && etcd.copied_with(node.member).await?.is_none() {
-                    uncopied.insert(node.member, node.name);
-                }
-            }
+            let uncopied = uncopied(etcd).await?;
             // Another may have been forgotten during the wait.
             if awaited.as_ref() == Some(&uncopied) {
                 break uncopied;
             }
-            self.wait_for_files(client, &Vec::from_iter(uncopied.keys().copied())).await?;
+            self.wait_for_files(client, &uncopied).await?;
             awaited = Some(uncopied);
         };
         etcd.note_copied(&runs).await?;
-        etcd.copied_with(run).await?.with_context(|| format!("{} has started again", self.node))
+        let together =
+            etcd.copied_with(run).await?.with_context(|| format!("{} has started again", self.node))?;
+        let nodes = etcd.read().await?.registrations;
+        Ok(names(nodes.iter().filter(|it| it.member != run && together.contains(&it.member))))
+    }
+
+    /// Whether all other nodes have heard that these runs are `forgotten`, and have copied their files. The `answers` must be older than
+    /// the `summary`, since a node that has not heard has nothing to warn of.
+    fn are_copied(&self, forgotten: &[Member], answers: &[Evidence], summary: &Summary) -> bool {
+        let others = summary.nodes.iter().filter(|it| it.name != self.node);
+        let informed = answers.iter().filter(|it| forgotten.iter().all(|&run| has_heard(it, run)));
+        let troubles = [FunctionStatus::FILES_OF_FORGOTTEN, FunctionStatus::FILES_UNCHECKED];
+        self.silent(summary).is_empty()
+            && self.too_old(answers).is_empty()
+            && informed.count() >= others.count().max(2)
+            && !troubles.iter().any(|trouble| warns_of(summary, trouble))
+    }
+
+    /// The names of the other nodes whose release does not warn of uncopied files.
+    fn too_old(&self, answers: &[Evidence]) -> String {
+        let others = answers.iter().flat_map(|it| &it.view.members).filter(|node| node.name != self.node);
+        names(others.filter(|node| !node.gone && node.formats.newest.runtime < WARNS_SINCE))
     }
 
     async fn wait_for_files(&self, client: &Client, forgotten: &[Member]) -> Result<()> {
@@ -158,27 +182,19 @@ impl Forget {
         let unsafe_yet =
             format!("some of what {name} had of the log may be on only one other disk, so keep its folder");
         loop {
-            // First, since a node that has not heard of it has nothing to warn of.
             let answers = client.evidence().await;
-            let members = || answers.iter().flat_map(|it| &it.view.members).filter(|node| node.name != *name);
-            let old = names(members().filter(|node| !node.gone && node.formats.newest.runtime < WARNS_SINCE));
+            let old = self.too_old(&answers);
             ensure!(
                 old.is_empty(),
                 "{unsafe_yet}; the release on {old} cannot tell, so upgrade, and run this again"
             );
             let summary = client.summary().await;
-            let (silent, others) =
-                (self.silent(&summary), summary.nodes.iter().filter(|it| it.name != *name));
+            let silent = self.silent(&summary);
             ensure!(
                 !warns_of(&summary, FunctionStatus::FILES_OWED),
                 "{unsafe_yet}; events wait on disk for the collector, so run this again once it has them"
             );
-            let troubles = [FunctionStatus::FILES_OF_FORGOTTEN, FunctionStatus::FILES_UNCHECKED];
-            if silent.is_empty()
-                && answers.iter().filter(|it| forgotten.iter().all(|&run| has_heard(it, run))).count()
-                    >= others.count().max(2)
-                && !troubles.iter().any(|trouble| warns_of(&summary, trouble))
-            {
+            if self.are_copied(forgotten, &answers, &summary) {
                 return Ok(());
             }
             silent_looks = if silent.is_empty() { 0 } else { silent_looks + 1 };
@@ -214,8 +230,19 @@ impl Forget {
         ensure!(!is_running, "{name} is running; stop it first");
         let node = node.with_context(|| format!("etcd has no node {name:?}"))?.clone();
         let risks = risks(node.member, &stored, &answers);
-        Ok(Assessment { client, node, risks, summary })
+        Ok(Assessment { client, node, risks, summary, answers })
     }
+}
+
+/// The forgotten runs whose files no command has seen copied.
+async fn uncopied(etcd: &Etcd) -> Result<Vec<Member>> {
+    let mut runs = Vec::new();
+    for node in etcd.read().await?.registrations {
+        if node.gone && etcd.copied_with(node.member).await?.is_none() {
+            runs.push(node.member);
+        }
+    }
+    Ok(runs)
 }
 
 fn has_heard(answer: &Evidence, forgotten: Member) -> bool {
