@@ -115,11 +115,18 @@ impl<'a> Header<'a> {
             "port" | "ports" | "sport" | "spt" | "tcpport" | "udpport" => {
                 has_digit && lacks(Column::Port) && matches!(subject, Subject::Address(_))
             }
-            "end" | "ended" | "endtimestamp" | "stop" | "stoptime" | "finish" | "until" | "till" | "to"
-            | "last" | "duration" => has_digit && lacks(Column::Until),
+            "ended" | "stop" | "finish" | "until" | "till" | "duration" => has_digit && lacks(Column::Until),
             "zone" | "timezone" | "tz" | "offset" => lacks(Column::Zone),
             "pm" | "ampm" | "meridiem" => ["am", "pm"].contains(&&*letters(cell)),
-            _ => false,
+            // These are in other titles too, such as `Assigned to` and `End user`.
+            word => {
+                let may_name_end = word == "to"
+                    || ["end", "last", "finish"].iter().any(|it| word.starts_with(it))
+                    || word.contains("stop");
+                may_name_end
+                    && lacks(Column::Until)
+                    && (cell.contains(':') && has_time(cell) || time::is_date_or_time(bare(cell)))
+            }
         })
     }
 
@@ -357,6 +364,10 @@ mod tests {
             ("ip,time,note\n198.18.0.7,1799401430,\"\n198.18.0.8,1799401430,\"", "line 2: a quote"),
             ("ip,time,End timestamp\n198.18.0.7,1799401430,1799401439", "\"End timestamp\" may be part"),
             ("ip,start,LastSeen\n198.18.0.7,1799401430,1799401439", "\"LastSeen\" may be part"),
+            ("ip,time,acctstoptime\n198.18.0.7,1799401430,2027-01-08 10:43:50 CET", "may be part"),
+            ("ip,time,Finished\n198.18.0.7,1799401430,09/01/2027", "may be part"),
+            ("ip,time,Ends\n198.18.0.7,1799401430,2027-01-09", "may be part"),
+            ("ip,time,To\n198.18.0.7,1799401430,1100", "may be part"),
             ("ip,TCP port,time\n198.18.0.7,5000,1799401430", "\"TCP port\" may be part"),
             ("ip,time (UTC),AM/PM\n198.18.0.7,2027-01-08 09:43:50,PM", "\"AM/PM\" may be part"),
             ("ip,time\n", "no question"),
@@ -385,6 +396,9 @@ mod tests {
 
     #[test]
     fn other_cells_stay_as_they_are() {
+        let text = b"IP,Time,Assigned to,Reply-To,End user,Last edited by,Endpoint\n\
+                     198.18.0.7,1799401430,Unit 5,abuse@o2.example,48151623,jsmith2,192.0.2.1:443";
+        assert_eq!(read(text, &Clock::default()).unwrap()[0].notes.len(), 5);
         let text = b"IP,Port,Time,Destination port,Report,Sent to\n198.18.0.7,5000,1799401430,443,17,Legal";
         assert_eq!(read(text, &Clock::default()).unwrap()[0].notes.len(), 3);
         let rows = read(b"Case,IP,Time\n#007,198.18.0.7,1799401430", &Clock::default()).unwrap();

@@ -79,6 +79,12 @@ pub(super) fn moments(
     }
 }
 
+/// Whether `text` is a moment, or the date or the time of day of one.
+pub(super) fn is_date_or_time(text: &str) -> bool {
+    let wholes = [text.to_owned(), format!("{text} 00:00"), format!("2000-01-01 {text}")];
+    with_iso_date(text).is_err() || wholes.iter().any(|it| moments(it, Some(&TimeZone::UTC)).is_ok())
+}
+
 /// Whether what was read as the offset of `moment` may be the end of a stretch, as in `10:00-11:00`.
 fn may_be_stretch(text: &str, moment: Timestamp, given: Option<&TimeZone>) -> bool {
     let is_of_time = |letter: char| letter.is_ascii_digit() || ":.".contains(letter);
@@ -96,7 +102,9 @@ fn may_be_stretch(text: &str, moment: Timestamp, given: Option<&TimeZone>) -> bo
         return true;
     };
     let is_written_as_offset = date.ends_with(['T', 't']) || before.ends_with(char::is_whitespace);
-    start.len() == end.len() && given.map_or(!is_written_as_offset, |zone| zone.to_offset(moment) != offset)
+    let is_shaped_as_end =
+        start.len() == end.len() || start.len() == "10:00".len() && end.len() == "11".len();
+    is_shaped_as_end && given.map_or(!is_written_as_offset, |zone| zone.to_offset(moment) != offset)
 }
 
 /// Reads `UTC`, `+01:00` or `Europe/Berlin`. The database has `EST` and `CET` too, but people write those for other zones as well.
@@ -337,6 +345,7 @@ mod tests {
             for time in [
                 " 17:00-18:00",
                 " 10:00-11:00",
+                " 10:00-11",
                 " 1000-1100",
                 " 05:49:20-05:59:20",
                 "T04:00:00-05:00:00",
