@@ -56,7 +56,7 @@ impl Census {
 }
 
 /// Whether a cluster is known to have had no more than `count` shards, by these `logs` of them. `plan` is the operator's word for
-/// what wrote them, and is believed only if it has just their shards and addresses.
+/// what wrote them, and is believed only if it has just their shards, and the addresses that they once had.
 pub(super) fn are_all(logs: &[&Census], count: u16, plan: Option<&Plan>) -> bool {
     if logs.iter().any(|it| it.shards.is_some()) || logs.iter().all(|it| it.same_as_in == Some(count)) {
         return true;
@@ -64,7 +64,12 @@ pub(super) fn are_all(logs: &[&Census], count: u16, plan: Option<&Plan>) -> bool
     let pool = BTreeSet::from_iter(logs.iter().flat_map(|it| it.pool()));
     let has_that_pool = |plan: &Plan| {
         let ranges = (0..plan.shards()).flat_map(|shard| plan.addresses_of(ShardId(shard)));
-        pool == ranges.flat_map(|it| it.first()..=it.last()).collect()
+        let given = BTreeSet::from_iter(ranges.flat_map(|it| it.first()..=it.last()));
+        // A later checkpoint ends with the ranges that were added since.
+        let is_given = |[first, _]: &[Ipv4Addr; 2]| given.contains(first);
+        let had = logs.iter().flat_map(|log| log.addresses.iter().take_while(|it| is_given(it)));
+        let had = BTreeSet::from_iter(had.flat_map(|&[first, last]| first..=last));
+        had == given && logs.iter().all(|log| log.addresses.first().is_none_or(is_given))
     };
     plan.is_some_and(|plan| plan.shards() == count && has_that_pool(plan))
         || are_at_home(logs, count, &Vec::from_iter(pool))

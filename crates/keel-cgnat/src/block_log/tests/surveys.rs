@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::*;
 use crate::block_log::fixtures::Scratch;
-use crate::block_log::{Search, Survey};
+use crate::block_log::{Census, Search, Survey};
 
 const SUBSCRIBER: [u8; 4] = [100, 64, 0, 1];
 const POOL: &str = "198.18.0.0/30";
@@ -123,6 +123,35 @@ fn a_later_log_in_a_subscribers_old_shard_does_not_prove_that_it_had_no_port() {
     let files = store(&folder, 2, 12..22, &[(1, 14..20)]);
     assert_eq!(ask(&files, &[0], 17, false), (vec![], Some(Gap::NoLogOf(ShardId(1)))));
     assert_eq!(ask(&files, &[0], 17, true), (vec![], Some(Gap::NoLog)));
+}
+
+/// The gap of a whole old log with the configuration of its time, after a `change` to what was read of each shard.
+fn gap_after(change: impl Fn(u8, &mut Census)) -> Option<Gap> {
+    let (folder, times) = (Scratch::new(), ms(5)..=ms(5));
+    let (files, mut survey) = (store(&folder, 2, 0..10, &[(1, 2..8)]), Survey::new(times.clone()));
+    for number in 0..2_u8 {
+        let shard = ShardId(number.into());
+        let mut excerpt =
+            files.search(Search::Subscriber(shard, Ipv4Addr::from(SUBSCRIBER).into()), &times).unwrap();
+        for census in excerpt.censuses.values_mut() {
+            census.shards = None;
+            change(number, census);
+        }
+        survey.add(shard, excerpt, u64::MAX);
+    }
+    survey.answer(Some(&files.plan)).gap
+}
+
+#[test]
+fn addresses_that_were_added_later_give_an_old_log_no_gap() {
+    assert_eq!(gap_after(|shard, it| it.addresses.push([Ipv4Addr::new(198, 18, 1, shard); 2])), None);
+}
+
+/// A node of 0.2.0 gives no census.
+#[test]
+#[should_panic = "a needless gap"]
+fn open_bug_a_whole_old_archive_has_no_gap_through_old_nodes() {
+    assert_eq!(gap_after(|_, it| *it = Census::default()), None, "a needless gap");
 }
 
 #[test]
