@@ -142,4 +142,10 @@ mod tests {
         assert_eq!(missing(&[|it| it > 130]), 0);
         assert_eq!(missing(&[|it| it > 130 && it != 250]), 1);
     }
+
+    #[test]
+    #[should_panic = "taken for deleted"]
+    fn open_bug_oldest_hours_that_were_lost_are_missed() {
+        assert_eq!(missing(&[|it| it > 130]), 130, "they are taken for deleted");
+    }
 }
