@@ -190,3 +190,19 @@ The table above describes the tests as they were read. A check that wrote none o
 | The audit's NAT64 timeout | 20 s again, as it first was. The judge excuses nothing, so a starved lab can again show a false breach | None. That takes a lab, and none was run |
 
 The simulator's judges of cuts, failovers, dormant flows and the reserve are **not restored yet**.
+
+### The later fixes
+
+Read, and not run, by the independent test of each group. Tests that became stricter, or stayed as strict, are left out.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The simulator's judge, which adds up short gaps | It fitted the weaker promise | **No.** Seven close gaps of 80 ms excuse a whole timeout, though the engine needs a second of breaks |
+| The test network, which takes a leap of 100 ms for service | No | Yes for expiry. Leaps cannot stand for slow turns |
+| `apply::an_edited_setting_…` | Outdated | Yes, but it no longer covers the warning about `port_rest_s` before `upgrade finish` |
+| The middlebox's rig, which counts SYN-ACKs by both numbers. It was changed after a random run failed | Yes. An answer that acknowledges other data is a second answer | Slightly looser, and still four records at most |
+| `forget_misses_events_…`, changed after it failed | Plausibly | **No.** Any count passes |
+| The model's `ONE_HISTORY` | Yes. It excused old disks | Stricter there. It allows a founding after a lone founder's. Wipes and notes are not modelled |
+| What replaced `open_bug_no_second_etcd_…` | Partly. It forbade harmless foundings | **No.** The new etcd's growth is searched with one entry, where it had two |
+| `…one_of_five_servers_off…` | Yes. The lab had three members | **No.** It lacks five voters and the late server's return |
+| `takeover_time` | Too lax | Stricter, but stalls in the moments before the kill still count |

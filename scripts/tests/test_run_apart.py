@@ -13,7 +13,7 @@ PROGRAM = """#!/bin/sh
 cd "$(dirname "$0")"
 echo "$2" >>starts
 case $2 in *ending*) echo "A lab ends." ;; esac
-case $2 in *wrong*) trap 'echo "Error: a flow was lost"; exit 1' TERM ;; esac
+case $2 in *wrong*) trap 'echo "Error: a flow was lost"; echo "Error: interrupted"; exit 1' TERM ;; esac
 case $2 in *waiting*) trap 'echo "Error: interrupted"; exit 1' TERM ;; esac
 case $2 in *slow*) sleep 2 ;; esac
 case $2 in *fails*) [ "$(grep -c "$2" starts)" -gt 1 ] ;; esac
