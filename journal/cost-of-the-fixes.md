@@ -7,6 +7,8 @@ They were measured together, not one by one.
 `make count` went from 1,868 to 1,879 instructions a packet (+0.6%). Before the last fixes, a new UDP flow took 3.9% more, a new TCP flow 1.8% more, and the fast path the same.
 NAT64's fast path takes about 7% more.
 
+With the later fixes, up to `fde44ce2`, it is 1,890 (+1.2%). A new UDP flow takes 4.9% more than in 0.2.0, a new TCP flow 3.2%, a close 3.8 to 4.7% and an expiry 3.3%. The fast path is still the same.
+
 ## A failover under load
 
 `keel-lab bench` ran `harborline-failover.toml` with `--nodes 4 --wire memif --pace 0.6`, on 32 otherwise idle cores of an AMD EPYC. The two builds took turns.
@@ -23,3 +25,15 @@ The newer lacked the last few fixes, to `keel forget`, to rollbacks and to the f
 
 No run had a breach. The medians differ by less than 0.2.0's own runs do. Memory rose by 1%, from 4,462–4,465 MB to 4,504–4,518 MB.
 Three runs each cannot show that either misses its limits less often.
+
+## A zone's loss
+
+These are the runs behind [the manual's figures](../docs/scale.md#the-loss-of-a-site), by its command. The builds took turns. The newer had the fixes up to `f689b7e3`, and that of [the first scrape](bugs/cluster-first-scrape-causes-a-failover.md).
+
+| Outages of each run, ms | Two copies | Three copies |
+|---|---|---|
+| 0.2.0 | 61, 59, 49; 58, 60, 51; 48, 36, 38 | 67, 110, 62; 71, 48, 64; 54, 64, 54 |
+| Newer | 34, 52, 53; 35, 55, 49; 30, 55, 40 | 66, 68, 73; 64, 67, 71; 67, 63, 64 |
+
+None was void, or had a breach or a failover with no fault. 0.2.0's first run with three copies refused too many flows, and was the one that waited most for its host.
+So 0.2.0 met 300 ms too, at this load. Its earlier 563 ms was in a void run at two and a half times the load, which was not tried again.
