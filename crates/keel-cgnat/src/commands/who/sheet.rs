@@ -123,9 +123,13 @@ impl<'a> Header<'a> {
                 let may_name_end = word == "to"
                     || ["end", "last", "finish"].iter().any(|it| word.starts_with(it))
                     || word.contains("stop");
+                let is_time_in_digits =
+                    cell.len() >= 4 && format!("T{cell}").parse::<jiff::civil::Time>().is_ok();
                 may_name_end
                     && lacks(Column::Until)
-                    && (cell.contains(':') && has_time(cell) || time::is_date_or_time(bare(cell)))
+                    && (cell.contains(':') && has_time(cell)
+                        || is_time_in_digits
+                        || time::is_date_or_time(bare(cell)))
             }
         })
     }
