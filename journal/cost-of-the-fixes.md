@@ -7,7 +7,7 @@ They were measured together, not one by one.
 `make count` went from 1,868 to 1,879 instructions a packet (+0.6%). Before the last fixes, a new UDP flow took 3.9% more, a new TCP flow 1.8% more, and the fast path the same.
 NAT64's fast path takes about 7% more.
 
-With the later fixes, up to `fde44ce2`, it is 1,890 (+1.2%). A new UDP flow takes 4.9% more than in 0.2.0, a new TCP flow 3.2%, a close 3.8 to 4.7% and an expiry 3.3%. The fast path is still the same.
+With the later fixes it is 1,890 (+1.2%). At `fde44ce2`, a new UDP flow takes 4.9% more than in 0.2.0, a new TCP flow 3.2%, a close 3.8 to 4.7% and an expiry 3.3%. The fast path is still the same.
 
 ## A failover under load
 

@@ -36,6 +36,17 @@ These had an hour, at idle priority and a load of 50 to 170. **All fall far shor
 | | `5814a260` | It and the other 33 of `keel-state` were caught. **The other 178 of the 257 were neither run nor compiled** |
 | `make fuzz`, 45 to 100 s a target | `f689b7e3` | `heartbeats` found [a panic](bugs/fuzz-entry-with-a-size-that-no-copy-has.md), which is open. The other 12 found nothing |
 | `make model` | | **Not run** |
+| Fresh seeds, with the same spread | `f586ae2a` | 11,970 held, from 2701090000. **One [failed](bugs/sim-flow-expires-while-routers-come-and-go.md)**, and the rest of its batch of 30 is not counted |
+| `make test-upgrade`, `keel-lab demo`, and `audit/run nat64` with its timeout of 20 s | `f586ae2a` | Passed |
+| An independent record of clients, with its own checker, through splits, lost routers and pauses with three copies. One run each, on a busy machine | `f586ae2a` | **All three runs had breaches**, which follow. None lost a mapping |
+
+The simulator runs the NAT only in format 14, so no seed met a dormant flow's mark.
+
+Those breaches have not been traced, and the checker has had false alarms:
+- After an outage, 18 packets that should have opened flows were refused. The one that was read was of a tunnel that a neighbour held.
+- Three packets of live flows vanished, at one instant.
+- One SYN-ACK was dropped three times, after the closed connection on its ports had timed out. That may be [what is left of a known bug](bugs/record-syn-passes-but-its-answer-is-dropped.md).
+- One stranger whose packet had run out of hops got an ICMP error.
 
 ## Earlier soaks
 

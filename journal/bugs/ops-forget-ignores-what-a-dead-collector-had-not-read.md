@@ -19,3 +19,4 @@ The lab's `forget_vouches_for_nothing_while_the_collector_is_down`.
 ## Cost
 
 `keel forget` forgets the node but fails while the collector is down, even if nothing was ever sent to it.
+It also failed so just after the collector's return, in the control of that test, and succeeded 8 s later.

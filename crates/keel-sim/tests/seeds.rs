@@ -106,3 +106,9 @@ fn a_seed_always_runs_the_same_way() {
     let counts = |seed| simulate(seed, Overrides::default()).unwrap().counts().collect::<Vec<_>>();
     (0..5).for_each(|seed| assert_eq!(counts(seed), counts(seed)));
 }
+
+#[test]
+#[should_panic = "though its end kept trying"]
+fn open_bug_a_flow_outlasts_routers_that_keep_coming_and_going() {
+    expect_promises_to_hold(2_701_092_460, 1, &["--outages"]);
+}
