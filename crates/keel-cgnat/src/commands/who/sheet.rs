@@ -134,6 +134,14 @@ impl<'a> Header<'a> {
         })
     }
 
+    /// Whether a line begins with a note, and goes on under the question's titles. It is no comment then, whatever the note is.
+    fn is_filled_in(&self, cells: &StringRecord) -> bool {
+        let mut asked = self.places.values().filter_map(|&place| cells.get(place));
+        self.places.values().all(|&place| place > 0)
+            && asked.clone().count() > 1
+            && asked.any(|cell| !bare(cell).is_empty())
+    }
+
     fn row(&self, line: usize, cells: &StringRecord, clock: &Clock) -> Result<Row, String> {
         if cells.iter().skip(self.titles.len()).any(|cell| !cell.trim().is_empty()) {
             return Err(
@@ -235,7 +243,7 @@ fn table(text: &str, delimiter: char, clock: &Clock) -> Option<Rows> {
         if cells.iter().flat_map(|cell| cell.lines().skip(1)).any(is_question) {
             return Some((line, Err("a quote is not closed, and takes in later questions".to_owned())));
         }
-        (!is_blank(&Vec::from_iter(cells)) && cells != header.titles)
+        ((header.is_filled_in(cells) || !is_blank(&Vec::from_iter(cells))) && cells != header.titles)
             .then(|| (line, header.row(line, cells, clock)))
     };
     Some(records.iter().filter_map(row).collect())
@@ -362,6 +370,9 @@ mod tests {
             ("case,subscriber,time\n#1042,100.64.0.777,1799401430", "line 2: cannot use"),
             ("case,subscriber,time\n# 1042,,1799401430", "line 2: it must have"),
             ("case,subscriber,time\n#A-17,unknown,", "line 2: cannot use"),
+            ("case,ip,time\n#A, 198.18.0, 2027-01-08 09:43:50 UTC", "line 2: cannot use"),
+            ("case,ip,time\n#A, 198.18.0.7, 2027-01-08", "line 2: cannot use"),
+            ("case,ip,time\n#A,unknown,", "line 2: cannot use"),
             ("case,ip,time\n# 7;198.18.0.7;1799401430", "line 2: it must have"),
             ("#1042 198.18.0.7 1799401430\n198.18.0.8 1799401430", "line 1: cannot use"),
             ("2001:db8::5,1799401430\nsubscriber,time\n100.64.0.7,1799401430", "line 1: it stands above"),

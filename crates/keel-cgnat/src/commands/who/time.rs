@@ -67,7 +67,7 @@ pub(super) fn moments(
     })?;
     if may_be_stretch(text, first, zone) {
         return Err(
-            "it may be a stretch of time; give its end with --until or in a column `end`, or write an offset as -0500",
+            "it may be a stretch of time; give its end with --until or in a column `end`, or write an offset as in 10:00:00 -0500",
         );
     }
     match precision {
@@ -101,10 +101,23 @@ fn may_be_stretch(text: &str, moment: Timestamp, given: Option<&TimeZone>) -> bo
     let Some(offset) = offset.filter(|it| it.seconds() >= -12 * 3600 && it.seconds() % 1800 == 0) else {
         return true;
     };
-    let is_written_as_offset = date.ends_with(['T', 't']) || before.ends_with(char::is_whitespace);
-    let is_shaped_as_end =
-        start.len() == end.len() || start.len() == "10:00".len() && end.len() == "11".len();
-    is_shaped_as_end && given.map_or(!is_written_as_offset, |zone| zone.to_offset(moment) != offset)
+    // Only a program writes a fraction, and nobody writes one end with a colon and the other without.
+    if start.contains('.') || start.contains(':') && end.len() == "0500".len() {
+        return false;
+    }
+    let [start, end] = [start, end].map(|it| format!("{:0<4}", it.replace(':', "")));
+    let minutes = |it: &str| it[..4].parse().map_or(0, |it: i32| it / 100 * 60 + it % 100);
+    let ends_soon = (minutes(&end) - minutes(&start)).rem_euclid(24 * 60) <= 12 * 60;
+    let is_given = given.map(|zone| zone.to_offset(moment) == offset);
+    let is_set_off = date.ends_with(['T', 't']) || before.ends_with(char::is_whitespace);
+    let has_seconds = |time: &str| time.len() > 4;
+    has_seconds(&end)
+        || match (is_set_off, has_seconds(&start)) {
+            (true, true) => false,
+            (true, false) => ends_soon && is_given == Some(false),
+            (false, true) => ends_soon && is_given != Some(true),
+            (false, false) => ends_soon || is_given != Some(true),
+        }
 }
 
 /// Reads `UTC`, `+01:00` or `Europe/Berlin`. The database has `EST` and `CET` too, but people write those for other zones as well.
@@ -147,22 +160,33 @@ fn contradicts(remark: &str, offset: Offset, time: Timestamp) -> bool {
     if let Ok(zone) = zone(name) {
         return zone.to_offset(time) != offset;
     }
-    if let Some((sign, digits)) = offset_in(name) {
-        let named = zone(&format!("{sign}{digits}")).or_else(|_| zone(&format!("{sign}0{digits}")));
-        return named.map(|zone| zone.to_offset(time)) != Ok(offset);
-    }
-    let offsets = offsets_called(name, time);
-    let is_meant = offsets.contains(&offset) || OTHER_MEANINGS.contains(&(name, offset.seconds() / 60));
-    matches!(name, "AM" | "PM") || !offsets.is_empty() && !is_meant
+    let is_unlike = |name: &str| {
+        let offsets = offsets_called(name, time);
+        let is_meant = offsets.contains(&offset) || OTHER_MEANINGS.contains(&(name, offset.seconds() / 60));
+        matches!(name, "AM" | "PM") || !offsets.is_empty() && !is_meant
+    };
+    let Some((base, sign, digits)) = offset_in(name) else { return is_unlike(name) };
+    let is_counted_from =
+        |base: Offset| is_written_as(sign * (offset.seconds() - base.seconds()) / 60, digits);
+    // Russia's zones are counted from Moscow's, as in `MSK+2`.
+    !offsets_called(base, time).into_iter().any(is_counted_from)
+        && (!is_counted_from(Offset::UTC) || is_unlike(base))
 }
 
-/// The sign and the digits, as in `UTC +1` or `GMT+01:00 Berlin`.
-fn offset_in(remark: &str) -> Option<(&str, &str)> {
+/// The word before the sign, the sign and the digits, as in `UTC +1` or `GMT+01:00 Berlin`.
+fn offset_in(remark: &str) -> Option<(&str, i32, &str)> {
     remark.match_indices(['+', '-']).find_map(|(at, sign)| {
         let is_other = |letter: char| !letter.is_ascii_digit() && !":.".contains(letter);
         let digits = remark[at + 1..].trim_start().split(is_other).next()?;
-        (!digits.is_empty()).then_some((sign, digits))
+        let base = remark[..at].trim_end().rsplit(|it: char| !it.is_alphabetic()).next()?;
+        (!digits.is_empty()).then_some((base, if sign == "+" { 1 } else { -1 }, digits))
     })
+}
+
+/// Whether `digits` are one way to write so many minutes in hours, as are `5:30`, `0530`, `5.30` and `5.5`.
+fn is_written_as(minutes: i32, digits: &str) -> bool {
+    digits.parse() == Ok(f64::from(minutes) / 60.0)
+        || digits.replace([':', '.'], "").parse() == Ok(minutes / 60 * 100 + minutes % 60)
 }
 
 /// What an abbreviation stands for anywhere in the world, at that `time` or in the other half of the year.
@@ -267,6 +291,11 @@ mod tests {
             "Fri, 8 Jan 2027 10:43:50 +0100 (UTC + 1)",
             "Fri, 8 Jan 2027 10:43:50 +0100 (GMT+01:00 Amsterdam, Berlin)",
             "Fri, 8 Jan 2027 04:43:50 -0500 (Port-au-Prince)",
+            "Fri, 8 Jan 2027 15:13:50 +0530 (UTC +5.5)",
+            "Fri, 8 Jan 2027 15:13:50 +0530 (IST +5:30)",
+            "Fri, 8 Jan 2027 06:13:50 -0330 (GMT-3.30)",
+            "Fri, 8 Jan 2027 14:43:50 +0500 (MSK+2)",
+            "Fri, 8 Jan 2027 11:43:50 +0200 (MSK-1)",
             "8 Jan 2027 09:43:50 +0000",
             "Fri Jan  8 09:43:50 UTC 2027",
             "1799401430",
@@ -346,6 +375,10 @@ mod tests {
                 " 17:00-18:00",
                 " 10:00-11:00",
                 " 10:00-11",
+                " 10:00:00-11:00",
+                " 10:15:30-11:00",
+                " 10:15:30-11",
+                " 23:45:30-01:00",
                 " 1000-1100",
                 " 05:49:20-05:59:20",
                 "T04:00:00-05:00:00",
@@ -354,7 +387,11 @@ mod tests {
                 assert!(read(time, zone).is_err(), "{time}");
             }
             for time in [
-                " 10:00:00-11:00",
+                "T10:00:00-11:00",
+                " 10:00:00 -11:00",
+                " 10:15:30-05:00",
+                " 10:15:30.25-11:00",
+                "T09:43-05:00",
                 "T10:00:00.5-03:30",
                 " 10:00-0500",
                 " 10:00 -0500 (EST)",
@@ -367,6 +404,9 @@ mod tests {
         for time in ["T10:00-11:00", " 10:00 -11:00"] {
             assert!(read(time, None).is_ok() && read(time, Some(&TimeZone::UTC)).is_err(), "{time}");
         }
+        let western = zone("-0500").ok();
+        assert!(read(" 04:00-05:00", western.as_ref()).is_err());
+        assert!(read(" 04:15:30-05:00", western.as_ref()).is_ok());
     }
 
     #[test]
@@ -394,6 +434,9 @@ mod tests {
             "2027-01-08 09:43:50 +0000 (GMT \u{2212} 5)",
             "2027-01-08 09:43:50 +0000 (Berlin, UTC+01:00)",
             "2027-01-08 09:43:50 +0200 (AST)",
+            "2027-01-08 09:43:50 +0200 (MSK+2)",
+            "2027-01-08 09:43:50 +0500 (UTC +5.5)",
+            "2027-01-08 09:43:50 +0500 (UTC-5)",
             "2027-01-08T09:43:50+01:00[Asia/Tokyo]",
             "20270108094350",
         ] {
