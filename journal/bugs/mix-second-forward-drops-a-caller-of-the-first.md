@@ -27,3 +27,5 @@ Lengths are kept modulo 2,048, so the same goes for lost data of exactly such a 
 That lost data, and [was undone](second-forward-loses-the-last-4096-bytes.md), so this is open again.
 
 A doubted RST stays open. The two connections would have one inside key, so only one can be kept, and to prefer the new one would let a forged RST and a forged SYN end a live connection at once.
+
+Both were [mended later](nat-callers-syn-has-no-record.md), by leaving that choice to the subscriber.

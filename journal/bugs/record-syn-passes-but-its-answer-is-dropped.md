@@ -6,4 +6,4 @@ Found by an independent check of recorded traffic. A forward's caller used its p
 - **Fix.** If the closed connection is a caller's, and the SYN has passed the rules, the quotas and the outside's share, it has a new flow's timeout. A forger could have held the same record with a new flow.
 - **Test.** `forwards::a_syn_that_passes_just_before_…`.
 - **Cost.** The closed connection's window stays open for that time too.
-- **Still open.** A connection that the subscriber opened counts against no share of the outside, so a sweep of SYNs must not keep it. Nor may they keep one that never closed. Either needs a record of its own for the pending SYN: `open_bug_a_syn_that_passes_just_before_an_open_connection_…`.
+- **Later.** A connection that the subscriber opened counts against no share of the outside, so a sweep of SYNs must not keep it. Nor may they keep one that never closed. There the SYN now has [a record of its own](nat-callers-syn-has-no-record.md).

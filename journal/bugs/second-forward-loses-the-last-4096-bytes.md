@@ -18,4 +18,4 @@ That part is undone: a connection keeps its record until both FINs are acknowled
 
 ## Cost
 
-The lesser bug is open again: a caller whose last ACK was lost waits until it answers the repeated FIN, or the connection times out. See `open_bug_a_caller_whose_last_acknowledgement_was_lost_…`.
+The lesser bug is open again: a caller whose last ACK was lost waits until it answers the repeated FIN, or the connection times out. That was [mended later](nat-callers-syn-has-no-record.md).

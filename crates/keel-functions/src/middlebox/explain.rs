@@ -7,9 +7,9 @@ use keel_state::{Exit, Fate, NetworkFunction, ShardTime, Side};
 use serde::{Deserialize, Serialize};
 use strum::EnumMessage;
 
-use super::Middlebox;
 use super::envelope::qualified;
 use super::ports::Grant;
+use super::{Middlebox, waiting};
 use crate::{DropReason, Filtering, Flow, Layout, Mapping, Note, Realm, State, flow, mapping};
 
 /// One packet's prospects in its shard.
@@ -239,6 +239,7 @@ impl<L: Layout> Middlebox<L> {
         // A stand-in, so that this one's counters, allowances and random numbers stay as they are.
         let mut stand_in = Self::new(self.plan.clone(), seed);
         stand_in.rate_limiter = self.rate_limiter.clone();
+        stand_in.use_format(self.format);
         stand_in.require_policy(self.required_policy);
         stand_in.set_infrastructure(self.infrastructure.clone());
         let found = state.find(class.index, class.key);
@@ -248,7 +249,9 @@ impl<L: Layout> Middlebox<L> {
             && !headers.protocol().is_tunnel();
         let leaves_with = match is_untracked {
             true => Some([headers.source.into(), headers.destination.into()]),
-            false => record(state).map(|flow| ends_after(&flow, side)),
+            false => record(state)
+                .or_else(|| waiting::record_of(state, side, &headers, inside?))
+                .map(|flow| ends_after(&flow, side)),
         };
 
         let is_stopped_sooner = {

@@ -4,7 +4,7 @@ use keel_packet::tcp::Segment;
 use keel_packet::{Headers, Transport};
 use keel_state::Side;
 
-use super::Middlebox;
+use super::{Middlebox, waiting};
 use crate::tcp::Verdict;
 use crate::{DropReason, Flow, Layout, State, former};
 
@@ -20,6 +20,8 @@ pub(super) enum Sequel {
     GoesOn,
     /// It goes on too, but is a caller's SYN that could as well have opened a flow, and so has a whole timeout for its answer.
     Calls,
+    /// It goes on too, but is a caller's SYN whose answer may come after the flow's timeout, and so must [wait](waiting).
+    Waits,
     /// It is a SYN that replaces the connection.
     Opens,
     /// It is a SYN-ACK that does.
@@ -65,7 +67,10 @@ impl<L: Layout> Middlebox<L> {
                         return Ok(Sequel::Calls);
                     }
                 }
-                Ok(Sequel::GoesOn)
+                let left_ms = flow.deadline.millis_since(state.now());
+                let may_outlast =
+                    i64::from(left_ms) < self.plan.timeouts_of(flow).tcp_transitory.millis().into();
+                Ok(if side == Side::Outside && may_outlast { Sequel::Waits } else { Sequel::GoesOn })
             }
             Verdict::NewAnswer if in_time(flow) => Ok(Sequel::Answers),
             Verdict::Refusal if in_time(flow) => {
@@ -98,9 +103,14 @@ impl<L: Layout> Middlebox<L> {
         let is_replaced = match sequel {
             // The last data or the RST may have been lost, and the SYN be a late copy.
             Sequel::Opens => old.is_closed() && self.is_live(state, old, side),
-            Sequel::Answers => true,
+            Sequel::Answers => {
+                waiting::forget(state, new);
+                true
+            }
             // Either answer may be a late one, and the third segment too.
-            Sequel::GoesOn | Sequel::Calls => old.tcp.is_second_answer(side, segment) && old.tcp != new.tcp,
+            Sequel::GoesOn | Sequel::Calls | Sequel::Waits => {
+                old.tcp.is_second_answer(side, segment) && old.tcp != new.tcp
+            }
         };
         new.set_has_former(old.has_former());
         if is_replaced

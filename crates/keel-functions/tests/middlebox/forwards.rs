@@ -19,11 +19,11 @@ const FEW_PORTS: &str = "nat.first_port = 65523\n nat.port_block = 4\n log.direc
 /// Below the blocks, in one, and above them.
 const PORTS: [u16; 3] = [80, 65524, 65535];
 
-fn external(port: u16) -> SocketAddrV4 {
+pub fn external(port: u16) -> SocketAddrV4 {
     SocketAddrV4::new(Ipv4Addr::new(198, 18, 0, 1), port)
 }
 
-fn listing(forwards: &[(&str, SocketAddrV4, SocketAddrV4)]) -> String {
+pub fn listing(forwards: &[(&str, SocketAddrV4, SocketAddrV4)]) -> String {
     let entries = forwards.iter().map(|(protocol, external, inside)| {
         format!("{{ protocol = '{protocol}', external = '{external}', inside = ' {inside} ' }},")
     });
@@ -41,14 +41,14 @@ fn take_up(rig: &mut Rig) {
     }
 }
 
-fn logged(rig: &mut Rig) -> Vec<(Happening, String, u16)> {
+pub fn logged(rig: &mut Rig) -> Vec<(Happening, String, u16)> {
     deliver(rig, Sinks::DISK)
         .iter()
         .map(|it| (it.happening, it.subscriber.to_string(), it.block.port()))
         .collect()
 }
 
-fn wait(rig: &mut Rig, seconds: usize) {
+pub fn wait(rig: &mut Rig, seconds: usize) {
     (0..seconds).for_each(|_| rig.wait(1.0));
 }
 
@@ -248,7 +248,7 @@ fn a_free_port_in_its_own_subscribers_block_works_at_once() {
 }
 
 /// Makes a whole connection between the client and the server, and returns its external end. The server opens it if it is `called`.
-fn converse(rig: &mut Rig, called: Option<SocketAddrV4>, first: u32) -> Result<SocketAddrV4, DropReason> {
+pub fn converse(rig: &mut Rig, called: Option<SocketAddrV4>, first: u32) -> Result<SocketAddrV4, DropReason> {
     let (opener, external) = match called {
         Some(external) => {
             (Outside, rig.inbound(&Tcp::syn(first).between(SERVER, external)).map(|_| external)?)
@@ -335,7 +335,7 @@ fn a_caller_whose_connection_is_over_reaches_another_forward_to_the_same_port() 
 }
 
 /// The subscriber's FIN came after so many bytes, and the caller has acknowledged none of that.
-fn closed_but_for(len: usize) -> Rig {
+pub fn closed_but_for(len: usize) -> Rig {
     let mut rig = Rig::new(&listing(&[("tcp", external(80), CLIENT), ("tcp", external(443), CLIENT)]));
     rig.inbound(&Tcp::syn(0).between(SERVER, external(80))).unwrap();
     rig.outbound(&Tcp::syn(0).ack(1).between(CLIENT, SERVER)).unwrap();
@@ -344,18 +344,11 @@ fn closed_but_for(len: usize) -> Rig {
     rig
 }
 
-fn send_and_close(rig: &mut Rig, len: usize) {
+pub fn send_and_close(rig: &mut Rig, len: usize) {
     let data = (0..len).step_by(1024).map(|at| Tcp::at(1 + at as u32).data((len - at).min(1024)));
     for segment in data.chain([Tcp::fin(1 + len as u32)]) {
         assert_eq!(rig.outbound(&segment.ack(2).between(CLIENT, SERVER)), Ok(external(80)));
     }
-}
-
-#[test]
-#[should_panic = "the closed connection is in the way"]
-fn open_bug_a_caller_whose_last_acknowledgement_was_lost_reaches_another_forward_to_the_same_port() {
-    let syn = Tcp::syn(9_000_000).between(SERVER, external(443));
-    assert_eq!(closed_but_for(0).inbound(&syn), Ok(CLIENT), "the closed connection is in the way");
 }
 
 #[test]
@@ -370,39 +363,11 @@ fn a_caller_of_another_forward_waits_until_the_last_data_has_been_sent_again_and
     }
 }
 
-/// The subscriber has obeyed it with no challenge. But a forger's would look the same, and so would a forger's SYN.
-#[test]
-#[should_panic = "the closed connection is in the way"]
-fn open_bug_a_caller_whose_rst_was_inexact_reaches_another_forward_to_the_same_port() {
-    let mut rig = Rig::new(&listing(&[("tcp", external(80), CLIENT), ("tcp", external(443), CLIENT)]));
-    rig.inbound(&Tcp::syn(0).between(SERVER, external(80))).unwrap();
-    rig.outbound(&Tcp::syn(0).ack(1).between(CLIENT, SERVER)).unwrap();
-    for segment in [Tcp::at(1).ack(1), Tcp::rst(500)] {
-        rig.inbound(&segment.between(SERVER, external(80))).unwrap();
-    }
-    let syn = Tcp::syn(9_000_000).between(SERVER, external(443));
-    assert_eq!(rig.inbound(&syn), Ok(CLIENT), "the closed connection is in the way");
-}
-
 #[test]
 fn a_syn_that_passes_just_before_a_closed_connection_times_out_can_be_answered() {
     let mut rig = closed_but_for(0);
     rig.inbound(&Tcp::at(2).ack(2).between(SERVER, external(80))).unwrap();
     rig.wait(239.5);
-    rig.inbound(&Tcp::syn(9_000_000).between(SERVER, external(80))).unwrap();
-    rig.wait(2.0);
-    let answer = Tcp::syn(7_000_000).ack(9_000_001).between(CLIENT, SERVER);
-    assert_eq!(rig.outbound(&answer), Ok(external(80)), "the record has gone meanwhile");
-}
-
-#[test]
-#[should_panic = "the record has gone meanwhile"]
-fn open_bug_a_syn_that_passes_just_before_an_open_connection_times_out_can_be_answered() {
-    let mut rig = Rig::new(&listing(&[("tcp", external(80), CLIENT)]));
-    rig.inbound(&Tcp::syn(0).between(SERVER, external(80))).unwrap();
-    rig.outbound(&Tcp::syn(0).ack(1).between(CLIENT, SERVER)).unwrap();
-    rig.inbound(&Tcp::at(1).ack(1).between(SERVER, external(80))).unwrap();
-    rig.wait(7439.5);
     rig.inbound(&Tcp::syn(9_000_000).between(SERVER, external(80))).unwrap();
     rig.wait(2.0);
     let answer = Tcp::syn(7_000_000).ack(9_000_001).between(CLIENT, SERVER);

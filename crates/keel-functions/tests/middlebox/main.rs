@@ -47,6 +47,7 @@ mod tcp_lossy;
 mod tcp_open;
 mod tcp_resets;
 mod tcp_reuse;
+mod tcp_waiting;
 mod tcp_windows;
 mod timeouts;
 mod translation;

@@ -3,7 +3,7 @@
 use std::net::SocketAddrV4;
 
 use keel_functions::{BlockEvent, Flow};
-use keel_state::Side;
+use keel_state::{Format, Formats, NetworkFunction, Side};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -113,6 +113,7 @@ impl History {
             !it.is_flow()
                 && !it.holds_port()
                 && !is_event
+                && !it.is_waiting_syn()
                 && it.remote().port() != 0
                 && it.inside().port() != 0
         };
@@ -124,7 +125,7 @@ impl History {
 }
 
 /// Returns the most former connections that a flow had.
-fn run(seed: u64) -> usize {
+fn run(seed: u64, format: Format) -> usize {
     println!("seed {seed}");
     let mut random = StdRng::seed_from_u64(seed);
     let (mapping, room) = (seed as usize % MAPPINGS.len(), [3, 6, 12, 60][random.random_range(0..4)]);
@@ -140,6 +141,7 @@ fn run(seed: u64) -> usize {
     numbers.truncate(random.random_range(3..9));
     let (rig, ends) = (Rig::new(&format!("{base}{ACCEPT}")), [subscriber(0, 5000), SERVER]);
     let mut it = History { rig, random, numbers, current: [one, other], ends };
+    it.rig.pair.functions_mut().for_each(|it| it.use_format(format));
     let mut most = 0;
     for _ in 0..250 {
         match it.random.random_range(0..200) {
@@ -180,5 +182,7 @@ fn run(seed: u64) -> usize {
 
 #[test]
 fn no_history_of_a_few_flows_panics_or_leaks() {
-    assert_eq!((0..100).map(run).max(), Some(4));
+    for format in [Formats::RUNTIME.oldest, Formats::RUNTIME.newest] {
+        assert_eq!((0..100).map(|seed| run(seed, format)).max(), Some(4));
+    }
 }

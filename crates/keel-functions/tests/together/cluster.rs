@@ -9,7 +9,7 @@ use keel_functions::{
     Realm, Settings, Sinks, Wide,
 };
 use keel_state::testing::table_of;
-use keel_state::{HashKey, ShardId, Side, Sizing, Slot, Store, Stores, TableSize};
+use keel_state::{Format, HashKey, NetworkFunction, ShardId, Side, Sizing, Slot, Store, Stores, TableSize};
 
 use crate::rig::{CALENDAR_MS, Rig};
 use crate::terms::Ends;
@@ -54,7 +54,7 @@ impl Cluster {
         plan.check_places_of_forwards().ok().map(|()| plan)
     }
 
-    pub fn new(plan: Plan, shards: u16) -> Self {
+    pub fn new(plan: Plan, shards: u16, format: Format) -> Self {
         let (sizing, plan) = (Sizing::new(plan.table_size()), Arc::new(plan));
         let tables = Tables(Arc::new(Mutex::new(plan.clone())));
         let bounds =
@@ -62,6 +62,7 @@ impl Cluster {
         let mut rig = Rig::with_stores(bounds, plan, tables.clone());
         rig.pair.set_sizing(sizing);
         rig.pair.lingers = true;
+        rig.pair.functions_mut().for_each(|it| it.use_format(format));
         Self { rig, shards, tables, sizing }
     }
 

@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use keel_functions::{Outcome, Protocol, Realm};
+use keel_state::Formats;
 use keel_state::Side::{self, Inside, Outside};
 use rand::prelude::*;
 
@@ -99,10 +100,15 @@ impl Story {
             favourite_keys.extend(weighty.flat_map(|it| [it.to_string(), it.to_string()]));
         }
         let servers = SERVERS.into_iter().filter(|&it| it == SERVERS[0] || random.random_bool(0.4)).collect();
+        let format = if seed.is_multiple_of(4) { Formats::RUNTIME.oldest } else { Formats::RUNTIME.newest };
         let story = Self {
             random: StdRng::from_rng(random),
             is_printed,
-            cluster: Cluster::new(Cluster::plan_for(settings(&draft.text()), shards).unwrap(), shards),
+            cluster: Cluster::new(
+                Cluster::plan_for(settings(&draft.text()), shards).unwrap(),
+                shards,
+                format,
+            ),
             judge: Judge::new(Terms::new(settings(&draft.text()))),
             draft,
             earlier_drafts: Vec::new(),

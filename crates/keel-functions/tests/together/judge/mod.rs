@@ -357,6 +357,9 @@ impl Judge {
                 let deadline = old.deadline.max(self.now + self.timeout(old));
                 former_until = old.former_until.max(if old.state == State::Open { deadline } else { 0.0 });
                 is_unclear = self.now < former_until || opener == Outside && old.state == State::Closed;
+            } else {
+                // It may be the answer that ends the old one (forwards.md).
+                is_unclear = opener == Outside && self.now < old.former_until;
             }
             self.end_at(at, self.now);
         }

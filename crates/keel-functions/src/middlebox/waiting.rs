@@ -1,0 +1,116 @@
+//! A caller's SYN that the flow on its ports cannot keep: that will time out before the answer is due, or has another external end.
+//!
+//! The SYN may be forged, so it must neither prolong that flow nor end it. It *waits* in a record of its own, which holds no port and
+//! lets nothing in. The subscriber's answer shows that it has no other connection there, and opens the flow as the SYN would have.
+
+use keel_packet::tcp::{Kind, Segment};
+use keel_packet::{Endpoint, Headers, Transport};
+use keel_state::{Side, Slot};
+
+use super::Middlebox;
+use super::ports::Grant;
+use crate::flow::Port;
+use crate::reserve::Reserve;
+use crate::{DropReason, Flow, Layout, State, former, mapping};
+
+impl<L: Layout> Middlebox<L> {
+    /// Whether a SYN can wait. It counts against no subscriber or caller, so it gets none of the reserve of the outside's share.
+    pub(super) fn has_room_to_wait(&self, state: &State<'_, L>) -> bool {
+        let limit = self.inbound_limit(state);
+        let free = limit.saturating_sub(state.derived().inbound_records());
+        self.format.runtime >= 15 && free > 0 && Reserve::new(limit, 0.0).limit(free).is_none()
+    }
+
+    /// Keeps a `syn` that is for the ends of `flow`, in place of any that waits on either of them.
+    #[cold]
+    pub(super) fn keep_waiting(&self, state: &mut State<'_, L>, flow: &Flow<L>, syn: &Headers<L::End>) {
+        let mut opened = flow.reopened_by(Side::Outside, syn);
+        self.count(&mut opened, self.plan.timeouts_of(flow), state.now(), Side::Outside, syn);
+        forget(state, flow);
+        state.insert(&former::for_waiting_syn(flow).charged_like(&opened).with_connection_of(&opened));
+    }
+
+    /// Opens the flow of the waiting SYN that a segment from inside answers, if any, and returns the slot of that segment's flow.
+    #[cold]
+    #[inline(never)]
+    pub(super) fn open_for_waiting(
+        &mut self,
+        state: &mut State<'_, L>,
+        headers: &Headers<L::End>,
+        answer: &Segment,
+        found: Option<Slot>,
+        packet: &[u8],
+    ) -> Result<Option<Slot>, DropReason> {
+        let Some(waiting) = record_of(state, Side::Inside, headers, headers.source)
+            .filter(|&it| former::fits(state, it, Side::Inside, answer))
+        else {
+            return Ok(found);
+        };
+        let (inside, external) = (waiting.inside(), waiting.external());
+        let old = found.map(|slot| (slot, state.get(slot)));
+        if old.is_some_and(|(_, it)| {
+            self.is_live(state, &it, Side::Inside) && (it.external() == external || !it.is_closed())
+        }) {
+            return Ok(found);
+        }
+        // Its numbers are in the record.
+        let first = Segment { kind: Kind::Syn { window_scale: None }, acknowledgement: None, ..*answer };
+        let mut syn = *headers;
+        (syn.source, syn.destination, syn.transport) = (waiting.remote(), external, Transport::Tcp(first));
+        // The filtering let it in when it came, though the mapping may have lost its last flow since.
+        let inviter = match self.grant(state, Side::Outside, &syn, inside, None)? {
+            Grant::Untranslated if inside == external => None,
+            Grant::Forward(forward) if inside == forward.inside.into() => Some(inside),
+            Grant::Mapping(port, _) if external == port.into() => Some(inside),
+            _ => return Err(DropReason::NoFlow),
+        };
+        self.plan.check_far_end(Side::Outside, external, syn.source.address())?;
+        self.admit(Side::Outside, &syn, inviter)?;
+        self.check_policy()?;
+        // A flow has one external end, so no connection that needs another can be kept.
+        let displaced = old.filter(|(_, it)| it.external() != external);
+        let ended = displaced.map(|(slot, mut it)| {
+            it.set_has_former(false);
+            (slot, it.with_deadline(state.overdue_deadline()))
+        });
+        let (flow, place) =
+            self.open_if_there_is_room(state, Side::Outside, &syn, inside, ended.or(old), packet)?;
+        displaced.inspect(|(_, it)| former::forget(state, it, |_| true));
+        forget(state, &flow);
+        let mut flow = flow.with_connection_of(&waiting);
+        flow.deadline = state.now().after(self.plan.idle_timeout(&flow));
+        flow.set_has_former(old.is_some_and(|(_, it)| former::is_any_left(state, &it)));
+        let slot = state.put(place.slot(), &flow).ok_or(DropReason::TableFull)?;
+        self.note_opened(state, &flow);
+        Ok(Some(slot))
+    }
+}
+
+/// Whether a segment from inside may accept or refuse a SYN that waits.
+#[inline(always)]
+pub(super) fn may_answer<L: Layout>(state: &State<'_, L>, segment: &Segment) -> bool {
+    segment.acknowledgement.is_some()
+        && matches!(segment.kind, Kind::Syn { .. } | Kind::Rst)
+        && state.derived().formers().inbound() > 0
+}
+
+/// The SYN that waits between an `inside` end and the far end of a packet from `side`.
+pub(super) fn record_of<L: Layout>(
+    state: &mut State<'_, L>,
+    side: Side,
+    headers: &Headers<L::End>,
+    inside: L::End,
+) -> Option<Flow<L>> {
+    let sought = former::for_waiting_syn(&Flow::opened_by(side, headers, inside, Port::None));
+    mapping::find(state, Side::Inside, &sought).map(|(_, record)| record)
+}
+
+/// Removes the SYNs that wait on the inside or the external end of `flow`.
+#[cold]
+pub(super) fn forget<L: Layout>(state: &mut State<'_, L>, flow: &Flow<L>) {
+    for side in [Side::Inside, Side::Outside] {
+        if let Some((slot, _)) = mapping::find(state, side, &former::for_waiting_syn(flow)) {
+            state.remove(slot);
+        }
+    }
+}

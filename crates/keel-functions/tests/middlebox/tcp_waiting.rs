@@ -1,0 +1,168 @@
+//! A caller's SYN that waits beside the flow on its ports, until the subscriber answers.
+
+use std::net::SocketAddrV4;
+
+use keel_functions::DropReason::{NoFlow, OutOfWindow};
+use keel_functions::Outcome;
+use keel_state::{Format, NetworkFunction, Side};
+
+use crate::forwards::{closed_but_for, converse, external, listing, logged, send_and_close, wait};
+use crate::rig::{Rig, explain};
+use crate::wire::{CLIENT, SERVER, Tcp, subscriber};
+
+const CALLERS: u32 = 9_000_000;
+const ANSWERS: u32 = 7_000_000;
+
+fn upgraded(mut rig: Rig) -> Rig {
+    rig.pair.functions_mut().for_each(|it| it.use_format(Format::of_runtime(15)));
+    rig
+}
+
+fn two_forwards() -> String {
+    listing(&[("tcp", external(80), CLIENT), ("tcp", external(443), CLIENT)])
+}
+
+/// The caller has an open connection to port 80.
+fn connected(more: &str) -> Rig {
+    let mut rig = upgraded(Rig::new(&(two_forwards() + more)));
+    rig.inbound(&Tcp::syn(0).between(SERVER, external(80))).unwrap();
+    rig.outbound(&Tcp::syn(0).ack(1).between(CLIENT, SERVER)).unwrap();
+    rig.inbound(&Tcp::at(1).ack(1).between(SERVER, external(80))).unwrap();
+    rig
+}
+
+fn reset_inexactly(more: &str) -> Rig {
+    let mut rig = connected(more);
+    rig.inbound(&Tcp::rst(500).between(SERVER, external(80))).unwrap();
+    rig
+}
+
+fn call(rig: &mut Rig, port: SocketAddrV4) {
+    assert_eq!(rig.inbound(&Tcp::syn(CALLERS).between(SERVER, port)), Ok(CLIENT), "the caller is refused");
+}
+
+fn answer() -> Vec<u8> {
+    Tcp::syn(ANSWERS).ack(CALLERS + 1).between(CLIENT, SERVER)
+}
+
+fn accept(rig: &mut Rig, port: SocketAddrV4) {
+    assert_eq!(rig.outbound(&answer()), Ok(port), "the answer is lost");
+    assert_eq!(rig.inbound(&Tcp::at(CALLERS + 1).ack(ANSWERS + 1).data(9).between(SERVER, port)), Ok(CLIENT));
+    wait(rig, 300);
+    assert_eq!(rig.outbound(&Tcp::at(ANSWERS + 1).ack(CALLERS + 10).between(CLIENT, SERVER)), Ok(port));
+    assert_eq!(rig.live_flows(), 1);
+}
+
+fn assert_all_expires(mut rig: Rig) {
+    rig.end_flows(|_| true);
+    rig.apply(&listing(&[]));
+    wait(&mut rig, 380);
+    logged(&mut rig);
+    assert_eq!(rig.records(), []);
+}
+
+#[test]
+fn a_caller_whose_connection_may_be_over_reaches_another_forward_to_the_same_port() {
+    let unfiltered = reset_inexactly("firewall.enabled = false");
+    for mut rig in [upgraded(closed_but_for(0)), reset_inexactly(""), unfiltered] {
+        let explained = explain(&mut rig, Side::Outside, &Tcp::syn(CALLERS).between(SERVER, external(443)));
+        assert!(
+            matches!(explained.outcome, Outcome::Forwarded { destination, .. } if destination == CLIENT.into())
+        );
+        call(&mut rig, external(443));
+        call(&mut rig, external(443));
+        rig.take_over();
+        accept(&mut rig, external(443));
+        assert_eq!(rig.inbound(&Tcp::at(2).ack(2).between(SERVER, external(80))), Err(NoFlow));
+        assert_all_expires(rig);
+    }
+}
+
+#[test]
+#[should_panic = "the caller is refused"]
+fn open_bug_a_syn_waits_before_the_upgrade_is_finished() {
+    call(&mut closed_but_for(0), external(443));
+}
+
+#[test]
+fn such_a_caller_hears_a_refusal() {
+    let mut rig = reset_inexactly("");
+    call(&mut rig, external(443));
+    let refusal = Tcp::rst(ANSWERS).ack(CALLERS + 1).between(CLIENT, SERVER);
+    assert_eq!(rig.outbound(&refusal), Ok(external(443)));
+    assert_all_expires(rig);
+}
+
+#[test]
+fn a_syn_that_waits_costs_the_last_connection_no_data() {
+    for len in [9, 2048, 4096] {
+        let mut rig = upgraded(closed_but_for(len));
+        call(&mut rig, external(443));
+        send_and_close(&mut rig, len);
+        rig.inbound(&Tcp::at(2).ack(len as u32 + 2).between(SERVER, external(80))).unwrap();
+        call(&mut rig, external(443));
+        accept(&mut rig, external(443));
+    }
+}
+
+#[test]
+fn a_forged_rst_and_a_syn_to_another_forward_end_nothing() {
+    let mut rig = reset_inexactly("");
+    call(&mut rig, external(443));
+    assert_eq!(rig.outbound(&Tcp::at(1).ack(1).between(CLIENT, SERVER)), Ok(external(80)));
+    assert_eq!(rig.outbound(&answer()), Err(OutOfWindow));
+    assert_eq!(rig.inbound(&Tcp::at(CALLERS + 1).ack(1).between(SERVER, external(443))), Err(NoFlow));
+    wait(&mut rig, 300);
+    assert_eq!(rig.inbound(&Tcp::at(1).ack(1).data(9).between(SERVER, external(80))), Ok(CLIENT));
+}
+
+#[test]
+fn a_syn_that_passes_just_before_any_connection_times_out_can_be_answered() {
+    let subscribers_own = |settings: &str| {
+        let mut rig = upgraded(Rig::new(settings));
+        let port = converse(&mut rig, None, 1).unwrap();
+        (rig, port, 239.5)
+    };
+    let shared = |filtering| format!("nat.mapping = 'endpoint-independent'\n nat.filtering = '{filtering}'");
+    for delay in [0.1, 0.6, 2.0, 30.0] {
+        for (mut rig, port, idle) in [
+            (connected(""), external(80), 7439.5),
+            subscribers_own(&two_forwards()),
+            subscribers_own(&shared("endpoint-independent")),
+            subscribers_own(&shared("address-dependent")),
+        ] {
+            rig.wait(idle);
+            call(&mut rig, port);
+            rig.wait(delay);
+            accept(&mut rig, port);
+        }
+    }
+}
+
+#[test]
+fn a_syn_that_waits_prolongs_nothing_and_lets_out_only_its_answer() {
+    let mut rig = connected("");
+    rig.wait(7439.5);
+    call(&mut rig, external(80));
+    rig.wait(2.0);
+    assert_eq!(rig.live_flows(), 0);
+    assert_eq!(rig.inbound(&Tcp::at(1).ack(1).between(SERVER, external(80))), Err(NoFlow));
+    for other in [Tcp::syn(ANSWERS).ack(CALLERS), Tcp::at(1).ack(CALLERS + 1), Tcp::rst(1).ack(1)] {
+        assert_eq!(rig.outbound(&other.between(CLIENT, SERVER)), Err(NoFlow));
+    }
+    wait(&mut rig, 240);
+    assert_eq!(rig.outbound(&answer()), Err(NoFlow));
+    assert_all_expires(rig);
+}
+
+#[test]
+fn no_answer_opens_a_flow_through_a_forward_that_has_gone() {
+    let (mut rig, heir) = (reset_inexactly(""), subscriber(9, 9));
+    call(&mut rig, external(443));
+    rig.apply(&listing(&[("tcp", external(443), heir)]));
+    for seconds in [0, 140] {
+        wait(&mut rig, seconds);
+        assert_eq!(rig.outbound(&answer()), Err(NoFlow));
+    }
+    assert_eq!(rig.inbound(&Tcp::syn(CALLERS).between(SERVER, external(443))), Ok(heir));
+}
