@@ -116,6 +116,7 @@ pub enum Situation {
     TableFull,
     PortReused,
     FlowExpired,
+    DormantFlowMarked,
     ForgedSegmentDroppedAfterTakeover,
     // Runs that start old.
     ShardTimeWrapped,

@@ -7,7 +7,8 @@ use etherparse::Ipv4HeaderSlice;
 use keel_functions::{DropReason, Flow, Layout, Middlebox, Note, Occupancy, Parsed, State};
 use keel_state::testing::table_of;
 use keel_state::{
-    Classified, Fate, InPlace, NetworkFunction, Record, ShardId, ShardTime, Side, Slot, Timeout,
+    Classified, Exit, Fate, Format, InPlace, NetworkFunction, PacketRef, Record, ShardId, ShardTime, Side,
+    Slot, Timeout,
 };
 use zerocopy::IntoBytes;
 
@@ -31,6 +32,8 @@ pub enum Deed {
         before: Option<Flow>,
         after: Option<Flow>,
     },
+    /// An owner may have put a dormant flow's mark on a record, or taken it off.
+    Marked { before: Flow, after: Flow },
     /// With mixed traffic there are only these three: a worker looked at a packet that came from this side,
     Steered(Side, Vec<u8>),
     /// an owner kept a fragment to wait for the others,
@@ -88,6 +91,11 @@ impl<L: Layout> Spy<L> {
             old: setup.old,
             reserve: setup.bulk.map(|bulk| TableReserve::new(bulk.slots, bulk.subscribers)),
         }
+    }
+
+    /// With bulk traffic a leap of the clocks stands for time in which the shard served, so no flow gets a grace.
+    fn gives_grace(&self) -> bool {
+        !matches!(self.traffic, Traffic::Bulk(_))
     }
 
     fn process_bulk(
@@ -165,6 +173,8 @@ fn with_key<K: Copy>(class: Classified<Parsed, K>) -> Classified<Classified<Pars
     Classified { index: class.index, key: class.key, parsed: class }
 }
 
+// A method that is left to its default would go unsimulated.
+#[deny(clippy::missing_trait_methods)]
 impl<L: Layout> NetworkFunction for Spy<L> {
     type Record = Flow<L>;
     type Derived = Occupancy;
@@ -180,8 +190,20 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         self.middlebox.steer(side, packet)
     }
 
+    fn reads_payload(&self, packet: &[u8]) -> bool {
+        self.middlebox.reads_payload(packet)
+    }
+
     fn classify(&self, side: Side, packet: &[u8]) -> Result<Classified<Self::Parsed, L::Key>, DropReason> {
         self.middlebox.classify(side, packet).map(with_key)
+    }
+
+    fn classify_received(
+        &self,
+        side: Side,
+        packet: &PacketRef<'_>,
+    ) -> Result<Classified<Self::Parsed, L::Key>, DropReason> {
+        self.middlebox.classify_received(side, packet).map(with_key)
     }
 
     fn classify_looped(
@@ -196,6 +218,10 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         self.middlebox.headers_len(side, packet)
     }
 
+    fn headers_len_received(&self, side: Side, packet: &PacketRef<'_>) -> Option<usize> {
+        self.middlebox.headers_len_received(side, packet)
+    }
+
     fn classify_headers(
         &self,
         side: Side,
@@ -206,6 +232,14 @@ impl<L: Layout> NetworkFunction for Spy<L> {
 
     fn flow_hash(&self, packet: &[u8]) -> u32 {
         self.middlebox.flow_hash(packet)
+    }
+
+    fn prepare(&self, occupancy: &Occupancy, class: &Classified<Self::Parsed, L::Key>, step: usize) {
+        self.middlebox.prepare(occupancy, &class.parsed, step);
+    }
+
+    fn may_close(&self, class: &Self::Parsed) -> bool {
+        self.middlebox.may_close(&class.parsed)
     }
 
     fn opens_flow(&self, side: Side, packet: &[u8]) -> bool {
@@ -296,17 +330,33 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         true
     }
 
+    fn refit(
+        &mut self,
+        side: Side,
+        packet: &[u8],
+        emit: &mut dyn FnMut(Exit, &[u8]),
+    ) -> Result<(), DropReason> {
+        self.middlebox.refit(side, packet, emit)
+    }
+
     fn take_splice(&mut self) -> Option<keel_state::Splice> {
         self.middlebox.take_splice()
     }
 
-    /// With bulk traffic a leap of the clocks stands for time in which the shard served, so no flow gets a grace.
     fn idle_timeout(&self, record: &Flow<L>) -> Option<Timeout> {
-        self.middlebox.idle_timeout(record).filter(|_| !matches!(self.traffic, Traffic::Bulk(_)))
+        self.middlebox.idle_timeout(record).filter(|_| self.gives_grace())
+    }
+
+    fn timeout_changes(&self) -> u64 {
+        self.middlebox.timeout_changes()
+    }
+
+    fn earlier_idle_timeout(&self, record: &Flow<L>, changes: u64) -> Option<Timeout> {
+        self.middlebox.earlier_idle_timeout(record, changes).filter(|_| self.gives_grace())
     }
 
     fn longest_idle_timeout(&self) -> Option<Timeout> {
-        self.middlebox.longest_idle_timeout().filter(|_| !matches!(self.traffic, Traffic::Bulk(_)))
+        self.middlebox.longest_idle_timeout().filter(|_| self.gives_grace())
     }
 
     fn is_hit_by(&self, record: &Flow<L>, cut: &keel_state::Cut) -> bool {
@@ -315,6 +365,21 @@ impl<L: Layout> NetworkFunction for Spy<L> {
 
     fn fullness(&self, occupancy: &Self::Derived, record: &Flow<L>, records: usize, vacancies: usize) -> f32 {
         self.middlebox.fullness(occupancy, record, records, vacancies)
+    }
+
+    fn with_dormancy(&self, record: &Flow<L>, since: Option<ShardTime>) -> Option<Flow<L>> {
+        let changed = self.middlebox.with_dormancy(record, since)?;
+        let deed = Deed::Marked { before: first_line(record), after: first_line(&changed) };
+        self.notebook.borrow_mut().extend((self.traffic == Traffic::Plain).then_some(deed));
+        Some(changed)
+    }
+
+    fn outlives_expiry(&self, record: &Flow<L>) -> bool {
+        self.middlebox.outlives_expiry(record)
+    }
+
+    fn use_format(&mut self, format: Format) {
+        self.middlebox.use_format(format);
     }
 
     fn expire(&mut self, state: &mut State<'_, L>, slot: Slot) {

@@ -14,8 +14,12 @@ use crate::parts::operator::Upgrade;
 use crate::world::{Event, World};
 use crate::{MILLISECOND, Nanos, Promise, SECOND, Situation, Verdict, broken};
 
+/// The first has only the runtime's older format, so the first upgrade raises that too.
 fn formats_of(release: u8) -> Formats {
-    Formats::with_function(release.saturating_sub(1)..=release)
+    match release {
+        0 => Formats::only(Formats::RUNTIME.oldest),
+        _ => Formats::with_function(release - 1..=release),
+    }
 }
 
 impl World {

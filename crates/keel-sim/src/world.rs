@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use keel_state::{Member, Side};
+use keel_state::{Format, Formats, Member, Side};
 use rand::prelude::*;
 
 use crate::loss::{Ledger, Lineage};
@@ -23,6 +23,8 @@ use crate::{Coverage, Nanos, Overrides, SECOND, Situation, Verdict};
 const HISTORY: usize = 40;
 /// One run in this many starts old.
 const OLD_RUNS: u32 = 3;
+/// And one in this many stays in the last release's format, as a cluster does until its upgrade is finished.
+const UNFINISHED_RUNS: u32 = 5;
 
 pub enum Event {
     /// For one thread of one run of a node: a worker by its number, or else the control thread.
@@ -67,6 +69,8 @@ pub struct World {
     /// The newest policy, in a run that changes it.
     pub capacity: Option<Capacity>,
     pub upgrade: Option<Upgrade>,
+    /// The one in use, in a run that has no upgrade.
+    pub format: Format,
     pub coverage: Coverage,
     /// How often any node has lost contact with another.
     pub suspicions: usize,
@@ -122,6 +126,11 @@ impl World {
             rig: Rig::new(&setup),
             capacity: None,
             upgrade: None,
+            // It takes no number from the seed, whose faults so do not depend on it.
+            format: match SmallRng::from_rng(&mut random.clone()).random_ratio(1, UNFINISHED_RUNS) {
+                true => Formats::RUNTIME.oldest,
+                false => Formats::RUNTIME.newest,
+            },
             coverage: Coverage::default(),
             for_exits: Vec::new(),
             suspicions: 0,
@@ -219,6 +228,8 @@ impl World {
         let Setup { nodes, chaos, control, bulk, features, old, .. } = &self.setup;
         let mode = if *chaos { "any number of crashes" } else { "no more crashes than it must survive" };
         let heading = format!("{nodes} nodes, {} shards, {} copies, {mode}", control.shards, control.copies);
+        let format = self.upgrade.as_ref().map_or(self.format, |it| it.in_use.newest);
+        let heading = format!("{heading}, format {format}");
         let heading = heading + &bulk.map(|it| format!(", bulk traffic of {it:?}")).unwrap_or_default();
         let heading = heading + &features.map(|it| format!(", with {it:?}")).unwrap_or_default();
         let heading = heading + &old.map(|it| format!(", old and short of {it:?}")).unwrap_or_default();

@@ -9,9 +9,9 @@ mod worker;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use keel_cluster::{Control, Registration};
+use keel_cluster::{Action, Control, Registration};
 use keel_functions::DropReason;
-use keel_state::{Cause, Channel, Entry, Event as Counted, Member, NodeId, ShardId, Standing, Time};
+use keel_state::{Cause, Channel, Entry, Event as Counted, Formats, Member, NodeId, ShardId, Standing, Time};
 use keel_worker::Watchdog;
 use rand::prelude::*;
 
@@ -68,10 +68,22 @@ impl World {
         };
         let now = self.nodes[node].clock(self.now);
         let depot = keel_state::Depot::new(self.setup.control.shards);
-        let threads = (0..workers)
+        let mut threads: Vec<_> = (0..workers)
             .map(|worker| self.new_worker(member, worker, workers, &depot, &notebook, now))
             .collect();
         let mut control = Control::new(&me, self.setup.control, now);
+        if self.upgrade.is_none() {
+            // A real node reads it as it registers, and it is the first letter that its workers get.
+            control.handle_formats(Formats::only(self.format));
+            while let Some(action) = control.poll_action() {
+                let Action::Worker(command) = action else {
+                    panic!("a node has acted before its first round")
+                };
+                threads
+                    .iter_mut()
+                    .for_each(|it| either!(&mut it.core, core => core.obey(now, command.clone())));
+            }
+        }
         self.capacity.inspect(|capacity| capacity.give_to(&mut control, now));
         self.nodes[node].process = Some(Process {
             member,

@@ -199,8 +199,22 @@ impl Judge {
                     }
                 }
             }
+            Deed::Marked { before, after } => {
+                scene.coverage.reach(Situation::DormantFlowMarked);
+                self.note_mark(&before, &after);
+                Ok(())
+            }
             _ => unreachable!("other traffic has its own judge"),
         }
+    }
+
+    /// The mark makes no new version, so the flow's time still counts from its last packet.
+    fn note_mark(&mut self, before: &Flow, after: &Flow) {
+        let versions = self.by_record.get::<[u8; 64]>(&transmute!(*before)).cloned().unwrap_or_default();
+        let alike = self.by_record.entry(transmute!(*after)).or_default();
+        alike.extend(versions);
+        alike.sort_unstable();
+        alike.dedup();
     }
 
     /// Two owners whose clocks differ can write the same bytes at different times, and nothing tells the two apart. Until a
