@@ -59,13 +59,12 @@ impl Etcd {
     /// The version that a command has begun to return to or to confirm, unless it has finished. The cluster's state cannot tell,
     /// since the nodes go on with a change whose command has failed.
     pub async fn begun(&self) -> Result<Option<u64>, Error> {
-        let pairs = self.get(self.layout.begun(), GetOptions::new()).await?;
-        Ok(pairs.first().and_then(|pair| pair.value_str().ok()?.parse().ok()))
+        self.number(self.layout.begun()).await
     }
 
     /// Notes that such a command is about to store a policy.
     pub async fn note_begun(&self, version: u64) -> Result<(), Error> {
-        self.transact(&[], vec![TxnOp::put(self.layout.begun(), version.to_string(), None)]).await.map(drop)
+        self.note_number(self.layout.begun(), version).await
     }
 
     /// Notes that it has finished, unless another has begun since.
@@ -73,6 +72,25 @@ impl Etcd {
         let is_own = Compare::value(self.layout.begun(), CompareOp::Equal, version.to_string());
         let deletion = Txn::new().when([is_own]).and_then([TxnOp::delete(self.layout.begun(), None)]);
         self.transact(&[], vec![TxnOp::txn(deletion)]).await.map(drop)
+    }
+
+    /// The last version that came back from the nodes. Whether its command was still [begun](Self::begun) is lost.
+    pub async fn restored(&self) -> Result<Option<u64>, Error> {
+        self.number(self.layout.restored()).await
+    }
+
+    /// Notes that, before it is written back.
+    pub async fn note_restored(&self, version: u64) -> Result<(), Error> {
+        self.note_number(self.layout.restored(), version).await
+    }
+
+    async fn number(&self, key: String) -> Result<Option<u64>, Error> {
+        let pairs = self.get(key, GetOptions::new()).await?;
+        Ok(pairs.first().and_then(|pair| pair.value_str().ok()?.trim().parse().ok()))
+    }
+
+    async fn note_number(&self, key: String, number: u64) -> Result<(), Error> {
+        self.transact(&[], vec![TxnOp::put(key, number.to_string(), None)]).await.map(drop)
     }
 
     pub(crate) async fn get(&self, key: String, options: GetOptions) -> Result<Vec<KeyValue>, Error> {

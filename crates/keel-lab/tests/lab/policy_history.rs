@@ -236,3 +236,26 @@ fn a_rollback_that_is_run_again_after_a_restore_does_not_undo_itself() -> Result
     assert_eq!(settings(&lab, &[])?, first);
     Ok(())
 }
+
+#[test]
+fn nor_does_a_restored_rollback_undo_itself_once_the_nodes_have_rejudged() -> Result<()> {
+    let lab = TestLab::up(3, &[])?;
+    let roll_back = || lab.keel(&["policy", "rollback", "--rejudge", "--yes"]);
+    apply(&lab, &[DROP_ALL], &[])?;
+    lab.cluster().snapshot_etcd()?;
+    roll_back()?;
+    lab.cluster().restore_etcd()?;
+    wait::until("etcd to be mended", || lab.keel(&["restore-map"]))?;
+    // This finishes the rejudging, as the nodes would in time.
+    apply(&lab, &[], &[])?;
+    let error = roll_back().expect_err("that would put the change back");
+    assert!(error.to_string().contains("`keel policy rollback 1`"), "{error}");
+
+    // A later rollback is undone as ever.
+    apply(&lab, &["timeouts.udp_s=200"], &[])?;
+    let changed = settings(&lab, &[])?;
+    roll_back()?;
+    roll_back()?;
+    assert_eq!(settings(&lab, &[])?, changed);
+    Ok(())
+}

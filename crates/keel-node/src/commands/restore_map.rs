@@ -46,6 +46,11 @@ impl RestoreMap {
                 for (version, text) in recall.earlier_policies(&stored) {
                     etcd.restore_archived(version, text).await.with_context(|| config.etcd_unreachable())?;
                 }
+                if let Some(&(version, _)) = recall.newest_policy()
+                    && stored.applied.is_none_or(|note| note.version < version)
+                {
+                    etcd.note_restored(version).await.with_context(|| config.etcd_unreachable())?;
+                }
                 if repairs.is_empty() && stored.unreadable.is_empty() {
                     break stored;
                 }

@@ -92,14 +92,16 @@ async fn last_that_differs(etcd: &Etcd, config: &Config, newest: &dyn Plan) -> R
 }
 
 /// Fails if the change that is to be `undone` is a rollback that may have been cut off. Only etcd notes that, and it has lost its notes
-/// if it lacks the one that was stored with the `newest` version.
+/// if it lacks the one that was stored with the `newest` version. Later commands replace that, so `keel restore-map` notes the lack.
 async fn check_end_is_known(etcd: &Etcd, config: &Config, newest: &Policy, undone: &Policy) -> Result<()> {
     let Some(to) = undone.origin.as_ref().and_then(|it| it.action.strip_prefix(ACTION)) else {
         return Ok(());
     };
     let note = etcd.read().await.with_context(|| config.etcd_unreachable())?.applied;
+    let restored = etcd.restored().await.with_context(|| config.etcd_unreachable())?;
     ensure!(
-        note.is_some_and(|it| it.version == newest.version),
+        note.is_some_and(|it| it.version == newest.version)
+            && restored.is_none_or(|it| !(undone.version..=newest.version).contains(&it)),
         "nothing was changed: the last change was a rollback, and etcd has since lost whether that finished; to finish it, run \
          `keel policy rollback {to}`, or to undo it, name a version from `keel policy history`"
     );
