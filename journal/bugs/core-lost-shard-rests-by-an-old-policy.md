@@ -9,13 +9,15 @@
 **A first fix** only had the command name each setting of those sections that it does not apply. The ports still rested for the wrong time.
 
 **Fix.** From format 15 the rest is in the policy, and the control thread is told it with each version. Release 0.2.0 refuses a policy with a field that it does not know. So a file's policy lacks the rest, and it is added in just two places, which both know the format: the founding of a cluster, and `keel apply`.
-Every other way to a stored policy, such as the undoing of a trial, has it only if the version before had. A version without it means the node's file, so a rollback to one restores that value.
+Every other way to a stored policy, such as the undoing of a trial, has it only if the version before had. A version without it means the node's file.
 
 **Tests.** `the_rest_of_ports_is_in_the_policy_from_format_15_on` in `keel-cgnat`; in the lab, `lost_shards::after_the_rest_was_raised_by_apply`.
 
 **Cost.** An edit and a restart no longer change the rest. The first `keel apply` after an upgrade makes a new version even if the file is unchanged. Before `keel upgrade finish` the command still only says that the rest is not applied.
 
-**Open.** An independent test of this fix edited the rest in the node's own file after an upgrade, applied it, and rolled back. The earlier version has no rest, so the command gave it the edited one, took it for the same settings, and restored the version before that.
-Nothing stored says what the nodes had started with. No fix was tried; the command could ask a node. `open_bug_a_version_of_format_14_keeps_the_rest_that_was_in_force` shows it.
+**A bug that this fix caused.** An independent test of it edited the rest in the node's own file after an upgrade, applied it, and rolled back. The earlier version has no rest, so the command gave it the edited one, took it for the same settings, and restored the version before that.
+Nothing stored said what the nodes had started with. To ask a node at the rollback would be too late, since it may have restarted with the edited file.
+So the first `keel apply` that stores a rest asks the nodes for theirs, and notes the longest in `@history/rest-ns`. Every earlier version is read with that, by rollbacks, trials and `keel policy`. A rollback before that apply leaves the rest to the nodes' files.
+If a restore has lost the note, a rollback asks for a version sooner than pass over one, and that version has the file's rest. Format 15 adds `rest` to a node's status. The test is `policy_history::a_version_of_format_14_keeps_the_rest_that_was_in_force`.
 
 The same test lowered the rest and then lost a shard, whose resting ports were given out after the new rest. What they had begun with is lost with the shard, and 0.2.0 does the same after a restart. The manual now says so.

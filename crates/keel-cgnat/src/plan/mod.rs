@@ -10,6 +10,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use keel_functions::{LogSettings, Occupancy, Plan};
@@ -110,11 +111,12 @@ impl function::Plan for NodePlan {
         Ok(sections)
     }
 
-    fn policy_in(&self, format: Format) -> Policy {
+    fn policy_in(&self, format: Format, rest: Duration) -> Policy {
         match format.runtime >= 15 {
-            true => {
-                Policy { settings: Policy::of(&self.plan.policy_with_rest()).settings, ..self.policy.clone() }
-            }
+            true => Policy {
+                settings: Policy::of(&self.plan.policy_with_rest(rest)).settings,
+                ..self.policy.clone()
+            },
             false => self.policy.clone(),
         }
     }

@@ -157,7 +157,7 @@ fn the_rest_of_ports_is_in_the_policy_from_format_15_on() {
     };
     let (own, wanted) = (with_rest(1), with_rest(600));
     for (format, seconds) in [(14, 1), (15, 600)] {
-        let running = own.with_policy(&own.policy_in(Format::of_runtime(format))).unwrap();
+        let running = own.with_policy(&own.policy_in(Format::of_runtime(format), own.rest())).unwrap();
         let stored = text(&running.steps_to(&*wanted).unwrap()[0]);
         assert_eq!(stored.contains("port_rest_s"), format == 15);
         let in_force = successor(&*running, stored.as_bytes()).unwrap();
@@ -167,15 +167,4 @@ fn the_rest_of_ports_is_in_the_policy_from_format_15_on() {
         let back = in_force.steps_to(&*in_force.with_policy(own.policy()).unwrap()).unwrap();
         assert_eq!(in_force.with_policy(&back[0]).unwrap().rest().as_secs(), 1);
     }
-}
-
-#[test]
-#[should_panic = "the edited file's rest stands for it"]
-fn open_bug_a_version_of_format_14_keeps_the_rest_that_was_in_force() {
-    let [started_with, edited] = [120, 1].map(|seconds| {
-        let nat = format!("nat = {{ pool = ['198.18.0.0/30'], port_rest_s = {seconds} }}");
-        plan_of(&format!("subscribers.prefixes = ['100.64.0.0/10']\n{nat}"), 2)
-    });
-    let read_by_command = edited.with_policy(started_with.policy()).unwrap();
-    assert_eq!(read_by_command.rest(), started_with.rest(), "the edited file's rest stands for it");
 }

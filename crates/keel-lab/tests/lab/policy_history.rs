@@ -259,3 +259,26 @@ fn nor_does_a_restored_rollback_undo_itself_once_the_nodes_have_rejudged() -> Re
     assert_eq!(settings(&lab, &[])?, changed);
     Ok(())
 }
+
+#[test]
+fn a_version_of_format_14_keeps_the_rest_that_was_in_force() -> Result<()> {
+    let lab = TestLab::up(3, &["nat.port_rest_s=1.14"])?;
+    let (cluster, first) = (lab.cluster(), settings(&lab, &[])?);
+    let edit_file = |settings| {
+        anyhow::Ok(std::fs::rename(lab.changed_config(0, settings, "new.toml")?, cluster.config_file(0))?)
+    };
+    // As `keel upgrade finish` leaves it.
+    cluster.edit_in_etcd("policy", |text| {
+        let mut policy: Value = serde_json::from_str(text)?;
+        policy["nat"].as_object_mut().and_then(|nat| nat.remove("port_rest_s")).context("it has no rest")?;
+        policy["version"] = json!(2);
+        Ok(policy.to_string())
+    })?;
+    edit_file(&["nat.port_rest_s=7"])?;
+    lab.keel(&["apply", "--yes", "--force"])?;
+    assert_eq!(settings(&lab, &["2"])?, first);
+    assert_eq!(settings(&lab, &[])?["nat"]["port_rest_s"], json!(7.0));
+    lab.keel(&["policy", "rollback", "--yes"])?;
+    assert_eq!(settings(&lab, &[])?, first);
+    Ok(())
+}

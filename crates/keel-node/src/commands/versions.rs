@@ -34,12 +34,20 @@ pub(super) async fn numbered(
     let text = text.with_context(|| {
         format!("etcd has no version {version}; `keel policy history` lists those that it keeps")
     })?;
-    policy::plan(newest, &text).with_context(|| {
+    let old = policy::plan(newest, &text).with_context(|| {
         format!(
             "version {version} cannot be used; if it is damaged, delete {} from etcd",
             etcd.archive_key(version)
         )
-    })
+    })?;
+    if !policy::lacks_rest(&*old) || policy::lacks_rest(newest) {
+        return Ok(old);
+    }
+    // The file may have been edited since.
+    match etcd.former_rest().await.with_context(|| config.etcd_unreachable())? {
+        Some(rest) => old.with_policy(&old.policy_in(old.formats().newest, rest)),
+        None => Ok(old),
+    }
 }
 
 /// The versions that etcd keeps from before `newest`, newest first.

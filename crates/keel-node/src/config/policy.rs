@@ -72,9 +72,14 @@ pub fn text(policy: &Policy) -> String {
 
 /// A file's policy, as it would be stored if that node created the cluster.
 pub(crate) fn founding(file: &dyn Plan, format: Format) -> Policy {
-    let mut policy = file.policy_in(format);
+    let mut policy = file.policy_in(format, file.rest());
     (policy.version, policy.rejudge) = (FOUNDING, false);
     policy
+}
+
+/// Whether its policy leaves the rest to each node's file, as in format 14.
+pub(crate) fn lacks_rest(plan: &dyn Plan) -> bool {
+    plan.policy_in(plan.formats().newest, plan.rest()) != *plan.policy()
 }
 
 /// Whether `keel apply` would change anything with this `file`.

@@ -37,8 +37,9 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
         Vec::new()
     }
 
-    /// Its policy as a cluster of this format is to store it: with the settings that were each node's own in earlier ones.
-    fn policy_in(&self, _format: Format) -> Policy {
+    /// Its policy as a cluster of this format is to store it: with the [rest](Self::rest), which was each node's own in earlier
+    /// ones. One that it has already stays.
+    fn policy_in(&self, _format: Format, _rest: Duration) -> Policy {
         self.policy().clone()
     }
 

@@ -27,6 +27,7 @@ pub(in crate::admin) fn answer(view: NodeView) -> NodeStatus {
         fills: Vec::new(),
         counters: BTreeMap::new(),
         recent_drops: Vec::new(),
+        rest: None,
     }
 }
 

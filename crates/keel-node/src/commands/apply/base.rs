@@ -1,10 +1,13 @@
 //! Whether a file was made from the policy in force. One that was not would undo the changes since its own.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result};
-use keel_etcd::{Etcd, Sources};
+use keel_etcd::{Contents, Etcd, Sources};
 
 use crate::admin::Client;
 use crate::config::{Config, Source, policy};
+use crate::function::Plan;
 
 /// The newest are kept. One that is forgotten is only refused.
 const MOST_SOURCES: usize = 64;
@@ -37,6 +40,20 @@ pub(super) async fn refusal(
         "this file {base} on the policy in force, so it may undo someone else's change. That is version {version}{from}. \
          Run `keel policy show > policy.toml`, and edit and apply that; or add --force to replace it with this file's"
     ))
+}
+
+/// `running` with the longest rest that a node goes by, if the next version is the first to have one. A file has only the wanted one.
+pub(super) async fn with_nodes_rest(
+    client: &Client,
+    running: &dyn Plan,
+    stored: &Contents,
+) -> Result<Option<Arc<dyn Plan>>> {
+    let with = |rest| running.policy_in(policy::format_in_use(running, stored), rest);
+    if with(running.rest()) == *running.policy() {
+        return Ok(None);
+    }
+    let rest = client.statuses().await.iter().filter_map(|node| node.rest).max();
+    running.with_policy(&with(rest.unwrap_or(running.rest()))).map(Some)
 }
 
 /// For a version that `file` makes.

@@ -134,9 +134,15 @@ impl Change {
             }
             let (running, must_replace, owed, base) = start?;
             ensure!(matches!(wish, Wish::File { .. }) || wanted.source.based_on == Some(base), OVERTAKEN);
-            let in_format = running.policy_in(policy::format_in_use(&*running, &stored));
-            let mut steps =
-                running.with_policy(&in_format)?.steps_to(&*wanted.plan).context("nothing was changed")?;
+            let with_rest = match wish {
+                Wish::File { .. } => base::with_nodes_rest(&client, &*running, &stored).await?,
+                Wish::Rollback { .. } => None,
+            };
+            let mut steps = with_rest
+                .as_ref()
+                .unwrap_or(&running)
+                .steps_to(&*wanted.plan)
+                .context("nothing was changed")?;
             let last = steps.last().expect("there is always one");
             let new_copies = last.copies().filter(|&copies| Some(copies) > running.policy().copies());
             let of_file = std::mem::replace(&mut wanted.plan, running.with_policy(last)?);
@@ -244,6 +250,9 @@ impl Change {
                 Origin { comment: self.comment.clone(), ..Origin::now(user_name(), wish.action(&wanted)) };
             if let (Wish::Rollback { to }, true) = (wish, must_store) {
                 etcd.note_begun(to).await.with_context(|| config.etcd_unreachable())?;
+            }
+            if let Some(plan) = with_rest {
+                etcd.note_former_rest(plan.rest()).await.with_context(|| config.etcd_unreachable())?;
             }
             for step in steps.iter_mut().filter(|_| must_store) {
                 // A step before the last has the old rules, so it owes what they owe, and is on trial if they are.

@@ -69,6 +69,11 @@ async fn last_that_differs(etcd: &Etcd, config: &Config, newest: &dyn Plan) -> R
         );
         let old = versions::numbered(etcd, config, newest, version).await?;
         let differs = newest.policy().is_step() || policy::differs(&*old, newest);
+        ensure!(
+            differs || policy::lacks_rest(&*old) == policy::lacks_rest(newest),
+            "nothing was changed: etcd has lost the `nat.port_rest_s` of version {version}, which may be all that it differs \
+             in; name a version from `keel policy history`, or use `keel apply`"
+        );
         if !differs && let Some(to) = unfinished(etcd, config, old.policy(), action).await? {
             return versions::numbered(etcd, config, newest, finishing(to)).await;
         }

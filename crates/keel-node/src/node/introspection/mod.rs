@@ -138,6 +138,7 @@ impl Introspection {
             fills: Vec::new(),
             counters: self.kernel_drops.counters().collect(),
             recent_drops: self.kernel_drops.recent(),
+            rest: Some(self.plan.get().rest()),
         };
         for worker in &self.workers {
             let look =
