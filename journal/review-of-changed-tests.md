@@ -205,6 +205,6 @@ Read, and not run, by the independent test of each group. Tests that became stri
 | `a_whole_old_log_has_no_gap_for_the_further_shards…` | No. 0.2.0 promised it | **No.** It has eight subscribers, where it had one |
 | `only_the_shards_of_the_cluster…` | No | **No.** It gets the writer's plan even for new logs |
 | The model's `ONE_HISTORY` | Yes. It excused old disks | Stricter there. It allows a founding after a lone founder's. Wipes and notes are not modelled |
-| What replaced `open_bug_no_second_etcd_…` | Partly. It forbade harmless foundings | **No.** The new etcd's growth is searched with one entry, where it had two |
-| `…one_of_five_servers_off…` | Yes. The lab had three members | **No.** It lacks five voters and the late server's return |
+| What replaced `open_bug_no_second_etcd_…` | Partly. It forbade harmless foundings | **No.** The new etcd's growth is searched with one entry, where it had two. Since put back |
+| `…one_of_five_servers_off…` | Yes. The lab had three members | **No.** It lacks five voters and the late server's return. Since put back, as `four_of_five_voters_…` |
 | `takeover_time` | Too lax | Stricter, but stalls in the moments before the kill still count |

@@ -15,4 +15,4 @@ It now excuses only servers that are off, and claimants. A disk of another etcd 
 ## Cost
 With five members too, a spare with a stale disk and one server that stays off take an operator.
 
-Still open: the four found an etcd if every server of the operator's is off (`open_bug_disks_that_missed_a_wipe_found_no_etcd_while_the_new_one_is_off`). Nothing that answers tells that from a plain blackout. Never founding with two servers off would stop it, and leave a large site dark whenever a member and any spare stay off. It would not close the kind: by reading, if all the old members missed the wipe, the old etcd starts with no founding. The manual has every server wiped, and now says so of those that are off.
+The four still founded an etcd if every server of the operator's was off. So [the extra log now excuses nothing](etcd-founded-twice-after-an-old-disk.md#the-first-rule-was-taken-out-again): `disks_that_missed_a_wipe_found_no_etcd_while_the_new_one_is_off`.

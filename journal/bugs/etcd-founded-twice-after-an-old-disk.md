@@ -38,6 +38,23 @@ The model has four servers, so five voters, and that logs must have been free, h
 ## Cost
 An operator is needed after a blackout if two of five members stay off; with three members, if a spare stays off too or has another etcd's disk; and after a founding that was cut short, if any two servers stay off. A founding asks the agent twice. No format changed.
 
+## The first rule was taken out again
+It rested on an argument that no search covered, and [a wipe broke it](again-etcd-founds-beside-a-wiped-etcd-that-it-sees.md). Only the second is left, for any number of voters, and with it went the memory of which logs had been free.
+Two gaps in the second were found by reading. A server of `cluster.etcd` can be made a member before it has a node, and was not asked. And a silent member with no node counted as off, though no agent was asked. Both now stop a founding (`a_server_of_cluster_etcd_that_never_had_a_node_must_answer`).
+The cost: a site with five members now also waits for an operator if a member and any other server stay off.
+
+The new etcd's growth is searched with two entries and terms again, in `neither_the_old_etcd_nor_a_second_new_one_goes_on_beside_a_new_one`, which contains both searches above, and holds over 1,612,415 states. `four_of_five_voters_found_a_new_etcd_…` has five real voters, and the late server's return.
+
 ## Still open
-With a bare majority, the servers that have sound disks may all have been down for long. The policy may have been replaced meanwhile, as before. And they do not miss a server that joined meanwhile, on which the old etcd may go on with the one that is off
-(`open_bug_no_etcd_is_founded_by_servers_that_never_heard_of_a_member`). That takes two servers down, a new one, a third that dies and is restored from an old image, a blackout and a partition. No disk that is present tells it from a plain blackout, so only the first option above would close it.
+Why the rule holds: any other etcd needs two servers. Each that answers has left its log, or belongs to an etcd that lacks a majority without those that have, or is the only one with its etcd's disk. One at most is off. **That takes it that the founder knows every server.**
+
+| Counterexample | The assumption that it breaks | Without automatic founding |
+|---|---|---|
+| `two_disks_that_go_back` | One disk at most goes back | The same |
+| `disks_that_missed_a_wipe`, now only where the operator's etcd has just one of the old servers, or none | The operator wipes every server | Only if it has none of the old members |
+| `no_etcd_is_founded_by_servers`: two servers are down, a new one joins, a third is restored from an old image, a blackout leaves the fourth off, and that returns in a partition | Some server that is back with its own disk has run since the last one joined | **No** |
+| `no_etcd_is_founded_with_a_policy`: the same with an apply, and with no newcomer or partition | The witnesses ran at the last apply | **No** |
+
+So the last two are the founding's own, and need only one old disk. No rule that founds with four servers can exclude them: the three that answer have, byte for byte, the disks of a plain blackout. The expected failures of the last three therefore ask for the opposite of tests that pass, and only taking the founding out would meet them.
+Nor can the old etcd be held back in its turn. With enough newcomers it has a majority of all servers, and sees only that three which it had given up are still away.
+The founding was kept, since one server that stays off after a blackout is far likelier than these five faults, and leaves everyone dark. Without `[fencing]` there is none.

@@ -5,15 +5,15 @@
 //! would need one of those, so it does not matter how late a server returns, or how old the answers are that it goes by.
 //!
 //! Two majorities may share only a disk that has gone back, and has forgotten that it helped to found an etcd, or to change the
-//! old one's members. So the heir also needs a log more than would do, or else must see that no such etcd has two servers left.
-//! No log knows of an etcd that an operator has made, so that extra log says nothing against one whose disk is seen.
+//! old one's members. Nor does any log know of an etcd that an operator has made. So the heir must also see that no other etcd
+//! has two servers left, among all that it knows of.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
 use crate::choice::FEWEST_VOTERS;
-use crate::{Disk, Roster, Rosters, Seat};
+use crate::{Disk, Rosters, Seat};
 
 /// A log of the old etcd, on a server whose guard waits.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,8 +49,8 @@ pub struct Stranger {
 
 impl Survey {
     /// Servers on which another etcd than that of `me` could start, if there are any. It takes two, or one that claims. An etcd
-    /// whose logs go to `me` cannot start. With an extra log, only one whose disk is seen counts.
-    fn rivals(&self, me: Ipv4Addr, has_extra_log: bool) -> Option<Vec<Ipv4Addr>> {
+    /// whose logs go to `me` cannot start.
+    pub fn rivals(&self, me: Ipv4Addr) -> Option<Vec<Ipv4Addr>> {
         let with_disks_of = |id: Option<u64>| {
             let disks = || self.strangers.iter().filter(|(_, it)| Some(it.etcd_id) == id);
             let servers: Vec<_> = disks().map(|(server, _)| server).chain(&self.absent).copied().collect();
@@ -58,14 +58,7 @@ impl Survey {
         };
         let claimant = self.estates.iter().find(|&(&server, it)| server != me && it.heir == Some(server));
         let seen = self.strangers.values().find_map(|it| with_disks_of(Some(it.etcd_id)));
-        let unseen = with_disks_of(None).or(claimant.map(|(&server, _)| vec![server]));
-        seen.or(unseen.filter(|_| !has_extra_log))
-    }
-
-    /// The servers that would keep `me` from founding, though every free log were left to it. See [`may_found`] for `before`.
-    pub fn obstacle(&self, me: Ipv4Addr, before: &Estates) -> Option<Vec<Ipv4Addr>> {
-        let counts = |server, it: &Estate| was_free(server, before) && it.heir.is_none_or(|heir| heir == me);
-        self.rivals(me, outlasts_an_old_disk(me, &self.estates, counts))
+        seen.or(with_disks_of(None)).or(claimant.map(|(&server, _)| vec![server]))
     }
 }
 
@@ -110,21 +103,9 @@ pub fn heir_of(estates: &Estates) -> Option<Ipv4Addr> {
     estates.values().find_map(|it| it.heir)
 }
 
-/// Whether the server `me`, which has made its claim, may found the new etcd. A log that this run of its guard has not seen
-/// free `before` may have served for a founding which its own disk has forgotten.
-pub fn may_found(me: Ipv4Addr, before: &Estates, now: &Survey) -> bool {
-    let counts = |server, it: &Estate| was_free(server, before) && it.heir == Some(me);
-    has_majority(me, &now.estates, |_, it| goes_to(me, it, &now.estates))
-        && now.rivals(me, outlasts_an_old_disk(me, &now.estates, counts)).is_none()
-}
-
-/// Adds the logs that are free `now` to those that a guard has seen free `before`.
-pub fn note_free_logs(before: &mut Estates, now: &Estates) {
-    before.extend(now.clone().into_iter().filter(|(_, it)| it.heir.is_none()));
-}
-
-fn was_free(server: Ipv4Addr, before: &Estates) -> bool {
-    before.get(&server).is_some_and(|it| it.heir.is_none())
+/// Whether the server `me`, which has made its claim, may found the new etcd.
+pub fn may_found(me: Ipv4Addr, now: &Survey) -> bool {
+    has_majority(me, &now.estates, |_, it| goes_to(me, it, &now.estates)) && now.rivals(me).is_none()
 }
 
 /// An heir that has left its own log to another passes on those that were left to it.
@@ -137,36 +118,21 @@ fn votes(disk: &Disk) -> bool {
     disk.rosters.as_ref().is_some_and(|it| it.logged.voters().any(|seat| seat.id == disk.member))
 }
 
+/// Whether `me` votes, and most voters on both its lists count.
 fn has_majority(me: Ipv4Addr, estates: &Estates, counts: impl Fn(Ipv4Addr, &Estate) -> bool) -> bool {
-    leads_by(1, me, estates, counts)
-}
-
-/// Whether the voters that count share two servers with every majority.
-fn outlasts_an_old_disk(me: Ipv4Addr, estates: &Estates, counts: impl Fn(Ipv4Addr, &Estate) -> bool) -> bool {
-    leads_by(2, me, estates, counts)
-}
-
-/// Whether `me` votes, and on both its lists the voters that count outnumber the rest by `margin`.
-fn leads_by(
-    margin: usize,
-    me: Ipv4Addr,
-    estates: &Estates,
-    counts: impl Fn(Ipv4Addr, &Estate) -> bool,
-) -> bool {
     let Some(own @ Disk { rosters: Some(rosters), .. }) = estates.get(&me).map(|own| &own.disk) else {
         return false;
     };
-    let is_counted = |seat: &&Seat| {
+    let is_counted = |seat: &Seat| {
         estates.get(&seat.server).is_some_and(|it| it.disk.member == seat.id && counts(seat.server, it))
     };
-    let leads = |it: &Roster| 2 * it.voters().filter(is_counted).count() >= it.voters().count() + margin;
-    votes(own) && leads(&rosters.applied) && leads(&rosters.logged)
+    votes(own) && rosters.applied.has_majority(is_counted) && rosters.logged.has_majority(is_counted)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Position;
+    use crate::{Position, Roster};
 
     /// The first of three or more members, each with the length of its log and its heir.
     fn estates(logs: &[(u64, Option<u32>)]) -> Estates {
@@ -208,15 +174,16 @@ mod tests {
         change(&mut before);
         let mut now = before.clone();
         now.estates.values_mut().for_each(|it| it.heir = Some(0.into()));
-        let founds = may_found(0.into(), &before.estates, &now);
-        assert_eq!(before.obstacle(0.into(), &before.estates).is_none(), founds, "logs are left in vain");
+        let founds = may_found(0.into(), &now);
+        assert_eq!(before.rivals(0.into()).is_none(), founds, "logs are left in vain");
         founds
     }
 
     #[test]
-    fn with_two_servers_off_a_bare_majority_founds_nothing() {
-        assert!(founds(3, 2, 0, |_| {}) && founds(5, 4, 9, |_| {}) && founds(4, 3, 9, |_| {}));
+    fn with_two_servers_off_nothing_is_founded() {
+        assert!(founds(3, 2, 0, |_| {}) && founds(5, 4, 0, |_| {}) && founds(4, 3, 0, |_| {}));
         assert!(!founds(3, 2, 1, |_| {}) && !founds(5, 3, 0, |_| {}));
+        assert!(!founds(5, 4, 1, |_| {}) && !founds(4, 3, 1, |_| {}));
     }
 
     #[test]
@@ -249,24 +216,15 @@ mod tests {
 
     /// An operator has made an etcd on the three servers that are off, and has not wiped the four that return.
     #[test]
-    #[should_panic = "two etcds"]
-    fn open_bug_disks_that_missed_a_wipe_found_no_etcd_while_the_new_one_is_off() {
+    fn disks_that_missed_a_wipe_found_no_etcd_while_the_new_one_is_off() {
         assert!(!founds(5, 4, 2, |_| {}), "two etcds");
     }
 
+    /// The operator's etcd is on the server that is off, and on one that the others never heard of. They see a plain blackout.
     #[test]
-    fn logs_that_were_left_in_an_attempt_that_failed_count_in_the_next() {
-        let survey = |heir| {
-            let mut estates = estates(&[(5, heir); 5]);
-            estates.pop_last();
-            Survey { estates, absent: vec![4.into(), 5.into()], ..Survey::default() }
-        };
-        let (me, mut before) = (0.into(), Estates::new());
-        for attempt in [None, Some(0)].map(survey) {
-            note_free_logs(&mut before, &attempt.estates);
-            assert_eq!(attempt.obstacle(me, &before), None);
-        }
-        assert!(may_found(me, &before, &survey(Some(0))));
+    #[should_panic = "two etcds"]
+    fn open_bug_disks_that_missed_a_wipe_found_no_etcd_while_the_new_one_is_on_a_new_server() {
+        assert!(!founds(3, 2, 0, |_| {}), "two etcds");
     }
 
     #[test]

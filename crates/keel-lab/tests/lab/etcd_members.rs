@@ -26,6 +26,23 @@ fn expect_members(lab: &TestLab, nodes: &[usize]) -> Result<()> {
     })
 }
 
+fn allow_five_members(lab: &TestLab) -> Result<()> {
+    let cluster = lab.cluster();
+    for node in 0..cluster.nodes() {
+        std::fs::rename(
+            lab.changed_config(node, &["etcd.max_members=5"], "new.toml")?,
+            cluster.config_file(node),
+        )?;
+        cluster.kill_etcd(node)?;
+    }
+    (0..cluster.nodes()).try_for_each(|node| cluster.start_etcd(node))
+}
+
+fn expect_any_guard_to_say(lab: &TestLab, words: &str) -> Result<()> {
+    let says = |&node: &usize| lab.cluster().etcd_daemon(node).is_some_and(|it| it.log().contains(words));
+    wait::until(words, || (0..lab.cluster().nodes()).find(says).context("no guard has said so")).map(drop)
+}
+
 fn apply_another_policy(lab: &TestLab) -> Result<()> {
     let file = lab.changed_config(0, &["timeouts.udp_s=407"], "new.toml")?;
     wait::until("the policy to be applied", || lab.keel(&["apply", "--yes", &file.display().to_string()]))
@@ -78,14 +95,7 @@ fn five_members_are_spread_over_the_zones_and_outlast_one() -> Result<()> {
     let lab = TestLab::of(&Spec { node_settings, ..spec(6, &[])? })?;
     let (cluster, flows) = (lab.cluster(), open_flows(&lab)?);
     // A lab comes up with three members, one in each zone.
-    for node in 0..6 {
-        std::fs::rename(
-            lab.changed_config(node, &["etcd.max_members=5"], "new.toml")?,
-            cluster.config_file(node),
-        )?;
-        cluster.kill_etcd(node)?;
-    }
-    (0..6).try_for_each(|node| cluster.start_etcd(node))?;
+    allow_five_members(&lab)?;
     expect_members(&lab, &[0, 1, 3, 4, 5])?;
     cluster.wait_until_protected()?;
     cluster.kill_together(&[0, 1, 2])?;
@@ -278,15 +288,28 @@ fn a_new_etcd_is_founded_with_one_of_five_servers_off_and_not_with_two() -> Resu
     let lab = TestLab::exactly(&Spec { fencing: true, ..spec(5, &[SHORT_REST, SOON])? })?;
     let cluster = lab.cluster();
     cluster.black_out()?;
-    let who_says = |words| {
-        let says = |&node: &usize| cluster.etcd_daemon(node).is_some_and(|it| it.log().contains(words));
-        wait::until(words, || (0..5).find(says).context("no guard has said so"))
-    };
     [0, 1, 4].into_iter().try_for_each(|node| cluster.restart(node))?;
-    who_says("may have another etcd")?;
+    expect_any_guard_to_say(&lab, "may have another etcd")?;
     cluster.restart(3)?;
-    who_says("has founded")?;
+    expect_any_guard_to_say(&lab, "has founded")?;
     cluster.wait_until_protected_without(2).map(drop)
+}
+
+#[test]
+fn four_of_five_voters_found_a_new_etcd_which_the_fifth_joins_and_three_found_none() -> Result<()> {
+    let lab = TestLab::exactly(&Spec { fencing: true, ..spec(5, &[SHORT_REST, SOON])? })?;
+    let cluster = lab.cluster();
+    allow_five_members(&lab)?;
+    expect_members(&lab, &[0, 1, 2, 3, 4])?;
+    lab.wait_until_settled()?;
+    cluster.black_out()?;
+    (0..3).try_for_each(|node| cluster.restart(node))?;
+    expect_any_guard_to_say(&lab, "may have another etcd")?;
+    cluster.restart(3)?;
+    expect_any_guard_to_say(&lab, "has founded")?;
+    cluster.restart(4)?;
+    expect_members(&lab, &[0, 1, 2, 3, 4])?;
+    lab.wait_until_settled().map(drop)
 }
 
 /// Only the member that stays off has the new policy: one of the others was down, and one comes back with an old disk.

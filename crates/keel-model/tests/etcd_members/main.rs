@@ -287,13 +287,8 @@ fn an_empty_disk_in_an_old_seat_would_elect_a_member_that_was_removed() {
 }
 
 #[test]
-fn no_old_etcd_goes_on_beside_a_new_one() {
-    Search::new(3, 2, 2).refounding().holds(&[LATE_START, FOUNDED_AGAIN]);
-}
-
-#[test]
-fn no_second_etcd_is_founded_beside_one_that_can_start() {
-    Search::new(3, 1, 1).growing().holds(&[FOUNDED_AGAIN]);
+fn neither_the_old_etcd_nor_a_second_new_one_goes_on_beside_a_new_one() {
+    Search::new(3, 2, 2).growing().holds(&[LATE_START, FOUNDED_AGAIN]);
 }
 
 #[test]
@@ -329,6 +324,28 @@ fn no_etcd_is_founded_while_the_old_one_may_have_moved_to_servers_that_are_off()
 #[should_panic = "the old etcd can return"]
 fn open_bug_no_etcd_is_founded_by_servers_that_never_heard_of_a_member() {
     assert!(!is_founded_behind_the_old_etcd(Some(Flaw::KnowsOnlyTheFounders)), "the old etcd can return");
+}
+
+/// Server 2 has missed a write, and then both of the others forget it. No guard founds anything.
+#[test]
+#[should_panic = "two histories"]
+fn open_bug_two_disks_that_go_back_together_keep_one_history() {
+    use Step::*;
+    let search = Search::new(3, 2, 2);
+    let take = |state, steps: &[Step]| {
+        steps.iter().try_fold(state, |state, &step| {
+            let mut allowed = Vec::new();
+            search.actions(&state, &mut allowed);
+            search.next_state(&state, step).filter(|_| allowed.contains(&step))
+        })
+    };
+    let (elect, to) = (Elect { candidate: 0, voters: 0b011 }, |to| Replicate { leader: 0, to });
+    let level = search.init_states().remove(0);
+    let copies = take(level.clone(), &[Stop(0), Stop(1), Stop(2)]).unwrap().etcd.servers;
+    let mut later = take(level, &[Stop(2), Propose(0, Change::AddLearner(3)), to(1)]).unwrap();
+    later.etcd.servers = copies;
+    let resumed = take(later, &[Resume(0), Resume(1), elect, to(1)]);
+    assert!(resumed.is_none_or(|state| !state.etcd.has_forked), "two histories");
 }
 
 #[test]

@@ -77,8 +77,6 @@ pub struct Server {
     pub emptied_at: u8,
     /// The server to which its log is left, for a new etcd. Its own is a claim, which is not on the disk.
     pub heir: Option<Place>,
-    /// While it claims, the set of places whose logs were not free before.
-    pub found_taken: u8,
     /// Its claim has passed the last check, and it has only to replace its disk.
     pub is_cleared: bool,
     /// Its disk is that of the new etcd with this number. The rest is then only what others may remember of it.

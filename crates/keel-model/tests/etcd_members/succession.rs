@@ -65,16 +65,14 @@ fn survey(etcd: &Etcd, me: Place, heard: u8, flaw: Option<Flaw>) -> Survey {
 }
 
 fn passes_last_check(etcd: &Etcd, me: Place, heard: u8, flaw: Option<Flaw>) -> bool {
-    let mut before = estates(etcd, !etcd.servers[me].found_taken);
-    before.values_mut().for_each(|it| it.heir = None);
     (0..SERVERS).all(|place| heard & 1 << place == 0 || !etcd.servers[place].runs)
-        && may_found(address(me), &before, &survey(etcd, me, heard, flaw))
+        && may_found(address(me), &survey(etcd, me, heard, flaw))
 }
 
 fn end_claim(etcd: &mut Etcd, place: Place) {
     let server = &mut etcd.servers[place];
     server.heir.take_if(|heir| *heir == place);
-    (server.found_taken, server.is_cleared) = (0, false);
+    server.is_cleared = false;
 }
 
 impl Succession {
@@ -97,8 +95,6 @@ impl Succession {
         let claims = own.heir == Some(me);
         match step {
             Move::Claim(heard) if own.heir.is_none() && may_claim(address(me), &estates(etcd, heard)) => {
-                let is_taken = |&place: &Place| etcd.servers[place].heir.is_some();
-                etcd.servers[me].found_taken = (0..SERVERS).filter(is_taken).map(|place| 1 << place).sum();
                 etcd.servers[me].heir = Some(me);
             }
             Move::Withdraw if claims => end_claim(etcd, me),

@@ -12,9 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use keel_cluster::Registration;
 use keel_etcd::Contents;
-use keel_roster::{
-    Estates, Rosters, Survey, choose_heir, is_outdated, logs_left_to, may_claim, may_found, note_free_logs,
-};
+use keel_roster::{Rosters, Survey, choose_heir, is_outdated, logs_left_to, may_claim, may_found};
 use keel_state::Format;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -40,20 +38,13 @@ pub(super) struct Refounding {
     due_at: Instant,
     /// What this disk holds. It does not change while the guard waits.
     contents: Option<Contents>,
-    /// The logs that any attempt has seen free. Those left to this guard since have served for no founding.
-    free: Estates,
     /// What spoke against the last attempt.
     obstacle: Option<String>,
 }
 
 impl Refounding {
     pub fn new(host: &EtcdHost) -> Self {
-        Self {
-            due_at: Instant::now() + GRACE.min(host.etcd.remove_after()),
-            contents: None,
-            free: Estates::new(),
-            obstacle: None,
-        }
+        Self { due_at: Instant::now() + GRACE.min(host.etcd.remove_after()), contents: None, obstacle: None }
     }
 
     /// Unless the old etcd `is_stuck`, it only finishes a founding that was cut short.
@@ -94,7 +85,7 @@ impl Refounding {
             none => none.insert(scratch::read(host, member).await?),
         };
         ensure!(stored.is_confirmed(), "this etcd was never confirmed");
-        servers.extend(nodes(stored).map(|node| *node.address.ip()));
+        servers.extend(candidates(host.seeds(), stored));
         let examine = async || {
             let (survey, reports) = survey(host, own, &servers).await;
             if let Some(&old) = listed.iter().find(|it| !heeds_heirs(**it, reports.given.get(it), stored)) {
@@ -102,6 +93,9 @@ impl Refounding {
             }
             let ended = ended_runs(host, stored, &reports).await?;
             let survey = survey.context("a member runs")?;
+            if let Some(server) = without_a_node(&survey.absent, stored) {
+                bail!("{server} does not answer, and has no node that a `[fencing]` agent could find off");
+            }
             ensure!(
                 !is_outdated(&own.disk, &survey.estates),
                 "a server that it does not list has a later log"
@@ -109,9 +103,7 @@ impl Refounding {
             judge(stored, &Vec::from_iter(estates.keys().copied()), &ended)?;
             Ok(survey)
         };
-        let before = examine().await?;
-        note_free_logs(&mut self.free, &before.estates);
-        if let Some(rivals) = before.obstacle(me, &self.free) {
+        if let Some(rivals) = examine().await?.rivals(me) {
             let names = Vec::from_iter(rivals.into_iter().map(|server| host.name_of(server))).join(", ");
             bail!("{names} may have another etcd, or a later one than any disk here knows of");
         }
@@ -123,7 +115,7 @@ impl Refounding {
             }
             told.send_modify(|own| own.heir = Some(me));
             let began = Instant::now();
-            let suffices = |now: &Survey| may_found(me, &self.free, now);
+            let suffices = |now: &Survey| may_found(me, now);
             while !survey(host, own, &servers).await.0.as_ref().is_some_and(suffices) {
                 ensure!(
                     began.elapsed() < CLAIM_PATIENCE,
@@ -140,7 +132,6 @@ impl Refounding {
         };
         let has_founded = scratch::found(host, member, inherit).await?;
         if has_founded {
-            self.free.clear();
             warn!(
                 "the guard has founded a new etcd from this disk, since every node has restarted or is off"
             );
@@ -165,6 +156,16 @@ pub(super) async fn heed_claims(
 
 fn nodes(stored: &Contents) -> impl Iterator<Item = &Registration> {
     stored.registrations.iter().filter(|node| !node.gone)
+}
+
+/// The servers that an attendant may have added since. One of the `seeds` needs no node for that, unless its node was forgotten.
+fn candidates(seeds: impl Iterator<Item = Ipv4Addr>, stored: &Contents) -> BTreeSet<Ipv4Addr> {
+    let is_new = |seed: &Ipv4Addr| stored.registrations.iter().all(|node| node.address.ip() != seed);
+    seeds.filter(is_new).chain(nodes(stored).map(|node| *node.address.ip())).collect()
+}
+
+fn without_a_node(servers: &[Ipv4Addr], stored: &Contents) -> Option<Ipv4Addr> {
+    servers.iter().copied().find(|server| nodes(stored).all(|node| node.address.ip() != server))
 }
 
 /// There is no survey while one of the `servers` runs a member.
@@ -285,6 +286,15 @@ mod tests {
     }
 
     #[test]
+    fn a_server_of_cluster_etcd_that_never_had_a_node_must_answer() {
+        let mut stored = stored(4, &[]);
+        stored.registrations[0].gone = true;
+        let asked = Vec::from_iter(candidates([0, 1, 9].map(server).into_iter(), &stored));
+        assert_eq!(asked, [1, 2, 3, 9].map(server));
+        assert_eq!(without_a_node(&asked, &stored), Some(server(9)));
+    }
+
+    #[test]
     fn a_guard_of_the_last_release_is_known_by_its_report_or_else_by_its_node() {
         let stored = |formats| {
             let mut stored = Contents::default();
@@ -319,6 +329,13 @@ mod tests {
             judge(&stored, &[server(0), server(1)], &ended).is_ok()
         };
         assert_eq!([None, Some(1), Some(4)].map(is_founded), [true, false, false]);
+    }
+
+    /// Node 0 has gone back to an image, and node 2 is off. They changed the policy after nodes 1 and 3 had been lost.
+    #[test]
+    #[should_panic = "the change is lost"]
+    fn open_bug_no_etcd_is_founded_with_a_policy_that_was_replaced_after_its_witnesses_were_lost() {
+        assert!(!judged(4, &[[0, 3], [1, 3], [0, 2]], |_| {}), "the change is lost");
     }
 
     /// Nodes 0 and 3 share a zone, so no shard has both.
