@@ -1,4 +1,4 @@
-# A pause just after a partition is taken over late (open)
+# A pause just after a partition is taken over late
 
 An independent check of takeover times found it: 669 ms, once in 131 faults.
 
@@ -12,10 +12,17 @@ So for etcd the two faults overlap.
 
 After a lossy link, `stall_after_loss` gave a median of 220 ms and at most 333 in nine episodes of 0.2.0, on three CPUs. Those were not traced.
 
-| Option | Why not yet |
+**Fix.** A member that is cut off loses its leader. Its attendant then calls the other members' servers every 50 ms, each time on a new connection. Once one answers again, it [relays](../../crates/keel-etcd/src/relay.rs) Raft's messages both ways, until etcd has opened its own streams anew (`mended_paths.rs`).
+It needs nothing of the other side, which may run 0.2.0.
+
+| Option | Why not |
 |---|---|
-| Have the guard [relay](../../crates/keel-etcd/src/relay.rs) Raft's messages on new connections as soon as its node hears a lost peer again | It should work. But the guard is another process, which knows nothing of heartbeats, and it does not run with an etcd of the operator's own. Not tried |
+| Only replace the streams, and let etcd fall back on posting | By reading, etcd loses some messages before it notices, and after a long cut all its posters wait in dials of a second |
 | Close the member's sockets from outside | It needs `CAP_NET_ADMIN` |
 | Bound TCP's backoff | `tcp_rto_max_ms` is at least a second, and is for the whole host |
 
-**Test.** `open-bugs/cases/etcd-member-is-late-after-a-partition.py`.
+**Test.** `takeover_time::nor_does_one_just_after_a_member_of_etcd_was_cut_off`: 1,396 ms without the fix, and 119 with it. The first case lost packets in 13 tenths of a second, and now in 1, 2 and 2.
+
+**Cost.** An attendant asks its member for its status 20 times a second, and calls each other member as often while any is out of reach.
+
+**Still open.** An etcd of the operator's own has no attendant: `open-bugs/cases/etcd-own-member-is-late-after-a-partition.py`.

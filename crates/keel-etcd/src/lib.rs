@@ -38,5 +38,5 @@ pub use layout::{Applied, ClusterSpec, Contents, Sources, Unreadable};
 pub use leadership::Peer;
 pub use membership::{Listed, Membership};
 pub use migration::{Advance, Migration, OLDEST_FORMAT, can_migrate};
-pub use relay::Relay;
+pub use relay::{End, Relay};
 pub use tls::Tls;

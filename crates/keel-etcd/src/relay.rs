@@ -31,10 +31,13 @@ struct Envelope {
     to: u64,
 }
 
+/// A member that a relay joins to others.
 #[derive(Clone)]
-struct End {
-    id: u64,
-    url: String,
+pub struct End {
+    /// Its id.
+    pub id: u64,
+    /// Its peer URL.
+    pub url: String,
 }
 
 #[derive(Clone)]
@@ -56,8 +59,13 @@ impl Relay {
             })
         };
         let ends: Vec<_> = members.members().iter().filter_map(end).collect();
+        Self::between(etcd_id, &ends, tls).await
+    }
+
+    /// The same for members that are known, of the etcd with this cluster id.
+    pub async fn between(etcd_id: u64, ends: &[End], tls: Option<&Tls>) -> Result<Self, Error> {
         let (carrier, mut tasks) = (Carrier { http: Http::new(tls)?, etcd_id }, JoinSet::new());
-        for from in &ends {
+        for from in ends {
             for to in ends.iter().filter(|to| to.id != from.id) {
                 // Entries have a stream of their own, in another encoding. Once that is closed they take the common one.
                 drop(carrier.open("msgapp", from, to).await?);

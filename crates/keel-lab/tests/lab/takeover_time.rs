@@ -1,8 +1,10 @@
-//! The one test of how long something takes: after a kill, no flow stops for over 300 ms.
+//! The only tests of how long something takes: after a kill, no flow stops for over 300 ms.
 
-use std::time::Duration;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use keel_lab::Spec;
 use keel_lab::traffic::{Load, Traffic};
 
 use crate::support::machine::StallWatch;
@@ -22,6 +24,27 @@ fn no_flow_stops_for_over_300_ms_after_a_kill() -> Result<()> {
     let lab = TestLab::exactly(&spec(3, &[])?)?;
     let traffic = Traffic::start(&lab, LOAD)?;
     let victim = lab.cluster().wait_for_etcd_leader()?;
+    expect_quick_takeover(&lab, &traffic, victim)?;
+    lab.cluster().wait_until_protected_without(victim)?;
+    expect_promises_kept(&lab, traffic)
+}
+
+/// etcd needs the member on n1, whose streams TCP would try again only seconds after the mend.
+#[test]
+fn nor_does_one_just_after_a_member_of_etcd_was_cut_off() -> Result<()> {
+    let lab = TestLab::exactly(&Spec { etcd_tls: true, ..spec(4, &[])? })?;
+    let traffic = Traffic::start(&lab, LOAD)?;
+    traffic.wait_until_flowing()?;
+    lab.cluster().cut(1)?;
+    let cut_at = Instant::now();
+    lab.cluster().wait_until_protected_without(1)?;
+    sleep(Duration::from_millis(3400).saturating_sub(cut_at.elapsed()));
+    lab.cluster().heal(1)?;
+    sleep(PROMISED);
+    expect_quick_takeover(&lab, &traffic, 0)
+}
+
+fn expect_quick_takeover(lab: &TestLab, traffic: &Traffic, victim: usize) -> Result<()> {
     let watch = StallWatch::start()?;
     traffic.wait_until_flowing()?;
     traffic.take_stalls();
@@ -33,6 +56,5 @@ fn no_flow_stops_for_over_300_ms_after_a_kill() -> Result<()> {
     let account = format!("flows stopped for {outage:?}, and the machine stalled for {stalled:?}");
     println!("{account}");
     ensure!(outage <= PROMISED + stalled, "the takeover was too slow: {account}");
-    lab.cluster().wait_until_protected_without(victim)?;
-    expect_promises_kept(&lab, traffic)
+    Ok(())
 }

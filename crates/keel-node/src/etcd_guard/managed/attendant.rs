@@ -21,8 +21,8 @@ use tracing::{info, warn};
 
 use super::super::disk::LOG;
 use super::super::wal::Log;
-use super::own_disk;
 use super::report::{self, Activity, Report};
+use super::{mended_paths, own_disk};
 use crate::config::{EtcdHost, EtcdPort};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -51,10 +51,14 @@ pub async fn run(host: EtcdHost, member: u32) -> Result<()> {
     }));
     tokio::spawn(attendant.clone().end_if_superseded(Pid::from_raw(member.cast_signed())));
     let (mut memory, pause) = (Memory::default(), LOOK_EVERY.min(attendant.host.etcd.remove_after() / 4));
-    loop {
-        let is_changing = attendant.look(&mut memory).await;
-        sleep(if is_changing == Some(true) { LOOK_CLOSELY_EVERY } else { pause }).await;
-    }
+    let looking = async {
+        loop {
+            let is_changing = attendant.look(&mut memory).await;
+            sleep(if is_changing == Some(true) { LOOK_CLOSELY_EVERY } else { pause }).await;
+        }
+    };
+    let watching = mended_paths::watch(&attendant.host, &attendant.etcd, async || attendant.report().await);
+    tokio::join!(looking, watching).0
 }
 
 struct Attendant {

@@ -2,6 +2,7 @@
 //! need to be told, and carries them out.
 
 pub(super) mod attendant;
+mod mended_paths;
 mod own_disk;
 mod peers;
 mod refounding;
