@@ -235,6 +235,15 @@ mod tests {
         assert_eq!(downtime_s(reading(1000, Some(0), "a", 9), reading(900, Some(0), "b", 600)), 0);
     }
 
+    /// The node was down for a minute. Its clock is ten minutes ahead, or its disk took no write for as long before.
+    #[test]
+    #[should_panic = "its ports rest too briefly"]
+    fn open_bug_a_wrong_clock_or_disk_adds_nothing_to_a_blackout() {
+        let counted_s =
+            downtime_s(reading(1000, Some(0), "a", 9), reading(1000 + 60 + 600, Some(0), "b", 30));
+        assert!(counted_s <= 60, "its ports rest too briefly");
+    }
+
     #[test]
     fn the_boot_clock_only_ever_takes_time_away() {
         let then = || reading(1000, Some(0), "a", 100);

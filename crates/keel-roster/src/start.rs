@@ -152,6 +152,16 @@ mod tests {
         Disk { member, rosters: Some(Rosters { applied: roster.clone(), logged: roster }), ..Disk::default() }
     }
 
+    /// Member 2 is dead, and has yet to be removed.
+    #[test]
+    #[should_panic = "it takes an operator"]
+    fn open_bug_a_member_restarts_just_after_anothers_death() {
+        let three = [Add(seat(2, false)), Promote(2)];
+        let runs = Answer::Runs(disk(1, &three));
+        let ask = |server| if server == Ipv4Addr::from(1) { &runs } else { &Answer::Silent };
+        assert_eq!(objections(0.into(), &disk(0, &three), None, ask), [], "it takes an operator");
+    }
+
     /// The model takes minutes to find the fork that follows from most of these.
     #[test]
     fn each_sign_that_etcd_has_moved_on_is_an_objection() {

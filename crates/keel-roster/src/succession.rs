@@ -228,6 +228,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "it takes an operator"]
+    fn open_bug_a_new_etcd_is_founded_with_two_servers_off() {
+        assert!(founds(5, 3, 0, |_| {}) || founds(5, 4, 1, |_| {}), "it takes an operator");
+    }
+
+    /// Server 2 was to found, and is back empty.
+    #[test]
+    #[should_panic = "neither etcd starts"]
+    fn open_bug_a_founding_that_was_cut_short_ends_though_the_founder_has_lost_its_disk() {
+        let logs = [(5, None), (5, Some(2))];
+        assert!(!claimants(&logs).is_empty() || heir_of(&estates(&logs)).is_none(), "neither etcd starts");
+    }
+
+    #[test]
     fn a_learner_with_the_same_log_does_not_take_the_only_voters_turn() {
         let mut all = estates(&[(5, None), (5, None)]);
         for rosters in all.values_mut().filter_map(|it| it.disk.rosters.as_mut()) {

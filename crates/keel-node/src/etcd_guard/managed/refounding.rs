@@ -346,6 +346,22 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "it takes an operator"]
+    fn open_bug_a_new_etcd_is_founded_with_three_nodes() {
+        assert!(judged(3, &[[0, 1], [1, 2], [2, 0]], |_| {}), "it takes an operator");
+    }
+
+    #[test]
+    #[should_panic = "it takes an operator"]
+    fn open_bug_a_new_etcd_is_founded_with_four_nodes_and_three_copies() {
+        let mut stored = stored(4, &[]);
+        let shards = [[0, 1, 2], [0, 1, 3], [0, 2, 3], [1, 2, 3]];
+        stored.entries = shards.iter().map(|holders| (ShardId(0), first_entry(holders))).collect();
+        let ended = BTreeMap::from([0, 1, 3].map(last_run));
+        assert!(judge(&stored, &[server(0), server(1)], &ended).is_ok(), "it takes an operator");
+    }
+
+    #[test]
     fn a_node_that_has_seen_more_than_the_disk_or_has_run_since_rules_a_new_etcd_out() {
         let shards = [[0, 3], [1, 3]];
         assert!(judged(4, &shards, |it| it.revision -= 1));
