@@ -108,7 +108,6 @@ fn a_seed_always_runs_the_same_way() {
 }
 
 #[test]
-#[should_panic = "though its end kept trying"]
-fn open_bug_a_flow_outlasts_routers_that_keep_coming_and_going() {
+fn a_flow_outlasts_routers_that_keep_coming_and_going() {
     expect_promises_to_hold(2_701_092_460, 1, &["--outages"]);
 }

@@ -3,7 +3,8 @@
 //! An *outage* is a second or more in which the shard's packets could not arrive or leave, whatever the reason. It is found as
 //! a gap between two moments at which an owner was serving. Any record may have missed a packet in it. So a record is kept
 //! until the shard has served for the record's whole timeout, counted from the end of the first outage after its last packet. Later
-//! outages stop that count but do not restart it, so repeated faults cannot keep a record for ever.
+//! outages stop that count but do not restart it, so repeated faults cannot keep a record for ever. Packets pass a little before an owner
+//! notes that an outage is over, so one that ends within a second of the last packet is the first only until another follows.
 //!
 //! A shorter gap is a *break*. A record that is due in one, or just after it, is given back that time. Breaks that come close
 //! together add up, and are an outage once they reach its length.
@@ -178,7 +179,8 @@ impl Outages {
     pub fn grace_ms(&self, now: ShardTime, deadline: ShardTime, timeout: Option<Timeout>) -> u32 {
         let Some(timeout) = timeout.filter(|_| !deadline.is_long_before(now)) else { return 0 };
         let last_packet = deadline.minus_millis(timeout.millis());
-        match self.ends.iter().find(|end| end.at.millis_since(last_packet) > 0) {
+        let end_after = |ms| self.ends.iter().find(|end| end.at.millis_since(last_packet) > ms);
+        match end_after(SHORTEST_OUTAGE.as_millis() as i32).or_else(|| end_after(0)) {
             Some(end) => match timeout.millis().saturating_sub(self.served_since(end)) {
                 left @ 1.. if self.is_interrupted => left.max(RECHECK_MS),
                 left => left,

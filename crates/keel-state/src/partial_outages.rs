@@ -115,9 +115,11 @@ impl History {
         self.since.is_some() || self.ends.last().is_some_and(|&(_, then)| self.served(now) < then + longest)
     }
 
-    /// For a record that has been `idle` for so long. The first end since then starts its timeout again.
+    /// For a record that has been `idle` for so long. The first end since then starts its timeout again, as an [outage's](crate::outages) does.
     fn reprieve(&self, now: Time, idle: Duration, timeout: Duration) -> Option<Reprieve> {
-        let lasts = match self.ends.get(self.ends.partition_point(|&(at, _)| now.since(at) >= idle)) {
+        let end_after =
+            |lag| self.ends.get(self.ends.partition_point(|&(at, _)| now.since(at) + lag >= idle));
+        let lasts = match end_after(SHORTEST_OUTAGE).or_else(|| end_after(Duration::ZERO)) {
             Some(&(_, then)) => (then + timeout).checked_sub(self.served(now))?,
             None => self.since.and(Some(timeout))?,
         };

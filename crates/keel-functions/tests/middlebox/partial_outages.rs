@@ -76,6 +76,21 @@ fn a_router_that_keeps_failing_or_stays_off_keeps_no_flow_for_ever() {
 }
 
 #[test]
+fn a_packet_that_comes_before_its_router_is_known_to_be_back_earns_a_whole_timeout_after_the_next_cut() {
+    let (mut rig, cut) = (Rig::new(""), [routes(Side::Inside, "0.0.0.0/0")]);
+    rig.pair.set_cuts(&cut);
+    rig.wait(10.0);
+    rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+    for (cuts, seconds) in [(&cut[..], 0.5), (&[], 200.0), (&cut, 10.0), (&[], 299.0)] {
+        rig.pair.set_cuts(cuts);
+        rig.wait(seconds);
+    }
+    assert_eq!(rig.live_flows(), 1);
+    rig.wait(2.0);
+    assert_eq!(rig.live_flows(), 0);
+}
+
+#[test]
 fn a_flow_that_a_cut_has_kept_outlasts_an_outage_that_follows() {
     let mut rig = Rig::new("");
     let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();

@@ -305,6 +305,22 @@ fn a_packet_that_comes_before_the_owner_knows_that_the_outage_is_over_finds_its_
 }
 
 #[test]
+fn such_a_flow_has_a_whole_timeout_after_the_next_outage() {
+    let mut shard = Shard::new();
+    shard.owner().set_routed(false);
+    shard.run(2);
+    assert_eq!(shard.count(1), Some(2));
+    shard.run_with(100, |_| true);
+    shard.owner().set_routed(true);
+    shard.run(IDLE_S / 2);
+    shard.run_unrouted(2);
+    shard.run(IDLE_S - 1);
+    assert_eq!(shard.flows(), [1]);
+    shard.run(2);
+    assert_eq!(shard.flows(), []);
+}
+
+#[test]
 fn the_grace_goes_on_across_failovers_and_they_do_not_renew_it() {
     let mut shard = Shard::new();
     shard.run_unrouted(2 * IDLE_S);
