@@ -29,6 +29,11 @@ impl TableSize {
         self.combine(other, u32::max) == self
     }
 
+    /// As much as fits in both.
+    pub(crate) fn within(self, other: Self) -> Self {
+        self.combine(other, u32::min)
+    }
+
     fn combine(self, other: Self, choose: fn(u32, u32) -> u32) -> Self {
         let derived = std::array::from_fn(|at| choose(self.derived[at], other.derived[at]));
         Self { records: choose(self.records, other.records), derived }
@@ -91,7 +96,7 @@ impl Sizing {
     /// room in any dimension it only grows, and shrinks when this is called again after that.
     pub fn towards(self, wanted: TableSize) -> Self {
         let to = if self.usable().covers(wanted) { wanted } else { self.size.combine(wanted, u32::max) };
-        let resize = Resize { to, usable: self.usable().combine(wanted, u32::min) };
+        let resize = Resize { to, usable: self.usable().within(wanted) };
         Self { resize: (self.resize.is_some() || wanted != self.size).then_some(resize), ..self }
     }
 

@@ -11,9 +11,7 @@ use keel_stages::Stage;
 use super::{Engine, Role};
 use crate::rebuild::Rebuild;
 use crate::replica::Table;
-use crate::{
-    Arrangement, Derived, Event, NetworkFunction, Record, Seq, ShardId, Sizing, Slot, Time, invariant,
-};
+use crate::{Arrangement, Derived, Event, NetworkFunction, Record, Seq, ShardId, Sizing, Slot, Store, Time};
 
 /// How often one of the tables that wait is looked at.
 const LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -61,9 +59,16 @@ impl<F: NetworkFunction> Engine<F> {
         })
     }
 
-    /// Takes in that a shard of this worker has a new entry. A rebuild goes on through any change of role.
+    /// Takes in that a shard of this worker has its role under a new entry. A rebuild goes on through any change of role.
+    ///
+    /// No node writes an entry that is wrong about a table's size, but one can be stored by hand. The table is then brought to that size
+    /// all the same, and its owner keeps within both until the next epoch.
     pub(super) fn review_size(&mut self, id: ShardId) {
-        let target = self.shards[id.index()].sizing.and_then(|sizing| sizing.resize).map(|resize| resize.to);
+        let (sizing, size) = (self.shards[id.index()].sizing, self.store(id).map(Store::size));
+        let lacks_room = sizing.zip(size).is_some_and(|(sizing, size)| !size.covers(sizing.usable()));
+        self.events.add(Event::MessagesMalformed, lacks_room.into());
+        let is_due = |it: &Sizing| it.resize.is_some() || size.is_some_and(|size| size != it.size);
+        let target = sizing.filter(is_due).map(|it| it.target());
         self.resizer.waiting.retain(|&(shard, _)| shard != id);
         self.resizer.waiting.extend(target.map(|_| (id, None)));
         self.resizer.is_advancing |= target.is_some();
@@ -138,10 +143,14 @@ impl<F: NetworkFunction> Engine<F> {
             let may_begin = grows || fits_since.is_some_and(|seq| log.committed() >= seq);
             if may_begin && self.resizer.rebuild.is_none() && !matches!(shard.role, Role::Recovering(_)) {
                 self.resizer.is_advancing = true;
-                self.resizer.rebuild = self.stores.try_take(target).map(|new| {
-                    invariant!(new.size() == target, "a table of {:?} was made for {target:?}", new.size());
-                    Box::new(Rebuild::new(id, new, log))
-                });
+                self.resizer.rebuild = match self.stores.try_take(target) {
+                    // The entry gives it a dimension that this function's tables do not have.
+                    Some(new) if new.size() != target => {
+                        self.events.count(Event::MessagesMalformed);
+                        return self.stores.retire(new);
+                    }
+                    new => new.map(|new| Box::new(Rebuild::new(id, new, log))),
+                };
             }
         }
         match self.resizer.is_advancing {

@@ -100,14 +100,13 @@ impl<F: NetworkFunction> Engine<F> {
             self.cancel_rebuild(id);
             return self.visit_depot(now, id);
         }
-        self.review_size(id);
         let shard = &mut self.shards[id.index()];
         let mut old = match std::mem::replace(&mut shard.role, Role::Bystander) {
             Role::Owner(mut owner) if entry.owner == self.me && follows_on && same_log => {
                 owner.set_time(now);
                 owner.change_backups(entry);
                 shard.role = Role::Owner(owner);
-                return;
+                return self.review_size(id);
             }
             Role::Owner(owner) => Some(owner.resign(&mut self.events)),
             Role::Recovering(recovery) => Some(recovery.replica),
@@ -128,6 +127,7 @@ impl<F: NetworkFunction> Engine<F> {
         if entry.lists(self.me) {
             self.shards[id.index()].role = self.take_role(now, id, entry, old.filter(|_| is_kept));
         }
+        self.review_size(id);
         self.activate(id);
         self.serve_if_recovered(now, id);
     }

@@ -61,6 +61,19 @@ impl Story {
 }
 
 #[test]
+fn an_entry_that_is_wrong_about_the_size_stops_no_node_and_loses_no_flow() {
+    let unknown = TableSize { records: 100, derived: [1, 2, 3] };
+    for (size, capacity) in [(TableSize::of(300), 300), (TableSize::of(50), 100), (unknown, 100)] {
+        let mut story = Story::full(100, &[1]);
+        story.change_sizing(|_, _| Sizing::new(size));
+        story.run(500);
+        assert_eq!(story.count_all(0, 0..101), [2; 100]);
+        assert_eq!(story.capacities(), [capacity, capacity, 0, 0]);
+        assert_eq!(story.0.engines[0].events().get(Event::MessagesMalformed) > 0, size.records >= 100);
+    }
+}
+
+#[test]
 fn tables_grow_under_traffic_and_the_room_is_used_only_once_all_have_it() {
     let mut story = Story::full(100, &[1, 2]);
     story.begin_resize(300);
