@@ -7,12 +7,16 @@ Found by an independent check of recorded traffic. A node was paused, replaced, 
 - **Test.** `outages::an_owner_that_was_replaced_unawares_…`.
 - **Cost.** One background walk over the table, only after an outage, a break or a cut. It was not timed.
 
-## Still open
+## Any other lag in expiry
 
-Any other lag in expiry keeps a mapping open too: `overdue::open_bug_a_port_whose_flows_wait_to_expire_…`. A mapping only counts its flows, and can find neither them nor their deadlines. Three ways were weighed, and none was built.
+That kept a mapping open too, as when very many flows ended at once or a new copy was late. A mapping only counts its flows, and can find neither them nor their deadlines.
 
 | Way | Against it |
 |---|---|
 | Refuse callers while expiry is behind | It shuts every live port as well, which is the worse fault |
 | Keep the latest deadline in the mapping | Every packet would write two records |
-| Go on sweeping while the log has no room, and count overdue flows by port on the owner alone | The likeliest. It does not help where the sweep itself is behind |
+| Go on sweeping while the log has no room, and count overdue flows by port | It does not help where the sweep itself is behind, and the counts must follow every change |
+
+- **Fix.** A caller has the owner read the alarms that are due, and list their flows by port. The list serves for half a second, and is only a hint: each flow in it is judged afresh, so a stale list shuts no live port. Nothing is written.
+- **Test.** `overdue::a_port_whose_flows_wait_to_expire_lets_no_stranger_in`.
+- **Cost.** While callers come to a shard's open ports, its overdue records are read and sorted twice a second, in one go. It was not timed.

@@ -14,7 +14,7 @@ use keel_state::{Record, Side, Slot, Store};
 use zerocopy::transmute;
 
 use crate::flow::{Class, index_for};
-use crate::{Filtering, Flow, Layout, Occupancy, State};
+use crate::{Filtering, Flow, Layout, Middlebox, Occupancy, State};
 
 /// The most that [`join`] inserts.
 pub(crate) const RECORDS: usize = 2;
@@ -47,7 +47,11 @@ pub(crate) fn shared_by<'a, L: Layout>(
 
 /// The inside endpoint whose mapping lets a packet from outside open a flow.
 #[inline]
-pub(crate) fn inviter<L: Layout>(state: &mut State<'_, L>, headers: &Headers<L::End>) -> Option<L::End> {
+pub(crate) fn inviter<L: Layout>(
+    middlebox: &Middlebox<L>,
+    state: &mut State<'_, L>,
+    headers: &Headers<L::End>,
+) -> Option<L::End> {
     if !state.derived().has_mappings() || headers.protocol() == Protocol::Icmp {
         return None;
     }
@@ -60,7 +64,7 @@ pub(crate) fn inviter<L: Layout>(state: &mut State<'_, L>, headers: &Headers<L::
         }
         Filtering::EndpointIndependent => Some(mapping),
     };
-    invitation.filter(|it| !state.derived().dormant().are_all_of(it.as_ipv4())).map(|record| record.inside())
+    invitation.filter(|it| middlebox.has_live_flow(state, it)).map(|record| record.inside())
 }
 
 /// The mapping of the port that a packet from outside is for, unless it rests.

@@ -166,7 +166,7 @@ impl<L: Layout> Middlebox<L> {
         match found {
             _ if !L::HAS_IPV6 || side == Side::Inside => None,
             Some(slot) => state.get(slot).realm(),
-            None if self.plan.has_envelopes() => Realm::of(mapping::inviter(state, headers)?),
+            None if self.plan.has_envelopes() => Realm::of(mapping::inviter(self, state, headers)?),
             None => None,
         }
     }

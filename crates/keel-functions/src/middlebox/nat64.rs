@@ -70,7 +70,7 @@ impl<L: Layout> Middlebox<L> {
             && match (side, found) {
                 (Side::Inside, _) => flow::is_nat64(headers) && Realm::of(headers.source).is_none(),
                 (Side::Outside, Some(slot)) => state.get(slot).nat64().is_some(),
-                (Side::Outside, None) => mapping::inviter(state, headers)
+                (Side::Outside, None) => mapping::inviter(self, state, headers)
                     .is_some_and(|it| it.ipv4().is_none() && Realm::of(it).is_none()),
             }
     }

@@ -6,7 +6,7 @@ use keel_packet::Endpoint;
 use keel_state::{Cut, Derived, ShardTime, Side, Slot, Vitality};
 
 use super::Middlebox;
-use crate::{Flow, Layout, Occupancy, Realm, State, mapping};
+use crate::{Flow, Layout, Occupancy, Realm, State, former, mapping};
 
 /// How long after its deadline a flow may still pass a packet (rule 9).
 const LATEST_MS: i32 = 1000;
@@ -23,6 +23,27 @@ impl<L: Layout> Middlebox<L> {
     #[inline(never)]
     fn vitality(&self, state: &State<'_, L>, flow: Flow<L>) -> Vitality {
         state.vitality(self, &flow)
+    }
+
+    /// Whether any of the flows that a mapping or a permit counts is neither dormant nor waiting for its turn to expire.
+    #[inline(never)]
+    pub(crate) fn has_live_flow(&self, state: &mut State<'_, L>, counter: &Flow<L>) -> bool {
+        let port_shared_by = |flow: &Flow<L>| (flow.is_flow() && flow.shares_port()).then(|| port_of(flow));
+        state.list_overdue(port_shared_by);
+        let (port, called) = (port_of(counter), *counter.as_ipv4().remote().ip());
+        let has_ended = |slot| state.peek(slot).is_some_and(|it| !self.is_live(state, it, Side::Outside));
+        let is_waiting = |&slot: &Slot| {
+            state.peek(slot).is_some_and(|flow| {
+                port_shared_by(flow) == Some(port)
+                    && (called.is_unspecified() || called == *flow.as_ipv4().remote().ip())
+                    && !flow.has_lapsed()
+                    && has_ended(slot)
+                    && former::slots(state, flow).all(has_ended)
+            })
+        };
+        let awake = counter.tally.saturating_sub(state.derived().dormant().of(counter.as_ipv4())) as usize;
+        let listed = state.listed_in(port);
+        listed.len() < awake || listed.filter(is_waiting).take(awake).count() < awake
     }
 
     /// Whether a cut may keep either end's packets from a flow.
@@ -157,4 +178,10 @@ impl<L: Layout> Middlebox<L> {
             state.update(slot, &resting);
         }
     }
+}
+
+/// A record's protocol and external end, in one word.
+fn port_of<L: Layout>(record: &Flow<L>) -> u64 {
+    let (protocol, external) = (record.as_ipv4().protocol_number(), record.as_ipv4().external());
+    u64::from(protocol) << 48 | u64::from(external.ip().to_bits()) << 16 | u64::from(external.port())
 }

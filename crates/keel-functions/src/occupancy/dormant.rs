@@ -11,10 +11,10 @@ use crate::Flow;
 pub(crate) struct Dormant(BTreeMap<(u8, SocketAddrV4, Ipv4Addr), u32>);
 
 impl Dormant {
-    /// Whether a mapping or a permit has such flows, and no others.
-    pub fn are_all_of(&self, record: &Flow) -> bool {
+    /// How many such flows a mapping or a permit has.
+    pub fn of(&self, record: &Flow) -> u64 {
         let key = (record.protocol_number(), record.external(), *record.remote().ip());
-        self.0.get(&key).is_some_and(|&count| u64::from(count) >= record.tally)
+        self.0.get(&key).map_or(0, |&count| count.into())
     }
 
     /// Counts a flow in, with a `step` of 1, or out, with -1.

@@ -1,5 +1,6 @@
 //! When expiry falls behind, a flow that only waits for its turn is treated as ended.
 
+use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -68,18 +69,30 @@ fn lets_nothing_in(earlier_outage: Duration) {
 }
 
 #[test]
-#[should_panic = "a stranger got in"]
-fn open_bug_a_port_whose_flows_wait_to_expire_lets_no_stranger_in() {
-    let open = "nat.mapping = 'endpoint-independent'\n nat.filtering = 'endpoint-independent'";
-    let mut network = network_with(open);
-    for port in 0..FLOWS / 8 {
-        network.inject(0, Side::Inside, &udp(subscriber(1, port), SERVER));
-        network.settle();
+fn a_port_whose_flows_wait_to_expire_lets_no_stranger_in() {
+    let (caller, other) = (SocketAddrV4::new(*SERVER.ip(), 9), "198.19.5.5:9".parse().unwrap());
+    for (filtering, still_called, is_let_in) in [
+        ("endpoint-independent", None, false),
+        ("endpoint-independent", Some(other), true),
+        ("address-dependent", Some(other), false),
+        ("address-dependent", Some(SERVER), true),
+    ] {
+        let mut network =
+            network_with(&format!("nat.mapping = 'endpoint-independent'\n nat.filtering = '{filtering}'"));
+        for (port, remote) in (0..FLOWS / 8).flat_map(|port| [(port, SERVER), (port, other)]) {
+            network.inject(0, Side::Inside, &udp(subscriber(1, port), remote));
+            network.settle();
+        }
+        let (external, _) = ends(&network.emitted[usize::from(FLOWS / 5)].2);
+        network.advance(Duration::from_secs(100));
+        if let Some(remote) = still_called {
+            network.inject(0, Side::Inside, &udp(subscriber(1, FLOWS / 10), remote));
+        }
+        network.finish_work();
+        network.emitted.clear();
+        network.now = network.now + Duration::from_secs(202);
+        network.inject(0, Side::Outside, &udp(caller, external));
+        network.finish_work();
+        assert_eq!(network.emitted.len(), usize::from(is_let_in), "{filtering} {still_called:?}");
     }
-    let (external, _) = ends(&network.emitted[usize::from(FLOWS / 10)].2);
-    network.emitted.clear();
-    network.now = network.now + Duration::from_secs(302);
-    network.inject(0, Side::Outside, &udp("198.19.5.5:9".parse().unwrap(), external));
-    network.finish_work();
-    assert!(network.emitted.is_empty(), "a stranger got in");
 }

@@ -1,0 +1,41 @@
+//! Finds the records that wait for their turn to expire, so that no verdict depends on how far behind expiry is (rule 9).
+//!
+//! They are listed only when a function asks, and nothing is written. So this needs no room in the log, which expiry may be waiting for.
+
+use super::Store;
+use crate::outages::GRACE_MS;
+use crate::transaction::is_overdue;
+use crate::{Derived, Record, ShardTime, Slot};
+
+/// How long one list serves. With the grace, it is how late a record may be found.
+const FRESH_MS: u32 = 500;
+
+#[derive(Default)]
+pub(super) struct Overdue {
+    listed_at: Option<ShardTime>,
+    /// In order. A slot may have any other record by now.
+    by_group: Vec<(u64, Slot)>,
+}
+
+impl<R: Record, D: Derived<R>> Store<R, D> {
+    /// Lists the overdue records that have a group, unless the last list is still fresh.
+    pub(crate) fn list_overdue(&mut self, now: ShardTime, group_of: impl Fn(&R) -> Option<u64>) {
+        if self.overdue.listed_at.is_some_and(|at| now.0.wrapping_sub(at.0) < FRESH_MS) {
+            return;
+        }
+        let mut by_group = Vec::new();
+        self.timers.for_each_due(now.minus_millis(GRACE_MS), &mut |slot| {
+            let group = self.get(slot).filter(|&it| is_overdue(it, now)).and_then(&group_of);
+            by_group.extend(group.map(|group| (group, slot)));
+        });
+        by_group.sort_unstable_by_key(|&(group, _)| group);
+        self.overdue = Overdue { listed_at: Some(now), by_group };
+    }
+
+    /// The slots that were last listed for a `group`.
+    pub(crate) fn listed_in(&self, group: u64) -> impl ExactSizeIterator<Item = Slot> {
+        let all = &self.overdue.by_group;
+        let [from, to] = [all.partition_point(|it| it.0 < group), all.partition_point(|it| it.0 <= group)];
+        all[from..to].iter().map(|&(_, slot)| slot)
+    }
+}
