@@ -6,7 +6,7 @@ use std::ops::{Deref, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use keel_cluster::Registration;
 use keel_functions::{AddressRange, Flow, Plan, Wide};
 use keel_node::admin::{self, Connection, Credentials, Fault, FoundRecord, Summary};
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::{Location, Measure, Request, Response, ShardCounts, Weight};
 use crate::block_log::{
-    Census, Count, Excerpt, Located, Present, Search, Subject, Tally, medians, read_calendar,
+    Census, Count, Excerpt, Located, Present, Search, Subject, Tally, folder_name, medians, read_calendar,
 };
 use crate::config::Config;
 use crate::node::NO_LOG;
@@ -198,11 +198,12 @@ impl Client {
     }
 
     /// Fails unless the nodes that are not forgotten have every event of the log between them. This reads all their files.
-    pub(crate) async fn check_log(&self) -> Result<()> {
+    pub(crate) async fn check_log(&self, forgotten: &str) -> Result<()> {
         let (summary, mut tally) = (self.summary().await, Tally::default());
         let count = async |tally: &mut Tally, hour, is_repeat| {
-            let take = |_, counted: Result<_, _>| Some(counted.map(|it| tally.add(it, is_repeat)));
-            let mut silent = self.search_files(&summary, COUNT_PATIENCE, || vec![Count(hour)], take).await;
+            let take = |_, counted: Result<_, _>| Some(counted.map(|it| tally.add(hour, it, is_repeat)));
+            let request = || vec![Count { hour, forgotten: forgotten.to_owned() }];
+            let mut silent = self.search_files(&summary, COUNT_PATIENCE, request, take).await;
             silent.retain(|why| !why.contains(NO_LOG));
             ensure!(silent.is_empty(), "the files of {} could not be read", silent.join(", "));
             Ok(())
@@ -226,7 +227,14 @@ impl Client {
                 count(&mut tally, Some(hour), true).await?;
             }
         }
-        Ok(())
+        match tally.lost_hours()[..] {
+            [] => Ok(()),
+            ref all @ [first, ..] => bail!(
+                "files of {} hours, from {} on, have gone from the other disks since that of {forgotten} was last listed",
+                all.len(),
+                folder_name(first)
+            ),
+        }
     }
 
     /// Gives `take` each node's answer to each request, after its index. Returns the nodes that could not be searched, each with the reason.

@@ -133,7 +133,7 @@ pub(super) fn shard_of_file(name: &str) -> Option<ShardId> {
     name.strip_prefix("shard-")?.strip_suffix(".jsonl")?.parse().ok().map(ShardId)
 }
 
-fn folder_name(hour: u64) -> String {
+pub(crate) fn folder_name(hour: u64) -> String {
     match hour {
         STEPS => "steps".to_owned(),
         _ => timestamp(hour.saturating_mul(HOUR_MS)).strftime("%Y-%m-%dT%H").to_string(),

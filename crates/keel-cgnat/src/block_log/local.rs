@@ -8,7 +8,7 @@ use tokio::task::spawn_blocking;
 
 use super::arrears::Arrears;
 use super::inventory::{Listing, Query, Reply};
-use super::scrub::{Doubt, Shared};
+use super::scrub::{Doubt, LastSeen, Shared};
 use super::{Entry, Files, Troubles};
 
 /// The work is done on other threads. [`Files`] gives up on a file that hangs.
@@ -18,6 +18,7 @@ pub(crate) struct LocalDisk {
     pub keep_days: Option<u32>,
     pub arrears: Arrears,
     pub doubt: Doubt,
+    pub(super) last_seen: LastSeen,
     troubles: Troubles,
     /// One entry of the last write, if that failed.
     failed: Arc<Mutex<Option<Entry>>>,
@@ -32,6 +33,7 @@ impl LocalDisk {
             files,
             keep_days,
             doubt: Doubt::default(),
+            last_seen: LastSeen::default(),
             troubles,
             failed: Arc::default(),
             listing: Shared::new(),

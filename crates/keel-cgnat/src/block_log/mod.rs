@@ -70,6 +70,7 @@ pub use self::census::Census;
 pub(crate) use self::contacts::Contacts;
 pub(crate) use self::courier::Courier;
 use self::courier::Inbox;
+pub(crate) use self::directory::folder_name;
 use self::disk::DiskSink;
 pub use self::excerpt::{Excerpt, Present};
 pub use self::files::Files;

@@ -14,15 +14,20 @@ use serde::{Deserialize, Serialize};
 use super::directory::STEPS;
 use super::files::oldest_hour;
 use super::inventory::Listing;
+use super::scrub::FileSet;
 use super::time::HOUR_MS;
-use super::{Excerpt, Files, Search};
+use super::{Excerpt, LocalDisk, Search};
 
 /// By then a log that has begun has a file.
 const WRITTEN_WITHIN_MS: u64 = 60_000;
 
 /// Asks for the numbers in a node's files of one hour, or with `None`, which hours it has. A node of format 14 hangs up.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Count(pub Option<u64>);
+pub(crate) struct Count {
+    pub hour: Option<u64>,
+    /// The name of the node whose disk is to go.
+    pub forgotten: String,
+}
 
 impl FunctionRequest for Count {
     const TOPIC: u8 = 4;
@@ -35,20 +40,30 @@ pub(crate) struct Counted {
     /// By its `log.keep_days`.
     keeps_from: u64,
     shards: BTreeMap<ShardId, Excerpt>,
+    /// The files of that hour that there were when it last listed the forgotten node's disk, or with no hour, just their hours.
+    seen: Option<FileSet>,
 }
 
 impl Count {
-    pub fn answer(self, files: &Files, keep_days: Option<u32>) -> Result<Counted> {
-        let Some(hour) = self.0 else {
-            let hours =
-                Listing::read(files, keep_days)?.hours.into_keys().filter(|&hour| hour != STEPS).collect();
-            return Ok(Counted { hours, keeps_from: keep_days.map_or(0, oldest_hour), ..Counted::default() });
+    pub fn answer(self, LocalDisk { files, keep_days, last_seen, .. }: &LocalDisk) -> Result<Counted> {
+        let seen = last_seen.with(&self.forgotten);
+        let Some(hour) = self.hour else {
+            return Ok(Counted {
+                hours: Listing::read(files, *keep_days)?.hours.into_keys().collect(),
+                keeps_from: keep_days.map_or(0, oldest_hour),
+                seen: seen.map(|seen| seen.keys().map(|&hour| (hour, BTreeSet::new())).collect()),
+                ..Counted::default()
+            });
         };
         let times = hour.saturating_mul(HOUR_MS)..=hour.saturating_mul(HOUR_MS);
         super::check_times(&times, 0)?;
         let read =
             |shard| (shard, files.search_hour(Search::Subscriber(shard, Ipv4Addr::UNSPECIFIED.into()), hour));
-        Ok(Counted { shards: files.shards(&times).into_iter().map(read).collect(), ..Counted::default() })
+        Ok(Counted {
+            shards: files.shards(&times).into_iter().map(read).collect(),
+            seen: seen.and_then(|seen| Some([(hour, seen.get(&hour)?.clone())].into())),
+            ..Counted::default()
+        })
     }
 }
 
@@ -57,6 +72,10 @@ impl Count {
 pub(crate) struct Tally {
     hours: BTreeSet<u64>,
     keeps_from: u64,
+    /// The files that there were when the forgotten node's disk was last listed, if any node remembers.
+    seen: Option<FileSet>,
+    /// Those that there are.
+    files: FileSet,
     /// Only their numbers.
     found: BTreeMap<ShardId, Excerpt>,
     /// For each shard's logs, the first checkpoint that is among the hours which are kept whole, and the last event that is known of.
@@ -69,9 +88,20 @@ impl Tally {
         self.hours.iter().copied().collect()
     }
 
-    /// Unless it `is_repeat`, the events that its checkpoints count are then expected.
-    pub fn add(&mut self, Counted { hours, keeps_from, shards }: Counted, is_repeat: bool) {
+    /// An answer about that `hour`. Unless it `is_repeat`, the events that its checkpoints count are then expected.
+    pub fn add(
+        &mut self,
+        hour: Option<u64>,
+        Counted { hours, keeps_from, shards, seen }: Counted,
+        is_repeat: bool,
+    ) {
         self.hours.extend(hours);
+        for (hour, shards) in seen.into_iter().flatten() {
+            self.hours.insert(hour);
+            self.seen.get_or_insert_default().entry(hour).or_default().extend(shards);
+        }
+        self.hours.remove(&STEPS);
+        hour.inspect(|&hour| self.files.entry(hour).or_default().extend(shards.keys()));
         self.keeps_from = self.keeps_from.max(keeps_from);
         for (shard, excerpt) in shards {
             excerpt.checkpoints.iter().filter(|_| !is_repeat).for_each(|&it| self.expect(shard, it));
@@ -80,8 +110,8 @@ impl Tally {
     }
 
     pub fn expect(&mut self, shard: ShardId, checkpoint @ Checkpoint { last, time_ms, .. }: Checkpoint) {
-        // Earlier hours were deleted on purpose, by `log.keep_days` or from every node.
-        let oldest = self.keeps_from.max(self.hours.first().copied().unwrap_or(0));
+        // Earlier hours were deleted on purpose, by `log.keep_days` or from every node, the forgotten one too.
+        let oldest = self.keeps_from.max(*self.seen.as_ref().and(self.hours.first()).unwrap_or(&0));
         let first = match (last.log_ms + WRITTEN_WITHIN_MS) / HOUR_MS >= oldest
             && last.log_ms / HOUR_MS >= self.keeps_from
         {
@@ -91,17 +121,30 @@ impl Tally {
             false => return,
         };
         let (earliest, number) = self.logs.entry((shard, last.log_ms)).or_insert((first, 0));
-        (*earliest, *number) =
-            (std::cmp::min_by_key(*earliest, first, |it| it.last.number), last.number.max(*number));
+        (*earliest, *number) = (
+            std::cmp::min_by_key(*earliest, first, |it| (it.last.number, it.time_ms)),
+            last.number.max(*number),
+        );
     }
 
     /// How many of the events that are expected are on none of the disks.
     pub fn missing(&self) -> u64 {
         let none = Excerpt::default();
         let missing = |(&(shard, log_ms), &(first, number)): (&(ShardId, u64), &(Checkpoint, u64))| {
-            self.found.get(&shard).unwrap_or(&none).missing(first.last.number, Serial { log_ms, number })
+            // With no word of what the forgotten node had, a log must reach back as far as `log.keep_days` lets it.
+            let begins_late = self.seen.is_none() && first.time_ms / HOUR_MS > self.keeps_from + 1;
+            let after = if begins_late { 0 } else { first.last.number };
+            self.found.get(&shard).unwrap_or(&none).missing(after, Serial { log_ms, number })
         };
         self.logs.iter().map(missing).sum()
+    }
+
+    /// The hours of which some file has gone from all the disks since the forgotten node's was last listed.
+    pub fn lost_hours(&self) -> Vec<u64> {
+        let none = BTreeSet::new();
+        let kept = self.seen.iter().flat_map(|seen| seen.range(self.keeps_from..));
+        let lost = kept.filter(|(hour, shards)| !shards.is_subset(self.files.get(hour).unwrap_or(&none)));
+        lost.map(|(&hour, _)| hour).collect()
     }
 }
 
@@ -111,30 +154,49 @@ mod tests {
 
     use super::*;
     use crate::block_log::fixtures::{Scratch, event, plan};
+    use crate::block_log::{Files, Troubles};
 
-    /// Of a log that has an event and a checkpoint in each of 300 minutes. Each disk has some of the minutes.
-    fn missing(disks: &[fn(u64) -> bool]) -> u64 {
-        let checkpoint = |number| {
-            let (_, LogEntry::Event(event, last)) = event(number) else { unreachable!() };
-            Checkpoint { time_ms: event.time_ms, last, ..Checkpoint::first(last.log_ms) }
-        };
-        let (folder, mut tally) = (Scratch::new(), Tally::default());
-        let files = |at: usize| Files::at(folder.path().join(at.to_string()), plan());
-        for (at, has) in disks.iter().enumerate() {
+    /// Which minutes a disk has, of a log that has an event and a checkpoint in each of 300.
+    type Minutes = fn(u64) -> bool;
+
+    fn checkpoint(number: u64) -> Checkpoint {
+        let (_, LogEntry::Event(event, last)) = event(number) else { unreachable!() };
+        Checkpoint { time_ms: event.time_ms, last, ..Checkpoint::first(last.log_ms) }
+    }
+
+    /// `seen` is what the forgotten node had, if the others remember. Hours before that of the minute `kept_from` have expired.
+    fn tally(disks: &[Minutes], seen: Option<Minutes>, kept_from: u64) -> Tally {
+        let keeps_from = checkpoint(kept_from).time_ms / HOUR_MS;
+        let (folder, mut tally) = (Scratch::new(), Tally { keeps_from, ..Tally::default() });
+        let disk = |(at, has): (usize, Minutes)| {
+            let files = Files::at(folder.path().join(at.to_string()), plan());
             let entries = |number| [event(number), (ShardId(0), LogEntry::Checkpoint(checkpoint(number)))];
-            files(at).append(&Vec::from_iter((1..=300).filter(|&it| has(it)).flat_map(entries))).unwrap();
-            tally.add(Count(None).answer(&files(at), None).unwrap(), false);
+            files.append(&Vec::from_iter((1..=300).filter(|&it| has(it)).flat_map(entries))).unwrap();
+            LocalDisk::new(files, None, Troubles::default())
+        };
+        let disks = Vec::from_iter(disks.iter().copied().enumerate().map(disk));
+        if let Some(had) = seen {
+            let listing = Listing::read(&disk((9, had)).files, None).unwrap();
+            disks[0].last_seen.note(&listing, [("n9", &listing)].into_iter());
         }
-        for hour in tally.hours() {
-            (0..disks.len())
-                .for_each(|at| tally.add(Count(Some(hour)).answer(&files(at), None).unwrap(), false));
-        }
+        let count = |tally: &mut Tally, hour| {
+            let answer = |disk| Count { hour, forgotten: "n9".to_owned() }.answer(disk).unwrap();
+            disks.iter().for_each(|disk| tally.add(hour, answer(disk), false));
+        };
+        count(&mut tally, None);
+        tally.hours().into_iter().for_each(|hour| count(&mut tally, Some(hour)));
+        tally
+    }
+
+    /// While the log has an owner.
+    fn missing_of(mut tally: Tally) -> u64 {
         tally.expect(ShardId(0), checkpoint(300));
         tally.missing()
     }
 
     #[test]
     fn events_that_no_disk_has_are_missed_unless_their_hours_have_gone_from_all() {
+        let missing = |disks: &[Minutes]| missing_of(tally(disks, Some(|it| it > 130), 0));
         assert_eq!(missing(&[|it| it % 2 == 0, |it| it % 2 == 1]), 0);
         assert_eq!(missing(&[|it| it < 100, |it| it >= 230]), 130);
         assert_eq!(missing(&[|it| it > 2]), 2);
@@ -144,8 +206,27 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "taken for deleted"]
-    fn open_bug_oldest_hours_that_were_lost_are_missed() {
-        assert_eq!(missing(&[|it| it > 130]), 130, "they are taken for deleted");
+    fn oldest_hours_that_were_lost_are_missed_unless_they_have_expired() {
+        for seen in [Some::<Minutes>(|_| true), None] {
+            assert_eq!(missing_of(tally(&[|_| true], seen, 0)), 0);
+            assert_eq!(missing_of(tally(&[|it| it > 130], seen, 0)), 130);
+            for (kept_from, is_whole) in [(60, false), (240, true)] {
+                let tally = tally(&[|it| it > 240], seen, kept_from);
+                assert_eq!(tally.lost_hours().is_empty() && missing_of(tally) == 0, is_whole);
+            }
+        }
+    }
+
+    #[test]
+    fn a_whole_log_that_has_ended_is_missed() {
+        assert_eq!(tally(&[|_| false], Some(|_| true), 0).lost_hours().len(), 6);
+        assert!(tally(&[|it| it > 130], Some(|it| it > 130), 0).lost_hours().is_empty());
+    }
+
+    #[test]
+    #[should_panic = "nothing is missed"]
+    fn open_bug_an_ended_log_that_no_node_remembers_is_missed() {
+        let tally = tally(&[|_| false], None, 0);
+        assert!(tally.missing() > 0 || !tally.lost_hours().is_empty(), "nothing is missed");
     }
 }

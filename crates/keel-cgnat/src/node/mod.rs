@@ -103,10 +103,9 @@ impl<L: Layout> Extension for Services<L> {
                 return Some(Envelope::reply::<ShardCounts>(&self.with_log(work).await?));
             }
             if let Some(count) = request.open::<Count>() {
-                let keep_days = self.log_disk.as_ref().and_then(|disk| disk.keep_days);
-                return Some(Envelope::reply::<Count>(
-                    &self.with_log(move |log| count.answer(log, keep_days)).await?,
-                ));
+                let disk = self.log_disk.clone();
+                let work = move |_: &Files| count.answer(&disk.context(NO_LOG)?);
+                return Some(Envelope::reply::<Count>(&self.with_log(work).await?));
             }
             Some(match request.open() {
                 Some(request) => Envelope::reply::<Request>(&self.answer_command(request).await?),

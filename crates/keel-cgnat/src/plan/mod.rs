@@ -204,8 +204,12 @@ impl function::Plan for NodePlan {
         self.plan.has_log() || self.log.directory.is_some()
     }
 
-    fn check_files(&self, client: keel_node::admin::Client) -> Pin<Box<dyn Future<Output = Result<()>>>> {
-        Box::pin(async { crate::admin::Client(client).check_log().await })
+    fn check_files(
+        &self,
+        client: keel_node::admin::Client,
+        forgotten: String,
+    ) -> Pin<Box<dyn Future<Output = Result<()>>>> {
+        Box::pin(async move { crate::admin::Client(client).check_log(&forgotten).await })
     }
 
     fn addresses_of(&self, shard: ShardId) -> Vec<String> {

@@ -250,8 +250,33 @@ fn forget_misses_events_whose_other_copy_has_been_lost() -> Result<()> {
     let (owner, blocks) = (owner_of_first_shard(&lab)?, lab.cluster().site().path("blocks"));
     lab.cluster().stop(owner)?;
     let files = run(command("grep").args(["-rlF", r#""100.64.0.1""#]).arg(&blocks))?;
+    // The lab's own probes have blocks too.
+    let numbers = run(command("grep").args(["-ho", r#""number":[0-9]*"#]).args(files.lines()))?;
+    let lost = BTreeSet::from_iter(numbers.lines()).len();
     files.lines().try_for_each(fs::remove_file)?;
-    expect_forget_to_fail(&lab, &node_name(owner), "events are on none of the other disks")
+    expect_forget_to_fail(&lab, &node_name(owner), &format!(": {lost} events are on none of the other disks"))
+}
+
+#[test]
+fn forget_misses_an_ended_log_whose_other_copy_was_lost_after_the_node_stopped() -> Result<()> {
+    let lab = TestLab::up(3, &["log.directory=blocks"])?;
+    let samples = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/13/blocks");
+    let ended = run(command("grep").args(["-rh", "--include=shard-0.jsonl", "", samples]))?;
+    let hour = |node| lab.cluster().site().path("blocks").join(node_name(node)).join("2027-01-08T11");
+    lab.cluster().stop(2)?;
+    fs::create_dir_all(hour(2))?;
+    fs::write(hour(2).join("shard-0.jsonl"), ended.trim_end().to_owned() + "\n")?;
+    lab.cluster().start_stopped(2)?;
+    lab.cluster().wait_until_protected()?;
+    lab.expect_no_warning()?;
+    lab.cluster().stop(2)?;
+    wait::until("`keel forget` to succeed", || lab.keel(&["forget", "n2", "--yes"]))?;
+    wait::until("`keel forget` to miss the hour", || {
+        run(command("rm").arg("-rf").args([hour(0), hour(1)]))?;
+        let said = format!("{:?}", lab.keel(&["forget", "n2", "--yes"]));
+        ensure!(said.contains("files of 1 hours, from 2027-01-08T11 on, have gone"), "{said}");
+        Ok(())
+    })
 }
 
 #[test]

@@ -124,8 +124,10 @@ impl Forget {
                      was only on {name} and {also_gone}; keep their folders as an archive"
                 );
                 // The nodes compare only what they have, so they cannot miss what none of them has.
-                let check =
-                    timeout(Duration::from_secs(self.wait), plan.check_files(Client::find(config).await?));
+                let check = timeout(
+                    Duration::from_secs(self.wait),
+                    plan.check_files(Client::find(config).await?, name.clone()),
+                );
                 let outcome =
                     check.await.context("they are still being read; run this again with a longer --wait");
                 outcome.flatten().with_context(|| {

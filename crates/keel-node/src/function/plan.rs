@@ -121,7 +121,7 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
     }
 
     /// Fails if something of those files is on none of the nodes that are left. `forget` asks once they have been copied.
-    fn check_files(&self, _client: Client) -> Pin<Box<dyn Future<Output = Result<()>>>> {
+    fn check_files(&self, _client: Client, _forgotten: String) -> Pin<Box<dyn Future<Output = Result<()>>>> {
         Box::pin(async { Ok(()) })
     }
 

@@ -5,6 +5,7 @@
 //! back empty or old, a node was forgotten, or a zone was away when the event was written. Nothing is ever taken away.
 
 mod doubt;
+mod last_seen;
 mod ledger;
 mod pass;
 mod shared;
@@ -19,6 +20,7 @@ use keel_state::Member;
 use tokio::time::sleep;
 
 pub(crate) use self::doubt::Doubt;
+pub(super) use self::last_seen::{FileSet, LastSeen};
 use self::ledger::Ledger;
 use self::pass::Pass;
 pub(super) use self::shared::Shared;
@@ -196,6 +198,8 @@ impl Scrubber {
         };
         let pass = Pass::begin(&self.disk, &self.credentials, contacts, is_written_off).await;
         self.unlisted_since = unlisted_since;
+        self.disk.last_seen.note(&own, pass.listings());
+        self.disk.last_seen.drop_neighbours(contacts);
         // For all hours at once, since the pass may be broken off, and the next may be unable to ask.
         ledger.doubt(|hour, proof| pass.changed_witness(proof, hour));
         ledger.save();

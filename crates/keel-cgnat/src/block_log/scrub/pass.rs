@@ -84,6 +84,11 @@ impl<'a> Pass<'a> {
         pass
     }
 
+    /// Each after its node's name.
+    pub fn listings(&self) -> impl Iterator<Item = (&str, &Listing)> + Clone {
+        self.peers.iter().map(|peer| (&*peer.node.name, &peer.listing))
+    }
+
     /// Whether nothing that the proof rests on has changed. A witness that is away is taken to have its disk still, or
     /// each restart of a node would have all its files copied.
     pub fn upholds(&self, proof: &Proof, hour: u64, own: &Hour) -> bool {

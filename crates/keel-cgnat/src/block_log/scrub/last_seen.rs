@@ -1,0 +1,45 @@
+//! Which files the log had when each other node's disk was last listed.
+//!
+//! A file that has left every remaining disk since then was not taken from that node's, which may so have its last copy.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use keel_state::ShardId;
+
+use crate::block_log::Contacts;
+use crate::block_log::inventory::Listing;
+
+/// The shards that have a file, by hour.
+pub(in crate::block_log) type FileSet = BTreeMap<u64, BTreeSet<ShardId>>;
+
+/// By the node's name, for this run of this node.
+#[derive(Clone, Default)]
+pub(in crate::block_log) struct LastSeen(Arc<Mutex<BTreeMap<String, Arc<FileSet>>>>);
+
+impl LastSeen {
+    /// After these `peers` were listed together.
+    pub fn note<'a>(&self, own: &'a Listing, peers: impl Iterator<Item = (&'a str, &'a Listing)> + Clone) {
+        let mut files = FileSet::new();
+        for (&hour, listed) in own.hours.iter().chain(peers.clone().flat_map(|(_, it)| &it.hours)) {
+            files.entry(hour).or_default().extend(listed.lengths.keys());
+        }
+        let files = Arc::new(files);
+        self.lock().extend(peers.map(|(name, _)| (name.to_owned(), files.clone())));
+    }
+
+    /// A node of this zone is listed only while the others are away, so what is known of it would grow old.
+    pub fn drop_neighbours(&self, contacts: &Contacts) {
+        for node in contacts.present.iter().filter(|node| !contacts.are_apart(&contacts.me, node)) {
+            self.lock().remove(&node.name);
+        }
+    }
+
+    pub fn with(&self, name: &str) -> Option<Arc<FileSet>> {
+        self.lock().get(name).cloned()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<String, Arc<FileSet>>> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}
