@@ -16,6 +16,6 @@ The configuration may have just the first ranges of each shard, if it has at lea
 
 `addresses_that_were_added_later_give_an_old_log_no_gap`.
 
-## Left open
+## Mended later
 
-The `gap` through nodes of 0.2.0: `open_bug_a_whole_old_archive_has_no_gap_through_old_nodes`. To believe their number of shards would bring back the wrong `nobody`, which is worse. The blocks are still listed.
+The `gap` [through nodes of 0.2.0](log-whole-old-log-of-few-subscribers-gives-gap.md).

@@ -171,7 +171,7 @@ impl Client {
             || searches.iter().map(|&search| Request::BlockEvents { search, times: times.clone() }).collect();
         let silent =
             self.search_files(summary, search_patience(times), requests, |at, answer| match answer {
-                Response::BlockEvents(found) => Some(found.map(|found| excerpts[at].merge(found))),
+                Response::BlockEvents(found) => Some(found.map(|found| excerpts[at].add_disk(found))),
                 _ => None,
             });
         let silent = silent.await;

@@ -58,9 +58,10 @@ impl Archive {
 
     /// [`Directory::search`] in all of them.
     pub fn search(&self, search: Search, times: &RangeInclusive<u64>) -> Result<Excerpt> {
-        let mut excerpt = Excerpt::default();
+        let (mut excerpt, mut names) = (Excerpt::default(), BTreeSet::new());
         for files in &self.nodes {
-            excerpt.merge(files.search(search, times)?);
+            let add = if names.insert(files.root().file_name()) { Excerpt::add_disk } else { Excerpt::merge };
+            add(&mut excerpt, files.search(search, times)?);
         }
         Ok(excerpt)
     }

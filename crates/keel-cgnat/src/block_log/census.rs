@@ -75,6 +75,48 @@ pub(super) fn are_all(logs: &[&Census], count: u16, plan: Option<&Plan>) -> bool
         || are_at_home(logs, count, &Vec::from_iter(pool))
 }
 
+/// Whether a cluster of just these `shards`, in their order, could have written what they show.
+pub(super) fn could_be_all(shards: &[Census]) -> bool {
+    let (count, size) = (shards.len() as u16, shards.iter().flat_map(Census::pool).count());
+    let begins_larger = shards.iter().all(|it| it.same_as_in > Some(count));
+    let samples = shards.iter().enumerate().flat_map(|(shard, it)| {
+        it.samples.iter().filter_map(move |&(name, address)| Some((name.id().ipv4()?, shard, address)))
+    });
+    let samples = BTreeSet::from_iter(samples);
+    // A node of 0.2.0 tells of neither.
+    if samples.is_empty() || shards.iter().any(|it| it.addresses.is_empty()) {
+        return !begins_larger;
+    }
+    let smallest = if begins_larger { size } else { shards.len() };
+    (smallest..=size).filter_map(|size| founding_pool(shards, size)).any(|pool| {
+        let Some(home) = founding_homes(count, pool.len() as u64) else { return false };
+        let places = samples.iter().map(|&(it, shard, address)| (pool[home(it) as usize], (address, shard)));
+        // An address that was added later shows only the shard.
+        let founding = places.clone().filter(|(_, place)| pool.binary_search(place).is_ok());
+        mostly(founding.map(|(home, place)| home == place))
+            && mostly(places.map(|(home, place)| home.1 == place.1))
+    })
+}
+
+/// Some subscribers may be pinned. By chance, no more than half are in their own place.
+fn mostly(are_at_home: impl Iterator<Item = bool> + Clone) -> bool {
+    3 * are_at_home.clone().filter(|&it| it).count() >= 2 * are_at_home.count()
+}
+
+/// Each address with its shard, if these `shards` can have been founded with so many, and been given their other ranges later.
+fn founding_pool(shards: &[Census], size: usize) -> Option<Vec<(Ipv4Addr, usize)>> {
+    let mut pool = Vec::new();
+    for (shard, census) in shards.iter().enumerate() {
+        let (end, mut ranges) = (((shard + 1) * size).div_ceil(shards.len()), census.addresses.iter());
+        while pool.len() < end {
+            let &[first, last] = ranges.next()?;
+            pool.extend((first..=last).map(|address| (address, shard)));
+        }
+        (pool.len() == end).then_some(())?;
+    }
+    pool.is_sorted().then_some(pool)
+}
+
 /// Whether more subscribers than chance could explain are where a cluster of just this `pool` would have put them.
 fn are_at_home(logs: &[&Census], count: u16, pool: &[Ipv4Addr]) -> bool {
     let Some(home) = founding_homes(count, pool.len() as u64) else { return false };

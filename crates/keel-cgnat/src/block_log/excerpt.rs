@@ -42,6 +42,9 @@ pub struct Excerpt {
     /// What each log shows of its cluster. A node is asked for this apart.
     #[serde(skip)]
     pub censuses: BTreeMap<u64, Census>,
+    /// The times of the checkpoints that were found on two nodes' disks.
+    #[serde(skip)]
+    pub(super) twice_ms: BTreeSet<u64>,
 }
 
 impl Excerpt {
@@ -83,6 +86,13 @@ impl Excerpt {
     pub fn is_up_to_date(&self) -> bool {
         let is_kept = |log_ms| self.present.iter().any(|it| it.checkpoint.last.log_ms == log_ms);
         self.checkpoints.iter().all(|it| is_kept(it.last.log_ms))
+    }
+
+    /// Adds what a further node's disk says.
+    pub fn add_disk(&mut self, other: Self) {
+        let times = |of: &Self| BTreeSet::from_iter(of.checkpoints.iter().map(|it| it.time_ms));
+        self.twice_ms.extend(&times(self) & &times(&other));
+        self.merge(other);
     }
 
     /// Adds what other files say.

@@ -10,9 +10,9 @@ use keel_functions::Plan;
 use keel_state::ShardId;
 
 use super::calendar::{logs, overlap};
-use super::census::{Census, are_all};
+use super::census::{Census, are_all, could_be_all};
 use super::gap::Gap;
-use super::{Answer, Excerpt};
+use super::{Answer, CHECKPOINT_EVERY, Excerpt};
 
 /// What the shards that have been searched say of one subscriber.
 pub struct Survey {
@@ -23,6 +23,8 @@ pub struct Survey {
 struct Searched {
     answer: Answer,
     logs: Vec<Log>,
+    /// Whether both of the disks that it was written to at that time were searched.
+    is_on_two_disks: bool,
 }
 
 /// One log of one shard.
@@ -50,7 +52,14 @@ impl Survey {
                 has_subscriber: excerpt.events.iter().filter_map(|it| it.1).any(|it| it.log_ms == log_ms),
             });
         }
-        let searched = Searched { answer: Answer::of_blocks(excerpt, &self.times, now_ms), logs: found };
+        let near_ms = 2 * CHECKPOINT_EVERY.as_millis() as u64;
+        let near = self.times.start().saturating_sub(near_ms)..=self.times.end() + near_ms;
+        let is_on_two_disks = excerpt.twice_ms.range(near).next().is_some();
+        let searched = Searched {
+            answer: Answer::of_blocks(excerpt, &self.times, now_ms),
+            logs: found,
+            is_on_two_disks,
+        };
         &mut self.shards.entry(shard).insert_entry(searched).into_mut().answer
     }
 
@@ -78,9 +87,21 @@ impl Survey {
         } else if let Some(&shard) = self.unsearched().first() {
             Some(Gap::NoLogOf(shard))
         } else {
-            (!are_all(&censuses, count, plan)).then_some(Gap::Uncounted(count))
+            (!are_all(&censuses, count, plan) && !self.lacks_no_disk(count, plan))
+                .then_some(Gap::Uncounted(count))
         };
         Answer { gap: all.gap.or(gap), ..all }
+    }
+
+    /// Each node keeps another's second copies. So if a further shard's disks had been left out, one of these would lack a copy.
+    /// That fails where some nodes keep only each other's, or files were deleted, so the events must not speak against it.
+    fn lacks_no_disk(&self, count: u16, plan: Option<&Plan>) -> bool {
+        let mut censuses = vec![Census::default(); count.into()];
+        for (shard, log) in self.cluster().filter(|(shard, _)| shard.0 < count) {
+            censuses[shard.index()].merge(log.census.clone());
+            plan.inspect(|plan| censuses[shard.index()].compare(shard, plan));
+        }
+        self.shards.range(..ShardId(count)).all(|(_, it)| it.is_on_two_disks) && could_be_all(&censuses)
     }
 
     /// How many shards there were at that time, at the least.

@@ -2,10 +2,11 @@
 
 use std::net::Ipv4Addr;
 use std::ops::Range;
+use std::path::PathBuf;
 
 use super::*;
 use crate::block_log::fixtures::Scratch;
-use crate::block_log::{Census, Search, Survey};
+use crate::block_log::{Archive, Census, Search, Survey};
 
 const SUBSCRIBER: [u8; 4] = [100, 64, 0, 1];
 const POOL: &str = "198.18.0.0/30";
@@ -19,12 +20,19 @@ fn ms(minute: u64) -> u64 {
     1_800_000_000_000 + minute * MINUTE_MS
 }
 
-/// Stores the logs of a cluster that ran during `minutes`. The subscriber had a block in each of some shards, for some of them.
+/// The address that a cluster of so many `shards` gives the subscriber, unless that is pinned.
+fn home(shards: u16) -> Ipv4Addr {
+    Ipv4Addr::new(198, 18, 0, keel_functions::founding_homes(shards, 4).unwrap()(SUBSCRIBER.into()) as u8)
+}
+
+/// Stores the logs of a cluster that ran during `minutes` on two disks, and returns one. The subscriber had a block in each of some
+/// shards, for some of them.
 fn store(folder: &Scratch, shards: u16, minutes: Range<u64>, holdings: &[(u16, Range<u64>)]) -> Files {
     let (plan, mut entries) = (Arc::new(plan_of(POOL, shards)), Vec::new());
     for shard in (0..shards).map(ShardId) {
         let mut last = Serial { log_ms: ms(minutes.start), number: 0 };
-        let block = format!("{}:1024", plan.addresses_of(shard)[0].first()).parse().unwrap();
+        let own = Some(home(shards)).filter(|&it| plan.shard_of_external(it) == Some(shard));
+        let block = format!("{}:1024", own.unwrap_or(plan.addresses_of(shard)[0].first())).parse().unwrap();
         for minute in minutes.clone() {
             let (time_ms, subscriber) = (ms(minute), SUBSCRIBER.into());
             entries.push((
@@ -41,6 +49,7 @@ fn store(folder: &Scratch, shards: u16, minutes: Range<u64>, holdings: &[(u16, R
             }
         }
     }
+    Files::at(folder.path().join("n1"), plan.clone()).append(&entries).unwrap();
     let files = Files::at(folder.path().join("n0"), plan);
     files.append(&entries).unwrap();
     files
@@ -48,21 +57,32 @@ fn store(folder: &Scratch, shards: u16, minutes: Range<u64>, holdings: &[(u16, R
 
 /// The last byte of each address that the subscriber had, and the gap. A log that `is_old` does not say how many shards there were.
 fn ask(files: &Files, shards: &[u16], minute: u64, is_old: bool) -> (Vec<u8>, Option<Gap>) {
-    let Answer { holders, gap, .. } = survey(files, shards, minute, is_old, None).answer(Some(&files.plan));
+    let Answer { holders, gap, .. } =
+        survey(files, shards, minute, is_old, None).answer(is_old.then_some(&files.plan));
     (holders.iter().map(|it| it.address.octets()[3]).collect(), gap)
 }
 
 /// Through the nodes of a `running` cluster, or else from an archive.
 fn survey(files: &Files, shards: &[u16], minute: u64, is_old: bool, running: Option<&Plan>) -> Survey {
-    let times = ms(minute)..=ms(minute);
+    survey_of(&[files.root().to_owned()], shards, minute, |shard, census| {
+        census.shards.take_if(|_| is_old);
+        running.inspect(|plan| census.compare(shard, plan));
+    })
+}
+
+/// After a `change` to what was read of each shard.
+fn survey_of(
+    folders: &[PathBuf],
+    shards: &[u16],
+    minute: u64,
+    change: impl Fn(ShardId, &mut Census),
+) -> Survey {
+    let (archive, times) = (Archive::open(folders).unwrap(), ms(minute)..=ms(minute));
     let mut survey = Survey::new(times.clone());
     for shard in shards.iter().copied().map(ShardId) {
         let mut excerpt =
-            files.search(Search::Subscriber(shard, Ipv4Addr::from(SUBSCRIBER).into()), &times).unwrap();
-        for census in excerpt.censuses.values_mut() {
-            census.shards.take_if(|_| is_old);
-            running.inspect(|plan| census.compare(shard, plan));
-        }
+            archive.search(Search::Subscriber(shard, Ipv4Addr::from(SUBSCRIBER).into()), &times).unwrap();
+        excerpt.censuses.values_mut().for_each(|census| change(shard, census));
         survey.add(shard, excerpt, u64::MAX);
     }
     survey
@@ -107,9 +127,12 @@ fn only_the_shards_of_the_cluster_of_that_time_are_needed() {
     store(&folder, 4, 12..22, &[(3, 14..20)]);
     let files = store(&folder, 2, 24..34, &[(1, 26..32)]);
     for is_old in [false, true] {
-        for (minute, shards, address) in [(5, 1, 0), (17, 4, 3), (29, 2, 2)] {
-            let files = Files::at(folder.path().join("n0"), Arc::new(plan_of(POOL, shards)));
-            assert_eq!(ask(&files, &[0, 1, 2, 3], minute, is_old), (vec![address], None));
+        for (minute, shards) in [(5, 1), (17, 4), (29, 2)] {
+            let age = |_, it: &mut Census| _ = it.shards.take_if(|_| is_old);
+            let Answer { holders, gap, .. } =
+                survey_of(&[folder.path().into()], &[0, 1, 2, 3], minute, age).answer(None);
+            let held = Vec::from_iter(holders.iter().map(|it| (it.address, it.since)));
+            assert_eq!((held, gap), (vec![(home(shards), timestamp(ms(minute - 3)))], None));
         }
         assert_eq!(ask(&files, &[0, 1, 2, 3], 11, is_old), (vec![], Some(Gap::Begins(timestamp(ms(12))))));
     }
@@ -125,33 +148,43 @@ fn a_later_log_in_a_subscribers_old_shard_does_not_prove_that_it_had_no_port() {
     assert_eq!(ask(&files, &[0], 17, true), (vec![], Some(Gap::NoLog)));
 }
 
-/// The gap of a whole old log with the configuration of its time, after a `change` to what was read of each shard.
-fn gap_after(change: impl Fn(u8, &mut Census)) -> Option<Gap> {
-    let (folder, times) = (Scratch::new(), ms(5)..=ms(5));
-    let (files, mut survey) = (store(&folder, 2, 0..10, &[(1, 2..8)]), Survey::new(times.clone()));
-    for number in 0..2_u8 {
-        let shard = ShardId(number.into());
-        let mut excerpt =
-            files.search(Search::Subscriber(shard, Ipv4Addr::from(SUBSCRIBER).into()), &times).unwrap();
-        for census in excerpt.censuses.values_mut() {
-            census.shards = None;
-            change(number, census);
-        }
-        survey.add(shard, excerpt, u64::MAX);
-    }
-    survey.answer(Some(&files.plan)).gap
+/// How many blocks a whole old log of one subscriber has, and its gap, in these `disks`, after a `change` to what was read.
+fn whole_old_log(
+    disks: &[&str],
+    plan: Option<&Plan>,
+    change: impl Fn(ShardId, &mut Census),
+) -> (usize, Option<Gap>) {
+    let folder = Scratch::new();
+    store(&folder, 2, 0..10, &[(1, 2..8)]);
+    let disks = Vec::from_iter(disks.iter().map(|name| folder.path().join(name)));
+    let survey = survey_of(&disks, &[0, 1], 5, |shard, census| {
+        census.shards = None;
+        change(shard, census);
+    });
+    let Answer { holders, gap, .. } = survey.answer(plan);
+    (holders.len(), gap)
 }
 
 #[test]
 fn addresses_that_were_added_later_give_an_old_log_no_gap() {
-    assert_eq!(gap_after(|shard, it| it.addresses.push([Ipv4Addr::new(198, 18, 1, shard); 2])), None);
+    let grow =
+        |shard: ShardId, it: &mut Census| it.addresses.push([Ipv4Addr::new(198, 18, 1, shard.0 as u8); 2]);
+    assert_eq!(whole_old_log(&["n0"], Some(&plan_of(POOL, 2)), grow), (1, None));
+    assert_eq!(whole_old_log(&["n0", "n1"], None, grow), (1, None));
 }
 
 /// A node of 0.2.0 gives no census.
 #[test]
-#[should_panic = "a needless gap"]
-fn open_bug_a_whole_old_archive_has_no_gap_through_old_nodes() {
-    assert_eq!(gap_after(|_, it| *it = Census::default()), None, "a needless gap");
+fn a_whole_old_archive_has_no_gap_through_old_nodes() {
+    assert_eq!(whole_old_log(&["n0", "n1"], None, |_, it| *it = Census::default()), (1, None));
+}
+
+#[test]
+fn a_whole_old_log_has_no_gap_for_the_further_shards_of_a_later_cluster() {
+    for later in [POOL, "198.18.0.0/29"].map(|pool| plan_of(pool, 4)) {
+        assert_eq!(whole_old_log(&["n0", "n1"], Some(&later), |_, _| ()), (1, None));
+        assert_eq!(whole_old_log(&["n0", "n1"], None, |shard, it| it.compare(shard, &later)), (1, None));
+    }
 }
 
 #[test]
@@ -192,11 +225,19 @@ fn a_whole_old_log_of_a_few_subscribers_has_no_gap_whichever_cluster_asks() {
 }
 
 #[test]
-#[should_panic = "a needless gap"]
-fn open_bug_a_whole_old_archive_of_one_subscriber_needs_no_configuration() {
+fn a_whole_old_archive_of_one_subscriber_needs_no_configuration() {
+    assert_eq!(whole_old_log(&["n0", "n1"], None, |_, _| ()), (1, None));
+    assert_eq!(whole_old_log(&["n0", "n0"], None, |_, _| ()), (1, Some(Gap::Uncounted(2))));
+}
+
+#[test]
+fn an_old_log_that_has_lost_both_copies_of_its_last_shards_has_a_gap_if_its_subscribers_show_that() {
     let folder = Scratch::new();
-    let old = survey(&store(&folder, 2, 0..10, &[(1, 2..8)]), &[0, 1], 5, true, None);
-    assert_eq!(old.answer(None).gap, None, "a needless gap");
+    store(&folder, 4, 0..20, &[(3, 2..8), (0, 6..12)]);
+    for shards in [&[0, 1][..], &[0, 1, 2]] {
+        let old = survey_of(&[folder.path().into()], shards, 5, |_, it| it.shards = None);
+        assert_eq!(old.answer(None).gap, Some(Gap::Uncounted(shards.len() as u16)));
+    }
 }
 
 /// The cluster that asks was founded with just the shards that are left of the earlier one's, each with the same addresses.
