@@ -21,6 +21,7 @@ use crate::block_log::{
 };
 use crate::config::Config;
 use crate::node::NO_LOG;
+use crate::output::say;
 use crate::plan;
 
 /// For a node that others can still hear.
@@ -29,6 +30,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const SEARCH_PATIENCE: Duration = Duration::from_secs(30);
 /// For it to read all its files of one hour.
 const COUNT_PATIENCE: Duration = Duration::from_secs(600);
+/// Months of a large log take hours to read.
+const TELL_EVERY: Duration = Duration::from_secs(60);
 /// An event that has been numbered, even just after a failover.
 const ON_DISK_WITHIN: Duration = Duration::from_secs(12);
 
@@ -215,15 +218,22 @@ impl Client {
         for (&shard, present) in shards.iter().zip(present) {
             present.iter().for_each(|it| tally.expect(shard, it.checkpoint));
         }
-        for hour in tally.hours() {
+        let (hours, mut told_at) = (tally.hours(), Instant::now());
+        for (done, &hour) in hours.iter().enumerate() {
+            if told_at.elapsed() >= TELL_EVERY {
+                say!("The other nodes have read {done} of the log's {} hours.", hours.len());
+                told_at = Instant::now();
+            }
             count(&mut tally, Some(hour), false).await?;
         }
+        // Further hours may have begun meanwhile.
+        let recent = hours.iter().rev().nth(1).copied().unwrap_or(0);
         let give_up_at = Instant::now() + ON_DISK_WITHIN;
         while tally.missing() > 0 {
             ensure!(Instant::now() < give_up_at, "{} events are on none of the other disks", tally.missing());
             sleep(PATIENCE).await;
             count(&mut tally, None, true).await?;
-            for hour in tally.hours().into_iter().rev().take(2) {
+            for hour in tally.hours().into_iter().filter(|&hour| hour >= recent) {
                 count(&mut tally, Some(hour), true).await?;
             }
         }

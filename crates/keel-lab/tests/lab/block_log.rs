@@ -280,6 +280,17 @@ fn forget_misses_an_ended_log_whose_other_copy_was_lost_after_the_node_stopped()
 }
 
 #[test]
+fn forget_reads_a_long_log_to_its_end() -> Result<()> {
+    let lab = TestLab::up(3, &["log.directory=blocks"])?;
+    for hours_ago in 10..4000 {
+        let hour = (Timestamp::now() - Duration::from_hours(hours_ago)).strftime("%Y-%m-%dT%H");
+        fs::create_dir_all(lab.cluster().site().path("blocks/n0").join(hour.to_string()))?;
+    }
+    lab.cluster().stop(2)?;
+    wait::until("`keel forget` to succeed", || lab.keel(&["forget", "n2", "--yes", "--wait", "1"])).map(drop)
+}
+
+#[test]
 fn forget_vouches_for_nothing_while_events_wait_on_disk_for_the_collector() -> Result<()> {
     let lab = logging_lab("198.18.0.0/32", &["log.backlog=4"])?;
     UdpFlow::open(&lab, subscriber(1, 5000), server(1, 70))?;

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use keel_cluster::Registration;
 use keel_etcd::{Contents, Etcd};
 use keel_state::{Entry, Member, ShardId};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::consent::Consent;
 use crate::admin::{Client, Copies, Evidence, Outlook, Summary, has_ended};
@@ -124,13 +124,7 @@ impl Forget {
                      was only on {name} and {also_gone}; keep their folders as an archive"
                 );
                 // The nodes compare only what they have, so they cannot miss what none of them has.
-                let check = timeout(
-                    Duration::from_secs(self.wait),
-                    plan.check_files(Client::find(config).await?, name.clone()),
-                );
-                let outcome =
-                    check.await.context("they are still being read; run this again with a longer --wait");
-                outcome.flatten().with_context(|| {
+                plan.check_files(Client::find(config).await?, name.clone()).await.with_context(|| {
                     format!(
                         "the other disks may lack some of the log, so keep the folder of {name} as an archive"
                     )
