@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use super::courier::{Courier, Errand};
 use super::files::{FILES_AT_ONCE, file_of};
+use super::pace::Pace;
 use super::requests::{PATIENCE, Request, Response, connect};
 use super::scrub::Debt;
 use super::troubles::BACKLOG_GROWS;
@@ -41,6 +42,7 @@ pub(super) struct DiskSink<H> {
     troubles: Troubles,
     /// Whether this disk has been slow to fail since the last gathering. It would keep each further batch waiting as long.
     has_hung: bool,
+    pace: Pace,
     only_here: Written,
     /// One entry of the last batch and whether this disk has it, if that batch did not reach two disks.
     failed: Option<(Entry, bool)>,
@@ -58,7 +60,16 @@ impl<H: Host> DiskSink<H> {
             courier: None,
             without_tcp: BTreeMap::new(),
         };
-        Self { host, disk, peers, troubles, has_hung: false, only_here: Written::default(), failed: None }
+        Self {
+            host,
+            disk,
+            peers,
+            troubles,
+            has_hung: false,
+            pace: Pace::of(FILES_AT_ONCE),
+            only_here: Written::default(),
+            failed: None,
+        }
     }
 
     /// For peers that do not answer by TCP.
@@ -92,9 +103,9 @@ impl<H: Host> DiskSink<H> {
     /// In batches of a few files, so that a slow disk ends each in time.
     pub async fn store_and_confirm(&mut self, mut entries: Vec<Entry>) {
         entries.sort_by_key(file_of);
-        let files = Vec::from_iter(entries.chunk_by(|one, next| file_of(one) == file_of(next)));
-        for files in files.chunks(FILES_AT_ONCE) {
-            for entries in files.concat().chunks(AT_ONCE) {
+        let mut files = entries.chunk_by(|one, next| file_of(one) == file_of(next)).peekable();
+        while files.peek().is_some() {
+            for entries in Vec::from_iter(files.by_ref().take(self.pace.files)).concat().chunks(AT_ONCE) {
                 if self.store(entries).await {
                     self.host.confirm(entries.to_vec(), Sinks::DISK);
                 }
@@ -107,8 +118,10 @@ impl<H: Host> DiskSink<H> {
     pub async fn store(&mut self, entries: &[Entry]) -> bool {
         let (began, new) = (Instant::now(), self.only_here.lacking(entries));
         let is_here = !self.has_hung && self.disk.append(self.host.plan(), new).await.is_ok();
-        self.has_hung |= !is_here && began.elapsed() >= PATIENCE;
+        let took_here = began.elapsed();
+        self.has_hung |= !is_here && took_here >= PATIENCE;
         let is_safe = self.store_elsewhere(entries, is_here).await;
+        self.pace.note(took_here.max(began.elapsed() - took_here));
         if is_safe {
             self.only_here.forget(entries);
         } else if is_here {

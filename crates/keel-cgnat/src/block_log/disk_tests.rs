@@ -30,6 +30,8 @@ struct Faults {
     has_stuck: Notify,
     /// In any one request.
     most_files: AtomicUsize,
+    /// For each file of a request, one after another.
+    sync_ms: AtomicUsize,
 }
 
 #[derive(Clone)]
@@ -54,6 +56,8 @@ impl Server {
             Request::Store(entries) => {
                 let files = BTreeSet::from_iter(entries.iter().map(files::file_of));
                 self.faults.most_files.fetch_max(files.len(), Ordering::Relaxed);
+                let syncs_ms = files.len() * self.faults.sync_ms.load(Ordering::Relaxed);
+                tokio::time::sleep(Duration::from_millis(syncs_ms as u64)).await;
                 Some(Response::Stored(self.disk.append(plan(), entries).await.map_err(words)))
             }
             Request::Scrub(Query::Digests(..)) if self.faults.is_unreadable.load(Ordering::Relaxed) => {
@@ -317,6 +321,20 @@ async fn a_slow_disk_is_given_no_more_files_at_once_than_it_can_sync_in_time() {
     assert_eq!((cluster.counts(), cluster.warnings(0)), (vec![200; 2], String::new()));
     let most = cluster.nodes[1].faults.most_files.load(Ordering::Relaxed);
     assert!(Duration::from_millis(150) * most as u32 <= requests::PATIENCE, "{most}");
+}
+
+#[tokio::test]
+async fn a_disk_that_syncs_one_file_at_a_time_gets_fewer_until_it_keeps_up() {
+    let mut cluster = Cluster::new("serial", "..").await;
+    cluster.nodes[1].faults.sync_ms.store(250, Ordering::Relaxed);
+    let entries = Vec::from_iter((0..16).map(|shard| (ShardId(shard), event(1).1)));
+    for tries in 1.. {
+        cluster.nodes[0].sink.store_and_confirm(entries.clone()).await;
+        if cluster.warnings(0).is_empty() {
+            break;
+        }
+        assert!(tries < 5, "{}", cluster.warnings(0));
+    }
 }
 
 #[tokio::test]

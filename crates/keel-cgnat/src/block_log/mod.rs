@@ -37,6 +37,7 @@ mod line;
 mod link;
 mod local;
 mod locate;
+mod pace;
 mod peer_calendars;
 mod replay;
 mod requests;
