@@ -200,16 +200,26 @@ impl Client {
         }
     }
 
+    /// Whether the nodes are known to have every file that there was when the `forgotten` one was last listed. This reads none.
+    pub(crate) async fn has_all_files(&self, forgotten: String) -> bool {
+        let (summary, mut tally) = (self.summary().await, Tally::default());
+        let listed = self.count(&summary, Count { hour: None, forgotten }, &mut tally, false).await;
+        listed.is_ok() && tally.was_listed() && tally.lost_hours().is_empty()
+    }
+
+    async fn count(&self, summary: &Summary, count: Count, tally: &mut Tally, is_repeat: bool) -> Result<()> {
+        let take = |_, counted: Result<_, _>| Some(counted.map(|it| tally.add(it, is_repeat)));
+        let mut silent = self.search_files(summary, COUNT_PATIENCE, || vec![count.clone()], take).await;
+        silent.retain(|why| !why.contains(NO_LOG));
+        ensure!(silent.is_empty(), "the files of {} could not be read", silent.join(", "));
+        Ok(())
+    }
+
     /// Fails unless the nodes that are not forgotten have every event of the log between them. This reads all their files.
     pub(crate) async fn check_log(&self, forgotten: &str) -> Result<()> {
         let (summary, mut tally) = (self.summary().await, Tally::default());
         let count = async |tally: &mut Tally, hour, is_repeat| {
-            let take = |_, counted: Result<_, _>| Some(counted.map(|it| tally.add(hour, it, is_repeat)));
-            let request = || vec![Count { hour, forgotten: forgotten.to_owned() }];
-            let mut silent = self.search_files(&summary, COUNT_PATIENCE, request, take).await;
-            silent.retain(|why| !why.contains(NO_LOG));
-            ensure!(silent.is_empty(), "the files of {} could not be read", silent.join(", "));
-            Ok(())
+            self.count(&summary, Count { hour, forgotten: forgotten.to_owned() }, tally, is_repeat).await
         };
         // No file need have a checkpoint yet that counts the latest events.
         let shards = Vec::from_iter((0..summary.shards as u16).map(ShardId));

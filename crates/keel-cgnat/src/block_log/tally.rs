@@ -11,18 +11,17 @@ use keel_node::function::FunctionRequest;
 use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
 
-use super::directory::STEPS;
 use super::files::oldest_hour;
 use super::inventory::Listing;
-use super::scrub::FileSet;
+use super::scrub::{FileSet, files_of};
 use super::time::HOUR_MS;
 use super::{Excerpt, LocalDisk, Search};
 
 /// By then a log that has begun has a file.
 const WRITTEN_WITHIN_MS: u64 = 60_000;
 
-/// Asks for the numbers in a node's files of one hour, or with `None`, which hours it has. A node of format 14 hangs up.
-#[derive(Serialize, Deserialize)]
+/// Asks for the numbers in a node's files of one hour, or with `None`, which files it has. A node of format 14 hangs up.
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Count {
     pub hour: Option<u64>,
     /// The name of the node whose disk is to go.
@@ -36,22 +35,21 @@ impl FunctionRequest for Count {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Counted {
-    hours: BTreeSet<u64>,
+    files: FileSet,
     /// By its `log.keep_days`.
     keeps_from: u64,
     shards: BTreeMap<ShardId, Excerpt>,
-    /// The files of that hour that there were when it last listed the forgotten node's disk, or with no hour, just their hours.
+    /// The files that there were when it last listed the forgotten node's disk.
     seen: Option<FileSet>,
 }
 
 impl Count {
     pub fn answer(self, LocalDisk { files, keep_days, last_seen, .. }: &LocalDisk) -> Result<Counted> {
-        let seen = last_seen.with(&self.forgotten);
         let Some(hour) = self.hour else {
             return Ok(Counted {
-                hours: Listing::read(files, *keep_days)?.hours.into_keys().collect(),
+                files: files_of([&Listing::read(files, *keep_days)?]),
                 keeps_from: keep_days.map_or(0, oldest_hour),
-                seen: seen.map(|seen| seen.keys().map(|&hour| (hour, BTreeSet::new())).collect()),
+                seen: last_seen.with(&self.forgotten),
                 ..Counted::default()
             });
         };
@@ -59,18 +57,13 @@ impl Count {
         super::check_times(&times, 0)?;
         let read =
             |shard| (shard, files.search_hour(Search::Subscriber(shard, Ipv4Addr::UNSPECIFIED.into()), hour));
-        Ok(Counted {
-            shards: files.shards(&times).into_iter().map(read).collect(),
-            seen: seen.and_then(|seen| Some([(hour, seen.get(&hour)?.clone())].into())),
-            ..Counted::default()
-        })
+        Ok(Counted { shards: files.shards(&times).into_iter().map(read).collect(), ..Counted::default() })
     }
 }
 
-/// What all the disks have said. Their hours come first.
+/// What all the disks have said. Their files come first.
 #[derive(Default)]
 pub(crate) struct Tally {
-    hours: BTreeSet<u64>,
     keeps_from: u64,
     /// The files that there were when the forgotten node's disk was last listed, if any node remembers.
     seen: Option<FileSet>,
@@ -85,23 +78,16 @@ pub(crate) struct Tally {
 impl Tally {
     /// Those that any disk has.
     pub fn hours(&self) -> Vec<u64> {
-        self.hours.iter().copied().collect()
+        self.files.keys().copied().collect()
     }
 
-    /// An answer about that `hour`. Unless it `is_repeat`, the events that its checkpoints count are then expected.
-    pub fn add(
-        &mut self,
-        hour: Option<u64>,
-        Counted { hours, keeps_from, shards, seen }: Counted,
-        is_repeat: bool,
-    ) {
-        self.hours.extend(hours);
-        for (hour, shards) in seen.into_iter().flatten() {
-            self.hours.insert(hour);
-            self.seen.get_or_insert_default().entry(hour).or_default().extend(shards);
-        }
-        self.hours.remove(&STEPS);
-        hour.inspect(|&hour| self.files.entry(hour).or_default().extend(shards.keys()));
+    /// Unless it `is_repeat`, the events that its checkpoints count are then expected.
+    pub fn add(&mut self, Counted { files, keeps_from, shards, seen }: Counted, is_repeat: bool) {
+        let join = |all: &mut FileSet, more: FileSet| {
+            more.into_iter().for_each(|(hour, shards)| all.entry(hour).or_default().extend(shards));
+        };
+        join(&mut self.files, files);
+        seen.into_iter().for_each(|seen| join(self.seen.get_or_insert_default(), seen));
         self.keeps_from = self.keeps_from.max(keeps_from);
         for (shard, excerpt) in shards {
             excerpt.checkpoints.iter().filter(|_| !is_repeat).for_each(|&it| self.expect(shard, it));
@@ -111,7 +97,8 @@ impl Tally {
 
     pub fn expect(&mut self, shard: ShardId, checkpoint @ Checkpoint { last, time_ms, .. }: Checkpoint) {
         // Earlier hours were deleted on purpose, by `log.keep_days` or from every node, the forgotten one too.
-        let oldest = self.keeps_from.max(*self.seen.as_ref().and(self.hours.first()).unwrap_or(&0));
+        let firsts = self.seen.iter().flat_map(|seen| [seen, &self.files]).filter_map(|it| it.keys().next());
+        let oldest = self.keeps_from.max(firsts.min().copied().unwrap_or(0));
         let first = match (last.log_ms + WRITTEN_WITHIN_MS) / HOUR_MS >= oldest
             && last.log_ms / HOUR_MS >= self.keeps_from
         {
@@ -137,6 +124,11 @@ impl Tally {
             self.found.get(&shard).unwrap_or(&none).missing(after, Serial { log_ms, number })
         };
         self.logs.iter().map(missing).sum()
+    }
+
+    /// Whether some node remembers the forgotten node's disk, without which no file can be missed.
+    pub fn was_listed(&self) -> bool {
+        self.seen.is_some()
     }
 
     /// The hours of which some file has gone from all the disks since the forgotten node's was last listed.
@@ -181,7 +173,7 @@ mod tests {
         }
         let count = |tally: &mut Tally, hour| {
             let answer = |disk| Count { hour, forgotten: "n9".to_owned() }.answer(disk).unwrap();
-            disks.iter().for_each(|disk| tally.add(hour, answer(disk), false));
+            disks.iter().for_each(|disk| tally.add(answer(disk), false));
         };
         count(&mut tally, None);
         tally.hours().into_iter().for_each(|hour| count(&mut tally, Some(hour)));

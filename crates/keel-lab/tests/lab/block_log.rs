@@ -14,6 +14,7 @@ use keel_lab::Spec;
 use keel_lab::addresses::{SUBSCRIBERS, Side, host};
 use keel_lab::cluster::node_name;
 use keel_lab::system::{command, run, wait};
+use keel_node::function::FunctionStatus;
 use keel_state::ShardId;
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 use serde_json::Value;
@@ -239,6 +240,12 @@ fn forget_knows_that_two_nodes_went_together_though_all_others_have_restarted() 
         lab.cluster().start_stopped(node)?;
         lab.cluster().wait_until_protected()?;
     }
+    wait::until("the others to have compared their disks", || {
+        let warnings = lab.cluster().status()?.warnings;
+        let troubles = [FunctionStatus::FILES_OF_FORGOTTEN, FunctionStatus::FILES_UNCHECKED];
+        ensure!(!warnings.iter().any(|it| troubles.iter().any(|end| it.ends_with(end))), "{warnings:?}");
+        Ok(())
+    })?;
     expect_forget_to_fail(&lab, "n4", "only on n4 and n3")
 }
 

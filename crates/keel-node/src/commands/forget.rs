@@ -107,7 +107,11 @@ impl Forget {
                 // Only now can it be seen that these were copied before this node went, if no command waited for them.
                 let mut earlier = uncopied(&etcd).await?;
                 earlier.retain(|&run| run != node.member);
-                if !earlier.is_empty() && self.are_copied(&earlier, &answers, &summary) {
+                // The others' silence says nothing of what this node still had to copy.
+                if !earlier.is_empty()
+                    && self.are_copied(&earlier, &answers, &summary)
+                    && plan.has_all_files(Client::find(config).await?, name.clone()).await
+                {
                     etcd.note_copied(&earlier).await?;
                 }
             }

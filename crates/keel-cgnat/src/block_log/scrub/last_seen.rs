@@ -8,10 +8,20 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use keel_state::ShardId;
 
 use crate::block_log::Contacts;
+use crate::block_log::directory::STEPS;
 use crate::block_log::inventory::Listing;
 
 /// The shards that have a file, by hour.
 pub(in crate::block_log) type FileSet = BTreeMap<u64, BTreeSet<ShardId>>;
+
+/// Those that any of these disks has.
+pub(in crate::block_log) fn files_of<'a>(listings: impl IntoIterator<Item = &'a Listing>) -> FileSet {
+    let mut files = FileSet::new();
+    for (&hour, listed) in listings.into_iter().flat_map(|it| it.hours.range(..STEPS)) {
+        files.entry(hour).or_default().extend(listed.lengths.keys());
+    }
+    files
+}
 
 /// By the node's name, for this run of this node.
 #[derive(Clone, Default)]
@@ -20,11 +30,7 @@ pub(in crate::block_log) struct LastSeen(Arc<Mutex<BTreeMap<String, Arc<FileSet>
 impl LastSeen {
     /// After these `peers` were listed together.
     pub fn note<'a>(&self, own: &'a Listing, peers: impl Iterator<Item = (&'a str, &'a Listing)> + Clone) {
-        let mut files = FileSet::new();
-        for (&hour, listed) in own.hours.iter().chain(peers.clone().flat_map(|(_, it)| &it.hours)) {
-            files.entry(hour).or_default().extend(listed.lengths.keys());
-        }
-        let files = Arc::new(files);
+        let files = Arc::new(files_of(peers.clone().map(|(_, listing)| listing).chain([own])));
         self.lock().extend(peers.map(|(name, _)| (name.to_owned(), files.clone())));
     }
 
@@ -35,8 +41,8 @@ impl LastSeen {
         }
     }
 
-    pub fn with(&self, name: &str) -> Option<Arc<FileSet>> {
-        self.lock().get(name).cloned()
+    pub fn with(&self, name: &str) -> Option<FileSet> {
+        self.lock().get(name).map(|files| FileSet::clone(files))
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<String, Arc<FileSet>>> {

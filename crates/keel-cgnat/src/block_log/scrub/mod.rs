@@ -20,7 +20,7 @@ use keel_state::Member;
 use tokio::time::sleep;
 
 pub(crate) use self::doubt::Doubt;
-pub(super) use self::last_seen::{FileSet, LastSeen};
+pub(super) use self::last_seen::{FileSet, LastSeen, files_of};
 use self::ledger::Ledger;
 use self::pass::Pass;
 pub(super) use self::shared::Shared;
