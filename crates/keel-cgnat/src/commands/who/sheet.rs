@@ -111,27 +111,46 @@ impl<'a> Header<'a> {
         let words = title.as_bytes().chunk_by(|one, next| {
             next.is_ascii_lowercase() || one.is_ascii_uppercase() && next.is_ascii_uppercase()
         });
-        words.map(|word| letters(&String::from_utf8_lossy(word))).any(|word| match &*word {
-            "port" | "ports" | "sport" | "spt" | "tcpport" | "udpport" => {
-                has_digit && lacks(Column::Port) && matches!(subject, Subject::Address(_))
-            }
-            "ended" | "stop" | "finish" | "until" | "till" | "duration" => has_digit && lacks(Column::Until),
-            "zone" | "timezone" | "tz" | "offset" => lacks(Column::Zone),
-            "pm" | "ampm" | "meridiem" => ["am", "pm"].contains(&&*letters(cell)),
-            // These are in other titles too, such as `Assigned to` and `End user`.
-            word => {
-                let may_name_end = word == "to"
-                    || ["end", "last", "finish"].iter().any(|it| word.starts_with(it))
-                    || word.contains("stop");
-                let is_time_in_digits =
-                    cell.len() >= 4 && format!("T{cell}").parse::<jiff::civil::Time>().is_ok();
-                may_name_end
-                    && lacks(Column::Until)
-                    && (cell.contains(':') && has_time(cell)
-                        || is_time_in_digits
-                        || time::is_date_or_time(bare(cell)))
-            }
-        })
+        let words = Vec::from_iter(words.map(|word| letters(&String::from_utf8_lossy(word))));
+        let says = |column, parts: &[&str]| {
+            let title = self.places.get(&column).map(|&place| letters(&self.titles[place]));
+            title.is_some_and(|title| parts.iter().any(|part| title.contains(part)))
+        };
+        let names_our_end = |word: &str| OUR_END.contains(&word) || ["sport", "spt"].contains(&word);
+        // These are in other titles too, such as `Assigned to` and `End user`.
+        let may_name_end = |word: &str| {
+            ["end", "last", "finish", "through", "logo"].iter().any(|it| word.starts_with(it))
+                || word != "send" && (word.ends_with("end") || word.ends_with("to"))
+                || word.contains("stop")
+        };
+        let has = |is_meant: &dyn Fn(&str) -> bool| words.iter().any(|word| is_meant(word));
+        let has_start = says(Column::Time, &["start"]) || says(Column::Date, &["start"]);
+        // Under any other title, a short number is more likely a case's.
+        let awaits_end =
+            has(&may_name_end) || has_start && !bare(cell).parse().is_ok_and(|it: u32| it < 1_000_000);
+        awaits_end && lacks(Column::Until) && is_like_time(bare(cell))
+            || has(&|word| match (word, subject) {
+                (
+                    "port" | "ports" | "sport" | "spt" | "tcpport" | "udpport",
+                    Subject::Address(_) | Subject::Port(_),
+                ) => {
+                    has_digit
+                        && (has(&may_name_end)
+                            || match lacks(Column::Port) {
+                                true => matches!(subject, Subject::Address(_)),
+                                false => has(&names_our_end) && !says(Column::Port, &OUR_END),
+                            })
+                }
+                ("realm" | "vlan" | "vni" | "vrf", Subject::Subscriber(address)) => address.is_ipv4(),
+                ("ended" | "stop" | "finish" | "until" | "till" | "duration", _) => {
+                    has_digit && lacks(Column::Until)
+                }
+                ("tolerance", _) => has_digit,
+                ("zone" | "timezone" | "tz" | "offset", _) => lacks(Column::Zone),
+                ("utc" | "gmt", _) => bare(cell).starts_with(['+', '-']),
+                ("pm" | "ampm" | "meridiem", _) => ["am", "pm"].contains(&&*letters(cell)),
+                _ => false,
+            })
     }
 
     /// Whether a line begins with a note, and goes on under the question's titles. It is no comment then, whatever the note is.
@@ -176,7 +195,7 @@ impl<'a> Header<'a> {
             notes.clone().find(|(title, cell)| self.may_change_question(subject, title, cell))
         {
             return Err(format!(
-                "the column {title:?} may be part of the question; call it `port`, `end` or `zone`, add it to the time, or take it out"
+                "the column {title:?} may be part of the question; call it `port`, `end` or `zone`, add it to the time or as in 100.64.0.1%300, or take it out"
             ));
         }
         Ok(Row {
@@ -301,6 +320,16 @@ fn has_time(text: &str) -> bool {
     })
 }
 
+/// Whether a whole cell may be a moment, its date or its time of day, even in a form that no question may have.
+fn is_like_time(cell: &str) -> bool {
+    let is_number = |text: &str| text.parse::<u64>().is_ok();
+    cell.contains(':') && has_time(cell)
+        || cell.len() >= 4 && format!("T{}", cell.replace('.', ":")).parse::<jiff::civil::Time>().is_ok()
+        || (12..=14).contains(&cell.len()) && is_number(cell)
+        || ["am", "pm"].iter().any(|half| letters(cell).strip_suffix(half).is_some_and(is_number))
+        || time::is_date_or_time(cell)
+}
+
 /// Of either family, though it may be mistyped.
 fn is_like_address(word: &str) -> bool {
     let count = |sign| word.matches(sign).count();
@@ -385,6 +414,16 @@ mod tests {
             ("ip,time,To\n198.18.0.7,1799401430,1100", "may be part"),
             ("ip,TCP port,time\n198.18.0.7,5000,1799401430", "\"TCP port\" may be part"),
             ("ip,time (UTC),AM/PM\n198.18.0.7,2027-01-08 09:43:50,PM", "\"AM/PM\" may be part"),
+            ("subscriber,Realm,time\n100.64.0.7,300,1799401430", "\"Realm\" may be part"),
+            ("ip,sport,Port,time\n198.18.0.7,5000,443,1799401430", "\"sport\" may be part"),
+            ("ip,Client TCP port,Port,time\n198.18.0.7,5000,443,1799401430", "may be part"),
+            ("ip,Port,End port,time\n198.18.0.7,5000,5100,1799401430", "may be part"),
+            ("ip,start,Bis\n198.18.0.7,1799401430,2027-01-08 11:00", "may be part"),
+            ("ip,time,SESSIONEND\n198.18.0.7,1799401430,20270109150023", "may be part"),
+            ("ip,time,dateto\n198.18.0.7,1799401430,3 PM", "may be part"),
+            ("ip,time,Through\n198.18.0.7,1799401430,14.54", "may be part"),
+            ("ip,time,Tolerance (s)\n198.18.0.7,1799401430,60", "may be part"),
+            ("ip,time,UTC\n198.18.0.7,1799401430,+0100", "may be part"),
             ("ip,time\n", "no question"),
             ("host,when\n", "a header such as"),
         ] {
@@ -415,6 +454,9 @@ mod tests {
                      198.18.0.7,1799401430,Unit 5,abuse@o2.example,48151623,jsmith2,192.0.2.1:443";
         assert_eq!(read(text, &Clock::default()).unwrap()[0].notes.len(), 5);
         let text = b"IP,Port,Time,Destination port,Report,Sent to\n198.18.0.7,5000,1799401430,443,17,Legal";
+        assert_eq!(read(text, &Clock::default()).unwrap()[0].notes.len(), 3);
+        let text =
+            b"IP,Port,Time,VLAN,Send date,Received (UTC)\n198.18.0.7,5000,1799401430,7,2027-01-09,10:00";
         assert_eq!(read(text, &Clock::default()).unwrap()[0].notes.len(), 3);
         let rows = read(b"Case,IP,Time\n#007,198.18.0.7,1799401430", &Clock::default()).unwrap();
         assert_eq!(rows[0].notes, [("Case".to_owned(), "#007".to_owned())]);
