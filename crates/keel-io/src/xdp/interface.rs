@@ -38,7 +38,8 @@ struct Channels {
 /// A network interface, as it was when it was found.
 #[derive(Clone, Copy, Debug)]
 pub struct Interface {
-    pub(super) index: u32,
+    /// The kernel's number for it.
+    pub index: u32,
     /// The largest IP packet that it carries.
     pub mtu: usize,
     /// How many queues it receives on.

@@ -16,9 +16,16 @@ const LOOK_AGAIN: Duration = Duration::from_millis(100);
 
 pub(super) struct KernelBond {
     pub name: String,
-    /// Those that the node has sockets on.
-    pub members: Vec<(String, Arc<Role>)>,
+    pub members: Vec<Member>,
     pub stations: Vec<Station>,
+}
+
+/// One that the node has sockets on.
+pub(super) struct Member {
+    pub name: String,
+    /// The sockets are bound to this. An interface that is made again has the same name, but not the same index.
+    pub index: u32,
+    pub role: Arc<Role>,
 }
 
 impl KernelBond {
@@ -49,11 +56,13 @@ impl KernelBond {
         let mut members = bond.map_or(Vec::new(), |bond| bond.members(all));
         // With LACP the switch sends each frame once, and may use a member before the node has heard of that.
         let receives_on_all = bond.is_some_and(|bond| bond.bonding == Some(Bonding::Lacp));
-        for (name, role) in &self.members {
-            let member = members.extract_if(.., |link| link.name == *name).next();
+        for Member { name, index, role } in &self.members {
+            let member = members.extract_if(.., |link| link.index == *index).next();
             let is_active = member.is_some_and(|link| link.has_carrier && link.is_active);
             role.set(is_active, is_active || receives_on_all);
-            link_faults::note(name, member.is_none_or(|link| !link.has_carrier).then_some(Fault::Down));
+            if members.iter().all(|newcomer| newcomer.name != *name) {
+                link_faults::note(name, member.is_none_or(|link| !link.has_carrier).then_some(Fault::Down));
+            }
         }
         members.into_iter().map(|link| link.name.clone()).collect()
     }
@@ -62,5 +71,40 @@ impl KernelBond {
     fn lose_echoes_on(&self, member: &str) -> std::io::Result<Program> {
         let mut program = Program::load(&Interface::find(member)?, &self.stations, 1)?;
         program.attach(Mode::Generic).map(|()| program)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The node has sockets on eth2, with index 2. Returns whether it sends on those, and the members that it cannot use.
+    fn roles_with(members: &[(&str, u32)]) -> (bool, Vec<String>) {
+        let link = |name: &str, index| Link { name: name.to_owned(), index, ..Link::default() };
+        let member = |&(name, index)| Link {
+            master: Some(1),
+            has_carrier: true,
+            is_active: true,
+            ..link(name, index)
+        };
+        let all =
+            members.iter().map(member).chain([Link { bonding: Some(Bonding::Lacp), ..link("bond0", 1) }]);
+        let role = Arc::<Role>::default();
+        let members = vec![Member { name: "eth2".to_owned(), index: 2, role: role.clone() }];
+        let bond = KernelBond { name: "bond0".to_owned(), members, stations: Vec::new() };
+        let unknown = bond.set_roles(&Vec::from_iter(all));
+        (role.sends(), unknown)
+    }
+
+    #[test]
+    fn a_member_that_is_made_again_is_not_taken_for_the_old_one() {
+        assert_eq!(roles_with(&[("eth2", 2)]), (true, vec![]));
+        assert_eq!(roles_with(&[("eth2", 9)]), (false, vec!["eth2".to_owned()]));
+    }
+
+    #[test]
+    #[should_panic = "it has no sockets"]
+    fn open_bug_a_bonds_new_member_is_used() {
+        assert!(roles_with(&[("eth2", 2), ("eth3", 3)]).1.is_empty(), "it has no sockets");
     }
 }

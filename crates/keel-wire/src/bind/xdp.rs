@@ -12,13 +12,13 @@ use keel_memory::{Cache, Pool};
 use keel_packet::ethernet;
 use tracing::{info, warn};
 
-use super::kernel_bond::KernelBond;
+use super::kernel_bond::{KernelBond, Member};
 use super::{check_address, stacking};
 use crate::NeighbourSockets;
 use crate::classify::Classifier;
 use crate::frames::mac_for;
 use crate::kernel_queues::{KernelQueues, LinkSocket};
-use crate::rings::bonds::{BondTx, MemberRx, Role};
+use crate::rings::bonds::{BondTx, MemberRx};
 use crate::rings::{READ, Receivers, RxQueue, Senders, TxQueue, Waker, vlans};
 use crate::settings::{Network, Settings, Wire};
 use crate::sockets::{Inlet, Outlet, Port};
@@ -109,10 +109,13 @@ impl Trunk<'_> {
     /// `sockets` are by device, and then by queue.
     fn share_out(&self, sockets: Vec<Vec<(Receiver, Sender)>>, shares: &mut [Share]) -> Result<()> {
         let (is_bond, first_number) = (self.devices[0].0 != self.name, shares[0].senders.len());
-        let members =
-            Vec::from_iter(self.devices.iter().map(|(name, _)| (name.clone(), Arc::<Role>::default())));
+        let members = Vec::from_iter(self.devices.iter().map(|(name, device)| Member {
+            name: name.clone(),
+            index: device.index,
+            role: Arc::default(),
+        }));
         let mut senders = Vec::from_iter(shares.iter().map(|_| Vec::new()));
-        for (queues, (_, role)) in sockets.into_iter().zip(&members) {
+        for (queues, Member { role, .. }) in sockets.into_iter().zip(&members) {
             for (queue, (receiver, sender)) in queues.into_iter().enumerate() {
                 let mut receiver: Box<dyn RxQueue> = Box::new(receiver);
                 if is_bond {

@@ -22,6 +22,11 @@ impl Role {
         self.sends.store(sends, Relaxed);
         self.receives.store(receives, Relaxed);
     }
+
+    #[inline]
+    pub fn sends(&self) -> bool {
+        self.sends.load(Relaxed)
+    }
 }
 
 /// A switch floods frames to a backup member too. They are dropped, or each would be forwarded twice.
@@ -73,7 +78,7 @@ impl TxQueue for BondTx {
     fn transmit(&mut self, cache: &mut Cache, burst: &mut Vec<Buffer>, stale_at: Time) -> usize {
         let Self { members, in_use, parts } = self;
         in_use.clear();
-        in_use.extend((0..members.len()).filter(|&member| members[member].1.sends.load(Relaxed)));
+        in_use.extend((0..members.len()).filter(|&member| members[member].1.sends()));
         for frame in burst.drain(..) {
             // Routers are chosen with another factor, so that each router's flows use every member.
             let hash = hash_of_addresses(vlans::packet_in(&frame)).unwrap_or(0).wrapping_mul(0x9e37_79b1);
