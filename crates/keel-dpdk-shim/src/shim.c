@@ -340,7 +340,8 @@ static size_t receive(uint16_t port, uint16_t queue, const struct rte_mempool *m
     return count;
 }
 
-static size_t transmit(uint16_t port, uint16_t queue, uint64_t first_ticket, const struct frame *frames, size_t count) {
+// Zeroes the `mbuf` of each frame that found no room. In a bond those need not be the last.
+static size_t transmit(uint16_t port, uint16_t queue, uint64_t first_ticket, struct frame *frames, size_t count) {
     struct rte_mbuf *mbufs[BURST];
     count = RTE_MIN(count, (size_t)BURST);
     for (size_t at = 0; at < count; at++) {
@@ -353,6 +354,10 @@ static size_t transmit(uint16_t port, uint16_t queue, uint64_t first_ticket, con
     size_t sent = rte_eth_tx_burst(port, queue, mbufs, count);
     // DPDK's memif driver returns -1 if its server goes in the middle of a burst.
     sent = RTE_MIN(sent, count);
+    for (size_t at = sent; at < count; at++) {
+        uint64_t place = *ticket(mbufs[at]) - first_ticket;
+        if (place < count) frames[place].mbuf = NULL;
+    }
     rte_pktmbuf_free_bulk(mbufs + sent, count - sent);
     return sent;
 }

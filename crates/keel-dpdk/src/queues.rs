@@ -77,15 +77,21 @@ impl Receiver {
             let count = lend(cache, || (calls.receive)(port, number, mempool.raw, frames.as_mut_ptr(), most));
             frames.set_len(count);
         }
-        for frame in frames.iter().filter(|frame| frame.mbuf != 0) {
+        // A frame that cannot be used comes as an empty one, so that it is counted.
+        for frame in &frames {
+            if frame.mbuf == 0 {
+                into.extend(cache.allocate());
+                continue;
+            }
             // SAFETY: the shim has checked that it is the pool's, and that nothing else refers to it.
             let (mut buffer, shift) = (unsafe { mempool.buffer(frame.mbuf) }, isize::from(frame.shift));
-            if buffer.resize(-shift, shift + frame.len as isize).is_ok() {
-                if frame.is_verified && self.verifies_checksums {
-                    buffer.vouch_for_checksum();
-                }
-                into.push(buffer);
+            if buffer.resize(-shift, shift + frame.len as isize).is_ok()
+                && frame.is_verified
+                && self.verifies_checksums
+            {
+                buffer.vouch_for_checksum();
             }
+            into.push(buffer);
         }
         frames.len()
     }
@@ -95,8 +101,8 @@ impl Receiver {
 pub struct Sender {
     queue: Queue,
     slots: usize,
-    /// The mbufs of the last frames that were sent and not spoilt, and no more than the ring holds.
-    latest: VecDeque<Mbuf>,
+    /// The mbufs and tickets of the last frames that were sent and not spoilt, and no more than the ring holds.
+    latest: VecDeque<(Mbuf, u64)>,
     /// The next frame's. No two frames of a process have the same, and none has zero.
     ticket: u64,
 }
@@ -122,13 +128,14 @@ impl Sender {
     pub fn send(&mut self, cache: &mut Cache, frames: &mut Vec<Buffer>) -> usize {
         let Queue { calls, mempool, port, number, devices } = self.queue;
         let burst = frames.drain(..frames.len().min(BURST));
-        let burst: ArrayVec<_, BURST> = burst.map(|buffer| mempool.frame(buffer)).collect();
+        let mut burst: ArrayVec<_, BURST> = burst.map(|buffer| mempool.frame(buffer)).collect();
         // SAFETY: nothing else sends on this queue, and the buffers have been given up.
         let sent = lend(cache, || unsafe {
-            (calls.transmit)(port, number, self.ticket, burst.as_ptr(), burst.len())
+            (calls.transmit)(port, number, self.ticket, burst.as_mut_ptr(), burst.len())
         });
-        self.latest.extend(burst[..sent].iter().map(|frame| frame.mbuf));
-        self.ticket += sent as u64;
+        let tickets = burst.iter().map(|frame| frame.mbuf).zip(self.ticket..);
+        self.latest.extend(tickets.filter(|&(mbuf, _)| mbuf != 0).take(sent));
+        self.ticket += burst.len() as u64;
         // In a bond, these may yet be in a member that has stopped, while the others have sent all that followed.
         let overtaken = self.latest.len().saturating_sub(self.slots);
         if devices > 1 {
@@ -156,8 +163,7 @@ impl Sender {
     /// Zeroes the first bytes of so many of the oldest of those, unless the driver is done with them. A frame cannot be taken
     /// out of the ring, but with no Ethernet header it goes nowhere.
     pub fn spoil_oldest(&mut self, count: usize) {
-        let tickets = self.ticket - self.latest.len() as u64..;
-        for (mbuf, ticket) in self.latest.drain(..count.min(self.latest.len())).zip(tickets) {
+        for (mbuf, ticket) in self.latest.drain(..count.min(self.latest.len())) {
             // SAFETY: mbufs are never unmapped. The shim writes only to one that this queue's driver still has, and the
             // driver frees those only when this thread calls it.
             unsafe { (self.queue.calls.spoil)(mbuf, ticket) };

@@ -128,7 +128,7 @@ pub(crate) struct Calls {
     /// Reads until the driver has no more, or the frames have no room.
     pub receive: unsafe extern "C" fn(port: u16, queue: u16, RawMempool, *mut Frame, usize) -> usize,
     /// Sends the first few, whose tickets count up from the one given, and frees the rest.
-    pub transmit: unsafe extern "C" fn(port: u16, queue: u16, ticket: u64, *const Frame, usize) -> usize,
+    pub transmit: unsafe extern "C" fn(port: u16, queue: u16, ticket: u64, *mut Frame, usize) -> usize,
     /// Zeroes the Ethernet header of a frame that was sent with this ticket, if the driver still has it.
     pub spoil: unsafe extern "C" fn(Mbuf, ticket: u64),
 }

@@ -118,7 +118,7 @@ pub fn connect_with(
     for index in 0..settings.queues {
         let queue = add_ring(0, index, receive_log2, interrupts.get(usize::from(index)).copied())?;
         Interrupt(&queue.ring).disarm();
-        receivers.push(Receiver { queue, chains: Chains::default(), invalid: 0 });
+        receivers.push(Receiver { queue, chains: Chains::default() });
     }
     control.send(Connect { name }, None)?;
     control.expect::<Connected>()?;
@@ -182,11 +182,12 @@ impl Queue {
 pub struct Receiver {
     queue: Queue,
     chains: Chains,
-    invalid: u64,
 }
 
 impl Receiver {
     /// Appends up to `most` frames to `into`, and says how many. Then it refills the ring, as far as buffers last.
+    ///
+    /// A descriptor that is chained, or longer than its buffer, gives an empty frame, so that it is counted.
     #[inline]
     pub fn receive(
         &mut self,
@@ -207,11 +208,8 @@ impl Receiver {
                     &buffer,
                     if buffer.len() <= SHORT_FRAME { buffer.len().saturating_sub(1) } else { 0 },
                 );
-                into.push(buffer);
-            } else {
-                self.invalid += 1;
-                cache.free(buffer);
             }
+            into.push(buffer);
         }
         let old_head = queue.head;
         for _ in 0..queue.room() {
@@ -228,11 +226,6 @@ impl Receiver {
     #[inline]
     pub fn waiting(&self) -> Result<usize, BrokenRing> {
         self.queue.consumed()
-    }
-
-    /// How many descriptors were dropped, for being chained or longer than their buffers.
-    pub fn invalid(&self) -> u64 {
-        self.invalid
     }
 
     /// For sleeping until a frame arrives.

@@ -173,7 +173,7 @@ fn the_client_takes_only_a_length_that_fits_from_a_descriptor() {
     ring.descriptor(1).flags.store(1, Relaxed);
     ring.descriptor(3).offset.store(u32::MAX, Relaxed);
     let frames = pair.client_receives().unwrap();
-    assert_eq!((frames.len(), &frames[0][..], pair.client.receivers[0].invalid()), (1, &b"good"[..], 3));
+    assert_eq!(Vec::from_iter(frames.iter().map(|it| &it[..])), [&b""[..], b"", b"", b"good"]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 // Preloaded, this gives DPDK's devices what only real cards have: RSS, flow rules, checksums and pause frames. It does
 // none of that work, but notes in the file $KEEL_CARD_NOTES how it was set up. Frames are called good if their
-// UDP source port is odd, and said to hold a tunnel if that is 4789.
+// UDP source port is odd, and said to hold a tunnel if that is 4789. With port 2 they are chained. A frame that ends in 0xff finds no
+// room to be sent, and is moved behind the others, as a bond does with those of a member that is full.
 #define _GNU_SOURCE
 #define ALLOW_EXPERIMENTAL_API
 #include <arpa/inet.h>
@@ -32,6 +33,7 @@ static uint16_t judge(__rte_unused uint16_t port, __rte_unused uint16_t queue, s
     for (unsigned at = 0; at < count; at++) {
         unsigned source = ntohs(*rte_pktmbuf_mtod_offset(mbufs[at], uint16_t *, 34));
         mbufs[at]->ol_flags = source % 2 ? RTE_MBUF_F_RX_L4_CKSUM_GOOD : RTE_MBUF_F_RX_L4_CKSUM_NONE;
+        if (source == 2) mbufs[at]->nb_segs = 2;
         mbufs[at]->packet_type = RTE_PTYPE_L4_UDP | (source == 4789 ? RTE_PTYPE_TUNNEL_VXLAN : 0);
     }
     return count;
@@ -42,6 +44,24 @@ int rte_eth_rx_queue_setup(uint16_t port, uint16_t queue, uint16_t slots, unsign
     if (!conf || !conf->rx_drop_en) NOTE("%u: a full queue blocks the others\n", port);
     int outcome = REAL(rte_eth_rx_queue_setup)(port, queue, slots, node, conf, mempool);
     rte_eth_add_rx_callback(port, queue, judge, NULL);
+    return outcome;
+}
+
+static uint16_t hold_back(__rte_unused uint16_t port, __rte_unused uint16_t queue, struct rte_mbuf **mbufs, uint16_t count,
+                          __rte_unused void *argument) {
+    uint16_t kept = 0;
+    for (unsigned at = 0; at < count; at++) {
+        struct rte_mbuf *mbuf = mbufs[at];
+        if (*rte_pktmbuf_mtod_offset(mbuf, uint8_t *, mbuf->data_len - 1) == 0xff) continue;
+        mbufs[at] = mbufs[kept];
+        mbufs[kept++] = mbuf;
+    }
+    return kept;
+}
+
+int rte_eth_tx_queue_setup(uint16_t port, uint16_t queue, uint16_t slots, unsigned node, const struct rte_eth_txconf *conf) {
+    int outcome = REAL(rte_eth_tx_queue_setup)(port, queue, slots, node, conf);
+    rte_eth_add_tx_callback(port, queue, hold_back, NULL);
     return outcome;
 }
 

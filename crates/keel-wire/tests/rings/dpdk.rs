@@ -70,6 +70,35 @@ fn stale_frames_do_not_leave_a_card_that_stalled() {
     alone(|| routers::expect_nothing_stale_to_leave(steered()));
 }
 
+#[test]
+fn nor_do_those_that_a_bond_took_from_the_end_of_a_burst() {
+    with_cards(|| {
+        let mut rig = steered();
+        let stale_at = until("a turn that the machine does not stall", || {
+            let stale_at = now() + Duration::from_millis(50);
+            rig.card.take(WORKER);
+            rig.send_burst(&[&[0xff; 50], &[1; 50], &[0xff; 50], &[2; 50]], stale_at);
+            (now() < stale_at).then_some(stale_at)
+        });
+        rig.send(&[3; 50], later());
+        std::thread::sleep(stale_at.since(now()) + Duration::from_millis(1));
+        rig.port.outlet.flush(&mut rig.tally);
+        let frames = rig.card.take(WORKER);
+        let fates = Vec::from_iter(frames.iter().map(|it| (it[20], it.starts_with(&routers::ROUTER_MAC))));
+        assert_eq!(fates, [(1, false), (2, false), (3, true)]);
+    });
+}
+
+#[test]
+fn a_chained_frame_is_counted() {
+    with_cards(|| {
+        let (mut rig, mut chained) = (steered(), transit(0));
+        chained[34..36].copy_from_slice(&[0, 2]);
+        assert!(rig.card.put(WORKER, &chained) && rig.card.put(WORKER, &transit(1)));
+        assert_eq!((rig.read().0, rig.ingress.tally().get(Counter::DropBadFrame)), (vec![1], 1));
+    });
+}
+
 /// The first frame's buffer is freed, and is the next to be allocated, before that frame would have gone stale.
 #[test]
 fn a_buffer_that_has_been_used_again_is_not_spoilt() {

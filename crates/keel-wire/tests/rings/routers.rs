@@ -59,8 +59,14 @@ impl Rig {
     }
 
     pub fn send(&mut self, packet: &[u8], stale_at: Time) {
+        self.send_burst(&[packet], stale_at);
+    }
+
+    pub fn send_burst(&mut self, packets: &[&[u8]], stale_at: Time) {
         let headers = framing(&self.settings.wire.inside, ROUTER_MAC, ethernet::IPV4);
-        self.port.outlet.push(0, 0, &headers, packet.into(), stale_at, &mut self.tally);
+        for &packet in packets {
+            self.port.outlet.push(0, 0, &headers, packet.into(), stale_at, &mut self.tally);
+        }
         self.port.outlet.flush(&mut self.tally);
     }
 
@@ -179,6 +185,21 @@ fn the_frames_of_a_short_backlog_look_young_however_long_it_lasts() {
 #[test]
 fn stale_frames_do_not_leave_even_if_it_was_the_server_that_stalled() {
     expect_nothing_stale_to_leave(Rig::new(true));
+}
+
+/// Only a node that runs can spoil a frame, and memif has no field for a deadline.
+#[test]
+#[should_panic = "a stale frame has left"]
+fn open_bug_stale_frames_do_not_leave_if_both_ends_of_a_ring_stalled() {
+    let mut rig = Rig::new(true);
+    until("a frame to be sent in time", || {
+        let stale_at = now() + Duration::from_millis(50);
+        rig.card.take(WORKER);
+        rig.send(&[2; 50], stale_at);
+        (now() < stale_at).then_some(())
+    });
+    std::thread::sleep(Duration::from_millis(51));
+    assert!(!rig.card.take(WORKER)[0].starts_with(&ROUTER_MAC), "a stale frame has left");
 }
 
 pub fn expect_nothing_stale_to_leave(mut rig: Rig) {
