@@ -15,11 +15,4 @@ Independent tests of 0.2.0 left these suspicions, with no case.
 | IPv6 UDP with no checksum is translated | [Mended](nat64-translates-udp-with-no-checksum.md) |
 | `explain --softwire --length 65535` says `drop_gate_full` | [Mended](longest-ipv6-datagrams-are-dropped.md) |
 
-These were not tried again here:
-
-- Six memif nodes on four CPUs fell into 44 and 54 failovers, and 50 live flows expired.
-- A flow outlives its timeout while its shard counts an outage and yet forwards.
-- Frames in a memif or DPDK sending ring can leave late, if both ends stall and the other wakes first. Only a node that runs can spoil them.
-- An LACP bond may reorder unsent frames.
-- Invalid memif descriptors and chained mbufs are in no counter of the node's.
-- An AF_XDP interface that is deleted and made again is not taken up without a restart.
+[leads.md](leads.md#flows-and-wires) has the rest.

@@ -18,6 +18,22 @@ These were suspicions with no case, beside [the 77 bugs](../first-cases.md). *By
 | Draining a damaged backup makes it panic | [Mended](state-drain-of-damaged-backup.md), and so was [its stop when the log reaches the damage](state-damaged-backup-stops-node.md) |
 | A dead path is kept at 13% loss on all paths | [Reproduced and mended](dead-path-kept-under-loss.md). It can still be [found late](lossy-path-found-dead-late.md) |
 
+## Flows and wires
+[leads-flows.md](leads-flows.md) has ten more, among them the exit with a smaller `wire.mtu`.
+
+| Lead | Outcome |
+|---|---|
+| Live flows expire on six memif nodes with four CPUs | [Reproduced, and partly mended](flows-expire-in-short-breaks.md) |
+| A flow outlives its timeout while its shard counts an outage and yet forwards | Reproduced by an independent record of clients, with only IPv4's BFD down |
+| Frames leave a sending ring late if the other end wakes first | [Reproduced, and open](wire-stale-frames-when-both-ends-stall.md) |
+| An LACP bond reorders unsent frames | [Mended](wire-bond-leaves-stale-frames-unspoilt.md), by reading |
+| Invalid memif descriptors and chained mbufs are not counted | [Mended](wire-chained-frames-are-not-counted.md), by reading |
+| An AF_XDP interface that is made again, or a bond's new member, is not taken up | [The first was reproduced, and both are open](wire-xdp-keeps-its-first-interfaces.md). A silent form of it was mended |
+| A stranger whose packet had run out of hops got an ICMP error | Not reproduced. On three nodes with address-dependent filtering, only an address that the mapping had called was answered: not another, nor one that tried an unused or an expired port. Whoever the filtering and the rules admit is owed the error (RFC 5508), flow or no flow, and quotas are not asked. The one packet was not traced |
+| After an outage a tunnel was refused because a neighbour held it | No bug, by the manual, and not run again. An outage gives the neighbour's tunnel [its whole timeout again](../../docs/guarantees.md#2-survival), and it [keeps others out](../../docs/tunnels.md#one-subscriber-for-each-address-and-far-end) until it has rested. The other 17 packets were never read |
+| A listing fails if a table resizes under it | [Mended earlier](shrink-hides-flows-from-a-walk.md#later-the-listing-no-longer-fails). On an owner of 0.2.0 it still fails and says so, which is no wrong answer |
+| A flow's packets leave out of order with parking, or as an exit changes | No promise is broken. [The fourth](../../docs/guarantees.md#4-order) is about the order in which state changes, and names both cases. By reading, the packets' ways part only after the owner has judged them and its backups have their changes, so none of its verdicts depends on it |
+
 ## Attacks
 | Lead | Outcome |
 |---|---|

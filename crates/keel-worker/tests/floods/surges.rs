@@ -220,6 +220,18 @@ fn open_bug_the_start_of_an_eightfold_surge_costs_live_flows_little() {
     check_start_of_surge(560);
 }
 
+/// The first tries are again what it carried before, but each refusal brings another try, which keeps the worker full.
+#[test]
+#[should_panic = "it still refuses"]
+fn open_bug_no_flow_is_refused_in_the_third_second_after_a_surge() {
+    let mut clients = Clients::new(LONG);
+    clients.run(4, 70);
+    clients.run(6, 200);
+    clients.run(2, 70);
+    let after = clients.run(1, 70);
+    assert!(!after.has_refusals(), "it still refuses: {after:?}");
+}
+
 /// Live flows took nearly all its time, so the rate of the last seconds is far below what it can carry again.
 #[test]
 fn after_an_overload_by_live_flows_new_ones_come_in_at_their_old_rate_at_once() {
