@@ -3,17 +3,19 @@
 use std::net::SocketAddrV4;
 
 use keel_functions::DropReason::{NoFlow, OutOfWindow};
-use keel_functions::Outcome;
+use keel_functions::{Layout, Outcome, Realm, Wide};
 use keel_state::{Format, NetworkFunction, Side};
 
 use crate::forwards::{closed_but_for, converse, external, listing, logged, send_and_close, wait};
+use crate::nat64::{embedded, v6, with_nat64};
+use crate::realms::{self, with_realms};
 use crate::rig::{Rig, explain};
 use crate::wire::{CLIENT, SERVER, Tcp, subscriber};
 
 const CALLERS: u32 = 9_000_000;
 const ANSWERS: u32 = 7_000_000;
 
-fn upgraded(mut rig: Rig) -> Rig {
+fn upgraded<L: Layout>(mut rig: Rig<L>) -> Rig<L> {
     rig.pair.functions_mut().for_each(|it| it.use_format(Format::of_runtime(15)));
     rig
 }
@@ -135,6 +137,28 @@ fn a_syn_that_passes_just_before_any_connection_times_out_can_be_answered() {
             call(&mut rig, port);
             rig.wait(delay);
             accept(&mut rig, port);
+        }
+    }
+}
+
+#[test]
+fn so_it_can_by_nat64_and_from_a_realm_whether_parked_or_not() {
+    let in_ipv6: fn(Tcp) -> Vec<u8> = |it| v6::tcp(&it, v6::CLIENT, embedded(SERVER));
+    let in_realm: fn(Tcp) -> Vec<u8> = |it| realms::from(Realm::Numbered(300), &it.between(CLIENT, SERVER));
+    let open = "nat.mapping = 'endpoint-independent'\n nat.filtering = 'address-dependent'";
+    for (settings, sent) in [(with_nat64(open), in_ipv6), (with_realms(open), in_realm)] {
+        for parks in [false, true] {
+            let mut rig = upgraded(Rig::<Wide>::in_layout(1, &settings));
+            rig.pair.parks = parks;
+            let port = rig.outbound(&sent(Tcp::syn(0))).unwrap();
+            rig.send(Side::Outside, &Tcp::syn(0).ack(1).between(SERVER, port)).unwrap();
+            rig.outbound(&sent(Tcp::at(1).ack(1))).unwrap();
+            rig.wait(7439.5);
+            rig.send(Side::Outside, &Tcp::syn(CALLERS).between(SERVER, port)).unwrap();
+            rig.wait(2.0);
+            assert_eq!(rig.live_flows(), 0);
+            assert_eq!(rig.outbound(&sent(Tcp::syn(ANSWERS).ack(CALLERS + 1))), Ok(port));
+            rig.send(Side::Outside, &Tcp::at(CALLERS + 1).ack(ANSWERS + 1).between(SERVER, port)).unwrap();
         }
     }
 }

@@ -31,7 +31,7 @@ pub const fn embedded(end: SocketAddrV4) -> SocketAddrV6 {
 }
 
 /// They have the usual prefix unless they name others.
-fn with_nat64(changes: &str) -> String {
+pub fn with_nat64(changes: &str) -> String {
     let prefix = if changes.contains("nat64.prefixes") { "" } else { PREFIX };
     with_prefixes(HOMES, &format!("{prefix}\n{changes}"))
 }
