@@ -2,7 +2,10 @@
 
 Its sockets stay bound to the interface that has gone. In the control the interface only goes down and up.
 """
-from lab import *
+import json
+import time
+
+from lab import NAME, Flows, Lab, verdict
 
 
 def is_in_the_routes(lab: Lab) -> bool:
@@ -25,7 +28,8 @@ def case(control: bool) -> tuple[bool, str]:
         assert comes_to_be(lab, False)
         if not control:
             shape = f"mtu {link['mtu']} numtxqueues 4 numrxqueues 4"
-            lab.run("switch", f"ip link add inside0 up master {bridge} {shape} type veth peer name inside {shape} address {link['address']} netns {NAME}-n0")
+            peer = f"name inside {shape} address {link['address']} netns {NAME}-n0"
+            lab.run("switch", f"ip link add inside0 up master {bridge} {shape} type veth peer {peer}")
         lab.run("n0", "ip link set inside up")
         is_back = comes_to_be(lab, True)
         return is_back, f"the node is {'back in' if is_back else 'still out of'} the routes, and {flows.working()} of 30 flows work"
