@@ -14,7 +14,7 @@ A batch always had up to 16 files, and a disk gets its own node's and a peer's a
 
 ## Test
 
-`a_disk_that_syncs_one_file_at_a_time_gets_fewer_until_it_keeps_up`.
+`a_disk_that_syncs_one_file_at_a_time_gets_fewer_until_it_keeps_up`. A lab had 60 shards on three nodes, 250 ms for each sync, and 200 new subscribers a second. Of the last 1,000 in 50 s, 828 got no port before the fix, and 7 after it. That is one run each, and the second was a less optimised build on a busy machine.
 
 ## Cost
 

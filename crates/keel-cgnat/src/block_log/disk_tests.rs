@@ -80,11 +80,14 @@ impl Server {
     }
 }
 
+/// With how many entries have been confirmed.
 #[derive(Clone, Default)]
-struct View(Arc<Mutex<Option<Contacts>>>);
+struct View(Arc<Mutex<Option<Contacts>>>, Arc<AtomicUsize>);
 
 impl Host for View {
-    fn confirm(&self, _: Vec<Entry>, _: Sinks) {}
+    fn confirm(&self, entries: Vec<Entry>, _: Sinks) {
+        self.1.fetch_add(entries.len(), Ordering::Relaxed);
+    }
 
     fn checkpoint(&self) {}
 
@@ -363,6 +366,17 @@ async fn warnings_end_with_their_cause_though_there_is_nothing_more_to_write() {
     (0..2).for_each(|node| fs::remove_file(cluster.folder(node)).unwrap());
     cluster.nodes[0].sink.try_again().await;
     assert_eq!(cluster.warnings(0) + &cluster.warnings(1), "");
+}
+
+#[tokio::test]
+#[should_panic = "its batch fails with it"]
+async fn open_bug_a_bad_file_holds_up_no_other_while_only_two_disks_are_left() {
+    let mut cluster = Cluster::new("bad-file", "..").await;
+    let entries = [0, 1].map(|shard| (ShardId(shard), event(1).1));
+    let (hour, shard) = files::file_of(&entries[0]);
+    fs::create_dir_all(cluster.nodes[0].disk.files.path(hour, shard)).unwrap();
+    cluster.nodes[0].sink.store_and_confirm(entries.into()).await;
+    assert_eq!(cluster.nodes[0].view.1.load(Ordering::Relaxed), 1, "its batch fails with it");
 }
 
 #[tokio::test]
