@@ -19,3 +19,8 @@ The lab's `forget_knows_that_two_nodes_went_together_though_all_others_have_rest
 ## Cost
 
 If no node remembers that disk, the two count as having gone together.
+
+## Left open
+
+That test still shows it if a blackout ends the log in the hour in which it began, since the next log's files have the same names: `open_bug_an_ended_log_that_shares_its_only_hour_with_the_next_is_missed`. Older hours are copied last, so a longer log is missed.
+Lengths of files cannot be compared, since a disk may have repeats. To distrust each node whose command ran out of time would fail the next command for good on every large log.

@@ -217,6 +217,16 @@ mod tests {
 
     #[test]
     #[should_panic = "nothing is missed"]
+    fn open_bug_an_ended_log_that_shares_its_only_hour_with_the_next_is_missed() {
+        let mut tally = tally(&[|_| false], Some(|it| it < 5), 0);
+        let hour = checkpoint(5).time_ms / HOUR_MS;
+        tally.add(Counted { files: [(hour, [ShardId(0)].into())].into(), ..Counted::default() }, false);
+        tally.expect(ShardId(0), Checkpoint::first(checkpoint(5).time_ms));
+        assert!(tally.missing() > 0 || !tally.lost_hours().is_empty(), "nothing is missed");
+    }
+
+    #[test]
+    #[should_panic = "nothing is missed"]
     fn open_bug_an_ended_log_that_no_node_remembers_is_missed() {
         let tally = tally(&[|_| false], None, 0);
         assert!(tally.missing() > 0 || !tally.lost_hours().is_empty(), "nothing is missed");
