@@ -79,6 +79,11 @@ impl Connection {
         self.flags & ESTABLISHED != 0
     }
 
+    /// Whether the backend has accepted a SYN.
+    pub(crate) fn is_answered(&self) -> bool {
+        self.flags >> FLAG_BITS != 0
+    }
+
     /// Whether a SYN may be a copy of the one that opened it. The backend may have acknowledged its data too (RFC 7413).
     pub(crate) fn may_have_begun_with(&self, syn: Segment) -> bool {
         let acknowledged = self.flags >> FLAG_BITS;

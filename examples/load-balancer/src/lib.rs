@@ -63,7 +63,10 @@ impl Balancer {
     /// Whether a client's SYN starts afresh, though there is a record. One that is sent again must reach the same backend.
     fn is_replaced_by_syn(&self, known: &Connection, syn: Segment) -> bool {
         let is_any_up = || self.backends.iter().any(|&backend| !self.health.is_down(backend));
-        let is_copy = known.is_established() && known.may_have_begun_with(syn);
+        // The client may have had the answer since it sent this copy.
+        let may_be_open =
+            known.is_established() || known.is_answered() && !self.health.is_down(known.backend());
+        let is_copy = may_be_open && known.may_have_begun_with(syn);
         let is_unfit =
             !self.backends.contains(&known.backend()) || self.health.is_down(known.backend()) && is_any_up();
         !known.is_open() || is_unfit && !is_copy

@@ -146,6 +146,20 @@ fn a_backend_that_is_taken_out_keeps_only_its_established_connections() {
 }
 
 #[test]
+fn a_syn_that_has_been_answered_stays_with_a_backend_that_is_taken_out_but_not_with_one_that_is_down() {
+    for (backends, next) in [(&[2][..], 1), (&[1, 2], 2)] {
+        let mut pair = pair(1);
+        check(&mut pair, 1, &[1]);
+        goes_to(&mut pair, 1, true);
+        pair.send(Side::Inside, &segment(backend(1), client(1), true, Some(2)));
+        pair.take_over();
+        pair.owner_mut().function_mut().update(balancer(backends.iter().copied()));
+        check(&mut pair, 4, &[2]);
+        assert_eq!([true, false].map(|is_syn| goes_to(&mut pair, 1, is_syn)), [next; 2]);
+    }
+}
+
+#[test]
 fn a_worker_whose_first_probes_were_lost_asks_again_before_it_chooses() {
     let mut pair = pair(2);
     check(&mut pair, 1, &[]);
