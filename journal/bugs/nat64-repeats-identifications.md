@@ -49,3 +49,10 @@ It takes a table with no vacant record from an address's first such packet until
 | Drop such packets until the record fits | A full table would cut live flows, to avoid a rare mix-up |
 | Make the record with an address's first flow | That flow then needs two records, and the second must be kept for as long as any port is. It is the likeliest fix |
 | More slots, kept for these records | An entry's size would differ between the two releases of an upgrade, and each change of owner would resize the table |
+| Refuse new flows until each address has its record | A table would hold fewer than `flows.max`, by as many as its shard has addresses |
+| Count in the flow's own record meanwhile | It would pass the expected failure, which has one flow, and bring the first bug back for any two |
+
+## Still open: shared counters, and whole packets of NAT44
+
+Each now has an expected failure, `open_bug_no_identification_repeats_among_…`, and no fix was built. The first needs a record for each destination, which a subscriber could make with every datagram.
+The second needs the look-up and the hash above in NAT44's fast path, for each packet that may be split. Such traffic would then wrap the twelve counters far sooner than fragments do, which makes the first worse.
