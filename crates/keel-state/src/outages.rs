@@ -127,6 +127,12 @@ impl Outages {
             || self.cuts.matter()
     }
 
+    /// Whether a record with this `deadline` and `timeout` has had a packet well into the outage that goes on.
+    pub fn is_reached(&self, deadline: ShardTime, timeout: Option<Timeout>) -> bool {
+        let last_packet = timeout.map(|it| deadline.minus_millis(it.millis()));
+        last_packet.is_some_and(|at| at.millis_since(self.served_at) > SHORTEST_OUTAGE.as_millis() as i32)
+    }
+
     /// What partial outages give to a record of `function`.
     pub fn reprieve<F: NetworkFunction>(
         &self,

@@ -95,3 +95,47 @@ fn nor_does_one_that_is_reset_just_after_its_deadline_while_room_is_short() {
     tcp.rig.wait(241.0);
     assert_eq!(tcp.state(), "resting");
 }
+
+fn from_port(port: u16) -> Vec<u8> {
+    udp(std::net::SocketAddrV4::new(*CLIENT.ip(), port), SERVER)
+}
+
+/// So they do if a router's BFD stops, and it keeps its routes. The subscriber uses a third of what it may have.
+#[test]
+fn flows_that_come_and_go_while_the_routers_seem_lost_fill_no_quota() {
+    for limit in ["subscribers.flow_limit = 64", "nat.port_block = 64\nnat.block_limit = 1"] {
+        let mut rig = Rig::new(limit);
+        let silent = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+        rig.pair.owner_mut().set_routed(false);
+        for port in 1..300 {
+            rig.wait(20.0);
+            assert!(rig.outbound(&from_port(port)).is_ok(), "flow {port} with {limit}");
+        }
+        assert_eq!(rig.inbound(&udp(SERVER, silent)), Ok(CLIENT));
+    }
+}
+
+#[test]
+fn no_flow_gives_way_in_an_outage_in_which_none_opens() {
+    let mut rig = Rig::new("subscribers.flow_limit = 64");
+    let externals = Vec::from_iter((1..=64).map(|port| rig.outbound(&from_port(port)).unwrap()));
+    rig.pair.owner_mut().set_routed(false);
+    [0.05, 10.0].into_iter().for_each(|it| rig.wait(it));
+    externals.iter().for_each(|&external| _ = rig.inbound(&udp(SERVER, external)).unwrap());
+    rig.wait(1000.0);
+    assert_eq!(rig.live_flows(), 64);
+}
+
+#[test]
+#[should_panic = "its far end is let in"]
+fn open_bug_an_idle_flow_ends_while_the_routers_only_seem_lost() {
+    let mut rig = Rig::new("");
+    let idle = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+    rig.pair.owner_mut().set_routed(false);
+    for _ in 0..4000 {
+        let busy = rig.outbound(&from_port(1)).unwrap();
+        rig.inbound(&udp(SERVER, busy)).unwrap();
+        rig.wait(0.1);
+    }
+    assert!(rig.inbound(&udp(SERVER, idle)).is_err(), "its far end is let in");
+}

@@ -3,7 +3,7 @@
 use super::Owner;
 use crate::ahead::in_groups;
 use crate::outages::{GRACE_MS, RECHECK_MS};
-use crate::partial_outages::PartialOutages;
+use crate::partial_outages::{FULLEST, PartialOutages};
 use crate::round_trip::WINDOW;
 use crate::transaction::is_overdue;
 use crate::{Derived, NetworkFunction, Record, ShardTime, Slot, Time, Timeout, Vitality, fill};
@@ -15,7 +15,7 @@ const EMITTED_BY_EXPIRY: usize = 192;
 /// What each packet that may have opened a flow earns for expiry. That is more than the flow will set off, with its port's rest.
 const ALARMS_FOR_OPENING: usize = 4;
 /// Records that a cut keeps are looked at again and again, in case their room is needed: a shard's at this pace, and each at least this often.
-const RECHECKS_IN_MS: usize = 4;
+const RECHECKS_IN_MS: u32 = 4;
 const LONGEST_RECHECK_MS: u32 = 5000;
 
 /// Records that the background copy passes in one transaction. Two such runs about fill a batch.
@@ -108,20 +108,29 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
     }
 
     /// Takes the records that an outage may have kept a packet from out of `due`, and sets their alarms for the end of their grace.
+    ///
+    /// Routers that seem lost may still send packets. If flows go on opening, those that have had one in the outage are kept only while there is room.
     #[inline(never)]
-    fn spare<F: NetworkFunction<Record = R>>(
+    fn spare<F: NetworkFunction<Record = R, Derived = D>>(
         &mut self,
         due: &mut Vec<Slot>,
         horizon: ShardTime,
         function: &F,
     ) {
         let now = self.writer.time;
+        let is_filling = self.flows_when_unrouted.is_some_and(|then| self.store.flows() > then);
         due.retain(|&slot| {
             let Some(record) = self.store.get(slot) else { return true };
             let timeout = self.log.outages.timeouts.timeout_of(function, record);
             let grace_ms = self.log.outages.grace_ms(now, record.deadline(), timeout);
-            // Until it is overdue, the fast path may give it a deadline within the grace, and would leave its alarm alone.
-            let wait_ms = if is_overdue(record, now) { grace_ms } else { grace_ms.min(GRACE_MS) };
+            let may_give_way = is_filling && self.log.outages.is_reached(record.deadline(), timeout);
+            let wait_ms = match may_give_way {
+                // Until it is overdue, the fast path may give it a deadline within the grace, and would leave its alarm alone.
+                _ if !is_overdue(record, now) => grace_ms.min(GRACE_MS),
+                true if self.fullness(record, function) >= FULLEST => 0,
+                true => grace_ms.min(self.recheck_ms(record)),
+                false => grace_ms,
+            };
             if wait_ms > 0 {
                 self.store.rearm(slot, ShardTime(horizon.0.wrapping_add(wait_ms)));
             }
@@ -137,22 +146,15 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         horizon: ShardTime,
         function: &F,
     ) -> bool {
-        let (now, vacancies, records) =
-            (self.writer.time, self.store.vacancies(), self.store.used().records as usize);
+        let now = self.writer.time;
         let Some(record) = self.store.get(slot) else { return false };
         let Some(reprieve) = self.log.outages.reprieve(now, function, record) else { return false };
-        let of_table = records as f32 / (records + vacancies) as f32;
-        if of_table.max(function.fullness(self.store.derived(), record, records, vacancies))
-            >= reprieve.fullest
-        {
+        if self.fullness(record, function) >= reprieve.fullest {
             return false;
         }
         let mut wait_ms = GRACE_MS;
         if is_overdue(record, now) {
-            // Most cuts are soon over, so the first looks come sooner.
-            let pace_ms = (now.millis_since(record.deadline()) as u32).min((records / RECHECKS_IN_MS) as u32);
-            wait_ms =
-                pace_ms.clamp(RECHECK_MS, LONGEST_RECHECK_MS).min(reprieve.lasts.as_millis() as u32 + 1);
+            wait_ms = self.recheck_ms(record).min(reprieve.lasts.as_millis() as u32 + 1);
             let dormant_since = (reprieve.vitality == Vitality::Dormant).then_some(now);
             if let Some(changed) = function.with_dormancy(record, dormant_since) {
                 self.transact(|state| {
@@ -163,6 +165,25 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         }
         self.store.rearm(slot, ShardTime(horizon.0.wrapping_add(wait_ms)));
         true
+    }
+
+    /// The part that is in use of the scarcest thing that a record takes.
+    fn fullness<F: NetworkFunction<Record = R, Derived = D>>(&self, record: &R, function: &F) -> f32 {
+        let (vacancies, records) = (self.store.vacancies(), self.store.used().records as usize);
+        let of_table = records as f32 / (records + vacancies) as f32;
+        of_table.max(function.fullness(self.store.derived(), record, records, vacancies))
+    }
+
+    /// How soon to see again whether an overdue record's room is needed. Most faults are soon over, so the first looks come sooner.
+    fn recheck_ms(&self, record: &R) -> u32 {
+        let overdue_ms = self.writer.time.millis_since(record.deadline()) as u32;
+        overdue_ms.min(self.store.used().records / RECHECKS_IN_MS).clamp(RECHECK_MS, LONGEST_RECHECK_MS)
+    }
+
+    /// Notes whether the shard would serve, but for its routes.
+    pub fn note_routes(&mut self, lacks_only_routes: bool) {
+        self.flows_when_unrouted =
+            lacks_only_routes.then(|| self.flows_when_unrouted.unwrap_or_else(|| self.store.flows()));
     }
 
     /// Takes in what its worker knows of partial outages.
