@@ -246,6 +246,21 @@ fn a_shard_whose_holders_have_all_ended_does_not_wait_for_an_awaited_copy() {
     assert!(entries(&cluster).all(|entry| entry.losses == 1));
 }
 
+#[test]
+#[should_panic = "its ports rest for only 1000 ms"]
+fn open_bug_a_shard_that_is_lost_just_after_the_rest_was_lowered_stays_closed_for_the_old_one() {
+    let mut cluster = Cluster::new(3, 2, 1);
+    for seconds in [120, 1] {
+        cluster.nodes.iter_mut().for_each(|node| node.set_rest(std::time::Duration::from_secs(seconds)));
+        cluster.run(500);
+    }
+    [3, 4].into_iter().for_each(|node| cluster.register(&Registration { gone: true, ..registration(node) }));
+    put(&mut cluster, Entry { epoch: Epoch(100), ..first_entry(&[3, 4]) });
+    cluster.run(2000);
+    let closed_ms = entries(&cluster).next().unwrap().opens_at_ms;
+    assert!(closed_ms > 100_000, "its ports rest for only {closed_ms} ms");
+}
+
 /// Were the copy that is in reach to take over, its entry would wait for node 1 again.
 #[test]
 fn an_awaited_copy_in_reach_does_not_make_such_a_shard_wait_for_one_that_is_not() {

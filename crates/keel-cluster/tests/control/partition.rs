@@ -800,6 +800,17 @@ fn they_know_it_too_under_steering_and_if_only_one_link_is_mended() {
 }
 
 #[test]
+#[should_panic = "a pause was taken for a partition"]
+fn open_bug_a_paused_node_that_resumes_behind_a_relay_was_in_no_partition() {
+    let mut cluster = Cluster::new(5, 2, 30);
+    cluster.stalled = vec![3, 4];
+    cluster.run(3000);
+    (cluster.stalled, cluster.broken) = (vec![4], vec![[0, 3]]);
+    cluster.run(3000);
+    assert_eq!(have_known_of_partition(&cluster), [], "a pause was taken for a partition");
+}
+
+#[test]
 fn a_side_whose_beacons_say_that_it_has_left_the_routes_is_not_suspected() {
     let mut cluster = Cluster::new(4, 2, 24);
     cut(&mut cluster, &[&[0, 1], &[2, 3]], Store::With(&[0, 1]));
