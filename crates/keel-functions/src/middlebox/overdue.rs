@@ -49,7 +49,9 @@ impl<L: Layout> Middlebox<L> {
     /// Whether a cut may keep either end's packets from a flow.
     pub(super) fn crosses(&self, flow: &Flow<L>, cut: &Cut) -> bool {
         let remote = flow.remote().address();
-        let is_hairpin = !self.plan.is_stranger(remote);
+        let is_hairpin = self.plan.is_hairpinned(remote);
+        // Without NAT, packets between subscribers leave, and an outside router sends them back.
+        let is_routed_back = !is_hairpin && self.plan.is_subscriber(remote);
         let inside = match flow.realm() {
             Some(Realm::Softwire(tunnel)) => IpAddr::V6(tunnel),
             _ => Realm::unqualified(flow.inside()).address(),
@@ -60,10 +62,15 @@ impl<L: Layout> Middlebox<L> {
         };
         match cut {
             // Only the other shard knows where the other end of a hairpin is.
-            Cut::Routes(Side::Inside, lost) => is_hairpin || lost.contains(inside),
-            Cut::Routes(Side::Outside, lost) => !is_hairpin && lost.contains(remote),
+            Cut::Routes(Side::Inside, lost) => {
+                is_hairpin || lost.contains(inside) || is_routed_back && lost.contains(remote)
+            }
+            Cut::Routes(Side::Outside, lost) => {
+                !is_hairpin && lost.contains(remote) || is_routed_back && lost.contains(inside)
+            }
             Cut::Shards(stopped) => {
-                is_hairpin && other_shard().is_some_and(|it| stopped.binary_search(&it).is_ok())
+                (is_hairpin || is_routed_back)
+                    && other_shard().is_some_and(|it| stopped.binary_search(&it).is_ok())
             }
             Cut::Partition => true,
             // It has most likely ended, so it must not hold a port open for want of its mark.

@@ -40,6 +40,25 @@ fn a_lost_router_keeps_only_the_flows_that_lie_behind_it() {
 }
 
 #[test]
+fn without_nat_a_flow_between_subscribers_is_kept_by_whatever_stops_the_other_one() {
+    for (cut, kept) in [
+        (routes(Side::Inside, "100.100.0.0/16"), 1),
+        (routes(Side::Outside, &format!("{}/32", CLIENT.ip())), 1),
+        (Cut::Shards([ShardId(0)].into()), 1),
+        (routes(Side::Inside, "100.101.0.0/16"), 0),
+        (Cut::Shards([ShardId(1)].into()), 0),
+    ] {
+        let mut rig = Rig::new("nat.enabled = false");
+        for remote in [SERVER, "100.100.0.1:7000".parse().unwrap()] {
+            rig.outbound(&udp(CLIENT, remote)).unwrap();
+        }
+        rig.pair.set_cuts(std::slice::from_ref(&cut));
+        rig.wait(1000.0);
+        assert_eq!(rig.live_flows(), kept, "{cut:?}");
+    }
+}
+
+#[test]
 fn so_it_does_with_an_owner_that_started_afterwards() {
     for (side, end, is_kept) in
         [(Side::Inside, CLIENT, true), (Side::Outside, SERVER, true), (Side::Inside, SERVER, false)]

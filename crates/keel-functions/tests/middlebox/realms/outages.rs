@@ -18,3 +18,12 @@ fn a_softwire_lies_behind_the_route_to_its_tunnel_and_a_numbered_realm_behind_th
         assert_eq!(rig.live_flows(), usize::from(is_behind), "{realm}, {lost}");
     }
 }
+
+#[test]
+fn a_server_lies_behind_its_outside_router_though_a_realm_has_its_address() {
+    let mut rig = rig("subscribers.prefixes = ['10.0.0.0/8']");
+    rig.send(Side::Inside, &udp("10.0.0.1:2000".parse().unwrap(), CLIENT)).unwrap();
+    rig.pair.set_cuts(&[routes(Side::Outside, "100.64.0.0/10")]);
+    rig.wait(1000.0);
+    assert_eq!(rig.live_flows(), 1);
+}
