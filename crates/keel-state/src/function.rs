@@ -187,7 +187,7 @@ pub trait NetworkFunction {
         None
     }
 
-    /// The longest [`idle_timeout`](Self::idle_timeout) that any record can have. An outage is remembered until the shard has served for this long.
+    /// The longest [`idle_timeout`](Self::idle_timeout) that any record can have, [earlier ones](Self::earlier_idle_timeout) included. An outage is remembered until the shard has served for this long.
     fn longest_idle_timeout(&self) -> Option<Timeout> {
         None
     }

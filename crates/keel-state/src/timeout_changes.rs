@@ -32,7 +32,8 @@ impl TimeoutChanges {
         }
     }
 
-    /// The record's timeout. If its deadline is too early for that, the longest earlier one that can have set it.
+    /// The record's timeout. If its deadline is too early for that, an earlier one that can have set it: the longest
+    /// that is no longer, or else the shortest.
     pub fn timeout_of<F: NetworkFunction>(&self, function: &F, record: &F::Record) -> Option<Timeout> {
         let present = function.idle_timeout(record)?;
         let fits = |at: usize, timeout: Timeout| {
@@ -47,6 +48,6 @@ impl TimeoutChanges {
         let earlier = (0..latest).filter_map(|at| {
             function.earlier_idle_timeout(record, self.periods[at].changes).filter(|&it| fits(at, it))
         });
-        Some(earlier.max().map_or(present, |it| it.min(present)))
+        earlier.clone().filter(|&it| it <= present).max().or_else(|| earlier.min()).or(Some(present))
     }
 }

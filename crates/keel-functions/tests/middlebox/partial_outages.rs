@@ -400,6 +400,32 @@ fn a_shorter_timeout_that_was_taken_back_takes_no_time_from_a_flow_after_an_outa
     assert_eq!(rig.inbound(&udp(SERVER, external)), Ok(CLIENT));
 }
 
+/// Whether a flow with a timeout of 60 s outlasts 59 after an outage of so many `seconds`, though every timeout is then lowered to 5.
+fn outlasts_a_shorter_timeout(seconds: f64) -> bool {
+    let all = |seconds: u32| {
+        let names = ["udp_s", "dns_s", "icmp_s", "tcp_s", "tcp_transitory_s"];
+        names.map(|name| format!("timeouts.{name} = {seconds}\n")).concat()
+    };
+    let mut rig = Rig::new(&all(60));
+    let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+    outage(&mut rig, seconds);
+    let plan = Rig::new(&all(5)).pair.owner().function().plan().clone();
+    rig.pair.functions_mut().for_each(|it| it.set_plan(plan.clone()));
+    (0..59).for_each(|_| rig.wait(1.0));
+    rig.inbound(&udp(SERVER, external)).is_ok()
+}
+
+#[test]
+fn a_shorter_timeout_does_not_end_the_flows_that_an_outage_has_kept() {
+    assert!(outlasts_a_shorter_timeout(100.0));
+}
+
+#[test]
+#[should_panic = "it has lost the outage's time"]
+fn open_bug_a_shorter_timeout_takes_no_time_from_a_flow_that_is_not_yet_due() {
+    assert!(outlasts_a_shorter_timeout(30.0), "it has lost the outage's time");
+}
+
 #[test]
 fn a_longer_timeout_revives_no_flow_after_an_outage_or_a_cut() {
     let cut = |rig: &mut Rig| {
