@@ -10,7 +10,7 @@ So for etcd the two faults overlap.
 
 **Wrong guesses.** That the failure timeout had grown, that the nodes had spent their proposals in the partition, or that the lighter side gave way. The logs show none of these.
 
-After a lossy link, `stall_after_loss` gave a median of 220 ms and at most 333 in nine episodes of 0.2.0, on three CPUs. Those were not traced.
+After a lossy link, `stall_after_loss` gave a median of 220 ms and at most 333 in nine episodes of 0.2.0, on three CPUs. Those were not traced. On four CPUs, four episodes before the fix below had a median of 169 ms and at most 233, and five after it 174 and 219. So the 469 ms did not show again, and its cause is still not known.
 
 **Fix.** A member that is cut off loses its leader. Its attendant then calls the other members' servers every 50 ms, each time on a new connection. Once one answers again, it [relays](../../crates/keel-etcd/src/relay.rs) Raft's messages both ways, until etcd has opened its own streams anew (`mended_paths.rs`).
 It needs nothing of the other side, which may run 0.2.0.
@@ -21,7 +21,7 @@ It needs nothing of the other side, which may run 0.2.0.
 | Close the member's sockets from outside | It needs `CAP_NET_ADMIN` |
 | Bound TCP's backoff | `tcp_rto_max_ms` is at least a second, and is for the whole host |
 
-**Test.** `takeover_time::nor_does_one_just_after_a_member_of_etcd_was_cut_off`: 1,396 ms without the fix, and 119 with it. The first case lost packets in 13 tenths of a second, and now in 1, 2 and 2.
+**Test.** `takeover_time::nor_does_one_just_after_a_member_of_etcd_was_cut_off`: 1,396 ms without the fix, and 37 to 136 in five runs with it. The first case lost packets in 13 tenths of a second, and now in 1, 2 and 2.
 
 **Cost.** An attendant asks its member for its status 20 times a second, and calls each other member as often while any is out of reach.
 

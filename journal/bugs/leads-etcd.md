@@ -11,4 +11,4 @@ Independent tests of 0.2.0 gave these, with no case.
 | `check-config` passes a `last_run_file` of a later format | [Mended](site-check-config-passes-files-that-cannot-start.md) |
 | A hung agent's children outlive it, and fencing ends at a full mailbox | [Mended](fencing-stops-or-leaves-children.md) |
 | `policy confirm` fails when run again | [Mended](admin-rollback-run-again-restores-the-bad-rules.md) |
-| The case of [the failovers' notes](cluster-failover-notes-pile-up.md) no longer finishes | Not mended, and only read. It writes 400,000 keys that no supported release writes. 0.2.0 stopped skipping them, so each is a damaged key, and each batch makes every node read everything again. Keel's own keys stay a fixed number. Skipping them again would be code for programs from before 0.1.0, and would not help against a pile under any other name |
+| The case of [the failovers' notes](cluster-failover-notes-pile-up.md) no longer finishes | Not mended. It writes 400,000 keys that no supported release writes. 0.2.0 stopped skipping them, so each is a damaged key, and each batch makes every node read everything again. Keel's own keys stay a fixed number. Skipping them again would be code for programs from before 0.1.0, and would not help against a pile under any other name. Such a cluster is made anew under another name, and with its 400,000 keys under the old one the case passes. To read only Keel's own ranges would take a transaction, which a full etcd 3.4 may refuse; that was not tried |
