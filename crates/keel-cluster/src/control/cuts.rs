@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keel_state::{Cut, Member, NodeId, SHORTEST_OUTAGE, ShardId, Time};
+use keel_state::{Cut, Entry, Member, NodeId, SHORTEST_OUTAGE, ShardId, Time};
 
 use super::{Action, Control};
 use crate::Command;
@@ -61,7 +61,7 @@ impl Control {
             let begun = Absence { from: now, until: now, was_routed: false };
             self.cuts.absences.entry(peer).or_insert(begun).until = now;
         }
-        let stopped = self.shards_held_by(missed);
+        let stopped = self.shards_stopped_by(missed);
         let relayed = self.detector.peers().filter(|it| {
             self.cuts.absences.contains_key(&it.member)
                 && !self.is_present(it)
@@ -85,12 +85,15 @@ impl Control {
         }
     }
 
-    /// The shards that have a holder among these `nodes`, in order.
-    fn shards_held_by(&self, nodes: &BTreeSet<NodeId>) -> Vec<ShardId> {
+    /// The shards that may not serve while these `nodes` are lost, in order. Each lacks a holder, or all of a past epoch's (rule 14).
+    fn shards_stopped_by(&self, nodes: &BTreeSet<NodeId>) -> Vec<ShardId> {
+        let is_lost = |it: Member| nodes.contains(&it.node) || self.members.has_ended(it);
+        let is_stopped = |entry: &Entry| {
+            entry.holders().any(is_lost)
+                || entry.past.iter().any(|it| it.holders.iter().copied().all(is_lost))
+        };
         let entries = self.map.iter().take_while(|_| !nodes.is_empty());
-        entries
-            .filter_map(|(shard, entry)| entry?.holders().any(|it| nodes.contains(&it.node)).then_some(shard))
-            .collect()
+        entries.filter_map(|(shard, entry)| is_stopped(entry?).then_some(shard)).collect()
     }
 
     /// The lost peers that may be in the routes. That takes a shard, and so two nodes that have not been drained.

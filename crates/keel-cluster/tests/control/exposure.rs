@@ -2,7 +2,7 @@
 
 use keel_cluster::{Duty, Health, Registration, Routers};
 use keel_state::testing::{first_entry, member, next_entry};
-use keel_state::{Cause, Entry, Epoch, NodeId, Report, ShardId, Standing};
+use keel_state::{Cause, Cut, Entry, Epoch, NodeId, Report, ShardId, Standing};
 
 use crate::cluster::{Cluster, registration};
 
@@ -259,6 +259,26 @@ fn open_bug_a_shard_that_is_lost_just_after_the_rest_was_lowered_stays_closed_fo
     cluster.run(2000);
     let closed_ms = entries(&cluster).next().unwrap().opens_at_ms;
     assert!(closed_ms > 100_000, "its ports rest for only {closed_ms} ms");
+}
+
+/// Node 1 has stalled and was replaced. Then the owner has ended, or else the shard goes on.
+#[test]
+fn a_shard_that_waits_for_a_kept_copy_is_known_to_pass_no_hairpins() {
+    for (owner, holders, is_stopped) in [(4, [4, 2], true), (4, [3, 2], true), (3, [3, 2], false)] {
+        let mut cluster = Cluster::new(4, 2, 12);
+        cluster.stalled = vec![1];
+        cluster.run(500);
+        cluster.writers = Some(Vec::new());
+        cluster.register(&Registration { gone: true, ..registration(4) });
+        put(&mut cluster, next_entry(&Entry { epoch: Epoch(100), ..first_entry(&[owner, 1]) }, &holders));
+        cluster.run(500);
+        let (_, cuts) = cluster.cuts.iter().rfind(|it| it.0 == 0).cloned().unwrap_or_default();
+        assert_eq!(
+            cuts.contains(&Cut::Shards([ShardId(0)].into())),
+            is_stopped,
+            "{owner} {holders:?}: {cuts:?}"
+        );
+    }
 }
 
 /// Were the copy that is in reach to take over, its entry would wait for node 1 again.
