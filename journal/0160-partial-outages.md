@@ -47,7 +47,8 @@ The first kind were all in the table when the cut began, so there is a bound to 
 - The fast path is unchanged. The general path clears one bit, and a change of the derived state tests it.
 
 ## What is left
-- A live flow in a cut is still lost if its room is needed.
+- A live flow in a cut is still lost if its room is needed. The rule of half has since been narrowed to shards that have grown since the cut began: a server that went on into a cut had cost its flow its place, though no other wanted it
+  (`partial_outages::flows_whose_servers_went_on_into_a_cut_…`). Where flows do pile up it stays, since a flow that gives way still rests, and new ones come meanwhile.
 - A node knew only the cuts that it had seen. That has since been [mended](bugs/a-new-owner-knows-nothing-of-a-cut.md).
 - A flow whose only packet in a timeout falls in a break of under a second expires, as after any loss. Dormancy after every failover would keep it, and would double the table each time.
 - A shard in a full outage gives every flow more time, even if one family still passes.

@@ -14,7 +14,7 @@ use crate::{SHORTEST_OUTAGE, ShardId, ShardTime, Side, Time, Timeout};
 
 /// A record is kept until something that it takes is this full. New flows are refused only beyond that.
 pub(crate) const FULLEST: f32 = 7.0 / 8.0;
-/// The same for one that has had a packet during the cut. It has most likely just ended, and there is no end of such records.
+/// The same for one that has had a packet during the cut, if its shard has grown. It has most likely just ended, and there is no end of such records.
 const FULLEST_FOR_REACHED: f32 = 1.0 / 2.0;
 /// How many times a cut can come and go before the first is forgotten. Its records then count from the next.
 const REMEMBERED: usize = 4096;
@@ -212,6 +212,11 @@ impl ShardCuts {
     #[inline]
     pub fn matter(&self) -> bool {
         self.seen.is_some() || !self.inherited.is_empty()
+    }
+
+    /// Whether any has yet to end.
+    pub fn are_in_force(&self) -> bool {
+        self.histories().any(|it| it.since.is_some())
     }
 
     /// What the next owner must be told. It sees for itself those that are still in force.

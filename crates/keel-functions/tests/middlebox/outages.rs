@@ -118,10 +118,11 @@ fn flows_that_come_and_go_while_the_routers_seem_lost_fill_no_quota() {
 #[test]
 fn no_flow_gives_way_in_an_outage_in_which_none_opens() {
     let mut rig = Rig::new("subscribers.flow_limit = 64");
-    let externals = Vec::from_iter((1..=64).map(|port| rig.outbound(&from_port(port)).unwrap()));
+    let send = |rig: &mut Rig| (1..=64).for_each(|port| _ = rig.outbound(&from_port(port)).unwrap());
+    send(&mut rig);
     rig.pair.owner_mut().set_routed(false);
     [0.05, 10.0].into_iter().for_each(|it| rig.wait(it));
-    externals.iter().for_each(|&external| _ = rig.inbound(&udp(SERVER, external)).unwrap());
+    send(&mut rig);
     rig.wait(1000.0);
     assert_eq!(rig.live_flows(), 64);
 }

@@ -216,6 +216,22 @@ fn a_shard_that_has_stopped_keeps_the_hairpins_to_it_and_no_other_flow() {
 }
 
 #[test]
+fn flows_whose_servers_went_on_into_a_cut_give_way_at_half_only_once_their_shard_grows() {
+    let (mut rig, server) = (Rig::new("subscribers.flow_limit = 64"), SocketAddrV4::new(*SERVER.ip(), 7000));
+    let externals = Vec::from_iter((1..=48).map(|number| rig.outbound(&udp(port(number), server)).unwrap()));
+    rig.pair.set_cuts(&[routes(Side::Inside, "0.0.0.0/0")]);
+    rig.wait(10.0);
+    externals.iter().for_each(|&external| _ = rig.inbound(&udp(server, external)).unwrap());
+    rig.wait(1000.0);
+    assert_eq!(rig.live_flows(), 48);
+    for number in 100..120 {
+        rig.outbound(&udp(port(number), server)).unwrap();
+        rig.wait(1.0);
+    }
+    assert_eq!(rig.live_flows(), 48);
+}
+
+#[test]
 #[should_panic = "flows have expired in the cut"]
 fn open_bug_a_cut_keeps_the_flows_of_a_subscriber_that_is_near_its_quota() {
     let mut rig = Rig::new("subscribers.flow_limit = 64");

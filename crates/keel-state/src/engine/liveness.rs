@@ -132,7 +132,7 @@ impl<F: NetworkFunction> Engine<F> {
             let longest = self.function.longest_idle_timeout();
             owner.note_cuts(now, &mut self.partial_outages, longest);
             owner.note_timeouts(now, self.function.timeout_changes());
-            owner.note_routes(!serves && commits.is_in_time(&owner.log, now, limit));
+            owner.note_faults(commits.is_in_time(&owner.log, now, limit), self.is_routed);
             let has_ended = owner.note_service(now, serves, longest);
             self.events.add(Event::ShardOutages, has_ended.into());
         }

@@ -118,7 +118,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         function: &F,
     ) {
         let now = self.writer.time;
-        let is_filling = self.flows_when_unrouted.is_some_and(|then| self.store.flows() > then);
+        let is_filling = self.is_filling();
         due.retain(|&slot| {
             let Some(record) = self.store.get(slot) else { return true };
             let timeout = self.log.outages.timeouts.timeout_of(function, record);
@@ -149,7 +149,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         let now = self.writer.time;
         let Some(record) = self.store.get(slot) else { return false };
         let Some(reprieve) = self.log.outages.reprieve(now, function, record) else { return false };
-        if self.fullness(record, function) >= reprieve.fullest {
+        if self.fullness(record, function) >= if self.is_filling() { reprieve.fullest } else { FULLEST } {
             return false;
         }
         let mut wait_ms = GRACE_MS;
@@ -180,10 +180,16 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         overdue_ms.min(self.store.used().records / RECHECKS_IN_MS).clamp(RECHECK_MS, LONGEST_RECHECK_MS)
     }
 
-    /// Notes whether the shard would serve, but for its routes.
-    pub fn note_routes(&mut self, lacks_only_routes: bool) {
-        self.flows_when_unrouted =
-            lacks_only_routes.then(|| self.flows_when_unrouted.unwrap_or_else(|| self.store.flows()));
+    /// Notes whether flows may be opening while a fault keeps others: the log `commits`, but the shard is not routed, or a cut is in force.
+    pub fn note_faults(&mut self, commits: bool, is_routed: bool) {
+        let may_fill = commits && (!is_routed || self.log.outages.cuts.are_in_force());
+        self.flows_before_fault =
+            may_fill.then(|| self.flows_before_fault.unwrap_or_else(|| self.store.flows()));
+    }
+
+    /// Whether it has more flows than when such a fault began.
+    fn is_filling(&self) -> bool {
+        self.flows_before_fault.is_some_and(|then| self.store.flows() > then)
     }
 
     /// Takes in what its worker knows of partial outages.
