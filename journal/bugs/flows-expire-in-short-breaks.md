@@ -26,3 +26,6 @@ If the packet went to a dead node that held no copy of the shard, every shard wo
 Four nodes of 0.2.0 that were paused at random for 0.1 to 0.6 s lost none in 47 failovers. So failovers alone are not the cause of the rest. It was not traced.
 The likeliest is that a flow's packets always go to one node, which stays in the routes and drops them as stale, while their shard serves. The lab's own routers were starved too.
 A peer whose workers lag could count as a cut, but then every overload would keep ended flows. That was not tried. `open-bugs/cases/flows-expire-on-starved-nodes.py` shows it.
+
+Four later runs counted what was sent. Every packet reached a node, and 24 to 31% were dropped as `drop_stale`, none of them from the wire's queue. The starved sender needed 0.7 to 1.7 s for a round, so two lost packets in a row ended a flow.
+At most three records expired in each run. That points to packets that are lost in breaks, as above, but no single flow was followed.

@@ -10,3 +10,4 @@ So did IPv6 while only IPv4 was down, and hairpins while the outside router was.
 - **Cost.** If only the outside router is lost, subscribers' futile attempts can push out a flow that had a packet in the outage and then none for a whole timeout.
 - **Still open.** While BFD is down and packets pass all the same, idle flows let their far ends in: `open_bug_an_idle_flow_ends_while_the_routers_only_seem_lost`. That some flows' packets pass does not show that another's could,
   so to go by them would end live flows behind a router that is really down.
+  Where only IPv4 is down, a cut of its routes would close IPv6's flows in time. It was not built, since IPv4's flows, which an outage keeps whatever their room, would then be lost wherever that is short.
