@@ -35,7 +35,8 @@ pub struct FlowRecord {
     /// One more than the highest sequence number that has come back.
     echoed: u32,
     last_echo: Instant,
-    longest_gap: Duration,
+    /// Between two echoes, and when it ended.
+    longest_gap: (Duration, Option<Instant>),
     is_remapped: bool,
     is_reset: bool,
     is_called_back: bool,
@@ -64,6 +65,8 @@ impl FlowRecord {
 pub struct Stalls {
     /// Of any UDP stream.
     pub udp: Duration,
+    /// When that one ended.
+    pub udp_ended_at: Option<Instant>,
     /// Of any TCP stream, which also waits for its own retransmission timer.
     pub tcp: Duration,
 }
@@ -126,7 +129,7 @@ impl Ledger {
             sent: 0,
             echoed: 0,
             last_echo: Instant::now(),
-            longest_gap: Duration::ZERO,
+            longest_gap: (Duration::ZERO, None),
             is_remapped: false,
             is_reset: false,
             is_called_back: false,
@@ -164,7 +167,7 @@ impl Ledger {
         } else {
             let now = Instant::now();
             record.echoed = record.echoed.max(sequence + 1);
-            record.longest_gap = record.longest_gap.max(now - record.last_echo);
+            record.longest_gap = record.longest_gap.max((now - record.last_echo, Some(now)));
             record.last_echo = now;
         }
     }
@@ -224,18 +227,17 @@ impl Ledger {
     }
 
     pub fn take_stalls(&self, now: Instant) -> Stalls {
-        let mut stalls = Stalls::default();
+        let [mut tcp, mut udp] = [(Duration::ZERO, None); 2];
         for record in self.entries().flows.iter_mut().filter(|record| record.is_live_stream()) {
             let longest = match record.protocol {
-                Protocol::Tcp => &mut stalls.tcp,
-                Protocol::Udp => &mut stalls.udp,
+                Protocol::Tcp => &mut tcp,
+                Protocol::Udp => &mut udp,
             };
             // A stall that has not ended counts too.
-            *longest =
-                (*longest).max(record.longest_gap).max(now.saturating_duration_since(record.last_echo));
-            record.longest_gap = Duration::ZERO;
+            let unended = (now.saturating_duration_since(record.last_echo), Some(now));
+            *longest = (*longest).max(std::mem::take(&mut record.longest_gap)).max(unended);
         }
-        stalls
+        Stalls { udp: udp.0, udp_ended_at: udp.1, tcp: tcp.0 }
     }
 
     pub fn outcome(&self) -> Result<Outcome> {

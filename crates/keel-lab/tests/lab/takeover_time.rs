@@ -51,8 +51,8 @@ fn expect_quick_takeover(lab: &TestLab, traffic: &Traffic, victim: usize) -> Res
 
     lab.cluster().kill(victim)?;
     traffic.wait_until_flowing()?;
-    let outage = traffic.take_stalls().udp;
-    let stalled = watch.finish().most_within(outage);
+    let streams = traffic.take_stalls();
+    let (outage, stalled) = (streams.udp, watch.finish().within_outage(streams));
     let account = format!("flows stopped for {outage:?}, and the machine stalled for {stalled:?}");
     println!("{account}");
     ensure!(outage <= PROMISED + stalled, "the takeover was too slow: {account}");

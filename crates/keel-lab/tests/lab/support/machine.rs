@@ -9,6 +9,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
+use keel_lab::traffic;
 use nix::sched::{CpuSet, sched_getaffinity};
 use nix::unistd::Pid;
 
@@ -94,6 +95,12 @@ impl Stalls {
         self.spans.iter().filter_map(overlap).sum()
     }
 
+    /// How much they cover of the longest time for which a UDP stream stopped.
+    pub fn within_outage(&self, streams: traffic::Stalls) -> Duration {
+        let end = SystemTime::now() - streams.udp_ended_at.map(|at| at.elapsed()).unwrap_or_default();
+        self.within(end - streams.udp..end)
+    }
+
     /// The length of the longest that lies at least partly in `span`.
     pub fn longest_touching(&self, span: Span) -> Duration {
         let touching = self.spans.iter().filter(|it| it.start < span.end && span.start < it.end);
@@ -126,6 +133,22 @@ fn a_stall_excuses_only_what_it_can_have_caused() {
     let cause = |end| stalls.cause_of_silence(span(0..end).end).map(|stall| stall.as_millis());
     assert_eq!([99, 125, 145, 155, 250, 306].map(cause), [None, Some(30), Some(30), None, None, None]);
     assert_eq!(stalls.most_within(Duration::from_millis(400)), Duration::from_millis(400));
+}
+
+#[test]
+fn a_stall_before_or_after_an_outage_excuses_none_of_it() {
+    let (now, minutes) = (SystemTime::now(), |count: u64| Duration::from_secs(60 * count));
+    let stalls = Stalls::new(vec![
+        now - minutes(9)..now - minutes(5),
+        now - minutes(3)..now - minutes(2),
+        now + minutes(1)..now + minutes(3),
+    ]);
+    let outage = traffic::Stalls {
+        udp: minutes(4),
+        udp_ended_at: Some(std::time::Instant::now()),
+        ..Default::default()
+    };
+    assert_eq!(stalls.within_outage(outage), minutes(1));
 }
 
 #[test]

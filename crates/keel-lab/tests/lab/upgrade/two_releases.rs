@@ -130,8 +130,8 @@ fn a_cluster_is_upgraded_under_load_through_a_kill_and_a_rollback(upgrade: Upgra
     let mut step = |name: &str, work: &dyn Fn() -> Result<()>| {
         let (watch, start) = (StallWatch::start()?, SystemTime::now());
         work().and_then(|()| expect_service(&traffic)).context(name.to_owned())?;
-        let outage = traffic.take_stalls().udp;
-        let stalled = watch.finish().most_within(outage);
+        let streams = traffic.take_stalls();
+        let (outage, stalled) = (streams.udp, watch.finish().within_outage(streams));
         let account =
             format!("{name}: the longest outage was {outage:.1?}, and the machine stalled for {stalled:.1?}");
         println!("{account}; it took {:.1?}", start.elapsed()?);
