@@ -8,7 +8,7 @@
 //! |---|---|
 //! | what is simulated | `setup`, `parts`, `world`; how it runs, `node`, `network`, `etcd`, `routers`, `sinks` |
 //! | what is done to it | `faults`, `upkeep`, `growth`, `heat`, `upgrade`, `rollout`, `old`, `leaps` |
-//! | what the judges see | `rig`, `spy`, `scene`, `timeline` |
+//! | what the judges see | `rig`, `spy`, `scene`, `timeline`, `silences` |
 //! | what must hold, and what must be reached | `plain`, `mixed`, `bulk`, `parked`, `limits`, `loss`, `rewrites`, `recovery`, `coverage` |
 
 mod bulk;
@@ -35,6 +35,7 @@ mod rollout;
 mod routers;
 mod scene;
 mod setup;
+mod silences;
 mod sinks;
 mod spy;
 mod timeline;

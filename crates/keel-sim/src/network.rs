@@ -23,7 +23,14 @@ impl World {
             loss: if heartbeat { 0.0 } else { self.network.usual.loss },
             ..self.network.usual
         });
-        if self.network.cuts.contains(&(from.node.index(), to.node.index()))
+        let link = (from.node.index(), to.node.index());
+        let is_cut = self.network.cuts.contains(&link);
+        let mut bad_paths =
+            self.network.path_faults.iter().chain(self.network.slow_paths.iter().map(|it| &it.0));
+        if is_cut || storm.is_some() || bad_paths.any(|it| it.covers(from.node, to.node, thread)) {
+            self.timeline.silences.note_hindered_message(self.now, link);
+        }
+        if is_cut
             || self.random.random_bool(weather.loss)
             || self.is_lost_on_bad_path(from, to, thread, &input)
         {

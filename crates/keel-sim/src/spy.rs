@@ -34,6 +34,8 @@ pub enum Deed {
     },
     /// An owner may have put a dormant flow's mark on a record, or taken it off.
     Marked { before: Flow, after: Flow },
+    /// A packet left a shard's table with no vacancy.
+    Filled(ShardId),
     /// With mixed traffic there are only these three: a worker looked at a packet that came from this side,
     Steered(Side, Vec<u8>),
     /// an owner kept a fragment to wait for the others,
@@ -311,6 +313,7 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         }
         let before = found.map(|slot| first_line(&state.get(slot)));
         let verdict = self.middlebox.process(state, &class.parsed, found, packet);
+        self.notebook.borrow_mut().extend((state.vacancies() == 0).then(|| Deed::Filled(state.shard())));
         let slot = state.find(class.index, class.key);
         if let Some((slot, old)) = slot.zip(self.old) {
             old::age_flow(state, slot, old);

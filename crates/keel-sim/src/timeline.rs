@@ -3,6 +3,7 @@
 use keel_state::{Entry, Epoch, Member, ShardId};
 
 use crate::setup::Setup;
+use crate::silences::Silences;
 use crate::{MILLISECOND, Nanos, SECOND};
 
 pub struct Timeline {
@@ -19,6 +20,7 @@ pub struct Timeline {
     delayed: Nanos,
     /// What the calendar would have read when the run began.
     calendar_ms: u64,
+    pub silences: Silences,
 }
 
 impl Timeline {
@@ -32,6 +34,7 @@ impl Timeline {
             stopped: 0,
             delayed: 0,
             calendar_ms: 0,
+            silences: Silences::default(),
         }
     }
 

@@ -8,6 +8,8 @@ mod exposure;
 mod fencing;
 mod lasting;
 mod outages;
+#[cfg(test)]
+mod overdue;
 mod remedy;
 #[cfg(test)]
 mod slow_worker;

@@ -7,6 +7,7 @@ use keel_state::{Cut, Member, ShardId};
 
 use crate::parts::etcd::{News, Request};
 use crate::parts::node::Input;
+use crate::silences::Absence;
 use crate::world::{Event, World};
 use crate::{MANY_NODES, MILLISECOND, Nanos, Situation};
 
@@ -26,6 +27,7 @@ impl World {
         let (true_now, now) = (self.now, self.nodes[member.node.index()].clock(self.now));
         let is_large = self.nodes.len() > MANY_NODES || self.setup.control.shards > MANY_SHARDS;
         let is_unrouted = self.network.unrouted.contains(&member.node.index());
+        self.note_rightful_cuts(member);
         let reaches_store = self.etcd.is_watched_by(member);
         let process = self.running(member);
         process.control.set_reaches_store(reaches_store);
@@ -130,17 +132,30 @@ impl World {
         }
     }
 
+    /// The far side of a partition has two nodes or more, and is known to be one only if they are not all dead.
+    fn note_rightful_cuts(&mut self, member: Member) {
+        let cuts = &self.running(member).cuts;
+        let [is_parted, suspects] = [Cut::Partition, Cut::Suspected].map(|it| cuts.contains(&it));
+        if !is_parted && !suspects {
+            return;
+        }
+        let absences = self.timeline.silences.absences(self.now, member.node.index(), &self.nodes);
+        let (now, process) = (self.now, self.running(member));
+        if suspects && absences.len() >= 2 {
+            process.suspected_until = now;
+        }
+        if is_parted && absences.len() >= 2 && absences.contains(&Absence::CutOff) {
+            process.parted_until = now;
+        }
+    }
+
     fn command(&mut self, member: Member, command: Command) {
         if let Command::Detour(detours) = &command {
             self.coverage.add(Situation::DetourUsed, detours.len() as u64);
         }
         if let Command::Cuts(cuts) = &command {
-            let (now, process) = (self.now, self.running(member));
-            for (cut, until) in
-                [(Cut::Partition, &mut process.parted_until), (Cut::Suspected, &mut process.suspected_until)]
-            {
-                *until = if cuts.contains(&cut) { Nanos::MAX } else { now.min(*until) };
-            }
+            self.running(member).cuts.clone_from(cuts);
+            self.note_rightful_cuts(member);
         }
         for worker in 0..self.running(member).workers.len() {
             self.post(member, Some(worker), Input::Command(command.clone()));

@@ -55,6 +55,7 @@ impl World {
         }
         self.note(format!("{node} starts"));
         self.nodes[node].starts += 1;
+        self.timeline.silences.note_start(self.now, node);
         let member = Member { node: NodeId(node as u16), incarnation: self.nodes[node].starts };
         let (workers, notebook) =
             (self.setup.workers.unwrap_or(self.random.random_range(1..=2)), Notebook::default());
@@ -96,6 +97,7 @@ impl World {
             busy_until: now,
             notebook,
             asked_etcd_at: 0,
+            cuts: Vec::new(),
             parted_until: 0,
             suspected_until: 0,
         });

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keel_cluster::{Command, Control, PathReport, Placement};
 use keel_functions::{BlockEvent, Flow, Occupancy, Sinks};
-use keel_state::{Entry, Member, Report, ShardId, Side, Slot, Store, Time};
+use keel_state::{Cut, Entry, Member, Report, ShardId, Side, Slot, Store, Time};
 use keel_worker::{Progress, Scheduling, Watchdog, Watched};
 use rand::prelude::*;
 use zerocopy::IntoBytes;
@@ -73,7 +73,9 @@ pub struct Process {
     pub busy_until: Time,
     pub notebook: Notebook,
     pub asked_etcd_at: Nanos,
-    /// Until when its workers have been told of a partition whose far side is in the routes, and of the suspicion of one.
+    /// Those that its workers were last told of.
+    pub cuts: Vec<Cut>,
+    /// Until when they have rightly been told of a partition whose far side is in the routes, and of the suspicion of one.
     pub parted_until: Nanos,
     pub suspected_until: Nanos,
 }

@@ -74,6 +74,10 @@ impl Packet {
         self.kind != Kind::Datagram
     }
 
+    pub fn is_for_nat64_server(&self) -> bool {
+        is_among(NAT64_SERVERS, self.destination)
+    }
+
     fn has_end_among(&self, first: Ipv4Addr) -> bool {
         is_among(first, self.source) || is_among(first, self.destination)
     }
@@ -120,7 +124,7 @@ impl Packet {
             identification,
             dscp: (traffic_class >> 2).try_into().expect("it has 6 bits"),
             ecn: (traffic_class & 3).try_into().expect("it has 2 bits"),
-            dont_fragment: !is_among(NAT64_SERVERS, self.destination),
+            dont_fragment: !self.is_for_nat64_server(),
             ..header.expect("it is short enough")
         };
         IpHeaders::Ipv4(header, Default::default())

@@ -4,6 +4,7 @@
 //! are replaced leave branches, which is fine so long as the released packets all lie on one line. The reference
 //! runs along each branch, so it knows what verdict was due from whatever state the owner really had.
 
+mod identifications;
 mod promises;
 mod reference;
 mod service;
@@ -15,6 +16,7 @@ use keel_functions::{DropReason, Flow};
 use keel_state::{Epoch, Fate, LogPosition, Member, NodeId, ShardId, Side};
 use zerocopy::transmute;
 
+use self::identifications::Identifications;
 use self::reference::Due;
 use self::service::Service;
 use super::packet::Packet;
@@ -76,6 +78,7 @@ pub struct Judge {
     /// Versions that were taken to be an earlier one with the same bytes when they expired. None may be released afterwards.
     taken_for_twin: Vec<VersionId>,
     pub service: Service,
+    identifications: Identifications,
     /// New flows for which there was no room.
     pub refusals: usize,
     /// What each flow's packets and bytes count from.
@@ -95,6 +98,7 @@ impl Judge {
             timed_out_on_deposed: Vec::new(),
             taken_for_twin: Vec::new(),
             service: Service::default(),
+            identifications: Identifications::default(),
             refusals: 0,
             head_start: [0; 2],
         }
@@ -198,6 +202,10 @@ impl Judge {
                         self.witness_expiry(first, after, scene)
                     }
                 }
+            }
+            Deed::Filled(shard) => {
+                self.identifications.crowded.insert(shard);
+                Ok(())
             }
             Deed::Marked { before, after } => {
                 scene.coverage.reach(Situation::DormantFlowMarked);
@@ -411,11 +419,7 @@ impl Judge {
 
     /// The latest. A flow whose shard may have had an outage has a whole timeout from its end. A mere suspicion counts only for its subscriber.
     fn gone_by(&self, version: &Version, from: Side, scene: &Scene<'_>) -> Nanos {
-        let process = scene.process_on(scene.member).expect("it has just run");
-        let cut_until =
-            process.parted_until.max(if from == Side::Inside { process.suspected_until } else { 0 });
-        let idle_since = version.at.max(self.service.unbroken_since(version.shard, scene));
-        idle_since.max(cut_until.min(scene.now))
+        version.at.max(self.service.unbroken_since(version.shard, from, scene))
             + version.flow.timeout(&self.timeouts).1
             + SECOND
             + scene.timeline.delayed()

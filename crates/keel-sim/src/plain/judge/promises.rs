@@ -55,6 +55,9 @@ impl Judge {
         self.check_survival(version, from, &packet, side, bytes, scene.timeline)?;
         self.check_order(version, scene.timeline)?;
         self.check_uniqueness(version, scene)?;
+        if packet.is_for_nat64_server() {
+            self.check_identification(version, bytes, scene)?;
+        }
 
         self.versions[version].released = true;
         let shard = self.versions[version].shard;
