@@ -92,11 +92,12 @@ pub fn inbound_has_its_share(
     let subscriber = *mapping.map_or(external, Flow::inside).ip();
     let inbound: Vec<_> = records.iter().filter(|it| is_inbound(it)).collect();
 
-    let share = (inbound.len() + (slots as usize).saturating_sub(records.len())).div_ceil(INBOUND_PART);
+    let taken = inbound.len() + records.iter().filter(|it| it.is_waiting_syn()).count();
+    let share = (taken + (slots as usize).saturating_sub(records.len())).div_ceil(INBOUND_PART);
     let held = inbound.iter().filter(|it| *it.inside().ip() == subscriber).count();
     let from_remote: Vec<_> = inbound.iter().filter(|it| it.remote().ip() == remote.ip()).collect();
     let (free, is_first) =
-        (share.saturating_sub(inbound.len()), from_remote.iter().all(|it| *it.inside().ip() != subscriber));
+        (share.saturating_sub(taken), from_remote.iter().all(|it| *it.inside().ip() != subscriber));
     let is_called = records
         .iter()
         .any(|it| it.has_called(*remote.ip()) && (it.external(), it.protocol()) == (external, protocol));
