@@ -189,8 +189,6 @@ The table above describes the tests as they were read. A check that wrote none o
 | `keel-count`'s scenes | The table must have exactly the flows' records, and with NAT64 one for each external address that the servers saw | The 10,084 further records of a `[log]`, given by `--settings`. The check before it passed them |
 | The audit's NAT64 timeout | 20 s again, as it first was. The judge excuses nothing, so a starved lab can again show a false breach | None. That takes a lab, and none was run |
 
-The simulator's judges of cuts, failovers, dormant flows and the reserve are **not restored yet**.
-
 ### The later fixes
 
 Read, and not run, by the independent test of each group. Tests that became stricter, or stayed as strict, are left out.
@@ -208,3 +206,18 @@ Read, and not run, by the independent test of each group. Tests that became stri
 | What replaced `open_bug_no_second_etcd_…` | Partly. It forbade harmless foundings | **No.** The new etcd's growth is searched with one entry, where it had two. Since put back |
 | `…one_of_five_servers_off…` | Yes. The lab had three members | **No.** It lacks five voters and the late server's return. Since put back, as `four_of_five_voters_…` |
 | `takeover_time` | Too lax | Stricter, but stalls in the moments before the kill still count |
+
+### The simulator's judges, and `takeover_time`
+
+Restored by a check that wrote none of the changes. Few of the usual runs last long enough to show a late flow, so `faults::overdue` strikes late in a timeout and then has both ends speak.
+
+| Judge | Now | The plant that it catches |
+|---|---|---|
+| `gone_by`, for cuts | A node's cut counts only while injected faults, by `silences.rs`, have lately kept two peers from it. For the far end, one of them must have been alive. A dormant flow's mark is simulated | `rule-09-one-dead-node-is-a-side`, `rule-09-suspicion-is-a-partition` |
+| A failover (K61) | The new owner inherits the stretch, and the takeover is a break of its length and 600 ms. It still excuses a timeout after a clock's jump, or just after another node's pause | `rule-09-failover-is-an-outage` |
+| The sum of short gaps | A second, of gaps over 90 ms or in which the shard was seen not to serve. Each gets up to 60 ms for the engine's turns | `rule-09-breaks-add-up-too-soon` |
+| The table's reserve | Unchanged. It counts the records itself, and is exact for what docs/limits.md says. The old one was stricter only by being wrong | `limits-reserve-counts-events`, which refuses flows as many records too soon as there are events waiting |
+| NAT64's record of counters | The identifications that leave for one server must follow on and never repeat, whoever owns the shard. A table that has been full is excused. It found [a bug](bugs/sim-identifications-repeat-after-an-undone-batch.md) | `nat-identification-not-inherited` |
+| `takeover_time`, and `two_releases`, which had the same mistake | Only stalls within the outage itself are taken off | None. `a_stall_before_or_after_an_outage_excuses_none_of_it` tests the sum |
+
+The judge of the inbound share was changed after seed 7100003913 of `--nat64` failed. It was outdated: a caller's waiting SYN now has a record, which the manual counts against that share. It is exact for the new rule.

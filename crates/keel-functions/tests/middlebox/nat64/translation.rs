@@ -101,6 +101,26 @@ fn open_bug_no_identification_repeats_after_a_takeover_of_a_full_table() {
     }
 }
 
+/// The owner is replaced and leads again at once, so a batch is undone and its packet never leaves.
+#[test]
+#[should_panic = "repeats one"]
+fn open_bug_no_identification_repeats_after_its_run_is_undone() {
+    let (mut rig, mut seen, packet) = (rig(""), BTreeSet::new(), v6::udp(CLIENT, SERVER));
+    (0..128).for_each(|_| _ = rig.send(Inside, &packet).unwrap());
+    let committed = rig.records().into_iter().find(|it| it.counts_identifications()).unwrap();
+    rig.send(Inside, &packet).unwrap();
+    rig.pair.transact(keel_state::ShardId(0), |_, state| {
+        let slot = state.find(0, keel_state::Record::key(&committed, 0)).unwrap();
+        state.get(slot);
+        state.update(slot, &committed);
+    });
+    rig.pair.begin_epoch();
+    for n in 0..10 {
+        assert!(seen.insert(rig.send(Inside, &packet).unwrap()[4..6].to_vec()), "packet {n} repeats one");
+        rig.wait(0.1);
+    }
+}
+
 /// Of thirteen servers, two have the same counter. None is sent 65,536 packets.
 #[test]
 #[should_panic = "repeats one"]
