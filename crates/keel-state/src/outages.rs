@@ -29,7 +29,7 @@ pub(crate) const GRACE_MS: u32 = 100;
 /// A shorter gap does not start timeouts again. To keep idle records so after each failover would double their number.
 pub const SHORTEST_OUTAGE: Duration = Duration::from_secs(1);
 /// A break is forgotten once the shard has served for this many times as long.
-const SERVICE_FOR_BREAK: u32 = 4;
+pub(crate) const SERVICE_FOR_BREAK: u32 = 4;
 /// How often the copies are told. With the time that a takeover may take, it is well within the shortest outage.
 const TOLD_EVERY_MS: u32 = 250;
 /// How soon a record is looked at again, at the least, while the shard does not serve.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use ipnet::IpNet;
 
 use crate::ended_cuts::EndedCuts;
+use crate::outages::SERVICE_FOR_BREAK;
 use crate::{SHORTEST_OUTAGE, ShardId, ShardTime, Side, Time, Timeout};
 
 /// A record is kept until something that it takes is this full. New flows are refused only beyond that.
@@ -94,6 +95,8 @@ struct History {
     since: Option<Time>,
     /// For how long it was in all, before that.
     lasted: Duration,
+    /// When the latest short times are forgotten. Until then they add up, as a shard's [breaks](crate::outages) do.
+    settled_at: Time,
     /// Each time that it ended, with the [time served](Self::served) by then.
     ends: Vec<(Time, Duration)>,
 }
@@ -105,14 +108,22 @@ impl History {
     }
 
     fn end(&mut self, now: Time) {
-        let Some(since) = self.since.take().filter(|&it| now.since(it) >= SHORTEST_OUTAGE) else { return };
+        let Some(since) = self.since.take() else { return };
         self.lasted += now.since(since);
+        let unsettled =
+            std::mem::take(&mut self.settled_at).since(since) + SERVICE_FOR_BREAK * now.since(since);
+        if unsettled < SERVICE_FOR_BREAK * SHORTEST_OUTAGE {
+            self.settled_at = now + unsettled;
+            return;
+        }
         self.ends.drain(..self.ends.len().saturating_sub(REMEMBERED - 1));
         self.ends.push((now, self.served(now)));
     }
 
     fn matters(&self, now: Time, longest: Duration) -> bool {
-        self.since.is_some() || self.ends.last().is_some_and(|&(_, then)| self.served(now) < then + longest)
+        self.since.is_some()
+            || now < self.settled_at
+            || self.ends.last().is_some_and(|&(_, then)| self.served(now) < then + longest)
     }
 
     /// For a record that has been `idle` for so long. The first end since then starts its timeout again, as an [outage's](crate::outages) does.
@@ -143,7 +154,13 @@ impl PartialOutages {
         all.iter_mut().filter(|it| !cuts.contains(&it.cut)).for_each(|it| it.end(now));
         for cut in cuts {
             let at = all.iter().position(|it| it.cut == *cut).unwrap_or_else(|| {
-                all.push(History { cut: cut.clone(), since: None, lasted: Duration::ZERO, ends: Vec::new() });
+                all.push(History {
+                    cut: cut.clone(),
+                    since: None,
+                    lasted: Duration::ZERO,
+                    settled_at: Time::default(),
+                    ends: Vec::new(),
+                });
                 all.len() - 1
             });
             // A partition is often known only as it ends, and never before it has lasted for this long.

@@ -110,6 +110,23 @@ fn a_packet_that_comes_before_its_router_is_known_to_be_back_earns_a_whole_timeo
 }
 
 #[test]
+fn short_cuts_add_up_unless_their_router_is_back_for_four_times_as_long() {
+    for (on_s, times, kept) in [(0.1, 40, 1), (1.0, 8, 1), (2.1, 4, 0)] {
+        let mut rig = Rig::new("timeouts.udp_s = 8");
+        rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+        for _ in 0..times {
+            rig.pair.set_cuts(&[routes(Side::Outside, "0.0.0.0/0")]);
+            rig.wait(0.5);
+            rig.pair.set_cuts(&[]);
+            rig.wait(on_s);
+        }
+        assert_eq!(rig.live_flows(), kept, "{on_s}");
+        rig.wait(9.0);
+        assert_eq!(rig.live_flows(), 0);
+    }
+}
+
+#[test]
 fn a_flow_that_a_cut_has_kept_outlasts_an_outage_that_follows() {
     let mut rig = Rig::new("");
     let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
