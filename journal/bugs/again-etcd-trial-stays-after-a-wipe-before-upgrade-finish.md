@@ -13,4 +13,4 @@ A node that is to undo a trial first puts its own copy of that version back, if 
 `etcd_recovery::a_trial_is_undone_although_etcd_has_lost_the_version_before_it`.
 
 ## Cost
-One more read for each undoing. Until the upgrade is finished, `keel policy rollback` after a wipe still lacks that version before the trial's time is up.
+One more read for each undoing. That left [a rollback without that version](etcd-trial-outlasts-a-restore-before-upgrade-finish.md).

@@ -86,18 +86,31 @@ fn a_restore_keeps_the_way_back_from_a_trial_and_the_snapshots_policy() -> Resul
     Ok(())
 }
 
-#[test]
-fn a_trial_is_undone_although_etcd_has_lost_the_version_before_it() -> Result<()> {
+fn trial_without_history(time: &str) -> Result<TestLab> {
     let lab = TestLab::up(3, &["timeouts.udp_s=402"])?;
     let file = lab.changed_config(0, &["timeouts.udp_s=403"], "new.toml")?.display().to_string();
-    lab.keel(&["apply", "--yes", &file, "--confirm-within=10s"])?;
+    lab.keel(&["apply", "--yes", &file, "--confirm-within", time])?;
     let words = ["--endpoints=192.0.2.10:2379", "del", "--prefix", "/keel/keel@history/"];
     wait::until("the history to be deleted", || lab.cluster().admin().run(command("etcdctl").args(words)))?;
+    Ok(lab)
+}
+
+#[test]
+fn a_trial_is_undone_although_etcd_has_lost_the_version_before_it() -> Result<()> {
+    let lab = trial_without_history("10s")?;
     std::thread::sleep(Duration::from_secs(10));
     wait::until("the trial to be undone", || {
         ensure!(lab.keel(&["policy", "show"])?.contains("udp_s = 402"));
         Ok(())
     })
+}
+
+#[test]
+fn a_trial_can_be_rolled_back_although_etcd_has_lost_the_version_before_it() -> Result<()> {
+    let lab = trial_without_history("1h")?;
+    wait::until("the trial to be rolled back", || lab.keel(&["policy", "rollback", "--yes"]))?;
+    assert!(lab.keel(&["policy", "show"])?.contains("udp_s = 402"));
+    Ok(())
 }
 
 #[test]

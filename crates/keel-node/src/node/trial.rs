@@ -15,8 +15,28 @@ use crate::config::Config;
 const TURN: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-/// The time counts on this node's own monotonic clock, so no wrong wall clock shortens or prolongs it.
 pub(super) async fn watch(config: Config, etcd: Etcd, introspection: Introspection) {
+    tokio::join!(keep_the_way_back(&etcd, &introspection), undo_when_due(&config, &etcd, &introspection));
+}
+
+/// Keeps the version before a trial both in memory and in etcd, which may be wiped or restored. Until an upgrade is finished,
+/// `keel restore-map` is not told of it.
+async fn keep_the_way_back(etcd: &Etcd, introspection: &Introspection) {
+    loop {
+        sleep(LOOK_EVERY).await;
+        introspection.plan.fetch_before_trial(etcd).await;
+        if let Some((version, text)) = introspection.plan.before_trial()
+            && etcd.archived_versions().await.is_ok_and(|kept| !kept.contains(&version))
+            && let Err(error) = etcd.restore_archived(version, text.as_bytes()).await
+        {
+            warn!(version, "cannot put the policy from before a trial back in etcd: {error:#}");
+            sleep(TURN).await;
+        }
+    }
+}
+
+/// The time counts on this node's own monotonic clock, so no wrong wall clock shortens or prolongs it.
+async fn undo_when_due(config: &Config, etcd: &Etcd, introspection: &Introspection) {
     let (mut version, mut due_at) = (0, None);
     loop {
         sleep(LOOK_EVERY).await;
@@ -24,21 +44,11 @@ pub(super) async fn watch(config: Config, etcd: Etcd, introspection: Introspecti
         if std::mem::replace(&mut version, plan.policy().version) != version {
             due_at = plan.policy().trial().map(|it| Instant::now() + Duration::from_secs(it.seconds.into()));
         }
-        introspection.plan.fetch_before_trial(&etcd).await;
         let Some(overdue) = due_at.and_then(|at| Instant::now().checked_duration_since(at)) else { continue };
         let Some(view) = introspection.view().await.filter(|view| overdue >= TURN * view.turn()) else {
             continue;
         };
-        let undo = async {
-            // etcd may have been wiped, and until an upgrade is finished `keel restore-map` is not told of this version.
-            if let Some((earlier, text)) = introspection.plan.before_trial()
-                && etcd.archived_policy(earlier).await?.is_none()
-            {
-                etcd.restore_archived(earlier, text.as_bytes()).await?;
-            }
-            trial::undo(&Client::of(&view, config.credentials()), &etcd, &config, version).await
-        };
-        match undo.await {
+        match trial::undo(&Client::of(&view, config.credentials()), etcd, config, version).await {
             Ok(stored) => {
                 stored.inspect(|by| {
                     warn!(version, by, "a change of the policy was not confirmed, and has been undone")
