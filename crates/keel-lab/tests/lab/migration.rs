@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
-use std::net::{SocketAddrV4, TcpListener};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -18,9 +18,9 @@ use keel_lab::system::{Daemon, command, run, wait};
 use keel_seal::FORMAT;
 use keel_state::NodeId;
 use nix::sys::signal::Signal;
-use serde::Deserialize;
 use serde_json::{Value, json};
 
+use crate::old_logs::OldFlow;
 use crate::support::collector::{BlockRecord, Collector};
 use crate::support::sockets::{UdpFlow, deliver, expect_blocked, udp};
 use crate::support::{TestLab, server, spec, subscriber};
@@ -32,13 +32,6 @@ const REST: Duration = Duration::from_secs(4);
 
 /// Values by their keys, without [`PREFIX`].
 type Keys = BTreeMap<String, String>;
-
-#[derive(Deserialize)]
-struct OldFlow {
-    inside: SocketAddrV4,
-    external: SocketAddrV4,
-    at: String,
-}
 
 #[test]
 fn released_configurations_load() -> Result<()> {
