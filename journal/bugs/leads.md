@@ -50,7 +50,7 @@ These were suspicions with no case, beside [the 77 bugs](../first-cases.md). *By
 |---|---|
 | `who --at` takes an hour for an instant, and ignores a zone in brackets | [Mended](log-minute-without-colon-names-nobody.md) |
 | `sent-to-collector` outlives `keep_days` | [Mended](log-sent-to-collector-outlives-keep-days.md) |
-| One hung file fails its whole batch | True. A third disk takes the batch, so it matters only while there is none: `open_bug_a_bad_file_holds_up_no_other_while_only_two_disks_are_left`. To try each file of a failed batch alone would mend it, at 17 times the requests in every outage of the disks. That was not built |
+| One hung file fails its whole batch | [Mended](disk-one-bad-file-fails-its-batch.md) |
 | An address that moved between two clusters gives `calendar` in their joint archive | True, and [stored logs cannot tell that from a wrong clock](log-who-takes-part-of-an-old-log-for-all.md#left-open) |
 | The backlog was not empty 70 s after rsyslog's return | Not run again. By reading, an old event is reported again only every 60 s, and then takes over 4 s to count as delivered. That explains about 65 s |
 

@@ -106,12 +106,42 @@ impl<H: Host> DiskSink<H> {
         let mut files = entries.chunk_by(|one, next| file_of(one) == file_of(next)).peekable();
         while files.peek().is_some() {
             for entries in Vec::from_iter(files.by_ref().take(self.pace.files)).concat().chunks(AT_ONCE) {
-                if self.store(entries).await {
-                    self.host.confirm(entries.to_vec(), Sinks::DISK);
+                if let Err(lost) = self.settle(entries).await
+                    && entries.first().map(file_of) != entries.last().map(file_of)
+                {
+                    self.settle_each_file(entries, lost).await;
                 }
             }
         }
         self.has_hung = false;
+    }
+
+    /// One bad file fails its whole batch. This ends once failures have `lost` too much time, since a whole disk may hang.
+    /// A file that is known to hang fails at once, so the others then get through when they are next reported.
+    async fn settle_each_file(&mut self, batch: &[Entry], mut lost: Duration) {
+        let mut bad = None;
+        for file in batch.chunk_by(|one, next| file_of(one) == file_of(next)) {
+            if lost >= PATIENCE {
+                return;
+            }
+            if let Err(took) = self.settle(file).await {
+                (bad, lost) = (Some(file), lost + took);
+            }
+        }
+        // The warnings go by the last write.
+        if let Some(file) = bad.filter(|_| self.failed.is_none()) {
+            _ = self.settle(file).await;
+        }
+    }
+
+    /// Stores and confirms the entries, or returns how long it took to fail.
+    async fn settle(&mut self, entries: &[Entry]) -> Result<(), Duration> {
+        let began = Instant::now();
+        if !self.store(entries).await {
+            return Err(began.elapsed());
+        }
+        self.host.confirm(entries.to_vec(), Sinks::DISK);
+        Ok(())
     }
 
     /// Returns whether the entries may be confirmed.

@@ -369,14 +369,22 @@ async fn warnings_end_with_their_cause_though_there_is_nothing_more_to_write() {
 }
 
 #[tokio::test]
-#[should_panic = "its batch fails with it"]
-async fn open_bug_a_bad_file_holds_up_no_other_while_only_two_disks_are_left() {
-    let mut cluster = Cluster::new("bad-file", "..").await;
-    let entries = [0, 1].map(|shard| (ShardId(shard), event(1).1));
-    let (hour, shard) = files::file_of(&entries[0]);
-    fs::create_dir_all(cluster.nodes[0].disk.files.path(hour, shard)).unwrap();
-    cluster.nodes[0].sink.store_and_confirm(entries.into()).await;
-    assert_eq!(cluster.nodes[0].view.1.load(Ordering::Relaxed), 1, "its batch fails with it");
+async fn a_bad_file_holds_up_no_other_while_only_two_disks_are_left() {
+    for (node, hangs) in [(0, false), (1, false), (0, true), (1, true)] {
+        let mut cluster = Cluster::new(&format!("bad-file-{node}-{hangs}"), "..").await;
+        let entries = [0, 1, 2].map(|shard| (ShardId(shard), event(1).1));
+        let (hour, shard) = files::file_of(&entries[1]);
+        let path = cluster.nodes[node].disk.files.path(hour, shard);
+        fs::create_dir_all(if hangs { path.parent().unwrap() } else { &path }).unwrap();
+        let lock = hangs.then(|| File::create(&path).unwrap());
+        if let Some(lock) = &lock {
+            lock.lock().unwrap();
+            assert!(cluster.nodes[node].disk.files.append(&entries[1..2]).is_err());
+        }
+        cluster.nodes[0].sink.store_and_confirm(entries.into()).await;
+        assert_eq!(cluster.nodes[0].view.1.load(Ordering::Relaxed), 2, "{node} {hangs}");
+        assert!(cluster.warnings(0).contains("two disks"), "{}", cluster.warnings(0));
+    }
 }
 
 #[tokio::test]
