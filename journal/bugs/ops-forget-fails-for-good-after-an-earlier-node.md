@@ -10,12 +10,13 @@ An independent test of the logs retired a node under 0.2.0, or with `--wait 0`, 
 
 ## Fix
 
-The command that forgets a node first notes the earlier ones as copied, if all other nodes had heard of them and had compared their disks since. That is the same condition that it waits for afterwards.
+A fix had the command note the earlier nodes as copied, if all other nodes had compared their disks since. It [lost events](ops-forget-vouches-for-a-copy-that-never-finished.md), since the stopped node cannot say whether it had finished, and was undone.
+The refusal stands. Running the command again for the first node prevents it, and ends it once the second has been started again.
 
 ## Test
 
-The lab's `forget_succeeds_after_a_node_that_was_copied_with_no_command_waiting`.
+The lab's `forget_succeeds_after_another_node_only_once_a_command_has_seen_that_copied`.
 
 ## Cost
 
-The stopped node cannot say whether it had finished copying, so for that only the count of the events' numbers vouches. If another node is down or has just started at that moment, the two still count as having gone together.
+If the second node cannot be started, the command keeps saying that both folders must be kept.

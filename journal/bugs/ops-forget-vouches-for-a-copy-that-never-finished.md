@@ -10,17 +10,15 @@ An independent test of the operator's procedures forgot a node, and crashed its 
 
 ## Fix
 
-The other nodes must also have every file that there was when they [last listed](ops-forget-calls-a-lost-first-hour-safe.md) the second one's disk.
+That earlier fix is undone: a node counts as copied only if a command saw it while all other nodes answered. If one of two that went together comes back, it has to be seen again for the other.
+
+A first attempt only demanded that the other nodes have every file that there was when they [last listed](ops-forget-calls-a-lost-first-hour-safe.md) the second one's disk. It missed a log that a blackout ended in its first hour, since the next log's files have the same names. Lengths cannot be compared, since a disk may have repeats.
 
 ## Test
 
-The lab's `forget_knows_that_two_nodes_went_together_though_all_others_have_restarted`. It had passed only because it asked before the warnings were over, and now waits for that.
+The lab's `forget_succeeds_after_another_node_only_once_a_command_has_seen_that_copied` and `forget_knows_that_two_nodes_went_together_though_all_others_have_restarted`.
 
 ## Cost
 
-If no node remembers that disk, the two count as having gone together.
-
-## Left open
-
-That test still shows it if a blackout ends the log in the hour in which it began, since the next log's files have the same names: `open_bug_an_ended_log_that_shares_its_only_hour_with_the_next_is_missed`. Older hours are copied last, so a longer log is missed.
-Lengths of files cannot be compared, since a disk may have repeats. To distrust each node whose command ran out of time would fail the next command for good on every large log.
+Unless the command is run again after `--wait 0`, a wait that ran out, fencing or 0.2.0, it fails for the next node even if all had been copied. That node is forgotten all the same, and later ones are not affected.
+Each node could note in etcd that it has finished, which would spare that. That was not built.

@@ -200,13 +200,6 @@ impl Client {
         }
     }
 
-    /// Whether the nodes are known to have every file that there was when the `forgotten` one was last listed. This reads none.
-    pub(crate) async fn has_all_files(&self, forgotten: String) -> bool {
-        let (summary, mut tally) = (self.summary().await, Tally::default());
-        let listed = self.count(&summary, Count { hour: None, forgotten }, &mut tally, false).await;
-        listed.is_ok() && tally.was_listed() && tally.lost_hours().is_empty()
-    }
-
     async fn count(&self, summary: &Summary, count: Count, tally: &mut Tally, is_repeat: bool) -> Result<()> {
         let take = |_, counted: Result<_, _>| Some(counted.map(|it| tally.add(it, is_repeat)));
         let mut silent = self.search_files(summary, COUNT_PATIENCE, || vec![count.clone()], take).await;

@@ -126,11 +126,6 @@ impl Tally {
         self.logs.iter().map(missing).sum()
     }
 
-    /// Whether some node remembers the forgotten node's disk, without which no file can be missed.
-    pub fn was_listed(&self) -> bool {
-        self.seen.is_some()
-    }
-
     /// The hours of which some file has gone from all the disks since the forgotten node's was last listed.
     pub fn lost_hours(&self) -> Vec<u64> {
         let none = BTreeSet::new();

@@ -212,14 +212,6 @@ impl function::Plan for NodePlan {
         Box::pin(async move { crate::admin::Client(client).check_log(&forgotten).await })
     }
 
-    fn has_all_files(
-        &self,
-        client: keel_node::admin::Client,
-        forgotten: String,
-    ) -> Pin<Box<dyn Future<Output = bool>>> {
-        Box::pin(async move { crate::admin::Client(client).has_all_files(forgotten).await })
-    }
-
     fn addresses_of(&self, shard: ShardId) -> Vec<String> {
         self.plan.addresses_of(shard).iter().map(ToString::to_string).collect()
     }

@@ -217,12 +217,20 @@ fn forget_vouches_for_neither_of_two_nodes_that_went_together_however_often_it_i
 }
 
 #[test]
-fn forget_succeeds_after_a_node_that_was_copied_with_no_command_waiting() -> Result<()> {
+fn forget_succeeds_after_another_node_only_once_a_command_has_seen_that_copied() -> Result<()> {
     let lab = TestLab::up(5, &["log.directory=blocks"])?;
     lab.cluster().stop(3)?;
     wait::until("n3 to be forgotten", || lab.keel(&["forget", "n3", "--yes", "--wait", "0"]))?;
+    // Once n4 has stopped, nothing shows whether it had finished its part. Nor does it if n4 has been back meanwhile.
+    for _ in 0..2 {
+        lab.cluster().wait_until_protected_without(3)?;
+        lab.expect_no_warning()?;
+        lab.cluster().stop(4)?;
+        expect_forget_to_fail(&lab, "n4", "only on n4 and n3")?;
+        lab.cluster().start_stopped(4)?;
+    }
     lab.cluster().wait_until_protected_without(3)?;
-    lab.expect_no_warning()?;
+    wait::until("n3 to be seen copied", || lab.keel(&["forget", "n3", "--yes"]))?;
     lab.cluster().stop(4)?;
     wait::until("`keel forget` to succeed", || lab.keel(&["forget", "n4", "--yes"])).map(drop)
 }

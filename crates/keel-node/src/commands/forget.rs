@@ -28,6 +28,7 @@ pub struct Forget {
     /// The node's name. Make sure that it is switched off: any flows of which it has the last copy are given up.
     node: String,
     /// Give up waiting for the others to copy its part of the log after this long; they go on. With 0, do not wait.
+    /// Either way, run this again before you stop another node.
     #[arg(long, default_value_t = 600, value_name = "SECONDS")]
     wait: u64,
     #[command(flatten)]
@@ -54,18 +55,17 @@ struct Assessment {
     node: Registration,
     risks: Risks,
     summary: Summary,
-    answers: Vec<Evidence>,
 }
 
 impl Forget {
     /// Runs the command.
     pub fn run(&self, config: &Config) -> Result<()> {
         let name = &self.node;
-        let (node, risks, summary, answers, plan) = block_on(async {
-            let Assessment { client, node, risks, summary, answers } = self.assess(config).await?;
+        let (node, risks, summary, plan) = block_on(async {
+            let Assessment { client, node, risks, summary } = self.assess(config).await?;
             // With no node running, the file is the best guide to the pool.
             let plan = client.plan(config).await.unwrap_or_else(|_| config.plan.clone());
-            Ok((node, risks, summary, answers, plan))
+            Ok((node, risks, summary, plan))
         })?;
         say!("{}", describe(name, &risks, &*plan, config.cluster.shards.into()).trim_end());
         let follows_another =
@@ -103,29 +103,18 @@ impl Forget {
             ensure!(done, "{name} has just started again, and was not forgotten");
             client.record_command().await;
             say!("{name} is forgotten. If it is started again, it joins with no state.");
-            if plan.keeps_files() && !node.gone {
-                // Only now can it be seen that these were copied before this node went, if no command waited for them.
-                let mut earlier = uncopied(&etcd).await?;
-                earlier.retain(|&run| run != node.member);
-                // The others' silence says nothing of what this node still had to copy.
-                if !earlier.is_empty()
-                    && self.are_copied(&earlier, &answers, &summary)
-                    && plan.has_all_files(Client::find(config).await?, name.clone()).await
-                {
-                    etcd.note_copied(&earlier).await?;
-                }
-            }
             if plan.keeps_files() && self.wait > 0 {
                 ensure!(
                     !follows_another(&summary),
-                    "{name} may have the last copy of some of the log; start it again until `keel status` has no \
-                     warning, or keep its folder as an archive"
+                    "{name} may have the last copy of some of the log; start it again until `keel forget` succeeds for \
+                     the node that was forgotten before, or keep its folder as an archive"
                 );
                 let also_gone = self.see_copied(&etcd, &client, node.member).await?;
                 ensure!(
                     also_gone.is_empty(),
                     "the other nodes have copied all that they have of the log, but it is not known whether some of it \
-                     was only on {name} and {also_gone}; keep their folders as an archive"
+                     was only on {name} and {also_gone}; keep their folders as an archive, or start all but one \
+                     of them again and run `keel forget` for that one"
                 );
                 // The nodes compare only what they have, so they cannot miss what none of them has.
                 plan.check_files(Client::find(config).await?, name.clone()).await.with_context(|| {
@@ -230,16 +219,19 @@ impl Forget {
         ensure!(!is_running, "{name} is running; stop it first");
         let node = node.with_context(|| format!("etcd has no node {name:?}"))?.clone();
         let risks = risks(node.member, &stored, &answers);
-        Ok(Assessment { client, node, risks, summary, answers })
+        Ok(Assessment { client, node, risks, summary })
     }
 }
 
-/// The forgotten runs whose files no command has seen copied.
+/// The forgotten runs whose files no command has seen copied. If a node that went together with one has been back since, it had
+/// more to copy, and that has to be seen too.
 async fn uncopied(etcd: &Etcd) -> Result<Vec<Member>> {
+    let nodes = etcd.read().await?.registrations;
+    let gone = Vec::from_iter(nodes.iter().filter(|node| node.gone).map(|node| node.member));
     let mut runs = Vec::new();
-    for node in etcd.read().await?.registrations {
-        if node.gone && etcd.copied_with(node.member).await?.is_none() {
-            runs.push(node.member);
+    for &run in &gone {
+        if etcd.copied_with(run).await?.is_none_or(|together| together.iter().any(|it| !gone.contains(it))) {
+            runs.push(run);
         }
     }
     Ok(runs)

@@ -125,11 +125,6 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
         Box::pin(async { Ok(()) })
     }
 
-    /// Whether the other nodes are known to have each file that this stopped one had, before they have copied any.
-    fn has_all_files(&self, _client: Client, _forgotten: String) -> Pin<Box<dyn Future<Output = bool>>> {
-        Box::pin(async { true })
-    }
-
     /// The addresses by which an operator would know a shard, for `forget`.
     fn addresses_of(&self, _shard: ShardId) -> Vec<String> {
         Vec::new()
