@@ -103,7 +103,7 @@ impl<H: Host> DiskSink<H> {
     /// In batches of a few files, so that a slow disk ends each in time.
     pub async fn store_and_confirm(&mut self, mut entries: Vec<Entry>) {
         entries.sort_by_key(file_of);
-        let mut files = entries.chunk_by(|one, next| file_of(one) == file_of(next)).peekable();
+        let mut files = entries.chunk_by(share_file).peekable();
         while files.peek().is_some() {
             for entries in Vec::from_iter(files.by_ref().take(self.pace.files)).concat().chunks(AT_ONCE) {
                 if let Err(lost) = self.settle(entries).await
@@ -120,7 +120,7 @@ impl<H: Host> DiskSink<H> {
     /// A file that is known to hang fails at once, so the others then get through when they are next reported.
     async fn settle_each_file(&mut self, batch: &[Entry], mut lost: Duration) {
         let mut bad = None;
-        for file in batch.chunk_by(|one, next| file_of(one) == file_of(next)) {
+        for file in batch.chunk_by(share_file) {
             if lost >= PATIENCE {
                 return;
             }
@@ -151,7 +151,8 @@ impl<H: Host> DiskSink<H> {
         let took_here = began.elapsed();
         self.has_hung |= !is_here && took_here >= PATIENCE;
         let is_safe = self.store_elsewhere(entries, is_here).await;
-        self.pace.note(took_here.max(began.elapsed() - took_here));
+        let files = entries.chunk_by(share_file).count();
+        self.pace.note(files, took_here.max(began.elapsed() - took_here));
         if is_safe {
             self.only_here.forget(entries);
         } else if is_here {
@@ -178,6 +179,10 @@ impl<H: Host> DiskSink<H> {
         self.failed = entries.last().filter(|_| outcome.is_err()).map(|&entry| (entry, is_here));
         outcome.is_ok()
     }
+}
+
+fn share_file(one: &Entry, other: &Entry) -> bool {
+    file_of(one) == file_of(other)
 }
 
 /// The events that one disk has, and no second. They are reported until two have them, and written each time they would fill
