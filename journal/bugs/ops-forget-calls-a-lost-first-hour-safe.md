@@ -19,7 +19,7 @@ If no node remembers, only `keep_days` excuses an event. To go by that alone wou
 
 ## Cost
 
-A few bytes of memory for each hour of each shard. If hours are archived from the other nodes while one is down, the command fails for that one, which does have the last copy on any node. The request `Count` has changed, in format 15.
+A few bytes of memory for each hour of each shard. If hours are archived from the other nodes while one is down, the command fails for that one, which does have the last copy on any node. It also fails, needlessly, if they were archived from every node after the last scrub before that one stopped. The request `Count` has changed, in format 15.
 
 ## Left open
 

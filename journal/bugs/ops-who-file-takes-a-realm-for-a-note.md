@@ -19,3 +19,8 @@ Those are refused. Beside a `start` with no end, so is any note that looks like 
 ## Cost
 
 A file with `Start` and `Received` is refused until `Start` is called `Time`. An end under an unknown title beside a plain `Time` is still a note: it cannot be told from `Received`, and 0.2.0 promised notes.
+
+## What a test of the fix found
+
+`VLANID` and `SVLAN` were still notes, plain notes such as `Konto` and `Backend port` were refused, and `+0200 (CET+1)` was read as `MSK+2` is. Those are mended, with cases in the tests of `sheet.rs` and `time.rs`.
+Still refused, each by its line: a note that could be a Unix time beside `start`, and a comment with two commas under a header that begins with a note. Still notes: `sport` beside an address that has a port, and `NAT port` beside `port`.

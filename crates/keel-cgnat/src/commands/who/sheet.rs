@@ -13,6 +13,9 @@ const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
 const ERRORS_SHOWN: usize = 10;
 /// What a title may call the external end.
 const OUR_END: [&str; 5] = ["client", "external", "public", "source", "src"];
+/// Words that only look as if they named the end of a stretch.
+const NO_ENDS: [&str; 8] =
+    ["backend", "endpoint", "frontend", "konto", "logon", "photo", "send", "throughput"];
 
 /// One question, and where it stands.
 #[derive(Debug)]
@@ -119,9 +122,11 @@ impl<'a> Header<'a> {
         let names_our_end = |word: &str| OUR_END.contains(&word) || ["sport", "spt"].contains(&word);
         // These are in other titles too, such as `Assigned to` and `End user`.
         let may_name_end = |word: &str| {
-            ["end", "last", "finish", "through", "logo"].iter().any(|it| word.starts_with(it))
-                || word != "send" && (word.ends_with("end") || word.ends_with("to"))
-                || word.contains("stop")
+            !NO_ENDS.contains(&word)
+                && (["end", "last", "finish", "through", "logo"].iter().any(|it| word.starts_with(it))
+                    || word.ends_with("end")
+                    || word.ends_with("to")
+                    || word.contains("stop"))
         };
         let has = |is_meant: &dyn Fn(&str) -> bool| words.iter().any(|word| is_meant(word));
         let has_start = says(Column::Time, &["start"]) || says(Column::Date, &["start"]);
@@ -141,7 +146,11 @@ impl<'a> Header<'a> {
                                 false => has(&names_our_end) && !says(Column::Port, &OUR_END),
                             })
                 }
-                ("realm" | "vlan" | "vni" | "vrf", Subject::Subscriber(address)) => address.is_ipv4(),
+                (_, Subject::Subscriber(address))
+                    if ["realm", "vlan", "vni", "vrf"].iter().any(|it| word.contains(it)) =>
+                {
+                    address.is_ipv4()
+                }
                 ("ended" | "stop" | "finish" | "until" | "till" | "duration", _) => {
                     has_digit && lacks(Column::Until)
                 }
@@ -415,6 +424,8 @@ mod tests {
             ("ip,TCP port,time\n198.18.0.7,5000,1799401430", "\"TCP port\" may be part"),
             ("ip,time (UTC),AM/PM\n198.18.0.7,2027-01-08 09:43:50,PM", "\"AM/PM\" may be part"),
             ("subscriber,Realm,time\n100.64.0.7,300,1799401430", "\"Realm\" may be part"),
+            ("subscriber,VLANID,time\n100.64.0.7,300,1799401430", "may be part"),
+            ("subscriber,svlan,time\n100.64.0.7,300,1799401430", "may be part"),
             ("ip,sport,Port,time\n198.18.0.7,5000,443,1799401430", "\"sport\" may be part"),
             ("ip,Client TCP port,Port,time\n198.18.0.7,5000,443,1799401430", "may be part"),
             ("ip,Port,End port,time\n198.18.0.7,5000,5100,1799401430", "may be part"),
@@ -457,6 +468,8 @@ mod tests {
         assert_eq!(read(text, &Clock::default()).unwrap()[0].notes.len(), 3);
         let text =
             b"IP,Port,Time,VLAN,Send date,Received (UTC)\n198.18.0.7,5000,1799401430,7,2027-01-09,10:00";
+        assert_eq!(read(text, &Clock::default()).unwrap()[0].notes.len(), 3);
+        let text = b"IP,Port,Time,Konto,Throughput,Backend port\n198.18.0.7,5000,1799401430,1234,12.30,443";
         assert_eq!(read(text, &Clock::default()).unwrap()[0].notes.len(), 3);
         let rows = read(b"Case,IP,Time\n#007,198.18.0.7,1799401430", &Clock::default()).unwrap();
         assert_eq!(rows[0].notes, [("Case".to_owned(), "#007".to_owned())]);

@@ -169,7 +169,8 @@ fn contradicts(remark: &str, offset: Offset, time: Timestamp) -> bool {
     let is_counted_from =
         |base: Offset| is_written_as(sign * (offset.seconds() - base.seconds()) / 60, digits);
     // Russia's zones are counted from Moscow's, as in `MSK+2`.
-    !offsets_called(base, time).into_iter().any(is_counted_from)
+    !(["MSK", "GMT", "UTC"].iter().any(|it| it.eq_ignore_ascii_case(base))
+        && offsets_called(base, time).into_iter().any(is_counted_from))
         && (!is_counted_from(Offset::UTC) || is_unlike(base))
 }
 
@@ -435,6 +436,8 @@ mod tests {
             "2027-01-08 09:43:50 +0000 (Berlin, UTC+01:00)",
             "2027-01-08 09:43:50 +0200 (AST)",
             "2027-01-08 09:43:50 +0200 (MSK+2)",
+            "2027-01-08 09:43:50 +0200 (CET+1)",
+            "2027-01-08 09:43:50 +0000 (EST+5)",
             "2027-01-08 09:43:50 +0500 (UTC +5.5)",
             "2027-01-08 09:43:50 +0500 (UTC-5)",
             "2027-01-08T09:43:50+01:00[Asia/Tokyo]",
