@@ -24,3 +24,8 @@ A log that has lost both copies of just its last shards passes for whole more ea
 ## What cannot be mended
 
 `part_of_an_old_archive`. The first two of four shards of a /30 are, byte for byte, the whole log of two shards of a /31 in which the subscriber is pinned. So no rule can give `gap` for the one and `nobody` for the other.
+
+## What a test of the fix found
+
+In two equal zones the nodes pair up, so the folders of one pair passed for the whole log if it had only DS-Lite subscribers. 4 of 16 that had changed shard got a wrong `nobody`.
+The fix is undone for logs without IPv4 subscribers: `a_log_without_ipv4_subscribers_does_not_pass_for_whole`. Such an archive needs its cluster's configuration again.

@@ -84,8 +84,12 @@ pub(super) fn could_be_all(shards: &[Census]) -> bool {
     });
     let samples = BTreeSet::from_iter(samples);
     // A node of 0.2.0 tells of neither.
-    if samples.is_empty() || shards.iter().any(|it| it.addresses.is_empty()) {
+    if shards.iter().any(|it| it.addresses.is_empty()) {
         return !begins_larger;
+    }
+    // Nothing would tell the folders of nodes that keep only each other's copies from a whole archive.
+    if samples.is_empty() {
+        return false;
     }
     let smallest = if begins_larger { size } else { shards.len() };
     (smallest..=size).filter_map(|size| founding_pool(shards, size)).any(|pool| {
@@ -135,6 +139,12 @@ fn are_at_home(logs: &[&Census], count: u16, pool: &[Ipv4Addr]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_log_without_ipv4_subscribers_does_not_pass_for_whole() {
+        let addresses = vec![[Ipv4Addr::new(198, 18, 0, 0), Ipv4Addr::new(198, 18, 0, 127)]];
+        assert!(!could_be_all(&[Census { addresses, ..Census::default() }]));
+    }
 
     #[test]
     fn subscribers_addresses_tell_a_whole_cluster_from_each_run_of_its_first_shards() {
