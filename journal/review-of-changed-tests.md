@@ -206,6 +206,9 @@ Read, and not run, by the independent test of each group. Tests that became stri
 | What replaced `open_bug_no_second_etcd_…` | Partly. It forbade harmless foundings | **No.** The new etcd's growth is searched with one entry, where it had two. Since put back |
 | `…one_of_five_servers_off…` | Yes. The lab had three members | **No.** It lacks five voters and the late server's return. Since put back, as `four_of_five_voters_…` |
 | `takeover_time` | Too lax | Stricter, but stalls in the moments before the kill still count |
+| `together`, for a caller's SYN that waits | Yes in format 15, where the answer opens the flow | **No.** Format 14 had 25 seeds, where it had 100. Such a flow needed no event at all, even in format 14. Since put back: every seed runs in both formats, and the event is due with the answer |
+| `tcp_collisions`, which skips waiting SYNs | Yes in format 15, where one may outlast the flow | Yes, and it runs both formats. It skipped them in format 14 too, which has none. Since put back. It had [an older mistake](bugs/test-collisions-judges-unlisted-records.md) |
+| memif's `the_client_takes_only_a_length_that_fits…` | Outdated. Its counter is gone | Yes. Each of the three bad descriptors must give an empty frame, in order |
 
 ### The simulator's judges, and `takeover_time`
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddrV4;
 
 use keel_functions::{BlockEvent, Flow};
-use keel_state::{Format, Formats, NetworkFunction, Side};
+use keel_state::{Format, Formats, NetworkFunction, ShardId, Side};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -105,7 +105,7 @@ impl History {
     }
 
     /// The most former connections that a flow has. None may be without its flow.
-    fn most_formers(&self) -> usize {
+    fn most_formers(&self, format: Format) -> usize {
         let records = self.rig.records();
         let ends = |it: &Flow| [it.inside(), it.external(), it.remote()];
         let is_former = |it: &&Flow| {
@@ -113,7 +113,7 @@ impl History {
             !it.is_flow()
                 && !it.holds_port()
                 && !is_event
-                && !it.is_waiting_syn()
+                && (format.runtime < 15 || !it.is_waiting_syn())
                 && it.remote().port() != 0
                 && it.inside().port() != 0
         };
@@ -158,7 +158,9 @@ fn run(seed: u64, format: Format) -> usize {
                 if it.random.random() {
                     it.rig.rejudge();
                     let is_live = |flow: &&Flow| flow.is_flow() && flow.has_former();
-                    assert!(!it.rig.records().iter().filter(is_live).any(|flow| plan.forbids(flow)));
+                    let occupancy = it.rig.pair.owner().store(ShardId(0)).unwrap().derived();
+                    let is_forbidden = |flow: &Flow| plan.forbids(&occupancy.listed(flow));
+                    assert!(!it.rig.records().iter().filter(is_live).any(is_forbidden));
                 }
             }
             11 if mapping > 0 => _ = it.rig.release(),
@@ -172,7 +174,7 @@ fn run(seed: u64, format: Format) -> usize {
             45..75 => it.shake_hands(),
             _ => it.send_any(),
         }
-        most = most.max(it.most_formers());
+        most = most.max(it.most_formers(format));
     }
     [7441.0, 1.0, 300.0, 1.0].into_iter().for_each(|seconds| it.rig.wait(seconds));
     it.confirm_events();
@@ -183,6 +185,6 @@ fn run(seed: u64, format: Format) -> usize {
 #[test]
 fn no_history_of_a_few_flows_panics_or_leaks() {
     for format in [Formats::RUNTIME.oldest, Formats::RUNTIME.newest] {
-        assert_eq!((0..100).map(|seed| run(seed, format)).max(), Some(4));
+        assert_eq!((0..200).map(|seed| run(seed, format)).max(), Some(4));
     }
 }

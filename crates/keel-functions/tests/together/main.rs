@@ -3,7 +3,7 @@
 //! A seed makes one `story`. That changes a `draft` of the settings and sends `packet`s through a `cluster`. The `judge` says what
 //! the manual allows for each, and reads the settings only through `terms`. Neither of those two asks the code that is tested.
 //!
-//! `KEEL_SEEDS=5000..90000` runs other seeds, and `KEEL_SEEDS=17` prints that one's story.
+//! `KEEL_SEEDS=5000..90000` runs other seeds, and `KEEL_SEEDS=17` prints that one's story. Each is told in both formats.
 
 mod cluster;
 mod draft;
@@ -25,6 +25,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::catch_unwind;
 
+use keel_state::Formats;
 use story::Story;
 
 const SEEDS: Range<u64> = 0..100;
@@ -65,22 +66,23 @@ fn chosen_seeds() -> Option<Range<u64>> {
 fn any_settings_change_under_any_flows_as_the_manual_says() {
     let seeds = chosen_seeds().unwrap_or(SEEDS);
     let (mut failed, mut seen, mut largest) = (Vec::new(), BTreeMap::<String, usize>::new(), 0);
-    for seed in seeds.clone() {
+    let formats = [Formats::RUNTIME.oldest, Formats::RUNTIME.newest];
+    for (seed, format) in seeds.clone().flat_map(|seed| formats.map(|format| (seed, format))) {
         let told = catch_unwind(|| {
-            let (occasions, bytes) = Story::new(seed, seeds.end - seeds.start == 1).tell();
+            let (occasions, bytes) = Story::new(seed, format, seeds.end - seeds.start == 1).tell();
             assert!(bytes <= MOST_BYTES, "one packet or command wrote {bytes} bytes");
             (occasions, bytes)
         });
         let Ok((occasions, bytes)) = told else {
             eprintln!("To replay: KEEL_SEEDS={seed} cargo test --profile quick --workspace --test together");
-            failed.push(seed);
+            failed.push((seed, format.runtime));
             continue;
         };
         occasions.into_iter().for_each(|it| *seen.entry(it).or_default() += 1);
         largest = largest.max(bytes);
     }
     println!("Stories with each occasion: {seen:#?}\nThe largest write had {largest} bytes.");
-    assert!(failed.is_empty(), "{} seeds failed: {failed:?}", failed.len());
+    assert!(failed.is_empty(), "{} stories failed, by seed and format: {failed:?}", failed.len());
     if seeds == SEEDS {
         let wanted = OCCASIONS.iter().map(|it| it.to_string()).chain(draft::keys());
         assert_eq!(Vec::from_iter(wanted.filter(|it| !seen.contains_key(it))), [""; 0], "no story had these");

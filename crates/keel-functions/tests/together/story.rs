@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use keel_functions::{Outcome, Protocol, Realm};
-use keel_state::Formats;
+use keel_state::Format;
 use keel_state::Side::{self, Inside, Outside};
 use rand::prelude::*;
 
@@ -60,7 +60,7 @@ pub struct Story {
 }
 
 impl Story {
-    pub fn new(seed: u64, is_printed: bool) -> Self {
+    pub fn new(seed: u64, format: Format, is_printed: bool) -> Self {
         let random = &mut StdRng::seed_from_u64(seed);
         // Only a cluster without it can turn its firewall off.
         let has_ipv6 = seed % 10 != 8;
@@ -100,7 +100,6 @@ impl Story {
             favourite_keys.extend(weighty.flat_map(|it| [it.to_string(), it.to_string()]));
         }
         let servers = SERVERS.into_iter().filter(|&it| it == SERVERS[0] || random.random_bool(0.4)).collect();
-        let format = if seed.is_multiple_of(4) { Formats::RUNTIME.oldest } else { Formats::RUNTIME.newest };
         let story = Self {
             random: StdRng::from_rng(random),
             is_printed,
@@ -109,7 +108,7 @@ impl Story {
                 shards,
                 format,
             ),
-            judge: Judge::new(Terms::new(settings(&draft.text()))),
+            judge: Judge::new(Terms::new(settings(&draft.text())), format.runtime >= 15),
             draft,
             earlier_drafts: Vec::new(),
             hosts,

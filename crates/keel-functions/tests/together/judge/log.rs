@@ -27,6 +27,12 @@ impl Judge {
         }
     }
 
+    pub(super) fn expect_awaited_event(&mut self, flow: &mut Flow) {
+        if std::mem::take(&mut flow.awaits_event) && self.terms.class(&flow.ends).logs_flows {
+            self.log.owed.push(flow.ends);
+        }
+    }
+
     /// Takes in all that has been logged since the last call. Each port that is in use or rests must then be its subscriber's.
     pub fn read_log(&mut self, (blocks, flows): (Vec<BlockEvent>, Vec<OpenedFlow>), is_switching: bool) {
         for BlockEvent { happening, subscriber, block, .. } in blocks {
@@ -75,6 +81,7 @@ impl Judge {
         let (ends, is_unclear) = (flow.ends, flow.is_unclear);
         assert!(is_unclear || self.log.owed.contains(&ends), "a flow is logged again: {event:?}");
         self.log.owed.retain(|it| *it != ends);
+        self.flows.iter_mut().filter(|it| it.ends == ends).for_each(|it| it.awaits_event = false);
     }
 
     pub fn assert_every_block_is_released(&self) {

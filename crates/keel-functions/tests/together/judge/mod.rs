@@ -63,6 +63,8 @@ pub struct Flow {
     pub connection: u32,
     /// What becomes of it is a matter of TCP's finer points, which other tests have. The story ends it.
     pub is_unclear: bool,
+    /// Its SYN may wait, and it has had no event in the flow log. That is due with the answer.
+    awaits_event: bool,
     deadline: f64,
     /// Until then it may have a connection that may live, besides an open one of its own (tcp-verdicts.md).
     former_until: f64,
@@ -79,6 +81,8 @@ struct Invitation {
 
 pub struct Judge {
     pub terms: Terms,
+    /// Whether a caller's SYN can wait (tcp-verdicts.md).
+    lets_syns_wait: bool,
     now: f64,
     /// The live ones, and those whose ports may still rest.
     pub flows: Vec<Flow>,
@@ -97,11 +101,12 @@ pub struct Judge {
 }
 
 impl Judge {
-    pub fn new(terms: Terms) -> Self {
+    pub fn new(terms: Terms, lets_syns_wait: bool) -> Self {
         let (flows, may_go_on, former_forwards, paired, openers, log, occasions) = Default::default();
         let addresses = BTreeSet::from_iter(terms.offered());
         Self {
             terms,
+            lets_syns_wait,
             now: 0.0,
             flows,
             may_go_on,
@@ -330,6 +335,9 @@ impl Judge {
         };
         assert!(fate == expected, "a live flow is cut or changed: {fate:?} for {flow:?}");
         let mut flow = Flow { state, is_unclear: flow.is_unclear && state != State::Open, ..flow.clone() };
+        if state == State::Answered {
+            self.expect_awaited_event(&mut flow);
+        }
         if side == Inside || !self.is_query(&flow) {
             flow.deadline = self.now + self.timeout(&flow);
         }
@@ -348,7 +356,7 @@ impl Judge {
         prefix: Option<Ipv6Addr>,
         segment: Option<Segment>,
     ) {
-        let (mut former_until, mut is_unclear) = (0.0, false);
+        let (mut former_until, mut is_unclear, mut may_wait) = (0.0, false, false);
         if let Some(at) = self.find(|it| it.ends == ends) {
             let old = &self.flows[at];
             self.occasions.insert(format!("{:?} connection replaced from {opener:?}", old.state));
@@ -359,7 +367,7 @@ impl Judge {
                 is_unclear = self.now < former_until || opener == Outside && old.state == State::Closed;
             } else {
                 // It may be the answer that ends the old one (forwards.md).
-                is_unclear = opener == Outside && self.now < old.former_until;
+                may_wait = self.lets_syns_wait && opener == Outside && self.now < old.former_until;
             }
             self.end_at(at, self.now);
         }
@@ -381,7 +389,8 @@ impl Judge {
             prefix,
             state: if segment.is_some() { State::Unanswered } else { State::Open },
             connection: segment.map_or(0, |it| it.connection),
-            is_unclear,
+            is_unclear: is_unclear || may_wait,
+            awaits_event: may_wait && self.terms.class(&ends).logs_flows,
             deadline: 0.0,
             former_until,
             rest: None,
