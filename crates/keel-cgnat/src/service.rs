@@ -5,6 +5,7 @@ use std::marker::PhantomData;
 use std::net::IpAddr;
 
 use keel_functions::{Flow, Layout, Middlebox, Narrow, Occupancy};
+use keel_node::admin::ShardFill;
 use keel_node::function::{Service, StateOf};
 use keel_state::Store;
 
@@ -47,6 +48,15 @@ impl<L: Layout> Service for Nat<L> {
 
     fn counters(function: &Middlebox<L>) -> Vec<(&'static str, u64)> {
         function.notes().iter().collect()
+    }
+
+    fn fill(function: &Middlebox<L>, store: &Store<Flow<L>, Occupancy>) -> ShardFill {
+        let (used, occupancy) = (store.used(), store.derived());
+        let (taken, room) = occupancy.flow_usage(function.plan(), used.records as usize);
+        let events = used.records - taken as u32;
+        // A table that is still to grow has less.
+        let capacity = (room + events as usize).min(store.usable().records as usize);
+        ShardFill { used, capacity, events, log_records: occupancy.log_records() as u32 }
     }
 
     fn listed(function: &Middlebox<L>, store: &Store<Flow<L>, Occupancy>, flow: &Flow<L>) -> Flow<L> {

@@ -87,6 +87,14 @@ impl function::Plan for NodePlan {
         self.plan.records_per_shard()
     }
 
+    fn flows_per_shard(&self) -> usize {
+        self.plan.flows_per_shard()
+    }
+
+    fn has_log(&self) -> bool {
+        self.plan.has_log()
+    }
+
     fn derived_size(&self) -> DerivedSize {
         self.plan.table_size().derived
     }

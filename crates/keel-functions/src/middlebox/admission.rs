@@ -83,8 +83,8 @@ impl<L: Layout> Middlebox<L> {
     /// or events would later come out of the reserve.
     #[inline(always)]
     pub(super) fn free_beside_backlog(&self, state: &State<'_, L>) -> usize {
-        let (all, taken) = (state.vacancies(), state.record_count() - state.derived().backlog());
-        all.min(self.plan.limits.records.saturating_sub(taken).max(1))
+        let (used, room) = state.derived().flow_usage(&self.plan, state.record_count());
+        state.vacancies().min(room.saturating_sub(used).max(1))
     }
 
     /// Behind a NAT the subscriber did not ask to be a server, so the outside gets less than it does itself.

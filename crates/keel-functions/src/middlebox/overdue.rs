@@ -138,7 +138,7 @@ impl<L: Layout> Middlebox<L> {
         let vacant_entries = occupancy.vacant_subscribers();
         let closed = if is_inbound { visits.closed } else { own.closed };
         let uses = [
-            Some((records.saturating_sub(occupancy.backlog()), self.plan.limits.records)),
+            Some(occupancy.flow_usage(&self.plan, records)),
             Some((own.live as usize, class.quotas.live_flows as usize)),
             flow.counts_as_closed().then_some((closed as usize, class.quotas.closed_flows as usize)),
             Some((entries, self.plan.subscribers_per_shard().min(entries + vacant_entries))),

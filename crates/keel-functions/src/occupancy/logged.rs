@@ -27,7 +27,7 @@ impl Occupancy {
         match plan.log {
             Some(_) if self.has_log => self.unlogged_blocks(),
             Some(_) => self.unlogged_blocks() + self.logged_blocks,
-            None => usize::from(self.has_log) + self.logged_blocks,
+            None => self.log_records(),
         }
     }
 }

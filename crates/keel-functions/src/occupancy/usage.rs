@@ -56,6 +56,17 @@ impl Add for PoolUsage {
 }
 
 impl Occupancy {
+    /// How much of its part of `flows.max` a shard with so many `records` uses, and that part. Only events have other room.
+    #[inline(always)]
+    pub fn flow_usage(&self, plan: &Plan, records: usize) -> (usize, usize) {
+        (records.saturating_sub(self.backlog), plan.flows_per_shard())
+    }
+
+    /// Those of the used ones that go when the log is turned off.
+    pub fn log_records(&self) -> usize {
+        usize::from(self.has_log) + self.logged_blocks
+    }
+
     /// Looks at each of the shard's addresses once.
     pub fn usage(&self, plan: &Plan, shard: ShardId) -> Usage {
         let backlog = plan.log.as_ref().map_or(0.0, |log| self.backlog as f64 / log.backlog as f64);

@@ -104,6 +104,27 @@ fn full_tables_grow_in_place_and_shrink_again_unless_flows_or_memory_forbid_it()
     wait::until("the flow to be taken over", || flow.expect_alive())
 }
 
+#[test]
+fn the_room_of_a_logs_backlog_is_not_room_for_flows() -> Result<()> {
+    let lab =
+        TestLab::up(3, &["cluster.shards=1", "flows.max=1280", "log.directory=blocks", "log.enabled=false"])?;
+    apply(&lab, &["log.enabled=true", "log.backlog=10000"])?;
+    // With their blocks, these take 1,100 records: over 85%, and none of the reserve.
+    fill(&lab, server(250, 9), 10, lab.cluster().status()?.flows + 1000)?;
+    lab.expect_warning("of their room for flows")?;
+    lab.refresh_files()?;
+    expect_refused(&lab, &["flows.max=1050", "log.enabled=true", "log.backlog=20000"], "room for 1050")?;
+
+    lab.expect_answer(&["status", "--json"], "\"log_backlog\": 0")?;
+    let off = lab.changed_config(0, &["flows.max=1050", "log.enabled=false", "log.backlog=5"], "off.toml")?;
+    let mut keel = lab.cluster().keel()?;
+    keel.args(["apply", "--yes"]).arg(off);
+    let done = lab.cluster().admin().enter(|| Ok(keel.output()?))?;
+    let said = String::from_utf8_lossy(&done.stderr);
+    assert!(done.status.success() && !said.contains("restart"), "{said}");
+    Ok(())
+}
+
 /// A table shrinks by moving records to its start, while those commands go through it from the start to the end.
 #[test]
 fn a_table_that_cannot_shrink_yet_still_grows() -> Result<()> {

@@ -198,14 +198,46 @@ pub struct FileStanding {
 pub struct ShardFill {
     /// What its table holds. Resting flows and the log's events are records too.
     pub used: keel_state::TableSize,
-    /// The most records that it can have.
+    /// How many records it has when its flows have all their room.
     pub capacity: usize,
+    /// The log's waiting events, which are in both of those but take no room from flows.
+    #[serde(
+        default,
+        skip_serializing_if = "keel_state::Since::<15>::omits",
+        deserialize_with = "keel_state::Since::<15>::read"
+    )]
+    pub events: u32,
+    /// The log's other records. They do take that room, until the log is turned off.
+    #[serde(
+        default,
+        skip_serializing_if = "keel_state::Since::<15>::omits",
+        deserialize_with = "keel_state::Since::<15>::read"
+    )]
+    pub log_records: u32,
 }
 
 impl ShardFill {
-    /// How much of its table is used.
+    /// That of a shard with no log.
+    pub fn new(used: keel_state::TableSize, capacity: usize) -> Self {
+        Self { used, capacity, events: 0, log_records: 0 }
+    }
+
+    /// The records that flows may have.
+    pub fn flow_room(&self) -> usize {
+        self.capacity.saturating_sub(self.events as usize)
+    }
+
+    /// Those of them that are used.
+    pub fn flow_records(&self) -> usize {
+        self.used.records.saturating_sub(self.events) as usize
+    }
+
+    /// The same as a share.
     pub fn table_share(&self) -> f64 {
-        f64::from(self.used.records) / self.capacity as f64
+        match self.flow_room() {
+            0 => 1.0,
+            room => self.flow_records() as f64 / room as f64,
+        }
     }
 }
 

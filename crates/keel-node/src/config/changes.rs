@@ -16,9 +16,17 @@ pub(crate) fn changes(old: &Policy, new: &Policy) -> Vec<String> {
     compare("", &old, &new)
 }
 
-/// The same for the settings that stand among the policy's in two files, but are each node's own.
-pub(crate) fn changes_beside_policy(old: &dyn Plan, new: &dyn Plan, policy: &Policy) -> Result<Vec<String>> {
-    let sections = |plan: &dyn Plan| anyhow::Ok(serde_json::to_value(plan.with_policy(policy)?.sections()?)?);
+/// The same for the settings that stand among the policy's in two files, but are each node's own. One that is in either of
+/// the `policies`, the running and the next, is not.
+pub(crate) fn changes_beside_policy(
+    old: &dyn Plan,
+    new: &dyn Plan,
+    policies: [&Policy; 2],
+) -> Result<Vec<String>> {
+    let [running, next] = policies;
+    let sections = |plan: &dyn Plan| {
+        anyhow::Ok(serde_json::to_value(plan.with_policy(running)?.with_policy(next)?.sections()?)?)
+    };
     Ok(compare("", &sections(old)?, &sections(new)?))
 }
 

@@ -46,7 +46,17 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
     /// The capacity of each shard's table. If a new policy changes it, every table is resized.
     fn records_per_shard(&self) -> usize;
 
-    /// The same for the [dimensions](keel_state::Derived::size) of its derived state.
+    /// As much of that as is for flows. The rest is for the events of a log.
+    fn flows_per_shard(&self) -> usize {
+        self.records_per_shard()
+    }
+
+    /// Whether the tables keep a log's [records](crate::admin::ShardFill::log_records).
+    fn has_log(&self) -> bool {
+        false
+    }
+
+    /// The capacity of each table's derived state, by [dimension](keel_state::Derived::size).
     fn derived_size(&self) -> DerivedSize {
         DerivedSize::default()
     }

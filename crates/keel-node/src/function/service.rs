@@ -6,6 +6,7 @@ use std::net::IpAddr;
 use keel_state::{DerivedSize, NetworkFunction, Store, Transaction};
 
 use super::plan::Plan;
+use crate::admin::ShardFill;
 
 /// A service's record.
 pub type RecordOf<S> = <<S as Service>::Function as NetworkFunction>::Record;
@@ -40,6 +41,14 @@ pub trait Service: 'static {
 
     /// What it has counted, by name. The engine counts its drops.
     fn counters(function: &Self::Function) -> Vec<(&'static str, u64)>;
+
+    /// How full a shard is, by the measure with which the function admits flows.
+    fn fill(
+        _function: &Self::Function,
+        store: &Store<RecordOf<Self>, <Self::Function as NetworkFunction>::Derived>,
+    ) -> ShardFill {
+        ShardFill::new(store.used(), store.usable().records as usize)
+    }
 
     /// A record as commands see it. They get nothing else of its shard, so it may say more than the one that is stored.
     fn listed(

@@ -130,7 +130,7 @@ impl<S: Service> AnyEngine for EngineOf<'_, S> {
     fn fills(&self) -> Vec<ShardFill> {
         let owned = self.0.standings().filter(|report| matches!(report.standing, Standing::Owner { .. }));
         (owned.filter_map(|report| self.0.store(report.shard)))
-            .map(|store| ShardFill { used: store.used(), capacity: store.usable().records as usize })
+            .map(|store| S::fill(self.0.function(), store))
             .collect()
     }
 

@@ -26,9 +26,8 @@ mod tests {
     #[test]
     fn a_table_and_a_limit_of_the_function_are_warned_of_before_they_are_full() {
         let warnings = |records, share| {
-            let fills = [0, records]
-                .map(|records| ShardFill { used: keel_state::TableSize::of(records), capacity: 100 })
-                .into();
+            let fills =
+                [0, records].map(|records| ShardFill::new(keel_state::TableSize::of(records), 100)).into();
             let limits =
                 vec![Limit::new([0.0, share].into_iter(), 0.5, "of their quota", "more will be refused")];
             let function = FunctionStatus { limits, ..FunctionStatus::default() };

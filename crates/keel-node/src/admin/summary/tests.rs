@@ -123,7 +123,7 @@ fn open_bug_an_old_owners_overfull_table_holds_up_no_change() {
     let sizing = Some(keel_state::Sizing { size: size(1000, 100), since: Epoch(0), resize });
     let view =
         NodeView { map: vec![Some(Entry { sizing, ..first_entry(&[0, 1]) })], ..NodeView::among(0, 2) };
-    let fills = vec![crate::admin::ShardFill { used: size(50, 50), capacity: 1000 }];
+    let fills = vec![crate::admin::ShardFill::new(size(50, 50), 1000)];
     let answers = [NodeStatus { fills, ..answer(view) }];
     let summary = Summary::new(1, &answers[0].view.members, &answers);
     assert_eq!(summary.shards_resizing, summary.shards_overfull, "`keel apply` waits for it");

@@ -36,8 +36,8 @@ pub(super) fn check(
         );
     }
     let (old, new) = (running.table_size(), wanted.plan.table_size());
-    if !new.covers(old) {
-        check_flows_fit(nodes, old, wanted)?;
+    if !new.covers(old) || wanted.plan.flows_per_shard() < running.flows_per_shard() {
+        check_flows_fit(nodes, running, wanted)?;
     }
     let adds_copies = running.policy().copies() < Some(wanted.copies());
     if adds_copies || !old.covers(new) {
@@ -46,11 +46,18 @@ pub(super) fn check(
     Ok(())
 }
 
-fn check_flows_fit(nodes: &[NodeStatus], old: TableSize, wanted: &Config) -> Result<()> {
+fn check_flows_fit(nodes: &[NodeStatus], running: &dyn Plan, wanted: &Config) -> Result<()> {
+    let mut fills: Vec<_> = nodes.iter().flat_map(|node| &node.fills).copied().collect();
+    if !wanted.plan.has_log() {
+        fills.iter_mut().for_each(|it| it.used.records = it.used.records.saturating_sub(it.log_records));
+    }
+    let size = |records: usize| TableSize::of(records as _);
+    let (flows, tables): (Vec<_>, Vec<_>) = fills.iter().map(|it| (size(it.flow_records()), it.used)).unzip();
+    let of_flows = excess(0, &flows, size(running.flows_per_shard()), size(wanted.plan.flows_per_shard()));
     let names = std::iter::once("records").chain(wanted.plan.derived_units());
-    let fills: Vec<_> = nodes.iter().flat_map(|node| &node.fills).map(|fill| fill.used).collect();
-    for (at, name) in names.enumerate() {
-        if let Some((most, room)) = excess(at, &fills, old, wanted.plan.table_size()) {
+    let of_tables = (0..).map(|at| excess(at, &tables, running.table_size(), wanted.plan.table_size()));
+    for (name, excess) in std::iter::once(("records", of_flows)).chain(names.zip(of_tables)) {
+        if let Some((most, room)) = excess {
             bail!(
                 "a shard has {most} {name}, and would have room for {room}; allow more, or wait until fewer are left"
             );

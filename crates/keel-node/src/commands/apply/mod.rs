@@ -162,7 +162,7 @@ impl Change {
             changes.iter().for_each(|line| say!("{line}"));
             fact("changes", &changes);
             fact("version", base);
-            for line in policy::changes_beside_policy(&*config.plan, &*of_file, last)? {
+            for line in policy::changes_beside_policy(&*config.plan, &*of_file, [running.policy(), last])? {
                 complain(format!(
                     "warning: this is not applied, and takes an edit and a restart of each node: {line}"
                 ));

@@ -200,11 +200,11 @@ impl Page {
         let sum = |part: fn(&ShardFill) -> usize| fills.iter().map(part).sum::<usize>() as f64;
         let most = |share: fn(&ShardFill) -> f64| fills.iter().map(share).fold(0.0, f64::max);
         let gauges = [
-            ("table_records", "Room for records in the shards owned.", sum(|it| it.capacity)),
+            ("table_records", "The part of flows.max that the shards owned have.", sum(ShardFill::flow_room)),
             (
                 "table_records_used",
                 "Records in the shards owned, resting flows included.",
-                sum(|it| it.used.records as usize),
+                sum(ShardFill::flow_records),
             ),
             (
                 "table_fullest_ratio",
