@@ -164,7 +164,7 @@ pub struct NodeStatus {
     pub counters: BTreeMap<String, u64>,
     /// What the kernel has lately dropped in front of it.
     pub recent_drops: Vec<(super::Queue, u64)>,
-    /// The [rest](crate::function::Plan::rest) that it goes by.
+    /// The ports' rest that it goes by.
     #[serde(
         default,
         skip_serializing_if = "keel_state::Since::<15>::omits",

@@ -37,7 +37,7 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
         Vec::new()
     }
 
-    /// Its policy as a cluster of this format is to store it: with the [rest](Self::rest), which was each node's own in earlier
+    /// Its policy as a cluster of this format is to store it: with the ports' rest, which was each node's own in earlier
     /// ones. One that it has already stays.
     fn policy_in(&self, _format: Format, _rest: Duration) -> Policy {
         self.policy().clone()
