@@ -87,6 +87,16 @@ fn open_bug_a_syn_waits_before_the_upgrade_is_finished() {
 }
 
 #[test]
+fn a_syn_that_waits_is_killed_with_the_flow_on_its_ports() {
+    let mut rig = reset_inexactly("");
+    call(&mut rig, external(443));
+    rig.end_flows(|it| it.is_flow());
+    assert!(rig.outbound(&answer()).is_err(), "the answer opens a flow");
+    assert_eq!(rig.live_flows(), 0);
+    assert_all_expires(rig);
+}
+
+#[test]
 fn such_a_caller_hears_a_refusal() {
     let mut rig = reset_inexactly("");
     call(&mut rig, external(443));
