@@ -96,3 +96,23 @@ fn a_port_whose_flows_wait_to_expire_lets_no_stranger_in() {
         assert_eq!(network.emitted.len(), usize::from(is_let_in), "{filtering} {still_called:?}");
     }
 }
+
+#[test]
+#[should_panic = "a stranger is let in"]
+fn open_bug_ports_are_shut_however_many_flows_wait_to_expire() {
+    let mut network = network_with(
+        "nat.mapping = 'endpoint-independent'\n nat.filtering = 'endpoint-independent'\n flows.max = 200000",
+    );
+    for n in 0..90_000 {
+        let remote = SocketAddrV4::new(*SERVER.ip(), 5000 + (n % 1000) as u16);
+        network.inject(0, Side::Inside, &udp(subscriber(1 + n / 1000, 7), remote));
+        network.settle();
+    }
+    network.finish_work();
+    let (external, _) = ends(&network.emitted[0].2);
+    network.emitted.clear();
+    network.now = network.now + Duration::from_secs(302);
+    network.inject(0, Side::Outside, &udp("198.19.5.5:9".parse().unwrap(), external));
+    network.finish_work();
+    assert!(network.emitted.is_empty(), "a stranger is let in");
+}

@@ -9,6 +9,8 @@ use crate::{Derived, Record, ShardTime, Slot};
 
 /// How long one list serves. With the grace, it is how late a record may be found.
 const FRESH_MS: u32 = 500;
+/// A list is made for one packet, which must not make its worker seem hung however many records are due.
+const MOST_READ: usize = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct Overdue {
@@ -23,11 +25,12 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         if self.overdue.listed_at.is_some_and(|at| now.0.wrapping_sub(at.0) < FRESH_MS) {
             return;
         }
-        let mut by_group = Vec::new();
+        let mut due = Vec::new();
         self.timers.for_each_due(now.minus_millis(GRACE_MS), &mut |slot| {
-            let group = self.get(slot).filter(|&it| is_overdue(it, now)).and_then(&group_of);
-            by_group.extend(group.map(|group| (group, slot)));
+            due.extend((due.len() < MOST_READ).then_some(slot));
         });
+        let group_at = |slot| self.get(slot).filter(|&it| is_overdue(it, now)).and_then(&group_of);
+        let mut by_group: Vec<_> = due.into_iter().filter_map(|slot| Some((group_at(slot)?, slot))).collect();
         by_group.sort_unstable_by_key(|&(group, _)| group);
         self.overdue = Overdue { listed_at: Some(now), by_group };
     }
