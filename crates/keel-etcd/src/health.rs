@@ -43,7 +43,11 @@ impl Etcd {
     /// A linearizable read that costs etcd next to nothing.
     pub async fn probe(&self) -> Result<(), Error> {
         self.race_once(|Contact { mut client, layout, .. }| async move {
-            Ok(client.get(layout.identity(), None).await.map(drop)?)
+            // A member fails the reads that are under way as soon as it has a new leader.
+            if client.get(layout.identity(), None).await.is_err() {
+                client.get(layout.identity(), None).await?;
+            }
+            Ok(())
         })
         .await
     }

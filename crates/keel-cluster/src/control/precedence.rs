@@ -5,6 +5,9 @@
 //! other is alive, or reaches etcd. So the lighter one waits a moment, and then takes whatever is left.
 //!
 //! The map does not tell whether the others are one side or several, of which none might be the heavier. Their beacons do.
+//!
+//! A side that no longer hears etcd's majority must not be first. If the cut is one-way, a member of etcd on that side passes
+//! writes on until it misses the others. They would be made, and the owners that they name would never learn of it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,8 +15,8 @@ use std::time::Duration;
 
 use keel_state::{Entry, Member, NodeId, Time};
 
-use super::Control;
 use super::silence::Side;
+use super::{Action, Control};
 use crate::heartbeat::NodeSet;
 
 /// The sides notice the cut up to a beat apart. A write only has to reach etcd first, however slowly that answers, so it gets
@@ -21,6 +24,8 @@ use crate::heartbeat::NodeSet;
 const TIME_TO_WRITE: Duration = Duration::from_millis(20);
 /// Once the other side has been seen to write, it has this long for the rest.
 const HEAD_START_OF_WRITERS: Duration = Duration::from_millis(300);
+/// A member of etcd that hears no majority takes writes for up to two election timeouts. This allows for twice the default.
+const DEAF_MEMBER_WRITES_FOR: Duration = Duration::from_millis(100);
 /// A beacon has room to name a side whose nodes are numbered below this.
 pub(super) const NODES_IN_BEACON: usize = 512;
 
@@ -32,6 +37,8 @@ pub(super) struct Precedence {
     replaced_at: BTreeMap<(NodeId, NodeId), Time>,
     /// The side that each peer has lately named as its own in a beacon, and when.
     named: BTreeMap<NodeId, (NodeSet, Time)>,
+    /// When the last probe began that etcd has answered.
+    pub store_heard_at: Time,
 }
 
 impl Precedence {
@@ -69,6 +76,10 @@ impl Control {
             self.precedence.wanted_since = None;
             return false;
         }
+        if self.may_be_deaf_to_store(now) {
+            self.actions.push_back(Action::ProbeStore);
+            return true;
+        }
         let (sides, cut_at, beat) = (&self.sides, self.cut_at(now), self.timers().heartbeat());
         // A failover that was made now might name a backup on the other side. It is no later than the timeout could make it.
         let may_wait = cut_at.is_some_and(|at| now.since(at) < self.settings.max_timeout);
@@ -85,6 +96,13 @@ impl Control {
             false => self.head_start(),
         };
         now.since(*self.precedence.wanted_since.get_or_insert(now)) < head_start && self.is_lighter()
+    }
+
+    /// Whether the lost peers may have etcd's majority, and a write might still get there.
+    fn may_be_deaf_to_store(&self, now: Time) -> bool {
+        let is_unanswered = |cut_at| self.precedence.store_heard_at <= cut_at + self.timers().heartbeat();
+        self.sides.values().filter(|&&side| side == Side::Theirs).count() > 1
+            && self.cut_at(now).is_some_and(|at| now.since(at) < DEAF_MEMBER_WRITES_FOR && is_unanswered(at))
     }
 
     /// How long the lighter side waits for a heavier one that may be dead.

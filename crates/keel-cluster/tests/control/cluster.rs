@@ -39,7 +39,7 @@ pub struct Cluster {
     zones: Option<usize>,
     /// Whether nodes that ask for a placement are still waiting for it.
     pub placement_is_slow: bool,
-    /// Nodes that etcd tells of no entry and no registration.
+    /// Nodes that etcd tells of no entry and no registration, and whose probes it does not answer.
     pub not_watching: Vec<usize>,
     /// While this is set etcd does not answer, and it counts the proposals.
     pub unanswered: Option<usize>,
@@ -221,7 +221,9 @@ impl Cluster {
             Action::Place(layout) if !self.placement_is_slow => {
                 self.nodes[node].handle_placement(self.now, Placement::new(layout, self.map.len()))
             }
-            Action::ProbeStore if self.unanswered.is_none() => self.nodes[node].handle_probe_answer(self.now),
+            Action::ProbeStore if self.unanswered.is_none() && !self.not_watching.contains(&node) => {
+                self.nodes[node].handle_probe_answer(self.now)
+            }
             Action::Propose(_) if let Some(count) = &mut self.unanswered => *count += 1,
             Action::Propose(proposal) if self.can_write(node) => self.swap(proposal),
             _ => {}

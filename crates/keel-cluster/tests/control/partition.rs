@@ -180,6 +180,46 @@ fn the_side_without_etcd_leaves_though_etcd_had_lost_a_member() {
     assert_eq!(in_routes(&cluster), [0, 1], "both sides stay");
 }
 
+/// Its member of etcd passes writes on until it misses its leader.
+#[test]
+fn a_zone_whose_writes_still_reach_etcd_takes_no_shard_if_it_hears_no_answer() {
+    for (hearing, deaf) in [([0, 2], [1, 3]), ([1, 3], [0, 2])] {
+        let mut cluster = Cluster::in_zones(4, 2, 24, Some(2));
+        cluster.broken = hearing.iter().flat_map(|&one| deaf.map(|other| [one, other])).collect();
+        (cluster.not_watching, cluster.writers) = (deaf.to_vec(), Some(vec![0, 1, 2, 3]));
+        cluster.run(80);
+        cluster.writers = Some(hearing.to_vec());
+        let holders = cluster.map.iter().flatten().flat_map(Entry::holders);
+        assert_eq!(holders.filter(|it| deaf.contains(&it.node.index())).count(), 0, "copies on {deaf:?}");
+        cluster.run(170);
+        assert_eq!(in_routes(&cluster), hearing);
+    }
+}
+
+/// etcd's leader is on the deaf side. Until it steps down, only that side's writes get into the log.
+#[test]
+#[should_panic = "the deaf zone has taken shards"]
+fn open_bug_a_deaf_zone_takes_no_shard_though_etcd_elects_slowly() {
+    let mut cluster = Cluster::in_zones(4, 2, 24, Some(2));
+    cluster.broken = vec![[0, 1], [0, 3], [2, 1], [2, 3]];
+    (cluster.not_watching, cluster.writers) = (vec![0, 2], Some(vec![0, 2]));
+    cluster.run(500);
+    let mut owners = cluster.map.iter().flatten().map(|entry| entry.owner.node.index());
+    assert!(owners.any(|node| node == 1), "the deaf zone has taken shards");
+}
+
+#[test]
+fn a_dead_zone_is_replaced_in_time_though_no_probe_of_etcd_is_answered() {
+    for (alive, dead) in [([0, 2], [1, 3]), ([1, 3], [0, 2])] {
+        let mut cluster = Cluster::in_zones(4, 2, 24, Some(2));
+        (cluster.dead, cluster.not_watching) = (dead.to_vec(), alive.to_vec());
+        cluster.run(140);
+        assert!(
+            cluster.map.iter().flatten().flat_map(Entry::holders).all(|it| alive.contains(&it.node.index()))
+        );
+    }
+}
+
 #[test]
 fn the_survivors_of_etcds_majority_carry_their_own_shards() {
     let mut cluster = Cluster::new(4, 2, 24);

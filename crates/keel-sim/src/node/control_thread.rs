@@ -110,6 +110,10 @@ impl World {
                 );
                 self.suspicions += 1;
             }
+            Action::ProbeStore if self.etcd.serves(member.node) && self.etcd.slow == 0 => {
+                let now = self.nodes[member.node.index()].clock(self.now);
+                self.running(member).control.handle_probe_answer(now);
+            }
             Action::ProbeStore
             | Action::Provide(_)
             | Action::RequirePolicy(_)
