@@ -101,7 +101,9 @@ impl Service {
         };
         match breaks < SHORTEST_OUTAGE {
             true => Stretch { began_at: last.began_at, breaks, cut_until, ..fresh },
-            false => Stretch { cut_until, ..fresh },
+            false if gap >= TURN + SHORTEST_OUTAGE + IDLE_TURN => Stretch { cut_until, ..fresh },
+            // The sum is the most that they can have come to. If they fell short of an outage, the next break adds to them.
+            false => Stretch { breaks: SHORTEST_OUTAGE - 1, cut_until, ..fresh },
         }
     }
 }
