@@ -224,3 +224,12 @@ Restored by a check that wrote none of the changes. Few of the usual runs last l
 | `takeover_time`, and `two_releases`, which had the same mistake | Only stalls within the outage itself are taken off | None. `a_stall_before_or_after_an_outage_excuses_none_of_it` tests the sum |
 
 The judge of the inbound share was changed after seed 7100003913 of `--nat64` failed. It was outdated: a caller's waiting SYN now has a record, which the manual counts against that share. It is exact for the new rule.
+
+### Two judges that were changed after seeds failed
+
+Read, and not run, by a check that wrote neither.
+
+| Judge | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The inbound share, which counts waiting SYNs | Outdated. docs/tcp-verdicts.md counts them against the share | Yes, for that rule. It adds only records that are in the table, and charges them to no subscriber or caller. It knows them by the product's `is_waiting_syn`. It is not quite exact: the product also counts former connections that the outside opened, which can only make the judge report too much |
+| `may_trust_undone_run` | No. It found [a bug](bugs/sim-identifications-repeat-after-an-undone-batch.md), which is open and has an expected failure | **No**, and it excuses more than that bug. Any new epoch under the same owner will do, such as a new backup, though nothing was undone. Its 300 ms grow by all the run's delays and jumps of clocks. Numbers that it excuses are not recorded, so a later repeat of one is missed. A node that has not owned the shard before is still judged in its first epoch |

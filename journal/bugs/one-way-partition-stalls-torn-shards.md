@@ -19,4 +19,10 @@ Two other ways were weighed, and not tried. A read before every proposal would p
 | Stays | 51, 31, 34, 41, 21, 32 | 18, 13, 16, 45, 21, 12 |
 | Is cut off too | 47, 41, 38, 35, 4, 34 | 15, 19, 21, 31, 31, 45 |
 
+**Review.** The fix was left out at first, because with its timing the simulator's seed 1206 reported a breach of survival. That was [a mistake of the judge](sim-judge-forgets-breaks.md). An independent reading found no way to lose a flow or to hold a failover for long, and these costs, which were not timed:
+
+- The lighter side's 30 ms begin after the wait. So if no read is answered, as when etcd is down or elects slowly, it first writes about 130 ms after the cut.
+- A node that is already dead counts as one of the two, so a later single failure waits for a read too.
+- If both sides reach etcd, the lighter one takes the torn shards when the heavier one's read takes 30 ms longer than its own. A side that runs 0.2.0 makes no read.
+
 **Still open.** If etcd's election timeout is over 50 ms, twice the default, a deaf member may pass writes on for longer than the wait. A node of 0.2.0 does not wait at all. `open_bug_a_deaf_zone_takes_no_shard_though_etcd_elects_slowly` shows the first, where the other side's writes are late too.
