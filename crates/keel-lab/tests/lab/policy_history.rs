@@ -267,13 +267,7 @@ fn a_version_of_format_14_keeps_the_rest_that_was_in_force() -> Result<()> {
     let edit_file = |settings| {
         anyhow::Ok(std::fs::rename(lab.changed_config(0, settings, "new.toml")?, cluster.config_file(0))?)
     };
-    // As `keel upgrade finish` leaves it.
-    cluster.edit_in_etcd("policy", |text| {
-        let mut policy: Value = serde_json::from_str(text)?;
-        policy["nat"].as_object_mut().and_then(|nat| nat.remove("port_rest_s")).context("it has no rest")?;
-        policy["version"] = json!(2);
-        Ok(policy.to_string())
-    })?;
+    take_rest_from_policy(&lab)?;
     edit_file(&["nat.port_rest_s=7"])?;
     lab.keel(&["apply", "--yes", "--force"])?;
     assert_eq!(settings(&lab, &["2"])?, first);
@@ -281,4 +275,34 @@ fn a_version_of_format_14_keeps_the_rest_that_was_in_force() -> Result<()> {
     lab.keel(&["policy", "rollback", "--yes"])?;
     assert_eq!(settings(&lab, &[])?, first);
     Ok(())
+}
+
+#[test]
+fn no_rollback_is_made_to_a_version_whose_rest_a_restore_has_lost() -> Result<()> {
+    let lab = TestLab::up(3, &["nat.port_rest_s=1.14"])?;
+    let cluster = lab.cluster();
+    take_rest_from_policy(&lab)?;
+    cluster.snapshot_etcd()?;
+    let edited = lab.changed_config(0, &["nat.port_rest_s=1", "timeouts.udp_s=400"], "new.toml")?;
+    std::fs::rename(edited, cluster.config_file(0))?;
+    lab.keel(&["apply", "--yes", "--force"])?;
+    let changed = settings(&lab, &[])?;
+    cluster.restore_etcd()?;
+    wait::until("etcd to be mended", || lab.keel(&["restore-map"]))?;
+    for words in [&["policy", "rollback", "--yes"][..], &["policy", "rollback", "2", "--yes"]] {
+        let error = lab.keel(words).expect_err("that would keep the lowered rest");
+        assert!(error.to_string().contains("lost the `nat.port_rest_s` of version 2"), "{error}");
+    }
+    assert_eq!(settings(&lab, &[])?, changed);
+    Ok(())
+}
+
+/// Makes a version 2 as `keel upgrade finish` leaves it.
+fn take_rest_from_policy(lab: &TestLab) -> Result<()> {
+    lab.cluster().edit_in_etcd("policy", |text| {
+        let mut policy: Value = serde_json::from_str(text)?;
+        policy["nat"].as_object_mut().and_then(|nat| nat.remove("port_rest_s")).context("it has no rest")?;
+        policy["version"] = json!(2);
+        Ok(policy.to_string())
+    })
 }
