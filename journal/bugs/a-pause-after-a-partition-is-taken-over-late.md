@@ -23,6 +23,6 @@ It needs nothing of the other side, which may run 0.2.0.
 
 **Test.** `takeover_time::nor_does_one_just_after_a_member_of_etcd_was_cut_off`: 1,396 ms without the fix, and 37 to 136 in five runs with it. The first case lost packets in 13 tenths of a second, and now in 1, 2 and 2.
 
-**Cost.** An attendant asks its member for its status 20 times a second, and calls each other member as often while any is out of reach.
+**Cost.** An attendant asks its member for its status 20 times a second. At first it called the others only while one was out of reach; now it [always does](a-cut-between-followers-is-not-relayed.md).
 
 **Still open.** An etcd of the operator's own has no attendant: `open-bugs/cases/etcd-own-member-is-late-after-a-partition.py`.

@@ -335,3 +335,22 @@ fn no_new_etcd_is_founded_while_a_node_may_run_or_the_policy_may_have_been_repla
     assert!(wait::until("a read", || cluster.get_from_etcd("policy"))?.contains("407"));
     Ok(())
 }
+
+/// A relay would close streams that work, and on which etcd's majority depends.
+#[test]
+fn a_lost_syn_is_not_taken_for_a_partition() -> Result<()> {
+    let lab = TestLab::exactly(&spec(4, &[])?)?;
+    let cluster = lab.cluster();
+    let leader = cluster.wait_for_etcd_leader()?;
+    let caller = cluster.etcd_daemon((leader + 1) % 3).context("it has no member")?;
+    let relays = || caller.log().matches("in reach again").count();
+    lab.kill_and_wait(leader)?;
+    let before = relays();
+    let rule = "tcp flags == syn numgen inc mod 4 == 0 drop";
+    let chain = format!("chain input {{ type filter hook input priority -1; {rule}; }}");
+    let called = cluster.node_namespace((leader + 2) % 3);
+    called.run(command("nft").arg(format!("table ip test {{\n{chain}\n}}\n")))?;
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(relays(), before);
+    Ok(())
+}

@@ -44,6 +44,20 @@ fn nor_does_one_just_after_a_member_of_etcd_was_cut_off() -> Result<()> {
     expect_quick_takeover(&lab, &traffic, 0)
 }
 
+/// Both kept their leader, but their votes need the streams between them.
+#[test]
+fn nor_does_one_just_after_the_link_between_two_followers_was_cut() -> Result<()> {
+    let lab = TestLab::exactly(&spec(4, &[])?)?;
+    let traffic = Traffic::start(&lab, LOAD)?;
+    traffic.wait_until_flowing()?;
+    let leader = lab.cluster().wait_for_etcd_leader()?;
+    lab.cluster().cut_pair((leader + 1) % 3, (leader + 2) % 3)?;
+    sleep(Duration::from_millis(3700));
+    lab.cluster().heal_all()?;
+    sleep(PROMISED);
+    expect_quick_takeover(&lab, &traffic, leader)
+}
+
 fn expect_quick_takeover(lab: &TestLab, traffic: &Traffic, victim: usize) -> Result<()> {
     let watch = StallWatch::start()?;
     traffic.wait_until_flowing()?;

@@ -57,7 +57,7 @@ pub async fn run(host: EtcdHost, member: u32) -> Result<()> {
             sleep(if is_changing == Some(true) { LOOK_CLOSELY_EVERY } else { pause }).await;
         }
     };
-    let watching = mended_paths::watch(&attendant.host, &attendant.etcd, async || attendant.report().await);
+    let watching = mended_paths::watch(&attendant.host, async || attendant.report().await);
     tokio::join!(looking, watching).0
 }
 
