@@ -109,8 +109,8 @@ fn open_bug_ports_are_shut_however_many_flows_wait_to_expire() {
         network.settle();
     }
     network.finish_work();
-    let (external, _) = ends(&network.emitted[0].2);
-    network.emitted.clear();
+    let (external, _) = ends(&network.emitted[89_999].2);
+    assert_eq!(network.emitted.drain(..).count(), 90_000);
     network.now = network.now + Duration::from_secs(302);
     network.inject(0, Side::Outside, &udp("198.19.5.5:9".parse().unwrap(), external));
     network.finish_work();
