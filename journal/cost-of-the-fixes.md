@@ -37,3 +37,7 @@ These are the runs behind [the manual's figures](../docs/scale.md#the-loss-of-a-
 
 None was void, or had a breach or a failover with no fault. 0.2.0's first run with three copies refused too many flows, and was the one that waited most for its host.
 So 0.2.0 met 300 ms too, at this load. Its earlier 563 ms was in a void run at two and a half times the load, which was not tried again.
+
+## At `c8a1444d`
+
+By `make count`, against 0.2.0's record, with all fixes up to there together: harborline's average packet +2.2%, a live flow's packet +0.1% at most, a new TCP flow +9.0%, a new UDP flow +13.2%, and a close or an expiry +3 to 5%. They were not timed.

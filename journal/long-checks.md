@@ -40,13 +40,23 @@ These had an hour, at idle priority and a load of 50 to 170. **All fall far shor
 | `make test-upgrade`, `keel-lab demo`, and `audit/run nat64` with its timeout of 20 s | `f586ae2a` | Passed |
 | An independent record of clients, with its own checker, through splits, lost routers and pauses with three copies. One run each, on a busy machine | `f586ae2a` | **All three runs had breaches**, which follow. None lost a mapping |
 
-The simulator runs the NAT only in format 14, so no seed met a dormant flow's mark.
+The simulator then ran the NAT only in format 14, so none of those seeds met a dormant flow's mark.
 
 Those breaches have not been traced, and the checker has had false alarms:
 - After an outage, 18 packets that should have opened flows were refused. The one that was read was of a tunnel that a neighbour held.
 - Three packets of live flows vanished, at one instant.
 - One SYN-ACK was dropped three times, after the closed connection on its ports had timed out. That may be [what is left of a known bug](bugs/record-syn-passes-but-its-answer-is-dropped.md).
 - One stranger whose packet had run out of hops got an ICMP error.
+
+### With format 15 in the simulator
+
+These ran on commits between `ebd51fb3` and `c8a1444d`, at a load of 30 to 80, and none after the last fixes.
+
+| Check | Result |
+|---|---|
+| Fresh seeds, over all modes | 3,800 held, and 2,000 with `--nat64`. A stricter judge had found [a repeat of identifications](bugs/sim-identifications-repeat-after-an-undone-batch.md), which is open, and which it now excuses |
+| `make break-rules` | 177 were run, and all were caught. Two had to be mended first. Seven that need a lab were not run, nor the 79 above again |
+| An independent record of clients, at `ebd51fb3` | Twelve scenarios of `audit/run` held. The six of `audit/run-kinds` lost no mapping. With the scripts that followed, it found three bugs in outages, of which one is mended only in part. In `late`, seven flows let their far ends in 3.5 s late, probably by that one. AF_XDP and DPDK were not run |
 
 ## Earlier soaks
 

@@ -233,3 +233,11 @@ Read, and not run, by a check that wrote neither.
 |---|---|---|
 | The inbound share, which counts waiting SYNs | Outdated. docs/tcp-verdicts.md counts them against the share | Yes, for that rule. It adds only records that are in the table, and charges them to no subscriber or caller. It knows them by the product's `is_waiting_syn`. It is not quite exact: the product also counts former connections that the outside opened, which can only make the judge report too much |
 | `may_trust_undone_run` | No. It found [a bug](bugs/sim-identifications-repeat-after-an-undone-batch.md), which is open and has an expected failure | **No**, and it excuses more than that bug. Any new epoch under the same owner will do, such as a new backup, though nothing was undone. Its 300 ms grow by all the run's delays and jumps of clocks. Numbers that it excuses are not recorded, so a later repeat of one is missed. A node that has not owned the shard before is still judged in its first epoch |
+
+### Still to be read by someone else
+
+| Test | Why |
+|---|---|
+| The simulator's sum of breaks, `88154b4d` | It was changed after a seed failed, and is looser for up to 5 s after a possible outage |
+| `forget_succeeds_after_another_node_only_once_…` | It replaces the test of an earlier rule |
+| The audit's `forget` | An independent check found its repeats weaker. It now repeats only when the command asks for that, and still judges only the last answer |
