@@ -36,7 +36,7 @@ In a test of endless outages, with 0.1 to 3 s of service in every 5, no record w
 
 ## What went wrong on the way
 - **A packet has no timeout at hand.** `is_overdue` is asked of records deep in the TCP code, with no plan. So while any outage is remembered, a record counts as live until the sweep has taken it, which is at most 350 ms later.
-  A flow that an operator ends is marked by a deadline 12 days back, which no outage excuses. That is also the longest outage that keeps flows.
+  A flow that an operator ends is marked by a deadline 12 days back, which no outage excuses. That is also the longest outage that keeps flows: `open_bug_an_outage_of_two_weeks_keeps_the_flows`. A deadline has 32 bits, and wraps.
 - **Tests leap.** 45 tests of the NAT move the clock by minutes in one step, which now looked like a pause. Their network now credits a leap to engines that are not down. The simulator's bulk runs, which leap by days, run with no grace, and are as strict as they were.
 - **The notes first went before the batches.** On the thin link of `a_new_copy_leaves_room_for_packets_on_a_thin_link`, their 33 bytes made the first round trip 2 ms and not 1. That doubled the copy's first window, and 21 of 300 packets went stale. They now go last.
 - **A spared record's alarm is later than its deadline**, which no other alarm is. An independent check found that a connection which was reset in its grace so kept its port until the end of it. The general path now sets the alarm again.

@@ -11,6 +11,7 @@ So for etcd the two faults overlap.
 **Wrong guesses.** That the failure timeout had grown, that the nodes had spent their proposals in the partition, or that the lighter side gave way. The logs show none of these.
 
 After a lossy link, `stall_after_loss` gave a median of 220 ms and at most 333 in nine episodes of 0.2.0, on three CPUs. Those were not traced. On four CPUs, four episodes before the fix below had a median of 169 ms and at most 233, and five after it 174 and 219. So the 469 ms did not show again, and its cause is still not known.
+An attempt to make it an expected failure did not show it either. Four nodes shared two CPUs with four to six busy loops, at a load of over 100, and one was paused 1.1 s after another's 30% loss was mended. Each of seven pauses lost packets in at most three tenths of a second, and the controls in one.
 
 **Fix.** A member that is cut off loses its leader. Its attendant then calls the other members' servers every 50 ms, each time on a new connection. Once one answers again, it [relays](../../crates/keel-etcd/src/relay.rs) Raft's messages both ways, until etcd has opened its own streams anew (`mended_paths.rs`).
 It needs nothing of the other side, which may run 0.2.0.

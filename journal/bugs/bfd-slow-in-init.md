@@ -20,3 +20,4 @@ So Init and Up are each said twice at once, and the answer to a router's Poll se
 
 ## Test
 `a_node_that_dies_on_saying_init_is_missed_as_soon_as_any_other`, and `audit/run --wire memif takeover --episodes dies_as_bfd_comes_up`.
+What is left is `open_bug_a_poll_is_followed_by_another_packet_though_the_first_were_lost`, which has no real FRR. Sending every Init twice would pass it, and only move the bug: whichever packet is the first to arrive can also be the last.

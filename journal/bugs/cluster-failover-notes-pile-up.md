@@ -19,3 +19,7 @@ The layout in etcd changed, and old notes are not counted. Each member is watche
 
 ## Independent check
 The code was read against this account, and its test was run again, as was the case. Nothing was found. No other way to the bug was tried.
+
+## Open again, for keys that no release writes
+The count takes one key for each node, as before. But a node still reads its whole prefix in one request, so a pile that older builds left stops it, and so would any other. [The leads](leads-etcd.md) say why they are not skipped again.
+The expected failure is `etcd-pile-of-stray-keys`. In one run, a node had not joined after 30 s, nor 15 s after the keys were deleted. It joined once etcd was compacted too.

@@ -29,7 +29,7 @@ Keel cannot tell where the next cut will fall, but an operator often can: no sha
 
 ## Test
 
-`open_bug_the_shards_that_lie_wholly_on_the_side_that_leaves_go_on` in `keel-cluster` makes the audit's cut, and finds 20 shards of 24 carried.
+`the_shards_that_lie_wholly_on_the_side_that_leaves_wait_there_for_the_network` in `keel-cluster` makes the audit's cut, and finds 20 shards of 24 carried.
 A copy of the audit with the limit of 2 s goes on reporting a breach. [The check that replaced it](../third-review.md#replaced-tests) holds every other shard to 300 ms.
 
 ## Independent check

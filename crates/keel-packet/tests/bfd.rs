@@ -122,6 +122,21 @@ fn the_poll_that_brings_a_router_up_is_followed_at_once_by_another_packet() {
     }
 }
 
+/// The node dies before the router's answer reaches it, so FRR has only one packet to go by.
+#[test]
+#[should_panic = "FRR keeps the node for three seconds"]
+fn open_bug_a_poll_is_followed_by_another_packet_though_the_first_were_lost() {
+    let Link { ends: [mut node, mut router], now, .. } = Link::new();
+    node.permit(Permit::Up);
+    node.handle(now, &router.poll(now).unwrap());
+    let _lost = std::iter::from_fn(|| node.poll(now)).count();
+    let now = node.deadline();
+    let heard = Vec::from_iter(std::iter::from_fn(|| node.poll(now)));
+    router.handle(now, &heard[0]);
+    assert!(router.is_up() && heard[0].poll);
+    assert!(heard.len() > 1, "FRR keeps the node for three seconds");
+}
+
 #[test]
 fn an_excuse_restarts_the_detection_timer() {
     let mut link = Link::up();

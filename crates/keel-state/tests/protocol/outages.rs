@@ -112,6 +112,22 @@ impl Shard {
 }
 
 #[test]
+#[should_panic = "after 13 days"]
+fn open_bug_an_outage_of_two_weeks_keeps_the_flows() {
+    for days in [12, 13] {
+        let mut shard = Shard::new();
+        shard.owner().set_routed(false);
+        for _ in 0..days {
+            shard.run(1);
+            shard.network.advance(Duration::from_hours(24));
+        }
+        shard.owner().set_routed(true);
+        shard.run(1);
+        assert_eq!(shard.count(1), Some(2), "after {days} days");
+    }
+}
+
+#[test]
 fn a_shard_that_the_routers_cannot_reach_keeps_its_flows_and_then_gives_them_a_whole_timeout() {
     for seconds in [2, 10, 3 * IDLE_S] {
         let mut shard = Shard::new();

@@ -265,4 +265,12 @@ mod tests {
         assert!(next_incarnation(Some(&run(in_snapshot))) > forgotten);
         assert!(next_incarnation(Some(&run(now + minute))) > now + minute);
     }
+
+    #[test]
+    #[should_panic = "the others ignore it"]
+    fn open_bug_an_incarnation_grows_when_both_etcd_and_the_calendar_go_back() {
+        let (now, minute) = (next_incarnation(None), 60 << u32::BITS);
+        let (in_snapshot, forgotten) = (now - minute, now + minute);
+        assert!(next_incarnation(Some(&run(in_snapshot))) > forgotten, "the others ignore it");
+    }
 }
