@@ -13,7 +13,7 @@ pub use self::balancer::Balancer;
 use crate::addresses::Side;
 use crate::cluster::{Cluster, Function, Spec, Status};
 use crate::system::wait::{self, Hopeless};
-use crate::system::{Namespace, Site, Teardown, require_tools};
+use crate::system::{Daemon, Namespace, Site, Teardown, require_tools};
 
 /// The probe's one flow stays in the table, so it uses the last address of each range, out of everyone's way.
 const PROBE_CLIENT: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(100, 127, 255, 254), 7);
@@ -75,6 +75,11 @@ impl Lab {
     /// A side's router.
     pub fn router(&self, side: Side) -> Namespace {
         router::namespace(self.cluster.site(), side)
+    }
+
+    /// That router's BIRD.
+    pub fn router_daemon(&self, side: Side) -> Daemon {
+        router::daemon(self.cluster.site(), side)
     }
 
     /// Waits until the cluster has settled and both routers use every node.

@@ -9,7 +9,7 @@ use keel_node::config::{AnyFunction, Config};
 use crate::addresses::{HOST_LINK, Network, OVERLAYS, Side, host, ipv6_host, router_tunnel};
 use crate::cluster::{Cluster, Router, Wire};
 use crate::overlay::Overlay;
-use crate::system::{Namespace, Site, command};
+use crate::system::{Daemon, Namespace, Site, command};
 
 /// How the nodes know this side's router.
 pub(crate) fn identity(side: Side) -> Router {
@@ -42,7 +42,7 @@ pub(crate) fn build(cluster: &Cluster, side: Side) -> Result<()> {
 
 /// Fails unless the router spreads packets over every node.
 pub(crate) fn check_next_hops(cluster: &Cluster, side: Side) -> Result<()> {
-    cluster.site().daemon(role(side)).check_alive()?;
+    daemon(cluster.site(), side).check_alive()?;
     let router = namespace(cluster.site(), side);
     let routes = router.ip("route show default")?;
     let show_ipv6 = || router.run(command("ip").args(["-6", "route", "show", "default"]));
@@ -54,6 +54,10 @@ pub(crate) fn check_next_hops(cluster: &Cluster, side: Side) -> Result<()> {
     let missing: Vec<_> = (0..cluster.nodes()).filter(is_missing).collect();
     ensure!(missing.is_empty(), "the {} router has no BFD session with nodes {missing:?}", side.name());
     Ok(())
+}
+
+pub(crate) fn daemon(site: &Site, side: Side) -> Daemon {
+    site.daemon(role(side))
 }
 
 /// No role has a hyphen, or two labs' namespaces could have the same name.
@@ -159,6 +163,7 @@ protocol static {{ ipv6; route ::/0{ipv6_hops}; }}"
     let config = format!(
         r#"router id {id};
 log stderr all;
+timeformat log "%FT%T.%3f%z";
 protocol device {{}}
 protocol kernel {{ ipv4 {{ export where dest != RTD_UNREACHABLE; }}; }}
 protocol bfd {{
@@ -175,5 +180,6 @@ protocol static {{ ipv4; route 0.0.0.0/0{next_hops}; }}
     let [config_file, socket] = ["conf", "socket"].map(|kind| site.path(&format!("{}.{kind}", role(side))));
     fs::write(&config_file, config)?;
     let words = ["bird".into(), "-f".into(), "-c".into(), config_file, "-s".into(), socket];
-    site.daemon(role(side)).start(router, &words)
+    // A router has CPUs of its own. One that waited behind a test's load would end its BFD sessions.
+    daemon(site, side).start_hurried(router, &words)
 }

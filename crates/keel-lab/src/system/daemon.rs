@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, killpg};
-use nix::unistd::Pid;
+use nix::unistd::{Pid, gettid};
 
 use super::process::{Process, signal_all};
 use super::wait::Hopeless;
-use super::{Namespace, command};
+use super::{Namespace, command, run};
 
 const LOG_TAIL_LINES: usize = 12;
 /// Runs a program, and again each time that it gives up, up to a limit. It outlives the command that started it, as the
@@ -50,7 +50,16 @@ impl Daemon {
         Ok(())
     }
 
-    /// The same, and starts it again when it exits, as a service manager would. One that is killed stays
+    /// The same, and all its threads run ahead of ordinary ones. Without the privilege it is merely less punctual.
+    pub fn start_hurried(&self, namespace: &Namespace, words: &[impl AsRef<OsStr> + Sync]) -> Result<()> {
+        // It inherits that from this new thread, as it would not after `keel_io::hurry`.
+        namespace.enter(|| {
+            _ = run(command("chrt").args(["--fifo", "--pid", "10", &gettid().to_string()]));
+            self.start(namespace, words)
+        })
+    }
+
+    /// Starts a program, and starts it again when it exits, as a service manager would. One that is killed stays
     /// dead, and so does one that panics, since no test should outlive that.
     pub fn start_supervised(&self, namespace: &Namespace, words: &[String]) -> Result<()> {
         _ = fs::remove_file(&self.process_file);

@@ -95,7 +95,8 @@ fn flood_from_the_routers_networks(lab: &TestLab) -> Result<()> {
         for frame in frames {
             flood(|| frame_sender(&router), |tap| tap.send(&frame))?;
         }
-        router.ip(&format!("neighbour flush to {node}"))?;
+        // `flush` would go on to delete the entry that is being resolved, and its waiting packets would draw ICMP errors.
+        router.ip(&format!("neighbour delete {node} dev overlay"))?;
         wait::until("the node to answer ARP", || {
             let entry = router.ip(&format!("neighbour show {node}"))?;
             ensure!(entry.contains("lladdr"), "the router has {entry:?}");

@@ -41,7 +41,8 @@ impl Fabric {
         let of_workers = |share| (Queues::Workers { share, shares: threads }, cpus.get(share).copied());
         for (queues, cpu) in (0..threads).map(of_workers).chain([(Queues::Control, None)]) {
             let ports = Ports { cards: peers.clone(), macs: macs.clone(), links: fabric.links.clone() };
-            let pump = Pump { cards: peers.clone(), queues, delay, cpu, stop: fabric.stop.clone() };
+            let pump =
+                Pump { cards: peers.clone(), queues, priority: None, delay, cpu, stop: fabric.stop.clone() };
             pump.start(move |from, frame| ports.forward(from, frame))?;
         }
         Ok(fabric)

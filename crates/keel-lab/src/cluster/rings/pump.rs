@@ -16,6 +16,8 @@ pub(super) struct Pump {
     pub cards: Vec<Arc<Card>>,
     /// A pump of control queues has a real-time priority, so that heartbeats and BFD do not wait behind packets.
     pub queues: Queues,
+    /// The real-time priority of any other pump, if it is to have one.
+    pub priority: Option<i32>,
     /// How long each frame is held on its way.
     pub delay: Duration,
     /// With a CPU of its own it polls. Otherwise it sleeps, and a node pays a system call to wake it.
@@ -31,10 +33,11 @@ impl Pump {
     }
 
     fn run(self, mut forward: impl FnMut(usize, &[u8])) {
-        if matches!(self.queues, Queues::Control) {
-            // Without the privilege it is merely less punctual.
-            let _ = keel_io::hurry();
-        }
+        // Without the privilege it is merely less punctual.
+        let _ = match self.queues {
+            Queues::Control => keel_io::hurry(),
+            Queues::Workers { .. } => self.priority.map_or(Ok(()), keel_io::hurry_with),
+        };
         let polls = self.cpu.is_some_and(|cpu| keel_io::pin(cpu).is_ok());
         let mut reader = Reader::new(self.cards, self.queues);
         let mut held = VecDeque::<(Instant, usize, Vec<u8>)>::new();

@@ -25,6 +25,8 @@ use crate::system::{Daemon, open_tap, wait};
 const QUEUE: usize = 4096;
 /// Above all ordinary threads, since BFD and heartbeats are among what a tap's reader passes on. Below the nodes' own.
 const READER_PRIORITY: i32 = 5;
+/// A card does not wait for a CPU. If the workers' pumps did, a busy machine would be a slow network to the nodes.
+const PUMP_PRIORITY: i32 = READER_PRIORITY - 1;
 /// Where a VLAN tag goes in a frame, and how it begins.
 const TAG_AT: usize = 12;
 const TAGGED: [u8; 2] = [0x81, 0];
@@ -141,8 +143,15 @@ impl Access {
 fn join(card: Arc<Card>, ports: Vec<Access>, delay: Duration) -> Result<()> {
     let ports = &*ports.leak();
     for queues in [Queues::Control, Queues::Workers { share: 0, shares: 1 }] {
-        Pump { cards: vec![card.clone()], queues, delay, cpu: None, stop: Arc::default() }
-            .start(move |_, frame| ports.iter().for_each(|port| port.offer(frame)))?;
+        Pump {
+            cards: vec![card.clone()],
+            queues,
+            priority: Some(PUMP_PRIORITY),
+            delay,
+            cpu: None,
+            stop: Arc::default(),
+        }
+        .start(move |_, frame| ports.iter().for_each(|port| port.offer(frame)))?;
     }
     for port in ports {
         let card = card.clone();

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
+use keel_lab::addresses::Side;
 use keel_lab::cluster::node_name;
 
 use super::TestLab;
@@ -88,10 +89,22 @@ impl SteadyLab {
     }
 
     /// Fails for any BFD session of `node` whose end no stall of the machine accounts for.
+    ///
+    /// It ends when either end gives up. A router that does so forgets the discriminator, so the node does not believe its
+    /// Down, and finds out a whole detection time later.
     pub fn expect_no_session_lost(&self, calm: &Calm, node: usize) -> Result<()> {
-        lines_with(&self.cluster().node_daemon(node).log(), "BFD is down")
-            .filter(|&(at, _)| at >= calm.began)
-            .try_for_each(|loss| self.expect_stall_before(loss))
+        let log = self.cluster().node_daemon(node).log();
+        for (at, loss) in lines_with(&log, "BFD is down").filter(|&(at, _)| at >= calm.began) {
+            let names = |line: &str, side: Side| line.ends_with(&format!("router={}", side.router()));
+            let side = Side::ALL.into_iter().find(|&side| names(loss, side)).context("which router?")?;
+            let rises = lines_with(&log, "BFD is up").filter(|&(then, line)| then < at && names(line, side));
+            let (up_at, _) = rises.last().context("it was never up")?;
+            let (routers, words) =
+                (self.router_daemon(side).log(), format!("to {} expired", side.node(node)));
+            let expiry = lines_with(&routers, &words).find(|(then, _)| (up_at..at).contains(then));
+            self.expect_stall_before(expiry.unwrap_or((at, loss)))?;
+        }
+        Ok(())
     }
 
     fn expect_stall_before(&self, (at, line): (SystemTime, &str)) -> Result<()> {
@@ -111,7 +124,7 @@ impl Deref for SteadyLab {
     }
 }
 
-/// The lines of a node's log that have `words`, each with its time.
+/// The lines of a node's or a router's log that have `words`, each with its time.
 fn lines_with<'a>(log: &'a str, words: &'a str) -> impl Iterator<Item = (SystemTime, &'a str)> {
     log.lines().filter(move |line| line.contains(words)).map(|line| {
         let time = line.split(' ').next().and_then(|word| word.parse::<Timestamp>().ok());
