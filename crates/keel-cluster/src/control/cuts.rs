@@ -48,6 +48,10 @@ impl Control {
     /// A peer hears this node only once one of its own heartbeats has been echoed. So the first to arrive shows it as it was while lost.
     pub(super) fn hear_of_absence(&mut self, from: Member, view: &View) {
         if let Some(absence) = self.cuts.absences.get_mut(&from) {
+            // It was on no side. It will be back in the routes once it has met any peer, which may be before it hears this node.
+            if !view.ready && view.hears.is_empty() {
+                absence.from = absence.until;
+            }
             let is_routed_apart = view.ready && !view.unrouted && !view.hears.contains(self.me.node);
             absence.was_routed |= is_routed_apart && absence.is_long();
         }

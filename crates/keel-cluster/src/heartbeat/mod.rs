@@ -130,6 +130,10 @@ impl NodeSet {
     pub fn contains(&self, node: NodeId) -> bool {
         self.0.get(node.index() / 8).is_some_and(|byte| byte >> (node.0 % 8) & 1 == 1)
     }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
 }
 
 impl FromIterator<NodeId> for NodeSet {

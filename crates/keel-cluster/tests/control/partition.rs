@@ -839,6 +839,23 @@ fn they_know_it_too_under_steering_and_if_only_one_link_is_mended() {
     }
 }
 
+/// Node 0 is back in the routes once it has met others, and is not yet in contact with node 2.
+#[test]
+fn a_node_that_was_alone_is_not_taken_for_a_side_as_it_returns() {
+    let mut cluster = Cluster::new(5, 2, 30);
+    cluster.without_beacons = Vec::from_iter(0..5);
+    cut(&mut cluster, &[&[0], &[1], &[2, 3, 4]], Store::With(&[2, 3, 4]));
+    cluster.run(2000);
+    cluster.broken.retain(|&[low, high]| low != 0 || high == 1);
+    cluster.run(20);
+    cluster.broken.push([0, 2]);
+    cluster.run(300);
+    assert!(in_routes(&cluster).contains(&0));
+    cluster.broken.clear();
+    cluster.run(2000);
+    assert_eq!(have_known_of_partition(&cluster), []);
+}
+
 #[test]
 #[should_panic = "a pause was taken for a partition"]
 fn open_bug_a_paused_node_that_resumes_behind_a_relay_was_in_no_partition() {
