@@ -12,11 +12,9 @@ const LENGTH: u32 = (1 << 11) - 1;
 const FLIGHT_SHIFT: u32 = u64::BITS - Flight::BITS;
 /// All of it has been acknowledged. The length stays, since that acknowledgement may be lost on its way to the sender.
 const ARRIVED: u64 = 1 << 62;
-/// It is being sent again in pieces, and the count has lent [`REST`].
-const RESENT: u64 = 1 << 63;
 /// How much is left after the last piece. A count lends these bits only while it is far from needing them.
 const REST: u64 = (LENGTH as u64) << REST_SHIFT;
-/// A flow has flags of its own in the two bits between this field and the flight.
+/// A flow has flags of its own in the two bits between this field and the flight, and in this field's top bit while that is not lent.
 const REST_SHIFT: u32 = 38;
 /// Once a count has this bit, it takes them back.
 const RECALL: u64 = 1 << (REST_SHIFT - 1);
@@ -27,6 +25,8 @@ pub(crate) struct Flight(pub u64);
 
 impl Flight {
     pub const BITS: u32 = 13;
+    /// It is being sent again in pieces, and the count has lent [`REST`].
+    pub const RESENT: u64 = 1 << 63;
 
     /// The word without the flight.
     #[inline]
@@ -58,7 +58,7 @@ impl Flight {
     /// After an acknowledgement of all but the `rest`.
     #[inline(always)]
     pub fn after_acknowledgement(mut self, rest: u32) -> Self {
-        if self.0 & RESENT != 0 && (rest == 0 || self.0 & RECALL != 0) {
+        if self.0 & Self::RESENT != 0 && (rest == 0 || self.0 & RECALL != 0) {
             self = self.without_pieces();
         }
         let others = self.0 & !(ARRIVED | u64::from(LENGTH) << FLIGHT_SHIFT);
@@ -74,14 +74,14 @@ impl Flight {
         } else if rest == 0 || word & (REST | RECALL) != 0 {
             Self(word)
         } else {
-            Self(word | RESENT | u64::from(rest & LENGTH) << REST_SHIFT)
+            Self(word | Self::RESENT | u64::from(rest & LENGTH) << REST_SHIFT)
         }
     }
 
     /// Whether the sender would begin so far `behind` its end, or a multiple of 2,048 from there.
     pub fn may_resend_from(self, behind: u32) -> bool {
         behind & LENGTH == self.length()
-            || self.0 & RESENT != 0 && behind & LENGTH == (self.0 >> REST_SHIFT) as u32 & LENGTH
+            || self.0 & Self::RESENT != 0 && behind & LENGTH == (self.0 >> REST_SHIFT) as u32 & LENGTH
     }
 
     #[inline(always)]
@@ -89,9 +89,10 @@ impl Flight {
         (self.0 >> FLIGHT_SHIFT) as u32 & LENGTH
     }
 
+    /// The word with the bits of [`REST`] given back.
     #[inline(always)]
-    fn without_pieces(self) -> Self {
-        if self.0 & RESENT == 0 { self } else { Self(self.0 & !(RESENT | REST)) }
+    pub fn without_pieces(self) -> Self {
+        if self.0 & Self::RESENT == 0 { self } else { Self(self.0 & !(Self::RESENT | REST)) }
     }
 }
 

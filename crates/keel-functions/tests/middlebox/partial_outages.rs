@@ -170,6 +170,35 @@ fn the_far_end_takes_it_up_too_once_the_partition_is_known() {
     assert_eq!(tcp.server(Tcp::at(5_000_001).ack(1_000_001)), PASS);
 }
 
+/// A record notes how much is left after such a piece, in the bits that also have the mark of a dormant flow.
+#[test]
+fn a_flow_that_sends_a_piece_again_is_dormant_only_once_it_has_timed_out() {
+    for (format, left) in [14, 15].into_iter().flat_map(|format| [(format, 1000), (format, 1400)]) {
+        let mut tcp = Connection::established(
+            "nat.mapping = 'endpoint-independent'\nnat.filtering = 'address-dependent'",
+        );
+        tcp.rig.pair.owner_mut().function_mut().use_format(Format::of_runtime(format));
+        tcp.rig.pair.backup_mut().function_mut().use_format(Format::of_runtime(format));
+        let external = tcp.rig.outbound(&Tcp::at(1_000_001).ack(5_000_001).between(CLIENT, SERVER)).unwrap();
+        let call = |rig: &mut Rig, port| {
+            rig.inbound(&Tcp::syn(0).between(SocketAddrV4::new(*SERVER.ip(), port), external)).ok()
+        };
+        for len in [500 + left, 500] {
+            assert_eq!(tcp.client(Tcp::at(1_000_001).ack(5_000_001).data(len)), PASS);
+        }
+        assert_eq!(call(&mut tcp.rig, 1), Some(CLIENT), "format {format}, {left} left");
+        if format == 15 {
+            tcp.rig.pair.set_cuts(&[Cut::Suspected]);
+            tcp.rig.wait(10_000.0);
+            assert_eq!(call(&mut tcp.rig, 2), None, "{left} left");
+            tcp.rig.take_over();
+            assert_eq!(call(&mut tcp.rig, 2), None, "{left} left");
+            assert_eq!(tcp.client(Tcp::at(1_000_001).ack(5_000_001).data(500)), PASS);
+            assert_eq!(call(&mut tcp.rig, 2), Some(CLIENT), "{left} left");
+        }
+    }
+}
+
 #[test]
 fn a_mapping_lets_nobody_in_for_the_sake_of_dormant_flows() {
     for filtering in ["endpoint-independent", "address-dependent"] {
