@@ -13,6 +13,10 @@ const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
 const ERRORS_SHOWN: usize = 10;
 /// What a title may call the external end.
 const OUR_END: [&str; 5] = ["client", "external", "public", "source", "src"];
+/// What a title may call the other end, whose port is a note. A word that is missing here costs only a refusal.
+const FAR_END: [&str; 8] = ["backend", "d", "dest", "destination", "dst", "remote", "server", "target"];
+/// Words that only look as if they named a port. Likewise.
+const NO_PORTS: [&str; 7] = ["export", "import", "passport", "portal", "report", "support", "transport"];
 /// Words that only look as if they named the end of a stretch.
 const NO_ENDS: [&str; 8] =
     ["backend", "endpoint", "frontend", "konto", "logon", "photo", "send", "throughput"];
@@ -119,7 +123,17 @@ impl<'a> Header<'a> {
             let title = self.places.get(&column).map(|&place| letters(&self.titles[place]));
             title.is_some_and(|title| parts.iter().any(|part| title.contains(part)))
         };
-        let names_our_end = |word: &str| OUR_END.contains(&word) || ["sport", "spt"].contains(&word);
+        let names_port = |word: &str| {
+            ["port", "prt", "spt"].iter().any(|it| word.contains(it))
+                && !NO_PORTS.iter().any(|it| word.starts_with(it))
+        };
+        let is_far_port = letters(title).split_once("port").is_some_and(|(end, _)| FAR_END.contains(&end));
+        // Which of two ports or times is meant cannot be told from the titles: a plain `Port` may be the server's.
+        let may_be_port = match subject {
+            Subject::Address(_) => !is_far_port || lacks(Column::Port),
+            Subject::Port(_) => !is_far_port,
+            Subject::Subscriber(_) => false,
+        };
         // These are in other titles too, such as `Assigned to` and `End user`.
         let may_name_end = |word: &str| {
             !NO_ENDS.contains(&word)
@@ -133,19 +147,9 @@ impl<'a> Header<'a> {
         // Under any other title, a short number is more likely a case's.
         let awaits_end =
             has(&may_name_end) || has_start && !bare(cell).parse().is_ok_and(|it: u32| it < 1_000_000);
-        awaits_end && lacks(Column::Until) && is_like_time(bare(cell))
+        (awaits_end && lacks(Column::Until) || letters(title).contains("time")) && is_like_time(bare(cell))
+            || may_be_port && has_digit && has(&names_port)
             || has(&|word| match (word, subject) {
-                (
-                    "port" | "ports" | "sport" | "spt" | "tcpport" | "udpport",
-                    Subject::Address(_) | Subject::Port(_),
-                ) => {
-                    has_digit
-                        && (has(&may_name_end)
-                            || match lacks(Column::Port) {
-                                true => matches!(subject, Subject::Address(_)),
-                                false => has(&names_our_end) && !says(Column::Port, &OUR_END),
-                            })
-                }
                 (_, Subject::Subscriber(address))
                     if ["realm", "vlan", "vni", "vrf"].iter().any(|it| word.contains(it)) =>
                 {
@@ -204,7 +208,7 @@ impl<'a> Header<'a> {
             notes.clone().find(|(title, cell)| self.may_change_question(subject, title, cell))
         {
             return Err(format!(
-                "the column {title:?} may be part of the question; call it `port`, `end` or `zone`, add it to the time or as in 100.64.0.1%300, or take it out"
+                "the column {title:?} may be part of the question; make it the only `port`, `time`, `end` or `zone`, add it to the time or as in 100.64.0.1%300, or call it `note`"
             ));
         }
         Ok(Row {
@@ -444,6 +448,40 @@ mod tests {
     }
 
     #[test]
+    fn a_second_port_or_time_is_refused_whatever_else_its_title_says() {
+        let ports =
+            ["sport", "NAT port", "natport", "PostNATSourcePort", "Quellport", "Core port", "SRC_PRT"];
+        let ports = ports.into_iter().chain(["xlate_port_no", "Destination NAT port"]).map(|it| (it, "5000"));
+        for (title, cell) in ports.chain([("Event time", "1799400000"), ("time_seen", "2027-01-08 09:00")]) {
+            for (titles, cells) in [
+                ("ip,Port", "198.18.0.7,443"),
+                ("ip,Port", "198.18.0.7,"),
+                ("Public IP,Source port", "198.18.0.7,443"),
+                ("ip", "198.18.0.7:443"),
+                ("ip", "198.18.0.7"),
+            ] {
+                let text = |title| format!("{titles},time,{title}\n{cells},1799401430,{cell}");
+                let error = questions(text(title)).expect_err(&text(title)).to_string();
+                assert!(error.contains(&format!("{title:?} may be part")), "{error}");
+                questions(text("note")).unwrap();
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic = "is taken for a note"]
+    fn open_bug_a_title_in_another_language_is_no_note() {
+        let text = "IP,Puerto,Time\n198.18.0.7,5000,1799401430";
+        assert!(questions(text).is_err(), "the port is taken for a note");
+    }
+
+    #[test]
+    #[should_panic = "may be part of the question"]
+    fn open_bug_a_harmless_note_is_not_refused() {
+        questions("IP,Time,Last edited\n198.18.0.7,1799401430,2027-01-09 10:00").unwrap();
+    }
+
+    #[test]
     fn an_end_is_on_its_own_date_if_it_has_one() {
         let until = |cells| questions(format!("ip,date,time (UTC),End date,End time\n198.18.0.7,{cells}"));
         let asked = until("2027-01-08,09:00:00,2027-01-10,10:00:00").unwrap();
@@ -471,6 +509,9 @@ mod tests {
         assert_eq!(read(text, &Clock::default()).unwrap()[0].notes.len(), 3);
         let text = b"IP,Port,Time,Konto,Throughput,Backend port\n198.18.0.7,5000,1799401430,1234,12.30,443";
         assert_eq!(read(text, &Clock::default()).unwrap()[0].notes.len(), 3);
+        let text =
+            b"IP,Port,Time,dport,Dst Port,Support ticket,Time spent\n198.18.0.7,5000,1799401430,1,2,3,4";
+        assert_eq!(read(text, &Clock::default()).unwrap()[0].notes.len(), 4);
         let rows = read(b"Case,IP,Time\n#007,198.18.0.7,1799401430", &Clock::default()).unwrap();
         assert_eq!(rows[0].notes, [("Case".to_owned(), "#007".to_owned())]);
     }
