@@ -23,4 +23,6 @@ A few bytes of memory for each hour of each shard. If hours are archived from th
 
 ## Left open
 
-An ended log leaves no trace if no node remembers, or if each of its files has a namesake of a later log. The expected failure is `open_bug_an_ended_log_that_no_node_remembers_is_missed`.
+An ended log leaves no trace if no node remembers, or if each of its files has a namesake of a later log. That was [mended later](ops-forget-calls-an-ended-log-safe.md).
+
+The needless failure is `open_bug_hours_that_were_just_archived_are_not_missed`. The remaining disks look the same whether or not the stopped one still has those hours, so no fix can go by them.

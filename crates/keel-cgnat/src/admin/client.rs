@@ -218,6 +218,7 @@ impl Client {
         let shards = Vec::from_iter((0..summary.shards as u16).map(ShardId));
         let present = self.calendars(&summary, &shards).await;
         count(&mut tally, None, false).await?;
+        tally.expect_known_logs();
         for (&shard, present) in shards.iter().zip(present) {
             present.iter().for_each(|it| tally.expect(shard, it.checkpoint));
         }

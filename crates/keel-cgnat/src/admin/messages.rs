@@ -173,14 +173,15 @@ pub(crate) struct Prospect {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::block_log::Count;
+    use crate::block_log::{Count, Marks};
 
     #[test]
     fn format_sample() {
         keel_samples::check("nat-requests", |format| {
             let counts = keel_samples::message::<(ShardCounts, <ShardCounts as FunctionRequest>::Response)>(
                 "ShardCounts",
-            ) + &keel_samples::message::<(Count, <Count as FunctionRequest>::Response)>("Count");
+            ) + &keel_samples::message::<(Count, <Count as FunctionRequest>::Response)>("Count")
+                + &keel_samples::message::<Marks>("Marks");
             [
                 keel_samples::message::<Request>("Request"),
                 keel_samples::message::<Response>("Response"),

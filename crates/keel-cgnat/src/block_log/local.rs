@@ -8,6 +8,7 @@ use tokio::task::spawn_blocking;
 
 use super::arrears::Arrears;
 use super::inventory::{Listing, Query, Reply};
+use super::known_logs::{KnownLogs, Mark};
 use super::scrub::{Doubt, LastSeen, Shared};
 use super::{Entry, Files, Troubles};
 
@@ -18,6 +19,7 @@ pub(crate) struct LocalDisk {
     pub keep_days: Option<u32>,
     pub arrears: Arrears,
     pub doubt: Doubt,
+    pub known_logs: KnownLogs,
     pub(super) last_seen: LastSeen,
     troubles: Troubles,
     /// One entry of the last write, if that failed.
@@ -30,6 +32,7 @@ impl LocalDisk {
     pub fn new(files: Files, keep_days: Option<u32>, troubles: Troubles) -> Self {
         Self {
             arrears: Arrears::new(files.clone()),
+            known_logs: KnownLogs::new(files.clone(), keep_days),
             files,
             keep_days,
             doubt: Doubt::default(),
@@ -44,8 +47,12 @@ impl LocalDisk {
     pub async fn append(&self, plan: Arc<Plan>, entries: Vec<Entry>) -> Result<()> {
         // To write nothing says nothing of the disk.
         let Some(&last) = entries.last() else { return Ok(()) };
-        let files = self.files.with_plan(plan);
+        let (files, marks) =
+            (self.files.with_plan(plan), Vec::from_iter(entries.iter().filter_map(Mark::of)));
         let outcome = spawn_blocking(move || files.append(&entries)).await?;
+        if outcome.is_ok() {
+            self.known_logs.add(marks);
+        }
         *self.failed() = outcome.is_err().then_some(last);
         self.troubles.note("this node's disk", "two other nodes are asked to keep it", &outcome);
         outcome

@@ -33,6 +33,7 @@ mod hung;
 mod inventory;
 mod ipfix;
 mod kept;
+mod known_logs;
 mod line;
 mod link;
 mod local;
@@ -77,6 +78,7 @@ pub use self::excerpt::{Excerpt, Present};
 pub use self::files::Files;
 use self::flows::FlowSink;
 pub(crate) use self::flows::{FlowEntry, FlowHost};
+pub(crate) use self::known_logs::Marks;
 pub(crate) use self::local::LocalDisk;
 pub use self::locate::Located;
 use self::peer_calendars::PeerCalendars;
@@ -174,6 +176,8 @@ impl Queues {
                 })?;
                 continue;
             }
+            let (logs, its_host, credentials) = (disk.known_logs.clone(), host.clone(), config.credentials());
+            spawn("log-known", move || logs.run(&its_host, &credentials))?;
             let (files, debt) = (disk.files.clone(), Debt::new(troubles.clone()));
             let scrubber = Scrubber::new(disk.clone(), config.credentials(), troubles.clone(), debt.clone());
             let sink = DiskSink::new(host.clone(), disk, config.credentials(), troubles, debt)

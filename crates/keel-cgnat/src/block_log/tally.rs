@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::files::oldest_hour;
 use super::inventory::Listing;
+use super::known_logs::Mark;
 use super::scrub::{FileSet, files_of};
 use super::time::HOUR_MS;
 use super::{Excerpt, LocalDisk, Search};
@@ -41,15 +42,22 @@ pub(crate) struct Counted {
     shards: BTreeMap<ShardId, Excerpt>,
     /// The files that there were when it last listed the forgotten node's disk.
     seen: Option<FileSet>,
+    /// Of the logs on any node's disk.
+    marks: Vec<Mark>,
 }
 
 impl Count {
-    pub fn answer(self, LocalDisk { files, keep_days, last_seen, .. }: &LocalDisk) -> Result<Counted> {
+    pub fn answer(
+        self,
+        LocalDisk { files, keep_days, last_seen, known_logs, .. }: &LocalDisk,
+    ) -> Result<Counted> {
         let Some(hour) = self.hour else {
+            known_logs.load();
             return Ok(Counted {
                 files: files_of([&Listing::read(files, *keep_days)?]),
                 keeps_from: keep_days.map_or(0, oldest_hour),
                 seen: last_seen.with(&self.forgotten),
+                marks: known_logs.list(),
                 ..Counted::default()
             });
         };
@@ -69,6 +77,8 @@ pub(crate) struct Tally {
     seen: Option<FileSet>,
     /// Those that there are.
     files: FileSet,
+    /// Those that are not [expected](Self::expect) yet, since that depends on every disk's files.
+    marks: Vec<Mark>,
     /// Only their numbers.
     found: BTreeMap<ShardId, Excerpt>,
     /// For each shard's logs, the first checkpoint that is among the hours which are kept whole, and the last event that is known of.
@@ -82,16 +92,24 @@ impl Tally {
     }
 
     /// Unless it `is_repeat`, the events that its checkpoints count are then expected.
-    pub fn add(&mut self, Counted { files, keeps_from, shards, seen }: Counted, is_repeat: bool) {
+    pub fn add(&mut self, Counted { files, keeps_from, shards, seen, marks }: Counted, is_repeat: bool) {
         let join = |all: &mut FileSet, more: FileSet| {
             more.into_iter().for_each(|(hour, shards)| all.entry(hour).or_default().extend(shards));
         };
         join(&mut self.files, files);
         seen.into_iter().for_each(|seen| join(self.seen.get_or_insert_default(), seen));
         self.keeps_from = self.keeps_from.max(keeps_from);
+        self.marks.extend(marks.into_iter().filter(|_| !is_repeat));
         for (shard, excerpt) in shards {
             excerpt.checkpoints.iter().filter(|_| !is_repeat).for_each(|&it| self.expect(shard, it));
             self.found.entry(shard).or_default().add_numbers(excerpt);
+        }
+    }
+
+    /// Once every disk has said which files it has.
+    pub fn expect_known_logs(&mut self) {
+        for Mark { shard, last, time_ms } in std::mem::take(&mut self.marks) {
+            self.expect(shard, Checkpoint { time_ms, last, ..Checkpoint::first(last.log_ms) });
         }
     }
 
@@ -141,7 +159,8 @@ mod tests {
 
     use super::*;
     use crate::block_log::fixtures::{Scratch, event, plan};
-    use crate::block_log::{Files, Troubles};
+    use crate::block_log::known_logs::KnownLogs;
+    use crate::block_log::{Entry, Files, Troubles};
 
     /// Which minutes a disk has, of a log that has an event and a checkpoint in each of 300.
     type Minutes = fn(u64) -> bool;
@@ -153,6 +172,11 @@ mod tests {
 
     /// `seen` is what the forgotten node had, if the others remember. Hours before that of the minute `kept_from` have expired.
     fn tally(disks: &[Minutes], seen: Option<Minutes>, kept_from: u64) -> Tally {
+        tally_knowing(disks, seen, kept_from, &[])
+    }
+
+    /// An earlier run of the first disk's node had heard of these entries.
+    fn tally_knowing(disks: &[Minutes], seen: Option<Minutes>, kept_from: u64, heard: &[Entry]) -> Tally {
         let keeps_from = checkpoint(kept_from).time_ms / HOUR_MS;
         let (folder, mut tally) = (Scratch::new(), Tally { keeps_from, ..Tally::default() });
         let disk = |(at, has): (usize, Minutes)| {
@@ -162,6 +186,9 @@ mod tests {
             LocalDisk::new(files, None, Troubles::default())
         };
         let disks = Vec::from_iter(disks.iter().copied().enumerate().map(disk));
+        let earlier_run = KnownLogs::new(disks[0].files.clone(), None);
+        earlier_run.add(heard.iter().filter_map(Mark::of));
+        earlier_run.save();
         if let Some(had) = seen {
             let listing = Listing::read(&disk((9, had)).files, None).unwrap();
             disks[0].last_seen.note(&listing, [("n9", &listing)].into_iter());
@@ -171,6 +198,7 @@ mod tests {
             disks.iter().for_each(|disk| tally.add(answer(disk), false));
         };
         count(&mut tally, None);
+        tally.expect_known_logs();
         tally.hours().into_iter().for_each(|hour| count(&mut tally, Some(hour)));
         tally
     }
@@ -210,20 +238,45 @@ mod tests {
         assert!(tally(&[|it| it > 130], Some(|it| it > 130), 0).lost_hours().is_empty());
     }
 
-    #[test]
-    #[should_panic = "nothing is missed"]
-    fn open_bug_an_ended_log_that_shares_its_only_hour_with_the_next_is_missed() {
-        let mut tally = tally(&[|_| false], Some(|it| it < 5), 0);
-        let hour = checkpoint(5).time_ms / HOUR_MS;
-        tally.add(Counted { files: [(hour, [ShardId(0)].into())].into(), ..Counted::default() }, false);
-        tally.expect(ShardId(0), Checkpoint::first(checkpoint(5).time_ms));
-        assert!(tally.missing() > 0 || !tally.lost_hours().is_empty(), "nothing is missed");
+    fn mark(number: u64) -> Entry {
+        (ShardId(0), LogEntry::Checkpoint(checkpoint(number)))
     }
 
     #[test]
+    fn an_ended_log_that_shares_its_only_hour_with_the_next_is_missed() {
+        let mut tally = tally_knowing(&[|_| false], Some(|it| it < 5), 0, &[mark(4), mark(2)]);
+        let hour = checkpoint(5).time_ms / HOUR_MS;
+        tally.add(Counted { files: [(hour, [ShardId(0)].into())].into(), ..Counted::default() }, false);
+        tally.expect(ShardId(0), Checkpoint::first(checkpoint(5).time_ms));
+        assert_eq!((tally.missing(), tally.lost_hours()), (4, vec![]));
+    }
+
+    #[test]
+    fn an_ended_log_is_missed_though_every_node_has_restarted() {
+        assert_eq!(tally_knowing(&[|_| false], None, 0, &[mark(300)]).missing(), 300);
+        assert_eq!(tally_knowing(&[|it| it <= 130], None, 0, &[mark(300)]).missing(), 170);
+        assert_eq!(tally_knowing(&[|_| false], None, 0, &[event(1), event(3)]).missing(), 1);
+    }
+
+    #[test]
+    fn a_known_log_is_not_missed_if_it_is_whole_or_has_expired_or_was_taken_from_every_node() {
+        assert_eq!(tally_knowing(&[|_| false, |_| true], None, 0, &[mark(300)]).missing(), 0);
+        assert_eq!(tally_knowing(&[|_| false], None, 240, &[mark(100)]).missing(), 0);
+        assert_eq!(tally_knowing(&[|it| it > 130], Some(|it| it > 130), 0, &[mark(20)]).missing(), 0);
+    }
+
+    /// No node has a mark of it.
+    #[test]
     #[should_panic = "nothing is missed"]
-    fn open_bug_an_ended_log_that_no_node_remembers_is_missed() {
+    fn open_bug_an_ended_log_that_an_earlier_release_wrote_is_missed() {
         let tally = tally(&[|_| false], None, 0);
         assert!(tally.missing() > 0 || !tally.lost_hours().is_empty(), "nothing is missed");
+    }
+
+    /// They were taken from the forgotten node too, after its disk was last listed.
+    #[test]
+    #[should_panic = "they count as lost"]
+    fn open_bug_hours_that_were_just_archived_are_not_missed() {
+        assert!(tally(&[|it| it > 130], Some(|_| true), 0).lost_hours().is_empty(), "they count as lost");
     }
 }

@@ -31,7 +31,7 @@ use tokio::time::timeout;
 use self::log_host::LogHost;
 use crate::admin::{Location, Request, Response, Search, ShardCounts};
 use crate::block_log::{
-    self, Count, Courier, Files, Host, LocalDisk, Located, Reports, Troubles, check_times,
+    self, Count, Courier, Files, Host, LocalDisk, Located, Marks, Reports, Troubles, check_times,
 };
 use crate::config::Config;
 use crate::process::calendar_ms;
@@ -106,6 +106,11 @@ impl<L: Layout> Extension for Services<L> {
                 let disk = self.log_disk.clone();
                 let work = move |_: &Files| count.answer(&disk.context(NO_LOG)?);
                 return Some(Envelope::reply::<Count>(&self.with_log(work).await?));
+            }
+            if let Some(Marks(marks)) = request.open() {
+                let known = &self.log_disk.as_ref()?.known_logs;
+                known.add(marks);
+                return Some(Envelope::reply::<Marks>(&Marks(known.list())));
             }
             Some(match request.open() {
                 Some(request) => Envelope::reply::<Request>(&self.answer_command(request).await?),

@@ -295,6 +295,29 @@ fn forget_misses_an_ended_log_whose_other_copy_was_lost_after_the_node_stopped()
 }
 
 #[test]
+fn forget_misses_a_log_that_a_blackout_ended_if_its_other_disk_is_empty() -> Result<()> {
+    let lab = TestLab::of(&Spec { pool: "198.18.0.0/32".parse()?, ..spec(3, &["log.directory=blocks"])? })?;
+    UdpFlow::open(&lab, subscriber(1, 5000), server(1, 70))?;
+    wait_for_empty_backlog(&lab)?;
+    let folder = |node| lab.cluster().site().path("blocks").join(node_name(node));
+    wait::until("every node to have heard of the log", || {
+        (0..3).try_for_each(|node| Ok(fs::metadata(folder(node).join("known-logs")).map(drop)?))
+    })?;
+    let owner = owner_of_first_shard(&lab)?;
+    lab.cluster().black_out()?;
+    let has_events =
+        |&node: &usize| run(command("grep").args(["-rq", "subscriber"]).arg(folder(node))).is_ok();
+    let others = || (0..3).filter(|&node| node != owner);
+    fs::remove_dir_all(folder(others().find(has_events).context("there is no second copy")?))?;
+    // The third may have stood in for it as the cluster started.
+    for node in others().filter(has_events) {
+        run(command("find").arg(folder(node)).args(["-name", "*.jsonl", "-delete"]))?;
+    }
+    others().try_for_each(|node| lab.cluster().restart(node))?;
+    expect_forget_to_fail(&lab, &node_name(owner), "events are on none of the other disks")
+}
+
+#[test]
 fn forget_reads_a_long_log_to_its_end() -> Result<()> {
     let lab = TestLab::up(3, &["log.directory=blocks"])?;
     for hours_ago in 10..4000 {
