@@ -173,7 +173,7 @@ pub(crate) struct Prospect {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::block_log::{Count, Marks};
+    use crate::block_log::{Count, KeepFlows, Marks};
 
     #[test]
     fn format_sample() {
@@ -181,7 +181,8 @@ mod tests {
             let counts = keel_samples::message::<(ShardCounts, <ShardCounts as FunctionRequest>::Response)>(
                 "ShardCounts",
             ) + &keel_samples::message::<(Count, <Count as FunctionRequest>::Response)>("Count")
-                + &keel_samples::message::<Marks>("Marks");
+                + &keel_samples::message::<Marks>("Marks")
+                + &keel_samples::message::<KeepFlows>("KeepFlows");
             [
                 keel_samples::message::<Request>("Request"),
                 keel_samples::message::<Response>("Response"),

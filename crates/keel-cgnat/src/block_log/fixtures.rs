@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_cluster::Registration;
-use keel_functions::{BlockEvent, Happening, LogEntry, OpenedFlow, Plan, Protocol, Serial};
+use keel_functions::{BlockEvent, FlowEvent, Happening, LogEntry, OpenedFlow, Plan, Protocol, Serial};
 use keel_state::{Member, NodeId, ShardId, Side};
 
 use super::collector::Connection;
@@ -36,6 +36,14 @@ pub fn flow(ends: [&str; 3]) -> OpenedFlow {
     let [inside, external, remote] = ends.map(|end| end.parse().unwrap());
     let (subscriber, protocol, opener) = ([100, 64, 0, 1].into(), Protocol::Tcp, Side::Inside);
     OpenedFlow { time_ms: 5, subscriber, protocol, opener, inside, external, remote, nat64_prefix: None }
+}
+
+pub fn flow_event(number: u32) -> FlowEvent {
+    // The protocol that the event has displaced, and the marks of a flow's event.
+    let mut record = [0; 64];
+    (record[14], record[62], record[63]) = (17, 15, 4 << 5);
+    record[20..24].copy_from_slice(&number.to_be_bytes());
+    FlowEvent::from_report(&record).unwrap()
 }
 
 pub fn ipfix_to(collector: &str) -> anyhow::Result<Connection> {

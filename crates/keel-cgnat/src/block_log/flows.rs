@@ -12,7 +12,7 @@ use super::delivery::Deliveries;
 use super::ipfix::RECORDS_IN_MESSAGE;
 use super::link::{Link, Watcher};
 use super::replay::Unstored;
-use super::{GATHER, Troubles};
+use super::{FlowCopies, GATHER, Troubles};
 use crate::config::Config;
 use crate::process::calendar_ms;
 
@@ -34,6 +34,7 @@ pub(crate) trait FlowHost: Send + 'static {
 pub(super) struct FlowSink<H> {
     pub collector: String,
     pub queue: Receiver<FlowEntry>,
+    pub copies: FlowCopies,
     pub host: H,
     pub troubles: Troubles,
 }
@@ -48,7 +49,11 @@ impl<H: FlowHost> FlowSink<H> {
         let mut unstored = Unstored::default();
         loop {
             let entries = self.gather();
-            if entries.is_empty() && unstored.is_empty() && !self.host.logs_flows() {
+            if entries.is_empty()
+                && unstored.is_empty()
+                && !self.copies.has_orphans()
+                && !self.host.logs_flows()
+            {
                 self.note(Ok(()));
             } else {
                 self.note(connect().and_then(|connection| self.export(connection, entries, &mut unstored)));
@@ -70,13 +75,19 @@ impl<H: FlowHost> FlowSink<H> {
         loop {
             link.deliveries.handle_reports(self.gather());
             link.look(0)?;
-            let old = link.watcher.unstored.take(link.room_for_old_events());
+            let room = link.room_for_old_events();
+            let mut old = link.watcher.unstored.take(room);
+            for orphan in self.copies.take_orphans(room - old.len()) {
+                link.watcher.unstored.handle_delivery(orphan);
+                old.push(orphan);
+            }
             link.send(
                 format.flows(calendar_ms(), &Vec::from_iter(old.iter().map(FlowEvent::flow))),
                 Some(&[]),
             )?;
             for _ in 0..link.deliveries.waiting().div_ceil(RECORDS_IN_MESSAGE) {
                 let entries = link.deliveries.take(RECORDS_IN_MESSAGE);
+                self.copies.add(entries.iter().map(|&(_, event)| event));
                 let flows = Vec::from_iter(entries.iter().map(|(_, event)| event.flow()));
                 link.send(format.flows(calendar_ms(), &flows), Some(&entries))?;
             }
@@ -125,10 +136,9 @@ impl<H: FlowHost> Watcher<FlowEntry> for Export<'_, H> {
 mod tests {
     use std::net::TcpListener;
     use std::sync::mpsc::{self, Sender};
-    use std::time::Duration;
 
     use super::*;
-    use crate::block_log::fixtures::{expect_bytes, ipfix_to, plan};
+    use crate::block_log::fixtures::{expect_bytes, flow_event, ipfix_to, plan};
     use crate::block_log::format::Format;
     use crate::block_log::ipfix::{Dialect, Session};
 
@@ -144,14 +154,12 @@ mod tests {
 
     /// Starts a sink, and reports one event to it. Returns that, the collector, and what the sink confirms.
     fn report_a_flow() -> (FlowEvent, &'static TcpListener, Receiver<FlowEntry>) {
-        // The protocol that the event has displaced, and the marks of a flow's event.
-        let mut record = [0; 64];
-        (record[14], record[62], record[63]) = (17, 15, 4 << 5);
-        let event = FlowEvent::from_report(&record).unwrap();
+        let event = flow_event(0);
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let ((report, queue), (host, confirmed)) = (mpsc::channel(), mpsc::channel());
         let collector = listener.local_addr().unwrap().to_string();
-        let sink = FlowSink { collector, queue, host, troubles: Troubles::default() };
+        let sink =
+            FlowSink { collector, queue, copies: FlowCopies::default(), host, troubles: Troubles::default() };
         std::thread::spawn(move || sink.serve(|| ipfix_to(&sink.collector)));
 
         report.send((ShardId(0), event)).unwrap();
@@ -167,12 +175,5 @@ mod tests {
         drop(hung);
         let sent = Session::new(plan(), 0, Dialect::IpfixStream).flows(0, &[event.flow()]).concat();
         expect_bytes(&listener.accept().unwrap().0, &sent[16..]);
-    }
-
-    #[test]
-    #[should_panic = "only this node's memory has it"]
-    fn open_bug_a_flow_that_the_collector_has_not_read_stays_on_two_nodes() {
-        let (.., confirmed) = report_a_flow();
-        assert!(confirmed.recv_timeout(Duration::from_secs(120)).is_err(), "only this node's memory has it");
     }
 }

@@ -25,6 +25,7 @@ mod expiry;
 mod files;
 #[cfg(test)]
 mod fixtures;
+mod flow_copies;
 mod flow_fields;
 mod flows;
 mod format;
@@ -76,6 +77,7 @@ pub(crate) use self::directory::folder_name;
 use self::disk::DiskSink;
 pub use self::excerpt::{Excerpt, Present};
 pub use self::files::Files;
+pub(crate) use self::flow_copies::{FlowCopies, KeepFlows};
 use self::flows::FlowSink;
 pub(crate) use self::flows::{FlowEntry, FlowHost};
 pub(crate) use self::known_logs::Marks;
@@ -105,6 +107,8 @@ const EXPIRE_EVERY: Duration = Duration::from_secs(600);
 pub(crate) struct Reports {
     blocks: Vec<(Sinks, SyncSender<Entry>)>,
     flows: Sender<FlowEntry>,
+    /// `None` if this node has no collector to send them to.
+    pub flow_copies: Option<FlowCopies>,
 }
 
 /// The other ends of [`Reports`].
@@ -119,7 +123,8 @@ pub(crate) fn queues(config: &Config) -> (Reports, Queues) {
     };
     let (senders, receivers) = sinks.into_iter().filter(|(_, wanted)| *wanted).map(queue).unzip();
     let (flows, of_flows) = mpsc::channel();
-    let reports = Reports { blocks: senders, flows };
+    let flow_copies = config.log.collector.as_ref().map(|_| FlowCopies::default());
+    let reports = Reports { blocks: senders, flows, flow_copies };
     (reports.clone(), Queues(receivers, of_flows, reports))
 }
 
@@ -148,7 +153,7 @@ impl Queues {
         troubles: &Troubles,
         (courier, inbox): (Courier, Inbox),
     ) -> Result<()> {
-        let Self(queues, of_flows, Reports { blocks: senders, .. }) = self;
+        let Self(queues, of_flows, Reports { blocks: senders, flow_copies, .. }) = self;
         let for_collector = senders.into_iter().find(|(sink, _)| *sink == Sinks::COLLECTOR);
         // There is no collector without a directory.
         let Some(disk) = disk else { return Ok(()) };
@@ -161,9 +166,16 @@ impl Queues {
                 tokio::join!(serve, stand_in.watch(&host), stand_in.guard_arrears(&host))
             });
         })?;
-        if let Some(collector) = config.log.collector.clone() {
-            let sink =
-                FlowSink { collector, queue: of_flows, host: host.clone(), troubles: troubles.clone() };
+        if let Some((collector, copies)) = config.log.collector.clone().zip(flow_copies) {
+            let (copier, its_host, credentials) = (copies.clone(), host.clone(), config.credentials());
+            spawn("log-flow-copies", move || copier.run(&its_host, &credentials))?;
+            let sink = FlowSink {
+                collector,
+                queue: of_flows,
+                copies,
+                host: host.clone(),
+                troubles: troubles.clone(),
+            };
             let (config, me) = (config.clone(), me.clone());
             spawn("log-flows", move || sink.run(&config, &me))?;
         }

@@ -31,7 +31,7 @@ use tokio::time::timeout;
 use self::log_host::LogHost;
 use crate::admin::{Location, Request, Response, Search, ShardCounts};
 use crate::block_log::{
-    self, Count, Courier, Files, Host, LocalDisk, Located, Marks, Reports, Troubles, check_times,
+    self, Count, Courier, Files, Host, KeepFlows, LocalDisk, Located, Marks, Reports, Troubles, check_times,
 };
 use crate::config::Config;
 use crate::process::calendar_ms;
@@ -111,6 +111,9 @@ impl<L: Layout> Extension for Services<L> {
                 let known = &self.log_disk.as_ref()?.known_logs;
                 known.add(marks);
                 return Some(Envelope::reply::<Marks>(&Marks(known.list())));
+            }
+            if let Some(flows) = request.open() {
+                return Some(Envelope::reply::<KeepFlows>(&self.reports.flow_copies.as_ref()?.keep(flows)));
             }
             Some(match request.open() {
                 Some(request) => Envelope::reply::<Request>(&self.answer_command(request).await?),

@@ -68,6 +68,14 @@ pub struct OpenedFlow {
 }
 
 impl FlowEvent {
+    /// Of its [report](Self::report).
+    pub const LEN: usize = size_of::<Wide>();
+
+    /// What [`from_report`](Self::from_report) takes.
+    pub fn report(&self) -> &[u8] {
+        &self.0
+    }
+
     /// `None` for a report of any other kind.
     pub fn from_report(report: &[u8]) -> Option<Self> {
         let record = record_in(report).filter(|it| it.class() == Class::Event && it.protocol == OPENED)?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::net::SocketAddrV4;
+use std::net::{SocketAddrV4, TcpListener};
 use std::ops::Range;
 use std::path::Path;
 
@@ -122,11 +122,28 @@ fn rsyslog_learns_of_every_flow_of_a_class_though_their_owner_died_first() -> Re
     lab.cluster().kill(victim)?;
     let _collector = Running::start(&lab, &rsyslog(&lab, r#"module(load="imtcp")"#)?)?;
     seen.extend(admit(&lab, 41..64)?);
-    let names = ["inside_address", "inside_port", "address", "port", "remote_address", "remote_port"];
-    expect_just_flows(&seen, names, || {
-        fs::read_to_string(path(&lab, "syslog.json.flows"))?.lines().map(|line| Ok(line.parse()?)).collect()
-    })?;
+    expect_just_flows_in_syslog(&lab, &seen)?;
     wait_for_empty_backlog(&lab)
+}
+
+#[test]
+fn flows_that_a_hung_collector_never_read_outlast_the_node_that_sent_them() -> Result<()> {
+    let lab = logging_lab(POOL, &["log.protocol=syslog-tcp", LOGGED_CLASS])?;
+    // Its kernel acknowledges all.
+    let hung = lab.cluster().admin().enter(|| Ok(TcpListener::bind(COLLECTOR)?))?;
+    let seen = admit(&lab, 1..21)?;
+    wait_for_empty_backlog(&lab)?;
+    lab.cluster().kill(wait::until("the shard's owner", || owner_of_first_shard(&lab))?)?;
+    drop(hung);
+    let _collector = Running::start(&lab, &rsyslog(&lab, r#"module(load="imtcp")"#)?)?;
+    expect_just_flows_in_syslog(&lab, &seen)
+}
+
+fn expect_just_flows_in_syslog(lab: &TestLab, seen: &[Seen]) -> Result<()> {
+    let names = ["inside_address", "inside_port", "address", "port", "remote_address", "remote_port"];
+    expect_just_flows(seen, names, || {
+        fs::read_to_string(path(lab, "syslog.json.flows"))?.lines().map(|line| Ok(line.parse()?)).collect()
+    })
 }
 
 #[test]
