@@ -68,6 +68,14 @@ impl Survey {
         (0..self.count()).map(ShardId).filter(|shard| !self.shards.contains_key(shard)).collect()
     }
 
+    /// Those, and the next shard if no log says how many there were. Only its files can show whether there was one.
+    pub fn wanted(&self) -> Vec<ShardId> {
+        let count = self.count();
+        let is_open = count > 0 && self.cluster().all(|(_, log)| log.census.shards.is_none());
+        let next = Some(ShardId(count)).filter(|it| is_open && !self.shards.contains_key(it));
+        self.unsearched().into_iter().chain(next).collect()
+    }
+
     /// All that those shards can say together. `plan` is the operator's, for copies of files.
     pub fn answer(&self, plan: Option<&Plan>) -> Answer {
         let count = self.count();

@@ -105,6 +105,19 @@ fn a_subscriber_that_moved_is_found_in_each_shard_and_no_part_of_the_shards_prov
 }
 
 #[test]
+fn an_old_log_is_searched_up_to_the_first_shard_that_has_no_files() {
+    let folder = Scratch::new();
+    let files = store(&folder, 4, 0..20, &[(0, 6..12)]);
+    let mut shards = vec![0, 1];
+    while let wanted @ [_, ..] = &survey(&files, &shards, 7, true, None).wanted()[..] {
+        shards.extend(wanted.iter().map(|it| it.0));
+    }
+    assert_eq!(shards, [0, 1, 2, 3, 4]);
+    assert_eq!(ask(&files, &shards, 7, true), (vec![0], None));
+    assert!(survey(&files, &[0, 1, 2, 3], 7, false, None).wanted().is_empty());
+}
+
+#[test]
 fn part_of_an_old_log_has_a_gap_whatever_shards_the_cluster_that_asks_has() {
     let folder = Scratch::new();
     let files = store(&folder, 4, 0..20, &[(3, 2..8), (0, 6..12)]);

@@ -108,7 +108,7 @@ impl Inquiry<'_> {
                 }
                 finding.nodes_not_searched.extend(silent);
             }
-            wanted = survey.unsearched().into_iter().collect();
+            wanted = survey.wanted().into_iter().collect();
             // The first pass may itself take longer than the wait.
             let give_up_at = *give_up_at.get_or_insert(Instant::now() + patience);
             if !behind.is_empty() && Instant::now() < give_up_at {
