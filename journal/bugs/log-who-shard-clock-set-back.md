@@ -21,3 +21,7 @@ The log cannot tell this from a calendar that had been slow. So earlier question
 ## Independent check
 The randomised tests, which draw such losses, were run with hundreds of seeds. On a lab, pauses of up to 1.5 s of the owner and of every node began no era. A backup that is paused for hours was not tried.
 What small losses add up to is in [log-who-skew-of-failovers](log-who-skew-of-failovers.md).
+
+## Why the needless gaps stay
+`open_bug_a_shards_clock_that_has_lost_time_leaves_earlier_answers` cannot be mended in the search. Take a cluster whose calendars were all 14 s slow, and were set right together. Its checkpoints have the same eras and skews as those of a shard that lost 14 s, and the peers agree throughout in both. There an earlier `held` by the logged dates could name the wrong subscriber, though the last calendar is right, which the manual rules out. So the same lines must give `gap` in both.
+Only a third witness would tell them apart: the new owner's boot clock, across the takeover. That would have to be carried in the shard's state. It was not built, since the answer is never wrong.

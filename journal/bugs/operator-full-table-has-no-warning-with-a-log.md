@@ -30,3 +30,7 @@ Without the two counts, `apply` takes every record for a flow's, and can refuse 
 ## Cost
 
 Two numbers for each shard in a node's status. The ratio can exceed 1, since subscribers within their assured share may still use the backlog's room.
+
+## Left open
+
+Format 14 is frozen, and has no field from which `apply` could learn how many records go with the log. To assume a number could let it accept a table that the flows do not fit in. So the needless refusal stays until the upgrade is finished: `open_bug_a_logs_records_are_told_from_flows_before_the_upgrade_is_finished`.

@@ -20,3 +20,8 @@ The lab's `forget_succeeds_after_another_node_only_once_a_command_has_seen_that_
 ## Cost
 
 If the second node cannot be started, the command keeps saying that both folders must be kept.
+
+## Left open
+
+The expected failure is `forget-fails-after-one-that-nobody-saw-end`. An independent test of the operator's procedures found that a wipe or a restore of etcd does the same, since only etcd has the note, and `keel restore-map` cannot write it back.
+To take a missing note for "copied" is the fix that lost events. The nodes would have to keep the note themselves, in a registration, which was not built.

@@ -75,3 +75,20 @@ impl<L: Layout> Service for Nat<L> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keel_state::{Format, TableSize};
+
+    use super::*;
+
+    /// `keel apply` takes these off a shard's records, when it checks that the rest fit with no log.
+    #[test]
+    #[should_panic = "they pass for flows"]
+    fn open_bug_a_logs_records_are_told_from_flows_before_the_upgrade_is_finished() {
+        let fill = ShardFill { log_records: 60, ..ShardFill::new(TableSize::of(150), 200) };
+        let sent = || postcard::from_bytes::<ShardFill>(&postcard::to_allocvec(&fill).unwrap()).unwrap();
+        assert!(Format::of_runtime(15).scope(sent).log_records == 60, "the control has failed");
+        assert_eq!(Format::of_runtime(14).scope(sent).log_records, 60, "they pass for flows");
+    }
+}
