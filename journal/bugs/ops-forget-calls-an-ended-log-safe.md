@@ -4,13 +4,15 @@
 
 [An earlier fix](ops-forget-calls-a-lost-first-hour-safe.md) left it open. A blackout ends a log, one of its two disks comes back empty, and the node with the other is forgotten. `keel forget` succeeded if the other nodes had restarted since, or if the next log's files had the same names.
 
+An independent test of the operator's procedures found the same with a disk that came back 15 s old: 600 of 3,501 blocks were then on no remaining disk.
+
 ## Cause
 
 Only those two disks knew that the log had ever been. What other nodes remembered was in their memory, and was only the files' names.
 
 ## Fix
 
-Each node notes the last number of each log of which it writes a checkpoint or the first event: `known_logs.rs`. It exchanges all its notes with three peers every ten seconds, and at once when it hears of a new log, and syncs them to `NODE/known-logs`. `keel forget` expects each noted event, by the rule that it has for checkpoints.
+Each node notes the last number of each log that it writes: `known_logs.rs`. It exchanges all its notes with three peers when it has news, at most once a second and at least every ten, and syncs them to `NODE/known-logs`. `keel forget` expects each noted event, by the rule that it has for checkpoints.
 
 To keep the files' names on disk would have mended only the first case. etcd was not used, since a blackout is just when it may be founded anew.
 
@@ -20,8 +22,8 @@ To keep the files' names on disk would have mended only the first case. etcd was
 
 ## Cost
 
-On each node, three short connections and one small sync every ten seconds, and 40 bytes for each log. A new request, in format 15. An ended log that is lost for good now fails the command until `keep_days` excuses it, as any other hole does.
+On each node, three short connections and one small sync each second while blocks come and go, and 40 bytes for each log. A new request, in format 15. An ended log that is lost for good now fails the command until `keep_days` excuses it, as any other hole does.
 
 ## Left open
 
-A log that ended under an earlier release has no note: `open_bug_an_ended_log_that_an_earlier_release_wrote_is_missed`. To make those, each node would have to read its whole log once after the upgrade. Nor is a note made of what a log gained in its last seconds, or of a log that ended within a second of its first event.
+A log that ended under an earlier release has no note: `open_bug_an_ended_log_that_an_earlier_release_wrote_is_missed`. To make those, each node would have to read its whole log once after the upgrade. Nor has any third node heard of the events of the last second or two before a blackout.

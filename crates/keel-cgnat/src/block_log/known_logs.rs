@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use keel_cluster::Registration;
@@ -23,8 +23,10 @@ use super::{CHECKPOINT_EVERY, Entry, Files, Host, runtime};
 
 /// The peers that are told each time.
 const TOLD: usize = 3;
-/// Between two exchanges, even while logs keep beginning.
-const PAUSE: Duration = Duration::from_millis(500);
+/// Between two exchanges, however much is logged.
+const PAUSE: Duration = Duration::from_secs(1);
+/// Or so many times as long as the file took to write, since the events need a slow disk more.
+const PAUSE_FACTOR: u32 = 10;
 /// A node whose program lacks this format hangs up.
 const LISTENS_SINCE: u8 = 15;
 
@@ -46,15 +48,13 @@ impl Record for Mark {
 }
 
 impl Mark {
-    /// Of events only the first will do, since a later one may be written before others that a blackout then takes.
+    /// `None` if its log has had no event.
     pub(super) fn of(&(shard, entry): &Entry) -> Option<Self> {
-        match entry {
-            LogEntry::Checkpoint(it) if it.last.number > 0 => {
-                Some(Self { shard, last: it.last, time_ms: it.time_ms })
-            }
-            LogEntry::Event(it, last) if last.number == 1 => Some(Self { shard, last, time_ms: it.time_ms }),
-            _ => None,
-        }
+        let (last, time_ms) = match entry {
+            LogEntry::Checkpoint(it) => (it.last, it.time_ms),
+            LogEntry::Event(it, last) => (last, it.time_ms),
+        };
+        (last.number > 0).then_some(Self { shard, last, time_ms })
     }
 }
 
@@ -73,23 +73,23 @@ pub(crate) struct KnownLogs {
     keep_days: Option<u32>,
     /// By shard and log.
     marks: Arc<Mutex<BTreeMap<(ShardId, u64), Mark>>>,
-    new_log: Arc<Notify>,
+    news: Arc<Notify>,
 }
 
 impl KnownLogs {
     pub(super) fn new(files: Files, keep_days: Option<u32>) -> Self {
-        Self { files, keep_days, marks: Arc::default(), new_log: Arc::default() }
+        Self { files, keep_days, marks: Arc::default(), news: Arc::default() }
     }
 
     /// For marks of lines that some disk has.
     pub fn add(&self, new: impl IntoIterator<Item = Mark>) {
         let mut marks = self.lock();
         for mark in new {
-            let known = marks.entry((mark.shard, mark.last.log_ms)).or_insert_with(|| {
-                self.new_log.notify_one();
-                mark
-            });
-            *known = std::cmp::max_by_key(mark, *known, |it| it.last.number);
+            let log = (mark.shard, mark.last.log_ms);
+            if marks.get(&log).is_none_or(|known| known.last.number < mark.last.number) {
+                marks.insert(log, mark);
+                self.news.notify_one();
+            }
         }
     }
 
@@ -120,9 +120,10 @@ impl KnownLogs {
                         let _ = timeout(PATIENCE, self.exchange(peer, credentials)).await;
                     }
                 }
+                let began = Instant::now();
                 self.save();
-                sleep(PAUSE).await;
-                let _ = timeout(CHECKPOINT_EVERY, self.new_log.notified()).await;
+                sleep(PAUSE.max(began.elapsed() * PAUSE_FACTOR)).await;
+                let _ = timeout(CHECKPOINT_EVERY, self.news.notified()).await;
             }
         })
     }

@@ -255,7 +255,7 @@ mod tests {
     fn an_ended_log_is_missed_though_every_node_has_restarted() {
         assert_eq!(tally_knowing(&[|_| false], None, 0, &[mark(300)]).missing(), 300);
         assert_eq!(tally_knowing(&[|it| it <= 130], None, 0, &[mark(300)]).missing(), 170);
-        assert_eq!(tally_knowing(&[|_| false], None, 0, &[event(1), event(3)]).missing(), 1);
+        assert_eq!(tally_knowing(&[|_| false], None, 0, &[event(1), event(3)]).missing(), 3);
     }
 
     #[test]
