@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 use std::{fs, thread};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use keel::admin::{Block, Client};
 use keel::config::Config;
@@ -157,7 +157,12 @@ fn events_are_written_once_while_no_other_disk_works() -> Result<()> {
     let owner = owner_of_first_shard(&lab)?;
     let folder = |node| lab.cluster().site().path("blocks").join(node_name(node));
     let others = || (0..3).filter(|&node| node != owner).map(folder);
-    others().try_for_each(|path| fs::remove_dir_all(&path).and_then(|()| fs::write(path, "not a folder")))?;
+    for path in others() {
+        // Its node may write there meanwhile.
+        wait::until("the folder to be a file", || {
+            Ok(fs::remove_dir_all(&path).and_then(|()| fs::write(&path, "not a folder"))?)
+        })?;
+    }
 
     UdpFlow::open(&lab, subscriber(1, 5000), server(1, 70))?;
     lab.expect_warning("new blocks are refused")?;
