@@ -14,9 +14,11 @@ The rule is turned round: a question has one port and one time. Any other title 
 
 To go by the cell alone was considered, and would need no words. But `Ticket,1042` could be a port, so most files that 0.2.0 read would be refused. And it would let `5000/tcp` and `Duration,5 min` pass, which are refused today.
 
+An independent test of the operator's procedures also found that `Subscriber (realm 300)` and `Zone (minutes)` lost what is in their brackets, which only addresses and ports had checked. They are refused now, and so are `vLAN` and `S-Tag` beside a subscriber.
+
 ## Test
 
-`a_second_port_or_time_is_refused_whatever_else_its_title_says`.
+`a_second_port_or_time_is_refused_whatever_else_its_title_says` and `whatever_is_in_doubt_is_refused_by_its_line`.
 
 ## Cost
 

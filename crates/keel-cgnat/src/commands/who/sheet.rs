@@ -72,7 +72,10 @@ impl Column {
         !letters(after).is_empty()
             || match self {
                 Self::Address | Self::Port => !harmless.any(|it| it == letters(remark)),
-                _ => letters(name).ends_with("utc"),
+                Self::Subscriber => !["", "address", "inside", "internal", "ip", "ipv4", "ipv6", "private"]
+                    .contains(&&*letters(remark)),
+                Self::Zone => !["", "offset", "utc"].contains(&&*letters(remark)),
+                Self::Date | Self::Time | Self::UntilDate | Self::Until => letters(name).ends_with("utc"),
             }
     }
 }
@@ -123,10 +126,8 @@ impl<'a> Header<'a> {
             let title = self.places.get(&column).map(|&place| letters(&self.titles[place]));
             title.is_some_and(|title| parts.iter().any(|part| title.contains(part)))
         };
-        let names_port = |word: &str| {
-            ["port", "prt", "spt"].iter().any(|it| word.contains(it))
-                && !NO_PORTS.iter().any(|it| word.starts_with(it))
-        };
+        let mut unexcused = words.iter().filter(|word| !NO_PORTS.iter().any(|it| word.starts_with(it)));
+        let names_port = unexcused.any(|word| ["port", "prt", "spt"].iter().any(|it| word.contains(it)));
         let is_far_port = letters(title).split_once("port").is_some_and(|(end, _)| FAR_END.contains(&end));
         // Which of two ports or times is meant cannot be told from the titles: a plain `Port` may be the server's.
         let may_be_port = match subject {
@@ -148,10 +149,13 @@ impl<'a> Header<'a> {
         let awaits_end =
             has(&may_name_end) || has_start && !bare(cell).parse().is_ok_and(|it: u32| it < 1_000_000);
         (awaits_end && lacks(Column::Until) || letters(title).contains("time")) && is_like_time(bare(cell))
-            || may_be_port && has_digit && has(&names_port)
+            || may_be_port && has_digit && names_port
             || has(&|word| match (word, subject) {
                 (_, Subject::Subscriber(address))
-                    if ["realm", "vlan", "vni", "vrf"].iter().any(|it| word.contains(it)) =>
+                    if ["realm", "vlan", "vni", "vrf", "vxlan"]
+                        .iter()
+                        .any(|it| letters(title).contains(it))
+                        || has_digit && ["vid", "tag", "stag", "ctag"].contains(&word) =>
                 {
                     address.is_ipv4()
                 }
@@ -429,6 +433,11 @@ mod tests {
             ("ip,time (UTC),AM/PM\n198.18.0.7,2027-01-08 09:43:50,PM", "\"AM/PM\" may be part"),
             ("subscriber,Realm,time\n100.64.0.7,300,1799401430", "\"Realm\" may be part"),
             ("subscriber,VLANID,time\n100.64.0.7,300,1799401430", "may be part"),
+            ("Subscriber (realm 300),time\n100.64.0.7,1799401430", "line 1: the column"),
+            ("ip,time,Zone (minutes)\n198.18.0.7,2027-01-08 09:43:50,+10", "line 1: the column"),
+            ("subscriber,vLAN,time\n100.64.0.7,300,1799401430", "may be part"),
+            ("subscriber,S-Tag,time\n100.64.0.7,300,1799401430", "may be part"),
+            ("ip,PORTNr,time\n198.18.0.7,5000,1799401430", "may be part"),
             ("subscriber,svlan,time\n100.64.0.7,300,1799401430", "may be part"),
             ("ip,sport,Port,time\n198.18.0.7,5000,443,1799401430", "\"sport\" may be part"),
             ("ip,Client TCP port,Port,time\n198.18.0.7,5000,443,1799401430", "may be part"),
