@@ -13,10 +13,11 @@ use keel::config::Config;
 use keel_lab::Spec;
 use keel_lab::addresses::{SUBSCRIBERS, Side, host};
 use keel_lab::cluster::node_name;
-use keel_lab::system::{command, run, wait};
+use keel_lab::system::{Daemon, command, run, wait};
 use keel_node::function::FunctionStatus;
 use keel_state::ShardId;
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
+use nix::sys::signal::Signal;
 use serde_json::Value;
 
 use crate::support::collector::{BlockRecord, COLLECTOR, Collector};
@@ -309,7 +310,8 @@ fn forget_misses_a_log_that_a_blackout_ended_if_its_other_disk_is_empty() -> Res
         (0..3).try_for_each(|node| Ok(fs::metadata(folder(node).join("known-logs")).map(drop)?))
     })?;
     let owner = owner_of_first_shard(&lab)?;
-    lab.cluster().black_out()?;
+    // etcd stays, or it would wait for an operator.
+    Daemon::signal_all(&[0, 1, 2].map(|node| lab.cluster().node_daemon(node)), Signal::SIGKILL)?;
     let has_events =
         |&node: &usize| run(command("grep").args(["-rq", "subscriber"]).arg(folder(node))).is_ok();
     let others = || (0..3).filter(|&node| node != owner);
@@ -318,7 +320,7 @@ fn forget_misses_a_log_that_a_blackout_ended_if_its_other_disk_is_empty() -> Res
     for node in others().filter(has_events) {
         run(command("find").arg(folder(node)).args(["-name", "*.jsonl", "-delete"]))?;
     }
-    others().try_for_each(|node| lab.cluster().restart(node))?;
+    others().try_for_each(|node| lab.cluster().start_stopped(node))?;
     expect_forget_to_fail(&lab, &node_name(owner), "events are on none of the other disks")
 }
 
