@@ -199,17 +199,18 @@ impl Summary {
         let mut etcd_members: Vec<_> =
             answers.iter().flat_map(|answer| answer.etcd_members.clone()).collect();
         etcd_members.sort();
+        let informed = answers.iter().filter(|answer| !all.is_replaced_unawares(answer));
         Self {
             flows: nodes.iter().map(|node| node.flows_owned).sum(),
             shards,
             shards_unprotected: map.iter().filter(|shard| !shard.protected).count(),
-            shards_moving: answers.iter().map(|answer| answer.view.misplaced).sum(),
+            shards_moving: informed.clone().map(|answer| answer.view.misplaced).sum(),
             shards_resizing: all.map.iter().flatten().filter(|entry| entry.resize().is_some()).count(),
             shards_overfull: all.overfull(),
-            records_to_convert: answers.iter().map(|answer| answer.function.records_to_convert).sum(),
+            records_to_convert: informed.clone().map(|answer| answer.function.records_to_convert).sum(),
             copies: all.copies(),
             failovers: answers.iter().map(|answer| answer.view.failovers).max().unwrap_or(0),
-            pools: PoolUse::by_name(answers.iter().flat_map(|answer| answer.function.pools.clone())),
+            pools: PoolUse::by_name(informed.flat_map(|answer| answer.function.pools.clone())),
             log_backlog: answers.iter().map(|answer| answer.function.log_backlog).sum(),
             newest_policy: all.newest_policy(),
             warnings: all.warnings(Detail::Folded),
@@ -242,6 +243,12 @@ impl Summary {
 impl Answers<'_> {
     fn of(&self, member: Member) -> Option<&NodeStatus> {
         self.answers.iter().find(|answer| answer.view.me.member == member)
+    }
+
+    /// Whether the node believes that it owns shards, and has lost them all. What it says of them, their new owners say too.
+    fn is_replaced_unawares(&self, answer: &NodeStatus) -> bool {
+        let is_own = |entry: &Entry| entry.owner == answer.view.me.member;
+        answer.view.map.iter().flatten().any(is_own) && !self.map.iter().flatten().copied().any(is_own)
     }
 
     fn newest_policy(&self) -> u64 {

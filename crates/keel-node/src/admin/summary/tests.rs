@@ -51,6 +51,27 @@ fn neither_a_kept_copy_nor_a_recovering_owner_is_a_backup() {
     assert_eq!((&summary.map[0].kept[..], summary.shards_unprotected), (&["n2".to_owned()][..], 1));
 }
 
+/// n2 is cut off, and has not heard that n0 has taken its shard.
+#[test]
+fn a_replaced_owner_adds_nothing_to_the_figures_of_the_shards() {
+    let old = first_entry(&[2, 0]);
+    let figures = |newest: &Entry| {
+        let answers = [(0, newest), (2, &old)].map(|(n, entry)| {
+            let mut answer = answer(NodeView { map: vec![Some(entry.clone())], ..NodeView::among(n, 3) });
+            if entry.owner == answer.view.me.member {
+                answer.view.misplaced = usize::from(n == 2);
+                answer.function.records_to_convert = 5;
+                answer.function.pools = [(String::new(), PoolUse { blocks: 9, ..PoolUse::default() })].into();
+            }
+            answer
+        });
+        let summary = Summary::new(1, &answers[0].view.members, &answers);
+        (summary.shards_moving, summary.records_to_convert, summary.pools[""].blocks)
+    };
+    assert_eq!(figures(&old), (1, 5, 9));
+    assert_eq!(figures(&next_entry(&old, &[0, 1])), (0, 5, 9));
+}
+
 #[test]
 fn with_three_copies_two_complete_ones_do_not_protect_a_shard() {
     let summary = |holders: &[usize], third| {
