@@ -168,6 +168,22 @@ fn the_files_of_a_later_release_are_refused() {
 }
 
 #[test]
+fn files_that_a_service_could_not_write_are_refused() {
+    for (section, setting, path) in [
+        ("node", "last_run_file", "key/last-run"),
+        ("node", "last_run_file", "missing/last-run"),
+        ("node", "last_run_file", "."),
+        ("etcd", "data_dir", "key/etcd"),
+    ] {
+        let title = format!("\n[{section}]\n");
+        let with = |path| file("unwritable", &[(&title, &format!("{title}{setting} = '{path}'\n"))]);
+        expect_refused(&with(path), &["check-config"], &format!("`{section}.{setting}`"));
+        keel(&with(path), &["check-config", "--other-machine"]).unwrap();
+        keel(&with("new"), &["check-config"]).unwrap();
+    }
+}
+
+#[test]
 fn addresses_and_ports_are_checked_on_the_machine_that_has_the_nodes_address() {
     let elsewhere = file("elsewhere", &[("[log]", "[log]\ndirectory = 'new/blocks'")]);
     assert!(keel(&elsewhere, &["check-config"]).unwrap().contains("does not have `node.address`"));

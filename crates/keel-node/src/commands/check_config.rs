@@ -33,7 +33,7 @@ impl CheckConfig {
             true => {
                 Some("its keys, CPUs, folders, addresses and interfaces; run this on the node too".to_owned())
             }
-            false => check_machine(&config)?,
+            false => check_machine(&config, path.parent().unwrap_or(path))?,
         };
         config.plan.check_new()?;
         config.plan.warnings().iter().for_each(|warning| complain(format!("warning: {warning}")));
@@ -56,9 +56,10 @@ impl CheckConfig {
 }
 
 /// Returns what could not be checked.
-fn check_machine(config: &Config) -> Result<Option<String>> {
+fn check_machine(config: &Config, folder: &Path) -> Result<Option<String>> {
     // Addresses and interfaces are checked only on a machine that has `node.address`, so this is no remedy for those.
     machine::check_resources(config)
+        .and_then(|()| machine::check_state_paths(config, folder))
         .map_err(|error| anyhow!("{error:#}\nIf the file is for another machine, add --other-machine."))?;
     last_run::check_format(config)?;
     let network = machine::check_network(config)?;

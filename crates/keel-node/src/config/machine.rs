@@ -5,10 +5,10 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::{fs, process, thread};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use keel_io::xdp::Interface;
 
-use super::Config;
+use super::{Config, file, managed_etcd};
 use crate::wire;
 
 /// Checks the CPUs and what the function needs, and names all that are wrong.
@@ -27,6 +27,31 @@ pub(crate) fn check_resources(config: &Config) -> Result<()> {
     let problems: Vec<_> = problems.map(|it| format!("{it:#}")).collect();
     if !problems.is_empty() {
         bail!(problems.join("\n"));
+    }
+    Ok(())
+}
+
+/// Checks the places of the services' own files. The defaults are left out, since systemd makes them at the first start.
+/// A node starts all the same, as it must with a failed disk.
+pub(crate) fn check_state_paths(config: &Config, folder: &Path) -> Result<()> {
+    let note = &config.node.last_run_file;
+    if *note != file::last_run_file() {
+        let advice = || {
+            format!(
+                "`node.last_run_file` is {note:?}; name a file in a folder that the node's user can write to"
+            )
+        };
+        let parent = Path::new(".").join(note.parent().unwrap_or(note));
+        ensure!(parent.is_dir() && !note.is_dir(), advice());
+        try_to_write_in(&parent).with_context(advice)?;
+    }
+    if let Some(etcd) = config.managed_etcd.as_ref().filter(|it| it.data_dir != managed_etcd::data_dir()) {
+        try_to_write_in(&folder.join(&etcd.data_dir)).with_context(|| {
+            format!(
+                "`etcd.data_dir` is {:?}; name a folder that etcd's user can make and write to",
+                etcd.data_dir
+            )
+        })?;
     }
     Ok(())
 }

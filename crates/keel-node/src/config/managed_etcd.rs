@@ -32,7 +32,7 @@ pub struct ManagedEtcd {
     pub heartbeat_ms: u64,
 }
 
-fn data_dir() -> PathBuf {
+pub(super) fn data_dir() -> PathBuf {
     "/var/lib/keel-etcd".into()
 }
 
