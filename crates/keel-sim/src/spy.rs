@@ -107,6 +107,14 @@ impl<L: Layout> Spy<L> {
         found: Option<Slot>,
         packet: &mut [u8],
     ) -> Result<Fate, DropReason> {
+        // The middlebox asks itself for a flow's timeout, and so gives it a grace until a new owner's first turn. The host will try again.
+        let has_grace = |it: &Flow<L>| state.vitality(&self.middlebox, it) != state.vitality(self, it);
+        if found
+            .and_then(|slot| state.peek(slot))
+            .is_some_and(|it| state.is_past_deadline(it) && has_grace(it))
+        {
+            return Err(DropReason::NoFlow);
+        }
         let fate = self.middlebox.process(state, &class.parsed, found, packet);
         let slot = found.or_else(|| state.find(class.index, class.key));
         let verdict = fate
