@@ -234,10 +234,26 @@ Read, and not run, by a check that wrote neither.
 | The inbound share, which counts waiting SYNs | Outdated. docs/tcp-verdicts.md counts them against the share | Yes, for that rule. It adds only records that are in the table, and charges them to no subscriber or caller. It knows them by the product's `is_waiting_syn`. It is not quite exact: the product also counts former connections that the outside opened, which can only make the judge report too much |
 | `may_trust_undone_run` | No. It found [a bug](bugs/sim-identifications-repeat-after-an-undone-batch.md), which is open and has an expected failure | **No**, and it excuses more than that bug. Any new epoch under the same owner will do, such as a new backup, though nothing was undone. Its 300 ms grow by all the run's delays and jumps of clocks. Numbers that it excuses are not recorded, so a later repeat of one is missed. A node that has not owned the shard before is still judged in its first epoch |
 
+### A second reading of those that were left
+
+By a check that wrote none of the changes.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The simulator's sum of breaks, `88154b4d` | Yes. The sum is an upper bound, and to begin again at zero put it below the engine's | It is looser for up to 5 s after a possible outage, but the engine's own sum may then be anything under a second, so no smaller sum is sound. Both of its plants are still caught |
+| `forget_succeeds_after_another_node_only_once_…` | Yes. It demanded a success that could lose a log | Stricter, and it still ends with a success. It fails if a node that has been back counts as copied |
+| The audit's `forget` | Outdated. The command now asks to be run again | It was not: only the first run gives flows up, and that answer went unjudged. Put back, but no audit was run |
+| `forget_misses_events_…` | | It had been put back, and demands the exact count |
+| `a_whole_old_log_has_no_gap_for_the_further_shards…` and `only_the_shards_of_the_cluster…` | | They had been put back, with one subscriber and with no plan. Both now need the log on two disks |
+| The judge of mixed traffic, for `TunnelTaken` | | It had been put back, and accepts that only for a tunnel |
+| `realms/mod.rs`, `explain.rs`, `migration.rs`, `partitions.rs` and `peer.rs`, which are shorter than in 0.2.0 | | Yes. Each gave a helper to a shared file, with the same body. No assertion went |
+| `etcd_members/raft.rs`, likewise | | Yes. It leaves out fields that have their defaults |
+
+Each test of the founding's fixes was seen to fail with its fix taken out, but for those of the model and `a_later_log_follows_only_…`. Seven of those bugs are now planted, as `variants/broken/etcd-*`, and so is `etcd-relay-after-a-lost-syn`.
+In a lab, `four_of_five_voters_…`, `a_lost_syn_…` and `no_rollback_is_made_to_a_version_…` failed too, each for its own reason. The relay's test for two followers was not tried.
+
 ### Still to be read by someone else
 
 | Test | Why |
 |---|---|
-| The simulator's sum of breaks, `88154b4d` | It was changed after a seed failed, and is looser for up to 5 s after a possible outage |
-| `forget_succeeds_after_another_node_only_once_…` | It replaces the test of an earlier rule |
-| The audit's `forget` | An independent check found its repeats weaker. It now repeats only when the command asks for that, and still judges only the last answer |
+| The simulator's spy, which [drops bulk packets that have a grace](bugs/sim-bulk-flows-get-a-grace.md) | It was changed after a seed failed |

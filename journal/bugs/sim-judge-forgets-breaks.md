@@ -6,4 +6,4 @@
   The engine had counted 396 ms and no outage, and still had part of that to add to the next break. From then on the judge's sum was the lower one.
 - **Fix.** The sum begins again only after one gap that is surely an outage. Otherwise it stays just under a second, and wears off with service as before. The manual says that breaks add up.
 - **Test.** Seed 1206 fails without it. The plants `rule-09-breaks-add-up-too-soon` and `rule-09-failover-is-an-outage` are still caught.
-- **Cost.** For up to five seconds after what may have been an outage, the judge lets a shorter break count as another. Nobody but its author has checked this change.
+- **Cost.** For up to five seconds after what may have been an outage, the judge lets a shorter break count as another. [An independent check](../review-of-changed-tests.md#a-second-reading-of-those-that-were-left) found that no less would do.
