@@ -14,7 +14,7 @@ use std::cell::Cell;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use hashbrown::HashTable;
-use keel_state::{ShardTime, Side, Timeout};
+use keel_state::{ShardId, ShardTime, Side, Timeout};
 use siphasher::sip::SipHasher13;
 use zerocopy::transmute;
 
@@ -25,7 +25,7 @@ use crate::{Flow, Layout, State, mapping};
 const COUNTERS: usize = 12;
 /// The length of a run, for packets that could take the fast path.
 pub(crate) const RUN: u8 = 128;
-/// After so long a worker looks at the record again, since the shard may have had another owner meanwhile.
+/// After so long a worker writes the record again, so that it does not expire while a run is in use.
 const TRUSTED_MS: i32 = 250;
 
 /// What the packets have in common that must not share an identification.
@@ -48,6 +48,7 @@ struct Counters {
 /// What a worker has last written for an address, and how much of each run is left.
 struct Runs {
     address: Ipv4Addr,
+    shard: ShardId,
     written: Counters,
     written_at: ShardTime,
     left: [Cell<u8>; COUNTERS],
@@ -94,6 +95,11 @@ impl Identifications {
         Self { by_address: HashTable::new(), seed }
     }
 
+    /// The batches that reserved a shard's runs may have been undone, so that the same numbers can be reserved again.
+    pub fn give_up_runs(&mut self, shard: ShardId) {
+        self.by_address.iter_mut().filter(|it| it.shard == shard).for_each(|it| it.left = Default::default());
+    }
+
     /// A number that can be taken without a transaction, if there is one.
     #[inline(never)]
     pub fn reserved(&self, now: ShardTime, scope: Scope) -> Option<Reserved<'_>> {
@@ -112,14 +118,14 @@ impl Identifications {
         run: u8,
         lifetime: Timeout,
     ) -> u16 {
-        let (address, now) = (scope.source, state.now());
+        let (address, shard, now) = (scope.source, state.shard(), state.now());
         if let Some(reserved) = self.reserved(now, scope) {
             return reserved.take();
         }
         let [own, nobody] = [address, Ipv4Addr::UNSPECIFIED].map(|address| SocketAddrV4::new(address, 0));
         let mut record = Flow::aside(Class::Counters, 0, [own, own, nobody]);
         let found = mapping::find(state, Side::Inside, &record);
-        let spent = |written| Runs { address, written, written_at: now, left: Default::default() };
+        let spent = |written| Runs { address, shard, written, written_at: now, left: Default::default() };
         let entry =
             self.by_address.entry(hash_of(address), |it| it.address == address, |it| hash_of(it.address));
         let fresh = || {
@@ -140,7 +146,7 @@ impl Identifications {
             runs.written.ends[counter] = runs.written.ends[counter].wrapping_add(run.into());
             runs.left[counter].set(run);
         }
-        (runs.written_at, runs.written.deadline) = (now, now.after(lifetime));
+        (runs.shard, runs.written_at, runs.written.deadline) = (shard, now, now.after(lifetime));
         let Counters { secret, ends, deadline } = runs.written;
         (record.bytes, record.tcp, record.deadline) = (secret, transmute!(ends), deadline);
         state.put(found.map(|(slot, _)| slot), &record);

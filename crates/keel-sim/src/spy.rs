@@ -389,6 +389,10 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         self.middlebox.outlives_expiry(record)
     }
 
+    fn begin_owning(&mut self, shard: ShardId) {
+        self.middlebox.begin_owning(shard);
+    }
+
     fn use_format(&mut self, format: Format) {
         self.middlebox.use_format(format);
     }

@@ -227,6 +227,9 @@ pub trait NetworkFunction {
     /// only the oldest format that it speaks. It must read all of them at any time.
     fn use_format(&mut self, _format: crate::Format) {}
 
+    /// This worker may now own a shard that another has had, or that it has recovered. What it wrote as an earlier owner may have been undone.
+    fn begin_owning(&mut self, _shard: ShardId) {}
+
     /// The deadline of the record in `slot` has passed: remove it, or give it a later one.
     fn expire(&mut self, state: &mut Transaction<'_, Self::Record, Self::Derived>, slot: Slot) {
         state.remove(slot);

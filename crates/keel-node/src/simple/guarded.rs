@@ -176,6 +176,10 @@ impl<F: Function> NetworkFunction for Guarded<F> {
         self.function.use_format(format);
     }
 
+    fn begin_owning(&mut self, shard: ShardId) {
+        self.function.begin_owning(shard);
+    }
+
     pass_on! {
         fn steer(&self, side: Side, packet: &[u8]) -> Result<ShardId, F::Drop>;
         fn classify(&self, side: Side, packet: &[u8]) -> Result<ClassifiedBy<F>, F::Drop>;

@@ -118,6 +118,7 @@ impl<F: NetworkFunction> Engine<F> {
                 let Parcel { epoch, losses, role, commits } =
                     *parcel.downcast().expect("a node's workers all run one function");
                 (shard.epoch, shard.losses, shard.role, shard.commits) = (epoch, losses, role, commits);
+                self.function.begin_owning(id);
                 self.adopt(now, id, &entry);
             }
             (Custody::Left, Place::Empty) => shard.custody = Custody::Elsewhere,

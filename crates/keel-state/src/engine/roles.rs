@@ -211,6 +211,7 @@ impl<F: NetworkFunction> Engine<F> {
             let term = Term { shard: id, epoch: shard.epoch };
             let mut owner = Owner::new(recovery.replica, term, &recovery.entry, &self.settings, now);
             owner.note_cuts(now, &mut self.partial_outages, self.function.longest_idle_timeout());
+            self.function.begin_owning(id);
             shard.role = Role::Owner(Box::new(owner));
         }
     }

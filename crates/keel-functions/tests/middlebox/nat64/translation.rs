@@ -103,8 +103,7 @@ fn open_bug_no_identification_repeats_after_a_takeover_of_a_full_table() {
 
 /// The owner is replaced and leads again at once, so a batch is undone and its packet never leaves.
 #[test]
-#[should_panic = "repeats one"]
-fn open_bug_no_identification_repeats_after_its_run_is_undone() {
+fn no_identification_repeats_after_its_run_is_undone() {
     let (mut rig, mut seen, packet) = (rig(""), BTreeSet::new(), v6::udp(CLIENT, SERVER));
     (0..128).for_each(|_| _ = rig.send(Inside, &packet).unwrap());
     let committed = rig.records().into_iter().find(|it| it.counts_identifications()).unwrap();
@@ -114,7 +113,7 @@ fn open_bug_no_identification_repeats_after_its_run_is_undone() {
         state.get(slot);
         state.update(slot, &committed);
     });
-    rig.pair.begin_epoch();
+    rig.pair.refill_backup();
     for n in 0..10 {
         assert!(seen.insert(rig.send(Inside, &packet).unwrap()[4..6].to_vec()), "packet {n} repeats one");
         rig.wait(0.1);

@@ -5,14 +5,12 @@ use std::net::Ipv4Addr;
 
 use keel_state::ShardId;
 
-use super::{Judge, Version, VersionId};
+use super::{Judge, VersionId};
 use crate::scene::Scene;
-use crate::{MILLISECOND, Nanos, Promise, Verdict, broken};
+use crate::{Promise, Verdict, broken};
 
 /// No run sends so many packets between two of those, with all the numbers that new owners skip.
 const LONGEST_STEP: u16 = 8192;
-/// A little over the time for which a worker gives numbers out without a look at the record.
-const TRUSTED: Nanos = 300 * MILLISECOND;
 
 #[derive(Default)]
 pub struct Identifications {
@@ -27,9 +25,6 @@ type Use = (u16, VersionId);
 impl Judge {
     /// For a packet to which NAT64 has given its identification.
     pub(super) fn check_identification(&mut self, id: VersionId, bytes: &[u8], scene: &Scene<'_>) -> Verdict {
-        if self.may_trust_undone_run(id, scene) {
-            return Ok(());
-        }
         let (version, number) = (&self.versions[id], u16::from_be_bytes([bytes[4], bytes[5]]));
         let (flow, Identifications { used, crowded }) = (version.flow, &mut self.identifications);
         let used =
@@ -52,15 +47,5 @@ impl Judge {
         }
         used.push((number, id));
         Ok(())
-    }
-
-    /// An open bug: a worker goes on with a run that it reserved in an earlier epoch, although that batch may have been undone.
-    fn may_trust_undone_run(&self, id: VersionId, scene: &Scene<'_>) -> bool {
-        let Version { writer: (owner, _, epoch), shard, at, .. } = self.versions[id];
-        self.versions[..id].iter().any(|it| {
-            (it.writer.0, it.shard) == (owner, shard)
-                && it.writer.2 < epoch
-                && at < it.at + TRUSTED + scene.timeline.delayed() + scene.timeline.jumped()
-        })
     }
 }
