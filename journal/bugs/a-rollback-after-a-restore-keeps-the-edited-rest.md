@@ -3,11 +3,12 @@
 An independent test of upgrades found it. It took a snapshot after `keel upgrade finish`, applied a node's file with a lower `nat.port_rest_s` and another timeout, and restored etcd.
 `keel policy rollback` then reported a rollback to the earlier version, but put back only the timeout.
 
-**Cause.** [The note of the former rest](core-lost-shard-rests-by-an-old-policy.md) is only in etcd. Without it the version was read with the file's rest, and the command refused only if nothing else differed.
+**Cause.** [The note of the former rest](core-lost-shard-rests-by-an-old-policy.md) was only in etcd. Without it the version was read with the file's rest, and the command refused only if nothing else differed.
 
-**Fix.** The value is gone, so a rollback to such a version is refused, named or not, with the way to apply it by hand. `keel policy show` warns that it shows the file's.
-A trial is still undone, since the nodes would do that anyway, and the command says which rest it takes. A node that undoes one takes its own file's.
+**A first fix** refused such a rollback. But a trial has to be undone in any case, and so still took the rest of some node's file.
 
-**Test.** `policy_history::no_rollback_is_made_to_a_version_whose_rest_a_restore_has_lost`.
+**Fix.** The note is now `former_rest` in the policy's `origin`, and each version passes it on. The nodes keep the policy, so a restore or a wipe brings the note back with it. The key in etcd and the refusal are gone.
 
-**Cost.** After such a restore, a return to a version from before the upgrade takes `keel apply`, even if the rest was never changed.
+**Test.** `policy_history::a_version_of_format_14_keeps_its_rest_through_a_restore`. It replaces the test of the refusal, and demands the right rest in its place.
+
+**Cost.** One field in format 15.

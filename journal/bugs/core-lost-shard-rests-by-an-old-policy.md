@@ -17,7 +17,7 @@ Every other way to a stored policy, such as the undoing of a trial, has it only 
 
 **A bug that this fix caused.** An independent test of it edited the rest in the node's own file after an upgrade, applied it, and rolled back. The earlier version has no rest, so the command gave it the edited one, took it for the same settings, and restored the version before that.
 Nothing stored said what the nodes had started with. To ask a node at the rollback would be too late, since it may have restarted with the edited file.
-So the first `keel apply` that stores a rest asks the nodes for theirs, and notes the longest in `@history/rest-ns`. Every earlier version is read with that, by rollbacks, trials and `keel policy`. A rollback before that apply leaves the rest to the nodes' files.
-If a restore has lost the note, a rollback to such a version [is refused](a-rollback-after-a-restore-keeps-the-edited-rest.md). Format 15 adds `rest` to a node's status. The test is `policy_history::a_version_of_format_14_keeps_the_rest_that_was_in_force`.
+So the first `keel apply` that stores a rest asks the nodes for theirs, and notes the longest in its version's `origin`. Every earlier version is read with that, by rollbacks, trials and `keel policy`. A rollback before that apply leaves the rest to the nodes' files.
+At first that note was a key of its own, which [a restore lost](a-rollback-after-a-restore-keeps-the-edited-rest.md). Format 15 adds `rest` to a node's status. The test is `policy_history::a_version_of_format_14_keeps_the_rest_that_was_in_force`.
 
 The same test lowered the rest and then lost a shard, whose resting ports were given out after the new rest. What they had begun with is lost with the shard, and 0.2.0 does the same after a restart. The manual now says so.

@@ -1,7 +1,5 @@
 //! The policies that have been replaced. Their keys lie beside the cluster's others, which every node reads and follows.
 
-use std::time::Duration;
-
 use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp};
 
 use crate::client::Contact;
@@ -84,16 +82,6 @@ impl Etcd {
     /// Notes that, before it is written back.
     pub async fn note_restored(&self, version: u64) -> Result<(), Error> {
         self.note_number(self.layout.restored(), version).await
-    }
-
-    /// The rest that the nodes had from their files, when a policy first had its own.
-    pub async fn former_rest(&self) -> Result<Option<Duration>, Error> {
-        Ok(self.number(self.layout.former_rest()).await?.map(Duration::from_nanos))
-    }
-
-    /// Notes that, before such a policy is stored.
-    pub async fn note_former_rest(&self, rest: Duration) -> Result<(), Error> {
-        self.note_number(self.layout.former_rest(), rest.as_nanos().try_into().unwrap_or(u64::MAX)).await
     }
 
     async fn number(&self, key: String) -> Result<Option<u64>, Error> {

@@ -278,22 +278,19 @@ fn a_version_of_format_14_keeps_the_rest_that_was_in_force() -> Result<()> {
 }
 
 #[test]
-fn no_rollback_is_made_to_a_version_whose_rest_a_restore_has_lost() -> Result<()> {
+fn a_version_of_format_14_keeps_its_rest_through_a_restore() -> Result<()> {
     let lab = TestLab::up(3, &["nat.port_rest_s=1.14"])?;
-    let cluster = lab.cluster();
+    let (cluster, first) = (lab.cluster(), settings(&lab, &[])?);
     take_rest_from_policy(&lab)?;
     cluster.snapshot_etcd()?;
     let edited = lab.changed_config(0, &["nat.port_rest_s=1", "timeouts.udp_s=400"], "new.toml")?;
     std::fs::rename(edited, cluster.config_file(0))?;
-    lab.keel(&["apply", "--yes", "--force"])?;
-    let changed = settings(&lab, &[])?;
+    lab.keel(&["apply", "--yes", "--force", "--confirm-within", "10m"])?;
     cluster.restore_etcd()?;
     wait::until("etcd to be mended", || lab.keel(&["restore-map"]))?;
-    for words in [&["policy", "rollback", "--yes"][..], &["policy", "rollback", "2", "--yes"]] {
-        let error = lab.keel(words).expect_err("that would keep the lowered rest");
-        assert!(error.to_string().contains("lost the `nat.port_rest_s` of version 2"), "{error}");
-    }
-    assert_eq!(settings(&lab, &[])?, changed);
+    lab.keel(&["policy", "rollback", "--yes"])?;
+    assert_eq!(settings(&lab, &[])?, first);
+    assert_eq!(settings(&lab, &["2"])?, first);
     Ok(())
 }
 

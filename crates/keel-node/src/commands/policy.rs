@@ -11,7 +11,7 @@ use super::versions::{self, as_file};
 use crate::admin::Client;
 use crate::config::{Config, policy};
 use crate::function::{self, Plan};
-use crate::output::{complain, printable};
+use crate::output::printable;
 use crate::process::block_on;
 
 /// The arguments of `keel policy`.
@@ -66,11 +66,7 @@ impl Policy {
 async fn show(config: &Config, version: Option<u64>, json: bool) -> Result<()> {
     let mut plan = in_force(config).await?;
     if let Some(version) = version {
-        let old = versions::numbered(&config.etcd().await?, config, &*plan, version).await?;
-        if let Some(loss) = versions::lost_rest(&*old, &*plan) {
-            complain(format_args!("warning: {loss}, so this file's is shown"));
-        }
-        plan = old;
+        plan = versions::numbered(&config.etcd().await?, config, &*plan, version).await?;
     }
     let function::Policy { version, origin, cluster, .. } = plan.policy();
     let text = match json {
@@ -129,7 +125,7 @@ impl Entry {
         let mut lines = match &self.origin {
             None if version == policy::FOUNDING => vec![format!("Version {version}: the first node's file")],
             None => vec![format!("Version {version}: stored by an earlier release")],
-            Some(function::Origin { by, at, action, comment, is_step, trial }) => {
+            Some(function::Origin { by, at, action, comment, is_step, trial, .. }) => {
                 let step = if *is_step { " (first step)" } else { "" };
                 let trial = trial.filter(|it| it.seconds > 0);
                 let trial =

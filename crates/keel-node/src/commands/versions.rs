@@ -40,20 +40,11 @@ pub(super) async fn numbered(
             etcd.archive_key(version)
         )
     })?;
-    if !policy::lacks_rest(&*old) || policy::lacks_rest(newest) {
-        return Ok(old);
-    }
     // The file may have been edited since.
-    match etcd.former_rest().await.with_context(|| config.etcd_unreachable())? {
+    match newest.policy().former_rest().filter(|_| policy::lacks_rest(&*old)) {
         Some(rest) => old.with_policy(&old.policy_in(old.formats().newest, rest)),
         None => Ok(old),
     }
-}
-
-/// What to tell an operator if a [`numbered`] version has the file's rest, for want of the one that was in force.
-pub(super) fn lost_rest(old: &dyn Plan, newest: &dyn Plan) -> Option<String> {
-    (policy::lacks_rest(old) && !policy::lacks_rest(newest))
-        .then(|| format!("etcd has lost the `nat.port_rest_s` of version {}", old.policy().version))
 }
 
 /// The versions that etcd keeps from before `newest`, newest first.

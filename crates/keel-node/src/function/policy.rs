@@ -1,5 +1,7 @@
 //! The settings that `apply` changes in a running cluster.
 
+use std::time::Duration;
+
 use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -47,6 +49,9 @@ pub struct Origin {
     /// It is part of the policy, so that of a confirmation and an undoing that race, etcd stores just one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) trial: Option<Trial>,
+    /// The rest that the nodes had from their files, when a policy first had its own. Each version passes it on, so no restore loses it.
+    #[serde(default, skip_serializing_if = "keel_state::Since::<15>::omits")]
+    pub(crate) former_rest: Option<Duration>,
 }
 
 /// A change that the nodes undo unless it is confirmed.
@@ -59,9 +64,18 @@ pub(crate) struct Trial {
 }
 
 impl Origin {
-    pub(crate) fn now(by: String, action: String) -> Self {
+    /// For the version that is stored now, after `running`.
+    pub(crate) fn after(running: &Policy, by: String, action: String) -> Self {
         let at = Timestamp::from_second(Timestamp::now().as_second()).expect("it was a timestamp");
-        Self { by, at, action, comment: None, is_step: false, trial: None }
+        Self {
+            by,
+            at,
+            action,
+            comment: None,
+            is_step: false,
+            trial: None,
+            former_rest: running.former_rest(),
+        }
     }
 }
 
@@ -81,6 +95,10 @@ impl Policy {
 
     pub(crate) fn trial(&self) -> Option<Trial> {
         self.origin.as_ref()?.trial
+    }
+
+    pub(crate) fn former_rest(&self) -> Option<Duration> {
+        self.origin.as_ref()?.former_rest
     }
 
     /// Whether the nodes will undo it unless it is confirmed.

@@ -80,7 +80,8 @@ impl Apply {
         let Some(Ok(running)) = stored.as_deref().map(|text| policy::plan(&*config.plan, text)) else {
             return Ok(None);
         };
-        let (origin, version) = (Some(Origin::now(user_name(), action.to_owned())), running.policy().version);
+        let origin = Some(Origin::after(running.policy(), user_name(), action.to_owned()));
+        let version = running.policy().version;
         let step = following(running.policy(), applied, Policy { origin, ..next(&*running).await? });
         // Nothing is to follow from a change that may yet be undone.
         if running.policy().is_on_trial() {
@@ -246,13 +247,11 @@ impl Change {
                 || new_copies.is_some()
                 || (running.table_size(), running.needs()) != (wanted.plan.table_size(), wanted.plan.needs());
             let mut old = Predecessor { text: stored.policy, version: (!must_replace).then_some(base) };
-            let origin =
-                Origin { comment: self.comment.clone(), ..Origin::now(user_name(), wish.action(&wanted)) };
+            let origin = Origin::after(running.policy(), user_name(), wish.action(&wanted));
+            let former_rest = with_rest.map(|plan| plan.rest()).or(origin.former_rest);
+            let origin = Origin { comment: self.comment.clone(), former_rest, ..origin };
             if let (Wish::Rollback { to }, true) = (wish, must_store) {
                 etcd.note_begun(to).await.with_context(|| config.etcd_unreachable())?;
-            }
-            if let Some(plan) = with_rest {
-                etcd.note_former_rest(plan.rest()).await.with_context(|| config.etcd_unreachable())?;
             }
             for step in steps.iter_mut().filter(|_| must_store) {
                 // A step before the last has the old rules, so it owes what they owe, and is on trial if they are.

@@ -64,7 +64,7 @@ pub(crate) async fn confirm(config: &Config) -> Result<()> {
         None => {
             check_waits(running)?;
             let tried = running.version;
-            let origin = Some(Origin::now(user_name(), confirmation(tried)));
+            let origin = Some(Origin::after(running, user_name(), confirmation(tried)));
             let next = following(running, stored.applied, Policy { origin, ..running.clone() });
             let mut old = Predecessor { text: stored.policy, version: Some(tried) };
             let sources = base::carried_over(stored.sources, tried);
@@ -106,7 +106,7 @@ pub(crate) async fn undo(client: &Client, etcd: &Etcd, config: &Config, version:
     else {
         return Ok(None);
     };
-    let origin = Origin::now(format!("node {}", config.node.name), undoing(back_to));
+    let origin = Origin::after(plan.policy(), format!("node {}", config.node.name), undoing(back_to));
     let rejudge = policy::owes_rejudge(plan.policy(), stored.applied);
     let mut old = Predecessor { text: stored.policy, version: Some(version) };
     let wanted = versions::numbered(etcd, config, &*plan, back_to).await?;
