@@ -378,6 +378,10 @@ impl<L: Layout> NetworkFunction for Spy<L> {
         self.middlebox.fullness(occupancy, record, records, vacancies)
     }
 
+    fn is_short_of_room(&self, occupancy: &Self::Derived, records: usize) -> bool {
+        self.middlebox.is_short_of_room(occupancy, records)
+    }
+
     fn with_dormancy(&self, record: &Flow<L>, since: Option<ShardTime>) -> Option<Flow<L>> {
         let changed = self.middlebox.with_dormancy(record, since)?;
         let deed = Deed::Marked { before: first_line(record), after: first_line(&changed) };

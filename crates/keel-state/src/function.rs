@@ -208,6 +208,12 @@ pub trait NetworkFunction {
         0.0
     }
 
+    /// Whether a table of so many `records` has nearly used up the room that it may give to flows, if that is not all of it.
+    /// They then expire at their deadline exactly, as when the table [is short of room](Derived::short_of_room).
+    fn is_short_of_room(&self, _derived: &Self::Derived, _records: usize) -> bool {
+        false
+    }
+
     /// Such a record as it should be if it has been [dormant](crate::Vitality::Dormant) `since` some time, or if it is not, if that is any different.
     /// One that bears such a mark stays dormant through later outages, unless the partition becomes known.
     fn with_dormancy(

@@ -113,6 +113,17 @@ fn a_greedy_subscriber_does_not_get_the_backlogs_room() {
     assert!((150..=175).contains(&opened), "{opened}");
 }
 
+/// A record that waited for the sweep would keep its room from a new flow.
+#[test]
+fn flows_expire_exactly_in_a_table_that_has_room_only_for_the_backlog() {
+    let mut rig = Rig::new(&format!("{LOG}\nflows.max = 200\nlog.backlog = 200\ntimeouts.udp_s = 200"));
+    let opened = (0..1000_u16).filter(|&n| rig.open(subscriber((n % 10) as _, 1 + n / 10)).is_ok()).count();
+    rig.wait(199.99);
+    assert_eq!(rig.live_flows(), opened);
+    rig.wait(0.02);
+    assert_eq!(rig.live_flows(), 0);
+}
+
 #[test]
 fn no_flow_opens_without_room_for_its_event() {
     for max in 20..32 {

@@ -203,6 +203,7 @@ impl<F: Function> NetworkFunction for Guarded<F> {
         fn longest_idle_timeout(&self) -> Option<Timeout>;
         fn is_hit_by(&self, record: &F::Record, cut: &keel_state::Cut) -> bool;
         fn fullness(&self, derived: &F::Derived, record: &F::Record, records: usize, vacancies: usize) -> f32;
+        fn is_short_of_room(&self, derived: &F::Derived, records: usize) -> bool;
         fn with_dormancy(&self, record: &F::Record, since: Option<keel_state::ShardTime>) -> Option<F::Record>;
         fn outlives_expiry(&self, record: &F::Record) -> bool;
     }

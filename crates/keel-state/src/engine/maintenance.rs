@@ -90,7 +90,10 @@ impl<F: NetworkFunction> Engine<F> {
         let _stage = Stage::Expire.enter();
         let more = match &mut self.shards[shard.index()].role {
             Role::Owner(owner) => {
-                let most @ 1.. = owner.take_alarms(ALARMS_AT_ONCE, self.settings.log_bytes) else { return };
+                let most @ 1.. = owner.take_alarms(ALARMS_AT_ONCE, self.settings.log_bytes, &self.function)
+                else {
+                    return;
+                };
                 owner.set_time(now);
                 let (expired, more) = owner.expire(most, &mut self.maintenance.due, &mut self.function);
                 self.events.add(Event::RecordsExpired, expired);

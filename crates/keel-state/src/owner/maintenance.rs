@@ -31,9 +31,14 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
     /// Each removal is logged whole, so when many are due at once they could fill the log and keep packets waiting behind them, or
     /// crowd out the new copy until the retained log is at its bound. Expiring late does less harm than either, though more in a table
     /// that is short of room. But what was earned waits for no room, or else new flows could take it all, and fill the table.
-    pub fn take_alarms(&mut self, usual: usize, log_bytes: usize) -> usize {
+    pub fn take_alarms<F: NetworkFunction<Record = R, Derived = D>>(
+        &mut self,
+        usual: usize,
+        log_bytes: usize,
+        function: &F,
+    ) -> usize {
         let earned = std::mem::take(&mut self.openings) * ALARMS_FOR_OPENING;
-        let share = log_bytes / if self.store.short_of_room() { 4 } else { 8 };
+        let share = log_bytes / if self.is_short_of_room(function) { 4 } else { 8 };
         let lag =
             self.copy_from.map_or(0, |reached| self.copy_is_due_at().index().saturating_sub(reached.index()));
         let copy_is_behind = lag > self.store.capacity() / 16 || self.is_short_of_log();
@@ -42,6 +47,12 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         }
         let earned = if self.has_more_due { earned } else { earned.min(usual) };
         if self.log.uncommitted_bytes() <= share { earned.max(usual) } else { earned }
+    }
+
+    #[inline]
+    fn is_short_of_room<F: NetworkFunction<Record = R, Derived = D>>(&self, function: &F) -> bool {
+        self.store.short_of_room()
+            || function.is_short_of_room(self.store.derived(), self.store.used().records as usize)
     }
 
     /// An expiry may emit a report or two. If many that are due together found the gate full, the same would at every try.
@@ -57,7 +68,7 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
         function: &mut F,
     ) -> (usize, bool) {
         // While room is short, a record that waited for the sweep might cost a subscriber a new flow.
-        let is_exact = self.store.short_of_room();
+        let is_exact = self.is_short_of_room(function);
         let horizon = self.writer.time.minus_millis(if is_exact { 0 } else { GRACE_MS });
         let more = match is_exact {
             _ if !self.put_off.is_empty() => {
