@@ -7,15 +7,27 @@
 ## Mended: a member that is made again
 
 The bond's members were known by name. So after a driver's reload the node would take the new interface for the old, and send that member's share of all flows to dead sockets. BFD and the echoes go through the kernel, so nothing would notice.
-They are now known by index, and it counts as a new member: nothing is sent on it, its echoes are lost, and `keel status` asks for a restart.
+They are now known by index, so nothing is sent on it until it has new sockets.
 
 This was found by reading. `a_member_that_is_made_again_is_not_taken_for_the_old_one` shows it, and it was not run on a real bond. It costs nothing.
 
-## Still open
+## Mended: an interface that is made again
 
-| Option | Why it was not built |
+Each named interface has a thread that looks ten times a second for the error which the kernel leaves on a socket whose interface is deleted. It then takes the sockets from the workers, which frees their buffers.
+Once an interface of that name has its link up and passes the checks of a start, it gets the same program, and new sockets on the same pools. The taps are bound again last, so BFD cannot come up before packets can pass.
+
+| Option | Why not |
 |---|---|
 | Exit, so that the service starts again | A change that is made on all servers at once would restart them all, and lose every flow |
-| Open sockets while running, as memif connects again | It is the right fix. But the pools are sized for the first devices, and each worker's rings, its wait and its counts of drops, and the control thread's taps, would all have to be replaced under traffic |
+| Notice it by the interface's index | One that goes to another namespace and back keeps that, and still loses its sockets |
+| Take any number of queues | A worker's rings and pools are fixed. With another number the node stays out of the routes, and `keel status` says what to set |
+| The bond's own thread | A card can take seconds to accept a program, and dead members would be sent on meanwhile |
 
-The expected failures are `xdp-interface-is-made-again` and `open_bug_a_bonds_new_member_is_used`.
+**Test.** `xdp::an_interface_that_is_made_again_is_used`. It was not run on a real card or bond.
+
+**Cost.** A worker takes an uncontended lock for each burst of each queue. A bond can use a member that has come back for a tenth of a second, and the time that its program takes, before that has sockets.
+
+## Still open: a bond's further member
+
+Each worker's pool is sized for the first devices, and cannot grow once the kernel has it. Room for a member that may never come would take 26 MB for each queue. `keel status` asks for a restart.
+The expected failure is `open_bug_a_bonds_new_member_is_used`.

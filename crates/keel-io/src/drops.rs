@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::sys::get;
 
@@ -15,24 +16,49 @@ pub(crate) enum SocketKind {
 /// Counts one socket's drops. It has a descriptor of its own, so any thread can read it.
 ///
 /// On a UDP socket a train (a GRO batch) counts once, however many datagrams it held.
-pub struct DropCounter {
+#[derive(Clone)]
+pub struct DropCounter(Arc<Mutex<Count>>);
+
+struct Count {
     socket: OwnedFd,
     kind: SocketKind,
     total: u64,
+    /// Of the sockets that this one has replaced.
+    earlier: u64,
 }
 
 impl DropCounter {
     pub(crate) fn new(socket: impl AsFd, kind: SocketKind) -> io::Result<Self> {
-        let mut counter = Self { socket: socket.as_fd().try_clone_to_owned()?, kind, total: 0 };
-        counter.update().map(|()| counter)
+        let mut count = Count { socket: socket.as_fd().try_clone_to_owned()?, kind, total: 0, earlier: 0 };
+        count.update().map(|()| Self(Arc::new(Mutex::new(count))))
     }
 
     /// The drops since the socket was opened. Some of the kernel's counts have 32 bits, so call this at least once
     /// for every 2^32 drops.
     pub fn read(&mut self) -> u64 {
+        self.count().read()
+    }
+
+    /// Has it and its clones go on with a new socket of the same kind.
+    pub fn follow(&self, socket: impl AsFd) -> io::Result<()> {
+        // The old one is closed after the lock is released, since that can take long.
+        let mut socket = socket.as_fd().try_clone_to_owned()?;
+        let mut count = self.count();
+        (count.earlier, count.total) = (count.read(), 0);
+        std::mem::swap(&mut count.socket, &mut socket);
+        Ok(())
+    }
+
+    fn count(&self) -> MutexGuard<'_, Count> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Count {
+    fn read(&mut self) -> u64 {
         // It worked when the counter was made, and nothing that it depends on can change.
         let _ = self.update();
-        self.total
+        self.earlier + self.total
     }
 
     fn update(&mut self) -> io::Result<()> {

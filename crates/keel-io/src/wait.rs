@@ -64,9 +64,18 @@ pub struct Watch(Epoll);
 impl Watch {
     /// The sources must be kept open.
     pub fn new(sources: &[impl AsFd]) -> io::Result<Self> {
-        let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
-        sources.iter().try_for_each(|source| epoll.add(source, EpollEvent::new(EpollFlags::EPOLLIN, 0)))?;
-        Ok(Self(epoll))
+        let watch = Self(Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?);
+        sources.iter().try_for_each(|source| watch.add(source)).map(|()| watch)
+    }
+
+    /// It counts at once, even for a thread that is waiting.
+    pub fn add(&self, source: impl AsFd) -> io::Result<()> {
+        Ok(self.0.add(source, EpollEvent::new(EpollFlags::EPOLLIN, 0))?)
+    }
+
+    /// Forgets a source, if it has that.
+    pub fn remove(&self, source: impl AsFd) {
+        let _ = self.0.delete(source);
     }
 }
 

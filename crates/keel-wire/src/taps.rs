@@ -6,8 +6,9 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
 
-use keel_io::xdp::{Program, Tap};
+use keel_io::xdp::{Sessions, Tap};
 use keel_io::{DropCounter, Instruction, Watch};
 
 use super::ingress::{Ingress, LinkFrame};
@@ -26,15 +27,15 @@ const _: () = assert!(
 
 /// A tap on each interface, by its number. The interfaces' programs are attached for as long as this lives.
 pub struct Taps {
-    taps: Vec<Tap>,
+    taps: Vec<Arc<Tap>>,
     /// Of each tap.
     vlans: Vec<Option<u16>>,
     watch: Watch,
-    programs: Vec<Program>,
+    programs: Vec<Sessions>,
 }
 
 impl Taps {
-    pub(super) fn new(taps: Vec<(Tap, Option<u16>)>, programs: Vec<Program>) -> io::Result<Self> {
+    pub(super) fn new(taps: Vec<(Arc<Tap>, Option<u16>)>, programs: Vec<Sessions>) -> io::Result<Self> {
         let (taps, vlans): (Vec<_>, _) = taps.into_iter().unzip();
         Ok(Self { watch: Watch::new(&taps)?, taps, vlans, programs })
     }
@@ -44,7 +45,7 @@ impl Taps {
             .iter()
             .zip(&self.vlans)
             .try_for_each(|(tap, &vlan)| tap.set_filter(&Tap::in_vlan(vlan, filter)))?;
-        self.programs.iter_mut().try_for_each(|program| program.set_sessions(discriminators))
+        self.programs.iter_mut().try_for_each(|program| program.set(discriminators))
     }
 
     pub(super) fn receive(&self, ingress: &mut Ingress, mut link: impl FnMut(LinkFrame)) -> usize {
@@ -59,7 +60,7 @@ impl Taps {
     }
 
     pub(super) fn drop_counters(&self) -> io::Result<Vec<DropCounter>> {
-        self.taps.iter().map(Tap::drop_counter).collect()
+        self.taps.iter().map(|tap| tap.drop_counter()).collect()
     }
 
     pub(super) fn send(&self, interface: usize, frame: &[u8]) -> io::Result<()> {

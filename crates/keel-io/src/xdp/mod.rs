@@ -12,6 +12,6 @@ mod tap;
 
 pub use interface::Interface;
 pub use links::{Bonding, Link, LinkNews};
-pub use program::{Mode, Program, Station};
-pub use socket::{BUFFERS, MAX_MTU, Receiver, Sender, open};
+pub use program::{Mode, Program, Sessions, Station};
+pub use socket::{BUFFERS, Binding, MAX_MTU, Receiver, Sender, open};
 pub use tap::Tap;

@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, Ipv6Addr};
 use std::os::fd::AsFd;
 
 use aya::maps::{HashMap, MapData, XskMap};
+use aya::programs::xdp::XdpLinkId;
 use aya::programs::{Xdp, XdpMode};
 use aya::{Ebpf, EbpfLoader};
 
@@ -49,14 +50,16 @@ pub enum Mode {
 /// this also limits broadcasts, and drops or limits what is for a station's IP address and is not its BFD.
 pub struct Program {
     sockets: XskMap<MapData>,
-    sessions: HashMap<MapData, u32, u8>,
-    interface: u32,
+    link: Option<XdpLinkId>,
     loaded: Ebpf,
 }
 
+/// The BFD discriminators of a [`Program`]'s stations. At first there are none.
+pub struct Sessions(HashMap<MapData, u32, u8>);
+
 impl Program {
     /// It is for one station or two, with so many BFD sessions between them.
-    pub fn load(interface: &Interface, stations: &[Station], sessions: usize) -> io::Result<Self> {
+    pub fn load(stations: &[Station], sessions: usize) -> io::Result<(Self, Sessions)> {
         assert!((1..=2).contains(&stations.len()), "the program knows two stations at most");
         let stations = Vec::from_iter(stations.iter().cycle().take(2).flat_map(Station::bytes));
         let mut loaded = EbpfLoader::new()
@@ -67,38 +70,39 @@ impl Program {
             .load(aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/program.o")))
             .map_err(of_system)?;
         let mut map = |name| loaded.take_map(name).expect("the program has that map");
-        Ok(Self {
-            sockets: map("sockets").try_into().map_err(of_system)?,
-            sessions: map("sessions").try_into().map_err(of_system)?,
-            interface: interface.index,
-            loaded,
-        })
-        .and_then(|mut program| program.code().load().map(|()| program).map_err(of_system))
+        let sessions = Sessions(map("sessions").try_into().map_err(of_system)?);
+        let mut program = Self { sockets: map("sockets").try_into().map_err(of_system)?, link: None, loaded };
+        program.code().load().map(|()| (program, sessions)).map_err(of_system)
     }
 
     fn code(&mut self) -> &mut Xdp {
         self.loaded.program_mut("keel").and_then(|it| it.try_into().ok()).expect("that is its name and kind")
     }
 
-    /// From now on a queue's frames for the stations are dropped, until it is [given](Self::direct) a socket.
-    pub fn attach(&mut self, mode: Mode) -> io::Result<()> {
-        let (interface, mode) =
-            (self.interface, if mode == Mode::Native { XdpMode::Driver } else { XdpMode::Skb });
-        self.code().attach_to_if_index(interface, mode).map(drop).map_err(of_system)
-    }
-
-    /// Replaces the stations' BFD discriminators. At first there are none.
-    pub fn set_sessions(&mut self, new: &[u32]) -> io::Result<()> {
-        let old = self.sessions.keys().collect::<Result<Vec<_>, _>>().map_err(of_system)?;
-        let mut ended = old.iter().filter(|session| !new.contains(session));
-        ended.try_for_each(|session| self.sessions.remove(session)).map_err(of_system)?;
-        let mut begun = new.iter().filter(|session| !old.contains(session));
-        begun.try_for_each(|session| self.sessions.insert(session, 0, 0)).map_err(of_system)
+    /// From now on a queue's frames for the stations are dropped, until it is [given](Self::direct) a socket. It leaves any earlier interface.
+    pub fn attach(&mut self, interface: &Interface, mode: Mode) -> io::Result<()> {
+        if let Some(link) = self.link.take() {
+            self.code().detach(link).map_err(of_system)?;
+        }
+        let mode = if mode == Mode::Native { XdpMode::Driver } else { XdpMode::Skb };
+        self.link = Some(self.code().attach_to_if_index(interface.index, mode).map_err(of_system)?);
+        Ok(())
     }
 
     /// Sends the frames of `queue` to the socket that is bound to it.
     pub fn direct(&mut self, queue: u32, to: &Receiver) -> io::Result<()> {
         self.sockets.set(queue, to.as_fd(), 0).map_err(of_system)
+    }
+}
+
+impl Sessions {
+    /// Replaces them.
+    pub fn set(&mut self, new: &[u32]) -> io::Result<()> {
+        let old = self.0.keys().collect::<Result<Vec<_>, _>>().map_err(of_system)?;
+        let mut ended = old.iter().filter(|session| !new.contains(session));
+        ended.try_for_each(|session| self.0.remove(session)).map_err(of_system)?;
+        let mut begun = new.iter().filter(|session| !old.contains(session));
+        begun.try_for_each(|session| self.0.insert(session, 0, 0)).map_err(of_system)
     }
 }
 

@@ -60,6 +60,16 @@ pub struct Sender {
     zero_copy: bool,
 }
 
+/// Tells another thread when a socket's interface is deleted.
+pub struct Binding(Arc<Socket>);
+
+impl Binding {
+    /// It is true only once. The kernel has then let go of the socket's buffers, and will never use it again.
+    pub fn has_just_ended(&self) -> bool {
+        self.0.take_error().is_ok_and(|error| error.is_some_and(|it| it.kind() == io::ErrorKind::NetworkDown))
+    }
+}
+
 /// Binds a socket on a [pool of pages](Pool::of_pages). With `zero_copy` the card works on those itself, if its driver can.
 pub fn open(
     interface: &Interface,
@@ -130,6 +140,11 @@ impl Receiver {
         if wanted > 0 {
             self.fill.push(std::iter::from_fn(|| cache.allocate()).take(wanted).map(|it| self.lent.lend(it)));
         }
+    }
+
+    /// It keeps the socket open.
+    pub fn binding(&self) -> Binding {
+        Binding(self.socket.clone())
     }
 
     /// Counts the frames that found its ring full, or no free buffer.

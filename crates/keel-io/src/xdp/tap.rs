@@ -24,8 +24,24 @@ impl Tap {
         let tap = Self(Socket::new(Domain::PACKET, Type::RAW.nonblocking(), None)?);
         tap.set_filter(filter)?;
         set(&tap.0, libc::SOL_PACKET, libc::PACKET_IGNORE_OUTGOING, &1)?;
+        tap.bind(interface, stations).map(|()| tap)
+    }
+
+    /// Whether its interface has been deleted. It keeps its filter, and can be [bound](Self::bind) again.
+    pub fn has_lost_interface(&self) -> bool {
+        // SAFETY: zeros are valid for this plain C structure, and the call writes no more than `len` bytes of it.
+        unsafe {
+            let (mut address, mut len) =
+                (zeroed::<libc::sockaddr_ll>(), size_of::<libc::sockaddr_ll>() as u32);
+            libc::getsockname(self.0.as_raw_fd(), (&raw mut address).cast(), &mut len);
+            address.sll_ifindex < 0
+        }
+    }
+
+    /// Puts it on an interface.
+    pub fn bind(&self, interface: &Interface, stations: &[Station]) -> io::Result<()> {
         for &Station { mac: [a, b, c, d, e, f], .. } in stations {
-            tap.join(interface, libc::PACKET_MR_UNICAST, [a, b, c, d, e, f, 0, 0])?;
+            self.join(interface, libc::PACKET_MR_UNICAST, [a, b, c, d, e, f, 0, 0])?;
         }
         // SAFETY: zeros are valid for this plain C structure.
         let mut address: libc::sockaddr_ll = unsafe { zeroed() };
@@ -33,9 +49,9 @@ impl Tap {
         address.sll_protocol = (libc::ETH_P_ALL as u16).to_be();
         // SAFETY: the call only reads `address`, which is as long as it is told.
         checked(unsafe {
-            libc::bind(tap.0.as_raw_fd(), (&raw const address).cast(), size_of_val(&address) as u32)
-        })?;
-        Ok(tap)
+            libc::bind(self.0.as_raw_fd(), (&raw const address).cast(), size_of_val(&address) as u32)
+        })
+        .map(drop)
     }
 
     /// While it is open, the card accepts all frames, and so those of VLANs that the kernel has no interface for.

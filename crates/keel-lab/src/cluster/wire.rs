@@ -100,7 +100,7 @@ impl Cluster {
             // Both interfaces hear each request, and the kernel would answer on both.
             namespace.sysctl(&[("ipv4/conf/all/arp_ignore", 1)])?;
             for side in Side::ALL {
-                self.add_veth(&xdp_port(side, node), &namespace, side.name(), side.node(node), QUEUES)?;
+                self.plug_node(node, side, QUEUES)?;
             }
             // A veth would otherwise pass a tag beside its frame, where XDP does not see it.
             if Config::load::<AnyFunction>(&self.config_file(node)).is_ok_and(|it| it.wire.inside.realms) {
@@ -113,6 +113,11 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+
+    /// Gives a node on AF_XDP its interface for one side.
+    pub fn plug_node(&self, node: usize, side: Side, queues: usize) -> Result<()> {
+        self.add_veth(&xdp_port(side, node), &self.node_namespace(node), side.name(), side.node(node), queues)
     }
 
     /// Gives a router the interface that its tunnel would have been.

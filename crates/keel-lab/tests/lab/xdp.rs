@@ -74,6 +74,42 @@ fn flows_survive_kills_with_both_sides_on_one_interface() -> Result<()> {
     strike_each_node(&[ONE_INTERFACE, "node.workers=2"], &[Cluster::kill], Cluster::restart)
 }
 
+/// As by a reload of its driver, which also forgets how many queues it was given.
+#[test]
+fn an_interface_that_is_made_again_is_used() -> Result<()> {
+    let lab = up(&["node.workers=2"])?;
+    let (cluster, node) = (lab.cluster(), lab.cluster().node_namespace(0));
+    let flows =
+        (1..=30).map(|host| UdpFlow::open(&lab, subscriber(host, 5000), server(1, 70 + u16::from(host))));
+    let flows = flows.collect::<Result<Vec<_>>>()?;
+    let router = lab.router(Side::Inside);
+    for queues in [4, 6] {
+        node.ip("link delete inside")?;
+        lab.expect_warning("the link of n0's inside is down")?;
+        cluster.plug_node(0, Side::Inside, queues)?;
+        if queues != 4 {
+            lab.expect_warning("it has 6 queues, and had 4")?;
+            let port = xdp_port(Side::Inside, 0);
+            cluster.switch().namespace().run(command("ethtool").args([
+                "--set-channels",
+                &port,
+                "tx",
+                "4",
+            ]))?;
+            node.run(command("ethtool").args(["--set-channels", "inside", "rx", "4"]))?;
+        }
+        wait::until("the node to have sockets", || {
+            ensure!(!lab.status(&[])?.1.contains("n0's inside"), "it still warns");
+            Ok(())
+        })?;
+        lab.wait_until_settled()?;
+        // Every packet from inside now passes the new interface.
+        router.ip(&format!("route replace {} via {}", flows[0].remote.ip(), Side::Inside.node(0)))?;
+        flows.iter().try_for_each(UdpFlow::expect_alive)?;
+    }
+    lab.expect_no_warning()
+}
+
 #[test]
 fn the_kernel_keeps_its_own_traffic_and_the_program_ends_with_the_node() -> Result<()> {
     let lab = up(&[ONE_INTERFACE])?;

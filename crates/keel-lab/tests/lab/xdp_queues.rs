@@ -96,8 +96,8 @@ fn queues_that_come_with_the_program_are_read() -> Result<()> {
         set_queues("1")?;
         let obstacle = namespace.enter(|| {
             let station = Station { mac: INTRUDER, address: INSIDE, ipv6_address: None };
-            let mut program = Program::load(&Interface::find("node")?, &[station], 1)?;
-            Ok(program.attach(Mode::Generic).map(|()| program)?)
+            let (mut program, _) = Program::load(&[station], 1)?;
+            Ok(program.attach(&Interface::find("node")?, Mode::Generic).map(|()| program)?)
         })?;
         thread::scope(|scope| {
             let binding = scope.spawn(|| bind(namespace, config));

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -24,7 +26,7 @@ pub(super) struct KernelBond {
 pub(super) struct Member {
     pub name: String,
     /// The sockets are bound to this. An interface that is made again has the same name, but not the same index.
-    pub index: u32,
+    pub index: Arc<AtomicU32>,
     pub role: Arc<Role>,
 }
 
@@ -37,13 +39,15 @@ impl KernelBond {
             keel_io::wait_readable([news.as_fd()], LOOK_AGAIN);
             news.clear();
             let Ok(all) = Link::all() else { continue };
-            let unknown = self.set_roles(&all);
+            let mut unknown = self.set_roles(&all);
+            // Another thread sees to those that were made again.
+            unknown.retain(|name| self.members.iter().all(|member| member.name != *name));
             for (name, _) in newcomers.extract_if(.., |name, _| !unknown.contains(name)) {
                 link_faults::note(&name, None);
             }
             for name in unknown {
                 link_faults::note(&name, Some(Fault::Unknown));
-                newcomers.entry(name).or_insert_with_key(|name| self.lose_echoes_on(name));
+                newcomers.entry(name).or_insert_with_key(|name| lose_echoes_on(name, &self.stations));
             }
         };
         let thread = std::thread::Builder::new().name("bond".into());
@@ -57,7 +61,7 @@ impl KernelBond {
         // With LACP the switch sends each frame once, and may use a member before the node has heard of that.
         let receives_on_all = bond.is_some_and(|bond| bond.bonding == Some(Bonding::Lacp));
         for Member { name, index, role } in &self.members {
-            let member = members.extract_if(.., |link| link.index == *index).next();
+            let member = members.extract_if(.., |link| link.index == index.load(Relaxed)).next();
             let is_active = member.is_some_and(|link| link.has_carrier && link.is_active);
             role.set(is_active, is_active || receives_on_all);
             if members.iter().all(|newcomer| newcomer.name != *name) {
@@ -66,12 +70,12 @@ impl KernelBond {
         }
         members.into_iter().map(|link| link.name.clone()).collect()
     }
+}
 
-    /// BFD passes such a member, and packets do not. A program with no sockets lets the echoes find that out.
-    fn lose_echoes_on(&self, member: &str) -> std::io::Result<Program> {
-        let mut program = Program::load(&Interface::find(member)?, &self.stations, 1)?;
-        program.attach(Mode::Generic).map(|()| program)
-    }
+/// BFD passes a member that has no sockets, and packets do not. A program with no sockets lets the echoes find that out.
+pub(super) fn lose_echoes_on(member: &str, stations: &[Station]) -> std::io::Result<Program> {
+    let (mut program, _) = Program::load(stations, 1)?;
+    program.attach(&Interface::find(member)?, Mode::Generic).map(|()| program)
 }
 
 #[cfg(test)]
@@ -90,7 +94,7 @@ mod tests {
         let all =
             members.iter().map(member).chain([Link { bonding: Some(Bonding::Lacp), ..link("bond0", 1) }]);
         let role = Arc::<Role>::default();
-        let members = vec![Member { name: "eth2".to_owned(), index: 2, role: role.clone() }];
+        let members = vec![Member { name: "eth2".to_owned(), index: Arc::new(2.into()), role: role.clone() }];
         let bond = KernelBond { name: "bond0".to_owned(), members, stations: Vec::new() };
         let unknown = bond.set_roles(&Vec::from_iter(all));
         (role.sends(), unknown)

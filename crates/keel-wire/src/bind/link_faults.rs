@@ -5,11 +5,13 @@ use std::sync::{Mutex, MutexGuard};
 
 use tracing::{info, warn};
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 pub(super) enum Fault {
     Down,
     /// It joined a bond after the node had started, and so has no sockets.
     Unknown,
+    /// It has been made again, and cannot have sockets for this reason.
+    Unusable(String),
 }
 
 fn faults() -> MutexGuard<'static, BTreeMap<String, Fault>> {
@@ -26,14 +28,15 @@ pub fn link_warnings(node: &str) -> Vec<String> {
         Fault::Unknown => format!(
             "{device} has joined a bond since {node} started, and its packets are lost; restart {node}"
         ),
+        Fault::Unusable(why) => format!("{node}'s {device} has been made again, and cannot be used: {why}"),
     };
     faults().iter().map(warning).collect()
 }
 
 /// Logs it if it is news.
 pub(super) fn note(device: &str, fault: Option<Fault>) {
-    let before = match fault {
-        Some(fault) => faults().insert(device.to_owned(), fault),
+    let before = match &fault {
+        Some(fault) => faults().insert(device.to_owned(), fault.clone()),
         None => faults().remove(device),
     };
     match fault {
@@ -42,7 +45,8 @@ pub(super) fn note(device: &str, fault: Option<Fault>) {
         Some(Fault::Unknown) => {
             warn!("{device} has joined a bond, and its packets are lost until the node restarts")
         }
-        None if before == Some(Fault::Down) => info!("the link of {device} is up"),
-        None => info!("{device} has left the bond again"),
+        Some(Fault::Unusable(why)) => warn!("{device} has been made again, and cannot be used: {why}"),
+        None if before == Some(Fault::Unknown) => info!("{device} has left the bond again"),
+        None => info!("the link of {device} is up"),
     }
 }

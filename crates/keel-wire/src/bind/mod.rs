@@ -10,6 +10,8 @@ pub(crate) mod rings;
 mod stacking;
 mod vxlan;
 mod xdp;
+mod xdp_device;
+mod xdp_upkeep;
 
 use std::net::Ipv4Addr;
 

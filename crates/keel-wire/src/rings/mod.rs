@@ -14,7 +14,7 @@ mod meter;
 mod receivers;
 mod senders;
 pub(crate) mod vlans;
-mod xdp;
+pub(crate) mod xdp;
 
 use keel_memory::{Buffer, Cache, Pool};
 use keel_state::Time;

@@ -27,7 +27,7 @@ pub(crate) enum Waker {
     /// The driver rings it while [interrupts](RxQueue::set_interrupts) are wanted. Other threads may ring it too.
     Bell(Arc<Bell>),
     /// Descriptors that are readable whenever frames wait.
-    Watch(Watch),
+    Watch(Arc<Watch>),
     /// For a driver with no interrupts: the thread looks again after a nap, or when another rings the bell. Naps double
     /// while nothing comes.
     Polled { bell: Arc<Bell>, timer: Timer, nap: RangeInclusive<Duration>, either: Watch },
@@ -241,7 +241,8 @@ impl AsFd for Receivers {
     fn as_fd(&self) -> BorrowedFd<'_> {
         match &self.waker {
             Waker::Bell(bell) => bell.as_fd(),
-            Waker::Watch(watch) | Waker::Polled { either: watch, .. } => watch.as_fd(),
+            Waker::Watch(watch) => watch.as_fd(),
+            Waker::Polled { either, .. } => either.as_fd(),
         }
     }
 }
