@@ -180,7 +180,19 @@ impl<L: Layout> Middlebox<L> {
 
     /// The most flows from outside that the shard may have now.
     pub(super) fn inbound_limit(&self, state: &State<'_, L>) -> usize {
-        self.inbound_share_of(state.derived().inbound_records(), state.vacancies())
+        self.inbound_share_of(state.derived().inbound_records(), self.free_for_flows(state))
+    }
+
+    /// The vacancies that are not the room of the log's backlog.
+    pub(super) fn free_for_flows(&self, state: &State<'_, L>) -> usize {
+        self.free_among(state.derived(), state.record_count(), state.vacancies())
+    }
+
+    /// The same for a table of so many `records` and `vacancies`.
+    #[inline(always)]
+    pub(super) fn free_among(&self, occupancy: &Occupancy, records: usize, vacancies: usize) -> usize {
+        let (used, room) = occupancy.flow_usage(&self.plan, records);
+        vacancies.min(room.saturating_sub(used))
     }
 
     /// The share is of the room that subscribers leave, so a shard that they have nearly filled still has most of the rest.

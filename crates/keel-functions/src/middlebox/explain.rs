@@ -340,7 +340,7 @@ impl<L: Layout> Middlebox<L> {
                 .zip(holding)
                 .and_then(|(nat, holding)| nat.block_reserve.limit(free.count(holding.address()))),
             records,
-            free_records: state.vacancies(),
+            free_records: self.free_for_flows(state),
             reserve_record_limit: self.plan.limits.table_reserve.limit(self.free_beside_backlog(state)),
         }
     }

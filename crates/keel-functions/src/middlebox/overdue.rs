@@ -146,13 +146,14 @@ impl<L: Layout> Middlebox<L> {
             nat.map(|_| (blocks.per_address() - free_blocks(), blocks.per_address())),
         ];
         let uses_by_outside = is_inbound.then(|| {
+            let free = self.free_among(occupancy, records, vacancies);
             let (records, entries) = (occupancy.inbound_records(), occupancy.inbound().subscribers());
             [
                 Some(((own.live + visits.live) as usize, Self::inbound_quota(class) as usize)),
                 most_ports
                     .filter(|_| !occupancy.is_forwarded(flow.as_ipv4()))
                     .map(|most| (visits.total() as usize, most / 2)),
-                Some((records, self.inbound_share_of(records, vacancies))),
+                Some((records, self.inbound_share_of(records, free))),
                 Some((entries, self.inbound_share_of(entries, vacant_entries))),
                 nat.map(|nat| {
                     let share =

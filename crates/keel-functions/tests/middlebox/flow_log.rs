@@ -113,11 +113,25 @@ fn a_greedy_subscriber_does_not_get_the_backlogs_room() {
     assert!((150..=175).contains(&opened), "{opened}");
 }
 
+#[test]
+fn the_outside_gets_no_share_of_the_backlogs_room() {
+    let mut rig = Rig::new(&format!("{LOG}\n{OPEN}\nflows.max = 400\nlog.backlog = 400"));
+    let externals = Vec::from_iter((0..20).map(|host| rig.open(subscriber(host, 1)).unwrap()));
+    (0..200)
+        .for_each(|n| _ = rig.outbound(&wire::udp(subscriber(n % 20, 1), with_port(SERVER, 1 + n as u16))));
+    let left = 400 - rig.records().iter().filter(|it| !it.is_event()).count();
+    let knocks = (1000..1020).flat_map(|port| externals.iter().map(move |&to| (port, to)));
+    let opened = knocks.filter(|&(port, to)| rig.inbound(&wire::udp(with_port(SERVER, port), to)).is_ok());
+    let opened = opened.count();
+    assert!((left / 5..=left / 4).contains(&opened), "{opened} of {left}");
+}
+
 /// A record that waited for the sweep would keep its room from a new flow.
 #[test]
 fn flows_expire_exactly_in_a_table_that_has_room_only_for_the_backlog() {
     let mut rig = Rig::new(&format!("{LOG}\nflows.max = 200\nlog.backlog = 200\ntimeouts.udp_s = 200"));
-    let opened = (0..1000_u16).filter(|&n| rig.open(subscriber((n % 10) as _, 1 + n / 10)).is_ok()).count();
+    let mut opened = (1..).take_while(|&port| rig.open(with_port(CLIENT, port)).is_ok()).count();
+    opened += (100..105).filter(|&newcomer| rig.open(subscriber(newcomer, 1)).is_ok()).count();
     rig.wait(199.99);
     assert_eq!(rig.live_flows(), opened);
     rig.wait(0.02);
