@@ -52,6 +52,9 @@ It takes a table with no vacant record from an address's first such packet until
 | Refuse new flows until each address has its record | A table would hold fewer than `flows.max`, by as many as its shard has addresses |
 | Count in the flow's own record meanwhile | It would pass the expected failure, which has one flow, and bring the first bug back for any two |
 
+A new owner knows only the records, so no fix can do without room in the table. "Don't fragment" would make the number unneeded, but such a packet of up to 1,260 bytes would then be lost on a narrower path (RFC 7915, section 5.1).
+So one of three things must give way: a live flow's packets, a flow within `flows.max`, or the table's size in format 14. That size can change once a release no longer speaks that format.
+
 ## Still open: shared counters, and whole packets of NAT44
 
 Each now has an expected failure, `open_bug_no_identification_repeats_among_…`, and no fix was built. The first needs a record for each destination, which a subscriber could make with every datagram.
