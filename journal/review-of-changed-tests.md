@@ -249,8 +249,22 @@ By a check that wrote none of the changes.
 | `realms/mod.rs`, `explain.rs`, `migration.rs`, `partitions.rs` and `peer.rs`, which are shorter than in 0.2.0 | | Yes. Each gave a helper to a shared file, with the same body. No assertion went |
 | `etcd_members/raft.rs`, likewise | | Yes. It leaves out fields that have their defaults |
 
-Each test of the founding's fixes was seen to fail with its fix taken out, but for those of the model and `a_later_log_follows_only_…`. Seven of those bugs are now planted, as `variants/broken/etcd-*`, and so is `etcd-relay-after-a-lost-syn`.
+Each test of the founding's fixes was seen to fail with its fix taken out, but for those of the model and `a_later_log_follows_only_…`. Six of those bugs are now planted, as `variants/broken/etcd-*`, since `577b8b0d` was later undone. So is `etcd-relay-after-a-lost-syn`.
 In a lab, `four_of_five_voters_…`, `a_lost_syn_…` and `no_rollback_is_made_to_a_version_…` failed too, each for its own reason. The relay's test for two followers was not tried.
+
+### The last changes, up to `11c73fc3`
+
+Read, and not run, by a check that wrote none of them.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `expect_no_session_lost`, in `ed829400` | Yes. It looked for a stall before the node's line, though the router may have given up a detection time earlier | Yes. Each loss still gets one window of the same length, and only an expiry of that very session moves it. A stall after the router's expiry now excuses nothing |
+| The lab's pumps and routers have real-time priority, in the same commit | Yes. The test's own flood made them a slow network | The verdicts are. **The flood on rings is lighter**: [62,000 to 72,000 frames a second at its peak, where it had 84,000 to 123,000](bugs/lab-floods-starve-the-labs-own-hardware.md#cost). That is five times the quota, and its plant is still caught. Nodes get no more priority |
+| `neighbour delete` in `floods` | Yes. `flush` could delete two entries | Yes. The router must still resolve the node anew |
+| `events_are_written_once_…`, and `forget_misses_a_log_that_a_blackout_ended…` | Yes, in setting the fault up | Yes. No assertion changed. The second now leaves etcd running, and still ends every node at once |
+| `no_identification_repeats_after_its_run_is_undone`, which was an expected failure | Its owner never recovered the shard, and only that undoes a batch | Yes. The simulator's `may_trust_undone_run` is gone too |
+| `a_version_of_format_14_keeps_its_rest_through_a_restore` | Outdated. It pinned a refusal | Stricter: the rollback must bring the exact settings back |
+| The simulator's inbound share, in `d9fec4c4` | Outdated. The share is now of `flows.max` | It excuses refusals earlier in a table with a log, as the new rule has them |
 
 ### Still to be read by someone else
 
