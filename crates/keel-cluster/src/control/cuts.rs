@@ -18,8 +18,8 @@ use crate::heartbeat::View;
 struct Absence {
     from: Time,
     until: Time,
-    /// It has said that it was, or has come back by a relay and cannot say.
-    was_routed: bool,
+    /// When it last said that it was, or came back by a relay and could not say. It may have died since, so this lapses.
+    routed_at: Option<Time>,
 }
 
 impl Absence {
@@ -46,14 +46,16 @@ impl Control {
     }
 
     /// A peer hears this node only once one of its own heartbeats has been echoed. So the first to arrive shows it as it was while lost.
-    pub(super) fn hear_of_absence(&mut self, from: Member, view: &View) {
+    pub(super) fn hear_of_absence(&mut self, now: Time, from: Member, view: &View) {
         if let Some(absence) = self.cuts.absences.get_mut(&from) {
             // It was on no side. It will be back in the routes once it has met any peer, which may be before it hears this node.
             if !view.ready && view.hears.is_empty() {
                 absence.from = absence.until;
             }
             let is_routed_apart = view.ready && !view.unrouted && !view.hears.contains(self.me.node);
-            absence.was_routed |= is_routed_apart && absence.is_long();
+            if is_routed_apart && absence.is_long() {
+                absence.routed_at = Some(now);
+            }
         }
     }
 
@@ -62,7 +64,7 @@ impl Control {
         let missed = if self.is_routed { lost } else { &BTreeSet::new() };
         let doubted = self.may_draw_packets(now, missed);
         for &peer in &doubted {
-            let begun = Absence { from: now, until: now, was_routed: false };
+            let begun = Absence { from: now, until: now, routed_at: None };
             self.cuts.absences.entry(peer).or_insert(begun).until = now;
         }
         let stopped = self.shards_stopped_by(missed);
@@ -76,13 +78,18 @@ impl Control {
         // A relay may lead to a peer before its own first heartbeat is here. If none comes, the peer was cut off, and was not dead.
         let is_awaited = |it: &Absence| now.since(it.until) < SHORTEST_OUTAGE;
         for (peer, absence) in absences.iter_mut() {
-            absence.was_routed |= relayed.contains(peer) && absence.is_long() && !is_awaited(absence);
+            if relayed.contains(peer) && absence.is_long() && !is_awaited(absence) {
+                absence.routed_at = Some(now);
+            }
         }
         let mut cuts = of_routes.clone();
         cuts.extend((!stopped.is_empty()).then(|| Cut::Shards(stopped.into())));
-        cuts.extend(absences.values().any(|it| it.was_routed).then_some(Cut::Partition));
+        cuts.extend(absences.values().any(|it| it.routed_at.is_some()).then_some(Cut::Partition));
         cuts.extend((!doubted.is_empty()).then_some(Cut::Suspected));
-        absences.retain(|_, it| it.until == now || !it.was_routed && is_awaited(it));
+        absences.retain(|_, it| it.until == now || it.routed_at.is_none() && is_awaited(it));
+        for absence in absences.values_mut() {
+            absence.routed_at.take_if(|&mut at| now.since(at) >= SHORTEST_OUTAGE);
+        }
         if *told != cuts {
             told.clone_from(&cuts);
             self.actions.push_back(Action::Worker(Command::Cuts(cuts)));

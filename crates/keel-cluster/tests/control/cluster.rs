@@ -21,6 +21,8 @@ pub struct Cluster {
     settings: Settings,
     /// Pairs that do not hear each other. The second's writes are lost too, so it never wins a race with the first.
     pub broken: Vec<[usize; 2]>,
+    /// Broken pairs in which the first is heard by the second all the same.
+    pub one_way: Vec<[usize; 2]>,
     /// A node that is at fault for every broken pair. Only its writes are lost then.
     pub mute: Option<usize>,
     /// If set, the writes of these nodes are made whatever is broken, and no others.
@@ -98,6 +100,7 @@ impl Cluster {
             now,
             settings,
             broken: Vec::new(),
+            one_way: Vec::new(),
             mute: None,
             writers: None,
             withdrew: BTreeSet::new(),
@@ -197,7 +200,8 @@ impl Cluster {
         match action {
             Action::Send(to, bytes) => {
                 let to = to.node.index();
-                let is_cut = self.broken.contains(&[node, to]) || self.broken.contains(&[to, node]);
+                let is_cut = (self.broken.contains(&[node, to]) || self.broken.contains(&[to, node]))
+                    && !self.one_way.contains(&[node, to]);
                 if !is_cut && self.stalled.contains(&to) {
                     self.unread.push((to, node, bytes));
                 } else if !is_cut && !self.dead.contains(&to) {

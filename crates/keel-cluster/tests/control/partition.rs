@@ -839,6 +839,26 @@ fn they_know_it_too_under_steering_and_if_only_one_link_is_mended() {
     }
 }
 
+#[test]
+fn a_one_way_partition_is_known_for_as_long_as_its_far_side_is_heard() {
+    let (mut cluster, near, far) = (Cluster::new(5, 2, 30), [0, 1, 2], [3, 4]);
+    cluster.without_beacons = Vec::from_iter(0..5);
+    cut(&mut cluster, &[&near, &far], Store::With(&near));
+    cluster.one_way = far.iter().flat_map(|&from| near.map(|to| [from, to])).collect();
+    let changes = |cluster: &Cluster| {
+        let told = cluster.cuts.iter().filter(|it| it.0 == 0).map(|it| it.1.contains(&Cut::Partition));
+        let mut told: Vec<_> = told.skip_while(|&is_parted| !is_parted).collect();
+        told.dedup();
+        told
+    };
+    cluster.run(10_000);
+    assert_eq!(changes(&cluster), [true]);
+    cluster.dead = far.to_vec();
+    cluster.run(1500);
+    assert_eq!(changes(&cluster), [true, false]);
+    assert!(suspecting(&cluster).contains(&0));
+}
+
 /// Node 0 is back in the routes once it has met others, and is not yet in contact with node 2.
 #[test]
 fn a_node_that_was_alone_is_not_taken_for_a_side_as_it_returns() {
