@@ -8,6 +8,12 @@ So did IPv6 while only IPv4 was down, and hairpins while the outside router was.
   The others are all kept, as before, and so is every flow of a shard in which none opens.
 - **Tests.** `outages::flows_that_come_and_go_while_the_routers_seem_lost_fill_no_quota` and `no_flow_gives_way_in_an_outage_in_which_none_opens`, in `keel-functions`.
 - **Cost.** If only the outside router is lost, subscribers' futile attempts can push out a flow that had a packet in the outage and then none for a whole timeout.
-- **Still open.** While BFD is down and packets pass all the same, idle flows let their far ends in: `open_bug_an_idle_flow_ends_while_the_routers_only_seem_lost`. That some flows' packets pass does not show that another's could,
-  so to go by them would end live flows behind a router that is really down.
-  Where only IPv4 is down, a cut of its routes would close IPv6's flows in time. It was not built, since IPv4's flows, which an outage keeps whatever their room, would then be lost wherever that is short.
+- **Fix for the verdict.** A flow whose time runs out while its shard has no routers is *suspended*: kept as before, but shut to its far end until its subscriber sends or the routers are back.
+  If they are really down, that packet could not have come or could not have left. The same holds behind one lost router among several, which had the same fault. Nothing is written, so no format changes, and it holds beside 0.2.0.
+  - The mark of a dormant flow would not do, since it outlasts the outage. So the owner remembers up to 65,536 suspended slots, and a shared port does not count those flows.
+  - A far end that a forward or an open port admits anyway goes on with the suspended flow. To open another in its place would lose a live flow's counters.
+- **Tests.** `outages::an_idle_flow_lets_nobody_in_while_…`, `the_time_that_one_loss_of_routers_gave_…` and `a_far_end_that_could_open_a_flow_…`.
+- **Its cost.** As a router returns, a suspended flow drops its far end's packets until its owner has noted that: some 150 ms, or as long as that node's BFD is late. The flow is not harmed.
+- **Still open.** Once BFD is back, every suspended flow has its whole timeout again, for both ends: `open_bug_an_idle_flow_stays_shut_after_the_routers_only_seemed_lost`.
+  A node gets the very same packets from a router that kept all its routes as from one that lost those of one silent flow, and echoes return in both cases. To leave the flow shut would end a stream to a silent subscriber in the second.
+  Where only IPv4 was down, IPv6's own sessions do tell. To go by them takes a second record of service in the shard's notes, and a node without IPv4 routers does not look for partitions. It was not built.

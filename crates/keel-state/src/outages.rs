@@ -21,6 +21,7 @@ use crate::decode::{Malformed, take};
 use crate::ended_cuts::EndedCuts;
 use crate::partial_outages::{FULLEST, Reprieve, ShardCuts};
 use crate::timeout_changes::TimeoutChanges;
+use crate::transaction::is_overdue;
 use crate::{Cut, NetworkFunction, Record, ShardTime, Timeout, Vitality};
 
 /// How long a record outlives its deadline while there is room, so that a packet which was sent in time and
@@ -59,6 +60,8 @@ pub(crate) struct Outages {
     ends: ArrayVec<End, REMEMBERED>,
     /// This owner last found that it does not serve. That may be the start of an outage.
     is_interrupted: bool,
+    /// It last found that it has no routers. Those may be sending all the same.
+    pub is_unrouted: bool,
     /// What is known of partial outages.
     pub cuts: ShardCuts,
     pub timeouts: TimeoutChanges,
@@ -158,7 +161,11 @@ impl Outages {
     /// What such a record is still good for.
     pub fn vitality<F: NetworkFunction>(&self, now: ShardTime, function: &F, record: &F::Record) -> Vitality {
         if now.millis_since(self.due_at(now, function, record)) <= GRACE_MS as i32 {
-            return Vitality::Live;
+            return if self.is_suspended(now, function, record) {
+                Vitality::Suspended
+            } else {
+                Vitality::Live
+            };
         }
         match self.reprieve(now, function, record) {
             Some(reprieve) => reprieve.vitality,
@@ -169,10 +176,20 @@ impl Outages {
         }
     }
 
-    /// When such a record stops being live, if no packet and no further outage comes.
+    /// Whether a record that is not yet due would be so, but for routers that still seem lost.
+    fn is_suspended<F: NetworkFunction>(&self, now: ShardTime, function: &F, record: &F::Record) -> bool {
+        let from = if self.is_unrouted && self.is_out(now) { self.served_at } else { now };
+        let timeout =
+            self.timeouts.timeout_of(function, record).filter(|_| !is_marked_dormant(function, record));
+        is_overdue(record, now)
+            && now.millis_since(from) >= self.grace_ms(from, record.deadline(), timeout) as i32
+            && self.reprieve(now, function, record).is_none_or(|it| it.vitality < Vitality::Live)
+    }
+
+    /// When such a record stops being live or suspended, if no packet and no further outage comes.
     pub fn due_at<F: NetworkFunction>(&self, now: ShardTime, function: &F, record: &F::Record) -> ShardTime {
         let deadline = record.deadline();
-        let reprieve = self.reprieve(now, function, record).filter(|it| it.vitality == Vitality::Live);
+        let reprieve = self.reprieve(now, function, record).filter(|it| it.vitality >= Vitality::Suspended);
         let timeout =
             self.timeouts.timeout_of(function, record).filter(|_| !is_marked_dormant(function, record));
         let grace_ms = self.grace_ms(now, deadline, timeout);

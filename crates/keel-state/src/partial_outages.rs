@@ -73,6 +73,9 @@ pub enum Vitality {
     /// Its time is up, but its packets may have been lost in a [suspected](Cut::Suspected) partition. A packet from the end that is
     /// trusted may take it up again. It should let in no other.
     Dormant,
+    /// Its time has run out while its routers seem lost, though they may still be sending. It is as if dormant until they are back, and
+    /// is live from then.
+    Suspended,
     /// Its deadline has not passed, or an outage makes up for that.
     Live,
 }
@@ -130,13 +133,16 @@ impl History {
     fn reprieve(&self, now: Time, idle: Duration, timeout: Duration) -> Option<Reprieve> {
         let end_after =
             |lag| self.ends.get(self.ends.partition_point(|&(at, _)| now.since(at) + lag >= idle));
-        let lasts = match end_after(SHORTEST_OUTAGE).or_else(|| end_after(Duration::ZERO)) {
+        let end = end_after(SHORTEST_OUTAGE).or_else(|| end_after(Duration::ZERO));
+        let lasts = match end {
             Some(&(_, then)) => (then + timeout).checked_sub(self.served(now))?,
             None => self.since.and(Some(timeout))?,
         };
         let is_reached = self.since.is_some_and(|since| idle + SHORTEST_OUTAGE < now.since(since));
+        let is_suspended = matches!(self.cut, Cut::Routes(..))
+            && self.since.is_some_and(|since| end.is_none() || lasts < now.since(since));
         Some(Reprieve {
-            vitality: self.cut.vitality(),
+            vitality: if is_suspended { Vitality::Suspended } else { self.cut.vitality() },
             lasts,
             fullest: if is_reached { FULLEST_FOR_REACHED } else { FULLEST },
         })

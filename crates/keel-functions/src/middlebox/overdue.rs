@@ -2,17 +2,17 @@
 
 use std::net::IpAddr;
 
-use keel_packet::Endpoint;
+use keel_packet::{Endpoint, Headers};
 use keel_state::{Cut, Derived, ShardTime, Side, Slot, Vitality};
 
 use super::Middlebox;
-use crate::{Flow, Layout, Occupancy, Realm, State, former, mapping};
+use crate::{DropReason, Flow, Layout, Occupancy, Realm, State, former, mapping};
 
 /// How long after its deadline a flow may still pass a packet (rule 9).
 const LATEST_MS: i32 = 1000;
 
 impl<L: Layout> Middlebox<L> {
-    /// Whether a packet from `side` may go on with a flow. Only its subscriber takes up one that is dormant.
+    /// Whether a packet from `side` may go on with a flow. Only its subscriber takes up one that is dormant or suspended.
     #[inline(always)]
     pub(super) fn is_live(&self, state: &State<'_, L>, flow: &Flow<L>, side: Side) -> bool {
         let least = if side == Side::Inside { Vitality::Dormant } else { Vitality::Live };
@@ -25,7 +25,20 @@ impl<L: Layout> Middlebox<L> {
         state.vitality(self, &flow)
     }
 
-    /// Whether any of the flows that a mapping or a permit counts is neither dormant nor waiting for its turn to expire.
+    /// Whether a packet from outside goes on with a suspended flow. It does if it could open one in its place, since that flow may be live.
+    #[cold]
+    #[inline(never)]
+    pub(super) fn is_called_again(
+        &self,
+        state: &mut State<'_, L>,
+        flow: Flow<L>,
+        headers: Headers<L::End>,
+    ) -> Result<bool, DropReason> {
+        Ok(self.vitality(state, flow) == Vitality::Suspended
+            && self.inside_end(state, Side::Outside, &headers)? == flow.inside())
+    }
+
+    /// Whether any of the flows that a mapping or a permit counts is neither dormant, suspended nor waiting for its turn to expire.
     #[inline(never)]
     pub(crate) fn has_live_flow(&self, state: &mut State<'_, L>, counter: &Flow<L>) -> bool {
         let port_shared_by = |flow: &Flow<L>| (flow.is_flow() && flow.shares_port()).then(|| port_of(flow));
@@ -107,7 +120,7 @@ impl<L: Layout> Middlebox<L> {
     /// Whether a flow has been dormant, and has let nothing in since its deadline.
     fn has_slept_since_deadline(&self, state: &State<'_, L>, flow: Flow<L>) -> bool {
         match self.vitality(state, flow) {
-            Vitality::Live => false,
+            Vitality::Live | Vitality::Suspended => false,
             Vitality::Dormant => flow.has_lapsed() || !self.marks_dormancy(),
             // One that was ended on purpose has lost its own deadline.
             Vitality::Overdue => {

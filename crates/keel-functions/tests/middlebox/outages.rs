@@ -1,5 +1,8 @@
 //! Which records an outage keeps, and for how long (rule 9).
 
+use keel_state::Side;
+
+use crate::partial_outages::routes;
 use crate::rig::{Connection, PASS, Rig};
 use crate::wire::{CLIENT, SERVER, Tcp, ping, udp};
 
@@ -111,6 +114,7 @@ fn flows_that_come_and_go_while_the_routers_seem_lost_fill_no_quota() {
             rig.wait(20.0);
             assert!(rig.outbound(&from_port(port)).is_ok(), "flow {port} with {limit}");
         }
+        go_without_routers(&mut rig, 0.0);
         assert_eq!(rig.inbound(&udp(SERVER, silent)), Ok(CLIENT));
     }
 }
@@ -127,9 +131,74 @@ fn no_flow_gives_way_in_an_outage_in_which_none_opens() {
     assert_eq!(rig.live_flows(), 64);
 }
 
+/// Each takes away routers or gives them back: all those of one side, or the one that leads to the subscriber.
+const LOSSES: [fn(&mut Rig, bool); 2] = [
+    |rig, is_lost| rig.pair.owner_mut().set_routed(!is_lost),
+    |rig, is_lost| rig.pair.set_cuts(is_lost.then(|| routes(Side::Inside, "100.64.0.0/10")).as_slice()),
+];
+const OPEN_PORTS: &str = "nat = { mapping = 'endpoint-independent', filtering = 'endpoint-independent' }";
+
+fn wait_in_steps(rig: &mut Rig, seconds: u32) {
+    (0..2 * seconds).for_each(|_| rig.wait(0.5));
+}
+
+#[test]
+fn an_idle_flow_lets_nobody_in_while_the_routers_seem_lost_and_is_whole_when_they_return() {
+    let other = "198.19.9.9:7000".parse().unwrap();
+    for (settings, lose) in ["", OPEN_PORTS].into_iter().flat_map(|it| LOSSES.map(|lose| (it, lose))) {
+        let mut rig = Rig::new(settings);
+        let [idle, resumed] = [1, 2].map(|port| rig.outbound(&from_port(port)).unwrap());
+        let streamed = rig.outbound(&udp(CLIENT, other)).unwrap();
+        lose(&mut rig, true);
+        for _ in 0..4 {
+            wait_in_steps(&mut rig, 100);
+            assert!(rig.inbound(&udp(other, streamed)).is_ok());
+        }
+        assert!(rig.inbound(&udp(SERVER, idle)).is_err(), "its far end is let in");
+        assert!(rig.inbound(&udp(other, idle)).is_err(), "a stranger is let in");
+        assert_eq!(rig.outbound(&from_port(2)), Ok(resumed));
+        assert!(rig.inbound(&udp(SERVER, resumed)).is_ok());
+        lose(&mut rig, false);
+        wait_in_steps(&mut rig, 299);
+        assert!(rig.inbound(&udp(SERVER, idle)).is_ok());
+    }
+}
+
+#[test]
+fn the_time_that_one_loss_of_routers_gave_runs_on_in_the_next() {
+    for ((first, next), (seconds, is_let_in)) in LOSSES
+        .into_iter()
+        .flat_map(|it| LOSSES.map(|next| (it, next)))
+        .flat_map(|it| [(it, (195, true)), (it, (205, false))])
+    {
+        let mut rig = Rig::new("");
+        let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+        for (lose, is_lost, seconds) in [(first, true, 400), (first, false, 100), (next, true, seconds)] {
+            lose(&mut rig, is_lost);
+            wait_in_steps(&mut rig, seconds);
+        }
+        assert_eq!(rig.inbound(&udp(SERVER, external)).is_ok(), is_let_in, "after {seconds} s");
+    }
+}
+
+#[test]
+fn a_far_end_that_could_open_a_flow_goes_on_with_its_suspended_one() {
+    for lose in LOSSES {
+        let mut rig = Rig::new(OPEN_PORTS);
+        let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+        lose(&mut rig, true);
+        for _ in 0..4 {
+            wait_in_steps(&mut rig, 100);
+            rig.outbound(&udp(CLIENT, "198.19.9.9:7000".parse().unwrap())).unwrap();
+        }
+        assert_eq!(rig.inbound(&udp(SERVER, external)), Ok(CLIENT));
+        assert!(rig.records().iter().filter(|it| it.is_flow()).all(|it| it.opener() == Side::Inside));
+    }
+}
+
 #[test]
 #[should_panic = "its far end is let in"]
-fn open_bug_an_idle_flow_ends_while_the_routers_only_seem_lost() {
+fn open_bug_an_idle_flow_stays_shut_after_the_routers_only_seemed_lost() {
     let mut rig = Rig::new("");
     let idle = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
     rig.pair.owner_mut().set_routed(false);
@@ -138,5 +207,7 @@ fn open_bug_an_idle_flow_ends_while_the_routers_only_seem_lost() {
         rig.inbound(&udp(SERVER, busy)).unwrap();
         rig.wait(0.1);
     }
+    rig.pair.owner_mut().set_routed(true);
+    rig.wait(0.1);
     assert!(rig.inbound(&udp(SERVER, idle)).is_err(), "its far end is let in");
 }

@@ -143,6 +143,9 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
                 false => grace_ms,
             };
             if wait_ms > 0 {
+                if self.log.outages.is_unrouted {
+                    self.store.note_suspended(slot);
+                }
                 self.store.rearm(slot, ShardTime(horizon.0.wrapping_add(wait_ms)));
             }
             wait_ms == 0
@@ -174,6 +177,9 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
                 });
             }
         }
+        if reprieve.vitality == Vitality::Suspended {
+            self.store.note_suspended(slot);
+        }
         self.store.rearm(slot, ShardTime(horizon.0.wrapping_add(wait_ms)));
         true
     }
@@ -193,9 +199,13 @@ impl<R: Record, D: Derived<R>> Owner<R, D> {
 
     /// Notes whether flows may be opening while a fault keeps others: the log `commits`, but the shard is not routed, or a cut is in force.
     pub fn note_faults(&mut self, commits: bool, is_routed: bool) {
-        let may_fill = commits && (!is_routed || self.log.outages.cuts.are_in_force());
+        let is_faulty = !is_routed || self.log.outages.cuts.are_in_force();
+        if !is_faulty {
+            self.store.forget_suspended();
+        }
+        self.log.outages.is_unrouted = !is_routed;
         self.flows_before_fault =
-            may_fill.then(|| self.flows_before_fault.unwrap_or_else(|| self.store.flows()));
+            (commits && is_faulty).then(|| self.flows_before_fault.unwrap_or_else(|| self.store.flows()));
     }
 
     /// Whether it has more flows than when such a fault began.
