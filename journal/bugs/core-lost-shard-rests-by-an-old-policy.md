@@ -20,4 +20,8 @@ Nothing stored said what the nodes had started with. To ask a node at the rollba
 So the first `keel apply` that stores a rest asks the nodes for theirs, and notes the longest in its version's `origin`. Every earlier version is read with that, by rollbacks, trials and `keel policy`. A rollback before that apply leaves the rest to the nodes' files.
 At first that note was a key of its own, which [a restore lost](a-rollback-after-a-restore-keeps-the-edited-rest.md). Format 15 adds `rest` to a node's status. The test is `policy_history::a_version_of_format_14_keeps_the_rest_that_was_in_force`.
 
-The same test lowered the rest and then lost a shard, whose resting ports were given out after the new rest. What they had begun with is lost with the shard, and 0.2.0 does the same after a restart. The manual now says so.
+The same test lowered the rest and then lost a shard, whose resting ports were given out after the new rest. What they had begun with is lost with the shard, and 0.2.0 does the same after a restart.
+Each node now notes when the longer rest is over, counted from when it saw the change, and a lost shard stays closed until then. The node that founds the shard again has often just restarted, so format 15's heartbeats carry the seconds that are left.
+Only a node's own count is sent: one that went round would grow with each hop's delay. The test is `exposure::a_shard_that_is_lost_after_the_rest_was_lowered_…`. It costs a byte in each heartbeat, and a lowered rest no longer opens a lost shard sooner until the old one has passed.
+
+**Still open.** If every node restarts in that time, none knows: `open_bug_a_lost_shard_keeps_the_old_rest_though_every_node_has_restarted`. The old rest and the date of the change would have to be read from etcd's history, by calendars that may be wrong after a blackout.

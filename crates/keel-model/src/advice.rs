@@ -177,6 +177,7 @@ impl Guess {
             calm: true,
             policy: 0,
             table_size: situation.table_size,
+            rests_until: Time::default(),
         };
         let enlisted = reconciler.enlistments().pop().map(|(.., member)| member);
         (reconciler.steps().pop().map(|(_, step)| step), reconciler.is_stranded(SHARD, &entry), enlisted)

@@ -27,6 +27,7 @@ impl Control {
             calm: self.is_calm(now),
             policy: self.policy.held,
             table_size: self.policy.table_size,
+            rests_until: self.policy.rests_until.max(self.policy.peers_rest_until),
         }
     }
 

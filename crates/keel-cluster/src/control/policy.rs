@@ -1,5 +1,7 @@
 //! Which version of the cluster's policy this node has, and which it must have to open flows (rule 17).
 
+use std::time::Duration;
+
 use keel_state::{NodeId, TableSize, Time};
 
 use super::{Action, Control};
@@ -11,6 +13,12 @@ pub(super) struct Versions {
     required: u64,
     /// The size that the held one gives every table.
     pub table_size: Option<TableSize>,
+    /// The ports' rest by the held one, which may not be that of the node's file.
+    rest: Option<Duration>,
+    /// Until when a port may rest by a longer one that this node had before.
+    pub rests_until: Time,
+    /// The same by its peers' word. That is not passed on, since each hop would put it off.
+    pub peers_rest_until: Time,
 }
 
 impl Control {
@@ -32,7 +40,10 @@ impl Control {
     }
 
     /// Takes in for how long, by that policy, a shard that has lost its state stays closed (rule 11).
-    pub fn set_rest(&mut self, rest: std::time::Duration) {
+    pub fn set_rest(&mut self, now: Time, rest: Duration) {
+        if let Some(longer) = self.policy.rest.replace(rest).filter(|&before| before > rest) {
+            self.policy.rests_until = self.policy.rests_until.max(now + longer);
+        }
         self.settings.rest = rest;
     }
 

@@ -127,6 +127,7 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
         timers: Timers::new(Duration::from_millis(180), Duration::from_secs(60)),
         kept_up_ms: u16::MAX,
         behind_ms: u16::MAX,
+        earlier_rest_s: keel_state::ShardTime::MAX_SPAN.as_secs() as u32,
         transit: Some(-(years as i64)),
         view,
         ..Heartbeat::default()

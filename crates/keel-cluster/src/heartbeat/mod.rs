@@ -2,7 +2,7 @@
 
 mod parts;
 
-use keel_state::{Entry, Epoch, Formats, NodeId, ShardId};
+use keel_state::{Entry, Epoch, Formats, NodeId, ShardId, Since};
 use serde::{Deserialize, Serialize};
 
 pub use self::parts::{BeaconPort, RouterLoss, Traffic};
@@ -45,6 +45,9 @@ pub(crate) struct Heartbeat {
     pub introduction: Option<Introduction>,
     /// The sender's load, whenever it has measured that anew.
     pub load: Option<NodeLoad>,
+    /// For how many more seconds a port may rest by a longer rest that the sender's policy had. A node that has just started cannot know.
+    #[serde(default, skip_serializing_if = "Since::<15>::omits", deserialize_with = "Since::<15>::read")]
+    pub earlier_rest_s: u32,
 }
 
 /// The part that is the same for every receiver.

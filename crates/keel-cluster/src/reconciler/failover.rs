@@ -180,7 +180,7 @@ impl Reconciler<'_> {
     /// one wrong clock or one old disk shortens nothing (rule 11).
     fn remaining_rest(&self, lost: &Entry) -> Duration {
         let rested = lost.listed().map(|member| self.members.downtime(member)).min();
-        self.settings.rest.saturating_sub(rested.unwrap_or_default())
+        self.settings.rest.saturating_sub(rested.unwrap_or_default()).max(self.rests_until.since(self.now))
     }
 
     /// Whether a shard that is short of copies may have this node as a backup. That does not wait for its probation,

@@ -60,6 +60,8 @@ pub struct Reconciler<'a> {
     pub policy: u64,
     /// The size that it gives every table.
     pub table_size: Option<TableSize>,
+    /// Until when a port may rest by an earlier policy, whose rest was longer.
+    pub rests_until: Time,
 }
 
 impl Reconciler<'_> {

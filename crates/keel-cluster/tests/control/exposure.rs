@@ -1,8 +1,10 @@
 //! A shard has as many holders as copies, in more than one zone, whenever the nodes in reach allow it.
 
+use std::time::Duration;
+
 use keel_cluster::{Duty, Health, Registration, Routers};
 use keel_state::testing::{first_entry, member, next_entry};
-use keel_state::{Cause, Cut, Entry, Epoch, NodeId, Report, ShardId, Standing};
+use keel_state::{Cause, Cut, Entry, Epoch, Format, Formats, NodeId, Report, ShardId, Standing};
 
 use crate::cluster::{Cluster, registration};
 
@@ -246,18 +248,40 @@ fn a_shard_whose_holders_have_all_ended_does_not_wait_for_an_awaited_copy() {
     assert!(entries(&cluster).all(|entry| entry.losses == 1));
 }
 
-#[test]
-#[should_panic = "its ports rest for only 1000 ms"]
-fn open_bug_a_shard_that_is_lost_just_after_the_rest_was_lowered_stays_closed_for_the_old_one() {
+/// The rest goes from 120 s to 1. So many milliseconds later a shard is lost, and is founded again. `saw` says whether the other nodes,
+/// and the founder, ran before the change.
+fn closed_ms_after_a_shorter_rest(millis: u64, saw: [bool; 2]) -> u64 {
     let mut cluster = Cluster::new(3, 2, 1);
-    for seconds in [120, 1] {
-        cluster.nodes.iter_mut().for_each(|node| node.set_rest(std::time::Duration::from_secs(seconds)));
-        cluster.run(500);
+    cluster.nodes.iter_mut().for_each(|it| it.handle_formats(Formats::only(Format::of_runtime(15))));
+    cluster.run(500);
+    let founder = entries(&cluster).next().unwrap().owner;
+    for (node, control) in cluster.nodes.iter_mut().enumerate() {
+        for seconds in [120, 1].into_iter().skip(usize::from(!saw[usize::from(member(node) == founder)])) {
+            control.set_rest(cluster.now, Duration::from_secs(seconds));
+        }
     }
+    cluster.run(millis);
     [3, 4].into_iter().for_each(|node| cluster.register(&Registration { gone: true, ..registration(node) }));
     put(&mut cluster, Entry { epoch: Epoch(100), ..first_entry(&[3, 4]) });
     cluster.run(2000);
-    let closed_ms = entries(&cluster).next().unwrap().opens_at_ms;
+    let entry = entries(&cluster).next().unwrap();
+    assert_eq!((entry.owner, entry.losses), (founder, 1));
+    entry.opens_at_ms
+}
+
+#[test]
+fn a_shard_that_is_lost_after_the_rest_was_lowered_stays_closed_for_what_is_left_of_the_old_one() {
+    for saw in [[true, false], [false, true]] {
+        let closed_ms = closed_ms_after_a_shorter_rest(20_000, saw);
+        assert!((98_000..=101_000).contains(&closed_ms), "its ports rest for {closed_ms} ms");
+        assert_eq!(closed_ms_after_a_shorter_rest(121_000, saw), 1000);
+    }
+}
+
+#[test]
+#[should_panic = "its ports rest for only 1000 ms"]
+fn open_bug_a_lost_shard_keeps_the_old_rest_though_every_node_has_restarted() {
+    let closed_ms = closed_ms_after_a_shorter_rest(500, [false; 2]);
     assert!(closed_ms > 100_000, "its ports rest for only {closed_ms} ms");
 }
 

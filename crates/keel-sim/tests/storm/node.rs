@@ -263,6 +263,7 @@ impl World {
             calm: true,
             policy: node.policy,
             table_size: None,
+            rests_until: Time::default(),
         };
         let entries = node.map.iter().filter_map(|(shard, entry)| Some((shard, entry?)));
         let stranded = entries.filter(|(shard, entry)| reconciler.is_stranded(*shard, entry));

@@ -314,7 +314,7 @@ impl ControlThread {
                 self.links.follow(&*plan);
                 let copies = plan.policy().copies().unwrap_or(self.control.copies());
                 self.control.handle_capacity(now, plan.policy().version, copies, plan.table_size());
-                self.control.set_rest(plan.rest());
+                self.control.set_rest(now, plan.rest());
                 self.ends.spares.set_plan(plan.clone());
             }
             Input::Send(to, messages) => messages.iter().for_each(|message| {
