@@ -73,7 +73,7 @@ pub enum Vitality {
     /// Its time is up, but its packets may have been lost in a [suspected](Cut::Suspected) partition. A packet from the end that is
     /// trusted may take it up again. It should let in no other.
     Dormant,
-    /// Its time has run out while its routers seem lost, though they may still be sending. It is as if dormant until they are back, and
+    /// Its time has run out while routers or shards on its way seem lost, though they may still be sending. It is as if dormant until they are back, and
     /// is live from then.
     Suspended,
     /// Its deadline has not passed, or an outage makes up for that.
@@ -139,7 +139,7 @@ impl History {
             None => self.since.and(Some(timeout))?,
         };
         let is_reached = self.since.is_some_and(|since| idle + SHORTEST_OUTAGE < now.since(since));
-        let is_suspended = matches!(self.cut, Cut::Routes(..))
+        let is_suspended = matches!(self.cut, Cut::Routes(..) | Cut::Shards(_))
             && self.since.is_some_and(|since| end.is_none() || lasts < now.since(since));
         Some(Reprieve {
             vitality: if is_suspended { Vitality::Suspended } else { self.cut.vitality() },

@@ -35,6 +35,8 @@ pub(super) struct Cuts {
     /// When each peer last made a beacon that claimed no shard.
     pub withdrawn_at: BTreeMap<NodeId, Time>,
     told: Vec<Cut>,
+    /// What this node [says](View::has_recovered) of itself.
+    pub has_recovered: bool,
 }
 
 impl Control {
@@ -67,6 +69,7 @@ impl Control {
             let begun = Absence { from: now, until: now, routed_at: None };
             self.cuts.absences.entry(peer).or_insert(begun).until = now;
         }
+        self.cuts.has_recovered = self.reconciler(now).has_recovered();
         let stopped = self.shards_stopped_by(missed);
         let relayed = self.detector.peers().filter(|it| {
             self.cuts.absences.contains_key(&it.member)
@@ -96,12 +99,18 @@ impl Control {
         }
     }
 
-    /// The shards that may not serve while these `nodes` are lost, in order. Each lacks a holder, or all of a past epoch's (rule 14).
+    /// The shards that may not serve while these `nodes` are lost, in order. Each lacks a holder, or its owner may be waiting for
+    /// those of a past epoch (rule 14). An entry keeps its past long after that.
     fn shards_stopped_by(&self, nodes: &BTreeSet<NodeId>) -> Vec<ShardId> {
         let is_lost = |it: Member| nodes.contains(&it.node) || self.members.has_ended(it);
+        let has_recovered = |owner: Member| match self.detector.peer(owner.node) {
+            _ if owner == self.me => self.cuts.has_recovered,
+            peer => peer.is_some_and(|it| it.member == owner && self.is_present(it) && it.view.has_recovered),
+        };
         let is_stopped = |entry: &Entry| {
             entry.holders().any(is_lost)
                 || entry.past.iter().any(|it| it.holders.iter().copied().all(is_lost))
+                    && !has_recovered(entry.owner)
         };
         let entries = self.map.iter().take_while(|_| !nodes.is_empty());
         entries.filter_map(|(shard, entry)| is_stopped(entry?).then_some(shard)).collect()

@@ -120,6 +120,7 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
             PORTS_IN_HEARTBEAT
         ],
         rival: weigh((2048..4096).map(ShardId)),
+        has_recovered: true,
     };
     let mut heartbeat = Heartbeat {
         stamp: years,

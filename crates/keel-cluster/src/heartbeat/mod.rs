@@ -93,6 +93,9 @@ pub(crate) struct View {
     pub beacon_ports: Vec<BeaconPort>,
     /// The heaviest other side from which it has beacons.
     pub rival: Option<Weight>,
+    /// None of the shards that it owns waits for the holders of a past epoch.
+    #[serde(default, skip_serializing_if = "Since::<15>::omits", deserialize_with = "Since::<15>::read")]
+    pub has_recovered: bool,
 }
 
 impl View {

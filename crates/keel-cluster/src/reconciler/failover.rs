@@ -111,6 +111,15 @@ impl Reconciler<'_> {
             && (self.cannot_lead(shard, entry, entry.owner) || entry.backups.contains(&self.me))
     }
 
+    /// Whether none of this node's own shards waits for the holders of a past epoch.
+    pub fn has_recovered(&self) -> bool {
+        self.map.iter().all(|(shard, entry)| {
+            entry
+                .filter(|it| it.owner == self.me && !it.past.is_empty())
+                .is_none_or(|it| matches!(self.standing(shard, it), Some(Standing::Owner { .. })))
+        })
+    }
+
     /// A new epoch for the same holders, in which a backup that has given up a damaged table is filled again. That backup
     /// may have been complete at its last acknowledgement, so no kept copy is let go on its word (rule 15).
     pub(super) fn refill(&self, shard: ShardId, entry: &Entry) -> Option<Entry> {

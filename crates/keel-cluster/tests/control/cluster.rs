@@ -47,6 +47,8 @@ pub struct Cluster {
     pub unanswered: Option<usize>,
     /// Nodes whose copies never become complete.
     pub slow_to_fill: Vec<usize>,
+    /// Owners that wait for a kept copy.
+    pub recovering: Vec<usize>,
     /// Nodes that do not run, and the heartbeats that wait for them: to whom, and from whom.
     pub stalled: Vec<usize>,
     unread: Vec<(usize, usize, Vec<u8>)>,
@@ -113,6 +115,7 @@ impl Cluster {
             not_watching: Vec::new(),
             unanswered: None,
             slow_to_fill: Vec::new(),
+            recovering: Vec::new(),
             stalled: Vec::new(),
             unread: Vec::new(),
             dead: Vec::new(),
@@ -246,6 +249,7 @@ impl Cluster {
             entry.backups.iter().enumerate().filter(|(_, it)| !self.slow_to_fill.contains(&it.node.index()));
         let complete_backups = complete.map(|(at, _)| 1 << at).sum();
         let standing = match member(node) {
+            me if me == entry.owner && self.recovering.contains(&node) => Standing::Recovering { awaited: 0 },
             me if me == entry.owner => Standing::Owner {
                 complete_backups,
                 caught_up_kept: 0,

@@ -305,6 +305,23 @@ fn a_shard_that_waits_for_a_kept_copy_is_known_to_pass_no_hairpins() {
     }
 }
 
+#[test]
+fn one_whose_owner_has_recovered_passes_them_though_its_past_is_out_of_reach() {
+    for (owner, is_recovering) in [(3, true), (3, false), (0, true), (0, false)] {
+        let mut cluster = Cluster::new(4, 2, 12);
+        cluster.nodes.iter_mut().for_each(|it| it.handle_formats(Formats::only(Format::of_runtime(15))));
+        cluster.stalled = vec![1];
+        cluster.run(500);
+        (cluster.writers, cluster.recovering) =
+            (Some(Vec::new()), Vec::from_iter(is_recovering.then_some(owner)));
+        cluster.register(&Registration { gone: true, ..registration(4) });
+        put(&mut cluster, next_entry(&Entry { epoch: Epoch(100), ..first_entry(&[4, 1]) }, &[owner, 2]));
+        cluster.run(500);
+        let (_, cuts) = cluster.cuts.iter().rfind(|it| it.0 == 0).cloned().unwrap_or_default();
+        assert_eq!(cuts.contains(&Cut::Shards([ShardId(0)].into())), is_recovering, "{owner}: {cuts:?}");
+    }
+}
+
 /// Were the copy that is in reach to take over, its entry would wait for node 1 again.
 #[test]
 fn an_awaited_copy_in_reach_does_not_make_such_a_shard_wait_for_one_that_is_not() {

@@ -1,6 +1,6 @@
 //! Which records an outage keeps, and for how long (rule 9).
 
-use keel_state::Side;
+use keel_state::{Cut, ShardId, Side};
 
 use crate::partial_outages::routes;
 use crate::rig::{Connection, PASS, Rig};
@@ -210,4 +210,29 @@ fn open_bug_an_idle_flow_stays_shut_after_the_routers_only_seemed_lost() {
     rig.pair.owner_mut().set_routed(true);
     rig.wait(0.1);
     assert!(rig.inbound(&udp(SERVER, idle)).is_err(), "its far end is let in");
+}
+
+#[test]
+fn an_idle_flow_to_a_shard_that_seems_stopped_lets_nobody_in_until_that_is_over() {
+    let (mut rig, neighbour) = (Rig::new("nat.enabled = false"), "100.100.0.1:7000".parse().unwrap());
+    rig.outbound(&udp(CLIENT, neighbour)).unwrap();
+    rig.pair.set_cuts(&[Cut::Shards([ShardId(0)].into())]);
+    wait_in_steps(&mut rig, 400);
+    assert!(rig.inbound(&udp(neighbour, CLIENT)).is_err(), "its far end is let in");
+    rig.pair.set_cuts(&[]);
+    assert_eq!(rig.inbound(&udp(neighbour, CLIENT)), Ok(CLIENT));
+}
+
+#[test]
+#[should_panic = "it has expired with no time of service"]
+fn open_bug_an_outage_keeps_a_flow_when_it_returns_after_one_of_another_kind() {
+    let mut rig = Rig::new("");
+    rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+    for (lose, seconds) in [(LOSSES[0], 5), (LOSSES[1], 400), (LOSSES[0], 400)] {
+        lose(&mut rig, true);
+        wait_in_steps(&mut rig, seconds);
+        lose(&mut rig, false);
+        wait_in_steps(&mut rig, 1);
+    }
+    assert_eq!(rig.live_flows(), 1, "it has expired with no time of service");
 }
