@@ -15,3 +15,6 @@ Independent tests found three more faults where an outage keeps a flow beyond it
 | With two nodes dead, ports were given out again with no rest | A dormant flow's rest counted from its deadline, though an outage had kept it live for longer | The deadline is put off as the flow is marked | `a_dormant_flows_port_rests_…` |
 | A query's answers passed, and ICMP errors about them did not | No error passed after the deadline, which an answer does not put off | An error passes while the flow is live, and not while it is dormant | `an_error_passes_about_an_answer_…` |
 | A timeout that was raised kept idle flows that had opened after the outage | A flow's last packet is taken to be its deadline less today's timeout | See [its own page](record-longer-timeout-revives-flows-after-an-outage.md) | `a_longer_timeout_…` |
+
+**Where there is no mark**, a further fault that is still in force now only [suspends](record-ipv4-down-stops-ipv6-expiry.md) a dormant flow, but its end wakes it. Format 14 is frozen, and its owners would never take a mark off.
+To go by the deadline instead would shut out the far end of a flow that an earlier outage had kept live beyond it.

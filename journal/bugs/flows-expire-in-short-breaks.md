@@ -15,6 +15,10 @@ The simulator's judge adds up gaps too, by its own count. The tests' network now
 **Still open.** A flow whose only packet in a whole timeout is lost in a break. To its owner it looks like any flow that ended before the break, so all of those would have to be kept for a timeout more after each failover.
 If the packet went to a dead node that held no copy of the shard, every shard would have to do so. `open_bug_a_flow_whose_only_keepalive_is_lost_in_a_failover_goes_on` shows it.
 
+**Why dormancy is no fix.** The shard gets the same packets from a flow whose keepalive was lost as from one that has ended. So the first can be kept only by breaking, for the second, the promise that an idle flow ends within a second of its timeout.
+Dormancy would shut the far end out, but an ended connection's segments would still pass from inside, and its port and block would be held for another timeout after every failover and planned move. The simulator's judge allows that only after a suspected partition.
+Nor would it save a flow whose keepalives come from outside. This was argued, and not run. A UDP flow already gets its port back if its subscriber sends during the rest, so with the defaults only keepalives over 210 s apart lose a mapping.
+
 **Starved nodes still lose some flows.** Six memif nodes and three busy loops shared three CPUs for 35 s, and one port's MTU was too small for 4 s. Servers sent on 300 flows twice a second, with a timeout of 3 s.
 
 | | Flows that expired, in each run | Failovers |
