@@ -123,6 +123,7 @@ fn a_heartbeat_with_every_list_full_fits_one_datagram() {
         has_recovered: true,
     };
     let mut heartbeat = Heartbeat {
+        formats: keel_state::Formats::RUNTIME,
         stamp: years,
         echo: Some(years),
         timers: Timers::new(Duration::from_millis(180), Duration::from_secs(60)),
