@@ -305,21 +305,35 @@ fn a_shard_that_waits_for_a_kept_copy_is_known_to_pass_no_hairpins() {
     }
 }
 
+/// Whether node 0 takes a shard for stopped whose past is out of reach.
+fn counts_as_stopped(format: u8, owner: usize, is_recovering: bool) -> bool {
+    let mut cluster = Cluster::new(4, 2, 12);
+    cluster.nodes.iter_mut().for_each(|it| it.handle_formats(Formats::only(Format::of_runtime(format))));
+    cluster.stalled = vec![1];
+    cluster.run(500);
+    (cluster.writers, cluster.recovering) =
+        (Some(Vec::new()), Vec::from_iter(is_recovering.then_some(owner)));
+    cluster.register(&Registration { gone: true, ..registration(4) });
+    put(&mut cluster, next_entry(&Entry { epoch: Epoch(100), ..first_entry(&[4, 1]) }, &[owner, 2]));
+    cluster.run(500);
+    cluster
+        .cuts
+        .iter()
+        .rfind(|it| it.0 == 0)
+        .is_some_and(|it| it.1.contains(&Cut::Shards([ShardId(0)].into())))
+}
+
 #[test]
 fn one_whose_owner_has_recovered_passes_them_though_its_past_is_out_of_reach() {
     for (owner, is_recovering) in [(3, true), (3, false), (0, true), (0, false)] {
-        let mut cluster = Cluster::new(4, 2, 12);
-        cluster.nodes.iter_mut().for_each(|it| it.handle_formats(Formats::only(Format::of_runtime(15))));
-        cluster.stalled = vec![1];
-        cluster.run(500);
-        (cluster.writers, cluster.recovering) =
-            (Some(Vec::new()), Vec::from_iter(is_recovering.then_some(owner)));
-        cluster.register(&Registration { gone: true, ..registration(4) });
-        put(&mut cluster, next_entry(&Entry { epoch: Epoch(100), ..first_entry(&[4, 1]) }, &[owner, 2]));
-        cluster.run(500);
-        let (_, cuts) = cluster.cuts.iter().rfind(|it| it.0 == 0).cloned().unwrap_or_default();
-        assert_eq!(cuts.contains(&Cut::Shards([ShardId(0)].into())), is_recovering, "{owner}: {cuts:?}");
+        assert_eq!(counts_as_stopped(15, owner, is_recovering), is_recovering, "with owner {owner}");
     }
+}
+
+#[test]
+#[should_panic = "it counts as stopped"]
+fn open_bug_a_recovered_shard_passes_hairpins_before_the_upgrade_is_finished() {
+    assert!(!counts_as_stopped(14, 3, false), "it counts as stopped");
 }
 
 /// Were the copy that is in reach to take over, its entry would wait for node 1 again.
