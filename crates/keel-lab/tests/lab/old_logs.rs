@@ -1,9 +1,9 @@
 //! `keel who --archive`, on the logs that released programs wrote; see `tests/samples/README.md`.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::net::SocketAddrV4;
 use std::path::{Path, PathBuf};
+use std::{fs, thread};
 
 use anyhow::{Result, ensure};
 use keel_lab::system::{command, run};
@@ -61,20 +61,32 @@ fn expect_answers(sample: &Path) -> Result<()> {
     };
     let questions =
         |flow: &OldFlow| [flow.external.to_string(), format!("--subscriber={}", flow.inside.ip())];
-    for flow @ OldFlow { inside, external, at } in flows.values().flatten() {
+    all_at_once(flows.values().flatten(), |flow @ OldFlow { inside, external, at }| {
         for question in questions(flow) {
             let answer = who(&question, at)?;
             let named = ["subscriber", "address", "first_port"].map(|field| &answer["holders"][0][field]);
             ensure!(answer["answer"] == "held" && answer["holders"][1].is_null(), answer);
             ensure!(json!(named) == json!([inside.ip(), external.ip(), external.port() / 64 * 64]), answer);
         }
-    }
+        Ok(())
+    })?;
     // By then the first flows had been ended, and the last had not begun.
     let between = &flows["grown"][0].at;
     let ended = flows["founding"].iter().map(|flow| questions(flow)[1].clone());
-    for question in flows["last"].iter().flat_map(questions).chain(ended) {
+    all_at_once(flows["last"].iter().flat_map(questions).chain(ended), |question| {
         let answer = who(&question, between)?;
         ensure!(answer["answer"] == "nobody", answer);
-    }
-    Ok(())
+        Ok(())
+    })
+}
+
+/// An answer takes little work, but seconds of waiting where CPUs are kept awake: it starts a thread for each file, in turn.
+fn all_at_once<T: Send>(
+    items: impl Iterator<Item = T>,
+    check: impl Fn(T) -> Result<()> + Sync,
+) -> Result<()> {
+    thread::scope(|scope| {
+        let checks = Vec::from_iter(items.map(|item| scope.spawn(|| check(item))));
+        checks.into_iter().try_for_each(|check| check.join().expect("a check does not panic"))
+    })
 }
