@@ -9,6 +9,7 @@ use hyper::body::{Bytes, Incoming};
 use hyper::{Method, Request};
 use prost::Message;
 use prost::bytes::{Buf, BytesMut};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::client::Contact;
@@ -17,15 +18,23 @@ use crate::{Error, Etcd, Tls};
 
 /// A member refuses a peer that names no version, and takes this one whatever its own is.
 const VERSION: &str = "3.4.0";
+/// The kind of message in which a follower passes a client's write on to its leader: `MsgProp`.
+const PROPOSAL: i32 = 2;
+/// `MsgHeartbeat` and its answer.
+const HEARTBEATS: [i32; 2] = [8, 9];
+/// As in etcd's own transport. More are dropped.
+const MOST_WAITING: usize = 4096;
 
 /// It carries messages until it is dropped, or until the members open their own streams again.
 pub struct Relay {
     _tasks: JoinSet<()>,
 }
 
-/// The one field of a Raft message that matters here.
+/// The fields of a Raft message that matter here.
 #[derive(prost::Message)]
 struct Envelope {
+    #[prost(int32, tag = "1")]
+    kind: i32,
     /// Zero in a message that only keeps the stream alive.
     #[prost(uint64, tag = "2")]
     to: u64,
@@ -83,14 +92,33 @@ impl Carrier {
         self.request(Method::GET, &format!("/stream/{kind}/{:x}", to.id), to, from, Bytes::new()).await
     }
 
+    /// A member takes no proposal while it has no leader. So those wait apart, or the votes behind them could never elect one.
     async fn carry(self, mut stream: Incoming, from: End, to: End) {
-        let mut unread = BytesMut::new();
-        while let Some(Ok(frame)) = stream.frame().await {
-            unread.extend_from_slice(&frame.into_data().unwrap_or_default());
-            while let Some(message) = next_message(&mut unread) {
-                if Envelope::decode(message.clone()).is_ok_and(|it| it.to == to.id) {
+        let [(proposals, proposed), (others, said)] = [(); 2].map(|()| mpsc::channel(MOST_WAITING));
+        let read = async move {
+            let mut unread = BytesMut::new();
+            while let Some(Ok(frame)) = stream.frame().await {
+                unread.extend_from_slice(&frame.into_data().unwrap_or_default());
+                while let Some(message) = next_message(&mut unread) {
+                    let envelope = Envelope::decode(message.clone()).ok().filter(|it| it.to == to.id);
+                    if let Some(Envelope { kind, .. }) = envelope {
+                        _ = if kind == PROPOSAL { &proposals } else { &others }.try_send((kind, message));
+                    }
+                }
+            }
+        };
+        tokio::join!(read, self.post(proposed, &from, &to), self.post(said, &from, &to));
+    }
+
+    /// A post can take longer than a beat. So of the heartbeats that wait only the last goes, or all else would fall ever further behind.
+    async fn post(&self, mut waiting: mpsc::Receiver<(i32, Bytes)>, from: &End, to: &End) {
+        let mut messages = Vec::new();
+        while waiting.recv_many(&mut messages, MOST_WAITING).await > 0 {
+            let last_beat = messages.iter().rposition(|(kind, _)| HEARTBEATS.contains(kind));
+            for (at, (kind, message)) in messages.drain(..).enumerate() {
+                if !HEARTBEATS.contains(&kind) || Some(at) == last_beat {
                     // Raft repeats what is lost.
-                    _ = self.request(Method::POST, "", &from, &to, message).await;
+                    _ = self.request(Method::POST, "", from, to, message).await;
                 }
             }
         }
@@ -123,7 +151,60 @@ fn next_message(unread: &mut BytesMut) -> Option<Bytes> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{self, BufRead, BufReader, Read, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::thread;
+
     use super::*;
+
+    const VOTE: i32 = 6;
+    const BEAT: i32 = HEARTBEATS[0];
+
+    /// Plays both members on one connection. The first has proposals, heartbeats and then a vote for the second, which has no
+    /// leader, and so never answers a proposal. It tells of each message that it is posted.
+    fn serve(mut connection: TcpStream, posted: &mpsc::UnboundedSender<i32>) -> io::Result<()> {
+        let mut reader = BufReader::new(connection.try_clone()?);
+        loop {
+            let lines = reader.by_ref().lines().map_while(Result::ok);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let Some(request) = head.first() else { return Ok(()) };
+            let mut answer = Vec::new();
+            if request.starts_with("GET /raft/stream/message/2 ") {
+                for message in [PROPOSAL, PROPOSAL, BEAT, BEAT, BEAT, VOTE]
+                    .map(|kind| Envelope { kind, to: 2 }.encode_to_vec())
+                {
+                    answer.extend((message.len() as u64).to_be_bytes().into_iter().chain(message));
+                }
+            } else if request.starts_with("POST") {
+                let mut message = vec![0; Envelope { kind: VOTE, to: 2 }.encoded_len()];
+                reader.read_exact(&mut message)?;
+                let Envelope { kind, .. } = Envelope::decode(&message[..])?;
+                _ = posted.send(kind);
+                if kind == PROPOSAL {
+                    continue;
+                }
+            }
+            write!(connection, "HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n", answer.len())?;
+            connection.write_all(&answer)?;
+        }
+    }
+
+    #[tokio::test]
+    async fn a_vote_waits_behind_neither_proposals_nor_old_heartbeats() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let ends = [1, 2].map(|id| End { id, url: format!("http://{}", listener.local_addr().unwrap()) });
+        let (sender, mut posted) = mpsc::unbounded_channel();
+        thread::spawn(move || {
+            for connection in listener.incoming().flatten() {
+                let sender = sender.clone();
+                thread::spawn(move || serve(connection, &sender));
+            }
+        });
+        let _relay = Relay::between(1, &ends, None).await.unwrap();
+        let mut first = [posted.recv().await, posted.recv().await, posted.recv().await];
+        first.sort_unstable();
+        assert_eq!(first, [PROPOSAL, VOTE, BEAT].map(Some));
+    }
 
     #[test]
     fn a_message_is_taken_only_when_all_of_it_has_come() {

@@ -1,0 +1,20 @@
+# A relayed proposal holds up votes
+
+Found by repeating `takeover_time::nor_does_one_just_after_a_member_of_etcd_was_cut_off` on [a model of a slower machine](lab-floods-starve-the-labs-own-hardware.md). Flows stopped for 1.2 to 2.2 s in half of the runs. The test of a cut between followers failed in a quarter.
+
+**Cause.** [The relay](a-pause-after-a-partition-is-taken-over-late.md) posted a member's messages one at a time, in order.
+- A takeover's writes are passed to the leader as proposals. The answers to heartbeats waited behind them, so the leader stepped down. A member with no leader takes no proposal, so the next post hung for its whole second, and the votes that would have elected one waited behind it.
+- Where a post takes longer than a beat of 5 ms, heartbeats alone pile up. One follower went on hearing a leader for 300 ms after it had stepped down, and would not vote meanwhile.
+
+**Fix.** Proposals have a queue of their own, as in etcd's transport. Of the heartbeats that wait, only the last is posted. Raft allows a network to lose and reorder any message.
+
+**Test.** `relay::tests::a_vote_waits_behind_neither_proposals_nor_old_heartbeats`, whose first form, with no heartbeats, was seen to fail without the queue. The lab's test ran side by side on `quick` builds, with 40% of each CPU taken:
+
+| | Over 300 ms | The worst |
+|---|---|---|
+| Before | 9 of 18 | 1,577 ms |
+| After | 2 of 18 | 360 ms |
+
+The queue alone left the second cause, and 4 of 7 runs were slow. With compilers on the same CPUs too, etcd loses its leader again and again with no relay at all, and the test still often fails.
+
+**Cost.** One more connection each way, while a relay carries proposals.
