@@ -16,7 +16,7 @@ None is in Keel. Which of them CI met is not known; the first fits its time best
 | The same words could come of a BIRD that waits for a CPU. It was seen to wait for up to 10 ms, of the 30 that it can spare | It had ordinary priority | The routers' BIRDs have a real-time one |
 | `floods::on_vxlan`: "the traffic generator itself failed: No route to host" | By reading: `ip neighbour flush` repeats until it finds nothing, so it can delete the entry that the router has begun to resolve. Linux answers that entry's waiting packets with ICMP errors, which end a `connect`. That last step was shown by itself | `ip neighbour delete`, once |
 
-No limit, timer or workload changed.
+No limit or timer changed, and nor did what the floods send. But the flood on rings is now up to half as heavy; see the cost.
 
 ## Test
 | | Before | After |
