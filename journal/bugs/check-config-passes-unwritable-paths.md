@@ -7,7 +7,7 @@ An independent test of the operator's tools put `node.last_run_file` and `etcd.d
 Only `log.directory` and `bgp.routes_file` were tried.
 
 ## Fix
-`check-config` tries these two as well. It leaves out the defaults, which systemd makes at the first start and the node's user cannot make before. A node still starts with such a file, since a failed disk looks the same. Its log and `keel audit-log` say so, and `keel status` does not.
+`check-config` tries these two as well. It leaves out the folders that systemd makes at the first start, and that the node's user cannot make before. At first it left out only the defaults, and an independent test of the fix found that it refused the path under `/run/keel` that docs/fencing.md advises. A node still starts with such a file, since a failed disk looks the same. Its log and `keel audit-log` say so, and `keel status` does not.
 
 ## Test
 `files_that_a_service_could_not_write_are_refused`, which fails without the fix.

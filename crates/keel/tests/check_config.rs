@@ -179,7 +179,9 @@ fn files_that_a_service_could_not_write_are_refused() {
         let with = |path| file("unwritable", &[(&title, &format!("{title}{setting} = '{path}'\n"))]);
         expect_refused(&with(path), &["check-config"], &format!("`{section}.{setting}`"));
         keel(&with(path), &["check-config", "--other-machine"]).unwrap();
-        keel(&with("new"), &["check-config"]).unwrap();
+        for good in ["new", "/run/keel/last-run", "/var/lib/keel/last-run"] {
+            keel(&with(good), &["check-config"]).unwrap();
+        }
     }
 }
 

@@ -116,7 +116,7 @@ fn loopback_http() -> SocketAddr {
     (Ipv4Addr::LOCALHOST, 9740).into()
 }
 
-pub(super) fn last_run_file() -> PathBuf {
+fn last_run_file() -> PathBuf {
     "/var/lib/keel/last-run.json".into()
 }
 

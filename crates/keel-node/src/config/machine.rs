@@ -8,7 +8,7 @@ use std::{fs, process, thread};
 use anyhow::{Context, Result, bail, ensure};
 use keel_io::xdp::Interface;
 
-use super::{Config, file, managed_etcd};
+use super::Config;
 use crate::wire;
 
 /// Checks the CPUs and what the function needs, and names all that are wrong.
@@ -31,11 +31,14 @@ pub(crate) fn check_resources(config: &Config) -> Result<()> {
     Ok(())
 }
 
-/// Checks the places of the services' own files. The defaults are left out, since systemd makes them at the first start.
+/// systemd makes these for the packaged services, so they may be missing before the first start.
+const UNIT_FOLDERS: [&str; 3] = ["/var/lib/keel", "/run/keel", "/var/lib/keel-etcd"];
+
+/// Checks the places of the services' own files. Those in the [units' folders](UNIT_FOLDERS) are left out.
 /// A node starts all the same, as it must with a failed disk.
 pub(crate) fn check_state_paths(config: &Config, folder: &Path) -> Result<()> {
     let note = &config.node.last_run_file;
-    if *note != file::last_run_file() {
+    if !UNIT_FOLDERS.iter().any(|it| note.parent() == Some(Path::new(it))) {
         let advice = || {
             format!(
                 "`node.last_run_file` is {note:?}; name a file in a folder that the node's user can write to"
@@ -45,7 +48,8 @@ pub(crate) fn check_state_paths(config: &Config, folder: &Path) -> Result<()> {
         ensure!(parent.is_dir() && !note.is_dir(), advice());
         try_to_write_in(&parent).with_context(advice)?;
     }
-    if let Some(etcd) = config.managed_etcd.as_ref().filter(|it| it.data_dir != managed_etcd::data_dir()) {
+    let is_own = |path: &Path| !UNIT_FOLDERS.iter().any(|it| path.starts_with(it));
+    if let Some(etcd) = config.managed_etcd.as_ref().filter(|it| is_own(&it.data_dir)) {
         try_to_write_in(&folder.join(&etcd.data_dir)).with_context(|| {
             format!(
                 "`etcd.data_dir` is {:?}; name a folder that etcd's user can make and write to",

@@ -32,7 +32,7 @@ pub struct ManagedEtcd {
     pub heartbeat_ms: u64,
 }
 
-pub(super) fn data_dir() -> PathBuf {
+fn data_dir() -> PathBuf {
     "/var/lib/keel-etcd".into()
 }
 
