@@ -7,7 +7,10 @@ An independent test of upgrades found it. It took a snapshot after `keel upgrade
 
 **A first fix** refused such a rollback. But a trial has to be undone in any case, and so still took the rest of some node's file.
 
-**Fix.** The note is now `former_rest` in the policy's `origin`, and each version passes it on. The nodes keep the policy, so a restore or a wipe brings the note back with it. The key in etcd and the refusal are gone.
+**Fix.** The note is now `former_rest` in the policy's `origin`, and each version passes it on. The nodes keep the policy, so a restore or a wipe brings the note back with it. The key in etcd is gone.
+
+The refusal went too, and had to come back. An independent test of the fix deleted the policy while no node ran, so that it was stored again from a file, with no `origin`. A rollback then took the file's rest in silence. `no_rollback_is_made_to_a_version_whose_rest_is_lost` covers that.
+With junk in the key, `keel apply` noted the file's rest as the former one, so it now notes none when it replaces a policy. That was checked only by the independent test's script.
 
 **Test.** `policy_history::a_version_of_format_14_keeps_its_rest_through_a_restore`. It replaces the test of the refusal, and demands the right rest in its place.
 

@@ -277,6 +277,26 @@ fn a_version_of_format_14_keeps_the_rest_that_was_in_force() -> Result<()> {
     Ok(())
 }
 
+/// A policy that was lost, and stored again from a node's file, has no origin.
+#[test]
+fn no_rollback_is_made_to_a_version_whose_rest_is_lost() -> Result<()> {
+    let lab = TestLab::up(3, &["nat.port_rest_s=1.14"])?;
+    take_rest_from_policy(&lab)?;
+    let edited = lab.changed_config(0, &["nat.port_rest_s=1", "timeouts.udp_s=400"], "new.toml")?;
+    std::fs::rename(edited, lab.cluster().config_file(0))?;
+    lab.keel(&["apply", "--yes", "--force"])?;
+    lab.cluster().edit_in_etcd("policy", |text| {
+        let mut policy: Value = serde_json::from_str(text)?;
+        policy.as_object_mut().and_then(|it| it.remove("origin")).context("it has no origin")?;
+        policy["version"] = json!(4);
+        Ok(policy.to_string())
+    })?;
+    let error =
+        lab.keel(&["policy", "rollback", "2", "--yes"]).expect_err("that would keep the lowered rest");
+    assert!(error.to_string().contains("lost the `nat.port_rest_s` of version 2"), "{error}");
+    Ok(())
+}
+
 #[test]
 fn a_version_of_format_14_keeps_its_rest_through_a_restore() -> Result<()> {
     let lab = TestLab::up(3, &["nat.port_rest_s=1.14"])?;

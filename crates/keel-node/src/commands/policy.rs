@@ -11,7 +11,7 @@ use super::versions::{self, as_file};
 use crate::admin::Client;
 use crate::config::{Config, policy};
 use crate::function::{self, Plan};
-use crate::output::printable;
+use crate::output::{complain, printable};
 use crate::process::block_on;
 
 /// The arguments of `keel policy`.
@@ -66,7 +66,11 @@ impl Policy {
 async fn show(config: &Config, version: Option<u64>, json: bool) -> Result<()> {
     let mut plan = in_force(config).await?;
     if let Some(version) = version {
-        plan = versions::numbered(&config.etcd().await?, config, &*plan, version).await?;
+        let old = versions::numbered(&config.etcd().await?, config, &*plan, version).await?;
+        if let Some(loss) = versions::lost_rest(&*old, &*plan) {
+            complain(format_args!("warning: {loss}, so this file's is shown"));
+        }
+        plan = old;
     }
     let function::Policy { version, origin, cluster, .. } = plan.policy();
     let text = match json {

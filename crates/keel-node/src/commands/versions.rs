@@ -47,6 +47,12 @@ pub(super) async fn numbered(
     }
 }
 
+/// What to tell an operator if a [`numbered`] version has the file's rest, for want of the one that was in force.
+pub(super) fn lost_rest(old: &dyn Plan, newest: &dyn Plan) -> Option<String> {
+    (policy::lacks_rest(old) && !policy::lacks_rest(newest))
+        .then(|| format!("etcd has lost the `nat.port_rest_s` of version {}", old.policy().version))
+}
+
 /// The versions that etcd keeps from before `newest`, newest first.
 pub(super) async fn earlier(etcd: &Etcd, config: &Config, newest: &dyn Plan) -> Result<Vec<u64>> {
     let all = etcd.archived_versions().await.with_context(|| config.etcd_unreachable())?;

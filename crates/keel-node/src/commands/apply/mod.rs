@@ -248,7 +248,9 @@ impl Change {
                 || (running.table_size(), running.needs()) != (wanted.plan.table_size(), wanted.plan.needs());
             let mut old = Predecessor { text: stored.policy, version: (!must_replace).then_some(base) };
             let origin = Origin::after(running.policy(), user_name(), wish.action(&wanted));
-            let former_rest = with_rest.map(|plan| plan.rest()).or(origin.former_rest);
+            // A policy that is replaced may have been guessed from the file.
+            let former_rest =
+                with_rest.filter(|_| !must_replace).map(|plan| plan.rest()).or(origin.former_rest);
             let origin = Origin { comment: self.comment.clone(), former_rest, ..origin };
             if let (Wish::Rollback { to }, true) = (wish, must_store) {
                 etcd.note_begun(to).await.with_context(|| config.etcd_unreachable())?;

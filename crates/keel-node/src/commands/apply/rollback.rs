@@ -47,6 +47,15 @@ async fn target(config: &Config, named: Option<u64>, change: &Change) -> Result<
         Some(version) => versions::numbered(&etcd, config, &*newest, version).await?,
         None => last_that_differs(&etcd, config, &*newest).await?,
     };
+    if let Some(loss) = versions::lost_rest(&*old, &*newest) {
+        let to = old.policy().version;
+        // The nodes would undo a trial in any case.
+        ensure!(
+            back_to == Some(to),
+            "nothing was changed: {loss}; put it into the output of `keel policy show {to}`, and run `keel apply` with that"
+        );
+        say!("The trial is undone with this file's rest of ports, since {loss}.");
+    }
     let mut wanted = versions::as_config(config, &*old)?;
     wanted.source.based_on = Some(newest.policy().version);
     Ok((old.policy().version, wanted))
@@ -68,7 +77,9 @@ async fn last_that_differs(etcd: &Etcd, config: &Config, newest: &dyn Plan) -> R
             next.version
         );
         let old = versions::numbered(etcd, config, newest, version).await?;
-        let differs = newest.policy().is_step() || policy::differs(&*old, newest);
+        let differs = newest.policy().is_step()
+            || policy::differs(&*old, newest)
+            || versions::lost_rest(&*old, newest).is_some();
         if !differs && let Some(to) = unfinished(etcd, config, old.policy(), action).await? {
             return versions::numbered(etcd, config, newest, finishing(to)).await;
         }
