@@ -27,3 +27,5 @@ An independent test of the operator's procedures also found that `Subscriber (re
 ## Left open
 
 A title with none of the words, such as `Puerto`, is a note: `open_bug_a_title_in_another_language_is_no_note`. Nothing in the file tells it from `Ticket`. Both could be mended only by having the operator name each column, which ends the notes that 0.2.0 promised.
+
+An independent test of the logs found that `Dest port / source port` and `Server port end` passed as the far port. They are refused again. It also found needless refusals, which stay: `Destination TCP port`, `Subscriber (IP address)`, `Time zone (IANA)`, `Real Mail`.

@@ -128,7 +128,9 @@ impl<'a> Header<'a> {
         };
         let mut unexcused = words.iter().filter(|word| !NO_PORTS.iter().any(|it| word.starts_with(it)));
         let names_port = unexcused.any(|word| ["port", "prt", "spt"].iter().any(|it| word.contains(it)));
-        let is_far_port = letters(title).split_once("port").is_some_and(|(end, _)| FAR_END.contains(&end));
+        let is_far_port = letters(title).split_once("port").is_some_and(|(end, rest)| {
+            FAR_END.contains(&end) && !rest.contains("port") && !rest.contains("end")
+        });
         // Which of two ports or times is meant cannot be told from the titles: a plain `Port` may be the server's.
         let may_be_port = match subject {
             Subject::Address(_) => !is_far_port || lacks(Column::Port),
@@ -460,7 +462,8 @@ mod tests {
     fn a_second_port_or_time_is_refused_whatever_else_its_title_says() {
         let ports =
             ["sport", "NAT port", "natport", "PostNATSourcePort", "Quellport", "Core port", "SRC_PRT"];
-        let ports = ports.into_iter().chain(["xlate_port_no", "Destination NAT port"]).map(|it| (it, "5000"));
+        let more = ["xlate_port_no", "Destination NAT port", "Dest port / source port", "Server port end"];
+        let ports = ports.into_iter().chain(more).map(|it| (it, "5000"));
         for (title, cell) in ports.chain([("Event time", "1799400000"), ("time_seen", "2027-01-08 09:00")]) {
             for (titles, cells) in [
                 ("ip,Port", "198.18.0.7,443"),
