@@ -25,3 +25,5 @@ Only on nodes that have logged a flow: a connection each second, 96 bytes on the
 ## Left open
 
 Events that a peer has taken over are on it alone until it can send them: `open_bug_flows_that_were_taken_over_are_copied_before_they_are_sent`. To copy them at once would push that peer's own out of its 300,000.
+
+A rolling restart can do that while the collector hangs. An independent test of the logs stopped nodes 3 s apart, and lost 20 of 40 flows in two runs of three. With 8 s more after each node it lost none.

@@ -3,7 +3,7 @@
 //! It is only in memory, since destinations are on no node's disk. Nothing waits for it: an event is copied when it is written, and its
 //! shard keeps it for [some seconds](super::delivery::SETTLE) more.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use keel_node::function::FunctionRequest;
 use keel_state::Member;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
+use twox_hash::XxHash3_64;
 
 use super::replay::KEPT;
 use super::requests::{PATIENCE, connect};
@@ -52,18 +53,48 @@ struct Tail {
 }
 
 impl Tail {
-    fn push(&mut self, event: FlowEvent) {
-        if self.events.len() == KEPT {
-            self.events.pop_front();
-        }
+    /// Returns the event that made room for it.
+    fn push(&mut self, event: FlowEvent) -> Option<FlowEvent> {
+        let oldest = if self.events.len() == KEPT { self.events.pop_front() } else { None };
         self.events.push_back(event);
         self.end += 1;
+        oldest
     }
+}
+
+/// The last events that this node has written to the collector.
+#[derive(Default)]
+struct Own {
+    tail: Tail,
+    /// Of those events, since a set of the events themselves would double the memory.
+    digests: HashSet<u64>,
+}
+
+impl Own {
+    fn push(&mut self, event: FlowEvent) {
+        if let Some(oldest) = self.tail.push(event) {
+            self.digests.remove(&digest(&oldest));
+        }
+        self.digests.insert(digest(&event));
+    }
+
+    /// Unless it is here already. Returns whether it was new.
+    fn adopt(&mut self, event: FlowEvent) -> bool {
+        let is_new = !self.digests.contains(&digest(&event));
+        if is_new {
+            self.push(event);
+        }
+        is_new
+    }
+}
+
+fn digest(event: &FlowEvent) -> u64 {
+    XxHash3_64::oneshot(event.report())
 }
 
 #[derive(Default)]
 struct State {
-    own: Tail,
+    own: Own,
     kept: BTreeMap<Member, Tail>,
     /// Those of them that were out of contact at the last look.
     missed: BTreeSet<Member>,
@@ -86,13 +117,15 @@ impl FlowCopies {
     }
 
     /// The newest first, since those are the likeliest to be lost. They are now this node's own, and must be sent.
+    ///
+    /// Those that are its own already are left out. It sends them again itself if need be, and they would multiply with each cut.
     pub(super) fn take_orphans(&self, most: usize) -> Vec<FlowEvent> {
         let State { own, kept, gone, .. } = &mut *self.state();
         let Some((_, tail)) = kept.iter_mut().find(|(run, _)| gone.contains(run)) else { return Vec::new() };
-        let events = Vec::from_iter(tail.events.drain(tail.events.len().saturating_sub(most)..));
+        let mut events = Vec::from_iter(tail.events.drain(tail.events.len().saturating_sub(most)..));
         // A run that was only cut off is then asked for them again.
         tail.end -= events.len() as u64;
-        events.iter().for_each(|&event| own.push(event));
+        events.retain(|&event| own.adopt(event));
         events
     }
 
@@ -101,14 +134,14 @@ impl FlowCopies {
         let tail = state.kept.entry(run).or_default();
         if !events.is_empty() {
             tail.end = first;
-            events.chunks(FlowEvent::LEN).filter_map(FlowEvent::from_report).for_each(|it| tail.push(it));
+            events.chunks(FlowEvent::LEN).filter_map(FlowEvent::from_report).for_each(|it| _ = tail.push(it));
         }
         tail.end
     }
 
     /// What a peer lacks that has asked for the event `next`, or the start of that.
     fn lacked(&self, run: Member, next: u64) -> KeepFlows {
-        let Tail { events, end } = &self.state().own;
+        let Tail { events, end } = &self.state().own.tail;
         let count = end.saturating_sub(next).min(events.len() as u64);
         let lacked = events.range(events.len() - count as usize..).take(IN_REQUEST);
         KeepFlows { run, first: end - count, events: lacked.flat_map(FlowEvent::report).copied().collect() }
@@ -134,7 +167,7 @@ impl FlowCopies {
             let mut keeper = None;
             loop {
                 sleep(COPY_EVERY).await;
-                if self.state().own.end > 0
+                if self.state().own.tail.end > 0
                     && let Some(contacts) = host.contacts().await
                 {
                     keeper = self.copy(&contacts, keeper, credentials).await.or(keeper);
@@ -166,7 +199,7 @@ impl FlowCopies {
         let ask = async |connection: &mut Connection, request| {
             timeout(PATIENCE, connection.ask_function::<KeepFlows>(&request)).await?
         };
-        let end = self.state().own.end;
+        let end = self.state().own.tail.end;
         let mut next = ask(&mut connection, KeepFlows { run, first: 0, events: Vec::new() }).await?;
         while next < end {
             next = ask(&mut connection, self.lacked(run, next)).await?;
@@ -190,7 +223,7 @@ mod tests {
 
     /// As `copy_to` does.
     fn copy(sender: &FlowCopies, keeper: &FlowCopies) {
-        let (run, end) = (nodes()[0].member, sender.state().own.end);
+        let (run, end) = (nodes()[0].member, sender.state().own.tail.end);
         let mut next = keeper.keep(sender.lacked(run, end));
         while next < end {
             next = keeper.keep(sender.lacked(run, next));
@@ -213,7 +246,7 @@ mod tests {
         assert!(orphans_after(&keeper, &[&[0], &[], &[0]]).is_empty());
         assert!(orphans_after(&keeper, &[&[0]]) == events[KEPT..]);
         assert!(orphans_after(&keeper, &[&[0], &[0]]).is_empty());
-        assert!(keeper.state().own.events == &events[KEPT..], "they are copied in their turn");
+        assert!(keeper.state().own.tail.events == &events[KEPT..], "they are copied in their turn");
     }
 
     #[test]
@@ -223,7 +256,21 @@ mod tests {
         for _ in 0..2 {
             copy(&sender, &keeper);
             assert_eq!(orphans_after(&keeper, &[&[0], &[0]]), [flow_event(1)]);
+            keeper.add((2..2 + KEPT as u32).map(flow_event));
         }
+    }
+
+    #[test]
+    fn cuts_do_not_multiply_flows() {
+        let sides = [FlowCopies::default(), FlowCopies::default()];
+        sides[0].add([flow_event(1)]);
+        sides[1].add([flow_event(2)]);
+        let cut = |_| {
+            copy(&sides[0], &sides[1]);
+            copy(&sides[1], &sides[0]);
+            Vec::from_iter(sides.iter().flat_map(|side| orphans_after(side, &[&[0], &[0]])))
+        };
+        assert_eq!(Vec::from_iter((0..4).flat_map(cut)), [flow_event(2), flow_event(1)]);
     }
 
     /// They wait for the collector.
