@@ -11,13 +11,13 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering};
 
 use keel_functions::{BlockEvent, Checkpoint, Plan, Serial};
-use keel_node::admin::{self, Credentials, Identity, Responder, serve};
+use keel_node::admin::{self, Identity, Responder, serve};
 use keel_node::function::{Envelope, FunctionStatus};
 use keel_state::Time;
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
 
-use super::fixtures::{contacts, event, plan, registration};
+use super::fixtures::{contacts, credentials, event, plan, registration};
 use super::inventory::Query;
 use super::*;
 
@@ -119,14 +119,6 @@ struct Cluster {
     members: Vec<Registration>,
     nodes: Vec<Node>,
     pages_read: Arc<AtomicUsize>,
-}
-
-fn credentials() -> Credentials {
-    Credentials {
-        cluster: "east".to_owned(),
-        keys: "a".repeat(64).parse().unwrap(),
-        formats: keel_state::Formats::RUNTIME,
-    }
 }
 
 impl Cluster {
@@ -709,4 +701,19 @@ async fn every_folder_on_the_way_to_a_new_file_is_synced() {
             &hour.ancestors().take(4).map(|it| it.metadata().unwrap().ino()).collect::<Vec<_>>()
         )
     );
+}
+
+#[tokio::test]
+async fn a_node_with_no_hour_left_still_lists_the_other_disks() {
+    let mut cluster = Cluster::new("archived", "..").await;
+    let seen =
+        |cluster: &Cluster| cluster.nodes[0].disk.last_seen.with(&cluster.members[1].name).unwrap().len();
+    assert!(cluster.store(0, 1..=1).await);
+    cluster.scrub(&[0]).await;
+    assert_eq!(seen(&cluster), 1);
+    for file in [0, 1].into_iter().flat_map(|node| cluster.paths(node)) {
+        fs::remove_dir_all(file.parent().unwrap()).unwrap();
+    }
+    cluster.scrub(&[0]).await;
+    assert_eq!(seen(&cluster), 0);
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use keel_cluster::Registration;
 use keel_functions::{BlockEvent, FlowEvent, Happening, LogEntry, OpenedFlow, Plan, Protocol, Serial};
+use keel_node::admin::Credentials;
 use keel_state::{Member, NodeId, ShardId, Side};
 
 use super::collector::Connection;
@@ -95,5 +96,13 @@ impl Scratch {
 impl Drop for Scratch {
     fn drop(&mut self) {
         let _ = std::fs::remove_dir_all(&self.0);
+    }
+}
+
+pub fn credentials() -> Credentials {
+    Credentials {
+        cluster: "east".to_owned(),
+        keys: "a".repeat(64).parse().unwrap(),
+        formats: keel_state::Formats::RUNTIME,
     }
 }

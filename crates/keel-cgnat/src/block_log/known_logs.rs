@@ -1,4 +1,4 @@
-//! The file `NODE/known-logs`: how far each log has come that any node has written.
+//! The file `NODE/known-logs-CLUSTER`: how far each log has come that any node of that cluster has written.
 //!
 //! A log is on two disks. Once it has ended, no owner counts its events, so without this nobody would miss it if both were lost.
 //! The nodes tell each other all that they know, so the loss of some of these files costs nothing.
@@ -16,6 +16,7 @@ use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
+use twox_hash::XxHash3_64;
 
 use super::requests::{PATIENCE, connect};
 use super::spool::{Record, Spool};
@@ -71,6 +72,8 @@ impl FunctionRequest for Marks {
 pub(crate) struct KnownLogs {
     files: Files,
     keep_days: Option<u32>,
+    /// Of its files, which are alike.
+    names: Vec<String>,
     /// By shard and log.
     marks: Arc<Mutex<BTreeMap<(ShardId, u64), Mark>>>,
     news: Arc<Notify>,
@@ -78,7 +81,16 @@ pub(crate) struct KnownLogs {
 
 impl KnownLogs {
     pub(super) fn new(files: Files, keep_days: Option<u32>) -> Self {
-        Self { files, keep_days, marks: Arc::default(), news: Arc::default() }
+        Self { files, keep_days, names: Vec::new(), marks: Arc::default(), news: Arc::default() }
+    }
+
+    /// Until this, nothing is saved. A folder may have served another cluster, whose logs this one must not miss.
+    ///
+    /// Clusters differ in name or key. While the key is rotated, there is a file for each.
+    pub fn set_cluster(&mut self, Credentials { cluster, keys, .. }: &Credentials) {
+        let name =
+            |key| format!("known-logs-{:016x}", XxHash3_64::oneshot(format!("{key} {cluster}").as_bytes()));
+        self.names = keys.fingerprints().into_iter().map(name).collect();
     }
 
     /// For marks of lines that some disk has.
@@ -99,14 +111,14 @@ impl KnownLogs {
 
     /// Takes in what earlier runs knew.
     pub(super) fn load(&self) {
-        self.add(self.spool().read().unwrap_or_default());
+        self.spools().for_each(|spool| self.add(spool.read().unwrap_or_default()));
     }
 
     /// A disk that fails has a warning of its own.
     pub(super) fn save(&self) {
         let marks = self.list();
         if !marks.is_empty() {
-            let _ = self.spool().replace(marks.iter());
+            self.spools().for_each(|mut spool| _ = spool.replace(marks.iter()));
         }
     }
 
@@ -133,11 +145,37 @@ impl KnownLogs {
         Ok(())
     }
 
-    fn spool(&self) -> Spool<Mark> {
-        Spool::named("known-logs", &self.files, self.keep_days)
+    fn spools(&self) -> impl Iterator<Item = Spool<Mark>> {
+        self.names.iter().map(|name| Spool::named(name, &self.files, self.keep_days))
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<(ShardId, u64), Mark>> {
         self.marks.lock().expect("nothing panics under this lock")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::block_log::fixtures::{Scratch, credentials, event, plan};
+
+    #[test]
+    fn marks_outlast_a_rotation_of_the_key_but_not_a_move_to_another_cluster() {
+        let folder = Scratch::new();
+        let start = |cluster: &str, keys: &[&str]| {
+            let keys = String::from_iter(keys.iter().map(|it| it.repeat(64) + "\n")).parse().unwrap();
+            let mut known = KnownLogs::new(Files::at(folder.path().to_owned(), plan()), None);
+            known.set_cluster(&Credentials { cluster: cluster.to_owned(), keys, ..credentials() });
+            known.load();
+            known.save();
+            known
+        };
+        let first = start("east", &["a"]);
+        first.add(Mark::of(&event(1)));
+        first.save();
+        assert_eq!(start("east", &["b"]).list().len(), 0);
+        assert_eq!(start("west", &["a"]).list().len(), 0);
+        assert_eq!(start("east", &["a", "c"]).list().len(), 1);
+        assert_eq!(start("east", &["c"]).list().len(), 1);
     }
 }

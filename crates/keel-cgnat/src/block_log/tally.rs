@@ -75,6 +75,8 @@ pub(crate) struct Tally {
     keeps_from: u64,
     /// The files that there were when the forgotten node's disk was last listed, if any node remembers.
     seen: Option<FileSet>,
+    /// Whether some node found none at all then. That tells nothing of a log that has begun since.
+    seen_empty: bool,
     /// Those that there are.
     files: FileSet,
     /// Those that are not [expected](Self::expect) yet, since that depends on every disk's files.
@@ -97,7 +99,11 @@ impl Tally {
             more.into_iter().for_each(|(hour, shards)| all.entry(hour).or_default().extend(shards));
         };
         join(&mut self.files, files);
-        seen.into_iter().for_each(|seen| join(self.seen.get_or_insert_default(), seen));
+        match seen {
+            Some(seen) if seen.is_empty() => self.seen_empty = true,
+            Some(seen) => join(self.seen.get_or_insert_default(), seen),
+            None => {}
+        }
         self.keeps_from = self.keeps_from.max(keeps_from);
         self.marks.extend(marks.into_iter().filter(|_| !is_repeat));
         for (shard, excerpt) in shards {
@@ -108,6 +114,10 @@ impl Tally {
 
     /// Once every disk has said which files it has.
     pub fn expect_known_logs(&mut self) {
+        // Every hour was taken from every node, the forgotten one too.
+        if self.seen_empty && self.seen.is_none() && self.files.is_empty() {
+            return;
+        }
         for Mark { shard, last, time_ms } in std::mem::take(&mut self.marks) {
             self.expect(shard, Checkpoint { time_ms, last, ..Checkpoint::first(last.log_ms) });
         }
@@ -158,7 +168,7 @@ mod tests {
     use keel_functions::LogEntry;
 
     use super::*;
-    use crate::block_log::fixtures::{Scratch, event, plan};
+    use crate::block_log::fixtures::{Scratch, credentials, event, plan};
     use crate::block_log::known_logs::KnownLogs;
     use crate::block_log::{Entry, Files, Troubles};
 
@@ -183,10 +193,13 @@ mod tests {
             let files = Files::at(folder.path().join(at.to_string()), plan());
             let entries = |number| [event(number), (ShardId(0), LogEntry::Checkpoint(checkpoint(number)))];
             files.append(&Vec::from_iter((1..=300).filter(|&it| has(it)).flat_map(entries))).unwrap();
-            LocalDisk::new(files, None, Troubles::default())
+            let mut disk = LocalDisk::new(files, None, Troubles::default());
+            disk.known_logs.set_cluster(&credentials());
+            disk
         };
         let disks = Vec::from_iter(disks.iter().copied().enumerate().map(disk));
-        let earlier_run = KnownLogs::new(disks[0].files.clone(), None);
+        let mut earlier_run = KnownLogs::new(disks[0].files.clone(), None);
+        earlier_run.set_cluster(&credentials());
         earlier_run.add(heard.iter().filter_map(Mark::of));
         earlier_run.save();
         if let Some(had) = seen {
@@ -263,6 +276,22 @@ mod tests {
         assert_eq!(tally_knowing(&[|_| false, |_| true], None, 0, &[mark(300)]).missing(), 0);
         assert_eq!(tally_knowing(&[|_| false], None, 240, &[mark(100)]).missing(), 0);
         assert_eq!(tally_knowing(&[|it| it > 130], Some(|it| it > 130), 0, &[mark(20)]).missing(), 0);
+    }
+
+    #[test]
+    fn a_known_log_is_not_missed_if_no_node_had_any_hour_left() {
+        assert_eq!(tally_knowing(&[|_| false], Some(|_| false), 0, &[mark(300)]).missing(), 0);
+        assert_eq!(tally_knowing(&[|_| false], Some(|_| true), 0, &[mark(300)]).missing(), 300);
+    }
+
+    #[test]
+    fn a_listing_from_before_the_log_began_excuses_nothing() {
+        let mut tally = Tally::default();
+        let files = [(checkpoint(300).time_ms / HOUR_MS, [ShardId(0)].into())].into();
+        let marks = Vec::from_iter(Mark::of(&mark(20)));
+        tally.add(Counted { files, seen: Some(FileSet::new()), marks, ..Counted::default() }, false);
+        tally.expect_known_logs();
+        assert_eq!(tally.missing(), 20);
     }
 
     /// No node has a mark of it.

@@ -63,7 +63,9 @@ pub fn start_extension<L: Layout>(
     );
     let (log, log_troubles) = (Files::of(&config), Troubles::default());
     log.iter().try_for_each(Files::prepare)?;
-    let log_disk = log.clone().map(|files| LocalDisk::new(files, config.log.keep_days, log_troubles.clone()));
+    let mut log_disk =
+        log.clone().map(|files| LocalDisk::new(files, config.log.keep_days, log_troubles.clone()));
+    log_disk.iter_mut().for_each(|disk| disk.known_logs.set_cluster(&config.credentials()));
     let (reports, queues) = block_log::queues(&config);
     let (courier, log_mail, inbox) = Courier::new(move |to, datagrams| node.send(to, datagrams));
     queues.start(&config, me, &host, log_disk.as_ref(), &log_troubles, (courier, inbox))?;

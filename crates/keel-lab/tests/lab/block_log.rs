@@ -307,7 +307,12 @@ fn forget_misses_a_log_that_a_blackout_ended_if_its_other_disk_is_empty() -> Res
     wait_for_empty_backlog(&lab)?;
     let folder = |node| lab.cluster().site().path("blocks").join(node_name(node));
     wait::until("every node to have heard of the log", || {
-        (0..3).try_for_each(|node| Ok(fs::metadata(folder(node).join("known-logs")).map(drop)?))
+        (0..3).try_for_each(|node| {
+            let is_saved = |name: &str| name.starts_with("known-logs-") && !name.ends_with(".new");
+            let mut files = fs::read_dir(folder(node))?.flatten();
+            ensure!(files.any(|it| is_saved(&it.file_name().to_string_lossy())), "n{node} knows no log");
+            Ok(())
+        })
     })?;
     let owner = owner_of_first_shard(&lab)?;
     // etcd stays, or it would wait for an operator.

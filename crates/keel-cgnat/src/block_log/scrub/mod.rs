@@ -185,10 +185,9 @@ impl Scrubber {
         let own = Listing::read(files, self.disk.keep_days)?;
         let ledger = self.ledger.get_or_insert_with(|| Ledger::load(files));
         ledger.retain(|hour| own.hours.contains_key(hour));
-        if own.hours.is_empty() {
-            return Ok(true);
+        if !own.hours.is_empty() {
+            sleep(grace).await;
         }
-        sleep(grace).await;
         let earlier = &self.unlisted_since;
         let (now, mut unlisted_since) = (Instant::now(), BTreeMap::new());
         let is_written_off = |name: &str| {
@@ -200,6 +199,10 @@ impl Scrubber {
         self.unlisted_since = unlisted_since;
         self.disk.last_seen.note(&own, pass.listings());
         self.disk.last_seen.drop_neighbours(contacts);
+        // Only now, since `keel forget` must also learn that every hour has been taken away.
+        if own.hours.is_empty() {
+            return Ok(true);
+        }
         // For all hours at once, since the pass may be broken off, and the next may be unable to ask.
         ledger.doubt(|hour, proof| pass.changed_witness(proof, hour));
         ledger.save();
