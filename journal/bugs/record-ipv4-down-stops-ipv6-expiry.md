@@ -14,6 +14,8 @@ So did IPv6 while only IPv4 was down, and hairpins while the outside router was.
   - A far end that a forward or an open port admits anyway goes on with the suspended flow. To open another in its place would lose a live flow's counters.
 - **Tests.** `outages::an_idle_flow_lets_nobody_in_while_…`, `the_time_that_one_loss_of_routers_gave_…` and `a_far_end_that_could_open_a_flow_…`.
 - **Its cost.** As a router returns, a suspended flow drops its far end's packets until its owner has noted that: some 150 ms, or as long as that node's BFD is late. The flow is not harmed.
+  An independent test of the fix showed that "late" has no bound. A router was away for two timeouts, and returned with IPv6 before IPv4, or with its kernel's routes before BIRD. Streams that only their far ends send stayed shut meanwhile, 16 of 16 and 48 of 48, where all had passed before the fix.
+  That is open, as `open_bug_a_stream_goes_on_when_its_router_returns_in_part`. The fix was kept, since the old bug took one crash of BIRD and let packets in, while this takes a long outage with a partial return, and loses no mapping. Mending the IPv6 half takes what is described next.
 - **Still open.** Once BFD is back, every suspended flow has its whole timeout again, for both ends: `open_bug_an_idle_flow_stays_shut_after_the_routers_only_seemed_lost`.
   A node gets the very same packets from a router that kept all its routes as from one that lost those of one silent flow, and echoes return in both cases. To leave the flow shut would end a stream to a silent subscriber in the second.
   Where only IPv4 was down, IPv6's own sessions do tell. To go by them takes a second record of service in the shard's notes, and a node without IPv4 routers does not look for partitions. It was not built.

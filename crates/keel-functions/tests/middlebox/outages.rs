@@ -212,6 +212,19 @@ fn open_bug_an_idle_flow_stays_shut_after_the_routers_only_seemed_lost() {
     assert!(rig.inbound(&udp(SERVER, idle)).is_err(), "its far end is let in");
 }
 
+/// The router is away for longer than the timeout, and then forwards again before its BFD over IPv4 is back.
+#[test]
+#[should_panic = "the stream is still shut"]
+fn open_bug_a_stream_goes_on_when_its_router_returns_in_part() {
+    let mut rig = Rig::new("");
+    let stream = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
+    rig.pair.owner_mut().set_routed(false);
+    wait_in_steps(&mut rig, 400);
+    let busy = rig.outbound(&from_port(1)).unwrap();
+    rig.inbound(&udp(SERVER, busy)).unwrap();
+    assert_eq!(rig.inbound(&udp(SERVER, stream)), Ok(CLIENT), "the stream is still shut");
+}
+
 #[test]
 fn an_idle_flow_to_a_shard_that_seems_stopped_lets_nobody_in_until_that_is_over() {
     let (mut rig, neighbour) = (Rig::new("nat.enabled = false"), "100.100.0.1:7000".parse().unwrap());
