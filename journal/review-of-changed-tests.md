@@ -266,8 +266,11 @@ Read, and not run, by a check that wrote none of them.
 | `a_version_of_format_14_keeps_its_rest_through_a_restore` | Outdated. It pinned a refusal | Stricter: the rollback must bring the exact settings back |
 | The simulator's inbound share, in `d9fec4c4` | Outdated. The share is now of `flows.max` | It excuses refusals earlier in a table with a log, as the new rule has them |
 
-### Still to be read by someone else
+### Read by the independent tests of the last fixes
 
-| Test | Why |
+| Test | Is the new one as strict? |
 |---|---|
-| The simulator's spy, which [drops bulk packets that have a grace](bugs/sim-bulk-flows-get-a-grace.md) | It was changed after a seed failed |
+| The simulator's spy, which [drops bulk packets that have a grace](bugs/sim-bulk-flows-get-a-grace.md) | The judge is, but **it sees less**. Those packets are neither recorded nor bounded, so bulk runs cannot notice a wrong grace. Only the other runs can |
+| `flows_that_come_and_go_while_the_routers_seem_lost_fill_no_quota` | **No.** It now has the routers return before it checks its silent flow. What it no longer demands is `open_bug_a_stream_goes_on_when_its_router_returns_in_part` |
+| `a_version_of_format_14_keeps_its_rest_through_a_restore` | It no longer covered a rest that is lost. Put back, as `no_rollback_is_made_to_a_version_whose_rest_is_lost` |
+| The tests of the log that changed with `876e3beb` and `edffeedd` | Yes |
