@@ -15,6 +15,6 @@ Found by repeating `takeover_time::nor_does_one_just_after_a_member_of_etcd_was_
 | Before | 9 of 18 | 1,577 ms |
 | After | 2 of 18 | 360 ms |
 
-With 25% taken, 31 runs of the two tests took 226 ms at most. The queue alone left the second cause, and 4 of 7 runs were slow. With compilers on the same CPUs too, etcd loses its leader again and again with no relay at all, and the test still often fails.
+With 25% taken, 31 runs of the two tests took 226 ms at most. The queue alone left the second cause, and 4 of 7 runs were slow. With compilers on the same CPUs too, etcd loses its leader again and again with no relay at all, and the test still often fails. So it did, twice in three runs and by up to 1.8 s, with 35% taken and another lab seen on its CPUs. The relay is slower than etcd's own streams, and a new leader that hears nothing for 25 ms steps down.
 
 **Cost.** One more connection each way, while a relay carries proposals.
