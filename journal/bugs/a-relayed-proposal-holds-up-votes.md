@@ -17,4 +17,6 @@ Found by repeating `takeover_time::nor_does_one_just_after_a_member_of_etcd_was_
 
 With 25% taken, 31 runs of the two tests took 226 ms at most. The queue alone left the second cause, and 4 of 7 runs were slow. With compilers on the same CPUs too, etcd loses its leader again and again with no relay at all, and the test still often fails. So it did, twice in three runs and by up to 1.8 s, with 35% taken and another lab seen on its CPUs. The relay is slower than etcd's own streams, and a new leader that hears nothing for 25 ms steps down.
 
-**Cost.** One more connection each way, while a relay carries proposals.
+**Still open**, as `etcd-partition-mends-into-a-lossy-link`. An independent test of the fix cut a follower off, mended its links with 5% loss, and paused another member. Flows stopped for over 310 ms in 10 of 15 runs, and for 2.6 s at most. With no cut it was 1 of 13, before the fix 5 of 7, and with 0.2.0 5 of 5. By reading, the relay has one post in flight, and does not repeat a start that failed. No fix was tried.
+
+**Cost.** One more connection each way, while a relay carries proposals. The queues are bounded in messages and not in bytes: with values of 100 kB or more in etcd, the attendant peaked at 79 MB, where it had at 35.
