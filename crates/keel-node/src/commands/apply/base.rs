@@ -1,6 +1,7 @@
 //! Whether a file was made from the policy in force. One that was not would undo the changes since its own.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keel_etcd::{Contents, Etcd, Sources};
@@ -43,17 +44,18 @@ pub(super) async fn refusal(
 }
 
 /// `running` with the longest rest that a node goes by, if the next version is the first to have one. A file has only the wanted one.
+/// That rest comes with it, if any node has told it.
 pub(super) async fn with_nodes_rest(
     client: &Client,
     running: &dyn Plan,
     stored: &Contents,
-) -> Result<Option<Arc<dyn Plan>>> {
+) -> Result<(Option<Arc<dyn Plan>>, Option<Duration>)> {
     let with = |rest| running.policy_in(policy::format_in_use(running, stored), rest);
     if with(running.rest()) == *running.policy() {
-        return Ok(None);
+        return Ok((None, None));
     }
     let rest = client.statuses().await.iter().filter_map(|node| node.rest).max();
-    running.with_policy(&with(rest.unwrap_or(running.rest()))).map(Some)
+    Ok((Some(running.with_policy(&with(rest.unwrap_or(running.rest())))?), rest))
 }
 
 /// For a version that `file` makes.

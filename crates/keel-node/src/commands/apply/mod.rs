@@ -135,9 +135,9 @@ impl Change {
             }
             let (running, must_replace, owed, base) = start?;
             ensure!(matches!(wish, Wish::File { .. }) || wanted.source.based_on == Some(base), OVERTAKEN);
-            let with_rest = match wish {
+            let (with_rest, nodes_rest) = match wish {
                 Wish::File { .. } => base::with_nodes_rest(&client, &*running, &stored).await?,
-                Wish::Rollback { .. } => None,
+                Wish::Rollback { .. } => (None, None),
             };
             let mut steps = with_rest
                 .as_ref()
@@ -248,9 +248,7 @@ impl Change {
                 || (running.table_size(), running.needs()) != (wanted.plan.table_size(), wanted.plan.needs());
             let mut old = Predecessor { text: stored.policy, version: (!must_replace).then_some(base) };
             let origin = Origin::after(running.policy(), user_name(), wish.action(&wanted));
-            // A policy that is replaced may have been guessed from the file.
-            let former_rest =
-                with_rest.filter(|_| !must_replace).map(|plan| plan.rest()).or(origin.former_rest);
+            let former_rest = nodes_rest.or(origin.former_rest);
             let origin = Origin { comment: self.comment.clone(), former_rest, ..origin };
             if let (Wish::Rollback { to }, true) = (wish, must_store) {
                 etcd.note_begun(to).await.with_context(|| config.etcd_unreachable())?;

@@ -52,7 +52,7 @@ async fn target(config: &Config, named: Option<u64>, change: &Change) -> Result<
         // The nodes would undo a trial in any case.
         ensure!(
             back_to == Some(to),
-            "nothing was changed: {loss}; put it into the output of `keel policy show {to}`, and run `keel apply` with that"
+            "nothing was changed: {loss}; put it into the output of `keel policy show {to}`, and run `keel apply --force` with that"
         );
         say!("The trial is undone with this file's rest of ports, since {loss}.");
     }
