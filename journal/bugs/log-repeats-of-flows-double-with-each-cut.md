@@ -10,7 +10,9 @@ A peer added a run's events to its own, so that they would be copied in their tu
 
 ## Fix
 
-A node leaves out the events that are among its own last 300,000. It sends those again itself when its connection ends, and its peer has their copy. So an event comes at most once more from each node, while that has it.
+A node leaves out the events that it has delivered among its own last 300,000. It sends those again itself when its connection ends, and its peer has their copy. So an event comes at most once more from each node, while that has it.
+
+At first it left out all that it had written. An independent test of the fix lost 25 of 200 flows that way: a node does not send an undelivered event again once its shard has moved. `a_flow_that_its_keeper_wrote_but_never_delivered_is_taken_over` covers that.
 
 Not to copy what was taken over would lose it in a rolling restart. An age would not do either, since a collector may hang for any time.
 

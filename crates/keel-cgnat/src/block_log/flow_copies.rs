@@ -66,7 +66,7 @@ impl Tail {
 #[derive(Default)]
 struct Own {
     tail: Tail,
-    /// Of those events, since a set of the events themselves would double the memory.
+    /// Of those of them that it would send again itself, since a set of the events themselves would double the memory.
     digests: HashSet<u64>,
 }
 
@@ -75,12 +75,11 @@ impl Own {
         if let Some(oldest) = self.tail.push(event) {
             self.digests.remove(&digest(&oldest));
         }
-        self.digests.insert(digest(&event));
     }
 
     /// Unless it is here already. Returns whether it was new.
     fn adopt(&mut self, event: FlowEvent) -> bool {
-        let is_new = !self.digests.contains(&digest(&event));
+        let is_new = self.digests.insert(digest(&event));
         if is_new {
             self.push(event);
         }
@@ -112,13 +111,18 @@ impl FlowCopies {
         events.into_iter().for_each(|event| own.push(event));
     }
 
+    /// For those that it has delivered. It does not send the others again once their shard has moved.
+    pub(super) fn handle_deliveries(&self, events: impl IntoIterator<Item = FlowEvent>) {
+        self.state().own.digests.extend(events.into_iter().map(|event| digest(&event)));
+    }
+
     pub(super) fn has_orphans(&self) -> bool {
         !self.state().gone.is_empty()
     }
 
     /// The newest first, since those are the likeliest to be lost. They are now this node's own, and must be sent.
     ///
-    /// Those that are its own already are left out. It sends them again itself if need be, and they would multiply with each cut.
+    /// Those that it has delivered already are left out. It sends them again itself if need be, and they would multiply with each cut.
     pub(super) fn take_orphans(&self, most: usize) -> Vec<FlowEvent> {
         let State { own, kept, gone, .. } = &mut *self.state();
         let Some((_, tail)) = kept.iter_mut().find(|(run, _)| gone.contains(run)) else { return Vec::new() };
@@ -261,10 +265,20 @@ mod tests {
     }
 
     #[test]
+    fn a_flow_that_its_keeper_wrote_but_never_delivered_is_taken_over() {
+        let (sender, keeper) = (FlowCopies::default(), FlowCopies::default());
+        [&sender, &keeper].iter().for_each(|node| node.add([flow_event(1)]));
+        copy(&sender, &keeper);
+        assert_eq!(orphans_after(&keeper, &[&[0], &[0]]), [flow_event(1)]);
+    }
+
+    #[test]
     fn cuts_do_not_multiply_flows() {
         let sides = [FlowCopies::default(), FlowCopies::default()];
-        sides[0].add([flow_event(1)]);
-        sides[1].add([flow_event(2)]);
+        for (side, event) in sides.iter().zip([1, 2].map(flow_event)) {
+            side.add([event]);
+            side.handle_deliveries([event]);
+        }
         let cut = |_| {
             copy(&sides[0], &sides[1]);
             copy(&sides[1], &sides[0]);

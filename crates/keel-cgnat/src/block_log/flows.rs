@@ -120,6 +120,7 @@ impl<H: FlowHost> Watcher<FlowEntry> for Export<'_, H> {
     fn handle_deliveries(&mut self, delivered: Vec<Vec<FlowEntry>>) {
         if !delivered.is_empty() {
             delivered.iter().flatten().for_each(|&(_, event)| self.unstored.handle_delivery(event));
+            self.sink.copies.handle_deliveries(delivered.iter().flatten().map(|&(_, event)| event));
             self.sink.note(Ok(()));
             self.sink.host.confirm_flows(delivered.concat());
         }
