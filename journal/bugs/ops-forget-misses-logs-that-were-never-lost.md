@@ -14,7 +14,9 @@ Hours before the oldest that any disk had are excused, but there was no oldest. 
 
 The file's name has a hash of `cluster.name` and of the key's fingerprint. The name alone would not do, since it has a default. While a key is rotated there is a file for each.
 
-A node with no hour lists its peers too. No note is expected if that listing was empty and the disks still are. A listing that was empty excuses nothing once there are files, since it may be older than the log.
+A node with no hour lists its peers too. It leaves out its notes from before a listing that was empty.
+
+At first any empty listing excused every note, if the disks were still empty. An independent test of the fix began and ended a log after the listing, and emptied a disk. `keel forget` then called the last copy of 101 events safe.
 
 ## Test
 
@@ -26,4 +28,4 @@ A node with an empty log asks its peers for their listings as often as any other
 
 ## Left open
 
-If the current hour is taken away and a new log begins within it, the old log is still missed. That looks just like a log that was lost.
+Nodes of one zone do not list each other's disks, so the forgotten node's neighbours still expect the old logs. If the current hour is taken away and a new log begins within it, the old log is still missed. That looks just like a log that was lost.

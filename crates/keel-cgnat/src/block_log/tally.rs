@@ -53,11 +53,13 @@ impl Count {
     ) -> Result<Counted> {
         let Some(hour) = self.hour else {
             known_logs.load();
+            // Whatever is older had been taken from the forgotten node's disk too.
+            let emptied_ms = last_seen.empty_at_ms(&self.forgotten).unwrap_or(0);
             return Ok(Counted {
                 files: files_of([&Listing::read(files, *keep_days)?]),
                 keeps_from: keep_days.map_or(0, oldest_hour),
-                seen: last_seen.with(&self.forgotten),
-                marks: known_logs.list(),
+                seen: last_seen.with(&self.forgotten).filter(|it| !it.is_empty()),
+                marks: known_logs.list().into_iter().filter(|it| it.time_ms >= emptied_ms).collect(),
                 ..Counted::default()
             });
         };
@@ -75,8 +77,6 @@ pub(crate) struct Tally {
     keeps_from: u64,
     /// The files that there were when the forgotten node's disk was last listed, if any node remembers.
     seen: Option<FileSet>,
-    /// Whether some node found none at all then. That tells nothing of a log that has begun since.
-    seen_empty: bool,
     /// Those that there are.
     files: FileSet,
     /// Those that are not [expected](Self::expect) yet, since that depends on every disk's files.
@@ -99,11 +99,7 @@ impl Tally {
             more.into_iter().for_each(|(hour, shards)| all.entry(hour).or_default().extend(shards));
         };
         join(&mut self.files, files);
-        match seen {
-            Some(seen) if seen.is_empty() => self.seen_empty = true,
-            Some(seen) => join(self.seen.get_or_insert_default(), seen),
-            None => {}
-        }
+        seen.into_iter().for_each(|seen| join(self.seen.get_or_insert_default(), seen));
         self.keeps_from = self.keeps_from.max(keeps_from);
         self.marks.extend(marks.into_iter().filter(|_| !is_repeat));
         for (shard, excerpt) in shards {
@@ -114,10 +110,6 @@ impl Tally {
 
     /// Once every disk has said which files it has.
     pub fn expect_known_logs(&mut self) {
-        // Every hour was taken from every node, the forgotten one too.
-        if self.seen_empty && self.seen.is_none() && self.files.is_empty() {
-            return;
-        }
         for Mark { shard, last, time_ms } in std::mem::take(&mut self.marks) {
             self.expect(shard, Checkpoint { time_ms, last, ..Checkpoint::first(last.log_ms) });
         }
@@ -187,6 +179,16 @@ mod tests {
 
     /// An earlier run of the first disk's node had heard of these entries.
     fn tally_knowing(disks: &[Minutes], seen: Option<Minutes>, kept_from: u64, heard: &[Entry]) -> Tally {
+        tally_seen_at(checkpoint(301).time_ms, disks, seen, kept_from, heard)
+    }
+
+    fn tally_seen_at(
+        at_ms: u64,
+        disks: &[Minutes],
+        seen: Option<Minutes>,
+        kept_from: u64,
+        heard: &[Entry],
+    ) -> Tally {
         let keeps_from = checkpoint(kept_from).time_ms / HOUR_MS;
         let (folder, mut tally) = (Scratch::new(), Tally { keeps_from, ..Tally::default() });
         let disk = |(at, has): (usize, Minutes)| {
@@ -204,7 +206,7 @@ mod tests {
         earlier_run.save();
         if let Some(had) = seen {
             let listing = Listing::read(&disk((9, had)).files, None).unwrap();
-            disks[0].last_seen.note(&listing, [("n9", &listing)].into_iter());
+            disks[0].last_seen.note(at_ms, &listing, [("n9", &listing)].into_iter());
         }
         let count = |tally: &mut Tally, hour| {
             let answer = |disk| Count { hour, forgotten: "n9".to_owned() }.answer(disk).unwrap();
@@ -286,12 +288,9 @@ mod tests {
 
     #[test]
     fn a_listing_from_before_the_log_began_excuses_nothing() {
-        let mut tally = Tally::default();
-        let files = [(checkpoint(300).time_ms / HOUR_MS, [ShardId(0)].into())].into();
-        let marks = Vec::from_iter(Mark::of(&mark(20)));
-        tally.add(Counted { files, seen: Some(FileSet::new()), marks, ..Counted::default() }, false);
-        tally.expect_known_logs();
-        assert_eq!(tally.missing(), 20);
+        let missing =
+            |has| tally_seen_at(checkpoint(0).time_ms, &[has], Some(|_| false), 0, &[mark(20)]).missing();
+        assert_eq!([missing(|it| it > 290), missing(|_| false)], [290, 20]);
     }
 
     /// No node has a mark of it.

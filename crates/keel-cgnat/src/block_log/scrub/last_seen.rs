@@ -25,13 +25,25 @@ pub(in crate::block_log) fn files_of<'a>(listings: impl IntoIterator<Item = &'a 
 
 /// By the node's name, for this run of this node.
 #[derive(Clone, Default)]
-pub(in crate::block_log) struct LastSeen(Arc<Mutex<BTreeMap<String, Arc<FileSet>>>>);
+pub(in crate::block_log) struct LastSeen(Arc<Mutex<BTreeMap<String, Arc<Sighting>>>>);
+
+struct Sighting {
+    /// Before any of the disks was listed.
+    at_ms: u64,
+    files: FileSet,
+}
 
 impl LastSeen {
     /// After these `peers` were listed together.
-    pub fn note<'a>(&self, own: &'a Listing, peers: impl Iterator<Item = (&'a str, &'a Listing)> + Clone) {
-        let files = Arc::new(files_of(peers.clone().map(|(_, listing)| listing).chain([own])));
-        self.lock().extend(peers.map(|(name, _)| (name.to_owned(), files.clone())));
+    pub fn note<'a>(
+        &self,
+        at_ms: u64,
+        own: &'a Listing,
+        peers: impl Iterator<Item = (&'a str, &'a Listing)> + Clone,
+    ) {
+        let files = files_of(peers.clone().map(|(_, listing)| listing).chain([own]));
+        let sighting = Arc::new(Sighting { at_ms, files });
+        self.lock().extend(peers.map(|(name, _)| (name.to_owned(), sighting.clone())));
     }
 
     /// A node of this zone is listed only while the others are away, so what is known of it would grow old.
@@ -42,10 +54,15 @@ impl LastSeen {
     }
 
     pub fn with(&self, name: &str) -> Option<FileSet> {
-        self.lock().get(name).map(|files| FileSet::clone(files))
+        self.lock().get(name).map(|it| it.files.clone())
     }
 
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<String, Arc<FileSet>>> {
+    /// When that node's disk had no file at all, if so it was last seen.
+    pub fn empty_at_ms(&self, name: &str) -> Option<u64> {
+        self.lock().get(name).filter(|it| it.files.is_empty()).map(|it| it.at_ms)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<String, Arc<Sighting>>> {
         self.0.lock().expect("nothing panics under this lock")
     }
 }

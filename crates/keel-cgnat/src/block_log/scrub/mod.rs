@@ -182,6 +182,7 @@ impl Scrubber {
     /// Newest hours first. Returns whether every node that is in contact took part.
     async fn pass(&mut self, contacts: &Contacts, grace: Duration) -> Result<bool> {
         let files = &self.disk.files;
+        let began_ms = crate::process::calendar_ms();
         let own = Listing::read(files, self.disk.keep_days)?;
         let ledger = self.ledger.get_or_insert_with(|| Ledger::load(files));
         ledger.retain(|hour| own.hours.contains_key(hour));
@@ -197,7 +198,7 @@ impl Scrubber {
         };
         let pass = Pass::begin(&self.disk, &self.credentials, contacts, is_written_off).await;
         self.unlisted_since = unlisted_since;
-        self.disk.last_seen.note(&own, pass.listings());
+        self.disk.last_seen.note(began_ms, &own, pass.listings());
         self.disk.last_seen.drop_neighbours(contacts);
         // Only now, since `keel forget` must also learn that every hour has been taken away.
         if own.hours.is_empty() {
