@@ -58,6 +58,20 @@ These ran on commits between `ebd51fb3` and `c8a1444d`, at a load of 30 to 80, a
 | `make break-rules` | 177 were run, and all were caught. Two had to be mended first. Seven that need a lab were not run, nor the 79 above again |
 | An independent record of clients, at `ebd51fb3` | Twelve scenarios of `audit/run` held. The six of `audit/run-kinds` lost no mapping. With the scripts that followed, it found three bugs in outages, of which one is mended only in part. In `late`, seven flows let their far ends in 3.5 s late, probably by that one. AF_XDP and DPDK were not run |
 
+### The last of these
+
+They ran at a load of 50 to 240.
+
+| Check | Commit | Result |
+|---|---|---|
+| Fresh seeds, over all modes | `7359f443` | 59,997 held, from 2701094000000. Three failed: two by bugs that are now mended, and one by [the simulator's own](bugs/sim-bulk-flows-get-a-grace.md) |
+| | `ee46f706` | 52,440 held and none failed, from 2701095000000 and 2701095100000. No later commit changes what the simulator runs |
+| `make fuzz`, 300 s a target | `7359f443` | Nothing, but the targets shared few CPUs, and the slowest ran 8,700 inputs |
+| `make model` | `7359f443` | **Not finished.** Three searches of etcd's members passed. `longer_histories_stay_one` was stopped after 90 minutes at idle priority, so no later one ran |
+| `make test-upgrade` | `9573ec92` | 13 of 14. The upgrade under load from 0.2.0 lost no flow, but **one outage took 370 ms**, with compilers on its CPUs |
+| `keel who` on logs that the real programs of `cd59793f`, `ae6bd44` and `722cfc6` wrote | `7359f443` | No wrong answer. One needless `gap` was found, and is mended |
+| An independent record of clients | `7359f443` | Four bugs, of which [one is open](bugs/record-outages-in-turn-expire-live-flows.md). The selftest of `audit/run` failed at `both_holders_die`, whose two pauses came 90 ms apart. One NAT64 run lost 266 flows while its client was starved, and none on a repeat |
+
 ## Earlier soaks
 
 `workloads/soak.toml` at `cbc75fb`, on 6 nodes at scale 0.01, in an 8-core virtual machine: four runs of 30 minutes with
