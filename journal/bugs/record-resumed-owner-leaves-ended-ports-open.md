@@ -20,4 +20,4 @@ That kept a mapping open too, as when very many flows ended at once or a new cop
 - **Fix.** A caller has the owner read the alarms that are due, and list their flows by port. The list serves for half a second, and is only a hint: each flow in it is judged afresh, so a stale list shuts no live port. Nothing is written.
 - **Test.** `overdue::a_port_whose_flows_wait_to_expire_lets_no_stranger_in`.
 - **Cost.** While callers come to a shard's open ports, its overdue records are read and sorted twice a second, in one go. It was not timed.
-- **What is left.** An independent reading found that work unbounded, so that with millions of flows due, one packet could have made a worker seem hung. That was not reproduced. A list now reads at most 65,536 records, and flows beyond those keep their port open as before: `open_bug_ports_are_shut_however_many_flows_wait_to_expire`.
+- **What is left.** An independent reading found that work unbounded, so that with millions of flows due, one packet could have made a worker seem hung. That was not reproduced. A list now reads at most 65,536 records. Flows beyond those kept their port open, which was [mended later](mass-expiry-leaves-ended-ports-open.md).

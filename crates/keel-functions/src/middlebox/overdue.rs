@@ -42,7 +42,10 @@ impl<L: Layout> Middlebox<L> {
     #[inline(never)]
     pub(crate) fn has_live_flow(&self, state: &mut State<'_, L>, counter: &Flow<L>) -> bool {
         let port_shared_by = |flow: &Flow<L>| (flow.is_flow() && flow.shares_port()).then(|| port_of(flow));
-        state.list_overdue(port_shared_by);
+        // Any port's flows may be among those left out. A caller that is refused can try again, and one that is let in stays in.
+        if !state.list_overdue(port_shared_by) {
+            return false;
+        }
         let (port, called) = (port_of(counter), *counter.as_ipv4().remote().ip());
         let has_ended = |slot| state.peek(slot).is_some_and(|it| !self.is_live(state, it, Side::Outside));
         let is_waiting = |&slot: &Slot| {

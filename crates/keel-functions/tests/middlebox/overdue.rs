@@ -98,8 +98,7 @@ fn a_port_whose_flows_wait_to_expire_lets_no_stranger_in() {
 }
 
 #[test]
-#[should_panic = "a stranger is let in"]
-fn open_bug_ports_are_shut_however_many_flows_wait_to_expire() {
+fn ports_are_shut_however_many_flows_wait_to_expire() {
     let mut network = network_with(
         "nat.mapping = 'endpoint-independent'\n nat.filtering = 'endpoint-independent'\n flows.max = 200000",
     );
@@ -115,4 +114,12 @@ fn open_bug_ports_are_shut_however_many_flows_wait_to_expire() {
     network.inject(0, Side::Outside, &udp("198.19.5.5:9".parse().unwrap(), external));
     network.finish_work();
     assert!(network.emitted.is_empty(), "a stranger is let in");
+
+    network.advance(Duration::from_secs(2));
+    network.inject(0, Side::Inside, &udp(subscriber(1, 8), SERVER));
+    network.finish_work();
+    let (live, _) = ends(&network.emitted.pop().unwrap().2);
+    network.inject(0, Side::Outside, &udp("198.19.5.5:9".parse().unwrap(), live));
+    network.finish_work();
+    assert_eq!(network.emitted.len(), 1, "callers are still refused once expiry has caught up");
 }

@@ -19,6 +19,8 @@ pub(super) struct Overdue {
     listed_at: Option<ShardTime>,
     /// In order. A slot may have any other record by now.
     by_group: Vec<(u64, Slot)>,
+    /// Whether more were due than could be read.
+    is_cut_short: bool,
     /// Those that may be [suspended](crate::Vitality::Suspended). Their alarms have been set again, and they bear no mark.
     suspended: BTreeSet<Slot>,
 }
@@ -35,10 +37,10 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         self.overdue.suspended.clear();
     }
 
-    /// Lists the overdue records that have a group, unless the last list is still fresh.
-    pub(crate) fn list_overdue(&mut self, now: ShardTime, group_of: impl Fn(&R) -> Option<u64>) {
+    /// Lists the overdue records that have a group, unless the last list is still fresh. Returns whether it has them all.
+    pub(crate) fn list_overdue(&mut self, now: ShardTime, group_of: impl Fn(&R) -> Option<u64>) -> bool {
         if self.overdue.listed_at.is_some_and(|at| now.0.wrapping_sub(at.0) < FRESH_MS) {
-            return;
+            return !self.overdue.is_cut_short;
         }
         let mut suspended = std::mem::take(&mut self.overdue.suspended);
         suspended.retain(|&slot| self.get(slot).is_some_and(|it| now.millis_since(it.deadline()) >= 0));
@@ -46,11 +48,13 @@ impl<R: Record, D: Derived<R>> Store<R, D> {
         self.timers.for_each_due(now.minus_millis(GRACE_MS), &mut |slot| {
             due.extend((due.len() < MOST_READ).then_some(slot));
         });
+        let is_cut_short = due.len() >= MOST_READ;
         let group_at = |slot| self.get(slot).filter(|&it| is_overdue(it, now)).and_then(&group_of);
         let mut by_group: Vec<_> = due.into_iter().filter_map(|slot| Some((group_at(slot)?, slot))).collect();
         by_group.sort_unstable();
         by_group.dedup();
-        self.overdue = Overdue { listed_at: Some(now), by_group, suspended };
+        self.overdue = Overdue { listed_at: Some(now), by_group, is_cut_short, suspended };
+        !is_cut_short
     }
 
     /// The slots that were last listed for a `group`.
