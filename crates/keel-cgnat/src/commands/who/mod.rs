@@ -1,11 +1,13 @@
 //! `keel who`.
 
+mod abbreviations;
 mod finding;
 mod inquiry;
 mod question;
 mod sheet;
 mod source;
 mod time;
+mod words;
 
 use std::collections::VecDeque;
 use std::fs;
@@ -48,6 +50,9 @@ pub struct Who {
     /// Answer each question in this file: CSV with a header such as address,port,time, or lines with an address and a time.
     #[arg(long, group = "about", conflicts_with = "at")]
     file: Option<PathBuf>,
+    /// A column of that file that is no part of the question, and is only repeated with each answer. May be repeated.
+    #[arg(long, value_name = "TITLE", requires = "file")]
+    note: Vec<String>,
     /// When it was seen, such as 2027-01-01T09:30:00Z, "2027-01-01 10:30:00 +0100", a date from a web server's log or a mail, or
     /// seconds since 1970 [default: now].
     #[arg(long, value_name = "TIME")]
@@ -97,7 +102,8 @@ impl Who {
     }
 
     fn answer_file(&self, file: &Path, config: &Path) -> Result<(String, u8)> {
-        let rows = fs::read(file).map_err(Into::into).and_then(|bytes| sheet::read(&bytes, &self.clock));
+        let rows =
+            fs::read(file).map_err(Into::into).and_then(|bytes| sheet::read(&bytes, &self.clock, &self.note));
         let rows = rows.with_context(|| file.display().to_string())?;
         let findings = block_on(
             LocalSet::new().run_until(async { search_all(self.source(config).await?, &rows).await }),

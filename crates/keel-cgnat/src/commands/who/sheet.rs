@@ -13,13 +13,9 @@ const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
 const ERRORS_SHOWN: usize = 10;
 /// What a title may call the external end.
 const OUR_END: [&str; 5] = ["client", "external", "public", "source", "src"];
-/// What a title may call the other end, whose port is a note. A word that is missing here costs only a refusal.
-const FAR_END: [&str; 8] = ["backend", "d", "dest", "destination", "dst", "remote", "server", "target"];
-/// Words that only look as if they named a port. Likewise.
-const NO_PORTS: [&str; 7] = ["export", "import", "passport", "portal", "report", "support", "transport"];
-/// Words that only look as if they named the end of a stretch.
-const NO_ENDS: [&str; 8] =
-    ["backend", "endpoint", "frontend", "konto", "logon", "photo", "send", "throughput"];
+/// Titles that are no part of a question, alone or before `ID`, `no` or `number`.
+const NOTES: [&str; 9] =
+    ["case", "comment", "comments", "note", "notes", "ref", "reference", "request", "ticket"];
 
 /// One question, and where it stands.
 #[derive(Debug)]
@@ -84,27 +80,41 @@ fn letters(title: &str) -> String {
     title.to_lowercase().chars().filter(|it| it.is_alphanumeric()).collect()
 }
 
+/// Whether a column is a note by its `title`, or is one of those that the operator has `named`.
+fn is_note(title: &str, named: &[String]) -> bool {
+    let title = letters(title);
+    let stem = ["id", "no", "number"].iter().find_map(|it| title.strip_suffix(it)).unwrap_or(&title);
+    NOTES.contains(&stem) || named.iter().any(|it| letters(it) == title)
+}
+
 struct Header<'a> {
     titles: &'a StringRecord,
     places: BTreeMap<Column, usize>,
     zones: Vec<&'a str>,
+    /// The places of the columns that are known to be notes.
+    notes: Vec<usize>,
 }
 
 impl<'a> Header<'a> {
     /// `None` if this is a title above the table, or no header for another reason.
-    fn read(titles: &'a StringRecord) -> Option<Result<Self, String>> {
-        let (mut header, mut fault) = (Self { titles, places: BTreeMap::new(), zones: Vec::new() }, None);
+    fn read(titles: &'a StringRecord, notes: &[String]) -> Option<Result<Self, String>> {
+        let mut header = Self { titles, places: BTreeMap::new(), zones: Vec::new(), notes: Vec::new() };
+        let mut fault = None;
         for (place, title) in titles.iter().enumerate() {
+            if is_note(title, notes) {
+                header.notes.push(place);
+                continue;
+            }
             let Some((column, zone)) = Column::titled(title) else { continue };
             header.zones.extend(zone);
             if column.is_doubtful(title) {
                 fault = Some(format!(
-                    "the column {title:?} may not be what its first words say; take out the rest, or rename it"
+                    "the column {title:?} may not be what its first words say; take out the rest, or name it with --note"
                 ));
             }
             if let Some(other) = header.places.insert(column, place) {
                 fault = Some(format!(
-                    "the columns {:?} and {title:?} mean the same; rename the one that is not meant",
+                    "the columns {:?} and {title:?} mean the same; rename the one that is not meant, or name it with --note",
                     &titles[other]
                 ));
             }
@@ -114,62 +124,20 @@ impl<'a> Header<'a> {
             .then(|| fault.map_or(Ok(header), Err))
     }
 
-    /// Whether a note looks like a part of the question for which there is no column, as does a time under `Stop time`.
-    fn may_change_question(&self, subject: Subject, title: &str, cell: &str) -> bool {
-        let lacks = |column| !self.places.contains_key(&column);
-        let has_digit = cell.contains(|letter: char| letter.is_ascii_digit());
-        let words = title.as_bytes().chunk_by(|one, next| {
-            next.is_ascii_lowercase() || one.is_ascii_uppercase() && next.is_ascii_uppercase()
-        });
-        let words = Vec::from_iter(words.map(|word| letters(&String::from_utf8_lossy(word))));
-        let says = |column, parts: &[&str]| {
-            let title = self.places.get(&column).map(|&place| letters(&self.titles[place]));
-            title.is_some_and(|title| parts.iter().any(|part| title.contains(part)))
-        };
-        let mut unexcused = words.iter().filter(|word| !NO_PORTS.iter().any(|it| word.starts_with(it)));
-        let names_port = unexcused.any(|word| ["port", "prt", "spt"].iter().any(|it| word.contains(it)));
-        let is_far_port = letters(title).split_once("port").is_some_and(|(end, rest)| {
-            FAR_END.contains(&end) && !rest.contains("port") && !rest.contains("end")
-        });
-        // Which of two ports or times is meant cannot be told from the titles: a plain `Port` may be the server's.
-        let may_be_port = match subject {
-            Subject::Address(_) => !is_far_port || lacks(Column::Port),
-            Subject::Port(_) => !is_far_port,
-            Subject::Subscriber(_) => false,
-        };
-        // These are in other titles too, such as `Assigned to` and `End user`.
-        let may_name_end = |word: &str| {
-            !NO_ENDS.contains(&word)
-                && (["end", "last", "finish", "through", "logo"].iter().any(|it| word.starts_with(it))
-                    || word.ends_with("end")
-                    || word.ends_with("to")
-                    || word.contains("stop"))
-        };
-        let has = |is_meant: &dyn Fn(&str) -> bool| words.iter().any(|word| is_meant(word));
-        let has_start = says(Column::Time, &["start"]) || says(Column::Date, &["start"]);
-        // Under any other title, a short number is more likely a case's.
-        let awaits_end =
-            has(&may_name_end) || has_start && !bare(cell).parse().is_ok_and(|it: u32| it < 1_000_000);
-        (awaits_end && lacks(Column::Until) || letters(title).contains("time")) && is_like_time(bare(cell))
-            || may_be_port && has_digit && names_port
-            || has(&|word| match (word, subject) {
-                (_, Subject::Subscriber(address))
-                    if ["realm", "vlan", "vni", "vrf", "vxlan"]
-                        .iter()
-                        .any(|it| letters(title).contains(it))
-                        || has_digit && ["vid", "tag", "stag", "ctag"].contains(&word) =>
-                {
-                    address.is_ipv4()
-                }
-                ("ended" | "stop" | "finish" | "until" | "till" | "duration", _) => {
-                    has_digit && lacks(Column::Until)
-                }
-                ("tolerance", _) => has_digit,
-                ("zone" | "timezone" | "tz" | "offset", _) => lacks(Column::Zone),
-                ("utc" | "gmt", _) => bare(cell).starts_with(['+', '-']),
-                ("pm" | "ampm" | "meridiem", _) => ["am", "pm"].contains(&&*letters(cell)),
-                _ => false,
-            })
+    /// Fails if any of these `rows` has something in a column whose meaning is not known. It may be a port, an end or a zone.
+    fn check_columns(&self, rows: &[&StringRecord]) -> Result<(), String> {
+        let is_known = |place| self.notes.contains(&place) || self.places.values().any(|&it| it == place);
+        let is_used =
+            |place| rows.iter().any(|cells| cells.get(place).is_some_and(|it| !bare(it).is_empty()));
+        let unknown = self.titles.iter().enumerate().filter(|&(place, _)| !is_known(place) && is_used(place));
+        let flags = Vec::from_iter(unknown.map(|(_, title)| format!("--note {:?}", title.trim())));
+        flags.is_empty().then_some(()).ok_or_else(|| {
+            format!(
+                "some columns may be part of the question; call any that is `port`, `time`, `end` or `zone`, add a realm \
+                 as in 100.64.0.1%300, and name the others: {}",
+                flags.join(" ")
+            )
+        })
     }
 
     /// Whether a line begins with a note, and goes on under the question's titles. It is no comment then, whatever the note is.
@@ -207,30 +175,20 @@ impl<'a> Header<'a> {
         let (date, last_date) = (cell(Column::Date), cell(Column::UntilDate));
         let until = last_date.or(cell(Column::Until)).map(|_| dated(last_date.or(date), Column::Until));
         let question = Question::new(subject, &dated(date, Column::Time), until.as_deref(), &clock)?;
-        let is_note =
-            |(title, cell): &(&str, &str)| Column::titled(title).is_none() && !cell.trim().is_empty();
-        let notes = self.titles.iter().zip(cells).filter(is_note);
-        if let Some((title, _)) =
-            notes.clone().find(|(title, cell)| self.may_change_question(subject, title, cell))
-        {
-            return Err(format!(
-                "the column {title:?} may be part of the question; make it the only `port`, `time`, `end` or `zone`, add it to the time or as in 100.64.0.1%300, or call it `note`"
-            ));
-        }
-        Ok(Row {
-            line,
-            question,
-            notes: notes.map(|(title, cell)| (title.trim().into(), cell.trim().into())).collect(),
-        })
+        let notes = self.notes.iter().filter_map(|&place| {
+            let cell = cells.get(place).map(str::trim).filter(|it| !it.is_empty())?;
+            Some((self.titles[place].trim().into(), cell.into()))
+        });
+        Ok(Row { line, question, notes: notes.collect() })
     }
 }
 
-/// Reads all the questions, or none.
-pub(super) fn read(bytes: &[u8], clock: &Clock) -> Result<Vec<Row>> {
+/// Reads all the questions, or none. `notes` are the titles of further columns that are no part of them.
+pub(super) fn read(bytes: &[u8], clock: &Clock, notes: &[String]) -> Result<Vec<Row>> {
     let (text, _, is_damaged) = encoding_rs::UTF_8.decode(bytes);
     ensure!(!is_damaged, "it is not text in UTF-8; save it as \"CSV UTF-8\"");
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
-    let rows = DELIMITERS.iter().find_map(|&delimiter| table(&text, delimiter, clock));
+    let rows = DELIMITERS.iter().find_map(|&delimiter| table(&text, delimiter, clock, notes));
     let (mut questions, mut errors) = (Vec::new(), Vec::new());
     for (line, row) in rows.unwrap_or_else(|| list(&text, clock)) {
         row.map_or_else(|why| errors.push(format!("line {line}: {why}")), |row| questions.push(row));
@@ -248,7 +206,7 @@ pub(super) fn read(bytes: &[u8], clock: &Clock) -> Result<Vec<Row>> {
 type Rows = Vec<(usize, Result<Row, String>)>;
 
 /// `None` if it has no header with this delimiter.
-fn table(text: &str, delimiter: char, clock: &Clock) -> Option<Rows> {
+fn table(text: &str, delimiter: char, clock: &Clock, notes: &[String]) -> Option<Rows> {
     let reader = ReaderBuilder::new()
         .delimiter(delimiter as u8)
         .has_headers(false)
@@ -263,7 +221,8 @@ fn table(text: &str, delimiter: char, clock: &Clock) -> Option<Rows> {
     };
     let records: Vec<_> =
         reader.into_records().map(|cells| cells.map(numbered)).collect::<Result<_, _>>().ok()?;
-    let (first, header) = records.iter().find_map(|(line, cells)| Some((*line, Header::read(cells)?)))?;
+    let (first, header) =
+        records.iter().find_map(|(line, cells)| Some((*line, Header::read(cells, notes)?)))?;
     let header = match header {
         Ok(header) => header,
         Err(why) => return Some(vec![(first, Err(why))]),
@@ -284,7 +243,9 @@ fn table(text: &str, delimiter: char, clock: &Clock) -> Option<Rows> {
         ((header.is_filled_in(cells) || !is_blank(&Vec::from_iter(cells))) && cells != header.titles)
             .then(|| (line, header.row(line, cells, clock)))
     };
-    Some(records.iter().filter_map(row).collect())
+    let (cells, rows): (Vec<_>, Rows) = records.iter().filter_map(|it| Some((&it.1, row(it)?))).unzip();
+    let below = &cells[rows.partition_point(|&(line, _)| line < first)..];
+    Some(header.check_columns(below).err().map(|why| (first, Err(why))).into_iter().chain(rows).collect())
 }
 
 /// Each line has an address, perhaps a port, and a time.
@@ -339,16 +300,6 @@ fn has_time(text: &str) -> bool {
     })
 }
 
-/// Whether a whole cell may be a moment, its date or its time of day, even in a form that no question may have.
-fn is_like_time(cell: &str) -> bool {
-    let is_number = |text: &str| text.parse::<u64>().is_ok();
-    cell.contains(':') && has_time(cell)
-        || cell.len() >= 4 && format!("T{}", cell.replace('.', ":")).parse::<jiff::civil::Time>().is_ok()
-        || (12..=14).contains(&cell.len()) && is_number(cell)
-        || ["am", "pm"].iter().any(|half| letters(cell).strip_suffix(half).is_some_and(is_number))
-        || time::is_date_or_time(cell)
-}
-
 /// Of either family, though it may be mistyped.
 fn is_like_address(word: &str) -> bool {
     let count = |sign| word.matches(sign).count();
@@ -370,7 +321,10 @@ mod tests {
     use super::*;
 
     fn questions(bytes: impl AsRef<[u8]>) -> Result<Vec<Question>> {
-        Ok(read(bytes.as_ref(), &Clock::default())?.into_iter().map(|row| row.question).collect())
+        Ok(read(bytes.as_ref(), &Clock::default(), &["dest ip".to_owned()])?
+            .into_iter()
+            .map(|row| row.question)
+            .collect())
     }
 
     #[test]
@@ -425,15 +379,15 @@ mod tests {
             ("#1042 198.18.0.7 1799401430\n198.18.0.8 1799401430", "line 1: cannot use"),
             ("2001:db8::5,1799401430\nsubscriber,time\n100.64.0.7,1799401430", "line 1: it stands above"),
             ("ip,time,note\n198.18.0.7,1799401430,\"\n198.18.0.8,1799401430,\"", "line 2: a quote"),
-            ("ip,time,End timestamp\n198.18.0.7,1799401430,1799401439", "\"End timestamp\" may be part"),
-            ("ip,start,LastSeen\n198.18.0.7,1799401430,1799401439", "\"LastSeen\" may be part"),
+            ("ip,time,End timestamp\n198.18.0.7,1799401430,1799401439", "--note \"End timestamp\""),
+            ("ip,start,LastSeen\n198.18.0.7,1799401430,1799401439", "--note \"LastSeen\""),
             ("ip,time,acctstoptime\n198.18.0.7,1799401430,2027-01-08 10:43:50 CET", "may be part"),
             ("ip,time,Finished\n198.18.0.7,1799401430,09/01/2027", "may be part"),
             ("ip,time,Ends\n198.18.0.7,1799401430,2027-01-09", "may be part"),
             ("ip,time,To\n198.18.0.7,1799401430,1100", "may be part"),
-            ("ip,TCP port,time\n198.18.0.7,5000,1799401430", "\"TCP port\" may be part"),
-            ("ip,time (UTC),AM/PM\n198.18.0.7,2027-01-08 09:43:50,PM", "\"AM/PM\" may be part"),
-            ("subscriber,Realm,time\n100.64.0.7,300,1799401430", "\"Realm\" may be part"),
+            ("ip,TCP port,time\n198.18.0.7,5000,1799401430", "--note \"TCP port\""),
+            ("ip,time (UTC),AM/PM\n198.18.0.7,2027-01-08 09:43:50,PM", "--note \"AM/PM\""),
+            ("subscriber,Realm,time\n100.64.0.7,300,1799401430", "--note \"Realm\""),
             ("subscriber,VLANID,time\n100.64.0.7,300,1799401430", "may be part"),
             ("Subscriber (realm 300),time\n100.64.0.7,1799401430", "line 1: the column"),
             ("ip,time,Zone (minutes)\n198.18.0.7,2027-01-08 09:43:50,+10", "line 1: the column"),
@@ -441,7 +395,7 @@ mod tests {
             ("subscriber,S-Tag,time\n100.64.0.7,300,1799401430", "may be part"),
             ("ip,PORTNr,time\n198.18.0.7,5000,1799401430", "may be part"),
             ("subscriber,svlan,time\n100.64.0.7,300,1799401430", "may be part"),
-            ("ip,sport,Port,time\n198.18.0.7,5000,443,1799401430", "\"sport\" may be part"),
+            ("ip,sport,Port,time\n198.18.0.7,5000,443,1799401430", "--note \"sport\""),
             ("ip,Client TCP port,Port,time\n198.18.0.7,5000,443,1799401430", "may be part"),
             ("ip,Port,End port,time\n198.18.0.7,5000,5100,1799401430", "may be part"),
             ("ip,start,Bis\n198.18.0.7,1799401430,2027-01-08 11:00", "may be part"),
@@ -474,23 +428,26 @@ mod tests {
             ] {
                 let text = |title| format!("{titles},time,{title}\n{cells},1799401430,{cell}");
                 let error = questions(text(title)).expect_err(&text(title)).to_string();
-                assert!(error.contains(&format!("{title:?} may be part")), "{error}");
+                assert!(error.contains(&format!("--note {title:?}")), "{error}");
                 questions(text("note")).unwrap();
             }
         }
     }
 
     #[test]
-    #[should_panic = "is taken for a note"]
-    fn open_bug_a_title_in_another_language_is_no_note() {
-        let text = "IP,Puerto,Time\n198.18.0.7,5000,1799401430";
-        assert!(questions(text).is_err(), "the port is taken for a note");
+    fn a_title_in_another_language_is_no_note() {
+        for (title, cell) in [("Puerto", "5000"), ("Порт", "5000"), ("Fin", "2027-01-09"), ("", "5000")] {
+            let error = questions(format!("IP,{title},Time\n198.18.0.7,{cell},1799401430")).unwrap_err();
+            assert!(error.to_string().ends_with(&format!("--note {title:?}")), "{error}");
+        }
     }
 
     #[test]
-    #[should_panic = "may be part of the question"]
-    fn open_bug_a_harmless_note_is_not_refused() {
-        questions("IP,Time,Last edited\n198.18.0.7,1799401430,2027-01-09 10:00").unwrap();
+    fn a_harmless_note_is_not_refused_once_it_is_named_or_if_it_is_empty() {
+        let text = b"IP,Time,Last edited,Port (server),Spare,\n198.18.0.7,1799401430,2027-01-09 10:00,443,,";
+        let rows =
+            read(text, &Clock::default(), &["last edited", "Port (server)"].map(String::from)).unwrap();
+        assert_eq!((rows[0].question.subject, rows[0].notes.len()), ("198.18.0.7".parse().unwrap(), 2));
     }
 
     #[test]
@@ -505,26 +462,15 @@ mod tests {
     fn a_numbered_question_is_no_comment() {
         let text = "Case,Subscriber,Time,Note\n# Sent on 8 January, by mail\n#1,2001:db8::5,1799401430\n\
                     # 2,100.64.0.7%300,1799401430,\"Seen as\n198.18.0.7, twice\"\n#,100.64.0.7/32,1799401430";
-        let rows = read(text.as_bytes(), &Clock::default()).unwrap();
+        let rows = read(text.as_bytes(), &Clock::default(), &[]).unwrap();
         assert_eq!(Vec::from_iter(rows.iter().map(|row| row.line)), [3, 4, 6]);
     }
 
     #[test]
     fn other_cells_stay_as_they_are() {
-        let text = b"IP,Time,Assigned to,Reply-To,End user,Last edited by,Endpoint\n\
-                     198.18.0.7,1799401430,Unit 5,abuse@o2.example,48151623,jsmith2,192.0.2.1:443";
-        assert_eq!(read(text, &Clock::default()).unwrap()[0].notes.len(), 5);
-        let text = b"IP,Port,Time,Destination port,Report,Sent to\n198.18.0.7,5000,1799401430,443,17,Legal";
-        assert_eq!(read(text, &Clock::default()).unwrap()[0].notes.len(), 3);
-        let text =
-            b"IP,Port,Time,VLAN,Send date,Received (UTC)\n198.18.0.7,5000,1799401430,7,2027-01-09,10:00";
-        assert_eq!(read(text, &Clock::default()).unwrap()[0].notes.len(), 3);
-        let text = b"IP,Port,Time,Konto,Throughput,Backend port\n198.18.0.7,5000,1799401430,1234,12.30,443";
-        assert_eq!(read(text, &Clock::default()).unwrap()[0].notes.len(), 3);
-        let text =
-            b"IP,Port,Time,dport,Dst Port,Support ticket,Time spent\n198.18.0.7,5000,1799401430,1,2,3,4";
-        assert_eq!(read(text, &Clock::default()).unwrap()[0].notes.len(), 4);
-        let rows = read(b"Case,IP,Time\n#007,198.18.0.7,1799401430", &Clock::default()).unwrap();
-        assert_eq!(rows[0].notes, [("Case".to_owned(), "#007".to_owned())]);
+        let text = b"Case no.,IP,Time,Reply-To,Ticket ID\n#007,198.18.0.7,1799401430,abuse@o2.example,1e5";
+        let rows = read(text, &Clock::default(), &["Reply-To".to_owned()]).unwrap();
+        let notes = [("Case no.", "#007"), ("Reply-To", "abuse@o2.example"), ("Ticket ID", "1e5")];
+        assert_eq!(rows[0].notes, notes.map(|(title, cell)| (title.to_owned(), cell.to_owned())));
     }
 }

@@ -2,63 +2,23 @@
 
 use std::ops::RangeInclusive;
 
-use jiff::fmt::strtime;
 use jiff::tz::{Offset, TimeZone};
 use jiff::{SignedDuration, Timestamp, ZonedDateTime};
 
-/// Each is tried with the zone as `+0100`.
-const FORMATS: [&str; 9] = [
-    "%Y-%m-%d %H:%M:%S%.f %z",
-    "%Y-%m-%d %H:%M %z",
-    "%Y-%m-%d %I:%M:%S%.f %p %z",
-    "%Y-%m-%d %I:%M %p %z",
-    // Apache's and nginx's logs.
-    "%d/%b/%Y:%H:%M:%S %z",
-    // Mail and HTTP (RFC 5322, section 3.3).
-    "%a, %d %b %Y %H:%M:%S %z",
-    "%a, %d %b %Y %H:%M %z",
-    "%d %b %Y %H:%M:%S %z",
-    // The command `date`.
-    "%a %b %d %H:%M:%S %z %Y",
-];
-/// As spreadsheets and letters have them. A date is taken only if all that fit agree.
-const DATES: [&str; 7] = ["%Y/%m/%d", "%d.%m.%Y", "%d-%b-%Y", "%d/%m/%Y", "%m/%d/%Y", "%d-%m-%Y", "%m-%d-%Y"];
-/// Of seconds since 1970, from 2001 to 2286. With more or fewer, it is more likely a date without its dashes.
+use super::abbreviations::{may_mean, offsets_called};
+use super::words::{self, Precision};
+
+/// Of seconds since 1970, from 2001 to 2286.
 const EPOCH_DIGITS: usize = 10;
-/// What abbreviations mean, in minutes east, where tzdata has them only for other zones: in Arabia, Bangladesh, Bougainville,
-/// Australia, Myanmar, Malaysia, Pakistan, Singapore and western Indonesia.
-const OTHER_MEANINGS: [(&str, i32); 14] = [
-    ("AST", 180),
-    ("ADT", 240),
-    ("BST", 360),
-    ("BST", 660),
-    ("CST", 570),
-    ("CST", 630),
-    ("EST", 600),
-    ("EST", 660),
-    ("EDT", 660),
-    ("MST", 390),
-    ("MST", 480),
-    ("PST", 300),
-    ("SST", 480),
-    ("WIT", 420),
-];
-
-/// The smallest unit that a time names.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Precision {
-    Hour,
-    Minute,
-    Second,
-}
-
 /// All the moments that `text` may stand for: without seconds, that is a whole minute. `zone` is for a text that names none.
 pub(super) fn moments(
     text: &str,
     zone: Option<&TimeZone>,
 ) -> Result<RangeInclusive<Timestamp>, &'static str> {
-    let (first, precision) = parse(text).or_else(|error| {
-        let (as_if_utc, precision) = parse(&format!("{} UTC", text.trim())).map_err(|_| error)?;
+    let text = text.trim();
+    let text = text.strip_prefix('[').and_then(|it| it.strip_suffix(']')).unwrap_or(text);
+    let (first, precision) = parse(text, zone).or_else(|error| {
+        let (as_if_utc, precision) = parse(&format!("{text} +00:00"), None).map_err(|_| error)?;
         let zone = zone.ok_or("it has no zone; add one, such as UTC or +0100, or name it with --zone")?;
         let first = zone.to_ambiguous_timestamp(TimeZone::UTC.to_datetime(as_if_utc)).unambiguous();
         first.map(|first| (first, precision)).map_err(
@@ -79,12 +39,6 @@ pub(super) fn moments(
     }
 }
 
-/// Whether `text` is a moment, or the date or the time of day of one.
-pub(super) fn is_date_or_time(text: &str) -> bool {
-    let wholes = [text.to_owned(), format!("{text} 00:00"), format!("2000-01-01 {text}")];
-    with_iso_date(text).is_err() || wholes.iter().any(|it| moments(it, Some(&TimeZone::UTC)).is_ok())
-}
-
 /// Whether what was read as the offset of `moment` may be the end of a stretch, as in `10:00-11:00`.
 fn may_be_stretch(text: &str, moment: Timestamp, given: Option<&TimeZone>) -> bool {
     let is_of_time = |letter: char| letter.is_ascii_digit() || ":.".contains(letter);
@@ -94,7 +48,7 @@ fn may_be_stretch(text: &str, moment: Timestamp, given: Option<&TimeZone>) -> bo
         after.split(|it| !is_of_time(it)).next().unwrap_or(""),
     );
     let start = &before.trim_end()[date.len()..];
-    if start.len() < 4 || end.is_empty() || date.is_empty() {
+    if start.len() < 4 || end.is_empty() || date.is_empty() || date.ends_with('/') {
         return false;
     }
     let offset = zone(&format!("-{end}")).ok().map(|it| it.to_offset(moment));
@@ -123,35 +77,33 @@ fn may_be_stretch(text: &str, moment: Timestamp, given: Option<&TimeZone>) -> bo
 /// Reads `UTC`, `+01:00` or `Europe/Berlin`. The database has `EST` and `CET` too, but people write those for other zones as well.
 pub(super) fn zone(text: &str) -> Result<TimeZone, &'static str> {
     let by_offset = || {
-        let (midnight, _) = parse(&format!("1970-01-02 00:00:00 {text}")).ok()?;
+        let (midnight, _) = parse(&format!("1970-01-02 00:00:00 {text}"), None).ok()?;
         Some(Offset::from_seconds(86_400 - midnight.as_second() as i32).ok()?.to_time_zone())
     };
-    let zone = if text.contains('/') { TimeZone::get(text.trim()).ok() } else { by_offset() };
+    let zone = match text.trim() {
+        name if name.contains('/') => TimeZone::get(name).ok(),
+        name if words::is_utc(name) => Some(TimeZone::UTC),
+        offset => offset.contains(['+', '-']).then(by_offset).flatten(),
+    };
     zone.ok_or(
         "write UTC, an offset such as +0100, or a name that the package tzdata has, such as Europe/Berlin",
     )
 }
 
-/// A zone is needed, and no name but UTC's will do: `CST` is three different ones, and a wrong guess names the wrong subscriber.
-fn parse(text: &str) -> Result<(Timestamp, Precision), &'static str> {
-    let text = text.trim();
-    let text = text.strip_prefix('[').and_then(|it| it.strip_suffix(']')).unwrap_or(text);
+/// A zone is needed. The one that is `given` only says what an abbreviation means.
+fn parse(text: &str, given: Option<&TimeZone>) -> Result<(Timestamp, Precision), &'static str> {
     let text = &*with_iso_date(text)?;
     // Mail names the zone once more, as in `+0100 (CET)`.
     let remarked = text.strip_suffix(')').and_then(|it| it.rsplit_once(" ("));
-    let time = match remarked.and_then(|(time, remark)| Some((in_words(time)?, remark))) {
-        Some(((time, precision, offset), remark)) if !contradicts(remark, offset, time) => {
-            Some((time, precision))
-        }
+    let time = match remarked.and_then(|(time, remark)| Some((words::read(time, given).ok()?, remark))) {
+        Some(((time, precision, offset), remark)) if !contradicts(remark, offset, time) => (time, precision),
         Some(_) => return Err("its offset does not go with what is in brackets; keep only the right offset"),
-        None => iso_8601(text)
-            .or_else(|| Some((since_1970(text)?, Precision::Second)))
-            .or_else(|| in_words(text).map(|(time, precision, _)| (time, precision))),
+        None => match iso_8601(text).or_else(|| Some((since_1970(text)?, Precision::Second))) {
+            Some(time) => time,
+            None => words::read(text, given).map(|(time, precision, _)| (time, precision))?,
+        },
     };
-    time.filter(|(it, _)| *it >= Timestamp::UNIX_EPOCH).ok_or(
-        "write a date, a time and a zone in numbers or as UTC, such as 2027-01-01T09:30:00Z or \"2027-01-01 10:30:00 +0100\"; \
-         or seconds since 1970",
-    )
+    (time.0 >= Timestamp::UNIX_EPOCH).then_some(time).ok_or(words::UNREADABLE)
 }
 
 /// Whether `remark` shows that `offset` may be wrong. One that names no known zone is only a comment (RFC 5322, section 3.2.2).
@@ -161,9 +113,7 @@ fn contradicts(remark: &str, offset: Offset, time: Timestamp) -> bool {
         return zone.to_offset(time) != offset;
     }
     let is_unlike = |name: &str| {
-        let offsets = offsets_called(name, time);
-        let is_meant = offsets.contains(&offset) || OTHER_MEANINGS.contains(&(name, offset.seconds() / 60));
-        matches!(name, "AM" | "PM") || !offsets.is_empty() && !is_meant
+        matches!(name, "AM" | "PM") || !offsets_called(name, time).is_empty() && !may_mean(name, offset, time)
     };
     let Some((base, sign, digits)) = offset_in(name) else { return is_unlike(name) };
     let is_counted_from =
@@ -190,23 +140,6 @@ fn is_written_as(minutes: i32, digits: &str) -> bool {
         || digits.replace([':', '.'], "").parse() == Ok(minutes / 60 * 100 + minutes % 60)
 }
 
-/// What an abbreviation stands for anywhere in the world, at that `time` or in the other half of the year.
-fn offsets_called(name: &str, time: Timestamp) -> Vec<Offset> {
-    let seasons = [time, time.checked_sub(SignedDuration::from_hours(183 * 24)).unwrap_or(time)];
-    let offsets = |zone: TimeZone| {
-        seasons.map(|time| {
-            let info = zone.to_offset_info(time);
-            info.abbreviation().eq_ignore_ascii_case(name).then(|| info.offset())
-        })
-    };
-    jiff::tz::db()
-        .available()
-        .filter_map(|it| TimeZone::get(it.as_str()).ok())
-        .flat_map(offsets)
-        .flatten()
-        .collect()
-}
-
 fn iso_8601(text: &str) -> Option<(Timestamp, Precision)> {
     // A `Timestamp` alone would pass over a zone that contradicts the offset, as in `+01:00[Asia/Tokyo]`.
     let time = if text.ends_with(']') {
@@ -225,44 +158,23 @@ fn iso_8601(text: &str) -> Option<(Timestamp, Precision)> {
 
 fn with_iso_date(text: &str) -> Result<String, &'static str> {
     let (first_word, rest) = text.split_once(char::is_whitespace).unwrap_or((text, ""));
-    let read = |format| strtime::parse(format, first_word.trim_end_matches(',')).ok()?.to_date().ok();
-    let mut dates = DATES.into_iter().filter_map(read).filter(|date| date.year() >= 1970);
-    match dates.next() {
-        None => Ok(text.to_owned()),
-        Some(date) if dates.all(|other| other == date) => Ok(format!("{date} {rest}")),
-        Some(_) => Err("its day and its month could be either way round; write the date as in 2027-01-31"),
-    }
+    Ok(words::date(first_word.trim_end_matches(','))?
+        .map_or(text.to_owned(), |date| format!("{date} {rest}")))
 }
 
+/// In seconds, or in the smaller units that programs count in.
 fn since_1970(text: &str) -> Option<Timestamp> {
-    let seconds = text.strip_prefix('@').unwrap_or(text);
-    let whole = seconds.split('.').next()?;
-    let seconds =
-        (whole.len() == EPOCH_DIGITS).then(|| format!("{seconds}s").parse::<SignedDuration>().ok())??;
-    Timestamp::from_duration(seconds).ok()
-}
-
-fn in_words(text: &str) -> Option<(Timestamp, Precision, Offset)> {
-    let word = |word: &str| match word.to_ascii_uppercase().as_str() {
-        "UTC" | "GMT" | "UT" | "Z" => "+0000".to_owned(),
-        _ if word.starts_with(['+', '-']) => format!("{:0<5}", word.replace(':', "")),
-        _ if word.starts_with(|it: char| it.is_ascii_digit()) => {
-            word.replacen('T', " ", usize::from(word.contains('-')))
-        }
-        _ => word.to_owned(),
+    let number = text.strip_prefix('@').unwrap_or(text);
+    let unit = match number.split('.').next()?.len().checked_sub(EPOCH_DIGITS)? {
+        0 => "s",
+        // A long number that begins with a year is a date without its dashes.
+        _ if number.starts_with("20") => return None,
+        3 => "ms",
+        6 => "us",
+        9 => "ns",
+        _ => return None,
     };
-    let is_offset = |word: &&str| word.starts_with(['+', '-']);
-    // `+1:00` would be padded to ten hours.
-    text.split_whitespace()
-        .filter(is_offset)
-        .all(|it| matches!(it.replace(':', "").len(), 3 | 5))
-        .then_some(())?;
-    let text = text.split_whitespace().map(word).collect::<Vec<_>>().join(" ");
-    FORMATS.iter().find_map(|format| {
-        let read = strtime::parse(format, &text).ok()?;
-        let precision = if format.contains("%S") { Precision::Second } else { Precision::Minute };
-        Some((read.to_timestamp().ok()?, precision, read.offset()?))
-    })
+    Timestamp::from_duration(format!("{number}{unit}").parse::<SignedDuration>().ok()?).ok()
 }
 
 #[cfg(test)]
@@ -302,9 +214,66 @@ mod tests {
             "1799401430",
             "@1799401430.000",
         ] {
-            assert_eq!(parse(text), Ok((moment, Precision::Second)), "{text}");
+            assert_eq!(moments(text, None), Ok(moment..=moment), "{text}");
         }
-        assert_eq!(parse("1799401430.25").map(|it| it.0.subsec_millisecond()), Ok(250));
+        assert_eq!(parse("1799401430.25", None).map(|it| it.0.subsec_millisecond()), Ok(250));
+    }
+
+    #[test]
+    fn what_date_and_common_logs_print_is_read() {
+        let second = |text, zone| moments(text, zone).map(|it| it.start().as_second());
+        for text in [
+            // `date`, by locale and zone.
+            "Thu Jan 28 09:43:50 PM UTC 2027",
+            "Thu 28 Jan 2027 09:43:50 PM UTC",
+            "Thu 28 Jan 21:43:50 GMT 2027",
+            "Thursday 28 January 2027 09:43:50 pm UTC",
+            "Thu Jan 28 06:43:50 PM -03 2027",
+            "Fri Jan 29 03:28:50 +0545 2027",
+            "Fri Jan 29 06:43:50 AM JST 2027",
+            "Fri Jan 29 12:43:50 AM MSK 2027",
+            "Do 28. Jan 22:43:50 CET 2027",
+            "jeu. 28 janv. 2027 22:43:50 CET",
+            "jue 28 ene 2027 22:43:50 CET",
+            "qui 28 jan 2027 18:43:50 -03",
+            "czw, 28 sty 2027, 22:43:50 CET",
+            "Пт 29 янв 2027 00:43:50 MSK",
+            "2027-01-28T21:43:50,123456789+00:00",
+            "2027-01-28 22:43:50.123456789+01:00",
+            "1801172630123",
+            "1801172630123456789",
+            // systemd, git, Go, JavaScript, Wireshark, routers and letters.
+            "Thu 2027-01-28 22:43:50 CET",
+            "Thu Jan 28 16:43:50 2027 -0500",
+            "2027-01-28 15:43:50.123 -0600 CST",
+            "2027-01-28 18:43:50 -0300 -03",
+            "Thu Jan 28 2027 22:43:50 GMT+0100 (Central European Standard Time)",
+            "Jan 28, 2027 22:43:50.123456789 CET",
+            "Jan 28 2027 21:43:50.123 UTC",
+            "21:43:50.123 UTC Thu Jan 28 2027",
+            "January 28th, 2027 at 9:43:50PM UTC",
+        ] {
+            assert_eq!(second(text, None), Ok(1_801_172_630), "{text}");
+        }
+        let chicago = TimeZone::posix("CST6CDT,M3.2.0,M11.1.0").unwrap();
+        for text in [
+            "Thu Jan 28 03:43:50 PM CST 2027",
+            // Apache's and nginx's errors, HAProxy, BIND, Python, Suricata and PowerShell.
+            "[Thu Jan 28 15:43:50.123456 2027]",
+            "2027/01/28 15:43:50",
+            "[28/Jan/2027:15:43:50.123]",
+            "28-Jan-2027 15:43:50.123",
+            "2027-01-28 15:43:50,123",
+            "01/28/2027-15:43:50.123456",
+            "Thursday, January 28, 2027 3:43:50 PM",
+        ] {
+            assert_eq!(second(text, Some(&chicago)), Ok(1_801_172_630), "{text}");
+        }
+        let [early, late] = ["Sun Nov  1 01:30:00 CDT 2026", "Sun Nov  1 01:30:00 CST 2026"]
+            .map(|text| second(text, Some(&chicago)).unwrap());
+        assert_eq!(late - early, 3600);
+        assert_eq!(second("mar 09 mar 2027 10:00:00 UTC", None), second("2027-03-09T10:00:00Z", None));
+        assert!(second("Wed Jul 28 15:43:50 CST 2027", Some(&chicago)).is_err());
     }
 
     #[test]
@@ -419,7 +388,24 @@ mod tests {
             "2027-01-08 09:43:50 UTC+1",
             "2027-01-08 09:43:50 +1:00",
             "2027-01-08 09:43:50 +1",
-            "Fri, 08 Jan 2027 09:43:50 CET",
+            "Thu, 08 Jul 2027 09:43:50 CET",
+            "Fri, 08 Jan 2027 09:43:50 CEST",
+            "Fri Jan  8 09:43:50 EST 2027",
+            "Fri Jan  8 09:43:50 IST 2027",
+            "Fri Jan  8 09:43:50 +0100 UTC 2027",
+            "Fri Jan  8 09:43:50 +0100 +0200 2027",
+            "Fri Jan  8 13:43:50 AM UTC 2027",
+            "Fri Jan  8 09:43:50 AM PM UTC 2027",
+            "Fri Jan  8 09:43:50 10:43:50 UTC 2027",
+            "Jan  8 09:43:50 UTC",
+            "Jan 8 9 2027 09:43:50 UTC",
+            "Jan 8-9 2027 09:43:50 UTC",
+            "Jan Feb 8 2027 09:43:50 UTC",
+            "8 Jan 2027 09:43:50 nachm. +0100",
+            "8 listopad 2027 09:43:50 UTC",
+            "before 8 Jan 2027 09:43:50 UTC",
+            "2027010809435012",
+            "2027-01-08 09:43:50 P +0100",
             "Sat, 08 Jan 2027 09:43:50 GMT",
             "08 Jan 27 09:43:50 GMT",
             "01/08/2027 09:43:50 UTC",
@@ -443,7 +429,7 @@ mod tests {
             "2027-01-08T09:43:50+01:00[Asia/Tokyo]",
             "20270108094350",
         ] {
-            assert!(parse(text).is_err(), "{text}");
+            assert!(moments(text, None).is_err(), "{text}");
         }
     }
 }
