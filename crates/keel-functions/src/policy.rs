@@ -8,6 +8,7 @@ use keel_state::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::addresses::Addresses;
+use crate::settings::Pin;
 use crate::{
     AddressRange, Bypass, ClassSettings, Filtering, FirewallSettings, Forward, Ipv6Settings, Mapping,
     PoolSettings, RealmSettings, Rule, Settings, SubscriberSettings, Timeouts,
@@ -36,7 +37,7 @@ pub struct Policy {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Subscribers {
-    prefixes: Vec<Ipv4Net>,
+    pub prefixes: Vec<Ipv4Net>,
     max: usize,
     flow_limit: u32,
     closed_limit: Option<u32>,
@@ -47,17 +48,8 @@ pub(crate) struct Subscribers {
     pub classes: Vec<ClassSettings>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub realms: Vec<RealmSettings>,
-    /// No file has these.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pinned: Vec<Pin>,
-}
-
-/// Subscribers that are spread over these shards only.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct Pin {
-    pub subscribers: Vec<AddressRange>,
-    pub shards: Vec<ShardId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -170,8 +162,8 @@ impl Policy {
 
     /// The same for a cluster that was founded with `pool`, and has no other addresses yet.
     pub fn founded_with(mut self, pool: Vec<AddressRange>) -> Self {
-        let (pools, exclude, added) = Default::default();
-        self.nat = Nat { founding_pool: pool, pools, exclude, added, ..self.nat };
+        let (pools, exclude, added, retired, released) = Default::default();
+        self.nat = Nat { founding_pool: pool, pools, exclude, added, retired, released, ..self.nat };
         self.subscribers.classes.clear();
         self.nat.forwards.clear();
         self

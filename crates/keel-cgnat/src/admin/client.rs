@@ -15,9 +15,9 @@ use keel_state::ShardId;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::messages::{Location, Measure, Request, Response, ShardCounts, Weight};
+use super::messages::{Census, Location, Measure, Request, Response, ShardCounts, Weight};
 use crate::block_log::{
-    Census, Count, Excerpt, Located, Present, Search, Subject, Tally, folder_name, medians, read_calendar,
+    Count, Excerpt, Located, Present, Search, Subject, Tally, folder_name, medians, read_calendar,
 };
 use crate::config::Config;
 use crate::node::NO_LOG;
@@ -174,7 +174,7 @@ impl Client {
             || searches.iter().map(|&search| Request::BlockEvents { search, times: times.clone() }).collect();
         let silent =
             self.search_files(summary, search_patience(times), requests, |at, answer| match answer {
-                Response::BlockEvents(found) => Some(found.map(|found| excerpts[at].add_disk(found))),
+                Response::BlockEvents(found) => Some(found.map(|found| excerpts[at].merge(found))),
                 _ => None,
             });
         let silent = silent.await;
@@ -194,7 +194,8 @@ impl Client {
             let requests =
                 || shards.iter().map(|&shard| ShardCounts { shard, times: times.clone() }).collect();
             let take = |at: usize, counts: Result<BTreeMap<u64, Census>, String>| {
-                Some(counts.map(|it| ended[at].add_censuses(it)))
+                let stated = |(log_ms, census): (u64, Census)| Some((log_ms, census.shards?));
+                Some(counts.map(|it| ended[at].shard_counts.extend(it.into_iter().filter_map(stated))))
             };
             self.search_files::<ShardCounts>(summary, search_patience(times), requests, take).await;
         }

@@ -1,7 +1,7 @@
 //! What the NAT's commands can ask a node, and what they hear back.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::ops::RangeInclusive;
 
 use keel_functions::{AddressRange, Catch, Drops, Explanation, Plan, Room, SubscriberName};
@@ -9,7 +9,7 @@ use keel_node::function::{Access, FunctionRequest};
 use keel_state::{ShardId, Side};
 use serde::{Deserialize, Serialize};
 
-use crate::block_log::{Census, Excerpt, Located, Search, Subject};
+use crate::block_log::{Excerpt, Located, Search, Subject};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -95,6 +95,23 @@ impl FunctionRequest for ShardCounts {
     const TOPIC: u8 = 3;
     /// By when each log began.
     type Response = Result<BTreeMap<u64, Census>, String>;
+}
+
+/// What one log says of its cluster.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Census {
+    /// `cluster.shards`.
+    pub shards: Option<u16>,
+    /// These three are sent empty and not read. Format 15 has them, and the encoding is positional.
+    same_as_in: Option<u16>,
+    addresses: Vec<[Ipv4Addr; 2]>,
+    samples: Vec<(keel_functions::SubscriberName, Ipv4Addr)>,
+}
+
+impl Census {
+    pub fn of(shards: u16) -> Self {
+        Self { shards: Some(shards), ..Self::default() }
+    }
 }
 
 /// Where one node would look for a subject.

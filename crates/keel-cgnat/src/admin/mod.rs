@@ -6,6 +6,8 @@ mod messages;
 pub use keel_node::admin::Summary;
 
 pub use self::client::{Client, FoundFlow};
-pub(crate) use self::messages::{Location, Measure, Probe, Prospect, Request, Response, ShardCounts, Weight};
+pub(crate) use self::messages::{
+    Census, Location, Measure, Probe, Prospect, Request, Response, ShardCounts, Weight,
+};
 pub use crate::block_log::{Block, Search, Subject};
 pub use crate::plan::Filter;

@@ -8,7 +8,6 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keel_functions::Plan;
 use keel_state::ShardId;
 
 use super::directory::{Directory, hour_of_folder};
@@ -58,24 +57,23 @@ impl Archive {
 
     /// [`Directory::search`] in all of them.
     pub fn search(&self, search: Search, times: &RangeInclusive<u64>) -> Result<Excerpt> {
-        let (mut excerpt, mut names) = (Excerpt::default(), BTreeSet::new());
+        let mut excerpt = Excerpt::default();
         for files in &self.nodes {
-            let add = if names.insert(files.root().file_name()) { Excerpt::add_disk } else { Excerpt::merge };
-            add(&mut excerpt, files.search(search, times)?);
+            excerpt.merge(files.search(search, times)?);
         }
         Ok(excerpt)
     }
 
-    /// What all shards' files say of a subscriber at `now_ms`, and which of them are damaged. `plan` is the operator's.
+    /// What all shards' files say of a subscriber at `now_ms`, and which of them are damaged. `shards` is the operator's word.
     pub fn survey(
         &self,
         subscriber: IpAddr,
         times: &RangeInclusive<u64>,
         now_ms: u64,
-        plan: Option<&Plan>,
+        shards: Option<u16>,
     ) -> Result<(Answer, Vec<String>)> {
         let (mut survey, mut damage, mut shards) =
-            (Survey::new(times.clone()), Vec::new(), BTreeSet::<ShardId>::new());
+            (Survey::new(times.clone(), shards), Vec::new(), BTreeSet::<ShardId>::new());
         for window in Located::windows(Subject::Subscriber(subscriber), times) {
             shards.extend(self.nodes.iter().flat_map(|files| files.shards(&window)));
         }
@@ -84,7 +82,7 @@ impl Archive {
             damage.append(&mut excerpt.damage);
             survey.add(shard, excerpt, now_ms);
         }
-        Ok((survey.answer(plan), damage))
+        Ok((survey.answer(), damage))
     }
 }
 

@@ -10,9 +10,8 @@ use jiff::Timestamp;
 use keel_functions::{BlockEvent, RENEWAL};
 use keel_state::ShardId;
 
-use super::census::{Census, SAMPLES};
 use super::hung::{Hung, Progress};
-use super::line::{Line, Reader, subscriber_and_address};
+use super::line::{Line, Reader};
 use super::time::{HOUR_MS, LOOK_BACK_MS};
 use super::{Excerpt, Search, timestamp};
 
@@ -72,19 +71,7 @@ impl Directory {
     /// The same in one file.
     pub(super) fn search_hour(&self, search: Search, hour: u64) -> Excerpt {
         let reader = Reader::new(search);
-        let add = move |line: &[u8], excerpt: &mut Excerpt| {
-            let read = reader.read(line);
-            if let (Search::Subscriber(..), Line::Event(.., Some(serial)) | Line::OtherEvent(Some(serial))) =
-                (search, &read)
-            {
-                let samples = &mut excerpt.censuses.entry(serial.log_ms).or_default().samples;
-                if samples.len() < SAMPLES {
-                    samples.extend(subscriber_and_address(line));
-                }
-            }
-            add(read, excerpt)
-        };
-        self.scan(&self.path(hour, search.shard()), add)
+        self.scan(&self.path(hour, search.shard()), move |line, excerpt| add(reader.read(line), excerpt))
     }
 
     /// What `add` makes of a file's lines. It returns whether the line is sound.
@@ -159,10 +146,8 @@ fn add(line: Line, excerpt: &mut Excerpt) -> bool {
             serial.into_iter().for_each(|serial| excerpt.note(serial));
         }
         Line::OtherEvent(serial) => serial.into_iter().for_each(|serial| excerpt.note(serial)),
-        Line::Checkpoint(checkpoint, shards, addresses) => {
-            let addresses = addresses.iter().map(|it| [it.first(), it.last()]).collect();
-            excerpt
-                .add_censuses([(checkpoint.last.log_ms, Census { shards, addresses, ..Census::default() })]);
+        Line::Checkpoint(checkpoint, shards) => {
+            excerpt.shard_counts.extend(shards.map(|shards| (checkpoint.last.log_ms, shards)));
             excerpt.reached_ms = excerpt.reached_ms.max(checkpoint.time_ms);
             excerpt.checkpoints.push(checkpoint);
         }

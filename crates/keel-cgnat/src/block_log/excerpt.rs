@@ -6,8 +6,6 @@ use std::ops::RangeInclusive;
 use keel_functions::{BlockEvent, Checkpoint, Serial};
 use serde::{Deserialize, Serialize};
 
-use super::Census;
-
 /// How a shard's calendar stands at the moment of asking.
 #[derive(Clone, Debug)]
 pub struct Present {
@@ -39,12 +37,9 @@ pub struct Excerpt {
     numbers: BTreeMap<u64, Vec<RangeInclusive<u64>>>,
     /// Files that could not be read, or have damaged lines.
     pub damage: Vec<String>,
-    /// What each log shows of its cluster. A node is asked for this apart.
+    /// The `cluster.shards` of each log that says so. A node is asked for this apart.
     #[serde(skip)]
-    pub censuses: BTreeMap<u64, Census>,
-    /// The times of the checkpoints that were found on two nodes' disks.
-    #[serde(skip)]
-    pub(super) twice_ms: BTreeSet<u64>,
+    pub shard_counts: BTreeMap<u64, u16>,
 }
 
 impl Excerpt {
@@ -67,14 +62,8 @@ impl Excerpt {
 
     /// Adds what the shard's owner says, in a cluster of so many `shards`.
     pub fn add_present(&mut self, present: Vec<Present>, shards: u16) {
-        let census = Census { shards: Some(shards), ..Census::default() };
-        self.add_censuses(present.iter().map(|it| (it.checkpoint.last.log_ms, census.clone())));
+        self.shard_counts.extend(present.iter().map(|it| (it.checkpoint.last.log_ms, shards)));
         self.present.extend(present);
-    }
-
-    /// Each comes after its log.
-    pub fn add_censuses(&mut self, censuses: impl IntoIterator<Item = (u64, Census)>) {
-        censuses.into_iter().for_each(|(log_ms, it)| self.censuses.entry(log_ms).or_default().merge(it));
     }
 
     /// From `time_ms` to the nearest checkpoint.
@@ -88,13 +77,6 @@ impl Excerpt {
         self.checkpoints.iter().all(|it| is_kept(it.last.log_ms))
     }
 
-    /// Adds what a further node's disk says.
-    pub fn add_disk(&mut self, other: Self) {
-        let times = |of: &Self| BTreeSet::from_iter(of.checkpoints.iter().map(|it| it.time_ms));
-        self.twice_ms.extend(&times(self) & &times(&other));
-        self.merge(other);
-    }
-
     /// Adds what other files say.
     pub fn merge(&mut self, other: Self) {
         self.events.extend(other.events);
@@ -105,7 +87,7 @@ impl Excerpt {
         self.steps.extend(other.steps);
         self.present.extend(other.present);
         self.damage.extend(other.damage);
-        self.add_censuses(other.censuses);
+        self.shard_counts.extend(other.shard_counts);
         other
             .numbers
             .into_iter()

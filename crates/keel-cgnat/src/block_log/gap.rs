@@ -23,7 +23,7 @@ pub enum Gap {
     NoLogOf(ShardId),
     /// So many shards were found, and nothing shows that there were no more.
     #[error(
-        "the subscriber may have been in a shard after the {0} that were found, since logs of 0.2.0 do not say how many there were: use --archive with every node's folder, and a configuration with the `cluster.shards` and the pool of that time"
+        "the subscriber may have been in a shard after the {0} that were found, since logs from before format 15 do not say how many there were: give the `cluster.shards` of that time with --shards"
     )]
     #[strum(serialize = "no_log")]
     Uncounted(u16),

@@ -135,8 +135,8 @@ pub(super) enum Line {
     /// With its block's last port.
     Event(BlockEvent, u16, Option<Serial>),
     OtherEvent(Option<Serial>),
-    /// With the number of shards, if it has that, and the shard's addresses.
-    Checkpoint(Checkpoint, Option<u16>, Vec<AddressRange>),
+    /// With the number of shards, if it has that.
+    Checkpoint(Checkpoint, Option<u16>),
     /// Of a time when the shard had no such block.
     OtherCheckpoint(Checkpoint),
     Damaged,
@@ -191,7 +191,7 @@ impl Reader {
         Some(Line::Event(event, last_port, serial))
     }
 
-    fn checkpoint(&self, mut line: CheckpointLine) -> Line {
+    fn checkpoint(&self, line: CheckpointLine) -> Line {
         let is_about_it = match self.search {
             Search::Block(Block { address, ports, .. }) => {
                 line.ports_around(SocketAddrV4::new(address, ports[0])) == Some(ports)
@@ -200,9 +200,8 @@ impl Reader {
             Search::Subscriber(..) => true,
         };
         let shards = Some(line.shards).filter(|&it| it > 0);
-        let addresses = std::mem::take(&mut line.addresses);
         match is_about_it {
-            true => Line::Checkpoint(line.into(), shards, addresses),
+            true => Line::Checkpoint(line.into(), shards),
             false => Line::OtherCheckpoint(line.into()),
         }
     }
@@ -313,11 +312,6 @@ impl From<CheckpointLine> for Checkpoint {
 pub(super) fn checkpoint(shard: ShardId, line: &[u8]) -> Option<Checkpoint> {
     line.split_last_chunk().filter(|(before, end)| **end == trailer(shard, before))?;
     serde_json::from_slice::<CheckpointLine>(line).ok().map(Checkpoint::from)
-}
-
-/// Those of a sound line that is an event.
-pub(super) fn subscriber_and_address(line: &[u8]) -> Option<(SubscriberName, Ipv4Addr)> {
-    serde_json::from_slice(line).ok().map(|it: EventLine| (it.subscriber, it.address))
 }
 
 /// From text that ends with `"log":1,"number":2`.

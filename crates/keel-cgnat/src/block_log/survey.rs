@@ -6,39 +6,38 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use keel_functions::Plan;
 use keel_state::ShardId;
 
 use super::calendar::{logs, overlap};
-use super::census::{Census, are_all, could_be_all};
 use super::gap::Gap;
-use super::{Answer, CHECKPOINT_EVERY, Excerpt};
+use super::{Answer, Excerpt};
 
 /// What the shards that have been searched say of one subscriber.
 pub struct Survey {
     times: RangeInclusive<u64>,
+    /// The operator's word for how many shards there were, where no log says.
+    given: Option<u16>,
     shards: BTreeMap<ShardId, Searched>,
 }
 
 struct Searched {
     answer: Answer,
     logs: Vec<Log>,
-    /// Whether both of the disks that it was written to at that time were searched.
-    is_on_two_disks: bool,
 }
 
 /// One log of one shard.
 struct Log {
     /// Those that it is known to have run through.
     dates: RangeInclusive<u64>,
-    census: Census,
+    /// The `cluster.shards` that it names.
+    shards: Option<u16>,
     has_subscriber: bool,
 }
 
 impl Survey {
-    /// For `times`, in milliseconds since 1970.
-    pub fn new(times: RangeInclusive<u64>) -> Self {
-        Self { times, shards: BTreeMap::new() }
+    /// For `times`, in milliseconds since 1970. The number of shards that is `given` counts only for logs that lack one.
+    pub fn new(times: RangeInclusive<u64>, given: Option<u16>) -> Self {
+        Self { times, given, shards: BTreeMap::new() }
     }
 
     /// Takes all that was found of the subscriber in one shard at `now_ms`, in place of any earlier search of it.
@@ -48,18 +47,11 @@ impl Survey {
             let dates = checkpoints.iter().flat_map(|it| [it.era.from_ms, it.time_ms]);
             found.push(Log {
                 dates: dates.clone().fold(log_ms, u64::min)..=dates.fold(log_ms, u64::max),
-                census: excerpt.censuses.get(&log_ms).cloned().unwrap_or_default(),
+                shards: excerpt.shard_counts.get(&log_ms).copied(),
                 has_subscriber: excerpt.events.iter().filter_map(|it| it.1).any(|it| it.log_ms == log_ms),
             });
         }
-        let near_ms = 2 * CHECKPOINT_EVERY.as_millis() as u64;
-        let near = self.times.start().saturating_sub(near_ms)..=self.times.end() + near_ms;
-        let is_on_two_disks = excerpt.twice_ms.range(near).next().is_some();
-        let searched = Searched {
-            answer: Answer::of_blocks(excerpt, &self.times, now_ms),
-            logs: found,
-            is_on_two_disks,
-        };
+        let searched = Searched { answer: Answer::of_blocks(excerpt, &self.times, now_ms), logs: found };
         &mut self.shards.entry(shard).insert_entry(searched).into_mut().answer
     }
 
@@ -71,13 +63,13 @@ impl Survey {
     /// Those, and the next shard if no log says how many there were. Only its files can show whether there was one.
     pub fn wanted(&self) -> Vec<ShardId> {
         let count = self.count();
-        let is_open = count > 0 && self.cluster().all(|(_, log)| log.census.shards.is_none());
+        let is_open = count > 0 && self.stored_count().is_none();
         let next = Some(ShardId(count)).filter(|it| is_open && !self.shards.contains_key(it));
         self.unsearched().into_iter().chain(next).collect()
     }
 
-    /// All that those shards can say together. `plan` is the operator's, for copies of files.
-    pub fn answer(&self, plan: Option<&Plan>) -> Answer {
+    /// All that those shards can say together.
+    pub fn answer(&self) -> Answer {
         let count = self.count();
         // Any further shards were another cluster's. If no log ran at that time, each can say why.
         let mut shards =
@@ -89,35 +81,28 @@ impl Survey {
             let gap = answer.gap.map(|gap| if gap == Gap::NoLog { Gap::NoLogOf(shard) } else { gap });
             all.merge(Answer { gap, ..answer.clone() });
         }
-        let censuses = Vec::from_iter(self.cluster().map(|(_, log)| &log.census));
-        let gap = if !self.cluster().any(|(_, log)| log.has_subscriber || log.census.shards.is_some()) {
+        let is_counted = self.stored_count().is_some() || count > 0 && self.given == Some(count);
+        let gap = if !is_counted && !self.cluster().any(|(_, log)| log.has_subscriber) {
             Some(Gap::NoLog)
         } else if let Some(&shard) = self.unsearched().first() {
             Some(Gap::NoLogOf(shard))
         } else {
-            (!are_all(&censuses, count, plan) && !self.lacks_no_disk(count, plan))
-                .then_some(Gap::Uncounted(count))
+            (!is_counted).then_some(Gap::Uncounted(count))
         };
         Answer { gap: all.gap.or(gap), ..all }
     }
 
-    /// Each node keeps another's second copies. So if a further shard's disks had been left out, one of these would lack a copy.
-    /// That fails where some nodes keep only each other's, or files were deleted, so the events must not speak against it.
-    fn lacks_no_disk(&self, count: u16, plan: Option<&Plan>) -> bool {
-        let mut censuses = vec![Census::default(); count.into()];
-        for (shard, log) in self.cluster().filter(|(shard, _)| shard.0 < count) {
-            censuses[shard.index()].merge(log.census.clone());
-            plan.inspect(|plan| censuses[shard.index()].compare(shard, plan));
-        }
-        self.shards.range(..ShardId(count)).all(|(_, it)| it.is_on_two_disks) && could_be_all(&censuses)
+    /// How many shards the logs of that time say there were.
+    fn stored_count(&self) -> Option<u16> {
+        self.cluster().filter_map(|(_, log)| log.shards).max()
     }
 
-    /// How many shards there were at that time, at the least.
+    /// How many there were, at the least.
     fn count(&self) -> u16 {
-        self.cluster()
-            .map(|(shard, log)| log.census.shards.unwrap_or(shard.0.saturating_add(1)))
-            .max()
-            .unwrap_or(0)
+        let given = self.given.filter(|_| self.stored_count().is_none()).unwrap_or(0);
+        let least =
+            |(shard, log): (ShardId, &Log)| log.shards.unwrap_or(shard.0.saturating_add(1).max(given));
+        self.cluster().map(least).max().unwrap_or(0)
     }
 
     /// The logs that ran at that time, or at any time beside one that did.

@@ -29,7 +29,7 @@ use keel_state::{Entry, Member, ShardId};
 use tokio::time::timeout;
 
 use self::log_host::LogHost;
-use crate::admin::{Location, Request, Response, Search, ShardCounts};
+use crate::admin::{Census, Location, Request, Response, Search, ShardCounts};
 use crate::block_log::{
     self, Count, Courier, Files, Host, KeepFlows, LocalDisk, Located, Marks, Reports, Troubles, check_times,
 };
@@ -95,12 +95,10 @@ impl<L: Layout> Extension for Services<L> {
         Box::pin(async move {
             if let Some(ShardCounts { shard, times }) = request.open() {
                 let search = Search::Subscriber(shard, Ipv4Addr::UNSPECIFIED.into());
-                let plan = self.host.plan();
                 let work = move |log: &Files| {
                     check_times(&times, 0)?;
-                    let mut censuses = log.search(search, &times)?.censuses;
-                    censuses.values_mut().for_each(|it| it.compare(shard, &plan));
-                    Ok(censuses)
+                    let counts = log.search(search, &times)?.shard_counts.into_iter();
+                    Ok(counts.map(|(log_ms, shards)| (log_ms, Census::of(shards))).collect())
                 };
                 return Some(Envelope::reply::<ShardCounts>(&self.with_log(work).await?));
             }

@@ -108,7 +108,9 @@ impl function::Plan for NodePlan {
     }
 
     fn sections(&self) -> Result<Table> {
-        let mut sections = Table::try_from(self.plan.settings())?;
+        let mut settings = self.plan.settings();
+        settings.nat.placement = self.plan.placement();
+        let mut sections = Table::try_from(settings)?;
         sections.retain(|name, _| self.policy.settings.contains_key(name));
         // TOML cannot add a `[[firewall.rules]]` to `rules = []`.
         for (section, list) in [("firewall", "rules"), ("nat", "bypass"), ("timeouts", "udp_by_port")] {

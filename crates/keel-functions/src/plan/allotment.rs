@@ -13,7 +13,7 @@ use keel_state::ShardId;
 use super::check::error;
 use super::pools::{self, PoolId};
 use super::{Addresses, Plan, SettingsError};
-use crate::policy::Pin;
+use crate::settings::Pin;
 use crate::{AddressRange, Policy, Realm};
 
 /// Each shard that subscribers are pinned to gets this many addresses, so that one can be excluded.

@@ -10,7 +10,7 @@ use super::check::error;
 use super::range_map::RangeMap;
 use super::sharding::spread;
 use super::{Addresses, SettingsError};
-use crate::policy::Pin;
+use crate::settings::Pin;
 
 #[derive(Debug)]
 pub(super) struct Pins {

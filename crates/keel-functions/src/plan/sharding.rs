@@ -99,22 +99,6 @@ impl Sharding {
     }
 }
 
-/// The number of the address that each subscriber starts on, in a cluster that was founded with so many shards and addresses, and has
-/// neither added to them nor pinned anybody. `None` if there can be no such cluster.
-pub fn founding_homes(shards: u16, addresses: u64) -> Option<impl Fn(Ipv4Addr) -> u64> {
-    let sharding = (1..=addresses).contains(&shards.into()).then(|| Sharding::new(shards, addresses))?;
-    Some(move |it| sharding.addresses_of(sharding.of_subscriber(it)).start + sharding.home(it) as u64)
-}
-
-/// Whether founding pools of these two sizes would treat all these subscribers alike.
-pub fn place_alike(pools: [u64; 2], subscribers: &[Ipv4Addr]) -> bool {
-    let [one, other] = pools.map(|addresses| {
-        let stride = stride(addresses);
-        subscribers.iter().map(move |it| address_for(it.to_bits() as u16, stride, addresses))
-    });
-    one.eq(other)
-}
-
 fn stride(addresses: u64) -> u64 {
     let stride = ((addresses * GOLDEN) >> 32..).find(|&stride| gcd(stride, addresses) == 1);
     stride.expect("a number is coprime to its successor")

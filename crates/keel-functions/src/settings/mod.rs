@@ -3,6 +3,7 @@
 
 mod classes;
 mod forwards;
+mod placement;
 
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::path::PathBuf;
@@ -13,6 +14,8 @@ use strum::IntoStaticStr;
 
 pub use self::classes::{ClassSettings, ClassTimeouts, DEFAULT_NAME, PoolSettings};
 pub use self::forwards::Forward;
+pub(crate) use self::placement::Pin;
+pub use self::placement::Placement;
 use crate::{AddressRange, PortSet, Rule, written};
 
 /// All the sections.
@@ -210,6 +213,9 @@ pub struct NatSettings {
     /// External ports that always lead to one inside address and port.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub forwards: Vec<Forward>,
+    /// Where a cluster that is founded with this file puts addresses and subscribers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub placement: Option<Placement>,
 }
 
 impl Default for NatSettings {
@@ -228,6 +234,7 @@ impl Default for NatSettings {
             filtering: Filtering::AddressAndPortDependent,
             bypass: Vec::new(),
             forwards: Vec::new(),
+            placement: None,
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use keel_functions::{Plan, Policy};
+use keel_functions::{Plan, Policy, Settings};
 use keel_state::ShardId;
 
 use crate::rig::{Rig, settings};
@@ -123,6 +123,69 @@ fn new_subscribers_are_spread_over_added_addresses_at_once() {
     rig.apply("nat.pool = ['198.18.0.0/28']");
     let on_added = (0..1000).filter(|&n| rig.open(subscriber(n, 1)).unwrap().ip().octets()[3] >= 8).count();
     assert!((450..550).contains(&on_added), "{on_added}");
+}
+
+#[test]
+fn an_address_can_be_excluded_beside_a_pool_of_one_whichever_shard_that_is_in() {
+    for host in 1..40 {
+        let sold = small("203.0.113.9", &[&format!("100.64.1.{host}")]);
+        let excluding = sold.clone() + "nat.exclude = ['198.18.0.5']";
+        let subscriber = Ipv4Addr::new(100, 64, 1, host);
+        let founded = Plan::new(settings(&excluding), SHARDS).unwrap();
+        let running = applied(&Plan::new(settings(&sold), SHARDS).unwrap(), settings(&excluding));
+        for plan in [founded, running] {
+            assert_eq!(plan.addresses_for(subscriber), [Ipv4Addr::new(203, 0, 113, 9)]);
+        }
+    }
+}
+
+fn applied(running: &Plan, file: Settings) -> Plan {
+    let steps = Policy::steps(running, &Plan::new(file, SHARDS).unwrap()).unwrap();
+    running.with_policy(steps.last().unwrap()).unwrap()
+}
+
+/// As `keel policy show` prints it.
+fn shown(plan: &Plan) -> Settings {
+    let mut file = plan.settings();
+    file.nat.placement = plan.placement();
+    toml::from_str(&toml::to_string(&file).unwrap()).unwrap()
+}
+
+/// The shard and the external addresses of some subscribers of each prefix.
+fn places(plan: &Plan) -> Vec<(ShardId, Vec<Ipv4Addr>)> {
+    let subscribers =
+        [[100, 64, 1, 0], [10, 1, 0, 0]].into_iter().flat_map(|it| (Ipv4Addr::from(it)..).take(256));
+    subscribers.map(|it| (plan.shard_of_subscriber(it), plan.addresses_for(it))).collect()
+}
+
+#[test]
+fn the_file_that_is_shown_founds_a_cluster_with_everything_where_it_was() {
+    let pinning = |addresses| {
+        small(addresses, &["10.1.0.0/24"]) + "subscribers.prefixes = ['100.64.0.0/10', '10.1.0.0/24']\n"
+    };
+    let mut running = Plan::new(settings("nat.pool = ['198.18.0.0/27']"), SHARDS).unwrap();
+    assert!(running.placement().is_none());
+    for change in [
+        "nat.pool = ['198.18.0.0/27']\nnat.exclude = ['198.18.0.7']".to_owned(),
+        "nat.pool = ['198.18.0.0/27', '198.18.1.0/26']".to_owned(),
+        "nat.pool = ['198.18.1.0/26']".to_owned(),
+        pinning("203.0.113.0/30"),
+        pinning("203.0.113.0/29") + "nat.exclude = ['203.0.113.2', '198.18.0.9']",
+        "nat.pool = ['198.18.0.0/27']\nsubscribers.prefixes = ['100.64.0.0/10', '10.1.0.0/24']".to_owned(),
+    ] {
+        running = applied(&running, settings(&change));
+        let rebuilt = Plan::new(shown(&running), SHARDS).unwrap();
+        assert!(places(&rebuilt) == places(&running), "founded after {change}");
+        assert!(places(&applied(&running, shown(&running))) == places(&running), "applied after {change}");
+        assert_eq!(rebuilt.fixed_settings(), running.fixed_settings());
+
+        // A cluster whose policy was lost knows only its founding pool.
+        let founding = vec!["198.18.0.0/27".parse().unwrap()];
+        let bare = rebuilt.with_policy(&rebuilt.policy().clone().founded_with(founding));
+        assert!(places(&applied(&bare.unwrap(), shown(&running))) == places(&running), "lost after {change}");
+    }
+    let error = Plan::new(shown(&running), SHARDS + 1).unwrap_err().to_string();
+    assert!(error.contains("`nat.placement`") && error.contains("remove it"), "{error}");
 }
 
 #[test]

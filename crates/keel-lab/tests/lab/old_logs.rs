@@ -56,7 +56,7 @@ fn expect_answers(sample: &Path) -> Result<()> {
         serde_json::from_slice(&fs::read(sample.join("flows.json"))?)?;
     let keel = spec(3, &[])?.keel;
     let who = |question: &str, at: &str| {
-        let words = ["who", question, "--at", at, "--json", "--archive"];
+        let words = ["who", question, "--at", at, "--shards=8", "--json", "--archive"];
         json_of(&command(&keel).args(words).arg(sample.join("blocks")).output()?)
     };
     let questions =

@@ -84,8 +84,10 @@ impl Inquiry<'_> {
 
     /// For a subscriber that may have been in any shard, besides those where it was `found`.
     async fn survey(&self, address: IpAddr, found: &[Search]) -> Finding {
-        let (mut survey, mut finding) =
-            (Survey::new(self.question.times()), Finding::new(self.question, Answer::default()));
+        let (mut survey, mut finding) = (
+            Survey::new(self.question.times(), self.question.shards),
+            Finding::new(self.question, Answer::default()),
+        );
         let is_own = |shard: ShardId| shard.index() < self.summary.shards;
         let own = (0..self.summary.shards as u16).map(ShardId);
         let mut wanted = BTreeSet::from_iter(found.iter().map(|search| search.shard()).chain(own));
@@ -116,7 +118,7 @@ impl Inquiry<'_> {
                 wanted.extend(behind);
             }
         }
-        finding.answer = survey.answer(None);
+        finding.answer = survey.answer();
         finding
     }
 

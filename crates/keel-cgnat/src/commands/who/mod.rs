@@ -66,6 +66,9 @@ pub struct Who {
     /// May be repeated.
     #[arg(long, value_name = "FOLDER")]
     archive: Vec<PathBuf>,
+    /// The `cluster.shards` of that time, for a question by subscriber to a log from before format 15, which does not say.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    shards: Option<u16>,
     /// Print one JSON document.
     #[arg(long)]
     json: bool,
@@ -90,12 +93,13 @@ impl Who {
     }
 
     fn answer(&self, subject: Subject, config: &Path) -> Result<(String, u8)> {
-        let question = match &self.at {
+        let mut question = match &self.at {
             Some(at) => {
                 Question::new(subject, at, self.until.as_deref(), &self.clock).map_err(WrongArgument)?
             }
             None => Question::now(subject, &self.clock),
         };
+        question.shards = self.shards;
         let finding = block_on(async { self.source(config).await?.search(question).await })?;
         let text = if self.json { format!("{:#}", finding.json()) } else { finding.lines().join("\n") };
         Ok((text, finding.verdict().1))
@@ -104,7 +108,8 @@ impl Who {
     fn answer_file(&self, file: &Path, config: &Path) -> Result<(String, u8)> {
         let rows =
             fs::read(file).map_err(Into::into).and_then(|bytes| sheet::read(&bytes, &self.clock, &self.note));
-        let rows = rows.with_context(|| file.display().to_string())?;
+        let mut rows = rows.with_context(|| file.display().to_string())?;
+        rows.iter_mut().for_each(|row| row.question.shards = self.shards);
         let findings = block_on(
             LocalSet::new().run_until(async { search_all(self.source(config).await?, &rows).await }),
         )?;

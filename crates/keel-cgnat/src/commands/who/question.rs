@@ -16,6 +16,8 @@ pub(super) struct Question {
     pub until: Timestamp,
     /// How far those may be off, before and after.
     tolerance_ms: [u64; 2],
+    /// The operator's word for the `cluster.shards` of that time.
+    pub shards: Option<u16>,
 }
 
 /// What the command line says of all times.
@@ -33,7 +35,7 @@ impl Question {
     /// Nothing can have been seen later than now.
     pub fn now(subject: Subject, clock: &Clock) -> Self {
         let (at, before_ms) = (Timestamp::now(), 1000 * u64::from(clock.tolerance.unwrap_or(0)));
-        Self { subject, at, until: at, tolerance_ms: [before_ms, 0] }
+        Self { subject, at, until: at, tolerance_ms: [before_ms, 0], shards: None }
     }
 
     pub fn new(subject: Subject, at: &str, until: Option<&str>, clock: &Clock) -> Result<Self, String> {
@@ -51,7 +53,7 @@ impl Question {
             }
             _ => {
                 let tolerance_ms = [1000 * u64::from(clock.tolerance.unwrap_or(1)); 2];
-                Ok(Self { subject, at, until: *end.end(), tolerance_ms })
+                Ok(Self { subject, at, until: *end.end(), tolerance_ms, shards: None })
             }
         }
     }

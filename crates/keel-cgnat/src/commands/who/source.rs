@@ -54,7 +54,7 @@ fn search_archive(archive: &Archive, plan: Option<&Plan>, question: Question) ->
     }
     let mut finding = match question.subject {
         Subject::Subscriber(address) if !blocks.is_empty() => {
-            let (answer, damaged) = archive.survey(address, &times, calendar_ms(), plan)?;
+            let (answer, damaged) = archive.survey(address, &times, calendar_ms(), question.shards)?;
             damage.extend(damaged);
             Finding::new(question, answer)
         }

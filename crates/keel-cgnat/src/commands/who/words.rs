@@ -128,7 +128,8 @@ impl<'a> Parts<'a> {
                 _ => None,
             };
             // What only follows the time is a zone or a half of the day, though some language may call a day so.
-            let weekdays = language.weekdays.map(|list| list[date.weekday().to_sunday_zero_offset() as usize]);
+            let weekdays =
+                language.weekdays.map(|list| list[date.weekday().to_sunday_zero_offset() as usize]);
             let weekday = (0..self.early_names.max(month.unwrap_or(0)))
                 .find(|&at| Some(at) != month && is_one_of(weekdays, &self.names[at]));
             let mut rest = (0..self.names.len()).filter(|&at| ![month, weekday].contains(&Some(at)));

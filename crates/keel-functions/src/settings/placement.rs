@@ -1,0 +1,31 @@
+//! `[nat.placement]`: what a cluster's history has decided about its shards.
+
+use std::collections::BTreeMap;
+
+use keel_state::ShardId;
+use serde::{Deserialize, Serialize};
+
+use crate::AddressRange;
+
+/// Which shard has each address and subscriber. `keel policy show` writes it, so that a cluster can be rebuilt as it was.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Placement {
+    /// `cluster.shards`.
+    pub(crate) shards: u16,
+    /// Its addresses are dealt to the shards in order, and its size decides the shards of subscribers.
+    pub(crate) founding_pool: Vec<AddressRange>,
+    /// The shards of all other addresses.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) added: BTreeMap<AddressRange, ShardId>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) pinned: Vec<Pin>,
+}
+
+/// Subscribers that are spread over these shards only.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Pin {
+    pub subscribers: Vec<AddressRange>,
+    pub shards: Vec<ShardId>,
+}
