@@ -25,8 +25,6 @@ pub const OLDEST_FORMAT: u8 = 13;
 const KEYS_AT_ONCE: usize = 100;
 const BYTES_AT_ONCE: usize = 256 << 10;
 
-const _: () = assert!(Formats::RUNTIME.oldest.runtime == FORMAT, "no node could use a migrated cluster");
-
 /// Whether this program can migrate a cluster from that format.
 pub fn can_migrate(format: u8) -> bool {
     (OLDEST_FORMAT..FORMAT).contains(&format)

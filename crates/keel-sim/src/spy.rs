@@ -86,8 +86,11 @@ pub struct Spy<L> {
 
 impl<L: Layout> Spy<L> {
     pub fn new(setup: &Setup, seed: [u8; 32], notebook: &Notebook) -> Self {
+        let mut middlebox = Middlebox::new(setup.plan.clone(), seed);
+        // As in a real node.
+        middlebox.use_format(keel_state::Formats::RUNTIME.oldest);
         Self {
-            middlebox: Middlebox::new(setup.plan.clone(), seed),
+            middlebox,
             notebook: notebook.clone(),
             traffic: setup.traffic,
             old: setup.old,

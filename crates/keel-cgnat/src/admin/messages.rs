@@ -83,7 +83,7 @@ pub(crate) enum Response {
     Capture(Option<Catch>),
 }
 
-/// How many shards the cluster of each of one shard's logs had, by the node's files around those times. A node of format 14 hangs up.
+/// How many shards the cluster of each of one shard's logs had, by the node's files around those times.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ShardCounts {
     pub shard: ShardId,
@@ -194,7 +194,7 @@ mod tests {
 
     #[test]
     fn format_sample() {
-        keel_samples::check("nat-requests", |format| {
+        keel_samples::check("nat-requests", |_| {
             let counts = keel_samples::message::<(ShardCounts, <ShardCounts as FunctionRequest>::Response)>(
                 "ShardCounts",
             ) + &keel_samples::message::<(Count, <Count as FunctionRequest>::Response)>("Count")
@@ -204,7 +204,7 @@ mod tests {
                 keel_samples::message::<Request>("Request"),
                 keel_samples::message::<Response>("Response"),
                 keel_samples::message::<crate::plan::Filter>("Filter"),
-                if format.runtime >= 15 { counts } else { String::new() },
+                counts,
             ]
             .concat()
         });

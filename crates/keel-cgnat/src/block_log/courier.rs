@@ -36,7 +36,7 @@ pub(super) enum Errand {
     Confirm,
     /// Keep them on its disk, in case the sender goes while the collector has not read them.
     Keep,
-    /// Keep them on its disk until it has delivered them, since nobody can now. From format 15 on.
+    /// Keep them on its disk until it has delivered them, since nobody can now.
     Defer,
     /// Say whether it still has such entries. Likewise.
     Recall,
@@ -160,13 +160,9 @@ mod tests {
 
     #[test]
     fn format_sample() {
-        keel_samples::check("block-log-messages", |format| {
-            let message = keel_samples::message::<Message>("Message");
+        keel_samples::check("block-log-messages", |_| {
             [
-                message
-                    .split_inclusive('\n')
-                    .filter(|it| format.runtime >= 15 || !it.contains("Defer") && !it.contains("Recall"))
-                    .collect(),
+                keel_samples::message::<Message>("Message"),
                 keel_samples::message::<crate::block_log::requests::Request>("Request"),
                 keel_samples::message::<crate::block_log::requests::Response>("Response"),
             ]

@@ -26,8 +26,6 @@ const COPY_EVERY: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// So that no request keeps the peer's thread busy for long.
 const IN_REQUEST: usize = 4096;
-/// A node whose program lacks this format hangs up.
-const LISTENS_SINCE: u8 = 15;
 
 /// Some of a run's events. The answer is the number of the next one that the receiver lacks, which is 0 if it has none.
 #[derive(Serialize, Deserialize)]
@@ -186,9 +184,7 @@ impl FlowCopies {
     /// Returns the peer that has them. That stays the `last` while it answers, since each that was used sends them again.
     async fn copy(&self, contacts: &Contacts, last: Option<Member>, key: &Credentials) -> Option<Member> {
         let mut peers = contacts.ranked();
-        peers.retain(|it| {
-            contacts.are_on_two_servers(&contacts.me, it) && it.formats.newest.runtime >= LISTENS_SINCE
-        });
+        peers.retain(|it| contacts.are_on_two_servers(&contacts.me, it));
         peers.sort_by_key(|it| Some(it.member) != last);
         for peer in peers {
             if self.copy_to(peer, contacts.me.member, key).await.is_ok() {

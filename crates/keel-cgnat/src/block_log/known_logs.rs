@@ -28,8 +28,6 @@ const TOLD: usize = 3;
 const PAUSE: Duration = Duration::from_secs(1);
 /// Or so many times as long as the file took to write, since the events need a slow disk more.
 const PAUSE_FACTOR: u32 = 10;
-/// A node whose program lacks this format hangs up.
-const LISTENS_SINCE: u8 = 15;
 
 /// By that time, a shard's log had come to this event.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -127,8 +125,7 @@ impl KnownLogs {
             loop {
                 self.load();
                 if let Some(contacts) = host.contacts().await {
-                    let peers = contacts.ranked().into_iter();
-                    for peer in peers.filter(|it| it.formats.newest.runtime >= LISTENS_SINCE).take(TOLD) {
+                    for peer in contacts.ranked().into_iter().take(TOLD) {
                         let _ = timeout(PATIENCE, self.exchange(peer, credentials)).await;
                     }
                 }

@@ -21,7 +21,7 @@ use super::{Excerpt, LocalDisk, Search};
 /// By then a log that has begun has a file.
 const WRITTEN_WITHIN_MS: u64 = 60_000;
 
-/// Asks for the numbers in a node's files of one hour, or with `None`, which files it has. A node of format 14 hangs up.
+/// Asks for the numbers in a node's files of one hour, or with `None`, which files it has.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Count {
     pub hour: Option<u64>,

@@ -17,8 +17,6 @@ use crate::plan::within;
 const BETWEEN_CONFIRMATIONS: Duration = Duration::from_millis(1);
 /// Of a shard's backlog. Up to this much, events wait in memory, from where the collector gets them only once.
 const DEFER_FROM: f64 = 0.25;
-/// The format that brought the arrears.
-const DEFERS_SINCE: u8 = 15;
 
 #[derive(Clone)]
 pub(super) struct LogHost<L> {
@@ -97,7 +95,6 @@ impl<L: Layout> Host for LogHost<L> {
     async fn needs_room(&self) -> bool {
         let shards = questions::usage::<L>(&self.node).await.unwrap_or_default().0;
         shards.iter().any(|(usage, _)| usage.backlog >= DEFER_FROM)
-            && self.node.format().await.is_some_and(|format| format.runtime >= DEFERS_SINCE)
     }
 
     async fn contacts(&self) -> Option<Contacts> {

@@ -23,7 +23,7 @@ pub struct Filter {
     pub resting: bool,
     /// The rules would no longer let it open.
     pub forbidden: bool,
-    /// The records by which forwards have their ports are listed too. It is sent as one more byte, which a node of format 14 ignores.
+    /// The records by which forwards have their ports are listed too. It is sent as one more byte.
     #[serde(skip)]
     pub forwards: bool,
 }

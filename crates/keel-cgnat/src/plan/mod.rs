@@ -16,7 +16,7 @@ use anyhow::{Result, ensure};
 use keel_functions::{LogSettings, Occupancy, Plan};
 use keel_node::config::policy;
 use keel_node::function::{self, Policy};
-use keel_state::{DerivedSize, Format, ShardId};
+use keel_state::{DerivedSize, ShardId};
 use toml::{Table, Value};
 
 pub use self::bgp::Bgp;
@@ -121,14 +121,8 @@ impl function::Plan for NodePlan {
         Ok(sections)
     }
 
-    fn policy_in(&self, format: Format, rest: Duration) -> Policy {
-        match format.runtime >= 15 {
-            true => Policy {
-                settings: Policy::of(&self.plan.policy_with_rest(rest)).settings,
-                ..self.policy.clone()
-            },
-            false => self.policy.clone(),
-        }
+    fn policy_with_rest(&self, rest: Duration) -> Policy {
+        Policy { settings: Policy::of(&self.plan.policy_with_rest(rest)).settings, ..self.policy.clone() }
     }
 
     fn policy_of_file(&self) -> Policy {

@@ -150,21 +150,19 @@ fn a_second_nat64_prefix_may_be_taken_away_on_purpose_but_not_by_going_back() {
 }
 
 #[test]
-fn the_rest_of_ports_is_in_the_policy_from_format_15_on() {
+fn the_rest_of_ports_is_in_the_policy() {
     let with_rest = |seconds: u64| {
         let nat = format!("nat = {{ pool = ['198.18.0.0/30'], port_rest_s = {seconds} }}");
         plan_of(&format!("subscribers.prefixes = ['100.64.0.0/10']\n{nat}"), 2)
     };
     let (own, wanted) = (with_rest(1), with_rest(600));
-    for (format, seconds) in [(14, 1), (15, 600)] {
-        let running = own.with_policy(&own.policy_in(Format::of_runtime(format), own.rest())).unwrap();
-        let stored = text(&running.steps_to(&*wanted).unwrap()[0]);
-        assert_eq!(stored.contains("port_rest_s"), format == 15);
-        let in_force = successor(&*running, stored.as_bytes()).unwrap();
-        assert_eq!(in_force.rest().as_secs(), seconds);
-        assert_eq!(policy::differs(&*own, &*in_force), format == 15);
-        // So it is when a trial is undone, to a version that had none.
-        let back = in_force.steps_to(&*in_force.with_policy(own.policy()).unwrap()).unwrap();
-        assert_eq!(in_force.with_policy(&back[0]).unwrap().rest().as_secs(), 1);
-    }
+    let running = own.with_policy(&own.policy_with_rest(own.rest())).unwrap();
+    let stored = text(&running.steps_to(&*wanted).unwrap()[0]);
+    assert!(stored.contains("port_rest_s"));
+    let in_force = successor(&*running, stored.as_bytes()).unwrap();
+    assert_eq!(in_force.rest().as_secs(), 600);
+    assert!(policy::differs(&*own, &*in_force));
+    // So it is when a trial is undone, to a version that had none.
+    let back = in_force.steps_to(&*in_force.with_policy(own.policy()).unwrap()).unwrap();
+    assert_eq!(in_force.with_policy(&back[0]).unwrap().rest().as_secs(), 1);
 }

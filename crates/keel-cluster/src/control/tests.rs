@@ -40,7 +40,8 @@ fn a_question_is_answered_though_a_later_heartbeat_has_overtaken_it() {
         control.handle_heartbeat(
             at(millis),
             member(1),
-            &Heartbeat { stamp, urgent, ..Heartbeat::default() }.encode(),
+            &Heartbeat { formats: keel_state::Formats::RUNTIME, stamp, urgent, ..Heartbeat::default() }
+                .encode(),
         );
         control.tick(at(millis), true);
         std::iter::from_fn(|| control.poll_action()).filter(|it| matches!(it, Action::Send(..))).count()

@@ -2,7 +2,7 @@
 
 mod parts;
 
-use keel_state::{Entry, Epoch, Formats, NodeId, ShardId, Since};
+use keel_state::{Entry, Epoch, Formats, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 pub use self::parts::{BeaconPort, RouterLoss, Traffic};
@@ -46,7 +46,6 @@ pub(crate) struct Heartbeat {
     /// The sender's load, whenever it has measured that anew.
     pub load: Option<NodeLoad>,
     /// For how many more seconds a port may rest by a longer rest that the sender's policy had. A node that has just started cannot know.
-    #[serde(default, skip_serializing_if = "Since::<15>::omits", deserialize_with = "Since::<15>::read")]
     pub earlier_rest_s: u32,
 }
 
@@ -94,7 +93,6 @@ pub(crate) struct View {
     /// The heaviest other side from which it has beacons.
     pub rival: Option<Weight>,
     /// None of the shards that it owns waits for the holders of a past epoch.
-    #[serde(default, skip_serializing_if = "Since::<15>::omits", deserialize_with = "Since::<15>::read")]
     pub has_recovered: bool,
 }
 

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::net::Ipv4Addr;
 
-use keel_state::{Member, ShardId, Since};
+use keel_state::{Member, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// Where a node takes beacons from one of its routers.
@@ -42,7 +42,6 @@ pub struct RouterLoss {
     /// Of the last 32, which shows whether a fault that has only just begun is shared.
     pub latest: u8,
     /// How many of the node's routers are down, in one family or the other, with routes that no other covers.
-    #[serde(default, skip_serializing_if = "Since::<15>::omits", deserialize_with = "Since::<15>::read")]
     pub routers: u8,
 }
 
@@ -57,10 +56,5 @@ impl RouterLoss {
             latest: self.latest.max(other.latest),
             routers: self.routers.max(other.routers),
         }
-    }
-
-    /// As it is sent in `format`. Before 15, a node that has lost a router can only say that it does no better than any other.
-    pub(crate) fn sent_in(self, format: keel_state::Format) -> Self {
-        if self.routers > 0 && format.runtime < 15 { Self::MOST } else { self }
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keel_cluster::{Duty, Health, Registration, Routers};
 use keel_state::testing::{first_entry, member, next_entry};
-use keel_state::{Cause, Cut, Entry, Epoch, Format, Formats, NodeId, Report, ShardId, Standing};
+use keel_state::{Cause, Cut, Entry, Epoch, NodeId, Report, ShardId, Standing};
 
 use crate::cluster::{Cluster, registration};
 
@@ -252,7 +252,6 @@ fn a_shard_whose_holders_have_all_ended_does_not_wait_for_an_awaited_copy() {
 /// and the founder, ran before the change.
 fn closed_ms_after_a_shorter_rest(millis: u64, saw: [bool; 2]) -> u64 {
     let mut cluster = Cluster::new(3, 2, 1);
-    cluster.nodes.iter_mut().for_each(|it| it.handle_formats(Formats::only(Format::of_runtime(15))));
     cluster.run(500);
     let founder = entries(&cluster).next().unwrap().owner;
     for (node, control) in cluster.nodes.iter_mut().enumerate() {
@@ -292,7 +291,7 @@ fn a_shard_that_waits_for_a_kept_copy_is_known_to_pass_no_hairpins() {
         let mut cluster = Cluster::new(4, 2, 12);
         cluster.stalled = vec![1];
         cluster.run(500);
-        cluster.writers = Some(Vec::new());
+        (cluster.writers, cluster.recovering) = (Some(Vec::new()), Vec::from_iter(is_stopped.then_some(3)));
         cluster.register(&Registration { gone: true, ..registration(4) });
         put(&mut cluster, next_entry(&Entry { epoch: Epoch(100), ..first_entry(&[owner, 1]) }, &holders));
         cluster.run(500);
@@ -306,9 +305,8 @@ fn a_shard_that_waits_for_a_kept_copy_is_known_to_pass_no_hairpins() {
 }
 
 /// Whether node 0 takes a shard for stopped whose past is out of reach.
-fn counts_as_stopped(format: u8, owner: usize, is_recovering: bool) -> bool {
+fn counts_as_stopped(owner: usize, is_recovering: bool) -> bool {
     let mut cluster = Cluster::new(4, 2, 12);
-    cluster.nodes.iter_mut().for_each(|it| it.handle_formats(Formats::only(Format::of_runtime(format))));
     cluster.stalled = vec![1];
     cluster.run(500);
     (cluster.writers, cluster.recovering) =
@@ -326,14 +324,8 @@ fn counts_as_stopped(format: u8, owner: usize, is_recovering: bool) -> bool {
 #[test]
 fn one_whose_owner_has_recovered_passes_them_though_its_past_is_out_of_reach() {
     for (owner, is_recovering) in [(3, true), (3, false), (0, true), (0, false)] {
-        assert_eq!(counts_as_stopped(15, owner, is_recovering), is_recovering, "with owner {owner}");
+        assert_eq!(counts_as_stopped(owner, is_recovering), is_recovering, "with owner {owner}");
     }
-}
-
-#[test]
-#[should_panic = "it counts as stopped"]
-fn open_bug_a_recovered_shard_passes_hairpins_before_the_upgrade_is_finished() {
-    assert!(!counts_as_stopped(14, 3, false), "it counts as stopped");
 }
 
 /// Were the copy that is in reach to take over, its entry would wait for node 1 again.

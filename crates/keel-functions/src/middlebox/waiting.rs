@@ -18,7 +18,7 @@ impl<L: Layout> Middlebox<L> {
     pub(super) fn has_room_to_wait(&self, state: &State<'_, L>) -> bool {
         let limit = self.inbound_limit(state);
         let free = limit.saturating_sub(state.derived().inbound_records());
-        self.format.runtime >= 15 && free > 0 && Reserve::new(limit, 0.0).limit(free).is_none()
+        free > 0 && Reserve::new(limit, 0.0).limit(free).is_none()
     }
 
     /// Keeps a `syn` that is for the ends of `flow`, in place of any that waits on either of them.

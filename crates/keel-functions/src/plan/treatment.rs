@@ -8,7 +8,7 @@ use keel_state::{ShardId, Side};
 use super::timeouts::IdleTimeouts;
 use super::{ClassPlan, NatPlan, Plan, Translation};
 use crate::firewall::Opening;
-use crate::{DropReason, Filtering, Flow, Layout, SubscriberId};
+use crate::{DropReason, Flow, Layout, SubscriberId};
 
 impl Plan {
     #[inline(always)]
@@ -47,9 +47,6 @@ impl Plan {
         let would_give = |(nat, translation): (&NatPlan, Translation)| {
             translation.shares_ports()
                 && !flow.is_marked_with_old_filtering()
-                // An owner of format 14 marks nothing.
-                && (flow.opener() == Side::Inside
-                    || translation.filtering != Filtering::AddressAndPortDependent)
                 && nat.pools.of(*external.ip()) == translation.pool
                 && nat.reserved.address_of(subscriber).is_none_or(|it| it == *external.ip())
                 && !nat.is_for_forwards(external)

@@ -352,11 +352,11 @@ pub fn send_and_close(rig: &mut Rig, len: usize) {
 }
 
 #[test]
-fn a_caller_of_another_forward_waits_until_the_last_data_has_been_sent_again_and_answered() {
+fn a_caller_of_another_forward_lets_the_last_data_be_sent_again_and_answered() {
     let answers = |len| [(len, Tcp::at(2).ack(len as u32 + 2)), (len, Tcp::rst(2))];
     for (len, answer) in [9, 2048, 4096].into_iter().flat_map(answers) {
         let (mut rig, syn) = (closed_but_for(len), Tcp::syn(9_000_000).between(SERVER, external(443)));
-        assert_eq!(rig.inbound(&syn), Err(keel_functions::DropReason::NoFlow));
+        assert_eq!(rig.inbound(&syn), Ok(CLIENT));
         send_and_close(&mut rig, len);
         rig.inbound(&answer.between(SERVER, external(80))).unwrap();
         assert_eq!(rig.inbound(&syn), Ok(CLIENT));

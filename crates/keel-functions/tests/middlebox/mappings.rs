@@ -218,24 +218,3 @@ fn a_mapping_is_outdated_after_a_change_of_filtering_alone() {
         assert!(!is_outdated(&rig), "from {old} to {new}");
     }
 }
-
-/// Whether a stranger's flow, as an owner of format 14 lists it, shows that `filtering` has come since.
-fn is_outdated_with_no_mark(filtering: &str) -> bool {
-    let mut rig = Rig::new(&settings("endpoint-independent"));
-    let external = rig.open(CLIENT).unwrap();
-    rig.inbound(&udp(with_port(SERVER, 1), external)).unwrap();
-    let plan = rig.apply(&settings(filtering));
-    rig.records().iter().any(|it| it.is_flow() && plan.has_outdated_mapping(it))
-}
-
-#[test]
-fn a_strangers_flow_shows_that_an_old_owners_mapping_is_outdated() {
-    assert!(is_outdated_with_no_mark("address-and-port-dependent"));
-    assert!(!is_outdated_with_no_mark("endpoint-independent"));
-}
-
-#[test]
-#[should_panic = "it passes for a mapping of today"]
-fn open_bug_an_old_owners_mapping_is_outdated_after_any_change_of_filtering() {
-    assert!(is_outdated_with_no_mark("address-dependent"), "it passes for a mapping of today");
-}

@@ -134,6 +134,7 @@ fn a_flow_that_a_cut_has_kept_outlasts_an_outage_that_follows() {
     rig.wait(1000.0);
     rig.pair.set_cuts(&[]);
     crate::outages::go_without_routers(&mut rig, 1000.0);
+    assert_eq!(rig.outbound(&udp(CLIENT, SERVER)), Ok(external));
     assert_eq!(rig.inbound(&udp(SERVER, external)), Ok(CLIENT));
 }
 
@@ -173,7 +174,7 @@ fn the_far_end_takes_it_up_too_once_the_partition_is_known() {
 /// A record notes how much is left after such a piece, in the bits that also have the mark of a dormant flow.
 #[test]
 fn a_flow_that_sends_a_piece_again_is_dormant_only_once_it_has_timed_out() {
-    for (format, left) in [14, 15].into_iter().flat_map(|format| [(format, 1000), (format, 1400)]) {
+    for (format, left) in [15].into_iter().flat_map(|format| [(format, 1000), (format, 1400)]) {
         let mut tcp = Connection::established(
             "nat.mapping = 'endpoint-independent'\nnat.filtering = 'address-dependent'",
         );
@@ -240,7 +241,7 @@ fn a_subscriber_that_needs_its_quota_gets_it_back_from_its_dormant_flows() {
         let mut rig = Rig::new(limit);
         (1..40).for_each(|number| _ = rig.outbound(&udp(port(number), SERVER)).unwrap());
         rig.pair.set_cuts(&[Cut::Suspected]);
-        rig.wait(1000.0);
+        (0..1000).for_each(|_| rig.wait(1.0));
         assert_eq!(rig.live_flows(), 39);
         for number in 100..164 {
             assert!(rig.outbound(&udp(port(number), SERVER)).is_ok(), "flow {number} with {limit}");
@@ -341,29 +342,6 @@ fn a_table_that_is_about_to_grow_is_not_taken_for_full() {
         rig.wait(1000.0);
         assert_eq!(rig.live_flows(), 1, "{larger}");
     }
-}
-
-#[test]
-#[should_panic = "it has expired in the cut"]
-fn open_bug_a_shared_port_is_kept_on_suspicion_before_the_upgrade_is_finished() {
-    let mut rig = Rig::new("nat.mapping = 'endpoint-independent'\nnat.filtering = 'endpoint-independent'");
-    rig.outbound(&udp(CLIENT, SERVER)).unwrap();
-    rig.pair.set_cuts(&[Cut::Suspected]);
-    rig.wait(400.0);
-    assert_eq!(rig.live_flows(), 1, "it has expired in the cut");
-}
-
-#[test]
-#[should_panic = "its far end is let in"]
-fn open_bug_an_outage_wakes_no_dormant_flow_before_the_upgrade_is_finished() {
-    let mut rig = Rig::new("");
-    let external = rig.outbound(&udp(CLIENT, SERVER)).unwrap();
-    rig.pair.set_cuts(&[Cut::Suspected]);
-    rig.wait(1000.0);
-    rig.pair.set_cuts(&[Cut::Suspected, routes(Side::Outside, "0.0.0.0/0")]);
-    rig.wait(2.0);
-    rig.pair.set_cuts(&[Cut::Suspected]);
-    assert!(rig.inbound(&udp(SERVER, external)).is_err(), "its far end is let in");
 }
 
 #[test]

@@ -105,7 +105,7 @@ impl History {
     }
 
     /// The most former connections that a flow has. None may be without its flow.
-    fn most_formers(&self, format: Format) -> usize {
+    fn most_formers(&self) -> usize {
         let records = self.rig.records();
         let ends = |it: &Flow| [it.inside(), it.external(), it.remote()];
         let is_former = |it: &&Flow| {
@@ -113,7 +113,7 @@ impl History {
             !it.is_flow()
                 && !it.holds_port()
                 && !is_event
-                && (format.runtime < 15 || !it.is_waiting_syn())
+                && !it.is_waiting_syn()
                 && it.remote().port() != 0
                 && it.inside().port() != 0
         };
@@ -174,7 +174,7 @@ fn run(seed: u64, format: Format) -> usize {
             45..75 => it.shake_hands(),
             _ => it.send_any(),
         }
-        most = most.max(it.most_formers(format));
+        most = most.max(it.most_formers());
     }
     [7441.0, 1.0, 300.0, 1.0].into_iter().for_each(|seconds| it.rig.wait(seconds));
     it.confirm_events();

@@ -3,8 +3,8 @@
 use std::net::SocketAddrV4;
 
 use keel_functions::DropReason::{NoFlow, OutOfWindow};
-use keel_functions::{Layout, Outcome, Realm, Wide};
-use keel_state::{Format, NetworkFunction, Side};
+use keel_functions::{Outcome, Realm, Wide};
+use keel_state::Side;
 
 use crate::forwards::{closed_but_for, converse, external, listing, logged, send_and_close, wait};
 use crate::nat64::{embedded, v6, with_nat64};
@@ -15,18 +15,13 @@ use crate::wire::{CLIENT, SERVER, Tcp, subscriber};
 const CALLERS: u32 = 9_000_000;
 const ANSWERS: u32 = 7_000_000;
 
-fn upgraded<L: Layout>(mut rig: Rig<L>) -> Rig<L> {
-    rig.pair.functions_mut().for_each(|it| it.use_format(Format::of_runtime(15)));
-    rig
-}
-
 fn two_forwards() -> String {
     listing(&[("tcp", external(80), CLIENT), ("tcp", external(443), CLIENT)])
 }
 
 /// The caller has an open connection to port 80.
 fn connected(more: &str) -> Rig {
-    let mut rig = upgraded(Rig::new(&(two_forwards() + more)));
+    let mut rig = Rig::new(&(two_forwards() + more));
     rig.inbound(&Tcp::syn(0).between(SERVER, external(80))).unwrap();
     rig.outbound(&Tcp::syn(0).ack(1).between(CLIENT, SERVER)).unwrap();
     rig.inbound(&Tcp::at(1).ack(1).between(SERVER, external(80))).unwrap();
@@ -66,7 +61,7 @@ fn assert_all_expires(mut rig: Rig) {
 #[test]
 fn a_caller_whose_connection_may_be_over_reaches_another_forward_to_the_same_port() {
     let unfiltered = reset_inexactly("firewall.enabled = false");
-    for mut rig in [upgraded(closed_but_for(0)), reset_inexactly(""), unfiltered] {
+    for mut rig in [closed_but_for(0), reset_inexactly(""), unfiltered] {
         let explained = explain(&mut rig, Side::Outside, &Tcp::syn(CALLERS).between(SERVER, external(443)));
         assert!(
             matches!(explained.outcome, Outcome::Forwarded { destination, .. } if destination == CLIENT.into())
@@ -78,12 +73,6 @@ fn a_caller_whose_connection_may_be_over_reaches_another_forward_to_the_same_por
         assert_eq!(rig.inbound(&Tcp::at(2).ack(2).between(SERVER, external(80))), Err(NoFlow));
         assert_all_expires(rig);
     }
-}
-
-#[test]
-#[should_panic = "the caller is refused"]
-fn open_bug_a_syn_waits_before_the_upgrade_is_finished() {
-    call(&mut closed_but_for(0), external(443));
 }
 
 #[test]
@@ -108,7 +97,7 @@ fn such_a_caller_hears_a_refusal() {
 #[test]
 fn a_syn_that_waits_costs_the_last_connection_no_data() {
     for len in [9, 2048, 4096] {
-        let mut rig = upgraded(closed_but_for(len));
+        let mut rig = closed_but_for(len);
         call(&mut rig, external(443));
         send_and_close(&mut rig, len);
         rig.inbound(&Tcp::at(2).ack(len as u32 + 2).between(SERVER, external(80))).unwrap();
@@ -131,7 +120,7 @@ fn a_forged_rst_and_a_syn_to_another_forward_end_nothing() {
 #[test]
 fn a_syn_that_passes_just_before_any_connection_times_out_can_be_answered() {
     let subscribers_own = |settings: &str| {
-        let mut rig = upgraded(Rig::new(settings));
+        let mut rig = Rig::new(settings);
         let port = converse(&mut rig, None, 1).unwrap();
         (rig, port, 239.5)
     };
@@ -158,7 +147,7 @@ fn so_it_can_by_nat64_and_from_a_realm_whether_parked_or_not() {
     let open = "nat.mapping = 'endpoint-independent'\n nat.filtering = 'address-dependent'";
     for (settings, sent) in [(with_nat64(open), in_ipv6), (with_realms(open), in_realm)] {
         for parks in [false, true] {
-            let mut rig = upgraded(Rig::<Wide>::in_layout(1, &settings));
+            let mut rig = Rig::<Wide>::in_layout(1, &settings);
             rig.pair.parks = parks;
             let port = rig.outbound(&sent(Tcp::syn(0))).unwrap();
             rig.send(Side::Outside, &Tcp::syn(0).ack(1).between(SERVER, port)).unwrap();

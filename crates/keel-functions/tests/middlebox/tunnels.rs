@@ -244,11 +244,11 @@ fn one_that_has_ended_keeps_no_neighbour_out_while_a_partition_is_only_suspected
 fn one_outlasts_a_partition_unless_a_neighbour_needs_its_far_end_after_its_rest() {
     use keel_state::Cut;
     // The timeout is 300 s, and the rest 120 s.
-    for (neighbour_calls_at, holder) in [(410.0, HOME), (430.0, NEIGHBOUR)] {
+    for (neighbour_calls_at, holder) in [(410, HOME), (430, NEIGHBOUR)] {
         let mut rig = Rig::new("");
         assert_eq!(gre(&mut rig, Inside, HOME), Ok(EXTERNAL));
         rig.pair.set_cuts(&[Cut::Suspected]);
-        rig.wait(neighbour_calls_at);
+        (0..neighbour_calls_at).for_each(|_| rig.wait(1.0));
         assert_eq!(gre(&mut rig, Inside, NEIGHBOUR).is_ok(), holder == NEIGHBOUR);
         rig.wait(1000.0);
         rig.pair.set_cuts(&[Cut::Partition]);
@@ -261,9 +261,8 @@ fn one_outlasts_a_partition_unless_a_neighbour_needs_its_far_end_after_its_rest(
 
 #[test]
 fn one_that_has_slept_through_its_rest_does_not_rest_again_when_the_nodes_return() {
-    use keel_state::{Cut, Format, NetworkFunction};
+    use keel_state::Cut;
     let mut rig = Rig::new("");
-    rig.pair.functions_mut().for_each(|it| it.use_format(Format::of_runtime(15)));
     assert_eq!(gre(&mut rig, Inside, HOME), Ok(EXTERNAL));
     rig.pair.set_cuts(&[Cut::Suspected]);
     (0..100).for_each(|_| rig.wait(10.0));

@@ -108,7 +108,7 @@ impl Story {
                 shards,
                 format,
             ),
-            judge: Judge::new(Terms::new(settings(&draft.text())), format.runtime >= 15),
+            judge: Judge::new(Terms::new(settings(&draft.text()))),
             draft,
             earlier_drafts: Vec::new(),
             hosts,

@@ -11,7 +11,8 @@ use keel_lab::addresses::Network;
 use keel_lab::cluster::{issue_certificates, node_name};
 use keel_lab::system::command;
 use keel_lab::traffic::Traffic;
-use keel_seal::{Endpoint, FORMAT, OVERHEAD, Sealer};
+use keel_seal::{Endpoint, OVERHEAD, Sealer};
+use keel_state::Formats;
 
 use crate::support::packets::{Forger, udp_packet};
 use crate::support::promises::{expect_promises_kept, expect_service, start_load};
@@ -116,20 +117,17 @@ fn expect_old_key_refused(lab: &TestLab, [old, new]: &[String; 2]) -> Result<()>
 }
 
 fn expect_other_format_named(lab: &TestLab) -> Result<()> {
-    let other = FORMAT + 1;
+    let other = Formats::RUNTIME.newest.runtime + 1;
     etcdctl(lab, &["put", "/keel/later/charter", &format!(r#"{{"format":{other}}}"#)])?;
     etcdctl(lab, &["put", "/keel/later/nodes/0", "laid out in some new way"])?;
-    let refusal = format!("speaks format {other} and this program speaks {FORMAT}");
+    let refusal = format!("speaks format {other} and this program speaks {}", Formats::RUNTIME);
     expect_node_refused(lab, &["cluster.name=later"], &[&refusal])?;
     expect_refusal(lab, "status", &[NO_NODE, "cluster.name=later"], &[&refusal])?;
 
     let [from, to] = [1, 0].map(|node| SocketAddrV4::new(Network::Cluster.node(node), 7400));
     let (forger, heartbeat) =
         (Forger::new(&lab.cluster().admin())?, udp_packet(from, to, &[other; OVERHEAD])?);
-    lab.expect_counted("messages_wrong_format", || forger.send(&heartbeat))?;
-    let warning = format!("messages from {from} are refused: they are in format {other}");
-    lab.expect_warning(&warning)?;
-    lab.expect_logged(0, &warning)
+    lab.expect_counted("messages_wrong_format", || forger.send(&heartbeat))
 }
 
 fn expect_no_secret_written(lab: &TestLab, keys: &[String; 2]) -> Result<()> {

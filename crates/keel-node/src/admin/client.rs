@@ -54,32 +54,18 @@ struct Cursor {
     arrangement: Option<Arrangement>,
     /// Whether that has changed since, so that flows may have been missed, and the walk must go round again.
     is_rearranged: bool,
-    /// Whether every flow has come with its id. If not, a second round would show some twice.
-    may_repeat: bool,
-    is_first_round: bool,
     /// If it ends flows, one with the same id in a later page is another.
     kills: bool,
 }
 
 impl Cursor {
     fn new(kills: bool) -> Self {
-        Self {
-            next: Some(Slot(0)),
-            shown: HashSet::new(),
-            arrangement: None,
-            is_rearranged: false,
-            may_repeat: true,
-            is_first_round: true,
-            kills,
-        }
+        Self { next: Some(Slot(0)), shown: HashSet::new(), arrangement: None, is_rearranged: false, kills }
     }
 
-    /// The flows of a page that are to be shown now. `None` if they cannot be told from the others.
-    fn unshown<'a>(&mut self, page: &'a FlowPage) -> Option<impl Iterator<Item = (&'a [u8], u32)>> {
-        self.may_repeat &= page.ids.len() == page.expires_in_ms.len();
-        let mut ids = page.ids.iter();
-        (self.may_repeat || self.is_first_round)
-            .then(|| page.iter().filter(move |_| ids.next().is_none_or(|&id| self.shown.insert(id))))
+    /// The flows of a page that are to be shown now.
+    fn unshown<'a>(&mut self, page: &'a FlowPage) -> impl Iterator<Item = (&'a [u8], u32)> {
+        page.iter().zip(&page.ids).filter(|&(_, &id)| self.shown.insert(id)).map(|(flow, _)| flow)
     }
 
     fn pass(&mut self, page: &FlowPage) {
@@ -88,9 +74,9 @@ impl Cursor {
         }
         self.next = page.next;
         self.is_rearranged |= *self.arrangement.get_or_insert(page.arrangement) != page.arrangement;
-        if self.next.is_none() && self.is_rearranged && self.may_repeat {
+        if self.next.is_none() && self.is_rearranged {
             let shown = std::mem::take(&mut self.shown);
-            *self = Self { shown, is_first_round: false, ..Self::new(self.kills) };
+            *self = Self { shown, ..Self::new(self.kills) };
         }
     }
 }
@@ -431,7 +417,7 @@ impl Client {
             else {
                 return None;
             };
-            for (record, expires_in_ms) in cursor.unshown(&page)? {
+            for (record, expires_in_ms) in cursor.unshown(&page) {
                 let expires_in = Duration::from_millis(expires_in_ms.into());
                 if visit(FoundRecord { record, expires_in, shard, node: &owner.name }).is_break() {
                     return Some(ControlFlow::Break(()));
@@ -459,22 +445,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_second_round_shows_no_flow_twice_and_fails_if_a_new_owner_gives_no_ids() {
+    fn a_second_round_shows_no_flow_twice() {
         let resized = serde_json::from_str(r#"{"usable_slots": 1}"#).unwrap();
         let with_flow = |ids, arrangement| {
             let mut page = FlowPage { ids, next: Some(Slot(1)), arrangement, ..FlowPage::default() };
             page.push(b"flow", 0);
             page
         };
-        for (ids, expected) in [(vec![7], Some(0)), (vec![8], Some(1)), (vec![], None)] {
+        for (ids, expected) in [(vec![7], 0), (vec![8], 1)] {
             let mut cursor = Cursor::new(false);
             let mut show = |page: FlowPage| {
-                let count = cursor.unshown(&page)?.count();
+                let count = cursor.unshown(&page).count();
                 cursor.pass(&page);
-                Some(count)
+                count
             };
-            assert_eq!(show(with_flow(vec![7], Arrangement::default())), Some(1));
-            assert_eq!(show(FlowPage { arrangement: resized, ..FlowPage::default() }), Some(0));
+            assert_eq!(show(with_flow(vec![7], Arrangement::default())), 1);
+            assert_eq!(show(FlowPage { arrangement: resized, ..FlowPage::default() }), 0);
             assert_eq!(show(with_flow(ids, resized)), expected);
         }
     }

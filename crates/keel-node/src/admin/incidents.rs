@@ -64,11 +64,7 @@ pub struct Sighting {
     /// The shards whose entries this node rewrote.
     pub shards: Shards,
     /// Whether the peer still answered heartbeats, and was given up for its bad paths.
-    #[serde(
-        default,
-        skip_serializing_if = "keel_state::Since::<15>::omits",
-        deserialize_with = "keel_state::Since::<15>::read"
-    )]
+    #[serde(default)]
     pub was_shut_out: bool,
 }
 

@@ -117,11 +117,6 @@ pub struct Recollection {
     pub(crate) registrations: Vec<Registration>,
     pub(crate) entries: Vec<(ShardId, Entry)>,
     /// If the policy is on trial, the one that it goes back to, with its version.
-    #[serde(
-        default,
-        skip_serializing_if = "keel_state::Since::<15>::omits",
-        deserialize_with = "keel_state::Since::<15>::read"
-    )]
     pub(crate) before_trial: Option<(u64, String)>,
 }
 
@@ -165,11 +160,6 @@ pub struct NodeStatus {
     /// What the kernel has lately dropped in front of it.
     pub recent_drops: Vec<(super::Queue, u64)>,
     /// The ports' rest that it goes by.
-    #[serde(
-        default,
-        skip_serializing_if = "keel_state::Since::<15>::omits",
-        deserialize_with = "keel_state::Since::<15>::read"
-    )]
     pub rest: Option<Duration>,
 }
 
@@ -201,18 +191,8 @@ pub struct ShardFill {
     /// How many records it has when its flows have all their room.
     pub capacity: usize,
     /// The log's waiting events, which are in both of those but take no room from flows.
-    #[serde(
-        default,
-        skip_serializing_if = "keel_state::Since::<15>::omits",
-        deserialize_with = "keel_state::Since::<15>::read"
-    )]
     pub events: u32,
     /// The log's other records. They do take that room, until the log is turned off.
-    #[serde(
-        default,
-        skip_serializing_if = "keel_state::Since::<15>::omits",
-        deserialize_with = "keel_state::Since::<15>::read"
-    )]
     pub log_records: u32,
 }
 
@@ -322,7 +302,7 @@ pub struct NodeView {
     pub me: Registration,
     /// The formats that it knows to be in use.
     pub formats: Formats,
-    /// What it has to say of heartbeats from another version of Keel, if any have just come.
+    /// Unused. It keeps its place, since the encoding goes by position.
     pub other_format: Option<String>,
     /// Whether it offers itself to the routers.
     pub serving: bool,
@@ -378,11 +358,6 @@ pub struct NodeView {
     /// How long it would take to notice the loss of one of those.
     pub own_bfd_detection: Option<Duration>,
     /// Whether it is out of the routes for want of contact with the others.
-    #[serde(
-        default,
-        skip_serializing_if = "keel_state::Since::<15>::omits",
-        deserialize_with = "keel_state::Since::<15>::read"
-    )]
     pub is_isolated: bool,
 }
 
@@ -446,7 +421,7 @@ pub struct FlowPage {
     pub records: Vec<u8>,
     /// For each, the milliseconds until its deadline.
     pub expires_in_ms: Vec<u32>,
-    /// A hash of each one's keys, since it can come twice. A node of format 14 gives that only for flows that it has ended.
+    /// A hash of each one's keys, since it can come twice.
     pub ids: Vec<u64>,
     /// Where the next page starts, if there is one.
     pub next: Option<Slot>,

@@ -19,8 +19,6 @@ use crate::process::block_on;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A node that does not answer at so many looks in a row is not waited for.
 const SILENT_LOOKS: usize = 3;
-/// A node whose program lacks this format does not warn of files that are still to be copied.
-const WARNS_SINCE: u8 = 15;
 
 /// The arguments of `keel forget`.
 #[derive(clap::Args)]
@@ -155,15 +153,8 @@ impl Forget {
         let informed = answers.iter().filter(|it| forgotten.iter().all(|&run| has_heard(it, run)));
         let troubles = [FunctionStatus::FILES_OF_FORGOTTEN, FunctionStatus::FILES_UNCHECKED];
         self.silent(summary).is_empty()
-            && self.too_old(answers).is_empty()
             && informed.count() >= others.count().max(2)
             && !troubles.iter().any(|trouble| warns_of(summary, trouble))
-    }
-
-    /// The names of the other nodes whose release does not warn of uncopied files.
-    fn too_old(&self, answers: &[Evidence]) -> String {
-        let others = answers.iter().flat_map(|it| &it.view.members).filter(|node| node.name != self.node);
-        names(others.filter(|node| !node.gone && node.formats.newest.runtime < WARNS_SINCE))
     }
 
     async fn wait_for_files(&self, client: &Client, forgotten: &[Member]) -> Result<()> {
@@ -172,11 +163,6 @@ impl Forget {
             format!("some of what {name} had of the log may be on only one other disk, so keep its folder");
         loop {
             let answers = client.evidence().await;
-            let old = self.too_old(&answers);
-            ensure!(
-                old.is_empty(),
-                "{unsafe_yet}; the release on {old} cannot tell, so upgrade, and run this again"
-            );
             let summary = client.summary().await;
             let silent = self.silent(&summary);
             ensure!(

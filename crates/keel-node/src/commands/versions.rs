@@ -42,7 +42,7 @@ pub(super) async fn numbered(
     })?;
     // The file may have been edited since.
     match newest.policy().former_rest().filter(|_| policy::lacks_rest(&*old)) {
-        Some(rest) => old.with_policy(&old.policy_in(old.formats().newest, rest)),
+        Some(rest) => old.with_policy(&old.policy_with_rest(rest)),
         None => Ok(old),
     }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use keel_etcd::{Applied, ClusterSpec, Contents, MOST_POLICY_BYTES, MOST_POLICY_TEXT, stored_policy};
-use keel_state::Format;
 use serde_json::Value;
 
 pub(crate) use super::changes::{changes, changes_beside_policy};
@@ -43,7 +42,7 @@ pub(crate) fn check_format(plan: &dyn Plan, stored: &Contents) -> Result<()> {
             _ => value.get(key).is_some_and(|value| has(value, rest)),
         }
     }
-    let in_use = format_in_use(plan, stored);
+    let in_use = stored.formats.map_or(plan.formats().oldest, |formats| formats.newest);
     for (setting, _) in plan.new_settings().into_iter().filter(|&(_, since)| !in_use.includes(since)) {
         ensure!(
             !has(&serde_json::to_value(plan.policy())?, &setting),
@@ -52,11 +51,6 @@ pub(crate) fn check_format(plan: &dyn Plan, stored: &Contents) -> Result<()> {
         );
     }
     Ok(())
-}
-
-/// The newest format that what is `stored` may have.
-pub(crate) fn format_in_use(plan: &dyn Plan, stored: &Contents) -> Format {
-    stored.formats.map_or(plan.formats().oldest, |formats| formats.newest)
 }
 
 /// Its bytes as text, and in etcd.
@@ -71,15 +65,15 @@ pub fn text(policy: &Policy) -> String {
 }
 
 /// A file's policy, as it would be stored if that node created the cluster.
-pub(crate) fn founding(file: &dyn Plan, format: Format) -> Policy {
-    let mut policy = file.policy_in(format, file.rest());
+pub(crate) fn founding(file: &dyn Plan) -> Policy {
+    let mut policy = file.policy_with_rest(file.rest());
     (policy.version, policy.rejudge) = (FOUNDING, false);
     policy
 }
 
 /// Whether its policy leaves the rest to each node's file, as in format 14.
 pub(crate) fn lacks_rest(plan: &dyn Plan) -> bool {
-    plan.policy_in(plan.formats().newest, plan.rest()) != *plan.policy()
+    plan.policy_with_rest(plan.rest()) != *plan.policy()
 }
 
 /// Whether `keel apply` would change anything with this `file`.

@@ -37,9 +37,8 @@ pub trait Plan: Requirements + Records + Any + Send + Sync {
         Vec::new()
     }
 
-    /// Its policy as a cluster of this format is to store it: with the ports' rest, which was each node's own in earlier
-    /// ones. One that it has already stays.
-    fn policy_in(&self, _format: Format, _rest: Duration) -> Policy {
+    /// Its policy with the ports' rest, which one from format 14 or earlier leaves to each node's file. One that it has already stays.
+    fn policy_with_rest(&self, _rest: Duration) -> Policy {
         self.policy().clone()
     }
 

@@ -239,13 +239,9 @@ impl Link {
         !self.unsent.is_empty()
     }
 
-    /// Reads some of what has come. `notice` is first shown each datagram as it came, with its source.
+    /// Reads some of what has come.
     #[inline]
-    pub fn read<'a>(
-        &mut self,
-        inbox: &'a mut Inbox,
-        mut notice: impl FnMut(SocketAddrV4, &[u8]),
-    ) -> Read<Datagram<'a>> {
+    pub fn read<'a>(&mut self, inbox: &'a mut Inbox) -> Read<Datagram<'a>> {
         let _stage = Stage::KernelFromPeers.enter();
         let Inbox { trains, datagrams, joined } = inbox;
         let (mut room, Self { sender: Sender { transport, tally, .. }, peers, me, .. }) =
@@ -258,17 +254,13 @@ impl Link {
                 let _stage = Stage::Cipher.enter();
                 for train in trains.trains() {
                     for datagram in train.datagrams {
-                        notice(train.from, datagram);
                         self.take_in(datagram, train.stamp, &mut room, &mut read);
                     }
                 }
                 read
             }
             Transport::Rings(lane) => {
-                let screen = |from, datagram: &[u8]| {
-                    notice(from, datagram);
-                    screen(peers, me, from, datagram)
-                };
+                let screen = |from, datagram: &[u8]| screen(peers, me, from, datagram);
                 let mut sorted = Sorted { datagrams, screen, tally, junk: 0 };
                 let (arrived, more) = lane.receive(&mut sorted);
                 let (rejected, items) = (sorted.junk, Vec::with_capacity(datagrams.len()));

@@ -63,7 +63,7 @@ impl Node {
     /// The byte and the length of each message that one read brings, and when it says that they came.
     fn read(&mut self, lane: usize) -> (Vec<(u8, usize)>, Time) {
         let (link, inbox) = &mut self.lanes[lane];
-        let read = link.read(inbox, |_, _| {});
+        let read = link.read(inbox);
         let runs = read.items.iter().flat_map(|datagram| datagram.payload.chunk_by(|one, next| one == next));
         let messages = runs.filter(|run| run[0] != 0).map(|run| (run[0], run.len())).collect();
         link.prepare_to_wait(true);

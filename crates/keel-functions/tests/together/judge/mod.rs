@@ -81,8 +81,6 @@ struct Invitation {
 
 pub struct Judge {
     pub terms: Terms,
-    /// Whether a caller's SYN can wait (tcp-verdicts.md).
-    lets_syns_wait: bool,
     now: f64,
     /// The live ones, and those whose ports may still rest.
     pub flows: Vec<Flow>,
@@ -101,12 +99,11 @@ pub struct Judge {
 }
 
 impl Judge {
-    pub fn new(terms: Terms, lets_syns_wait: bool) -> Self {
+    pub fn new(terms: Terms) -> Self {
         let (flows, may_go_on, former_forwards, paired, openers, log, occasions) = Default::default();
         let addresses = BTreeSet::from_iter(terms.offered());
         Self {
             terms,
-            lets_syns_wait,
             now: 0.0,
             flows,
             may_go_on,
@@ -367,7 +364,7 @@ impl Judge {
                 is_unclear = self.now < former_until || opener == Outside && old.state == State::Closed;
             } else {
                 // It may be the answer that ends the old one (forwards.md).
-                may_wait = self.lets_syns_wait && opener == Outside && self.now < old.former_until;
+                may_wait = opener == Outside && self.now < old.former_until;
             }
             self.end_at(at, self.now);
         }

@@ -134,18 +134,3 @@ fn a_node_that_does_not_answer_is_named_unless_it_was_drained_or_stopped() {
         );
     }
 }
-
-/// An owner of format 14 makes one resize of more records and fewer subscribers, which ends only when the subscribers fit.
-#[test]
-#[should_panic = "`keel apply` waits for it"]
-fn open_bug_an_old_owners_overfull_table_holds_up_no_change() {
-    let size = |records, subscribers| keel_state::TableSize { records, derived: [subscribers, 0, 0] };
-    let resize = Some(keel_state::Resize { to: size(2000, 10), usable: size(1000, 10) });
-    let sizing = Some(keel_state::Sizing { size: size(1000, 100), since: Epoch(0), resize });
-    let view =
-        NodeView { map: vec![Some(Entry { sizing, ..first_entry(&[0, 1]) })], ..NodeView::among(0, 2) };
-    let fills = vec![crate::admin::ShardFill::new(size(50, 50), 1000)];
-    let answers = [NodeStatus { fills, ..answer(view) }];
-    let summary = Summary::new(1, &answers[0].view.members, &answers);
-    assert_eq!(summary.shards_resizing, summary.shards_overfull, "`keel apply` waits for it");
-}

@@ -219,7 +219,7 @@ impl Answers<'_> {
     fn own_words(&self, detail: Detail) -> Vec<String> {
         let mut by_words = BTreeMap::<_, Vec<_>>::new();
         for NodeStatus { view, function, .. } in self.answers {
-            for words in view.other_format.iter().chain(&function.troubles).chain(&view.router_warnings) {
+            for words in function.troubles.iter().chain(&view.router_warnings) {
                 by_words.entry(words).or_default().push(view.me.name.as_str());
             }
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use keel_etcd::{Contents, Etcd, Sources};
+use keel_etcd::{Etcd, Sources};
 
 use crate::admin::Client;
 use crate::config::{Config, Source, policy};
@@ -48,14 +48,12 @@ pub(super) async fn refusal(
 pub(super) async fn with_nodes_rest(
     client: &Client,
     running: &dyn Plan,
-    stored: &Contents,
 ) -> Result<(Option<Arc<dyn Plan>>, Option<Duration>)> {
-    let with = |rest| running.policy_in(policy::format_in_use(running, stored), rest);
-    if with(running.rest()) == *running.policy() {
+    if !policy::lacks_rest(running) {
         return Ok((None, None));
     }
     let rest = client.statuses().await.iter().filter_map(|node| node.rest).max();
-    Ok((Some(running.with_policy(&with(rest.unwrap_or(running.rest())))?), rest))
+    Ok((Some(running.with_policy(&running.policy_with_rest(rest.unwrap_or(running.rest())))?), rest))
 }
 
 /// For a version that `file` makes.

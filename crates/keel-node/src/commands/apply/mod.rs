@@ -136,7 +136,7 @@ impl Change {
             let (running, must_replace, owed, base) = start?;
             ensure!(matches!(wish, Wish::File { .. }) || wanted.source.based_on == Some(base), OVERTAKEN);
             let (with_rest, nodes_rest) = match wish {
-                Wish::File { .. } => base::with_nodes_rest(&client, &*running, &stored).await?,
+                Wish::File { .. } => base::with_nodes_rest(&client, &*running).await?,
                 Wish::Rollback { .. } => (None, None),
             };
             let mut steps = with_rest

@@ -5,7 +5,6 @@
 
 mod history;
 mod links;
-mod other_format;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
@@ -25,7 +24,6 @@ use tracing::{info, warn};
 
 use self::history::History;
 use self::links::Links;
-use self::other_format::OtherFormat;
 use super::mailbox::{Mailbox, Sender};
 use super::main_thread::MainThread;
 use super::spares::Spares;
@@ -89,7 +87,6 @@ pub(super) struct ControlThread {
     control: Control,
     ends: Ends,
     sample_strangers_at: Time,
-    other_format: OtherFormat,
     ingress: Ingress,
     neighbours: Neighbours,
     links: Links,
@@ -121,7 +118,6 @@ impl ControlThread {
             control,
             ends,
             sample_strangers_at: now,
-            other_format: OtherFormat::default(),
             ingress: Ingress::new(&config.wire),
             neighbours: Neighbours::new(&config.wire, neighbours),
             links: Links::new(config),
@@ -196,7 +192,7 @@ impl ControlThread {
                 .unwrap_or(&self.me)
                 .clone(),
             formats: control.formats(),
-            other_format: self.other_format.warning(crate::now()),
+            other_format: None,
             serving: control.readiness() != Readiness::Withdrawn,
             is_isolated: control.is_isolated(),
             members: control.members().iter().cloned().collect(),
@@ -359,10 +355,7 @@ impl ControlThread {
 
     /// Returns whether there may be more.
     fn read_heartbeats(&mut self, now: Time) -> bool {
-        let read = self
-            .ends
-            .heartbeats
-            .read(&mut self.inbox, |source, datagram| self.other_format.notice(now, source, datagram));
+        let read = self.ends.heartbeats.read(&mut self.inbox);
         for Datagram { from, payload, .. } in read.items {
             if payload.starts_with(&POLICY_MARK) {
                 let _ = self.ends.policy_mail.try_send((from, payload.to_vec()));
@@ -380,8 +373,7 @@ impl ControlThread {
             return;
         }
         self.sample_strangers_at = now + SAMPLE_STRANGERS_EVERY;
-        self.ends.strangers.sample(&mut self.inbox.trains, |source, datagram| {
-            self.other_format.notice(now, source, datagram);
+        self.ends.strangers.sample(&mut self.inbox.trains, |_, datagram| {
             self.tally.count(keel_seal::sender(datagram).err().unwrap_or(Rejected::Stranger).into());
         });
     }

@@ -40,7 +40,7 @@ pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<()> 
             if stored.registrations.is_empty() {
                 config.plan.check_new().context("this file cannot found a cluster")?;
             }
-            found_cluster(config, etcd, &stored).await?;
+            found_cluster(config, etcd).await?;
             continue;
         };
         stored
@@ -92,10 +92,10 @@ pub(super) async fn take_policy(config: &mut Config, etcd: &Etcd) -> Result<()> 
 }
 
 /// Stores this file's fixed settings and policy as the cluster's, unless another node is quicker.
-async fn found_cluster(config: &Config, etcd: &Etcd, stored: &Contents) -> Result<()> {
+async fn found_cluster(config: &Config, etcd: &Etcd) -> Result<()> {
     check_etcd_is_current(config, etcd).await?;
     config.check_pool(&[])?;
-    let founding = policy::founding(&*config.plan, policy::format_in_use(&*config.plan, stored));
+    let founding = policy::founding(&*config.plan);
     let (spec, policy) = (config.spec(), policy::text(&founding));
     config.check_fixed_settings(&persist(config, etcd, async || etcd.establish(&spec).await).await?)?;
     persist(config, etcd, async || etcd.set_policy(None, &policy).await).await.map(drop)

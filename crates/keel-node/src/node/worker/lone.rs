@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use keel_cluster::Registration;
-use keel_state::{Depot, Engine, Entry, Member, ShardId};
+use keel_state::{Depot, Engine, Entry, Member, NetworkFunction, ShardId};
 
 use super::{Command, Ends, Siblings, Worker};
 use crate::config::Config;
@@ -24,7 +24,7 @@ pub struct LoneWorker<S: Service> {
 }
 
 impl<S: Service> LoneWorker<S> {
-    /// Binds its sockets, and makes a table for every shard.
+    /// Binds its sockets, and makes a table for every shard. It writes the newest format.
     pub fn new(config: &Config, me: Member) -> Result<Self> {
         let (mail, inbox) = mailbox(1024)?;
         let settings = config.wire_settings();
@@ -42,6 +42,7 @@ impl<S: Service> LoneWorker<S> {
         let mut worker =
             Worker::<S>::new(config, me, 0, ends, Spares::start(config, TableKind::of::<S>(), 1)?);
         S::set_infrastructure(worker.core.engine.function_mut(), &config.infrastructure());
+        worker.core.engine.function_mut().use_format(config.plan.formats().newest);
         Ok(Self { worker, mail })
     }
 

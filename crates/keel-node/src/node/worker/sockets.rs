@@ -99,7 +99,7 @@ impl Io for Sockets {
     }
 
     fn read_peers<'a>(&mut self, inbox: &'a mut Inbox) -> Read<Datagram<'a>> {
-        self.link.read(&mut inbox.of_link, |_, _| {})
+        self.link.read(&mut inbox.of_link)
     }
 
     fn arrived_by(&self, datagrams: &[Datagram<'_>]) -> Vec<Time> {
